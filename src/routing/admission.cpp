@@ -1,8 +1,16 @@
 #include "routing/admission.hpp"
 
 #include <algorithm>
+#include <functional>
 
 namespace corvane::routing {
+namespace {
+
+bool is_behind(const Plant::Device& device, LinkId link) {
+  return std::ranges::count(device.to_root.red, link) + std::ranges::count(device.to_root.blue, link) > 0;
+}
+
+}  // namespace
 
 void Admission::reset() {
   claims_.assign(plant_.devices.size(), {});
@@ -59,7 +67,8 @@ void Admission::claim(std::size_t device, const Streams& streams) {
   claims_[device] = streams;
 }
 
-Result<> Admission::admit(const std::map<std::size_t, Streams>& more) const {
+/// Only of the lanes that would gain a stream.
+std::map<Admission::Lane, double> Admission::loads_with(const std::map<std::size_t, Streams>& more) const {
   std::set<std::uint64_t> counted;
   std::map<Lane, double> loads;
   for (const auto& [device, streams] : more) {
@@ -70,7 +79,57 @@ Result<> Admission::admit(const std::map<std::size_t, Streams>& more) const {
       }
     }
   }
-  return check(loads);
+  return loads;
+}
+
+Result<> Admission::admit(const std::map<std::size_t, Streams>& more) const { return check(loads_with(more)); }
+
+/// The most that so many streams could add to a lane.
+double Admission::most_on(Lane lane, std::size_t sounds, std::size_t pictures) const {
+  std::multimap<double, bool, std::greater<>> candidates;  // each rate, and whether it is of pictures
+  for (const Plant::Stream& each : plant_.streams) {
+    const media::Stream& stream = each.source.stream;
+    if (each.removed || takers_.contains(crossing(lane, stream.id))) continue;
+    if (is_behind(plant_.devices[*each.sender], lane / 2) != (lane % 2 == 1)) continue;
+    candidates.emplace(each.bits_per_second, std::holds_alternative<media::VideoFormat>(stream.format));
+  }
+  double most = 0;
+  for (const auto& [rate, is_video] : candidates) {
+    std::size_t& left = is_video ? pictures : sounds;
+    if (left == 0) continue;
+    --left;
+    most += rate;
+  }
+  return most;
+}
+
+Result<> Admission::admit_beside(const std::vector<std::size_t>& unheard,
+                                 const std::map<std::size_t, Streams>& more) const {
+  if (unheard.empty()) return {};
+  Admission after = *this;
+  for (auto [device, streams] : more) {
+    streams.insert(claims_[device].begin(), claims_[device].end());
+    after.claim(device, streams);
+  }
+  for (const auto& [lane, load] : loads_with(more)) {
+    const Plant::Device* first = nullptr;
+    std::size_t outputs = 0;
+    std::size_t displays = 0;
+    for (const std::size_t each : unheard) {
+      const Plant::Device& device = plant_.devices[each];
+      if (is_behind(device, lane / 2) == (lane % 2 == 1)) continue;
+      if (!first) first = &device;
+      outputs += device.outputs;
+      displays += std::min(device.displays.count, device.outputs);
+    }
+    const Plant::Link& link = plant_.links[lane / 2];
+    if (!first || load + after.most_on(lane, 2 * (outputs - displays), 2 * displays) <= link.bits_per_second) continue;
+    return fail(
+        "{} has not been heard, and may have routes that the store has lost, which leave no room on link {}; switch it "
+        "on, or send this as an emergency",
+        first->name, link.name);
+  }
+  return {};
 }
 
 Result<> Admission::check() const {

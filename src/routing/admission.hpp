@@ -27,6 +27,10 @@ class Admission {
   /// Whether there is room for these devices to take these streams too. If not, it names the fullest link.
   Result<> admit(const std::map<std::size_t, Streams>& more) const;
 
+  /// Whether there is room for them even if the `unheard` devices take more than they claim: two of the show's streams
+  /// for each output, the one that plays and one that is armed. If not, it names a link and a device.
+  Result<> admit_beside(const std::vector<std::size_t>& unheard, const std::map<std::size_t, Streams>& more) const;
+
   /// Whether every link has room for what is claimed. If not, it names the fullest.
   Result<> check() const;
 
@@ -36,6 +40,8 @@ class Admission {
 
   static std::uint64_t crossing(Lane lane, StreamId stream) { return std::uint64_t{lane} << 32 | stream; }
   std::vector<Lane> path(StreamId stream, std::size_t receiver) const;
+  std::map<Lane, double> loads_with(const std::map<std::size_t, Streams>& more) const;
+  double most_on(Lane lane, std::size_t sounds, std::size_t pictures) const;
   Result<> check(const std::map<Lane, double>& loads) const;
   void count(Lane lane, StreamId stream, int step);
 

@@ -393,6 +393,10 @@ Intake::Checked<void> Intake::vet(Operations& operations, std::optional<ShowTime
     for (const Feed& feed : change->added) streams[device].insert(feed.stream);
   }
   if (const auto room = admission_.admit(streams); !room) return reject(Refusal::overload, "{}", room.error().message);
+  if (operations.begin()->second.ticket.emergency) return {};
+  std::erase_if(streams, [&](const auto& each) { return !operations.at(each.first).admitted; });
+  if (const auto room = admission_.admit_beside(receivers_in_doubt(stations_), streams); !room)
+    return reject(Refusal::none, "{}", room.error().message);
   return {};
 }
 

@@ -125,6 +125,16 @@ bool can_settle(const Awaited& awaited, const Table& table) {
   return needs_version && awaited.settled == 0 && !table.cue(awaited.ticket.request);
 }
 
+/// A device joins the streams of its cues as soon as it has them.
+Streams streams_joined_for(const Table& table) {
+  Streams streams;
+  for (const Feed& feed : table.feeds) streams.insert(feed.stream);
+  for (const Cue& cue : table.cues) {
+    for (const Feed& feed : cue.change.added) streams.insert(feed.stream);
+  }
+  return streams;
+}
+
 /// While an apply is being proved, the device is told how the show has each stream that it still plays.
 Feeds playing_through_an_apply(const std::vector<Awaited>& awaited, Feeds playing, const Plant& plant) {
   const auto is_apply = [](const Awaited& it) { return it.ticket.show != 0 && it.verdict == Outcome::pending; };
@@ -320,7 +330,10 @@ void Ledger::abandon(const std::string& reason, bool asks_device) {
 
 std::size_t Ledger::load(const Contents& store) {
   const auto record = store.find(store_key(device_));
-  return archive_.load(store) + (record != store.end() && !load(record->second));
+  const std::size_t damaged_pages = archive_.load(store);
+  const bool is_damaged = record != store.end() && !load(record->second);
+  record_.may_be_old |= is_damaged;
+  return damaged_pages + is_damaged;
 }
 
 bool Ledger::load(Bytes stored) {
@@ -339,12 +352,15 @@ bool Ledger::load(Bytes stored) {
     record_.unacknowledged = std::move(found->unacknowledged);
   }
   record_.in_service_under = found->in_service_under;
+  record_.may_be_old = found->may_be_old;
   record_.receipts = std::move(found->receipts);
   if (found->fingerprint != plant_.fingerprint(found->streams)) return true;
 
   record_.queued = std::move(found->queued);
   record_.awaited = std::move(found->awaited);
   record_.undos = std::move(found->undos);
+  plant_.learn(found->taken);
+  for (const Source& source : found->taken) taken_.insert(source.stream.id);
   for (const Undo& undo : record_.undos) plant_.learn(undo.table.sources);
   for (Operation& operation : record_.queued) {
     operation.inherited = true;
@@ -358,7 +374,12 @@ bool Ledger::descends_from(TableId theirs) const {
   return theirs.version == 0 || theirs == id_ || theirs == held_ || std::ranges::count(ancestors_, theirs) > 0;
 }
 
-void Ledger::note_held(TableId theirs) {
+void Ledger::note_held(TableId theirs, Streams playing) {
+  // A table between the last that it held and the present one is taken to be like the one in the store.
+  if (theirs == id_ || theirs != held_)
+    held_streams_ = streams_joined_for(theirs == id_ ? record_.table : saved_.table);
+  taken_ = std::move(playing);
+  taken_.insert(held_streams_.begin(), held_streams_.end());
   if (descends_from(theirs)) held_ = theirs;
   if (theirs == id_) in_service_ = id_.version;
 }
@@ -762,8 +783,8 @@ void Ledger::keep_in_undos(const Operation& operation, const Change& change) {
 }
 
 /// False if `operation` must wait.
-bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time, bool patient,
-                  const std::function<Result<>(const Change&)>& admit, const Feeds& playing) {
+bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time, bool patient, const Admit& admit,
+                  const Feeds& playing) {
   const Ticket& ticket = operation.ticket;
   if (took(ticket.request, next) || receipt(ticket.request, next)) {
     if (!is_unasked(operation)) await_again(operation, next, device_time);
@@ -774,8 +795,9 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
     return true;
   }
   const Result<Change> change = resolve(operation, next, device_, plant_);
-  const Result<> allowed =
-      change.and_then([&](const Change& it) { return operation.admitted ? Result<>() : admit(it); });
+  const std::optional<Result<>> room = change && !operation.admitted ? admit(operation, *change) : Result<>();
+  if (!room) return false;
+  const Result<> allowed = change.and_then([&](const Change&) { return *room; });
   if (!allowed) {
     // An earlier leader may have run it, in a history that is lost. The receipt keeps any later one from doing so.
     const Outcome verdict = operation.inherited ? Outcome::superseded : Outcome::refused;
@@ -794,8 +816,8 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
   return true;
 }
 
-bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit,
-                   const Feeds& playing, const std::set<RequestKey>& held) {
+bool Ledger::issue(ShowTime device_time, bool patient, const Admit& admit, const Feeds& playing,
+                   const std::set<RequestKey>& held) {
   if (record_.table.version == 0) std::erase_if(record_.queued, is_unasked);
   Table next = record_.table;
   next.parent = id_;
@@ -879,6 +901,12 @@ void Ledger::begin_save(Transaction& transaction, std::uint64_t leader_life) {
   record_.streams =
       record_.queued.empty() && record_.awaited.empty() && record_.undos.empty() ? 0 : plant_.streams.size();
   record_.fingerprint = plant_.fingerprint(record_.streams);
+  record_.taken.clear();
+  const Streams in_table = streams_joined_for(record_.table);
+  for (const StreamId stream : taken_) {
+    if (!record_.awaited.empty() && !in_table.contains(stream) && plant_.knows(stream))
+      record_.taken.push_back(plant_.stream(stream).source);
+  }
   transaction[store_key(device_)] = to_stored(record_);
   archive_.begin_save(transaction);
   if (set_aside_) transaction[fmt::format("set-aside/{:08x}", device_.uid)] = to_stored(*set_aside_);
@@ -925,7 +953,8 @@ media::SampleTime Ledger::last_cue() const {
 }
 
 Streams Ledger::streams(std::optional<ShowTime> time) const {
-  Streams streams;
+  Streams streams = taken_;
+  std::erase_if(streams, [&](StreamId stream) { return !plant_.knows(stream); });
   const auto add = [&](const Feeds& feeds) {
     for (const Feed& feed : feeds) streams.insert(feed.stream);
   };

@@ -62,6 +62,8 @@ class Ledger {
     std::vector<Receipt> receipts{};           ///< that go into the next version of the table
     std::uint64_t in_service_under = 0;        ///< the life of the last leader that knew the table to be in service
     std::vector<Undo> undos{};
+    std::vector<Source> taken{};  ///< streams that an awaited request took from the table, and the device may yet take
+    bool may_be_old = false;      ///< the store has proved old, and the device has not been reconciled since
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -72,8 +74,15 @@ class Ledger {
   /// Whether a device's table is known to be this ledger's, or one that led to it. Any other must be fetched.
   bool descends_from(TableId theirs) const;
 
-  /// The device says that it holds this table.
-  void note_held(TableId theirs);
+  /// The device says that it holds this table, and plays these streams.
+  void note_held(TableId theirs, Streams playing = {});
+
+  /// Whether the store that it was loaded from had ever served the device.
+  bool has_served() const { return record_.in_service_under != 0 || id_.version > 0; }
+
+  /// Whether the device may have routes, cues and scenes that the store has lost.
+  bool may_be_old() const { return record_.may_be_old; }
+  void set_may_be_old(bool may_be_old) { record_.may_be_old = may_be_old; }
 
   /// Some device obeyed the leader of this life last. If that leader knew the table to be in service, so does this one.
   /// Returns whether that is news.
@@ -164,11 +173,14 @@ class Ledger {
   /// Whether issue() may have anything to do, now or soon.
   bool has_work(std::optional<ShowTime> device_time) const;
 
+  /// Whether there is room for a change. Empty if it must wait until that is known.
+  using Admit = std::function<std::optional<Result<>>(const Operation&, const Change&)>;
+
   /// Issues one version for the cues that are due and all the operations that can go now. Only when reconciled. `admit`
   /// vets those that were accepted before that. With `patient`, an edit waits a little for the proof of one that it
   /// would overtake. `playing` is what the device last said that it plays. The queue stops at a request that is `held`.
-  bool issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit,
-             const Feeds& playing = {}, const std::set<RequestKey>& held = {});
+  bool issue(ShowTime device_time, bool patient, const Admit& admit, const Feeds& playing = {},
+             const std::set<RequestKey>& held = {});
 
   /// True if there were any. The verdict is saved before it is told, or a successor might acknowledge them after all.
   bool supersede(const std::function<bool(const Awaited&)>& overtaken);
@@ -224,8 +236,8 @@ class Ledger {
   void supersede_a_repeat();
   void write_receipts(Table& next);
   void fold(Table& next, ShowTime device_time, std::optional<ShowTime> accepted);
-  bool take(const Operation& operation, Table& next, ShowTime device_time, bool patient,
-            const std::function<Result<>(const Change&)>& admit, const Feeds& playing);
+  bool take(const Operation& operation, Table& next, ShowTime device_time, bool patient, const Admit& admit,
+            const Feeds& playing);
   void keep_in_undos(const Operation& operation, const Change& change);
   void refit_queued_saves();
   bool lacks_part(const Ticket& ticket) const;
@@ -249,6 +261,8 @@ class Ledger {
   TableId held_;                       ///< the last table of this history, or older than it, that the device had
   bool is_adopted_ = false;            ///< the table came from the device, and nothing has been acknowledged since
   std::optional<Version> in_service_;  ///< the last version that this leader has seen the device hold
+  Streams held_streams_;               ///< of the table that the device last said it holds
+  Streams taken_;                      ///< those, and what it last said it plays
   bool was_behind_ = false;
   Revision chosen_ = 0;
   std::optional<Table> set_aside_;  ///< the table that lost the last fork, until it is saved

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -261,20 +262,30 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
   const std::set<Uid> replaced = with_new_boxes(current, next);
   ShowChange change;
   Admission admission(next.plant);
+  Admission meanwhile(next.plant);  // a switch counts the old stream and the new
+  std::map<std::size_t, Streams> wanted;
+  std::vector<std::size_t> unheard;
   for (std::size_t position = 0; position < next.plant.devices.size(); ++position) {
     const Plant::Device& device = next.plant.devices[position];
     const auto old = known.find(device.uid);
     if (old == known.end()) {
-      admission.claim(position, streams_of({.feeds = device.feeds}));
+      admission.claim(position, wanted[position] = streams_of({.feeds = device.feeds}));
       continue;
     }
     const Station& station = stations[old->second];
     Table table = station.ledger.outlook(station.session.device_time(now));
+    const Streams expected = streams_of(table);
     const std::optional<Steps> steps =
         DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses)
             .plan(table, station, replaced.contains(device.uid));
     if (device.removed) continue;
-    admission.claim(position, streams_of(table));
+    const Streams taken = station.streams(now);
+    meanwhile.claim(position, taken);
+    if (station.is_in_doubt()) unheard.push_back(position);
+    // What a pending request has removed, or an armed swap is to bring, is not in the outlook.
+    Streams after = wanted[position] = streams_of(table);
+    std::ranges::set_difference(taken, expected, std::inserter(after, after.end()));
+    admission.claim(position, after);
     const Plant::Device& before = station.ledger.device();
     if (!steps && (before.removed || sounds_the_same(current.settings_of(before.node), next.settings_of(device.node))))
       continue;
@@ -284,7 +295,9 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
       if (media::is_foreign(step.feed.stream)) operation.foreign.push_back(next.plant.stream(step.feed.stream).source);
     }
   }
-  change.room = admission.check();
+  change.room = admission.check().and_then([&] { return meanwhile.admit(wanted); });
+  for (const std::size_t device : unheard) wanted.erase(device);
+  change.room_beside_unheard = meanwhile.admit_beside(unheard, wanted);
   return change;
 }
 

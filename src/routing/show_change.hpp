@@ -13,7 +13,8 @@ struct ShowChange {
   /// file's own changes of route, and of the routes whose streams it alters.
   Operations operations;
   std::vector<Loss> losses;
-  Result<> room;  ///< on every link
+  Result<> room;                 ///< on every link
+  Result<> room_beside_unheard;  ///< even for the routes that the store may have lost
 };
 
 /// It changes nothing. Everything in `current` has the same position in `next`.

@@ -42,7 +42,10 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived, LocalTi
 
   const Status& latest = *session.status();
   if (!first_confirmed_under_) first_confirmed_under_ = latest.confirmed_under;
-  ledger.note_held(latest.table);
+  Streams playing;
+  for (const Playing& each : latest.playing) playing.insert(each.feed.stream);
+  ledger.note_held(latest.table, std::move(playing));
+  news_ |= std::exchange(last_table_, latest.table) != latest.table;
   const Serial last_switch = latest.switches.empty() ? 0 : latest.switches.back().serial;
   news_ |= std::exchange(last_switch_, last_switch) != last_switch || news == Session::News::new_life;
   return news;
@@ -89,13 +92,7 @@ Session::Wish Station::wish(Leader leader) const {
 }
 
 Streams Station::streams(LocalTime now) const {
-  if (ledger.device().removed) return {};
-  Streams streams = ledger.streams(session.device_time(now));
-  if (!session.status()) return streams;
-  for (const Playing& playing : session.status()->playing) {
-    if (plant_.knows(playing.feed.stream)) streams.insert(playing.feed.stream);
-  }
-  return streams;
+  return ledger.device().removed ? Streams{} : ledger.streams(session.device_time(now));
 }
 
 const char* Station::queue_waits_for(LocalTime now) const {
@@ -334,6 +331,14 @@ ListedDevice Station::list(LocalTime now) const {
     listed.plays_instead->push_back(route_of(playing.feed, plant_.stream(playing.feed.stream).source.stream));
   }
   return listed;
+}
+
+std::vector<std::size_t> receivers_in_doubt(const std::vector<Station>& stations) {
+  std::vector<std::size_t> devices;
+  for (std::size_t device = 0; device < stations.size(); ++device) {
+    if (stations[device].is_in_doubt()) devices.push_back(device);
+  }
+  return devices;
 }
 
 bool is_store_old(const std::vector<Station>& stations) {

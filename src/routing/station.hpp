@@ -31,6 +31,9 @@ class Station {
   /// The ledger is at least as new as the device's table and archive, by a status that is fresh for both their lives.
   bool reconciled() const { return session.status() && !awaits_show() && !has_unknown_table() && !lacks_pages(); }
 
+  /// It has not been reconciled, and may have routes, cues and scenes that the store is known to have lost.
+  bool is_in_doubt() const { return ledger.may_be_old() && ledger.device().outputs > 0 && !reconciled(); }
+
   Session::Wish wish(Leader leader) const;
 
   /// What it takes from the network now, and all that it is going to.
@@ -89,9 +92,13 @@ class Station {
   std::optional<Life> first_confirmed_under_;
   bool news_ = true;
   Serial last_switch_ = 0;
+  TableId last_table_;
   std::vector<Page> fetched_;  ///< of the device's archive. All are, since the store's may be of another history
   Revision confirming_ = 0;    ///< its commit shows that this controller still led after the device powered up
 };
+
+/// The positions of those for which Station::is_in_doubt() holds.
+std::vector<std::size_t> receivers_in_doubt(const std::vector<Station>& stations);
 
 /// Whether any device has had a later table than the store, which may then be out of date for the others too.
 bool is_store_old(const std::vector<Station>& stations);

@@ -202,7 +202,10 @@ void Term::load(const Contents& store) {
     }
   }
   for (const auto& [key, value] : store) damaged += key.starts_with(UnsaidWord::kPrefix) && !load_word(value);
-  for (Station& station : stations_) damaged += station.ledger.load(store);
+  for (Station& station : stations_) {
+    damaged += station.ledger.load(store);
+    has_served_ |= station.ledger.has_served();
+  }
   if (damaged > 0) {
     damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", damaged);
   }
@@ -253,6 +256,8 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived,
   const bool outranked = latest.leader.life != leader_.life && latest.leader.epoch >= epoch_wanted_;
   if (outranked)
     epoch_wanted_ = std::min(latest.leader.epoch, std::max(epoch_wanted_, kHighestHonestEpoch) + kLongestEpochStep) + 1;
+  const bool obeyed_another = latest.confirmed_under != 0 && latest.confirmed_under != leader_.life;
+  if (outranked || (obeyed_another && !has_served_)) note_old_store(now);
   if (news == Session::News::new_life) unsaved_.insert(device);
   if (news == Session::News::new_life || outranked) save_at_ = std::min(save_at_, arrived);
 }
@@ -264,8 +269,19 @@ void Term::note_earlier_leader(Life life, LocalTime now) {
   }
 }
 
+/// The doubt is saved, since the next leader will find a store that agrees with every device that it can hear.
+void Term::note_old_store(LocalTime now) {
+  if (std::exchange(knows_store_is_old_, true)) return;
+  for (std::size_t device = 0; device < stations_.size(); ++device) {
+    if (stations_[device].reconciled() || plant_.devices[device].outputs == 0) continue;
+    stations_[device].ledger.set_may_be_old(true);
+    save_now({device}, now);
+  }
+}
+
 void Term::hear(std::size_t device, Handover&& handover, LocalTime now) {
   if (!stations_[device].hear(std::move(handover), last_leader())) return;
+  if (stations_[device].ledger.was_behind()) note_old_store(now);
   note_misfit(stations_[device]);
   note_fork(stations_[device]);
   compare_receipts(device, now);
@@ -444,6 +460,7 @@ void Term::attend(std::size_t device, LocalTime now) {
   Station& station = stations_[device];
   if (station.ledger.device().removed && station.reconciled() && station.ledger.end_by_receipts())
     save_now({device}, now);
+  if (station.reconciled()) station.ledger.set_may_be_old(false);
   if (station.note_proofs(now)) save_now({device}, now);
   station.ledger.retire([&](const Awaited& awaited) {
     Progress progress = station.judge(awaited, now);
@@ -561,10 +578,20 @@ void Term::issue(std::size_t device, const std::set<RequestKey>& held, LocalTime
   const bool patient = station.session.reachable(Leg::red, now) && station.session.reachable(Leg::blue, now) &&
                        !has_scene_queued(station, kLeastLeadInQueue, now);
   Streams admitted;
-  const auto admit = [&](const Change& change) {
+  const auto admit = [&](const Operation& operation, const Change& change) -> std::optional<Result<>> {
     Streams streams = admitted;
     for (const Feed& feed : change.added) streams.insert(feed.stream);
-    return admission_.admit({{device, streams}}).map([&] { admitted = streams; });
+    Result<> room = admission_.admit({{device, streams}});
+    if (room && !operation.ticket.emergency) {
+      const std::vector<std::size_t> unheard = receivers_in_doubt(stations_);
+      room = admission_.admit_beside(unheard, {{device, streams}});
+      // It waits for them to be heard, but it does not hold up later requests for a receiver that is away.
+      const auto is_near = [&](std::size_t each) { return stations_[each].session.reachable(now); };
+      const bool is_last = &operation == &station.ledger.queued().back();
+      if (!room && (is_last || show_server_.has_just_opened(now) || std::ranges::any_of(unheard, is_near)))
+        return std::nullopt;
+    }
+    return room.map([&] { admitted = streams; });
   };
   Feeds playing;
   for (const Playing& each : station.session.status()->playing) playing.push_back(each.feed);

@@ -79,6 +79,7 @@ class Term {
   void note_earlier_leader(Life life, LocalTime now);
   Ledger::LastLeader last_leader() const;
   void note_fork(Station& station);
+  void note_old_store(LocalTime now);
   Duration scene_lead() const;
   void save_now(const std::set<std::size_t>& devices, LocalTime now);
   void explain_wait(Reply& reply, LocalTime now) const;
@@ -203,6 +204,8 @@ class Term {
   Leader leader_;
   Life earlier_leader_ = 0;         ///< the last other leader that a device was found to obey
   std::uint64_t epoch_wanted_ = 0;  ///< above any other leader's that a device obeys. A commit makes it this one's
+  bool has_served_ = false;         ///< the store had served some device before this term
+  bool knows_store_is_old_ = false;
   TimeTeller time_;
 
   std::set<std::size_t> stirred_;

@@ -344,6 +344,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   if (const auto heard = check_unheard(next->plant, apply, !spares.empty()); !heard)
     return tl::unexpected(heard.error());
   if (!change.room) return refused(Refusal::overload, change.room.error().message);
+  if (!change.room_beside_unheard && !request.emergency) return unavailable(change.room_beside_unheard.error().message);
   if (const auto heard = check_latency(*next, request, now); !heard) return tl::unexpected(heard.error());
   return Proposal{std::move(*next), std::move(change.operations), std::move(spares)};
 }

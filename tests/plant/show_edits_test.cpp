@@ -111,6 +111,41 @@ TEST_F(ShowEdits, AGuestDeskIsAddedAndNothingElseLosesASample) {
   EXPECT_TRUE(played_throughout(run, "amp"));
 }
 
+/// The stage's trunk has room for one stream, and the file moves it from the amplifier's mix to the wedge's talkback.
+class TightTrunk : public ShowEdits {
+ protected:
+  TightTrunk() {
+    start_with("tight.toml", with_routes(R"({ stream = "mix", to = "amp" })"));
+    write("moved.toml", with_routes(R"({ stream = "talkback", to = "wedge" })"));
+  }
+
+  static Replacements with_routes(std::string_view routes) {
+    return {{R"(uplink = "core")", R"(uplink = "core", link = { rate = "10M" })"},
+            {R"(name = "Gig")", "name = 'Gig'\nlatency = '20ms'"},
+            {R"(name = "mix")", R"(name = "mix", channels = 4)"},
+            {R"(name = "talkback")", R"(name = "talkback", channels = 4)"},
+            {R"({ stream = "mix", to = "amp" })", routes}};
+  }
+};
+
+TEST_F(TightTrunk, AnApplyIsNotGivenTheRoomOfARemovalThatIsPending) {
+  const Rehearsal run = play(R"({ at = "3s", for = "4s", do = "cut", node = "amp", traffic = "control" },
+    { at = "3.5s", do = "remove-route", node = "amp", output = 1 },
+    { at = "4s", do = "apply-show", file = "moved.toml" },
+    { at = "9s", do = "apply-show", file = "moved.toml" })");
+  EXPECT_EQ(outcomes(run), (std::vector{routing::Outcome::refused, kAcknowledged, kAcknowledged}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
+TEST_F(TightTrunk, AfterALostStoreAnApplyWaitsForAReceiverThatMayFillIt) {
+  start_with("none.toml", with_routes(""));
+  const Rehearsal run = play(R"({ at = "3s", do = "add-route", node = "amp", stream = "mix", output = 1 },
+    { at = "4s", for = "5s", do = "cut", node = "amp", traffic = "control" },
+    { at = "4.1s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "6s", do = "apply-show", file = "moved.toml" })");
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, routing::Outcome::refused}));
+}
+
 TEST_F(ShowEdits, AGuestThatIsPluggedInEarlyGoesByItsFileUntilTheApply) {
   write("guest.toml", kGuest);
   const Rehearsal run = play(R"({ at = "3s", do = "power-on", node = "guest" },

@@ -15,7 +15,7 @@ class AReceiversQueue : public testing::Test {
 
   void enqueue(Step step, Ticket ticket) { ledger.enqueue({Steps{{step}}, ticket, true}); }
   void issue(Duration at) {
-    ledger.issue(after(at), false, [](const Change&) { return Result<>(); });
+    ledger.issue(after(at), false, [](const Operation&, const Change&) { return Result<>(); });
   }
 
   Plant plant = small_plant(1);
