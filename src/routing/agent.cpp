@@ -10,6 +10,7 @@ namespace {
 
 constexpr char kTableKey[] = "table";
 constexpr char kLeaderKey[] = "leader";
+constexpr char kFiredKey[] = "fired";
 constexpr char kGapsKey[] = "gaps";
 /// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
 /// log.
@@ -79,6 +80,12 @@ void Agent::on_opened(const Contents& contents) {
     status().device = random_.next() | 1;
     status().confirmed = false;
   }
+  if (const auto fired = contents.find(kFiredKey); fired != contents.end()) {
+    saved_fired_ = from_stored<FiredCues>(fired->second).value_or(FiredCues{}).requests;
+    for (const RequestKey request : saved_fired_) {
+      if (table_.cue(request)) switcher_.note_applied(request);
+    }
+  }
   if (const auto leader = contents.find(kLeaderKey); leader != contents.end() && !status().confirmed)
     status().confirmed_under = saved_leader_ = from_stored<Life>(leader->second).value_or(0);
   if (const auto saved = contents.find(kGapsKey); saved != contents.end()) {
@@ -96,6 +103,7 @@ void Agent::on_opened(const Contents& contents) {
 void Agent::on_committed() {
   status().synced = *std::exchange(saving_, std::nullopt);
   saved_leader_ = saving_leader_;
+  saved_fired_ = saving_fired_;
   archive_.end_save();
   saving_gaps_ = false;
   status().disk_trouble.clear();
@@ -236,18 +244,30 @@ void Agent::watch_gaps(LocalTime now) {
   next_run_ = std::min({next_run_, tell_gaps_at_, save_gaps_at_, last_report_ + kReminderInterval});
 }
 
+/// Show time may be earlier after a power cut, and then only the disk can tell that these have switched.
+std::vector<RequestKey> Agent::fired_cues() const {
+  std::vector<RequestKey> fired;
+  for (const Cue& cue : table_.cues) {
+    if (cue.scheduled && switcher_.has_applied(cue)) fired.push_back(cue.request);
+  }
+  return fired;
+}
+
 LocalTime Agent::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
   const bool lacks_leader = saved_leader_ != status().confirmed_under;
   const bool is_saved = status().synced == table_.version && archive_.is_saved() && !lacks_leader;
   if (disk_ != Disk::open || saving_) return LocalTime::never();
-  if (is_saved && now < save_gaps_at_) return save_gaps_at_;
+  saving_fired_ = fired_cues();
+  if (is_saved && saving_fired_ == saved_fired_ && now < save_gaps_at_) return save_gaps_at_;
   if (save_after_ && now < *save_after_) return *save_after_;
   saving_ = table_.version;
   saving_leader_ = status().confirmed_under;
   Transaction transaction;
   if (status().synced != table_.version) transaction[kTableKey] = to_stored(table_);
   if (lacks_leader) transaction[kLeaderKey] = to_stored(saving_leader_);
+  if (saving_fired_ != saved_fired_)
+    transaction[kFiredKey] = saving_fired_.empty() ? std::nullopt : std::optional(to_stored(FiredCues{saving_fired_}));
   archive_.begin_save(transaction);
   if (now >= save_gaps_at_) {
     const SavedGaps saved{table_.receiver, logbook_.gaps()};

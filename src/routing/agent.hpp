@@ -67,6 +67,7 @@ class Agent {
   LocalTime release(LocalTime now, bool has_time);
   void mark_table();
   void watch_gaps(LocalTime now);
+  std::vector<RequestKey> fired_cues() const;
   LocalTime save(LocalTime now);
   LocalTime report(LocalTime now, const std::optional<Timeline>& clock);
   void tell_controllers();
@@ -102,6 +103,8 @@ class Agent {
   std::optional<Version> saving_;
   Life saving_leader_ = 0;  ///< of Status::confirmed_under
   Life saved_leader_ = 0;
+  std::vector<RequestKey> saving_fired_;
+  std::vector<RequestKey> saved_fired_;
   bool save_failed_ = false;
   std::optional<LocalTime> save_after_;
   std::uint64_t gaps_revision_ = 0;  ///< the logbook's, when it was last looked at

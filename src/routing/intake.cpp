@@ -304,7 +304,8 @@ Intake::Checked<Operations> Intake::split(const Withdraw& withdraw, RequestKey r
     const Withdrawal* retried = ledger.took(request) ? table.withdrawal(armed) : nullptr;
     if (cue || retried) at = cue ? cue->at : retried->at;
     const bool may_be_armed = !stations_[i].reconciled() && (!in_store || ledger.is_open(armed));
-    if (cue || retried || may_be_armed) operations[i];
+    // It may have switched before show time went back, while others are still armed.
+    if (cue || retried || may_be_armed || ledger.has_fired(armed)) operations[i];
   }
   const auto refuse = [&](Refusal refusal, std::string reason) {
     return tl::unexpected(unless_taken({refusal, std::move(reason)}, operations));

@@ -15,6 +15,9 @@ namespace {
 /// Several times what a proof takes while both networks are whole.
 constexpr Duration kHold = 150ms;
 
+/// The controller's time and a device's differ by less than this, unless show time has gone back.
+constexpr Duration kClockDoubt = 1s;
+
 /// A device that is further behind than this is asked for its table, which costs a round trip.
 constexpr std::size_t kMostAncestors = 16;
 
@@ -676,9 +679,10 @@ void Ledger::withdraw(const Operation& operation, Table& next, ShowTime device_t
   if (!took(operation.ticket.request, next)) {
     // An empty change has no cue, so only the time tells a cue that has been folded from one that never was. No
     // version is less than the microsecond in which it was issued.
-    const bool folded = took(request, next) && !next.cue(request) && !next.withdrawal(request) &&
-                        media::time_of(at) <= device_time &&
-                        std::cmp_greater_equal(id_.version, media::time_of(at).ns / 1000);
+    const bool is_past =
+        media::time_of(at) <= device_time && std::cmp_greater_equal(id_.version, media::time_of(at).ns / 1000);
+    const bool folded =
+        took(request, next) && !next.cue(request) && !next.withdrawal(request) && (is_past || has_fired(request));
     if (folded) return turn_away(operation.ticket, Outcome::refused, "it has switched already");
     enact(operation, {}, next);
   }
@@ -722,7 +726,9 @@ bool Ledger::would_overtake(const Change& change, const Table& table, ShowTime d
 }
 
 bool Ledger::has_work(std::optional<ShowTime> device_time) const {
-  const auto is_due = [&](const Cue& cue) { return device_time && cue.is_due(media::sample_at(*device_time)); };
+  const auto is_due = [&](const Cue& cue) {
+    return device_time && (cue.is_due(media::sample_at(*device_time)) || has_fired(cue.request));
+  };
   return !record_.queued.empty() || owes_receipts() || std::ranges::any_of(record_.table.cues, is_due) ||
          std::ranges::any_of(record_.awaited,
                              [&](const Awaited& awaited) { return can_settle(awaited, record_.table); });
@@ -741,6 +747,20 @@ bool Ledger::supersede(const std::function<bool(const Awaited&)>& overtaken) {
   return any;
 }
 
+/// A cue that switched before show time went back would otherwise hide every later change until its time came again.
+/// Only a request that was `accepted` before the cue, and before the time went back, still comes first.
+void Ledger::fold_fired(Table& table, ShowTime device_time, std::optional<ShowTime> accepted) const {
+  const auto has_switched = [&](const Cue& cue) {
+    const ShowTime at = media::time_of(cue.at);
+    const bool comes_later = accepted && *accepted > device_time + kClockDoubt && *accepted < at;
+    return has_fired(cue.request) && at > device_time && !comes_later;
+  };
+  for (const Cue& cue : table.cues) {
+    if (has_switched(cue)) routing::apply(cue.change, table.feeds);
+  }
+  std::erase_if(table.cues, has_switched);
+}
+
 /// Folds the cues that come before a request that was `accepted` then, and brings the rest up to date.
 void Ledger::fold(Table& next, ShowTime device_time, std::optional<ShowTime> accepted) {
   const std::vector<RequestKey> incomplete = resolve_cues(next, device_, plant_);
@@ -752,6 +772,7 @@ void Ledger::fold(Table& next, ShowTime device_time, std::optional<ShowTime> acc
   }
   const std::vector<Cue> cues = record_.undos.empty() ? std::vector<Cue>{} : next.cues;
   next.fold_cues(media::sample_at(device_time), accepted);
+  fold_fired(next, device_time, accepted);
   for (const Cue& cue : cues) {
     if (!next.cue(cue.request)) keep_in_undos({}, cue.change);
   }
@@ -926,7 +947,9 @@ Table Ledger::outlook(std::optional<ShowTime> time) const {
   const auto fold_until = [&](std::size_t next) {
     resolve_cues(table, device_, plant_);
     if (!time) return;
-    table.fold_cues(media::sample_at(*time), next < record_.queued.size() ? record_.queued[next].accepted : time);
+    const std::optional<ShowTime> accepted = next < record_.queued.size() ? record_.queued[next].accepted : time;
+    table.fold_cues(media::sample_at(*time), accepted);
+    fold_fired(table, *time, accepted);
   };
   fold_until(0);
   table.feeds = table.feeds_soon();

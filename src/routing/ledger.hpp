@@ -1,6 +1,7 @@
 // The controller's copy of one receiver's table, with the operations that wait for a version or for proof.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <set>
@@ -76,6 +77,10 @@ class Ledger {
 
   /// The device says that it holds this table, and plays these streams.
   void note_held(TableId theirs, Streams playing = {});
+
+  /// The device says that these cues have switched, though their time may be ahead again.
+  void note_fired(const std::vector<RequestKey>& fired) { fired_ = fired; }
+  bool has_fired(RequestKey request) const { return std::ranges::count(fired_, request) > 0; }
 
   /// Whether the store that it was loaded from had ever served the device.
   bool has_served() const { return record_.in_service_under != 0 || id_.version > 0; }
@@ -235,6 +240,7 @@ class Ledger {
   bool owes_receipts() const;
   void supersede_a_repeat();
   void write_receipts(Table& next);
+  void fold_fired(Table& table, ShowTime device_time, std::optional<ShowTime> accepted) const;
   void fold(Table& next, ShowTime device_time, std::optional<ShowTime> accepted);
   bool take(const Operation& operation, Table& next, ShowTime device_time, bool patient, const Admit& admit,
             const Feeds& playing);
@@ -263,6 +269,7 @@ class Ledger {
   std::optional<Version> in_service_;  ///< the last version that this leader has seen the device hold
   Streams held_streams_;               ///< of the table that the device last said it holds
   Streams taken_;                      ///< those, and what it last said it plays
+  std::vector<RequestKey> fired_;
   bool was_behind_ = false;
   Revision chosen_ = 0;
   std::optional<Table> set_aside_;  ///< the table that lost the last fork, until it is saved

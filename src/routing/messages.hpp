@@ -101,7 +101,7 @@ struct Status {
   std::uint64_t not_understood = 0;    ///< messages, since power-up
   Life confirmed_under = 0;            ///< the last leader that it obeyed with a confirmed table. Its disk keeps this
   Version held_aside = 0;              ///< the table that waits for its Release, if any
-  std::vector<RequestKey> fired{};     ///< the last cues that switched before show time went back
+  std::vector<RequestKey> fired{};     ///< the last cues that switched before show time went back, or the power went
   std::uint64_t differing_copies = 0;  ///< of media packets, whose content was not that of an earlier copy
 
   /// It may need several datagrams. If nothing has changed it is sent again as it was, so that its pieces add up.

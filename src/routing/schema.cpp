@@ -19,6 +19,7 @@ CORVANE_FIELDS(Change, cleared, added);
 CORVANE_FIELDS(Step, verb, feed, only_if_playing, cut);
 CORVANE_FIELDS(Cue, at, scheduled, request, change, id, scene, steps);
 CORVANE_FIELDS(Withdrawal, request, at);
+CORVANE_FIELDS(FiredCues, requests);
 CORVANE_FIELDS(Share, scene, feeds);
 CORVANE_FIELDS(TableId, version, hash);
 CORVANE_FIELDS(Table, receiver, version, parent, feeds, cues, shares, sources, recent, withdrawn);
@@ -151,6 +152,7 @@ inline constexpr bool mapping::kMustUnderstand<Operation> = true;
 
 CORVANE_CODEC(Message, proto::Message);
 CORVANE_CODEC(Table, proto::Table);
+CORVANE_CODEC(FiredCues, proto::FiredCues);
 CORVANE_CODEC(Page, proto::Page);
 CORVANE_CODEC(SavedGaps, proto::SavedGaps);
 CORVANE_CODEC(Source, proto::Source);

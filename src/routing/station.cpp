@@ -45,6 +45,7 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived, LocalTi
   Streams playing;
   for (const Playing& each : latest.playing) playing.insert(each.feed.stream);
   ledger.note_held(latest.table, std::move(playing));
+  ledger.note_fired(latest.fired);
   news_ |= std::exchange(last_table_, latest.table) != latest.table;
   const Serial last_switch = latest.switches.empty() ? 0 : latest.switches.back().serial;
   news_ |= std::exchange(last_switch_, last_switch) != last_switch || news == Session::News::new_life;
@@ -222,7 +223,7 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
     const media::SampleTime taken = is_undated ? media::sample_at(*status.time) : made->from;
     // Nor does that time tell, if show time has gone back since the cue switched.
     const auto has_fired = [&](const Withdrawal& it) {
-      return it.at == awaited.deadline && std::ranges::count(status.fired, it.request) > 0;
+      return it.at == awaited.deadline && ledger.has_fired(it.request);
     };
     progress.late = awaited.deadline
                         ? taken >= *awaited.deadline || std::ranges::any_of(ledger.table().withdrawn, has_fired)

@@ -75,6 +75,10 @@ void Switcher::renumber(std::int64_t samples) {
   last_.cues_until = last_.cues_until + samples;
 }
 
+bool Switcher::has_applied(const Cue& cue) const {
+  return cue.at <= last_.cues_until || std::ranges::count(applied_, cue.request) > 0;
+}
+
 void Switcher::fold_applied_cues() {
   const auto is_applied = [this](const Cue& cue) { return std::ranges::count(applied_, cue.request) > 0; };
   for (const Cue& cue : table_->cues) {

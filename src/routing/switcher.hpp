@@ -42,6 +42,12 @@ class Switcher {
   /// Show time has jumped. A cue that is now past is applied late, and one that has been applied stays so.
   void renumber(std::int64_t samples);
 
+  /// Whether the outputs have been given a cue, which cannot be taken back.
+  bool has_applied(const Cue& cue) const;
+
+  /// The cue was applied before the power went, so it stays applied whatever the time is now. Call it before follow().
+  void note_applied(RequestKey request) { applied_.push_back(request); }
+
   /// Whether a switch has taken hold or a proof has come since the last call.
   bool take_news() { return std::exchange(news_, false); }
 
@@ -89,7 +95,7 @@ class Switcher {
 
   Playout& playout_;
   std::optional<Table> table_;
-  std::vector<RequestKey> applied_;   ///< cues that were applied before show time went back
+  std::vector<RequestKey> applied_;   ///< cues that were applied before show time went back, or the power went
   std::vector<RequestKey> new_cues_;  ///< that the table before did not have
   bool table_is_new_ = false;         ///< no patch has been made from it
   bool keeps_old_ = false;

@@ -63,6 +63,11 @@ struct Withdrawal {
   media::SampleTime at;
 };
 
+/// On a device's disk: the armed cues of its table that have switched, until a controller has folded them.
+struct FiredCues {
+  std::vector<RequestKey> requests;
+};
+
 /// This receiver's part of a saved scene. Keeping it here gives scenes their second copy.
 struct Share {
   std::string scene;

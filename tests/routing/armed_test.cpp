@@ -165,5 +165,52 @@ TEST_F(Armed, ARetryOfAWithdrawnPatchDoesNotArmARackThatNeverHadIt) {
   expect_that_none_fired();
 }
 
+/// The recall switches with no controller, at all racks but the last. Then a blackout takes show time back.
+class SwitchedBeforeABlackout : public Armed {
+ protected:
+  SwitchedBeforeABlackout() {
+    model.controller().power_off();
+    model.node(2).power_off();
+    run_past_its_time();
+    for (NodeId node = 0; node <= 3; ++node) model.node(node).power_off();
+    model.refounded_by -= 1h;
+    for (NodeId node = 0; node <= 3; ++node) model.node(node).power_on();
+    model.run_for(2s);
+  }
+
+  void start_the_controller() {
+    model.controller().power_on();
+    model.run_for(1s);
+  }
+};
+
+TEST_F(SwitchedBeforeABlackout, ItStaysSwitchedAndALaterPatchTakesEffect) {
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+  start_the_controller();
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+  EXPECT_EQ(standing(0, 0), Standing::acknowledged);
+  EXPECT_THAT(desk().armed().at(0).armed, ElementsAre(rack(2)));
+  EXPECT_EQ(ask(add(0, 2, 5)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 5)});
+}
+
+TEST_F(SwitchedBeforeABlackout, AWithdrawalNamesTheRacksThatSwitched) {
+  start_the_controller();
+  const Reply reply = ask(Withdraw{recall.id});
+  EXPECT_EQ(reply.outcome, Outcome::superseded);
+  EXPECT_THAT(reply.reason, HasSubstr("rack-0: it has switched already"));
+  EXPECT_THAT(desk().armed(), IsEmpty());
+}
+
+TEST_F(SwitchedBeforeABlackout, ARackThatIsHeardOnlyAfterTheWithdrawalIsLateAndSwitchesBack) {
+  model.node(0).cut = {true, true};
+  start_the_controller();
+  const Reply reply = ask(Withdraw{recall.id});
+  model.node(0).cut = {};
+  model.run_for(2s);
+  EXPECT_TRUE(desk().reply(reply.id)->receivers.at(0).late);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
 }  // namespace
 }  // namespace corvane::routing::test
