@@ -62,6 +62,7 @@ paths:
       parameters:
         - { name: receiver, in: query, description: A name or a pattern, schema: { type: string } }
         - { name: stream, in: query, description: A name or a pattern, schema: { type: string } }
+        - { name: unconfirmed, in: query, schema: { type: boolean }, description: "What the store has, instead of 503 for an empty list of a receiver that may have more" }
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Routes" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -133,6 +134,8 @@ paths:
     get:
       summary: The saved scenes
       x-needs: viewer
+      parameters:
+        - { name: unconfirmed, in: query, schema: { type: boolean }, description: "What the store has, instead of 503 for an empty list while a receiver may have more" }
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Scenes" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -170,6 +173,8 @@ paths:
     get:
       summary: The recalls and patches that wait for their time, soonest first
       x-needs: viewer
+      parameters:
+        - { name: unconfirmed, in: query, schema: { type: boolean }, description: "What the store has, instead of 503 for an empty list while a receiver may have more" }
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Armed" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -511,7 +516,9 @@ components:
     Routes:
       type: object
       required: [routes]
-      properties: { routes: &routes { type: array, items: { $ref: "#/components/schemas/Route" } } }
+      properties:
+        routes: &routes { type: array, items: { $ref: "#/components/schemas/Route" } }
+        unheard: &unheard { type: array, items: *text, description: "Receivers that may have more than the store lists, if there are any" }
     Counters:
       type: [object, "null"]
       description: Only in the status. Packets, since the route began
@@ -538,10 +545,12 @@ components:
       required: [scenes]
       properties:
         scenes: { type: array, items: { type: object, properties: { name: *text, receivers: *count, routes: *count } } }
+        unheard: *unheard
     Armed:
       type: object
       required: [time, changes]
       properties:
+        unheard: *unheard
         time: *time
         changes:
           type: array

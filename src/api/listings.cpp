@@ -94,6 +94,38 @@ bool refuse_unknown(const Call& call, const char* parameter, const std::vector<s
   return true;
 }
 
+/// The receivers that may hold routes, scenes and armed changes which the store lacks.
+class Unheard {
+ public:
+  Unheard(const Devices& devices, bool is_catching_up, const std::string& pattern = {}) {
+    for (const routing::ListedDevice& device : devices) {
+      if (!device.may_have_more || !fits(pattern, device.name)) continue;
+      names_.push_back(device.name);
+      is_likely_ |= device.is_in_doubt || is_catching_up;
+    }
+  }
+
+  explicit Unheard(Desk& desk) : Unheard(desk.devices(), desk.may_have_old_show()) {}
+
+  /// Answers 503, and returns true, if there are any, and the caller has not asked for what the store has.
+  bool refuse(const Call& call) const {
+    if (names_.empty() || call.text("unconfirmed") == "true") return false;
+    call.refuse(503, names_.front() + " has not been heard, and may have some that the store has lost");
+    return true;
+  }
+
+  /// Names them beside the list. An empty list would say that there is nothing, so that waits for them.
+  void answer(const Call& call, Json view, bool is_empty) const {
+    if (is_empty && is_likely_ && refuse(call)) return;
+    if (!names_.empty()) view["unheard"] = names_;
+    call.answer(view);
+  }
+
+ private:
+  std::vector<std::string> names_;
+  bool is_likely_ = false;
+};
+
 void get_routes(Service& service, const Call& call) {
   const auto answer = [&service, call](const Devices& devices) {
     std::vector<std::string_view> streams = show::names_of(service.listed.streams);
@@ -113,7 +145,8 @@ void get_routes(Service& service, const Call& call) {
         if (fits(call.text("stream"), route.stream)) routes.push_back(view_of(device, route));
       }
     }
-    call.answer({{"routes", std::move(routes)}});
+    const bool is_empty = routes.empty() && !call.text("receiver").empty();
+    Unheard(devices, false, call.text("receiver")).answer(call, {{"routes", std::move(routes)}}, is_empty);
   };
   // Each route says whether it is confirmed, so only a name needs the present show.
   service.ask_about_show(call, devices_of, answer, call.text("receiver").empty() && call.text("stream").empty());
@@ -121,23 +154,26 @@ void get_routes(Service& service, const Call& call) {
 
 void get_scenes(Service& service, const Call& call) {
   service.ask_leader(
-      call, [](Desk& desk) { return desk.scenes(); },
-      [call](const std::vector<routing::ListedScene>& scenes) {
+      call, [](Desk& desk) { return std::pair(desk.scenes(), Unheard(desk)); },
+      [call](const auto& snapshot) {
+        const auto& [scenes, unheard] = snapshot;
         Json views = Json::array();
         for (const routing::ListedScene& scene : scenes) {
           views.push_back(
               {{"name", scene.name}, {"receivers", scene.receivers.size()}, {"routes", scene.routes.size()}});
         }
-        call.answer({{"scenes", std::move(views)}});
+        unheard.answer(call, {{"scenes", std::move(views)}}, scenes.empty());
       });
 }
 
 void get_scene(Service& service, const Call& call) {
   const bool old_will_do = call.text("unconfirmed") == "true";
   service.ask_about_show(
-      call, [](Desk& desk) { return desk.scenes(); },
-      [call, old_will_do](const std::vector<routing::ListedScene>& scenes) {
+      call, [](Desk& desk) { return std::pair(desk.scenes(), Unheard(desk)); },
+      [call, old_will_do](const auto& snapshot) {
+        const auto& [scenes, unheard] = snapshot;
         const auto found = std::ranges::find(scenes, call.text("name"), &routing::ListedScene::name);
+        if (found == scenes.end() && unheard.refuse(call)) return;
         if (found == scenes.end())
           return call.refuse(404, fmt::format("there is no scene named \"{:.64}\"", call.text("name")));
         if (found->unheard.empty() || old_will_do) return call.answer(view_of(*found));
@@ -148,11 +184,12 @@ void get_scene(Service& service, const Call& call) {
 
 void get_armed(Service& service, const Call& call) {
   service.ask_leader(
-      call, [](Desk& desk) { return std::pair(desk.show_time(), desk.armed()); },
+      call, [](Desk& desk) { return std::tuple(desk.show_time(), desk.armed(), Unheard(desk)); },
       [call](const auto& snapshot) {
+        const auto& [time, changes, unheard] = snapshot;
         Json views = Json::array();
-        for (const routing::ArmedChange& change : snapshot.second) views.push_back(view_of(change));
-        call.answer({{"time", json_of(snapshot.first)}, {"changes", std::move(views)}});
+        for (const routing::ArmedChange& change : changes) views.push_back(view_of(change));
+        unheard.answer(call, {{"time", json_of(time)}, {"changes", std::move(views)}}, changes.empty());
       });
 }
 
@@ -175,14 +212,17 @@ void get_export(Service& service, const Call& call) {
     live.foreign_routes.clear();
     std::string doubts;
     for (const routing::ListedDevice& device : devices) {
-      for (const routing::ListedRoute& route : device.routes) {
+      for (const routing::ListedRoute& route : device.live ? *device.live : device.routes) {
         if (route.route.stream.dialect) {
           live.foreign_routes.push_back({route.stream, {device.node, route.route}});
         } else {
           live.routes.push_back({device.node, route.route});
         }
       }
-      if (device.reconciled || live.nodes[device.node].outputs == 0) continue;
+      if (device.live)
+        doubts += fmt::format("# {} had changes pending: these are the routes it played.\n", device.name);
+      const bool is_known = device.reconciled && (device.live || !device.has_pending_routes);
+      if (is_known || live.nodes[device.node].outputs == 0) continue;
       doubts += fmt::format("# {} had not confirmed its routes, so they may be stale.\n", device.name);
       if (call.text("unconfirmed") == "true") continue;
       return call.refuse(409, device.name +

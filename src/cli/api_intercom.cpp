@@ -152,8 +152,8 @@ void ApiIntercom::work(const std::stop_token& stop) {
 }
 
 Outcome ApiIntercom::try_each_controller(Call& call, Lines& lines) const {
-  http::Request request =
-      call.ahead ? http::Request{"GET", "/api/v1/armed"} : http_of(call.request, call.tried ? kNoWait : kFirstWait);
+  http::Request request = call.ahead ? http::Request{"GET", "/api/v1/armed?unconfirmed=true"}
+                                     : http_of(call.request, call.tried ? kNoWait : kFirstWait);
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
   for (std::size_t line = 0; line < lines.size(); ++line) {
     const Result<http::Response> response = lines[line].send(request, kPatience);

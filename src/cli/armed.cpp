@@ -38,14 +38,14 @@ void print_changes(const Json& answer) {
     std::ranges::replace(time, 'T', ' ');
     rows.push_back({text(change["id"]), time, text(change["who"]), text(change["what"]), state_of(change)});
   }
-  if (rows.empty()) fmt::print("Nothing is armed.\n");
+  if (rows.empty() && !answer.contains("unheard")) fmt::print("Nothing is armed.\n");
   print_table({"REQUEST", "SHOW TIME", "WHO", "WHAT", "STATE"}, "<<<<<", rows);
 }
 
 Action declare_list(CLI::App& options) {
   auto arguments = std::make_shared<Arguments>();
   arguments->client.declare(options);
-  return [arguments] { return arguments->client.list("/api/v1/armed", print_changes); };
+  return [arguments] { return arguments->client.list("/api/v1/armed?unconfirmed=true", print_changes); };
 }
 
 Action declare_withdraw(CLI::App& options) {

@@ -192,6 +192,10 @@ Result<Json> ControllerClient::post(const std::string& target, const Json& body)
 Result<Exit> ControllerClient::list(const std::string& target, void (*print)(const Json&)) {
   return get(target).map([&](const Json& answer) {
     remote_.json ? fmt::print("{}\n", answer.dump(2)) : print(answer);
+    if (const Json unheard = answer.value("unheard", Json::array()); !unheard.empty() && !remote_.json) {
+      fmt::print("This list may be incomplete: {}{} been heard.\n", unheard.front().get<std::string>(),
+                 unheard.size() == 1 ? " has not" : " and others have not");
+    }
     return Exit::ok;
   });
 }
@@ -260,7 +264,7 @@ std::string ControllerClient::time_of_first_try() {
     return answer.is_object() ? answer : Json::object();
   };
   // The receivers' tables outlive the log.
-  Json armed = ask("/api/v1/armed");
+  Json armed = ask("/api/v1/armed?unconfirmed=true");
   for (Json& change : armed["changes"]) {
     if (change.is_object() && change["id"] == id_ && change["at"].is_string()) return change["at"];
   }

@@ -59,7 +59,7 @@ Action declare_list(CLI::App& options) {
   options.add_option("NAME", arguments->name, "Show this scene's routes");
   arguments->client.declare(options);
   return [arguments] {
-    if (arguments->name.empty()) return arguments->client.list("/api/v1/scenes", print_scenes);
+    if (arguments->name.empty()) return arguments->client.list("/api/v1/scenes?unconfirmed=true", print_scenes);
     return arguments->client.list(arguments->path(), [](const Json& scene) { print_routes(scene["routes"]); });
   };
 }

@@ -14,6 +14,7 @@ constexpr Duration kLongestDoubt = 10s;
 /// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
 bool may_have_other_share(const Station& station, const std::string& scene, bool store_is_old) {
   const Ledger& ledger = station.ledger;
+  store_is_old |= ledger.may_be_old();
   if (station.reconciled() || ledger.device().outputs == 0 || (ledger.is_in_service() && !store_is_old)) return false;
   return std::ranges::none_of(ledger.queued(), [&](const Operation& it) {
     const auto* save = std::get_if<SaveShare>(&it.deed);

@@ -55,6 +55,10 @@ struct ListedDevice {
   Version held = 0;               ///< of the table that the receiver last said it has, once it is reconciled
   /// What the receiver last said it plays, while `routes` includes edits that it has not been given.
   std::optional<std::vector<media::Route>> plays_instead{};
+  bool may_have_more = false;       ///< it has not been heard, and nothing shows that the store has all that it holds
+  bool is_in_doubt = false;         ///< it has not been heard, and the store is known to be old
+  bool has_pending_routes = false;  ///< `routes` differs from what it plays, by requests that are not through yet
+  std::optional<std::vector<ListedRoute>> live{};  ///< what it plays meanwhile, if that is known
 };
 
 struct ListedScene {

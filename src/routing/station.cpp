@@ -38,6 +38,7 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived, LocalTi
   if (news == Session::News::new_life) {
     confirming_ = ledger.touch();
     fetched_.clear();
+    plays_confirmed_ = false;
   }
 
   const Status& latest = *session.status();
@@ -47,6 +48,8 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived, LocalTi
   ledger.note_held(latest.table, std::move(playing));
   ledger.note_fired(latest.fired);
   news_ |= std::exchange(last_table_, latest.table) != latest.table;
+  plays_confirmed_ |=
+      latest.confirmed && !latest.switches.empty() && latest.switches.back().version == latest.table.version;
   const Serial last_switch = latest.switches.empty() ? 0 : latest.switches.back().serial;
   news_ |= std::exchange(last_switch_, last_switch) != last_switch || news == Session::News::new_life;
   return news;
@@ -313,9 +316,29 @@ ListedRoute Station::list(const Feed& feed, LocalTime now) const {
                 fmt::format("{} is not arriving on {}", source.name, missing_legs(playing->arriving)));
 }
 
+void Station::list_live(const Feeds& outlook, ListedDevice& listed, LocalTime now) const {
+  const std::vector<Playing>& playing = session.status()->playing;
+  const auto is_under_way = [&](const Awaited& it) {
+    const Cue* cue = ledger.table().cue(it.ticket.request);
+    return !it.change.cleared.empty() && !(cue && cue->scheduled && outlook == ledger.table().feeds);
+  };
+  listed.has_pending_routes = !std::ranges::equal(playing, outlook, {}, &Playing::feed) &&
+                              (listed.has_queue || std::ranges::any_of(ledger.awaited(), is_under_way));
+  // An apply may have removed or narrowed what it still plays.
+  const auto fits = [&](const Playing& it) {
+    const StreamId stream = it.feed.stream;
+    return plant_.knows(stream) && !plant_.stream(stream).removed && check_fit(it.feed, ledger.device(), plant_);
+  };
+  if (!listed.has_pending_routes || !plays_confirmed_ || !session.reachable(now) || !std::ranges::all_of(playing, fits))
+    return;
+  listed.live.emplace();
+  for (const Playing& each : playing) listed.live->push_back(list(each.feed, now));
+}
+
 ListedDevice Station::list(LocalTime now) const {
   ListedDevice listed{ledger.device().node, ledger.device().name, reconciled(), ledger.id().version};
-  for (const Feed& feed : ledger.outlook(session.device_time(now)).feeds) listed.routes.push_back(list(feed, now));
+  const Feeds outlook = ledger.outlook(session.device_time(now)).feeds;
+  for (const Feed& feed : outlook) listed.routes.push_back(list(feed, now));
   listed.same_routes_since = ledger.oldest_with_same_routes();
   listed.has_queue = !ledger.queued().empty();
   for (const Leg leg : kLegs) listed.reachable[leg] = session.reachable(leg, now);
@@ -323,7 +346,11 @@ ListedDevice Station::list(LocalTime now) const {
     listed.health = session.status()->health;
     listed.health_age = session.status_age(now);
   }
+  listed.is_in_doubt = is_in_doubt();
+  listed.may_have_more =
+      listed.is_in_doubt || (!listed.reconciled && ledger.device().outputs > 0 && !ledger.is_in_service());
   if (!listed.reconciled) return listed;
+  list_live(outlook, listed, now);
   listed.held = session.status()->table.version;
   if (!listed.has_queue && listed.held >= listed.same_routes_since) return listed;
   listed.plays_instead.emplace();

@@ -85,6 +85,7 @@ class Station {
   std::string lacks_switch(const Awaited& awaited) const;
   std::string lacks_proof(const Awaited& awaited, const Switch& made) const;
   ListedRoute list(const Feed& feed, LocalTime now) const;
+  void list_live(const Feeds& outlook, ListedDevice& listed, LocalTime now) const;
 
   const Plant& plant_;
   const ShowServer& show_;
@@ -93,8 +94,9 @@ class Station {
   bool news_ = true;
   Serial last_switch_ = 0;
   TableId last_table_;
-  std::vector<Page> fetched_;  ///< of the device's archive. All are, since the store's may be of another history
-  Revision confirming_ = 0;    ///< its commit shows that this controller still led after the device powered up
+  bool plays_confirmed_ = false;  ///< in this life, its outputs have reached a table that was confirmed
+  std::vector<Page> fetched_;     ///< of the device's archive. All are, since the store's may be of another history
+  Revision confirming_ = 0;       ///< its commit shows that this controller still led after the device powered up
 };
 
 /// The positions of those for which Station::is_in_doubt() holds.

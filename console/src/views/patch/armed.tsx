@@ -25,9 +25,9 @@ function Standing({ change: { armed, unconfirmed, withdrawing } }: { change: Arm
 }
 
 export function Armed({ live, changes }: { live: Live; changes: Changes }) {
-  const listed = usePoll<{ time: string | null; changes: ArmedChange[] }>("/armed", 1000, changes.news).value;
+  const listed = usePoll<{ time: string | null; changes: ArmedChange[]; unheard?: string[] }>("/armed?unconfirmed=true", 1000, changes.news).value;
   const [chosen, setChosen] = useState<string | null>(null);
-  if (!listed?.changes.length) return null;
+  if (!listed || (!listed.changes.length && !listed.unheard)) return null;
 
   const withdraw = ({ id, what }: ArmedChange) => {
     setChosen(null);
@@ -40,6 +40,7 @@ export function Armed({ live, changes }: { live: Live; changes: Changes }) {
   return (
     <section class="card" id="armed">
       <h2>Armed</h2>
+      {listed.unheard && <State tone="unknown">Not known for {someOf(listed.unheard)}</State>}
       <fieldset disabled={!!live.forbidden}>
         {listed.changes.map((change) => (
           <div class="scene" key={change.id}>

@@ -13,7 +13,8 @@ interface Scene {
 type Verb = "Recall" | "Delete" | "Replace" | "Save";
 
 export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
-  const scenes = usePoll<{ scenes: Scene[] }>("/scenes", 5000, changes.news).value?.scenes ?? [];
+  const listed = usePoll<{ scenes: Scene[]; unheard?: string[] }>("/scenes?unconfirmed=true", 5000, changes.news).value;
+  const scenes = listed?.scenes ?? [];
   const [name, setName] = useState("");
   const [armed, setArmed] = useState<[Verb, string] | null>(null);
 
@@ -48,6 +49,7 @@ export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
 
   return (
     <fieldset disabled={!!live.forbidden}>
+      {listed?.unheard && <small>There may be more, on {counted(listed.unheard.length, "receiver")} not yet heard.</small>}
       {scenes.map((scene) => (
         <div class="scene" key={scene.name}>
           <div>

@@ -1,0 +1,61 @@
+"""What the lists and the export say of a receiver that cannot be heard."""
+
+import contextlib
+import http.client
+import tomllib
+
+import pytest
+from live import eventually
+from patching import add, patchable
+
+pytestmark = pytest.mark.rig
+
+
+def fault(plant, *words):
+    assert plant.ask("fault", *words).returncode == 0
+
+
+def test_after_a_lost_store_no_list_denies_what_an_unheard_receiver_has(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        api.acknowledged(add("keys", "wedge-1"))
+        assert api.send("PUT", "/scenes/one?wait_ms=10000", {"receivers": ["wedge-1"]}).status == 200
+        plant.ask("route", "add", "vocal", "wedge-1:5", "--id", "later", "--at", "+600s", "--wait", 0)
+        eventually(lambda: [change["armed"] for change in api.get("/armed")["changes"]] == [["wedge-1"]])
+        fault(plant, "power-off", "node=wedge-1")
+        fault(plant, "power-off", "node=control", "for=300ms", "disk=empty")
+
+        def has_heard_the_others():
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                status = api.send("GET", "/status").json
+                unheard = [each["name"] for each in status.get("devices", []) if not each["reconciled"]]
+                return status.get("show_confirmed") and unheard == ["wedge-1"]
+
+        eventually(has_heard_the_others)
+        for path in ("/scenes", "/scenes/one", "/armed", "/routes?receiver=wedge-1"):
+            assert api.send("GET", path).status == 503, path
+        for path in ("/scenes?unconfirmed=true", "/armed?unconfirmed=true", "/routes"):
+            assert api.get(path)["unheard"] == ["wedge-1"]
+        assert api.get("/routes?receiver=wedge-2") == {"routes": []}
+        assert "wedge-1 has not been heard" in plant.ask("armed", "list").stdout
+
+        fault(plant, "power-on", "node=wedge-1")
+        eventually(api.is_settled)
+        assert api.get("/scenes") == {"scenes": [{"name": "one", "receivers": 1, "routes": 1}]}
+
+
+def test_the_export_never_passes_a_pending_route_for_the_live_one(tmp_path):
+    def on_the_wedge(answer):
+        return [each["stream"] for each in tomllib.loads(answer.body.decode())["route"] if each["to"] == "wedge-1"]
+
+    with patchable(tmp_path) as (plant, api):
+        api.acknowledged(add("keys", "wedge-1"))
+        fault(plant, "cut", "node=wedge-1", "traffic=control")
+        assert api.patch(add("main", "wedge-1"), wait_ms=0).status == 202
+
+        def is_refused():
+            answer = api.send("GET", "/export")
+            assert answer.status == 409 or on_the_wedge(answer) == ["keys"]
+            return answer.status == 409
+
+        eventually(is_refused)
+        assert b"wedge-1 had not confirmed" in api.send("GET", "/export?unconfirmed=true").body
