@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace corvane::timing {
 namespace {
@@ -25,6 +26,14 @@ enum class Tag : std::uint64_t {
 };
 constexpr std::size_t kTagSize = 6;
 
+/// With its padding, as an earlier build writes it and as a later one does. No other layout may have these sizes.
+constexpr std::size_t kFirstClaimSize = 174;
+constexpr std::size_t kLongerFirstClaimSize = 190;
+
+/// An earlier build's declaration never lapses, so it may be of any age. It can add voters, and begins none.
+constexpr std::uint16_t kOldestAgeMs = 0xffff;
+
+/// In the first layout the venue's place is the upper half of the acceptances, so it must be zero.
 void reading_fields(auto& field, auto& reading) {
   field(reading.life, reading.oscillator, reading.venue, reading.round_trip.acceptances,
         reading.round_trip.shortest_ns);
@@ -44,18 +53,37 @@ void flag_fields(ByteReader& in, auto&... flags) {
   ((flags = (bits >> --left & 1) != 0), ...);
 }
 
-void claim_fields(auto& field, auto& claim) {
+void wide_field(ByteWriter& out, float value) { out(double{value}); }
+
+void wide_field(ByteReader& in, float& value) {
+  double wide = 0;
+  in(wide);
+  value = wide >= 0 && wide < square(kUnknownNs) ? static_cast<float>(wide) : -1;
+}
+
+void claim_fields(auto& field, auto& claim, Layout layout) {
   auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader,
          predecessor, released, failing, is_guess, has_every_switch, replaced_seats, pulsed_at] = claim.reign;
-  flag_fields(field, is_guess, has_every_switch, backed, held, provisional, released, failing);
-  field(id, office, seniority, rivals_end, support, voter_list, pledger_list);
+  if (layout == Layout::present)
+    flag_fields(field, is_guess, has_every_switch, backed, held, provisional, released, failing);
+  field(id, office);
+  if (layout == Layout::first) field(backed, held, provisional);
+  field(seniority, rivals_end, support, voter_list, pledger_list);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
-  field(predecessor, replaced_seats);
+  if (layout == Layout::present) field(predecessor, replaced_seats);
   field(claim.pulse, claim.steps_removed, claim.cost);
   auto& [timeline, error, heard_at, confirmed_at, pull_ppb] = claim.estimate;
   field(timeline.anchor, timeline.reading, timeline.rate, heard_at, confirmed_at);
-  field(error.inherited, error.doubt, error.dispute, error.offset_variance, error.rate_variance, error.reach);
-  field(error.surprise, error.as_of, error.linked_at, error.steered, pull_ppb);
+  field(error.inherited, error.doubt, error.dispute);
+  for (auto* variance : {&error.offset_variance, &error.rate_variance})
+    layout == Layout::present ? field(*variance) : wide_field(field, *variance);
+  field(error.reach, error.surprise, error.as_of, error.linked_at, error.steered, pull_ppb);
+}
+
+/// What a later build adds to a claim in the first layout.
+void later_fields(auto& field, auto& reign, auto& venue, auto& declaration_age_ms) {
+  flag_fields(field, reign.is_guess, reign.has_every_switch, reign.released, reign.failing);
+  field(reign.predecessor, reign.replaced_seats, venue, declaration_age_ms);
 }
 
 /// An earlier build's course ends before these.
@@ -115,14 +143,26 @@ bool is_sane(const Course& course) {
          in_range(course.time.anchor, ShowTime{course.time.reading.ns / 2});
 }
 
-bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
+bool read_claim(ByteReader& in, Extensions& into, std::uint16_t& declaration_age_ms) {
+  const std::size_t size = in.rest().size();
+  into.layout = size == kFirstClaimSize || size == kLongerFirstClaimSize ? Layout::first : Layout::present;
+  claim_fields(in, into.claim.emplace(), into.layout);
+  if (into.layout == Layout::first) {
+    if (!into.reading) return false;
+    into.reading->knows_only_first_layout = size == kFirstClaimSize;
+    if (size != kFirstClaimSize) later_fields(in, into.claim->reign, into.reading->venue, declaration_age_ms);
+  }
+  return is_sane(*into.claim);
+}
+
+bool parse_ours(Tag tag, ByteReader& in, Extensions& into, std::uint16_t& declaration_age_ms) {
+  const Layout layout = into.layout;
   switch (tag) {
     case Tag::reading:
       reading_fields(in, into.reading.emplace());
       return in_range(into.reading->oscillator);
     case Tag::claim:
-      claim_fields(in, into.claim.emplace());
-      return is_sane(*into.claim);
+      return read_claim(in, into, declaration_age_ms);
     case Tag::course:
       course_fields(in, into.course.emplace());
       if (const Bytes rest = in.rest(); rest.size() > 1) {
@@ -167,13 +207,18 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
       return in_range(into.answer->asked_at);
     case Tag::ballot: {
       BallotView& ballot = into.ballot.emplace();
-      in(ballot.reign, ballot.pulse, ballot.has_device, ballot.released, ballot.first);
+      in(ballot.reign, ballot.pulse, ballot.has_device);
+      if (layout == Layout::present) in(ballot.released);
+      in(ballot.first);
       ballot.bits = in.rest();
       return in_range(ballot.pulse);
     }
     case Tag::declaration: {
       DeclarationView& declaration = into.declaration.emplace();
-      in(declaration.serial, declaration.age_ms, declaration.first);
+      declaration.age_ms = declaration_age_ms;
+      in(declaration.serial);
+      if (layout == Layout::present) in(declaration.age_ms);
+      in(declaration.first);
       declaration.bits = in.rest();
       return true;
     }
@@ -188,16 +233,31 @@ void write_ours(ByteWriter& out, Tag tag, auto fill) {
   });
 }
 
+std::uint16_t age_ms_of(const Declaration& declaration, LocalTime now) {
+  return static_cast<std::uint16_t>(std::clamp<std::int64_t>((now - declaration.renewed_at) / 1ms, 0, kOldestAgeMs));
+}
+
+void write_declaration(ByteWriter& out, const Declaration& declaration, LocalTime now, Layout layout) {
+  if (declaration.serial == 0) return;
+  write_ours(out, Tag::declaration, [&] {
+    out(declaration.serial);
+    if (layout == Layout::present) out(age_ms_of(declaration, now));
+    out(static_cast<std::uint16_t>(declaration.on.first()));
+    out.append(declaration.on.bits());
+  });
+}
+
 }  // namespace
 
 bool parse_extensions(Bytes tlvs, Extensions& into) {
+  std::uint16_t declaration_age_ms = kOldestAgeMs;
   while (const auto tlv = wire::ptp::next_tlv(tlvs)) {
     if (tlv->type == TlvType::path_trace) into.path_trace = tlv->value;
     if (tlv->type != TlvType::organization_extension) continue;
     ByteReader in(tlv->value);
     Tag tag{};
     in.sized<kTagSize>(tag);
-    if (!parse_ours(tag, in, into) || !in.ok()) return false;
+    if (!parse_ours(tag, in, into, declaration_age_ms) || !in.ok()) return false;
   }
   return true;
 }
@@ -207,7 +267,19 @@ void write(ByteWriter& out, const Reading& reading) {
 }
 
 void write(ByteWriter& out, const Claim& claim) {
-  write_ours(out, Tag::claim, [&] { claim_fields(out, claim); });
+  write_ours(out, Tag::claim, [&] { claim_fields(out, claim, Layout::present); });
+}
+
+void write_in_first_layout(ByteWriter& out, Reading reading, const Claim& claim, const Declaration& declaration,
+                           LocalTime now) {
+  const std::uint16_t venue = std::exchange(reading.venue, 0);
+  write(out, reading);
+  write_ours(out, Tag::claim, [&] {
+    const std::uint16_t age_ms = declaration.serial == 0 ? 0 : age_ms_of(declaration, now);
+    claim_fields(out, claim, Layout::first);
+    later_fields(out, claim.reign, venue, age_ms);
+  });
+  write_declaration(out, declaration, now, Layout::first);
 }
 
 void write(ByteWriter& out, const Course& course) {
@@ -239,22 +311,19 @@ void write(ByteWriter& out, const Answer& answer) {
   write_ours(out, Tag::answer, [&] { out(answer.life, answer.asked_at); });
 }
 
-void write(ByteWriter& out, const Ballot& ballot) {
+void write(ByteWriter& out, const Ballot& ballot, Layout layout) {
   if (ballot.voters.bits().empty() && !ballot.has_device && !ballot.released) return;
   write_ours(out, Tag::ballot, [&] {
     const Pulse pulse = ballot.voters.bits().empty() ? Pulse{} : ballot.pulse;
-    out(ballot.reign, pulse, ballot.has_device, ballot.released, static_cast<std::uint16_t>(ballot.voters.first()));
+    out(ballot.reign, pulse, ballot.has_device);
+    if (layout == Layout::present) out(ballot.released);
+    out(static_cast<std::uint16_t>(ballot.voters.first()));
     out.append(ballot.voters.bits());
   });
 }
 
 void write(ByteWriter& out, const Declaration& declaration, LocalTime now) {
-  if (declaration.serial == 0) return;
-  const auto age_ms = std::clamp<std::int64_t>((now - declaration.renewed_at) / 1ms, 0, 0xffff);
-  write_ours(out, Tag::declaration, [&] {
-    out(declaration.serial, static_cast<std::uint16_t>(age_ms), static_cast<std::uint16_t>(declaration.on.first()));
-    out.append(declaration.on.bits());
-  });
+  write_declaration(out, declaration, now, Layout::present);
 }
 
 void write(ByteWriter& out, const wire::ptp::TimeProperties& serving) {

@@ -14,12 +14,16 @@ namespace corvane::timing {
 /// Tells one power-up of a clock from another.
 using Life = std::uint64_t;
 
+/// Four TLVs have had two layouts under the same subtypes. The length of a message's claim says which it has.
+enum class Layout : std::uint8_t { first, present };
+
 /// The sender's oscillator: at the event that a Follow_Up or a Delay_Resp reports, else at the time of writing.
 struct Reading {
   Life life = 0;
   PeerTime oscillator;
-  RoundTrip round_trip;     ///< to the one addressed
-  std::uint16_t venue = 0;  ///< where that round trip was measured: see short_venue()
+  RoundTrip round_trip;                  ///< to the one addressed
+  std::uint16_t venue = 0;               ///< where that round trip was measured: see short_venue()
+  bool knows_only_first_layout = false;  ///< its sender does. Only a message with a claim shows that
 };
 
 inline std::uint16_t short_venue(const Profile& profile) { return static_cast<std::uint16_t>(profile.venue); }
@@ -58,6 +62,7 @@ struct StockVote {
 
 /// What one message carried. A stock clock's has none of it, but for a path trace.
 struct Extensions {
+  Layout layout = Layout::present;
   std::optional<Reading> reading;
   std::optional<Claim> claim;
   std::optional<Course> course;
@@ -86,12 +91,17 @@ void write(ByteWriter& out, const Course& course);
 void write(ByteWriter& out, const Echo& echo);
 void write(ByteWriter& out, const Answer& answer);
 void write(ByteWriter& out, const StampQuality& stamps);
-void write(ByteWriter& out, const Ballot& ballot);
+void write(ByteWriter& out, const Ballot& ballot, Layout layout = Layout::present);
 void write(ByteWriter& out, const Declaration& declaration, LocalTime now);
 void write(ByteWriter& out, const SeatTable& table);
 void write(ByteWriter& out, const StockVote& vote);
 void write(ByteWriter& out, const PathTrace& path);
 void write(ByteWriter& out, const wire::ptp::TimeProperties& serving);
+
+/// A reading, a claim and a declaration in the first layout. What that has no place for comes at the end of the claim,
+/// where an earlier build does not look.
+void write_in_first_layout(ByteWriter& out, Reading reading, const Claim& claim, const Declaration& declaration,
+                           LocalTime now);
 
 /// What a claim leaves out about the lengthened links on its path, if there are any. It follows that claim.
 void write_detours(ByteWriter& out, const Uncertainty& error);

@@ -109,6 +109,7 @@ void Port::reconfigure() {
 News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ipv4 from, LocalTime arrived) {
   if (state_ == PortState::disabled || std::chrono::abs(message.corrected_by()) > kLongestCorrection) return {};
   const bool ours = said.reading && said.claim;
+  if (ours && said.reading->knows_only_first_layout) voice_.note_earlier_build(id_, arrived);
   const bool announce = message.type == ptp::Type::announce;
   const bool stock = announce && !ours && settings_.profile.election == ElectionKind::stock;
 

@@ -4,6 +4,8 @@ namespace corvane::timing {
 
 namespace ptp = wire::ptp;
 
+constexpr std::size_t kLongestSignature = 10 + 16 * kMostKeys;
+
 // A stock boundary clock drops the path trace and the pulse's age. If a host passed another clock's identity from one
 // network to the other, a dead leader's dataset would circle through red and blue until stepsRemoved reached 255.
 // So where stock clocks are followed, a host is an ordinary clock on each network: it announces itself or nothing.
@@ -63,7 +65,7 @@ void Voice::delay_req(PortId port, std::uint16_t sequence, LocalTime now, const 
   const ptp::Message request = message(ptp::Type::delay_req, port, sequence);
   ByteWriter out = begin(request);
   write_stance(out, port, now, round_trip);
-  write(out, stance_.ballot);
+  write_ballot(out, layout(port, now));
   if (echo) write(out, *echo);
   write_seats(out, false, now);
   send(out, request);
@@ -77,7 +79,8 @@ void Voice::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, 
   response.timestamp = served(arrived);
   response.target = request.source;
   ByteWriter out = begin(response);
-  write(out, Reading{life(port), {arrived.ns}, round_trip, short_venue(settings_.profile)});
+  const std::uint16_t venue = asked && asked->knows_only_first_layout ? 0 : short_venue(settings_.profile);
+  write(out, Reading{life(port), {arrived.ns}, round_trip, venue});
   if (asked) write(out, Answer{asked->life, {asked->oscillator.ns}});
   send(out, response, response.flags != 0 ? to : ptp::kGroup);
 }
@@ -87,7 +90,7 @@ void Voice::signal(PortId port, std::uint16_t sequence, LocalTime now) {
   signal.target = ptp::kEveryPort;
   ByteWriter out = begin(signal);
   write_stance(out, port, now, {});
-  write(out, stance_.ballot);
+  write_ballot(out, layout(port, now));
   write(out, stamps_[port]);
   write_seats(out, false, now);
   send(out, signal);
@@ -125,7 +128,7 @@ void Voice::prove(PortId port, const ptp::Message& challenge, const Reading& ask
   proof.target = challenge.source;
   ByteWriter out = begin(proof);
   write_stance(out, port, now, {});
-  write(out, stance_.ballot);
+  write_ballot(out, layout(port, now));
   write(out, Answer{asked.life, {asked.oscillator.ns}});
   write(out, stamps_[port]);
   write_seats(out, true, now);
@@ -147,16 +150,32 @@ ByteWriter Voice::begin(const ptp::Message& message) {
   return out;
 }
 
+/// A follower speaks at every pulse, and one that cannot read its master soon speaks as a master itself.
+Layout Voice::layout(PortId port, LocalTime now) const {
+  constexpr Duration kEarlierBuildLasts = 10s;
+  const auto heard = port < earlier_build_heard_.size() ? earlier_build_heard_[port] : std::nullopt;
+  return heard && now - *heard < kEarlierBuildLasts ? Layout::first : Layout::present;
+}
+
 void Voice::write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip round_trip) const {
   write(out, stance_.path);
-  write(out, Reading{life(port), {now.ns}, round_trip, short_venue(settings_.profile)});
+  const Reading reading{life(port), {now.ns}, round_trip, short_venue(settings_.profile)};
+  if (layout(port, now) == Layout::first)
+    return write_in_first_layout(out, reading, stance_.claim, stance_.declaration, now);
+  write(out, reading);
   write(out, stance_.claim);
   write(out, stance_.declaration, now);
 }
 
+/// The first layout is longer, and has no room for the very longest ballot at the end of the very longest path.
+void Voice::write_ballot(ByteWriter& out, Layout layout) const {
+  constexpr std::size_t kHeadAndEcho = 30 + 50;
+  const std::size_t rest = kHeadAndEcho + stance_.ballot.voters.bits().size() + kLongestSignature;
+  if (layout == Layout::present || out.written().size() + rest <= buffer_.size()) write(out, stance_.ballot, layout);
+}
+
 /// Only a ballot of thousands of devices, at the end of a very long path, leaves no room.
 void Voice::write_seats(ByteWriter& out, bool always, LocalTime now) const {
-  constexpr std::size_t kLongestSignature = 10 + 16 * kMostKeys;
   if (!stance_.seats || !(always || stance_.seats->has_news(now))) return;
   if (out.written().size() + kLongestSeatTable + kLongestSignature <= buffer_.size())
     write(out, stance_.seats->table());

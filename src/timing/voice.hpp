@@ -64,6 +64,9 @@ class Voice {
   /// Of each port. The far end's bound must allow for them too.
   StampQuality& stamps(PortId port) { return stamps_[port]; }
 
+  /// For a while this port then speaks in the first layout, which later builds read too.
+  void note_earlier_build(PortId port, LocalTime heard) { earlier_build_heard_[port] = heard; }
+
   void announce(PortId port, std::uint16_t sequence, const AnnouncedLeader& leader, LocalTime now);
 
   /// All that an Announce would tell our own clocks, in a Signaling, which stock clocks ignore.
@@ -92,7 +95,9 @@ class Voice {
  private:
   wire::ptp::Message message(wire::ptp::Type type, PortId port, std::uint16_t sequence) const;
   ByteWriter begin(const wire::ptp::Message& message);
+  Layout layout(PortId port, LocalTime now) const;
   void write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip round_trip) const;
+  void write_ballot(ByteWriter& out, Layout layout) const;
   void write_seats(ByteWriter& out, bool always, LocalTime now) const;
   void send(ByteWriter& out, const wire::ptp::Message& message, wire::Ipv4 to = wire::ptp::kGroup);
   ShowTime served(LocalTime time) const { return claim().estimate.timeline.show_time(time); }
@@ -102,6 +107,7 @@ class Voice {
   Stance stance_;
   Transmitter& transmitter_;
   std::vector<StampQuality> stamps_ = std::vector<StampQuality>(settings_.ports.size());
+  std::vector<std::optional<LocalTime>> earlier_build_heard_{settings_.ports.size()};
   std::vector<Key> keys_;
   std::optional<Dataset> candidacy_;
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer_{};
