@@ -48,7 +48,11 @@ void PortBank::reserve(std::size_t frames) {
 void PortBank::send(PortId port, Bytes frame, platform::StampTag tag) {
   const bool passed_on = receiving_ != nullptr && receiving_->is(frame);
   const TrueTime ready = passed_on ? receiving_->ready : own_at_;
-  outputs_[port].offer(passed_on ? receiving_->fan_out.share() : backplane_.frames.copy(frame), ready, tag);
+  if (passed_on && receiving_->is_timing && tag == platform::kNoStamp) [[unlikely]] {
+    outputs_[port].offer_at_own_time(receiving_->fan_out.share(), ready);
+  } else {
+    outputs_[port].offer(passed_on ? receiving_->fan_out.share() : backplane_.frames.copy(frame), ready, tag);
+  }
   next_out_[port] = std::min(next_out_[port], ready);
 }
 
@@ -109,8 +113,9 @@ void PortBank::deliver_news(platform::Node& node, TrueTime now) {
   const Bytes bytes = arrival.frame.outline();
   if (arrivals_ && arrival.frame.is_media()) arrivals_->note(port, bytes);
   const TrueTime ready = arrival.at + kForwardingTime;
+  const bool is_timing = arrival.frame.traffic() == wire::Traffic::timing;
   Receiving receiving{FanOut(std::move(arrival.frame)), bytes,
-                      ready < missed_ ? ready : std::max(ready, passed_on_from_)};
+                      ready < missed_ || is_timing ? ready : std::max(ready, passed_on_from_), is_timing};
   receiving_ = &receiving;
   node.on_frame(port, bytes, arrived);
   receiving_ = nullptr;

@@ -44,7 +44,7 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   void stamp_departure(const DepartureStamp& stamp) { stamps_.push(DepartureStamp(stamp)); }
 
   /// From here on, a frame that the node passes on is offered no earlier than `passed_on`, and one of its own at `own`.
-  /// But one that arrived before `missed` keeps its own time: see kMissedItsMoment.
+  /// But one that arrived before `missed` keeps its own time: see kMissedItsMoment. So does a PTP message.
   void offer_from(TrueTime passed_on, TrueTime own, TrueTime missed = {}) {
     passed_on_from_ = passed_on;
     own_at_ = own;
@@ -80,6 +80,7 @@ class PortBank final : public platform::Ports, public DiscardCounter {
     FanOut fan_out;
     Bytes bytes;
     TrueTime ready;  ///< to be passed on
+    bool is_timing;
 
     bool is(Bytes other) const { return other.data() == bytes.data() && other.size() == bytes.size(); }
   };

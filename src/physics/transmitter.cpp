@@ -115,7 +115,7 @@ void Transmitter::leave_queue(TrueTime undisturbed_until) {
 
 void Transmitter::leave(Offer&& offer, TrueTime start) {
   if (offer.tag != 0 && !kernel_stamps_) stamps_.push({start, port_, std::exchange(offer.tag, 0)});
-  cable_.send(std::move(offer.frame), start, offer.tag);
+  cable_.send(std::move(offer.frame), start - Duration{offer.lag_ns}, offer.tag);
 }
 
 void Transmitter::set_carrier(bool up) {

@@ -31,11 +31,19 @@ class alignas(64) Transmitter {
 
   void reserve(std::size_t frames);
 
-  void offer(Frame&& frame, TrueTime ready, std::uint32_t tag) {
+  void offer(Frame&& frame, TrueTime ready, std::uint32_t tag, std::uint32_t lag_ns = 0) {
     if (offers_.empty()) burst_ = {};
     burst_.bytes += wire::stored_size(frame.size());
     burst_.most_urgent = std::min(burst_.most_urgent, class_of(frame));
-    offers_.push({ready, std::move(frame), tag});
+    offers_.push({ready, std::move(frame), tag, lag_ns});
+  }
+
+  /// For a PTP message that is passed on with no correction, and so must be held up by the model alone. If a real-time
+  /// world has played this queue beyond `ready`, it waits as long as it would now, counted from `ready`.
+  void offer_at_own_time(Frame&& frame, TrueTime ready) {
+    const Duration lag = played_to_ - ready;
+    if (lag <= 0ns || lag > 1s) return offer(std::move(frame), ready, 0);
+    offer(std::move(frame), played_to_, 0, static_cast<std::uint32_t>(lag.count()));
   }
 
   /// Sends off every frame that starts to leave by `horizon`, and returns when there will next be work to do.
@@ -60,6 +68,7 @@ class alignas(64) Transmitter {
     TrueTime at;
     Frame frame;
     std::uint32_t tag = 0;
+    std::uint32_t lag_ns = 0;  ///< it goes on the cable this long before it leaves the queue
   };
   /// Its junk takes up the buffer and the line, and the far end never sees it.
   struct Flood {

@@ -32,6 +32,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
     std::vector<LocalTime> arrivals;
     std::vector<LocalTime> departures;
     std::vector<bool> carriers;
+    std::function<void(Bytes)> also;
   };
 
   void power_up(Stamps stamps = Stamps::phy) {
@@ -109,7 +110,10 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
 
   struct Ear final : platform::Node {
     Ear(Heard& notes, Todo& jobs) : heard(notes), todo(jobs) {}
-    void on_frame(PortId, Bytes, LocalTime arrived) override { heard.arrivals.push_back(arrived); }
+    void on_frame(PortId, Bytes frame, LocalTime arrived) override {
+      heard.arrivals.push_back(arrived);
+      if (heard.also) heard.also(frame);
+    }
     void on_departure(PortId, platform::StampTag, LocalTime departed) override { heard.departures.push_back(departed); }
     void on_carrier(PortId, bool up) override { heard.carriers.push_back(up); }
     LocalTime run() override {

@@ -27,6 +27,18 @@ TEST_F(Ports, TimingOvertakesTheQueueButNotTheFrameOnTheLineAndIsStampedAsItLeav
   EXPECT_LE(abs(heard_.departures[0] - sent - kFrameTime), show_.stamp_noise + 8ns);
 }
 
+TEST_F(Ports, TimingThatIsPassedOnAtALateTurnIsHeldUpByTheQueueAlone) {
+  heard_.also = [this](Bytes frame) { chassis_->ports().send(0, frame, platform::kNoStamp); };
+  for (const Duration late : {1ms, 3ms}) {
+    stream(5);
+    const TrueTime in = chassis_->receive(0, frame_of(99, Traffic::timing), now_ - late - 100us);
+    run_for(1ms);
+    ASSERT_EQ(carried_.back().sequence(), 99);
+    EXPECT_GT(carried_.back().arrives, in + kPropagation);
+    EXPECT_LE(carried_.back().arrives, in + kPropagation + kFrameTime + 1us);
+  }
+}
+
 TEST_F(Ports, StampsHaveTicksAndTheShowsNoiseHoweverLateTheyAreRead) {
   const LocalTime origin = chassis_->platform().clock.now();
   for (int frame = 0; frame < 500; ++frame) chassis_->receive(0, frame_of(0, Traffic::timing), now_ + frame * 1ms);
