@@ -32,6 +32,9 @@ struct Dossier {
   std::vector<evidence::FileReader> conductors_files() const {
     return roll ? roll->conductors_files() : std::vector{open_in(runs, evidence::conductor_file)};
   }
+  std::vector<evidence::FileReader> first_conductors_files() const {
+    return roll ? roll->first_conductors_files() : conductors_files();
+  }
   std::vector<evidence::FileReader> files_of(const show::Node& node, NodeId id) const {
     if (roll) return roll->files_of(node, id);
     return {open_in(runs, [&](const auto& run) { return evidence::node_file(run, node); })};
@@ -156,6 +159,8 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
     if (!added) return tl::unexpected(added.error());
   }
   for (LostMachine& lost : report.fleet.lost) weigh_lost_evidence(hearing.history, lost);
+  for (evidence::FileReader& file : dossier.first_conductors_files())
+    read_kept_tables(file, hearing.kept_tables, report);
   read_requests(dossier, hearing);
   read_show_times(dossier, hearing);
   work_out_absences(hearing);

@@ -9,6 +9,7 @@
 
 #include "audit/clock_track.hpp"
 #include "audit/history.hpp"
+#include "audit/kept_tables.hpp"
 #include "audit/meetings.hpp"
 #include "audit/report.hpp"
 #include "audit/requests.hpp"
@@ -83,6 +84,7 @@ struct Hearing {
   History history;
   Requests requests{report};
   ShowVersions versions{report};
+  std::map<NodeId, KeptTable> kept_tables;
   ShowTimes show_times;
   std::vector<FirstFile> first_files;
   std::map<NodeId, VersionTimes> running;  ///< of all but controllers. Empty if the run has one show

@@ -60,11 +60,11 @@ Patchwork union_of(const Intent::Stages& stages, TrueTime from, TrueTime until) 
 }  // namespace
 
 Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_(receiver) {
-  Table table;
-  for (const show::Route& route : hearing.show.all_routes()) {
-    if (route.receiver == receiver) table.patch.put(Feed::of(route.media, route.media.stream.id));
-  }
   // The first show's streams are in their original forms.
+  for (const show::Route& route : hearing.show.all_routes()) {
+    if (route.receiver == receiver) file_.put(Feed::of(route.media, route.media.stream.id));
+  }
+  Table table = first_table();
   asked_ = stages_ = {{TrueTime{-kForever}, table.patch}};
   out_of_touch_ = audit::out_of_touch(hearing, receiver);
   unconfirmable_ = out_of_touch_ + store_without_show(hearing);
@@ -82,6 +82,21 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   allow_either_order();
   work_out_stages(std::move(table));
   fit_stages();
+}
+
+/// A run on the disks of an earlier one goes on from their patch and scenes.
+Intent::Table Intent::first_table() const {
+  const auto kept = hearing_.kept_tables.find(receiver_);
+  if (kept == hearing_.kept_tables.end() || kept->second.patches.empty()) return {file_};
+  const auto patch_of = [&](const Feeds& feeds) {
+    Patchwork patch;
+    for (const Feed& feed : feeds) patch.put(hearing_.versions.original_of(feed));
+    return patch;
+  };
+  Table table{patch_of(kept->second.patches.front())};
+  for (const Feeds& armed : kept->second.patches) table.patch += patch_of(armed);
+  for (const auto& [scene, feeds] : kept->second.scenes) table.scenes[scene] = {patch_of(feeds)};
+  return table;
 }
 
 // Without a controller it joins its streams only when it has show time, and has waited for one in vain.
@@ -107,6 +122,7 @@ bool Intent::put_off_joins() {
 
 void Intent::list_requests() {
   std::set<evidence::NameKey> scenes;  // that it has ever been in
+  for (const auto& [scene, share] : first_table().scenes) scenes.insert(scene);
   const auto streams_of = [&](const Request& request) {
     std::vector<StreamId> streams;
     if (!request.edits.contains(receiver_)) return streams;
@@ -302,6 +318,7 @@ void Intent::allow_either_order() {
 
 void Intent::work_out_stages(Table table) {
   ever_ = table;
+  ever_.patch += file_;
   std::set<TrueTime> turns;
   for (const Step& step : steps_) turns.insert({step.may, step.must});
   turns.erase(TrueTime::never());
@@ -607,6 +624,7 @@ Patchwork Intent::during(TrueTime from, TrueTime until) const { return union_of(
 
 Patchwork Intent::stale_at(TrueTime at) const {
   Patchwork all = during({}, at);
+  if (hearing_.kept_tables.contains(receiver_)) all += file_;
   all += fitted(union_of(asked_, {}, at), between(at, at + 1ns));
   if (withdrawn_) all += fitted(*withdrawn_, between({}, at + 1ns));
   // A device that has saved its settings and no table plays the routes of that version's file.

@@ -70,6 +70,7 @@ class Intent {
     Table& operator+=(const Table& other);
   };
 
+  Table first_table() const;
   void list_requests();
   TrueTime earliest_turn(const Request& armed) const;
   void list_losses();
@@ -94,6 +95,7 @@ class Intent {
 
   Hearing& hearing_;
   NodeId receiver_;
+  Patchwork file_;  ///< the routes of the first show
   Spans out_of_touch_;
   Spans unconfirmable_;
   Spans behind_;

@@ -241,6 +241,15 @@ std::vector<evidence::FileReader> RollCall::files_of(const show::Node& node, Nod
   return files;
 }
 
+std::vector<evidence::FileReader> RollCall::first_conductors_files() const {
+  std::vector<evidence::FileReader> files;
+  std::set<show::MachineId> seen;
+  for (const Stay& stay : stays_) {
+    if (seen.insert(stay.log.machine).second) files.push_back(stay.open(evidence::conductor_file(stay.folder)));
+  }
+  return files;
+}
+
 std::vector<evidence::FileReader> RollCall::conductors_files() const {
   std::vector<evidence::FileReader> files;
   for (const Stay& stay : stays_) files.push_back(stay.open(evidence::conductor_file(stay.folder)));

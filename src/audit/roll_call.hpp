@@ -25,6 +25,8 @@ class RollCall {
   /// In order of time, for a machine that came back has several.
   std::vector<evidence::FileReader> files_of(const show::Node& node, NodeId id) const;
   std::vector<evidence::FileReader> conductors_files() const;
+  /// Without those of a machine's later stays, whose disks were written in this very run.
+  std::vector<evidence::FileReader> first_conductors_files() const;
 
  private:
   /// One machine's time in the run, from its start to its end or death.

@@ -61,6 +61,7 @@ inline auto form(Included& r)            { return Form("include", r.receiver); }
 inline auto form(Replied& r)             { return Form("reply", r.request, r.order, r.outcome, r.refusal, r.stamp); }
 inline auto form(Settled& r)             { return Form("settled", r.receiver, r.outcome, r.late); }
 inline auto form(Obeyed& r)              { return Form("obeyed", r.button); }
+inline auto form(Placed& r)              { return Form("place", r.node, r.clock); }
 inline auto form(Answered& r)            { return Form("answered", r.request, r.receiver, r.outcome, r.version); }
 inline auto form(AcknowledgedRoute& r)   { return Form("acknowledged-route", r.output, r.channels, r.stream, r.first_channel,
                                                        r.delay_samples); }
@@ -76,6 +77,9 @@ inline auto form(ShowForm& r)            { return Form("show-form", r.stream, r.
 inline auto form(ShowRoute& r)           { return Form("show-route", r.show, r.receiver, r.output, r.channels, r.stream,
                                                        r.first_channel, r.delay_samples); }
 inline auto form(BootsWith& r)           { return Form("boots-with", r.node, r.kind, r.key); }
+inline auto form(KeptTable& r)           { return Form("kept-table", r.receiver, r.scene, r.armed); }
+inline auto form(KeptRoute& r)           { return Form("kept-route", r.output, r.channels, r.stream, r.first_channel,
+                                                       r.delay_samples); }
 inline auto form(KeysRetired&)           { return Form("keys-retired"); }
 inline auto form(Told& r)                { return Form("told", r.request, r.outcome, r.took); }
 inline auto form(LinkFaultBegan& r)      { return Form("link-fault", r.id, r.link, r.fault.direction, r.fault.traffic.bits,

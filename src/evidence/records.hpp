@@ -180,6 +180,12 @@ struct Obeyed {
   platform::Button button{};
 };
 
+/// A running box has left its place in the show, and then both are zero, or has taken this one after that.
+struct Placed {
+  Uid node = 0;
+  timing::ClockIdentity clock = 0;
+};
+
 /// Routes that start after this record have this latency. Until a life has one, they have the manifest's.
 struct LatencyChanged {
   Duration latency{};
@@ -350,6 +356,21 @@ struct BootsWith {
   NameKey key = 0;  ///< the file's show, or the spare's name
 };
 
+/// A device's disk had a table from an earlier run when this one began. Its KeptRoute records follow.
+struct KeptTable {
+  NodeId receiver = 0;
+  NameKey scene = 0;   ///< or its part of this saved scene
+  bool armed = false;  ///< or what it comes to once another of its armed changes has switched
+};
+
+struct KeptRoute {
+  media::OutputId output = 0;
+  std::uint16_t channels = 0;
+  StreamId stream = 0;
+  std::uint16_t first_channel = 0;
+  std::int32_t delay_samples = 0;
+};
+
 /// The last word that the scenario's crew had on a request.
 struct Told {
   NameKey request = 0;
@@ -395,13 +416,14 @@ struct Sealed {
   std::uint64_t lines = 0;
 };
 
-using Fact = std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters,
-                          timing::ClockStatus, media::Gap, media::RouteStats, RouteStarted, RouteStopped,
-                          routing::TableStatus, LinkFaultBegan, NodeFaultBegan, FaultEnded, Requested, Edited, Included,
-                          Replied, Settled, Told, ReadyTally, Described, ShowNode, ShowStream, ShowRoute, BootsWith,
-                          SampleClockReading, Renumbered, RouteRenumbered, Obeyed, Answered, AcknowledgedRoute,
-                          AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency, ShowMistake,
-                          ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed, AddedVoter>;
+using Fact =
+    std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
+                 media::Gap, media::RouteStats, RouteStarted, RouteStopped, routing::TableStatus, LinkFaultBegan,
+                 NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
+                 ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
+                 Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
+                 ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed,
+                 AddedVoter, Placed, KeptTable, KeptRoute>;
 
 struct Record {
   TrueTime at;

@@ -86,6 +86,11 @@ void RotatingLog::remember(const Fact& fact) {
                  [&](const Described& format) { formats_[format.stream] = format; },
                  [&](const routing::TableStatus& table) { table_ = table; },
                  [&](const Renumbered& move) { renumbering_ += move.to - move.from; },
+                 [&](const Placed& place) {
+                   places_.resize(place.node == 0 && !places_.empty() ? 1 : 0);
+                   places_.push_back(place);
+                   if (place.node != 0) table_.reset();
+                 },
                  [&](const Lost&) { lost_records_ = true; },
                  [](const auto&) {},
              },
@@ -93,7 +98,7 @@ void RotatingLog::remember(const Fact& fact) {
 }
 
 std::vector<Fact> RotatingLog::in_force() const {
-  std::vector<Fact> facts;
+  std::vector<Fact> facts(places_.begin(), places_.end());
   if (lost_records_) facts.emplace_back(Lost{});
   if (renumbering_ != 0) facts.emplace_back(Renumbered{{0}, {renumbering_}});
   if (table_) facts.emplace_back(*table_);

@@ -180,6 +180,7 @@ void ManagedHost::stop() {
   if (grandmaster_) former_ = Device::Hardware{grandmaster_->timekeeper().clocks(), {}};
   // Nothing steers its clock any more, so a lock must not be its last word.
   if (host_) platform_.reporter.clock_status({});
+  if (host_) platform_.reporter.place_changed(0, 0);
   // The controllers must take it for a new power-up.
   if (host_) platform_.entropy = Random(platform_.entropy).next();
   host_ = nullptr;
@@ -188,10 +189,12 @@ void ManagedHost::stop() {
   running_.reset();
 }
 
+std::string ManagedHost::routes_prefix(Uid show, Uid node) { return fmt::format("{:08x}/{:08x}/", show, node); }
+
 void ManagedHost::start(const routing::NodeSettings& settings) {
   stop();
-  // Each show and each place in it has its own routes on the disk, so a rack on loan neither brings nor loses any.
-  disk_.routes.mount(fmt::format("{:08x}/{:08x}/", settings.show.uid, settings.uid));
+  if (former_) platform_.reporter.place_changed(settings.uid, settings.timing.identity);
+  disk_.routes.mount(routes_prefix(settings.show.uid, settings.uid));
   if (link_disk_) link_disk_->settings.mount("");
   if (is_grandmaster_) {
     const HeraldConfig herald{settings.uid, settings.show.uid, addresses_.peers()};

@@ -25,6 +25,9 @@ class ManagedHost final : public platform::Host {
  public:
   static constexpr char kDiskPrefix[] = "node/";
 
+  /// Each show and each place in it has its own routes on the disk, so a rack on loan neither brings nor loses any.
+  static std::string routes_prefix(Uid show, Uid node);
+
   ManagedHost(ManagedHostConfig config, const platform::Platform& platform, platform::Network& network);
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;

@@ -67,6 +67,7 @@ class Testimony final : public platform::Reporter {
   }
   Duration latency() const { return latency_; }
   void table_status(const routing::TableStatus& status) override { witness_.write(status); }
+  void place_changed(Uid node, timing::ClockIdentity clock) override { witness_.write(evidence::Placed{node, clock}); }
   void obeyed(platform::Button button) override { witness_.write(evidence::Obeyed{button}); }
   void gap_noticed(const media::Gap& gap) override { witness_.write(evidence::Missed{routes_.numbered(gap)}); }
   void gap(const media::Gap& gap) override { witness_.write(routes_.numbered(gap)); }

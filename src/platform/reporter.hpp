@@ -39,6 +39,9 @@ class Reporter {
   /// When it first plays a table, and on every change. Never, in a show without a controller.
   virtual void table_status(const routing::TableStatus& status) = 0;
 
+  /// A running box has left its place in the show, and then all is zero, or has taken one after that.
+  virtual void place_changed(Uid /*node*/, timing::ClockIdentity /*clock*/) {}
+
   /// Just before the clock carries out an operator's order.
   virtual void obeyed(Button /*button*/) {}
 

@@ -37,6 +37,11 @@ Agent::Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outle
   reconfigure(settings);
 }
 
+std::optional<Table> Agent::stored_table(const Contents& disk, const std::string& prefix) {
+  const auto found = disk.find(prefix + kTableKey);
+  return found == disk.end() ? std::nullopt : from_stored<Table>(found->second);
+}
+
 void Agent::reconfigure(const AgentSettings& settings) {
   controllers_ = settings.controllers;
   // Once it is confirmed, every table comes from the controller.

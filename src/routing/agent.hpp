@@ -58,6 +58,9 @@ class Agent {
   /// Empty while it plays nothing, because it waits for its disk or for a controller.
   const std::optional<TableStatus>& table_status() const { return table_status_; }
 
+  /// From the contents of a whole disk, on which an agent's keys have that prefix.
+  static std::optional<Table> stored_table(const Contents& disk, const std::string& prefix);
+
  private:
   enum class Disk : std::uint8_t { opening, broken, open };
 

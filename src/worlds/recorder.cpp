@@ -1,6 +1,7 @@
 #include "worlds/recorder.hpp"
 
 #include "physics/listener.hpp"
+#include "worlds/kept_tables.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -22,6 +23,7 @@ Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const s
                                          scenario.duration > kLongestPlainRun);
   if (!writer) return tl::unexpected(writer.error());
   recorder->writer_ = std::move(*writer);
+  if (!options.disks.empty()) write_kept_tables(show, options.disks, recorder->conductor());
 
   for (const NodeId device : options.listen) {
     if (recorder->listened_.contains(device)) continue;

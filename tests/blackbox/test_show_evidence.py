@@ -7,7 +7,7 @@ import shutil
 import pytest
 from namespaces import open_hall
 from pace import at_paces, open_pace
-from product import BAD_NIGHT, CLUB, Run, corvane, rehearse
+from product import BAD_NIGHT, CLUB, CORVANE, Run, corvane, rehearse
 from venue import ROLES, SHOW, Venue
 
 NEVER_HELD = ("play", "time", "align", "election", "status", "rejoin", "ack")
@@ -166,6 +166,65 @@ def test_a_planted_violation_breaks_its_promise_and_no_other(copy, promise, node
     write_records(file, records)
     run = check(copy)
     assert run.code == 1 and list(run.report["violations"]) == [promise], run.stdout
+
+
+@pytest.fixture(scope="module")
+def night_of_spares(tmp_path_factory):
+    """amp-1's box is replaced while it runs, and then becomes the spare for amp-2's, which is cut off and runs on too."""
+    folder = tmp_path_factory.mktemp("spares")
+    with open_pace("deadlines", folder) as pace, open_hall(folder, pace) as hall:
+        hall.add_bridges()
+        venue = Venue(hall)
+        venue.await_quiet()
+        spare = hall.add_machine("spare", 20).start(CORVANE, "device", "spare", "--red", "red", "--blue", "blue", "--disk", folder / "spare")
+
+        def replace(node, box):
+            listed = lambda: box in venue.ask("box", "list").stdout
+            pace.wait_for(listed, 30, venue.health)
+            assert venue.ask("box", "replace", node, box, "--wait", pace.limit(30)).returncode == 0
+            pace.sleep(2)
+            patch(venue, "add", "music", f"{node}:3")
+            pace.sleep(6)
+
+        replace("amp-1", "spare")
+        hall.ip(*(f"link set dev amp-2-{leg} nomaster" for leg in ("red", "blue")))
+        replace("amp-2", "amp-1")
+        for node in (spare, *venue.nodes.values()):
+            node.interrupt()
+    for name in (*ROLES, "spare"):
+        shutil.copytree(folder / f"{name}.evidence", folder / "collected" / name)
+    return folder / "collected"
+
+
+def leave_the_place_unasked(records):
+    started = next(each for each in records if each[1] == "started" and each[2] == 2)
+    at = next(at for at, each in enumerate(records) if each[0] > started[0] + 10**9)
+    time, last = records[at][0], started[7] + 48000
+    records[at:] = [each for each in records[at:] if each[1] not in ("played", "gap", "stopped")]
+    records[at:at] = [[time, "stopped", 0, last], [time, "stopped", 2, last], [time, "place", 0, 0]]
+
+
+@pytest.mark.xdist_group("spares")
+def test_a_replaced_box_that_runs_on_is_not_held_to_its_spares_routes(night_of_spares, tmp_path):
+    run = check(shutil.copytree(night_of_spares, tmp_path / "copy"))
+    assert run.code == 0, run.stdout
+
+
+@pytest.mark.xdist_group("spares")
+@pytest.mark.parametrize("box, place", [("spare", "amp-1"), ("amp-1", "amp-2")])
+def test_a_spare_is_held_to_the_routes_of_its_new_place(night_of_spares, tmp_path, box, place):
+    copy = shutil.copytree(night_of_spares, tmp_path / "copy")
+    start_another_channel(records := read_records(file := copy / box / f"{1:08}.txt.gz"))
+    write_records(file, records)
+    run = check(copy)
+    assert list(run.report["violations"]) == ["ack"] and f"{place}: output 3 plays channel 2" in run.stdout, run.stdout
+
+
+@shares_a_night
+def test_a_box_that_gives_up_its_place_unasked_is_still_held_to_it(copy):
+    leave_the_place_unasked(records := read_records(file := copy / "amp-1" / f"{1:08}.txt.gz"))
+    write_records(file, records)
+    assert "ack" in check(copy).report["violations"]
 
 
 @shares_a_night

@@ -53,6 +53,8 @@ struct SettledState {
   TrueTime booted;
   routing::TableStatus table;
   Outputs outputs;
+  std::uint64_t life = 0;  ///< the id of that start of the box
+  bool has_left = false;   ///< the box had given up this place
 };
 
 struct Answer {

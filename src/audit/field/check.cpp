@@ -26,43 +26,62 @@ struct Segment {
   evidence::SegmentFiles files;
 };
 
-/// Reads the segments of one start of a node, in order.
-void read_boot(std::span<const Segment> segments, bool is_last, Account& account) {
-  StretchReader reader(segments.front().header, account);
+/// By the uid of a place in the show, whichever boxes have had it.
+using Accounts = std::map<Uid, Account>;
+
+/// A box that takes another place while it runs goes on as if it had started there.
+evidence::SegmentHeader moved(evidence::SegmentHeader header, const evidence::Placed& place, TrueTime at) {
+  header.node.uid = place.node;
+  header.node.clock = place.clock;
+  header.booted_calendar += at - std::exchange(header.booted, at);
+  return header;
+}
+
+/// Reads the segments of one start of a box, in order.
+void read_boot(std::span<const Segment> segments, bool is_last, Accounts& accounts) {
+  Account* account = &accounts.at(segments.front().header.node.uid);
+  std::optional<StretchReader> reader(std::in_place, segments.front().header, *account);
   TrueTime sealed;
   for (const auto& [header, files] : segments) {
     const bool follows = header.previous_end == sealed;
     if (!follows && sealed == TrueTime{}) {
-      account.holes.push_back({TrueTime{header.booted_calendar.ns} + (header.previous_end - header.booted),
-                               account.name(),
-                               fmt::format("the {} since it started were rotated away or are missing",
-                                           in_words(header.previous_end - header.booted))});
+      account->holes.push_back({TrueTime{header.booted_calendar.ns} + (header.previous_end - header.booted),
+                                account->name(),
+                                fmt::format("the {} since it started were rotated away or are missing",
+                                            in_words(header.previous_end - header.booted))});
     } else if (!follows) {
-      account.holes.push_back(
-          {reader.now(), account.name(),
+      account->holes.push_back(
+          {reader->now(), account->name(),
            fmt::format("the next {} are missing or damaged", in_words(header.previous_end - sealed))});
-      reader.end_stretch();
-      reader.forget_routes();
+      reader->end_stretch();
+      reader->forget_routes();
     }
     evidence::FileReader file(files.records);
     const std::optional<TrueTime> seal = file.stop_at_last_seal();
     for (std::uint32_t line = 0; const auto record = file.next_before(TrueTime::never()); ++line) {
-      if (line >= header.carried || !follows) reader.read(*record, line < header.carried);
+      if (line < header.carried && follows) continue;
+      if (const auto* place = std::get_if<evidence::Placed>(&record->fact); place && place->node != 0) {
+        reader->end_stretch();
+        const evidence::SegmentHeader there = moved(header, *place, record->at);
+        account = &accounts.try_emplace(place->node, Account{.header = there}).first->second;
+        reader.emplace(there, *account);
+      }
+      reader->read(*record, line < header.carried);
     }
     sealed = seal.value_or(std::max(header.previous_end, header.booted));
   }
-  reader.end_stretch();
-  if (reader.has_ended()) {
-    account.stopped += between(reader.now(), TrueTime::never());
+  reader->end_stretch();
+  if (reader->has_ended()) {
+    account->stopped += between(reader->now(), TrueTime::never());
   } else if (is_last) {
-    account.open_end = reader.now();
+    account->open_end = reader->now();
   } else {
-    account.holes.push_back(
-        {reader.now(), account.name(), "it ends without a clean stop, as after a kill or a power cut"});
+    account->holes.push_back(
+        {reader->now(), account->name(), "it ends without a clean stop, as after a kill or a power cut"});
   }
 }
 
-Account read_node(std::vector<Segment> segments) {
+void read_node(std::vector<Segment> segments, Accounts& accounts) {
   std::map<std::uint64_t, std::vector<Segment>> by_boot;
   std::vector<std::uint64_t> boots;
   for (Segment& segment : segments) {
@@ -71,7 +90,9 @@ Account read_node(std::vector<Segment> segments) {
     const bool is_copy = std::ranges::count(known, segment.files.number, [](auto& it) { return it.files.number; }) > 0;
     if (!is_copy) known.push_back(std::move(segment));
   }
-  Account account{.header = by_boot[boots.back()].back().header};
+  const evidence::SegmentHeader& latest = by_boot[boots.back()].back().header;
+  Account& account = accounts[latest.node.uid];
+  account.header = latest;
   if (const Segment& first = by_boot[boots.front()].front();
       first.files.number > 1 && first.header.previous_end == TrueTime{}) {
     account.holes.push_back({TrueTime{first.header.booted_calendar.ns}, account.name(),
@@ -81,9 +102,25 @@ Account read_node(std::vector<Segment> segments) {
     std::vector<Segment>& own = by_boot[boot];
     std::ranges::sort(own, {}, [](const Segment& it) { return it.files.number; });
     account.stopped -= between(TrueTime{own.front().header.booted_calendar.ns}, TrueTime::never());
-    read_boot(own, boot == boots.back(), account);
+    read_boot(own, boot == boots.back(), accounts);
   }
-  return account;
+}
+
+std::vector<Account> read_nodes(std::map<Uid, std::vector<Segment>>& by_node) {
+  Accounts by_place;
+  for (auto& [uid, own] : by_node) read_node(std::move(own), by_place);
+  // A box that came to a place while it ran has not recorded its name.
+  for (const auto& [uid, account] : by_place) {
+    for (const evidence::SegmentNode& node : account.header.nodes) {
+      if (!by_node.contains(node.uid) && by_place.contains(node.uid))
+        by_place.at(node.uid).header.node.name = node.name;
+    }
+  }
+  std::vector<Account> accounts;
+  accounts.reserve(by_place.size());
+  for (auto& [uid, account] : by_place) accounts.push_back(std::move(account));
+  std::ranges::sort(accounts, {}, &Account::name);
+  return accounts;
 }
 
 /// Says which nodes left no evidence, or stopped leaving it. Returns whether every controller left some.
@@ -207,12 +244,7 @@ Result<Report> check(const std::vector<fs::path>& evidence_folders) {
     for (const evidence::SegmentStream& stream : segment.header.streams) stream_names[stream.key] = stream.name;
     by_node[segment.header.node.uid].push_back(std::move(segment));
   }
-  std::vector<Account> accounts;
-  accounts.reserve(by_node.size());
-  for (auto& [uid, own] : by_node) accounts.push_back(read_node(std::move(own)));
-  std::ranges::sort(accounts, {}, &Account::name);
-
-  Report report = judge(accounts, latest, stream_names, unreadable);
+  Report report = judge(read_nodes(by_node), latest, stream_names, unreadable);
   for (const std::string& name : other_shows)
     report.manifest.measured->warnings.push_back(
         fmt::format("evidence of an earlier show, \"{}\", was left out", name));

@@ -71,13 +71,34 @@ class RouteJudge {
     });
   }
 
+  /// A replacement is a new version of the show. A controller's first is not.
+  bool may_have_new_show(TrueTime from, TrueTime until) const {
+    const std::vector<Answer>& shows = answers_.at(0);
+    return !knows_requests(std::max(from, until - kDating), until) ||
+           std::any_of(shows.begin() + !shows.empty(), shows.end(),
+                       [&](const Answer& it) { return it.at > from - kDating && it.at < until + kDating; });
+  }
+
+  /// A box that has been replaced answers for none of its spare's tables. One that gives up its place unasked does.
+  bool is_of_a_replaced_box(const SettledState& state, const Acknowledged& table, const Account& device) const {
+    if (state.has_left) {
+      return state.table.version != table.version || state.booted > table.at ||
+             may_have_new_show(state.booted, start_of(state.when));
+    }
+    // It may be cut off, and not know. Then another box has had the table while this one ran.
+    const auto is_spares = [&](const SettledState& other) {
+      return other.table.version >= table.version && other.life != state.life && intersects(other.when, state.when);
+    };
+    return state.table.version < table.version && std::ranges::any_of(device.states, is_spares);
+  }
+
   void judge(const Acknowledged& table, const Account& device) {
     const Span in_force = between(table.at + kDating, std::max(table.at + kDating, next_change(table)));
     bool compared = false;
     bool outlived = false;
     for (const SettledState& state : device.states) {
       const Span both = in_force & state.when;
-      if (is_empty(both)) continue;
+      if (is_empty(both) || is_of_a_replaced_box(state, table, device)) continue;
       const bool restarted = state.booted > table.at;
       const bool controller_restarted = has_controller_started(table.at, end_of(both));
       if (!state.table.confirmed && state.table.version != table.version) continue;

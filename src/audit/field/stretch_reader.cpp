@@ -90,6 +90,12 @@ void StretchReader::take(const evidence::Lost& lost) {
   open_.clear();
 }
 
+void StretchReader::take(const evidence::Placed& place) {
+  close_state();
+  has_left_ = place.node == 0;
+  if (!has_left_) account_.boots.push_back(now());
+}
+
 // ---- Clocks
 
 void StretchReader::take(const evidence::ClockReading& clock) {
@@ -301,6 +307,8 @@ void StretchReader::close_state() {
   const std::optional<TrueTime> from = std::exchange(settled_at_, std::nullopt);
   if (!from || !table_ || !knows_routes_) return;
   SettledState state{between(*from + offset_, now()), header_.booted + offset_, *table_};
+  state.life = header_.boot_id;
+  state.has_left = has_left_;
   for (const auto& [output, open] : open_) {
     evidence::RouteStarted route = open.route;
     route.stream = key_of(route.stream);

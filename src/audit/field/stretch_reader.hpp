@@ -39,6 +39,7 @@ class StretchReader {
   void take(const evidence::Boot&);
   void take(const evidence::End&) { ended_ = true; }
   void take(const evidence::Lost& lost);
+  void take(const evidence::Placed& place);
   void take(const evidence::ClockReading& clock);
   void take(const evidence::SampleClockReading& clock);
   void take(const evidence::Renumbered& move);
@@ -78,6 +79,7 @@ class StretchReader {
   std::optional<TrueTime> began_;  ///< this stretch, as the records date it
   bool carried_ = false;
   bool ended_ = false;
+  bool has_left_ = false;
   bool knows_routes_ = true;
 
   Readings clock_;
