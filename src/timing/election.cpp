@@ -90,6 +90,7 @@ void Election::note_links(LinkQuality links, bool has_only_our_switches, LocalTi
   if (links == LinkQuality::good || !leading_) links_poor_since_.reset();
   if (links_good_since_ <= now - kRecovered && failures_ == 1) has_failed_ = false;
   if (links_good_since_ <= now - kWellAgain) has_led_failing_ = false;
+  if (links == LinkQuality::recovering && !leading_ && tenure(now) < kFailing) passed_over_in_ = claim_.reign.id;
   if (!leading_) return;
   if (links == LinkQuality::recovering) recovering_in_ = claim_.reign.id;
   if ((links == LinkQuality::poor || links == LinkQuality::recovering) && !links_poor_since_) links_poor_since_ = now;
@@ -196,7 +197,9 @@ bool Election::should_succeed(LocalTime now) const {
   // A successor that was not backed would at once give way again to a leader that is.
   const bool would_win = !claim_.reign.backed || now - estimate_->confirmed_at <= graced(kLease);
   if (would_win && should_replace_failing_leader(now)) return true;
-  const bool stays_back = has_failed_ && claim_.reign.office == Office::grandmaster;
+  // A second change of leader, to a copy of show time that is still noisy, would cost the whole plant its lock.
+  const bool stays_back =
+      (has_failed_ || passed_over_in_ == claim_.reign.id) && claim_.reign.office == Office::grandmaster;
   if (is_stock()) return would_win && qualified_ && !stays_back && own_dataset() < claim_.reign.leader;
   return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship();
 }

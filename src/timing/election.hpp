@@ -154,6 +154,7 @@ class Election {
   int failures_ = 0;                ///< how often a backup has taken over from it for that
   bool has_led_failing_ = false;    ///< it led while failing, whether or not a backup took over
   ReignId recovering_in_ = 0;       ///< the last reign of its own in which a link's noise had stopped
+  ReignId passed_over_in_ = 0;      ///< the last reign that another began while this clock was unlearning noise
   ReignId well_followed_ = 0;       ///< the last reign from which it had a good estimate
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds
