@@ -77,6 +77,7 @@ struct Input {
   std::string wav;         ///< a file that stands in for the converter, if any
   std::string wav_name{};  ///< that file's path from the show file's folder, which is the same on every machine
   std::vector<media::Fingerprint> fingerprints{};
+  std::vector<std::uint16_t> card_inputs{};  ///< of each channel. Empty if the device's streams take them in order
 };
 
 /// All that a device or a grandmaster needs to know of the show.

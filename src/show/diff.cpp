@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "show/card_inputs.hpp"
 #include "show/export.hpp"
 #include "show/voters.hpp"
 #include "show/words.hpp"
@@ -38,6 +39,7 @@ class Listed {
     Keys keys;
     for (const auto& [key, value] : table) {
       if (value.is_array_of_tables() || key == "name" || key == "was" || key == "id" || key == "key") continue;
+      if (key == "card_inputs") continue;  // an export leaves out those that are in order
       std::ostringstream text;
       value.is_string() ? text << *value.value<std::string>() : text << toml::node_view(value);
       keys[std::string(key)] = text.str();
@@ -104,6 +106,7 @@ class Comparison {
       if (!next_.links[link].removed) compare_survivor("link", next_.links[link].name, next_.links[link].name);
     }
     compare(current_.streams, next_.streams);
+    compare_card_inputs();
     list_routes(Change::remove, current_, next_);
     list_routes(Change::add, next_, current_);
     std::ranges::stable_sort(found_, {}, &Difference::change);
@@ -146,6 +149,29 @@ class Comparison {
     if (old_name != name) found_.push_back({Change::rename, kind, name, "was " + old_name});
     const std::string changes = changes_in(before_.of(kind, name), after_.of(kind, name));
     if (!changes.empty()) found_.push_back({Change::change, kind, name, changes + caution});
+  }
+
+  /// Tells of each channel that moves, and of each new one that is not where the order of the streams would put it.
+  /// A new stream that simply takes a removed one's inputs is no news.
+  void compare_card_inputs() {
+    std::vector<CardInputs> before = card_inputs_of(current_);
+    const std::vector<CardInputs> after = card_inputs_of(next_);
+    const std::vector<CardInputs> unusual = unusual_card_inputs(next_);
+    before.resize(after.size());
+    for (std::size_t each = 0; each < after.size(); ++each) {
+      if (each < current_.streams.size() && current_.streams[each].sender != next_.streams[each].sender)
+        before[each].clear();
+      const auto [old, differing] = std::ranges::mismatch(before[each], after[each]);
+      if (differing == after[each].end() || (old == before[each].end() && unusual[each].empty())) continue;
+      const auto takes_place_of = [&](const Stream& it) {
+        return it.sender == next_.streams[each].sender && before[it.media.id] == after[each];
+      };
+      if (each >= current_.streams.size() && std::ranges::any_of(current_.streams, takes_place_of)) continue;
+      found_.push_back(
+          {Change::change, "stream", next_.streams[each].name,
+           fmt::format("card_inputs from {} to {}", before[each].empty() ? "none" : format_card_inputs(before[each]),
+                       format_card_inputs(after[each]))});
+    }
   }
 
   /// The routes that `show`'s file has and `other`'s lacks.

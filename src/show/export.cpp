@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "media/description.hpp"
+#include "show/card_inputs.hpp"
 #include "show/file/node_keys.hpp"
 #include "show/identity.hpp"
 #include "show/revise.hpp"
@@ -119,7 +120,7 @@ void list_link(Listing& out, const Link& link) {
   out.put("calibration", link.calibration);
 }
 
-void list_stream(Listing& out, const Show& show, const Stream& stream) {
+void list_stream(Listing& out, const Show& show, const Stream& stream, const CardInputs& card_inputs) {
   out.block("stream");
   out.put_identity(stream.name, stream.was, stream.media.uid, show.uid);
   if (!has_natural_group(stream)) out.put("group", wire::dotted(stream.media.flows.red.group.address));
@@ -127,6 +128,7 @@ void list_stream(Listing& out, const Show& show, const Stream& stream) {
   if (const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format)) {
     out.put("channels", audio->channels);
     out.put("packet_samples", audio->samples_per_packet);
+    if (!card_inputs.empty()) out.put("card_inputs", format_card_inputs(card_inputs));
     if (!stream.wav.empty()) out.put("wav", stream.wav);
     return;
   }
@@ -180,7 +182,11 @@ std::string listing_of(const Show& revised, bool fixes_voters) {
     if (!show.nodes[node].undescribed) list_node(out, show, node, fixes_voters);
   }
   for (const Link& link : show.links) list_link(out, link);
-  for (const Stream& stream : show.streams) list_stream(out, show, stream);
+  const std::vector<CardInputs> card_inputs = unusual_card_inputs(show);
+  for (const Stream& stream : show.streams) {
+    // To an apply, a stream that names none keeps those that it has.
+    list_stream(out, show, stream, fixes_voters ? card_inputs[stream.media.id] : stream.card_inputs);
+  }
   for (const Route& route : show.routes) list_route(out, show, route, show.name_of(route.media.stream.id));
   for (const auto& [label, route] : show.foreign_routes) list_route(out, show, route, label);
   return out.text();

@@ -8,6 +8,7 @@
 
 #include "media/sender_info.hpp"
 #include "show/addresses.hpp"
+#include "show/card_inputs.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"
 #include "show/voters.hpp"
@@ -373,7 +374,9 @@ Result<Show> revise(const Show& current, const Show& file) {
   if (const Result<> apart = check_boxes(next); !apart) return tl::unexpected(apart.error());
   move_routes(nodes, streams, next);
   remember_fingerprints(current, file, streams, next);
+  keep_card_inputs(current, next);
   return check_lasting_keys(current, file, nodes, streams)
+      .and_then([&] { return check_card_inputs(next); })
       .and_then([&] { return add_voters(current, file, nodes, next); })
       .and_then([&] { return check_votes(current, file, nodes, next); })
       .and_then([&] { return check_groups(file, streams, next); })

@@ -107,6 +107,7 @@ struct Stream {
   std::string wav_name{};  ///< `wav` as the show file writes it. `wav` is where the file's reader would find that
   /// Each media::Fingerprint of the files that have been applied, if they are not just those of this show.
   std::vector<std::uint32_t> fingerprints{};
+  std::vector<std::uint16_t> card_inputs{};  ///< those that are fixed. See card_inputs_of()
 };
 
 struct Route {

@@ -8,6 +8,7 @@
 
 #include "base/random.hpp"
 #include "show/addresses.hpp"
+#include "show/card_inputs.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
 #include "show/revise.hpp"
@@ -116,8 +117,8 @@ class SettingsSource {
                                    .outputs = node.removed ? std::uint16_t{0} : node.outputs,
                                    .retired = node.removed && node.role == show::Role::grandmaster};
     for (const StreamId stream : sent_[id])
-      settings.inputs.push_back(
-          {source_of(stream), show_.streams[stream].wav, show_.streams[stream].wav_name, fingerprints_[stream]});
+      settings.inputs.push_back({source_of(stream), show_.streams[stream].wav, show_.streams[stream].wav_name,
+                                 fingerprints_[stream], card_inputs_[stream]});
     if (std::ranges::any_of(settings.inputs, [](const auto& it) { return !it.wav.empty(); }))
       settings.start = show_.start;
     settings.first_table = routing::first_table(node.uid, feeds_[id], [this](StreamId it) { return source_of(it); });
@@ -157,6 +158,7 @@ class SettingsSource {
   const show::Show& show_;
   bool has_controller_ = std::ranges::count(show_.nodes, show::Role::controller, &show::Node::role) > 0;
   std::vector<std::vector<media::Fingerprint>> fingerprints_;  ///< by StreamId
+  std::vector<show::CardInputs> card_inputs_ = show::unusual_card_inputs(show_);
   std::set<media::Fingerprint> all_fingerprints_;
   std::vector<media::Naming> namings_;  ///< by StreamId
   std::vector<media::Naming> renamed_;

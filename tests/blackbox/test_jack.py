@@ -199,6 +199,35 @@ def test_an_apply_adds_and_renames_ports_and_the_new_ones_carry_sound(hall, jack
     recorder.await_that(has_come)
 
 
+def test_each_channel_keeps_its_card_input_through_an_apply_a_restart_and_the_loss_of_the_disk(hall):
+    hall.start("jackd", "--sync", "--timeout", hall.pace.timeout(2) * 1000, "-d", "dummy", "--period", "2048", "--capture", 8)
+    assert hall.run("jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0
+    before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
+    before = before.replace('from = "box" }', 'from = "box", channels = 2 }, { name = "vocal", from = "box", channels = 1 }')
+    before = before.replace("outputs = 2", "outputs = 4")
+    show = as_file(before, hall.folder / "show.toml")
+    after = as_file(before.replace("channels = 2", "channels = 3"), hall.folder / "after.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    box = machines["box"].start_node("device", show, "--jack", "--connect", "--disk", hall.folder / "box")
+    machines["amp"].start_node("device", show, "--disk", hall.folder / "amp").await_line("plays tone")
+
+    def is_wired():
+        wiring = dict(re.findall(r"box:(\w+)\n((?:\s+\S+\n)*)", hall.run("jack_lsp", "-c", "box:").stdout))
+        inputs = {"tone_1": 1, "tone_2": 2, "vocal_1": 3, "tone_3": 4}
+        return all(wiring.get(port, "").split() == [f"system:capture_{number}"] for port, number in inputs.items())
+
+    applied = machines["control"].run(CORVANE, "show", "apply", after, "--wait", 300)
+    assert applied.returncode == 0, applied
+    box.await_that(is_wired)
+    for file, disk in ((show, "box"), (after, "empty")):
+        box.interrupt()
+        box = machines["box"].start_node("device", file, "--jack", "--connect", "--disk", hall.folder / disk)
+        box.await_line("JACK has 4 inputs")
+        box.await_that(is_wired)
+
+
 @pytest.mark.parametrize(
     "first, later",
     [

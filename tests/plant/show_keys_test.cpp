@@ -334,6 +334,7 @@ std::vector<Change> changes() {
       {"stream.from", {{talk + R"(, from = "desk")", talk + R"(, from = "amp")"}}},
       beside(talk, "stream.channels", "4"),
       beside(talk, "stream.packet_samples", "24"),
+      beside(talk, "stream.card_inputs", "'7-8'"),
       {"route.stream", {{R"(stream = "talk")", "stream = 'mix'"}}},
       {"route.to", {{route, "to = 'desk'"}}},
       beside(route, "route.first_channel", "2"),

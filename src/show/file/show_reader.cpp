@@ -1,5 +1,6 @@
 // Reads a show's own settings, has its parts read, and checks what only the whole can tell.
 #include "show/budget.hpp"
+#include "show/card_inputs.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/sites.hpp"
 #include "show/identity.hpp"
@@ -173,6 +174,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   choose_voters(draft.show, options.voters.value_or(voters));
   check_voters(top, draft.show);
   check_boxes(top, draft.show);
+  if (const Result<> apart = check_card_inputs(draft.show); !apart) top.reject("{}", apart.error().message);
   check_latency(top, draft.show, options.latency.has_value());
   check_loads(draft);
   return std::move(draft.show);

@@ -5,6 +5,7 @@
 
 #include "media/packetiser.hpp"
 #include "show/addresses.hpp"
+#include "show/card_inputs.hpp"
 #include "show/file/draft.hpp"
 #include "wire/address_text.hpp"
 
@@ -95,6 +96,11 @@ media::AudioFormat read_audio(Table& block, const Draft& draft, Stream& stream) 
   block.read("channels", format.channels, 1, media::kMaxChannels);
   read_wav(block, draft, stream, format);
   read_packet_size(block, format);
+  if (const auto given = block.find("card_inputs")) {
+    const std::optional<CardInputs> inputs = parse_card_inputs(given->text());
+    if (!inputs) given->expected("an input for each channel, such as \"1-2, 4\"");
+    stream.card_inputs = *inputs;
+  }
   return format;
 }
 

@@ -38,7 +38,20 @@ std::vector<std::vector<std::size_t>> InputPorts::assign(std::span<const Stream>
       ports_.push_back({streams[each].uid, streams[each].name, channel, true});
     }
   }
+
+  std::size_t in_order = 0;
+  for (std::size_t each = 0; each < streams.size(); ++each) {
+    const std::vector<std::uint16_t>& named = streams[each].card_inputs;
+    for (std::size_t channel = 0; channel < assigned[each].size(); ++channel, ++in_order)
+      ports_[assigned[each][channel]].card_input = channel < named.size() ? named[channel] : in_order;
+  }
   return assigned;
+}
+
+std::vector<std::optional<std::size_t>> InputPorts::card_inputs() const {
+  std::vector<std::optional<std::size_t>> inputs;
+  for (const Port& port : ports_) inputs.push_back(port.in_use ? std::optional(port.card_input) : std::nullopt);
+  return inputs;
 }
 
 std::vector<std::string> InputPorts::names() const {

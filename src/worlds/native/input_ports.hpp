@@ -1,6 +1,7 @@
 // Which of a sound system's input ports feeds each channel of a device's streams, as the show changes.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,6 +17,7 @@ class InputPorts {
     Uid uid = 0;
     std::string name;
     int channels = 0;
+    std::vector<std::uint16_t> card_inputs{};  ///< empty if the streams take them in order
   };
 
   /// Returns the ports of each stream's channels. `after_file` says that the last streams came from a file, whose uids
@@ -25,12 +27,16 @@ class InputPorts {
   /// Of every port, in order. No two are the same.
   std::vector<std::string> names() const;
 
+  /// The input of the sound card that each port is to be joined to. It does not depend on the order of the ports.
+  std::vector<std::optional<std::size_t>> card_inputs() const;
+
  private:
   struct Port {
     Uid stream = 0;
     std::string name;  ///< of that stream
     int channel = 0;
     bool in_use = false;
+    std::size_t card_input = 0;
   };
 
   std::vector<Port> ports_;

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "media/packetiser.hpp"
+#include "show/card_inputs.hpp"
 #include "worlds/native/crystal.hpp"
 
 namespace corvane::native {
@@ -27,10 +28,14 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
   const jack_nframes_t period = jack_get_buffer_size(client);
   const CardBridge& bridge = ports->bridge_.emplace(rate, period, 0, 0);
   std::vector<routing::Input> inputs;
-  for (const show::Stream& stream : show.streams) {
-    if (stream.sender == node) inputs.push_back({{stream.name, stream.media}, stream.wav});
+  const std::vector<show::CardInputs> card_inputs = show::card_inputs_of(show);
+  for (std::size_t each = 0; each < show.streams.size(); ++each) {
+    const show::Stream& stream = show.streams[each];
+    if (stream.sender == node)
+      inputs.push_back({.source = {stream.name, stream.media}, .wav = stream.wav, .card_inputs = card_inputs[each]});
   }
-  Result<> fits = ports->make_ports(ports->assign(inputs, show.nodes[node].outputs));
+  const Wanted wanted = ports->assign(inputs, show.nodes[node].outputs);
+  Result<> fits = ports->make_ports(wanted);
 
   const Duration needed = 1ms + std::max(ports->inputs_.size() == 0 ? 0ns : bridge.input_wait(0),
                                          ports->outputs_.size() == 0 ? 0ns : bridge.output_lead(0));
@@ -43,7 +48,7 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
   if (!fits && !must_start) return tl::unexpected(fits.error());
   if (!fits) spdlog::error(fits.error().message);
   if (!ports->activate()) return fail("--jack: the server would not start the client \"{}\"", name);
-  if (options.connect) ports->connect_to_card(0, 0);
+  if (options.connect) ports->connect_to_card(wanted, 0);
   ports->thread_ = std::jthread(std::bind_front(&JackPorts::make_later_ports, ports.get()));
   spdlog::info("JACK has {} inputs and {} outputs, at {} Hz in periods of {}", ports->inputs_.size(),
                ports->outputs_.size(), rate, period);
@@ -69,21 +74,34 @@ bool JackPorts::activate() {
   return jack_activate(client) == 0;
 }
 
-void JackPorts::connect_to_card(std::size_t first_input, std::size_t first_output) {
-  const auto connect = [this](const PortList& ours, std::size_t first, JackPortFlags theirs, std::string_view what) {
+void JackPorts::connect_to_card(const Wanted& wanted, std::size_t first_output) {
+  const auto ports_of_card = [this](JackPortFlags direction) {
     const std::unique_ptr<const char*[], decltype(&jack_free)> card(
-        jack_get_ports(client_.get(), nullptr, JACK_DEFAULT_AUDIO_TYPE, JackPortIsPhysical | theirs), jack_free);
-    std::size_t joined = 0;
-    for (; joined < ours.size() && card && card[joined]; ++joined) {
-      const char* from = jack_port_name(ours[joined]);
-      const char* to = card[joined];
-      if (theirs == JackPortIsOutput) std::swap(from, to);
-      if (joined >= first && jack_connect(client_.get(), from, to) != 0) break;
-    }
-    if (joined < ours.size()) spdlog::warn("the sound card takes only {} of its {} {}", joined, ours.size(), what);
+        jack_get_ports(client_.get(), nullptr, JACK_DEFAULT_AUDIO_TYPE, JackPortIsPhysical | direction), jack_free);
+    std::vector<std::string> names;
+    while (card && card[names.size()]) names.emplace_back(card[names.size()]);
+    return names;
   };
-  connect(inputs_, first_input, JackPortIsOutput, "inputs");
-  connect(outputs_, first_output, JackPortIsInput, "outputs");
+  const std::vector<std::string> captures = ports_of_card(JackPortIsOutput);
+  for (std::size_t port = 0; port < inputs_.size(); ++port) {
+    const std::optional<std::size_t> input = wanted.card_inputs[port];
+    const auto old = joined_.find(port);
+    if (!input || (old != joined_.end() && old->second == *input)) continue;
+    const char* name = jack_port_name(inputs_[port]);
+    if (old != joined_.end() && old->second < captures.size())
+      jack_disconnect(client_.get(), captures[old->second].c_str(), name);
+    joined_[port] = *input;
+    if (*input >= captures.size() || jack_connect(client_.get(), captures[*input].c_str(), name) != 0)
+      spdlog::warn("the sound card takes only {} inputs, and {} is not joined to input {}", captures.size(), name,
+                   *input + 1);
+  }
+  if (first_output == outputs_.size()) return;
+  const std::vector<std::string> playbacks = ports_of_card(JackPortIsInput);
+  std::size_t joined = std::min(first_output, playbacks.size());
+  for (; joined < std::min(outputs_.size(), playbacks.size()); ++joined) {
+    if (jack_connect(client_.get(), jack_port_name(outputs_[joined]), playbacks[joined].c_str()) != 0) break;
+  }
+  if (joined < outputs_.size()) spdlog::warn("the sound card takes only {} of its {} outputs", joined, outputs_.size());
 }
 
 // A port that is joined to nothing keeps its last delay, so that pulling it out drops no samples from its stream.
@@ -106,15 +124,15 @@ void JackPorts::read_delays() {
 JackPorts::Wanted JackPorts::assign(const std::vector<routing::Input>& inputs, std::size_t outputs) {
   files_.clear();
   std::vector<InputPorts::Stream> streams;
-  for (const auto& [source, wav, wav_name, fingerprints] : inputs) {
+  for (const auto& [source, wav, wav_name, fingerprints, card_inputs] : inputs) {
     const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
     if (!wav.empty()) files_.insert(source.stream.uid);
-    if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels});
+    if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels, card_inputs});
   }
   std::vector<std::vector<std::size_t>> assigned = input_ports_.assign(streams, is_from_file_);
   feeds_.clear();
   for (std::size_t each = 0; each < streams.size(); ++each) feeds_[streams[each].uid] = std::move(assigned[each]);
-  return {input_ports_.names(), outputs};
+  return {input_ports_.names(), outputs, input_ports_.card_inputs()};
 }
 
 void JackPorts::follow(const routing::NodeSettings& settings) {
@@ -131,8 +149,8 @@ void JackPorts::make_later_ports(const std::stop_token& stop) {
       const std::size_t inputs = inputs_.size();
       const std::size_t outputs = outputs_.size();
       if (const Result<> made = make_ports(wanted); !made) spdlog::error(made.error().message);
+      if (options_.connect) connect_to_card(wanted, outputs);
       if (inputs == inputs_.size() && outputs == outputs_.size()) return;
-      if (options_.connect) connect_to_card(inputs, outputs);
       spdlog::info("JACK now has {} inputs and {} outputs", inputs_.size(), outputs_.size());
     });
   }

@@ -70,6 +70,7 @@ class JackPorts {
   struct Wanted {
     std::vector<std::string> inputs;
     std::size_t outputs = 0;
+    std::vector<std::optional<std::size_t>> card_inputs{};  ///< for each of `inputs` that is in use
   };
 
   /// Only grows, so that other threads can read it meanwhile.
@@ -93,7 +94,7 @@ class JackPorts {
   Result<> add_port(const std::string& name, JackPortFlags direction);
   void make_later_ports(const std::stop_token& stop);
   bool activate();
-  void connect_to_card(std::size_t first_input, std::size_t first_output);
+  void connect_to_card(const Wanted& wanted, std::size_t first_output);
   void read_delays();
   void report_delays();
   void process(jack_nframes_t frames);
@@ -105,6 +106,7 @@ class JackPorts {
   bool is_from_file_ = true;
   std::map<Uid, std::vector<std::size_t>> feeds_;  ///< the inputs of each stream's channels
   std::set<Uid> files_;
+  std::map<std::size_t, std::size_t> joined_;  ///< the card's input that each port was last joined to
   PortList inputs_;
   PortList outputs_;
   std::array<const float*, CardBridge::kMostChannels> input_buffers_{};

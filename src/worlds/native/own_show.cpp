@@ -71,10 +71,15 @@ OwnShow own_show(const worlds::Boot& boot, const std::optional<routing::NodeSett
     if (!source.stream.dialect) put(source);
   }
   for (show::Stream& stream : show.streams) stream.sender = static_cast<NodeId>(show.nodes.size());
+  std::uint16_t in_order = 0;  // the settings' order, which need not be the file's
   for (const routing::Input& input : settings->inputs) {
     show::Stream& stream = put(input.source);
     stream.sender = own.node;
     stream.wav = first_found(places_of(input, boot.folder));
+    stream.card_inputs = input.card_inputs;
+    const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
+    while (audio && input.wav.empty() && stream.card_inputs.size() < audio->channels)
+      stream.card_inputs.push_back(in_order++);
   }
   return own;
 }

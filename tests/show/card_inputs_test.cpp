@@ -1,0 +1,97 @@
+#include "show/card_inputs.hpp"
+
+#include <gmock/gmock.h>
+
+#include "show/diff.hpp"
+#include "show/document.hpp"
+#include "show/export.hpp"
+#include "show/load.hpp"
+#include "show/revise.hpp"
+
+namespace corvane::show {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+
+struct Sent {
+  std::string name;
+  int channels = 1;
+  std::string more{};
+};
+
+Result<Show> file_of(const std::vector<Sent>& streams) {
+  std::string text = R"(name = "Gig"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+device = [{ name = "box", kind = "stage-box", switch = "core" }]
+)";
+  for (const auto& [name, channels, more] : streams)
+    text += fmt::format("[[stream]]\nname = '{}'\nfrom = 'box'\nchannels = {}\n{}\n", name, channels, more);
+  return parse_show(text);
+}
+
+/// By way of the store.
+Show applied(const Show& current, const std::vector<Sent>& streams) {
+  return from_document(to_document(revise(current, file_of(streams).value()).value())).value();
+}
+
+std::vector<std::string> wiring(const Show& show) {
+  std::vector<std::string> lines;
+  for (std::size_t each = 0; const CardInputs& inputs : card_inputs_of(show)) {
+    const std::string& name = show.streams[each++].name;
+    if (!inputs.empty()) lines.push_back(name + " " + format_card_inputs(inputs));
+  }
+  return lines;
+}
+
+const Show& first() {
+  static const Show show = file_of({{"drums", 2}, {"vocal"}}).value();
+  return show;
+}
+
+TEST(CardInputs, AStreamThatGrowsMovesNoOtherAndTheDiffSaysWhereItsNewChannelIs) {
+  const Show next = applied(first(), {{"drums", 3}, {"vocal"}});
+  EXPECT_THAT(wiring(next), ElementsAre("drums 1-2, 4", "vocal 3"));
+  EXPECT_THAT(differences(first(), next),
+              ElementsAre(testing::Field(&Difference::detail, HasSubstr("channels from 2 to 3")),
+                          testing::Field(&Difference::detail, "card_inputs from 1-2 to 1-2, 4")));
+  EXPECT_EQ(to_document(applied(next, {{"drums", 3}, {"vocal"}})), to_document(next));
+}
+
+TEST(CardInputs, AStreamThatShrinksOrGoesMovesNoOtherAndGetsItsInputsBack) {
+  const Show three = applied(first(), {{"drums", 2}, {"vocal"}, {"bass"}});
+  const Show fewer = applied(three, {{"drums", 1}, {"bass"}});
+  EXPECT_THAT(wiring(fewer), ElementsAre("drums 1", "bass 4"));
+  EXPECT_THAT(wiring(applied(fewer, {{"keys"}, {"vocal"}, {"drums", 1}, {"bass"}})),
+              UnorderedElementsAre("drums 1", "keys 2", "vocal 3", "bass 4"));
+  EXPECT_THAT(wiring(applied(fewer, {{"keys"}, {"drums", 2}, {"bass"}})),
+              UnorderedElementsAre("drums 1-2", "keys 3", "bass 4"));
+}
+
+TEST(CardInputs, NewStreamsTakeTheInputsThatAreFreeSoACardNeverRunsOut) {
+  const Show next = applied(first(), {{"piano", 3}});
+  EXPECT_THAT(wiring(next), ElementsAre("piano 1-3"));
+  EXPECT_THAT(wiring(applied(next, {{"piano", 3}, {"vocal"}})), ElementsAre("piano 1-3", "vocal 4"));
+}
+
+TEST(CardInputs, AnExportHasThemOnlyWhereTheyAreOutOfOrder) {
+  EXPECT_THAT(to_toml(applied(first(), {{"drums", 2}, {"vocal", 2}})), testing::Not(HasSubstr("card_inputs")));
+  const Show next = applied(first(), {{"drums", 3}, {"vocal"}});
+  const Show exported = parse_show(to_toml(next)).value();
+  EXPECT_EQ(wiring(exported), wiring(next));
+  EXPECT_THAT(differences(next, revise(next, exported).value()), ElementsAre());
+}
+
+TEST(CardInputs, AFileCanMoveAChannelButNotOntoAnInputThatIsInUse) {
+  EXPECT_THAT(wiring(applied(first(), {{"drums", 2, "card_inputs = '5,1'"}, {"vocal"}})),
+              ElementsAre("drums 5, 1", "vocal 3"));
+  EXPECT_THAT(revise(first(), file_of({{"drums", 2, "card_inputs = '2-3'"}, {"vocal"}}).value()).error().message,
+              HasSubstr("input 3 of box"));
+  EXPECT_FALSE(file_of({{"drums", 2, "card_inputs = '1, 1'"}}));
+  EXPECT_FALSE(file_of({{"drums", 2, "card_inputs = '0-1'"}}));
+}
+
+}  // namespace
+}  // namespace corvane::show
