@@ -208,6 +208,7 @@ void get_log(Service& service, const Call& call) {
 void get_export(Service& service, const Call& call) {
   const auto answer = [&service, call](const Devices& devices) {
     show::Show live = service.show;
+    live.latency = live.written_latency.value_or(live.latency);
     live.routes.clear();
     live.foreign_routes.clear();
     std::string doubts;

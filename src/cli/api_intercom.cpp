@@ -28,6 +28,7 @@ constexpr Duration kCollecting = 10ms;
 std::string text_of_file(const routing::ApplyShow& apply) {
   show::Show file = show::from_document(apply.file).value();
   if (file.rehearsal_latency != file.latency) file.rehearsal_latency.reset();
+  file.latency = file.written_latency.value_or(file.latency);
   return to_toml_for_apply(file);
 }
 

@@ -37,6 +37,8 @@ struct CompiledShow {
   media::LatencyChange latency_change{};
   wire::Marks marks{};
   std::function<SwitchSettings(NodeId)> switch_settings_of{};  ///< but for the version
+  /// It was stored in another kind of run than this controller's, such as a rehearsal. See ShowCompiler::settle.
+  bool is_from_elsewhere = false;
 
   /// The switch of the present show that `member` is, if any. A switch that was removed and added again has a new uid
   /// in the show, and goes on speaking under its first.
@@ -61,6 +63,7 @@ struct CompiledShow {
     switch_settings_of = std::move(next.switch_settings_of);
     latency_change = next.latency_change;
     marks = next.marks;
+    is_from_elsewhere = next.is_from_elsewhere;
   }
 };
 
@@ -77,6 +80,9 @@ struct ShowCompiler {
 
   /// The same for one node and the box of this name.
   std::function<Result<Blob>(Bytes current, Uid node, const std::string& box)> with_box{};
+
+  /// The version that follows one from elsewhere: the same show, with the addresses and the latency that it has here.
+  std::function<Result<CompiledShow>(Bytes current, const media::LatencyChange& when)> settle{};
 
   bool is_rehearsal = false;  ///< the switches and the converters are stand-ins, which keep to their first file
 };

@@ -165,6 +165,7 @@ Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin,
   if (const std::vector<RequestKey>& applies = show_server_.stored()->recent; applying_.empty() && !applies.empty()) {
     if (history_.find(applies.back())) show_server_.note_acknowledged();
   }
+  settle_show(now);
   roll_call_.open();
   epoch_wanted_ = leader_.epoch;
   for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);

@@ -156,6 +156,7 @@ class Term {
   bool choose_history(StoredShow& other, LocalTime now);
   bool keep_spares(StoredShow& winner, const StoredShow& loser, LocalTime now) const;
   bool restore_spares(const Result<Blob>& file, LocalTime now);
+  void settle_show(LocalTime now);
   void overrule(const StoredShow& other, LocalTime now);
   void catch_up(StoredShow later, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now, bool is_from_nodes = false);

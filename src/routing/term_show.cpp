@@ -479,6 +479,7 @@ void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) 
   if (!fetched_) return;
   if (show_server_.is_ahead(fetched_->id()) && !choose_history(*fetched_, arrived)) return;
   fetched_.reset();
+  settle_show(arrived);
 }
 
 /// Decides between the store's show and a node's copy that is ahead of it. False if more nodes must be heard first.
@@ -555,6 +556,18 @@ bool Term::restore_spares(const Result<Blob>& file, LocalTime now) {
   stored.document = next->document;
   follow(std::move(*next), std::move(stored), now);
   return true;
+}
+
+/// A rehearsal's addresses and latency must not reach real gear. Routes and scenes stay as they are.
+void Term::settle_show(LocalTime now) {
+  if (!show_.is_from_elsewhere) return;
+  StoredShow stored = *show_server_.stored();
+  stored.version = show_server_.next_version(std::nullopt);
+  Result<CompiledShow> next = compiler_.settle(stored.document, {stored.version});
+  if (!next) return;
+  append(stored.ancestors, show_server_.id(), kMostAncestors);
+  stored.document = next->document;
+  follow(std::move(*next), std::move(stored), now);
 }
 
 /// Numbers the store's show above `other`, and gives it the spares that `other` has in places where it has none.

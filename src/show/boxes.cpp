@@ -57,7 +57,9 @@ Result<Show> with_adopted(const Show& running, const Adoption& adoption) {
   if (adoption.outputs) block += fmt::format("outputs = {}\n", *adoption.outputs);
 
   const LoadOptions options{.latency = running.latency, .sent_to = &running};
-  return parse_show(to_toml(file) + block, "adopted", options).map_error([](const Error& error) {
+  Result<Show> adopted = parse_show(to_toml(file) + block, "adopted", options);
+  if (adopted) adopted->written_latency = running.written_latency;
+  return std::move(adopted).map_error([](const Error& error) {
     const std::size_t place_ends = error.message.starts_with("adopted:") ? error.message.find(": ") + 2 : 0;
     return Error{error.message.substr(place_ends)};
   });

@@ -148,6 +148,8 @@ struct Show {
 
   std::optional<Voters> voters_in_file{};  ///< if the file has `voters`, and no option overruled that
 
+  std::optional<Duration> written_latency{};  ///< the file's `latency`, while `rehearsal_latency` stands in for it
+
   wire::Marks marks() const { return dscp.value_or(wire::kDefaultMarks); }
 
   /// True for a switch on real gear. Real switches are other makers', and send no reports.

@@ -1,10 +1,12 @@
 #include "worlds/routing_settings.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "base/random.hpp"
 #include "show/addresses.hpp"
@@ -201,11 +203,66 @@ routing::CompiledShow compile_with(show::Show given, Blob document) {
           [show](NodeId node) { return switch_settings(*show, node); }};
 }
 
-Result<routing::CompiledShow> compile_document(Bytes document) {
-  return show::from_document(document).map([&](show::Show&& show) {
-    return compile_with(std::move(show), {document.begin(), document.end()});
-  });
-}
+/// What a controller's file owes to the kind of run that it was read for.
+class KindOfRun {
+ public:
+  explicit KindOfRun(const show::Show& file)
+      : any_address_(file.any_address),
+        is_wall_clock_rehearsal_(file.is_wall_clock_rehearsal),
+        has_kernel_stamps_(file.has_kernel_stamps),
+        has_rehearsal_latency_(file.written_latency.has_value()),
+        latency_(file.latency),
+        stamp_noise_(file.stamp_noise),
+        timing_(file.timing) {}
+
+  Result<routing::CompiledShow> compile_document(Bytes document) const {
+    return show::from_document(document).map([&](show::Show&& show) {
+      const bool is_from_elsewhere = (any_address_ && !show.any_address) ||
+                                     show.is_wall_clock_rehearsal != is_wall_clock_rehearsal_ ||
+                                     show.has_kernel_stamps != has_kernel_stamps_;
+      routing::CompiledShow compiled = compile_with(std::move(show), {document.begin(), document.end()});
+      compiled.is_from_elsewhere = is_from_elsewhere;
+      return compiled;
+    });
+  }
+
+  Result<routing::CompiledShow> settle(Bytes document, const media::LatencyChange& when) const {
+    return show::from_document(document).map([&](show::Show&& show) {
+      const Duration before = show.latency;
+      if (std::exchange(show.is_wall_clock_rehearsal, is_wall_clock_rehearsal_) != is_wall_clock_rehearsal_)
+        settle_latency(show);
+      if (show.latency != before) show.latency_change = {when.version, when.from, before};
+      // allowing_for() cannot be undone, so these come from the file.
+      if (std::exchange(show.has_kernel_stamps, has_kernel_stamps_) != has_kernel_stamps_) {
+        show.stamp_noise = stamp_noise_;
+        show.timing.wander_ppb = timing_.wander_ppb;
+        show.timing.uncalibrated = timing_.uncalibrated;
+        show.timing.filter = timing_.filter;
+      }
+      show.any_address |= any_address_;
+      show::assign_identities(show);
+      return compile(std::move(show));
+    });
+  }
+
+ private:
+  void settle_latency(show::Show& show) const {
+    if (has_rehearsal_latency_ && show.rehearsal_latency) {
+      show.written_latency = std::exchange(show.latency, *show.rehearsal_latency);
+    } else if (!is_wall_clock_rehearsal_ && show.latency == show.rehearsal_latency) {
+      // An earlier build did not keep the written one.
+      show.latency = std::exchange(show.written_latency, std::nullopt).value_or(latency_);
+    }
+  }
+
+  bool any_address_;
+  bool is_wall_clock_rehearsal_;
+  bool has_kernel_stamps_;
+  bool has_rehearsal_latency_;
+  Duration latency_;
+  Duration stamp_noise_;
+  timing::Profile timing_;
+};
 
 /// A node that started from such a file alone would leave both streams silent, so the crew is told now.
 Result<> check_uids(const show::Show& next, const show::Show& file) {
@@ -300,9 +357,11 @@ nodes::Peers controllers_of(const show::Show& show) {
 }
 
 nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
+  const KindOfRun here(show);
   nodes::ControllerConfig config{{show.nodes[node].uid,
                                   compile(show),
-                                  {compile_document, compile_revision, with_boxes, with_box},
+                                  {std::bind_front(&KindOfRun::compile_document, here), compile_revision, with_boxes,
+                                   with_box, std::bind_front(&KindOfRun::settle, here)},
                                   show.any_address}};
   for (NodeId peer = 0; peer < show.nodes.size() && !show.any_address; ++peer) {
     config.peers[show.nodes[peer].uid] = addresses_of(peer);

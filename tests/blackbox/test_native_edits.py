@@ -5,6 +5,7 @@ import shutil
 
 import numpy as np
 from guests import API, GEAR, HOSTS, sdp_by_hand
+from live import eventually, running
 from product import CORVANE, as_file, corvane
 from sound import RATE, read_so_far, write_noise
 
@@ -153,3 +154,21 @@ def test_an_apply_that_gives_a_stream_the_name_or_group_of_a_patched_foreign_one
         done = plant.ask("show", "apply", more, "--wait", hall.pace.limit(30))
         assert done.returncode != 0 and 'the foreign stream "dj"' in done.stdout + done.stderr, done.stdout + done.stderr
     assert corvane("plan", as_file(plant.ask("route", "export").stdout, plant.folder / "exported.toml")).returncode == 0
+
+
+def test_real_gear_plays_the_routes_of_a_rehearsals_store_at_the_shows_own_latency(hall):
+    plant = EditedPlant(hall, MUSIC, "")
+    text = plant.show.read_text().replace('latency = "2000ms"', 'latency = "1999ms"\nrehearsal_latency = "2s"')
+    rehearsed = as_file(text, plant.show)
+    with running("up", rehearsed, "--disks", hall.folder / "rig", rig=()) as rig:
+        eventually(lambda: rig.ask("route", "add", "music", "amp", "--id", "once", "--wait", 300).returncode == 0)
+        rig.interrupt()
+    for file in (hall.folder / "rig").glob("control.db*"):
+        shutil.copy(file, hall.folder)
+    plant.start_controller(rehearsed)
+    plant.start_device("box")
+    amp = plant.start_device("amp")
+    amp.await_line("plays music")
+    plant.controller.await_that(lambda: "1 acknowledged" in plant.ask("route", "list").stdout)
+    edited = as_file(text.replace("1999ms", "1998ms"), hall.folder / "edited.toml")
+    assert "latency from 1.999s to 1.998s" in plant.ask("show", "diff", edited, "--wait", 300).stdout

@@ -286,3 +286,18 @@ def test_a_change_of_keys_does_not_wait_for_switches_that_never_speak(tmp_path, 
     run = rehearse(tmp_path, show, 'duration = "14s"\nevent = [{ at = "4s", do = "change-keys" }]', "--sim")
     run.assert_holds("play")
     assert Forgery(run, tmp_path).find("control", "keys-retired", 4, 8)
+
+
+def test_a_rehearsals_latency_is_neither_exported_as_the_shows_nor_kept_for_a_night_in_lockstep(tmp_path):
+    show = as_file('latency = "6ms"\nrehearsal_latency = "100ms"\n' + show_file(tmp_path).read_text(), tmp_path / "gig.toml")
+    with running("up", show, "--disks", tmp_path / "disks", rig=()) as plant:
+        exported = eventually(lambda: plant.ask("route", "export", "--unconfirmed", "--wait", 300).stdout)
+        assert '\nlatency = "6ms"\nrehearsal_latency = "100ms"\n' in exported
+        eventually(lambda: plant.ask("route", "add", "keys", "wedge-1", "--id", "once", "--wait", 300).returncode == 0)
+        plant.interrupt()
+    with running("up", show, "--disks", tmp_path / "disks", rig=("--lockstep",)) as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        assert api.routes("wedge-1") == {("wedge-1", 1, "keys")}
+        edited = as_file(show.read_text().replace('"6ms"', '"8ms"'), tmp_path / "edited.toml")
+        assert "latency from 6ms to 8ms" in plant.ask("show", "diff", edited, "--wait", 300).stdout

@@ -138,7 +138,8 @@ Show read_show(Table& top, const LoadOptions& options) {
   read_settings(top, draft.show);
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
   draft.show.is_wall_clock_rehearsal = options.wall_clock_rehearsal;
-  if (options.wall_clock_rehearsal) draft.show.latency = draft.show.rehearsal_latency.value_or(draft.show.latency);
+  if (options.wall_clock_rehearsal && draft.show.rehearsal_latency && !options.latency)
+    draft.show.written_latency = std::exchange(draft.show.latency, *draft.show.rehearsal_latency);
   draft.show.latency = options.latency.value_or(draft.show.latency);
   Voters voters = Voters::few;
   top.read("voters", voters, kVotersWords);
