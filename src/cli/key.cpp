@@ -92,8 +92,10 @@ Action declare_box_keys(CLI::App& options) {
   red->needs(options.add_option("--blue", (*settings)["blue"], "And this one")->needs(red));
   options.add_option("--card", (*settings)["card"], "And this sound card")->needs(red);
   return [=]() -> Result<Exit> {
-    const Result<Keyring> ring = read_show_keys(*file);
+    Result<Keyring> ring = read_show_keys(*file);
     if (!ring) return tl::unexpected(ring.error());
+    // The controllers retire the older generations by themselves, and the file does not say whether they have.
+    ring->generations = {ring->newest()};
     for (const std::string& name : *names) {
       if (name.empty() || name.find_first_of(" \t\r\n#/") != std::string::npos) {
         return fail("\"{}\" cannot be the name of a box", name);

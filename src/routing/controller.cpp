@@ -10,6 +10,7 @@ namespace corvane::routing {
 namespace {
 
 constexpr Duration kLongestDoubt = 10s;
+constexpr char kRetirementMemo[] = "keys";
 
 /// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
 bool may_have_other_share(const Station& station, const std::string& scene, bool store_is_old) {
@@ -236,6 +237,7 @@ void Controller::on_opened(const Contents& contents) {
   const Term::Context context{show_, compiler_, courier_, key_server_, outlet_, events_, uid_};
   term_ = std::make_unique<Term>(context, std::move(*stored), origin, random_.next() | 1, contents, now_());
   follow_term();
+  keep_retirement();
   heard_ = now_();  // a large store takes a while to load, and nothing is heard meanwhile
 }
 
@@ -279,10 +281,22 @@ bool Controller::knows_members() {
   return now_() - *doubting_since_ > kLongestDoubt;
 }
 
+/// Keys that were retired stay so, though some node is off when a controller next takes the lead.
+void Controller::keep_retirement() {
+  const auto& memos = term_->memos().all();
+  const std::string stored = memos.contains(kRetirementMemo) ? memos.at(kRetirementMemo) : "";
+  key_server_.restore_retirement(stored);
+  if (const std::string present = key_server_.retirement(); !present.empty() && present != stored)
+    term_->keep_memo(kRetirementMemo, present, now_());
+}
+
 LocalTime Controller::run() {
   key_server_.set_serving(knows_members());
   key_server_.run(now_());
-  if (key_server_.take_retirement()) events_.emplace_back(KeysRetired{});
+  if (key_server_.take_retirement()) {
+    events_.emplace_back(KeysRetired{});
+    if (term_) keep_retirement();
+  }
   const LocalTime next = term_ ? term_->run(now_()) : LocalTime::never();
   if (term_) follow_term();
   if (const Leadership present = leadership(); present != announced_) events_.push_back(announced_ = present);

@@ -97,6 +97,7 @@ class Controller final : public Desk {
   const Member* member_at(NodeId node) const;
   std::vector<Notice> placed(std::vector<Notice> notices) const;
   bool knows_members();
+  void keep_retirement();
   LocalTime greet();
 
   Uid uid_;

@@ -15,6 +15,10 @@ constexpr Duration kSilence = 3 * kBulletinInterval + 100ms;
 /// A node keeps its old keys for this long beside the new, so that its neighbours have time to get the new ones too.
 constexpr Duration kOverlap = 6 * kBulletinInterval;
 
+std::string mark_of(const KeyGeneration& generation) {
+  return std::to_string(load_be<std::uint64_t>(derive_key(generation.secret, "retirement").data()));
+}
+
 }  // namespace
 
 KeyServer::KeyServer(KeyStore& keys, Courier& courier, LocalTime now)
@@ -118,6 +122,21 @@ void KeyServer::run(LocalTime now) {
   const Generation oldest = all_have_it ? in_use_ : in_file;
   has_retired_ |= oldest > std::max(oldest_accepted_, ring.oldest().number);
   oldest_accepted_ = std::max(oldest_accepted_, oldest);
+}
+
+std::string KeyServer::retirement() const {
+  const Keyring& ring = keys_.ring();
+  const KeyGeneration* oldest = ring.find(oldest_accepted_);
+  return oldest && oldest != &ring.oldest() ? mark_of(*oldest) : "";
+}
+
+void KeyServer::restore_retirement(const std::string& stored) {
+  for (const KeyGeneration& each : keys_.ring().generations) {
+    if (each.number <= oldest_accepted_ || mark_of(each) != stored) continue;
+    oldest_accepted_ = each.number;
+    if (each.number > in_use_) use(each.number);
+    has_retired_ = true;
+  }
 }
 
 KeyProgress KeyServer::progress() const {

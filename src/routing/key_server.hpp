@@ -12,7 +12,7 @@
 
 namespace corvane::routing {
 
-/// Nothing here is stored: it all follows from the key file and from the nodes' bulletins.
+/// All but retirement() follows from the key file and from the nodes' bulletins.
 class KeyServer {
  public:
   struct Member {
@@ -51,6 +51,10 @@ class KeyServer {
 
   /// Whether a generation has been retired since the last call.
   bool take_retirement() { return std::exchange(has_retired_, false); }
+
+  /// For the store: names the key before which all are retired, and does not give it away. Empty if there is none.
+  std::string retirement() const;
+  void restore_retirement(const std::string& stored);
 
  private:
   struct Peer {

@@ -48,6 +48,14 @@ def test_a_boxs_key_file_is_private_and_holds_nothing_that_a_controller_could_us
     assert done.returncode == 2 and "a controller needs the show's" in done.stderr
 
 
+def test_a_new_key_file_for_a_box_has_no_generation_that_the_plant_may_have_retired(tmp_path):
+    show = key_file(tmp_path)
+    assert corvane("key", "change", show).returncode == 0
+    assert corvane("key", "box", show, "array", "--out", tmp_path).returncode == 0
+    lines = [line.split() for line in (tmp_path / "array.key").read_text().splitlines()]
+    assert [words[1] for words in lines if words[0] == "box"] == ["2"]
+
+
 def test_a_node_without_a_key_warns(tmp_path):
     done = corvane("device", "array", "--show", show_file(tmp_path), "--red", "absent0", "--blue", "absent1")
     assert "it has no --key" in done.stdout + done.stderr

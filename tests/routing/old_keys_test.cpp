@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "routing/model.hpp"
+#include "routing/stored.hpp"
 
 namespace corvane::routing::test {
 namespace {
@@ -153,6 +154,24 @@ TEST_F(OldKeys, ARetiredKeyClaimsALaterShowOnlyForANodeOfTheShowAndUntilItIsForg
   host.key_store.replace({"", {host.key_store.ring().newest()}});
   run_for(300ms);
   EXPECT_THAT(trouble(), IsEmpty());
+}
+
+TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheControllerStartsAgainWhileANodeIsOff) {
+  controller.on_opened({});
+  change_keys();
+  send_bulletins(member, kMember);
+  ASSERT_EQ(controller.keys().oldest_accepted, 2);
+  Contents store;
+  for (const auto& [name, text] : controller.memos()) store["memo/" + name] = to_stored(text);
+
+  Controller restarted(settings(), 2, host, [this] { return now; });
+  restarted.on_opened(store);
+  EXPECT_EQ(restarted.keys().oldest_accepted, 2);
+
+  host.key_store.replace(show_keys({"of another", "key file"}));
+  Controller with_other_keys(settings(), 3, host, [this] { return now; });
+  with_other_keys.on_opened(store);
+  EXPECT_EQ(with_other_keys.keys().oldest_accepted, 1);
 }
 
 TEST_F(OldKeys, AVersionThatWouldWrapIsNotBelieved) {
