@@ -66,6 +66,11 @@ std::optional<NodeSettings> ShowClient::stored_settings(const ShowClientSettings
   return std::nullopt;
 }
 
+std::optional<std::string> ShowClient::stored_box(Uid node, const Contents& disk, const std::string& prefix) {
+  const std::optional<Record> record = read<Record>(disk, prefix + kSettingsKey);
+  return record && record->settings.uid == node ? std::optional(record->box) : std::nullopt;
+}
+
 void ShowClient::on_opened(const Contents& contents) {
   if (auto stored = stored_settings({report().box, report().is_grandmaster, settings_}, contents)) {
     hold(std::move(*stored));

@@ -71,7 +71,7 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
 routing::ShowClientSettings client_settings(const Boot& boot) {
   routing::ShowClientSettings settings{boot.name, boot.role == show::Role::grandmaster};
   if (!boot.file) return settings;
-  const std::optional<NodeId> node = show::find_box(*boot.file, boot.name);
+  const std::optional<NodeId> node = show::find_box(*boot.file, boot.place.empty() ? boot.name : boot.place);
   if (node && boot.file->nodes[*node].role == boot.role) settings.from_file = node_settings(*boot.file, *node);
   return settings;
 }

@@ -25,6 +25,7 @@ struct Boot {
   std::function<void(const routing::NodeSettings&)> on_settings{};  ///< its first, and each new version
   std::filesystem::path folder{};                                   ///< of its show file, if it read one
   bool has_our_switches = false;  ///< though its file may leave addresses open, as in a rehearsal with edits
+  std::string place{};            ///< in a rehearsal, its node's name in the file, if the box has another
 };
 
 routing::ShowClientSettings client_settings(const Boot& boot);

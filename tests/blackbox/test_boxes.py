@@ -2,8 +2,9 @@
 
 import pytest
 from browser import chromium
-from live import eventually, now
-from patching import add, patchable, playing, show_file
+from live import eventually, now, running
+from patching import add, apis_of, patchable, playing, show_file
+from product import key_file
 from selenium.webdriver.support.ui import Select
 
 pytestmark = pytest.mark.rig
@@ -105,3 +106,20 @@ def test_the_console_lists_new_boxes_and_replaces_and_adopts(tmp_path):
         page.press("Adopt")
         page.shows("#boxes", "Adopt guest: acknowledged")
         page.shows("#devices", "guest")
+
+
+def test_a_spare_is_still_in_its_place_tomorrow_by_the_same_disks_or_by_an_export(tmp_path):
+    with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api):
+        api.acknowledged(add("keys", "wedge-1"))
+        plug_in(plant, api, "spare-1", "wedge-1")
+        assert plant.ask("box", "replace", "wedge-1", "spare-1", "--wait", 300).returncode == 0
+        eventually(api.is_settled)
+        assert plant.ask("route", "export", tmp_path / "export.toml").returncode == 0
+        plant.interrupt()
+    tomorrow = (tmp_path / "show.toml", "--also", tmp_path / "show.toml", "--disks", tmp_path / "disks", "--key", key_file(tmp_path))
+    for night in (tomorrow, (tmp_path / "export.toml",)):
+        with running("up", *night) as plant:
+            api = apis_of(plant)["control"]
+            eventually(api.is_settled)
+            assert playing(plant, "wedge-1") == {("wedge-1", 1, "keys")}
+            assert api.send("POST", "/orders", {"order": "accept-cable", "node": "wedge-1"}).status == 200

@@ -2,15 +2,19 @@
 
 #include <sys/prctl.h>
 
+#include <fstream>
+#include <iterator>
 #include <optional>
 #include <thread>
 #include <utility>
 
 #include "base/overloaded.hpp"
 #include "media/playout.hpp"
+#include "nodes/managed_host.hpp"
 #include "physics/chassis.hpp"
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
+#include "platform/disk_log.hpp"
 #include "show/tree.hpp"
 #include "worlds/assemble.hpp"
 #include "worlds/door.hpp"
@@ -55,6 +59,18 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
     return std::make_unique<platform::AbsentDisk>();
   const worlds::DiskFate fate = fate_of_disk(briefing, power_up);
   return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
+}
+
+/// A spare that was given a place on an earlier night is still in it: its disk says so, or else the show file.
+worlds::Boot with_own_box(worlds::Boot boot, const show::Node& node, const std::filesystem::path& disks) {
+  if (!boot.file || (node.role != show::Role::device && node.role != show::Role::grandmaster)) return boot;
+  std::ifstream file(disks / (node.name + ".disk"), std::ios::binary);
+  const Blob log{std::istreambuf_iterator<char>(file), {}};
+  const std::string box =
+      routing::ShowClient::stored_box(node.uid, platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix)
+          .value_or(node.box);
+  if (!box.empty()) boot.place = std::exchange(boot.name, box);
+  return boot;
 }
 
 std::unique_ptr<platform::Disk> mount_link_disk(const show::Node& node, const Briefing& briefing,
@@ -382,7 +398,8 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   const std::optional<Start> start = stand_by(*umbilical);
   if (!start) return {};
   Result<std::unique_ptr<worlds::Office>> office = nullptr;
-  const worlds::Boot boot = worlds::boot_of(*show, shows->inventory, briefing.node, start->power_up);
+  const worlds::Boot boot = with_own_box(worlds::boot_of(*show, shows->inventory, briefing.node, start->power_up),
+                                         show->nodes[briefing.node], briefing.options.disks);
   if (boot.role == show::Role::controller) {
     office = open_office(*boot.file, *show::find_node(*boot.file, boot.name), fate_of_disk(briefing, start->power_up));
   }
