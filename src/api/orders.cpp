@@ -87,7 +87,7 @@ void deliver_in_rig(Service& service, const Delivery& delivery) {
   std::vector<std::string> boxes;
   for (const NodeId id : delivery.nodes) {
     const show::Node& node = service.show.nodes[id];
-    boxes.push_back(node.box.empty() ? fmt::format("{} {}", node.name, node.uid) : node.box);
+    boxes.push_back(fmt::format("{} {}", node.box.empty() ? node.name : node.box, node.uid));
   }
   Json event = Json::array({"order", std::to_string(mark_of(delivery.request)),
                             fmt::format("{}", fmt::join(boxes, ",")), name(delivery.request.button)});

@@ -79,3 +79,18 @@ def test_an_order_reaches_a_node_that_an_apply_has_renamed(tmp_path):
         eventually(lambda: api.send("PUT", "/show", {"id": "edit", "text": TWO_GRANDMASTERS.replace(names, renamed)}).status == 200)
         assert api.send("POST", "/orders", {"order": "take-over", "node": "truck"}).status == 200
         eventually(lambda: plant.status()["grandmaster"] in ("gm-2", "truck"))
+
+
+@pytest.mark.rig
+@pytest.mark.parametrize("fault", ["power-off", "freeze"])
+def test_an_order_for_a_clock_that_is_not_running_is_pending_and_its_retry_is_obeyed(tmp_path, fault):
+    with running("up", as_file(TWO_GRANDMASTERS, tmp_path / "show.toml")) as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        order = {"order": "take-over", "node": "gm-2", "id": "once"}
+        plant.fault(fault, "node=gm-2")
+        assert api.send("POST", "/orders", order).status == 202
+        plant.fault("power-off", "node=gm-2", "for=100ms")
+        sleep(3)
+        assert api.send("POST", "/orders", order).status == 200
+        eventually(lambda: plant.status()["grandmaster"] == "gm-2")

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "show/load.hpp"
+#include "show/tree.hpp"
 #include "worlds/rig/control_socket.hpp"
 #include "worlds/rig/plant_status.hpp"
 
@@ -32,7 +33,7 @@ constexpr double kShortestRunToJudgeS = 10;
 
 /// `boxes` has a name for each, with commas between. The rig knows a box only by the name that it was started with, so
 /// a name that an apply may have changed is followed by a space and the node's uid.
-std::string target_of_order(const show::Show& hardware, const std::string& boxes) {
+std::vector<std::string> names_of_boxes(const show::Show& hardware, const std::string& boxes) {
   std::vector<std::string> names;
   std::istringstream list(boxes);
   for (std::string box; std::getline(list, box, ',');) {
@@ -43,7 +44,21 @@ std::string target_of_order(const show::Show& hardware, const std::string& boxes
     const auto node = std::ranges::find(hardware.nodes, uid, &show::Node::uid);
     names.push_back(has_uid && node != hardware.nodes.end() ? node->name : name);
   }
+  return names;
+}
+
+std::string target_of_order(const std::vector<std::string>& names) {
   return names.size() == 1 ? "node=" + names.front() : fmt::format("node={{{}}}", fmt::join(names, ","));
+}
+
+/// An order for many clocks goes to every switch besides, and does not wait for those.
+bool can_take_order(const show::Show& hardware, const worlds::Conductor& conductor,
+                    const std::vector<std::string>& names) {
+  return std::ranges::all_of(names, [&](const std::string& name) {
+    const std::optional<NodeId> node = show::find_node(hardware, name);
+    if (!node || (names.size() > 1 && hardware.nodes[*node].role == show::Role::network_switch)) return true;
+    return conductor.has_power(*node) && !conductor.is_frozen(*node);
+  });
 }
 
 std::vector<std::string> overload_warnings(const show::Show& show, const ProcessPlant& plant) {
@@ -173,8 +188,10 @@ std::string Launcher::answer(const std::string& request) {
              std::ranges::all_of(words, &Json::is_string)) {
     const auto id = words[1].get<std::string>();
     std::vector<std::string> event(words.begin() + 3, words.end());
-    event.push_back(target_of_order(show_, words[2].get<std::string>()));
-    reply = orders_.contains(id) ? Json{{"targets", 1}} : inject(event);
+    const std::vector<std::string> names = names_of_boxes(show_, words[2].get<std::string>());
+    event.push_back(target_of_order(names));
+    const bool is_due = !orders_.contains(id) && can_take_order(show_, conductor_, names);
+    reply = is_due ? inject(event) : Json{{"targets", orders_.count(id)}};
     if (reply.contains("targets") && reply["targets"] != 0) orders_.insert(id);
   }
   return reply.dump(-1, ' ', false, Json::error_handler_t::replace);
