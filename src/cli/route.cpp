@@ -1,5 +1,6 @@
 #include "cli/route.hpp"
 
+#include <cstdio>
 #include <fstream>
 #include <memory>
 
@@ -169,6 +170,7 @@ Action declare_export(CLI::App& options) {
     } else {
       fmt::print("{}", file.empty() ? *show : fmt::format("The live patch is in {}.\n", file));
     }
+    if (file.empty() && std::fflush(stdout) != 0) return fail("cannot write to standard output");
     return Exit::ok;
   };
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cstdio>
+#include <exception>
 #include <vector>
 
 #include "base/log.hpp"
@@ -52,6 +54,16 @@ const std::vector<Command> kCommands = {
     {"wall", "Run one wall socket of a rig", declare_node},
 };
 
+/// fmt::print throws when its write fails. The stack is not unwound, since a plant's threads may be running.
+void exit_plainly_if_output_fails() {
+  static const std::terminate_handler usual = std::set_terminate([] {
+    if (std::ferror(stdout) == 0) usual();
+    print_log("corvane: cannot write to standard output\n");
+    flush_log();
+    _exit(static_cast<int>(Exit::bad_input));
+  });
+}
+
 int finish(const Result<Exit>& result) {
   if (!result) print_log("corvane: {}\n", result.error().message);
   flush_log();
@@ -61,6 +73,7 @@ int finish(const Result<Exit>& result) {
 }  // namespace
 
 int run(int argc, char** argv) {
+  exit_plainly_if_output_fails();
   CLI::App app{"Live audio and video over two networks, in step to the sample.", "corvane"};
   const Action chosen = declare_commands(app, kCommands);
   app.set_version_flag("--version", "corvane " CORVANE_VERSION);

@@ -3,13 +3,14 @@
 import contextlib
 import http.client
 import json
+import subprocess
 import time
 
 import pytest
 from forgery import SECOND, Forgery
 from live import RIG, eventually, running, sleep
-from patching import add, apis_of, playing, show_file
-from product import CLUB, Run, as_file, rehearse
+from patching import add, apis_of, patchable, playing, show_file
+from product import CLUB, CORVANE, Run, as_file, rehearse
 from show_edits import ShowFile, write_edit
 from test_check import assert_names
 
@@ -301,3 +302,10 @@ def test_a_rehearsals_latency_is_neither_exported_as_the_shows_nor_kept_for_a_ni
         assert api.routes("wedge-1") == {("wedge-1", 1, "keys")}
         edited = as_file(show.read_text().replace('"6ms"', '"8ms"'), tmp_path / "edited.toml")
         assert "latency from 6ms to 8ms" in plant.ask("show", "diff", edited, "--wait", 300).stdout
+
+
+def test_an_export_to_a_full_disk_is_an_error_and_no_crash(tmp_path):
+    with patchable(tmp_path) as (plant, _), open("/dev/full", "w") as full:
+        command = [CORVANE, "route", "export", "--plant", str(plant.launcher.pid), "--wait", "300"]
+        done = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
+        assert done.returncode == 2 and "cannot write" in done.stderr
