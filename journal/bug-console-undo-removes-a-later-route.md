@@ -11,3 +11,5 @@
 **Test.** `test_undo_spares_a_patch_that_was_made_while_the_consoles_answer_was_lost`.
 
 **Cost.** One more read for each change. Undo also declines if that later request was for other outputs of the receiver.
+
+**Checked.** A tester of this fix held the request up instead of its answer, and Undo still removed the route. The log is now read from before the change: `test_undo_spares_a_patch_that_was_made_while_the_consoles_request_was_held_up`. That is a second read for each change, and the first in a tab fetches the whole log.

@@ -11,3 +11,5 @@
 **Test.** `test_a_sender_whose_server_has_died_is_named_and_its_silence_is_a_gap`.
 
 **Cost.** An overrun at the input now silences whole packets, up to 2 ms more than it lost, and fails the verdict. Samples that only one channel lacks, when its declared delay changes, are still sent as zeros.
+
+**Checked.** A tester of this fix found that a stream which an apply added after the server had gone was still sent as zeros. After 3 s it is now a gap and an alarm too: `test_a_stream_whose_port_cannot_be_made_is_named_too`. Stalls, a change of period, boots and applies held.

@@ -11,3 +11,5 @@
 **Test.** `ForeignSenders.AnotherSampleRateIsSoonSilentAndTheRightOnePlaysAgain`.
 
 **Cost.** The wrong rate still sounds for its first 2 s: holding every new sender back until it has been timed would silence honest ones. A sender that falls steadily behind by 4% is silenced too.
+
+**Checked.** A tester of this fix found that it silenced an honest sender that caught up at 5% after a stall. The sender must now have slipped too, and a fast one must be 40% fast: `ForeignSenders.OneThatCatchesUpAfterAStallIsNotTakenForAnotherRate`. At a long latency, the wrong rate therefore sounds until its first slip.

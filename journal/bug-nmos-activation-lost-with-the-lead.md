@@ -11,3 +11,5 @@
 **Test.** `test_scheduled_activations_outlive_the_loss_of_the_lead_wherever_it_falls`.
 
 **Cost.** None.
+
+**Checked.** A tester of this fix ran 121 rounds of eight scheduled or cancelled activations under faults of etcd, leaders and receivers, with no wrong result.

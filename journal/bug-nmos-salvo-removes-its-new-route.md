@@ -11,3 +11,5 @@
 **Test.** `test_a_salvo_that_disables_the_second_output_of_a_new_route_leaves_that_route`.
 
 **Cost.** That entry is answered after its neighbour's.
+
+**Checked.** A tester of this fix found two more. A disabling was left out if its neighbour's activation cut their old route short, so it now waits for that too. And an overdue one that had waited took its neighbour's late request for a later patch. Their tests are `test_a_salvo_that_cuts_a_route_short_and_disables_what_is_left_of_it_does_both` and `test_an_overdue_disabling_does_not_give_way_to_an_earlier_overdue_activation`.

@@ -11,3 +11,5 @@
 **Test.** `test_a_change_that_needs_a_read_first_is_not_called_refused_when_no_controller_answers`, `test_a_group_without_an_sdp_is_joined_as_one_channel`.
 
 **Cost.** None.
+
+**Checked.** A tester of this fix tried thirteen forms of change, and found `route add --sap` left out. That is mended, in the same test.

@@ -6,8 +6,10 @@
 
 **Cause.** A packet of a new size waits for its successor to prove its format. It was dropped if that came only on the other leg, either earlier or after this leg's next packet.
 
-**Fix.** Up to eight such packets wait, and each leg's last sixteen headers count as successors.
+**Fix.** Up to sixteen such packets wait, and each leg's last 32 headers count as successors.
 
 **Test.** `Foreign.UnevenPacketsAreAllPlayedThoughTheSkewedLegsLoseThemInTurns`.
 
-**Cost.** About 13 KB for each foreign audio stream. Legs that are over sixteen packets apart can still lose such a packet.
+**Cost.** About 25 KB for each foreign audio stream. Legs that are over 32 packets apart can still lose such a packet.
+
+**Checked.** A tester of this fix found the same for a packet that was overtaken on its own leg. That is mended: `Foreign.AnUnevenPacketThatWasOvertakenOnItsOwnLegIsPlayed`.

@@ -106,7 +106,7 @@ Result<Exit> send_edit(EditArguments& arguments) {
   if (arguments.announced || !arguments.sdp_file.empty()) {
     const auto sdp =
         arguments.announced ? fetch_sdp(arguments.client, (*edit)["stream"]) : read_sdp(arguments.sdp_file);
-    if (!sdp) return tl::unexpected(sdp.error());
+    if (!sdp) return arguments.client.give_up(sdp.error());
     (*edit)["sdp"] = *sdp;
   }
   return arguments.client.change_at(arguments.at, "/api/v1/routes", {{"edits", Json::array({*edit})}});

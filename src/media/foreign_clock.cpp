@@ -19,6 +19,8 @@ constexpr Duration kOtherOffset = 1s;
 /// 44.1 kHz drifts by 41 ms in a window, and no crystal by 1 ms.
 constexpr Duration kRateWindow = 500ms;
 constexpr Duration kMostDrift = 20ms;
+/// The next usual rate above ours is 88.2 kHz. A sender that is catching up after a stall is less fast than that.
+constexpr Duration kMostCatchingUp = 200ms;
 
 /// The RTP timestamp of the nearest sample to `time`.
 std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
@@ -34,6 +36,7 @@ ForeignClock::ForeignClock(const Stream& stream, Duration latency)
 bool ForeignClock::hear(const wire::RtpHeader& header, ShowTime arrival) {
   if (!described_ && !cadence_.is_video()) watch_rate(header, arrival);
   const bool slipped = described_ ? follow_show_time(header, arrival) : follow_own_clock(header.timestamp, arrival);
+  has_slipped_adrift_ = drifts_ != 0 && (has_slipped_adrift_ || slipped);
   if (slipped) {
     last_in_step_ = arrival;
     adrift_since_.reset();
@@ -58,7 +61,7 @@ void ForeignClock::watch_rate(const wire::RtpHeader& header, ShowTime arrival) {
   if (window_before_) {
     const Duration drift = age_in(*window_before_, window_->first.timestamp, window_->began) + window_->least_age -
                            window_before_->least_age;
-    const int sign = drift > kMostDrift ? 1 : drift < -kMostDrift ? -1 : 0;
+    const int sign = drift > kMostDrift ? 1 : drift < -kMostCatchingUp ? -1 : 0;
     drifts_ = std::clamp(sign * drifts_ > 0 ? drifts_ + sign : sign, -kDriftsOfAWrongRate, kDriftsOfAWrongRate);
   }
   window_before_ = std::exchange(window_, Window{header, arrival});

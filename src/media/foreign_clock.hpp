@@ -21,7 +21,7 @@ class ForeignClock {
   bool hear(const wire::RtpHeader& header, ShowTime arrival);
 
   /// True while a sender with its own clock counts its samples at another rate than ours, such as 44.1 kHz.
-  bool has_wrong_rate() const { return std::abs(drifts_) >= kDriftsOfAWrongRate; }
+  bool has_wrong_rate() const { return std::abs(drifts_) >= kDriftsOfAWrongRate && has_slipped_adrift_; }
 
   /// Anyone can announce an offset, so it is used only if the described offset has failed and the packets fit this one.
   void hear_announced(std::uint32_t offset) { announced_ = offset; }
@@ -69,6 +69,7 @@ class ForeignClock {
   std::optional<Window> window_;
   std::optional<Window> window_before_;
   int drifts_ = 0;  ///< windows in a row that were much later than the one before, or if negative much earlier
+  bool has_slipped_adrift_ = false;  ///< during those. A delay that only grows within the latency does no harm
 };
 
 }  // namespace corvane::media

@@ -12,7 +12,7 @@ namespace {
 /// More of our packets than one of theirs can touch.
 constexpr std::size_t kMostTouched = 256;
 
-constexpr std::size_t kMostPassedOver = 8;
+constexpr std::size_t kMostPassedOver = 16;
 
 /// In ticks of the RTP clock. A leg whose timestamps go back further has a sender that has started again.
 constexpr std::int64_t kMostReordered = samples_in(50ms);
@@ -126,7 +126,7 @@ void Recutter::release_passed_over(const wire::RtpHeader& next) {
 bool Recutter::bears_out(Leg leg, const wire::RtpPacket& rtp) {
   if (!passed_over_.empty()) release_passed_over(rtp.header);
   for (const Leg each : kLegs) release_if_followed(each, rtp.header);
-  recent_[leg][rtp.header.sequence % recent_[leg].size()] = rtp.header;
+  recent_[leg][rtp.header.sequence % kRecent] = rtp.header;
   FormatProof& proof = proofs_[leg];
   const bool is_same_sender = proof.last && proof.last->ssrc == rtp.header.ssrc;
   const bool is_next = is_same_sender && static_cast<std::uint16_t>(rtp.header.sequence - proof.last->sequence) == 1;
@@ -147,9 +147,10 @@ bool Recutter::bears_out(Leg leg, const wire::RtpPacket& rtp) {
   if (proof.is_proved) return true;
   std::ranges::copy(rtp.payload, proof.held.begin());
   proof.held_since = arrival_;
-  // The other leg may have brought its successor already.
-  const auto& theirs = recent_[other(leg)];
-  if (const auto& next = theirs[(rtp.header.sequence + 1U) % theirs.size()]) release_if_followed(leg, *next);
+  // Either leg may have brought its successor already.
+  for (const Leg each : kLegs) {
+    if (const auto& next = recent_[each][(rtp.header.sequence + 1U) % kRecent]) release_if_followed(leg, *next);
+  }
   return false;
 }
 

@@ -43,6 +43,8 @@ class Recutter {
   /// A unit is one sample of every channel, or one pixel group.
   using Units = std::bitset<Raster::kMostGroupsInPacket>;
 
+  static constexpr std::size_t kRecent = 32;
+
   struct Slot {
     PacketNumber packet = -1;
     PerLeg<Units> brought;
@@ -100,8 +102,8 @@ class Recutter {
   PacketNumber resume_from_ = 0;  ///< after a slip
   PerLeg<FormatProof> proofs_;
   std::vector<PassedOver> passed_over_;
-  PerLeg<std::array<std::optional<wire::RtpHeader>, 16>> recent_;  ///< by sequence number
-  PerLeg<std::optional<Heard>> in_sequence_;                       ///< the last packet that was
+  PerLeg<std::array<std::optional<wire::RtpHeader>, kRecent>> recent_;  ///< by sequence number
+  PerLeg<std::optional<Heard>> in_sequence_;                            ///< the last packet that was
   /// The SSRC and the timestamp of the last sample or picture that each leg has brought in time.
   PerLeg<std::optional<wire::RtpHeader>> latest_;
 

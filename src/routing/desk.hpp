@@ -56,6 +56,7 @@ struct ListedDevice {
   /// What the receiver last said it plays, while `routes` includes edits that it has not been given.
   std::optional<std::vector<media::Route>> plays_instead{};
   bool may_have_more = false;       ///< it has not been heard, and nothing shows that the store has all that it holds
+  bool may_lack_edits = false;      ///< it has not been heard, and `routes` includes edits that it has not confirmed
   bool is_in_doubt = false;         ///< it has not been heard, and the store is known to be old
   bool has_pending_routes = false;  ///< `routes` differs from what it plays, by requests that are not through yet
   std::optional<std::vector<ListedRoute>> live{};  ///< what it plays meanwhile, if that is known

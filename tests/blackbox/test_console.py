@@ -164,9 +164,43 @@ def test_undo_spares_a_patch_that_was_made_while_the_consoles_answer_was_lost(pl
     page.run("window.released = true")
     page.shows("#news", "wedge 1: acknowledged")
     page.press("Undo")
-    page.shows("#news", "another change to that receiver came just after it")
+    page.shows("#news", "another change to that receiver came at the same time")
     assert wedge(plant) == {(1, "keys")}
     api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1})
+    eventually(lambda: wedge(plant) == set())
+
+
+def test_undo_spares_a_patch_that_was_made_while_the_consoles_request_was_held_up(plant, page, url):
+    api = Api(url, OPERATOR)
+    api.acknowledged(add("keys", "wedge"))
+    hold_the_first_change(page, "throw new TypeError('lost on the way');")
+    patch_output_1(page, "vocal")
+    page.shows("#news", "it will be sent again")
+    api.acknowledged(add("main", "wedge", 2, channels=1))
+    page.run("window.released = true")
+    page.shows("#news", "wedge 1: acknowledged")
+    page.press("Undo")
+    page.shows("#news", "another change to that receiver came at the same time")
+    assert wedge(plant) == {(1, "vocal"), (2, "main")}
+    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1, "channels": 2})
+    eventually(lambda: wedge(plant) == set())
+
+
+def test_a_correction_is_not_given_up_while_the_change_that_it_corrects_goes_on(plant, page, url):
+    hold_the_first_change(page, "throw new TypeError('lost on the way');")
+    page.run(
+        """const real = window.fetch;
+        window.lostReads = 0;
+        window.fetch = (url, options) =>
+          window.released && url.includes("&limit=10000") && ++window.lostReads < 3
+            ? Promise.reject(new TypeError("lost on the way")) : real(url, options);"""
+    )
+    patch_output_1(page, "vocal")
+    page.shows("#news", "it will be sent again")
+    patch_output_1(page, "keys")
+    page.run("window.released = true")
+    eventually(lambda: wedge(plant) == {(1, "keys")})
+    Api(url, OPERATOR).acknowledged({"action": "remove", "receiver": "wedge", "output": 1})
     eventually(lambda: wedge(plant) == set())
 
 

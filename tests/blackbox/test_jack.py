@@ -172,6 +172,22 @@ def test_a_sender_whose_server_has_died_is_named_and_its_silence_is_a_gap(hall, 
     amp.await_that(is_named)
 
 
+def test_a_stream_whose_port_cannot_be_made_is_named_too(hall, jackd):
+    before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
+    after = before.replace('from = "box" }', 'from = "box" }, { name = "talk", from = "amp" }')
+    show = as_file(before, hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    machines["box"].start_node("device", show, "--disk", hall.folder / "box")
+    amp = machines["amp"].start_node("device", show, "--jack", "--disk", hall.folder / "amp")
+    amp.await_line("plays tone")
+
+    jackd.process.kill()
+    machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"))
+    amp.await_that(lambda: "source cannot be read by amp" in machines["control"].run(CORVANE, "status").stdout)
+
+
 def test_an_apply_adds_and_renames_ports_and_the_new_ones_carry_sound(hall, jackd):
     before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
     after = before.replace("outputs = 2", "outputs = 4").replace('stream = "tone"', 'stream = "guest", output = 3')

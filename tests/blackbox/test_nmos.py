@@ -195,6 +195,53 @@ def test_a_receiver_that_is_disabled_and_enabled_again_has_the_crews_channel_and
     api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
 
 
+def salvo(client, changes):
+    entries = [{"id": client.resource("receivers", label)["id"], "params": params} for label, params in changes.items()]
+    return [each["code"] for each in client.send("POST", f"{CONNECTION}/bulk/receivers", entries).json]
+
+
+def test_a_salvo_that_cuts_a_route_short_and_disables_what_is_left_of_it_does_both(room):
+    _, api, client = room
+    api.acknowledged(add("keys", "wedge-1", 1))
+    assert salvo(client, {"wedge-1:1": client.connection_to("vocal"), "wedge-1:2": {"master_enable": False, "activation": NOW}}) == [200, 200]
+    assert api.routes("wedge-1") == {("wedge-1", 1, "vocal")}
+    api.acknowledged(remove("wedge-1", 1))
+
+
+def test_an_overdue_disabling_does_not_give_way_to_an_earlier_overdue_activation(room):
+    plant, api, client = room
+    after = lambda seconds: {"mode": "activate_scheduled_relative", "requested_time": f"{seconds}:0"}
+    changes = {"wedge-1:2": client.connection_to("keys", after(2)), "wedge-1:1": client.connection_to("main", after(3))}
+    assert salvo(client, changes | {"wedge-1:3": {"master_enable": False, "activation": after(4)}}) == [202] * 3
+    plant.fault("power-off", "node=control", "for=5s")
+    eventually(lambda: playing(plant, "wedge-1") == {("wedge-1", 1, "main")})
+    eventually(api.is_settled)
+    api.acknowledged(remove("wedge-1", 1))
+
+
+def test_enabling_a_receiver_again_plays_what_the_crew_patched_last(room):
+    _, api, client = room
+    assert outcome_of(api, client.patch("wedge-2:3", client.connection_to("main"))) == "acknowledged"
+    api.acknowledged(add("vocal", "wedge-2", 3), remove("wedge-2", 4, channels=1))
+    for enable in (False, True):
+        assert outcome_of(api, client.patch("wedge-2:3", {"master_enable": enable, "activation": NOW})) == "acknowledged"
+    assert api.routes("wedge-2") == {("wedge-2", 3, "vocal")}
+    api.acknowledged(remove("wedge-2", 3))
+
+
+def test_a_new_leader_does_not_say_what_is_active_where_an_unheard_receiver_has_a_change_pending(room):
+    plant, api, client = room
+    plant.fault("cut", "node=wedge-1", "traffic=control", "for=8s")
+    assert api.patch(add("vocal", "wedge-1", 1), id="unheard", wait_ms=0).status == 202
+    eventually(lambda: "not saved" not in api.send("GET", "/requests/unheard").json["reason"])
+    plant.fault("power-off", "node=control", "for=100ms")
+    eventually(lambda: leads(api) and not all(device["reconciled"] for device in api.get("/status")["devices"]))
+    assert client.send("GET", client.path("receivers", "wedge-1:1") + "/active").status == 503
+    eventually(api.is_settled)
+    assert client.active("wedge-1:1")["master_enable"]
+    api.acknowledged(remove("wedge-1", 1))
+
+
 def test_an_activation_that_its_receiver_has_not_been_given_is_not_active(room):
     plant, api, client = room
     api.acknowledged(add("keys", "wedge-1", 1))

@@ -147,5 +147,6 @@ def test_a_change_that_needs_a_read_first_is_not_called_refused_when_no_controll
     with held_port() as holder:
         nobody = ("--controller", url_of(holder), "--wait", 0)
         assert corvane("route", "add", "keys", "wedge-1", "--at", "+5s", *nobody).returncode == 1
+        assert corvane("route", "add", "dj", "wedge-1", "--sap", *nobody).returncode == 1
         assert corvane("show", "apply", show_file(tmp_path), *nobody).returncode == 1
         assert corvane("route", "add", "keys", "wedge-1", "--at", "soon", *nobody).returncode == 2

@@ -232,6 +232,22 @@ TEST_F(Foreign, UnevenPacketsAreAllPlayedThoughTheSkewedLegsLoseThemInTurns) {
   for (const auto& [stamp, value] : samples) ASSERT_EQ(value, stamp);
 }
 
+TEST_F(Foreign, AnUnevenPacketThatWasOvertakenOnItsOwnLegIsPlayed) {
+  play({96, 24, kOffset});
+  std::int64_t first = 0;
+  for (std::uint16_t n = 0; n < 300; ++n) {
+    const int samples = 44 + 4 * (n % 3);
+    std::vector<std::uint8_t> bytes = packet(first, samples);
+    store_be(&bytes[2], n);
+    first += samples;
+    bench.deliver(captured(first) + (n % 10 == 9 ? 1200us : 0us), Leg::red, stream, bytes);
+  }
+  bench.run_until(captured(first));
+  const auto samples = heard();
+  EXPECT_GE(samples.size(), first - 300);
+  EXPECT_EQ(samples.rbegin()->first - samples.begin()->first + 1, samples.size());
+}
+
 TEST_F(Foreign, TheSamePacketOnBothLegsIsKnownHoweverLongItsPacketsAre) {
   play({96, 24, kOffset});
   for (std::int64_t first = 0; first < 2000; first += 460) {
@@ -343,6 +359,14 @@ TEST_F(ForeignSenders, AnotherSampleRateIsSoonSilentAndTheRightOnePlaysAgain) {
   for (int n = 0; n < 1000; ++n) send_from(9, Leg::red, 20'000 + n, at(5000) + 1s + n * 1ms);
   bench.run_until(at(5000) + 2s);
   EXPECT_GE(heard().size(), until_it_was_known + 700 * 48);
+}
+
+TEST_F(ForeignSenders, OneThatCatchesUpAfterAStallIsNotTakenForAnotherRate) {
+  play({96, 24});
+  const auto at = [](int n) { return kNoon + n * 1ms + (n < 1000 ? 0us : std::max(0us, 150ms - (n - 1000) * 50us)); };
+  for (int n = 0; n < 6000; ++n) send_from(7, Leg::red, n, at(n));
+  bench.run_until(at(6000));
+  EXPECT_EQ(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 0);
 }
 
 TEST_F(ForeignSenders, ASecondSenderOnTheGroupIsNotMixedIn) {

@@ -95,6 +95,7 @@ void Connections::inherit(const Diary::Entries& entries) {
   for (auto& [id, notes] : notes_) {
     if (!notes.under_way || !notes.under_way->done) notes = {};
   }
+  inherited_.clear();
   std::vector<Ticket> tickets;
   for (const auto& [id, entry] : entries) {
     const Terminal* terminal = catalogue_.terminal(Kind::receiver, id);
@@ -122,7 +123,10 @@ void Connections::take(std::vector<routing::ListedDevice> devices) {
     for (media::OutputId output = 0; output < service_.show.nodes[now.node].outputs; ++output) {
       const Terminal& receiver = catalogue_.receiver(now.node, output);
       const auto notes = notes_.find(receiver.id);
-      if (notes != notes_.end() && notes->second.stream != stream_of(route_of(receiver))) notes->second.active = {};
+      if (notes != notes_.end() && notes->second.stream != stream_of(route_of(receiver))) {
+        notes->second.active = {};
+        if (!notes->second.under_way && !notes->second.has_staged_since) notes->second.staged = {};
+      }
       if (notes != notes_.end() && !notes->second.under_way && route_feeding(receiver)) notes->second.disabled.reset();
       announce(receiver, false);
     }
@@ -161,6 +165,11 @@ Json Connections::active(const Terminal& terminal) const {
   const auto route = std::ranges::find(*receiver->plays_instead, terminal.index, &media::Route::output);
   return parameters_of(service_.show, catalogue_, terminal,
                        route == receiver->plays_instead->end() ? nullptr : &*route);
+}
+
+bool Connections::knows_active(const Terminal& terminal) const {
+  const routing::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
+  return !receiver || !receiver->may_lack_edits;
 }
 
 Json Connections::staged(const Terminal& terminal) const {
@@ -226,6 +235,7 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
     return done({400, bad.why});
   }
   notes.staged = ticket->staged;
+  notes.has_staged_since = true;
   // With nothing under way too, since an earlier cancellation may not be saved yet.
   is_cancellation(body) ? cancel(terminal, done) : done({200, notes.staged});
 }
@@ -288,26 +298,30 @@ void Connections::hand_over_inherited(NodeId node) {
     if (knows_table(*ticket) && until(ticket->at) <= kHandOver) due.push_back(ticket);
   }
   std::ranges::sort(due, {}, [](const Ticket& ticket) { return ticket->at; });
+  for (const Ticket& ticket : due) {
+    if (std::ranges::count(inherited_, ticket->request) == 0) inherited_.push_back(ticket->request);
+  }
   for (const Ticket& ticket : due) hand_over(ticket);
 }
 
-/// Whether a lower receiver's new route, which has been asked for no later, may be about to take over its output.
+/// Whether a lower receiver's change, which has been asked for no later, may alter whose route feeds its output.
 bool Connections::awaits_a_neighbour(const Activation& activation) const {
   const Terminal& terminal = *activation.terminal;
   if (terminal.kind != Kind::receiver || activation.staged["master_enable"] != false) return false;
+  const media::Route* route = route_feeding(terminal);
+  const std::uint32_t first = route ? route->output : terminal.index;
   for (media::OutputId output = 0; output < terminal.index; ++output) {
     const auto notes = notes_.find(catalogue_.receiver(terminal.node, output).id);
     const Activation* other = notes == notes_.end() ? nullptr : notes->second.under_way.get();
-    if (!other || !other->handed_over || other->at > activation.at) continue;
-    if (other->edit && other->edit->verb == routing::Verb::add && output + *other->edit->channels > terminal.index)
-      return true;
+    if (!other || !other->handed_over || other->at > activation.at || !other->edit) continue;
+    if (0U + output + other->edit->channels.value_or(1) > first) return true;
   }
   return false;
 }
 
 void Connections::hand_over(const Ticket& ticket) {
   if (!is_under_way(ticket)) return;
-  ticket->handed_over = true;
+  if (!std::exchange(ticket->handed_over, true)) ticket->was_overtaken = is_overtaken(*ticket);
   // A removal takes whatever route feeds the output at its turn, so it must know whose that is.
   if (awaits_a_neighbour(*ticket)) return service_.server->after(kGlance, [this, ticket] { hand_over(ticket); });
   try {
@@ -322,13 +336,10 @@ void Connections::hand_over(const Ticket& ticket) {
   const Duration left = std::max<Duration>(until(ticket->at), 0s);
   if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
   routing::Request request{ticket->request, ticket->who, routing::Patch{{*ticket->edit}}};
-  const bool overtaken = is_overtaken(*ticket);
+  const bool overtaken = ticket->was_overtaken;
   const routing::ReceiverOutputs outputs{service_.show.nodes[ticket->terminal->node].uid,
                                          {ticket->edit->output, ticket->edit->channels.value_or(1)}};
-  std::vector<std::string> overdue;
-  for (const auto& [id, notes] : notes_) {
-    if (ticket->inherited && notes.under_way && notes.under_way->inherited) overdue.push_back(notes.under_way->request);
-  }
+  const std::vector<std::string> overdue = ticket->inherited ? inherited_ : std::vector<std::string>();
   service_.hatch.ask(
       [=, at = ticket->at, found_at = ticket->found_at, scheduled = ticket->scheduled,
        inherited = ticket->inherited](routing::Desk& desk) mutable {

@@ -30,6 +30,9 @@ class Connections {
   Json staged(const Terminal& terminal) const;
   Json active(const Terminal& terminal) const;
 
+  /// False for a receiver that has edits pending, and that this leader has not heard.
+  bool knows_active(const Terminal& terminal) const;
+
   /// Just after refresh(). Relative times count from that, so those of one bulk request fall on one sample.
   void patch(const Terminal& terminal, const Json& body, const std::string& who, const Done& done);
 
@@ -37,8 +40,9 @@ class Connections {
   struct Activation : Diary::Entry {
     const Terminal* terminal = nullptr;
     bool scheduled = false;
-    bool inherited = false;    ///< it was found in the store
-    bool handed_over = false;  ///< from then on it cannot be withdrawn
+    bool inherited = false;      ///< it was found in the store
+    bool handed_over = false;    ///< from then on it cannot be withdrawn
+    bool was_overtaken = false;  ///< as it was handed over
     std::optional<routing::Edit> edit;
     Done done;
   };
@@ -51,6 +55,7 @@ class Connections {
     std::optional<media::Stream> stream;  ///< what that played. With any other, the crew has patched since
     Ticket under_way;
     std::optional<media::Route> disabled;  ///< what a client switched off, whose delay and channels come back with it
+    bool has_staged_since = false;         ///< the last activation. If not, `staged` follows the crew's patches
   };
 
   const routing::ListedDevice* device(NodeId node) const;
@@ -91,6 +96,7 @@ class Connections {
   std::vector<routing::ListedDevice> devices_;
   std::vector<std::function<void()>> waiting_;
   std::map<std::string, Notes> notes_;
+  std::vector<std::string> inherited_;  ///< the requests of overdue activations, which are no later patches
 };
 
 }  // namespace corvane::api::nmos

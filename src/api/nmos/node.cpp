@@ -179,7 +179,12 @@ void Node::serve_connections(Kind kind) {
   add_reader("/transporttype", [](const Terminal&) { return Json("urn:x-nmos:transport:rtp"); });
   add_reader("/constraints", [this](const Terminal& terminal) { return constraints_of(service_.show, terminal); });
   add_reader("/staged", [this](const Terminal& terminal) { return connections_.staged(terminal); });
-  add_reader("/active", [this](const Terminal& terminal) { return connections_.active(terminal); });
+  add_terminal("GET", kind, one + "/active", [this](const Call& call, const Terminal& terminal, auto) {
+    when_fresh(call, [this, call, &terminal] {
+      if (connections_.knows_active(terminal)) return call.answer(connections_.active(terminal));
+      call.refuse(503, "a change is pending at this receiver, which has not been heard; try again");
+    });
+  });
   add_terminal("PATCH", kind, one + "/staged", [this](const Call& call, const Terminal& terminal, auto body) {
     when_fresh(call, [this, call, &terminal, patch = read_json(body)] {
       connections_.patch(terminal, patch, author_of(call), [call](const Answer& answer) { send(call, answer); });

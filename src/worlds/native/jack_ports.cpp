@@ -123,6 +123,7 @@ void JackPorts::read_delays() {
 
 JackPorts::Wanted JackPorts::assign(const std::vector<routing::Input>& inputs, std::size_t outputs) {
   files_.clear();
+  reports_with_time_ = 0;
   std::vector<InputPorts::Stream> streams;
   for (const auto& [source, wav, wav_name, fingerprints, card_inputs] : inputs) {
     const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
@@ -208,14 +209,18 @@ void JackPorts::set_time(physics::WordClock::Tick tick) {
 bool JackPorts::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
   if (!audio || files_.contains(stream.uid)) return true;
+  // A new port takes a few periods to be made and to begin. With a server that has died, it never does.
+  const bool has_waited = reports_with_time_ > 2;
   const auto found = feeds_.find(stream.uid);
   if (found == feeds_.end() || found->second.size() != audio->channels ||
       std::ranges::max(found->second) >= inputs_.size()) {
+    if (has_waited) {
+      ++lost_packets_;
+      return false;
+    }
     std::ranges::fill(content, 0);
     return true;
   }
-  // A new port takes a few periods to begin, and a server that has died meanwhile never does.
-  const bool has_waited = reports_with_time_ > 2 && has_begun_.none();
   bool is_whole = true;
   media::SampleTime stamp{packet * audio->samples_per_packet};
   for (std::size_t at = 0; at < content.size(); ++stamp.n) {
@@ -285,7 +290,7 @@ void JackPorts::report() {
   spdlog::debug("show time runs {:.1f} ppm faster than the sound card", bridge_->drift_ppm());
   if (server_left_.exchange(false))
     spdlog::error("the JACK server has gone, and its ports are silent until this device is restarted");
-  if (show_ahead_.load() != 0ns && inputs_.size() > 0) reports_with_time_ = std::min(reports_with_time_ + 1, 3);
+  if (show_ahead_.load() != 0ns) reports_with_time_ = std::min(reports_with_time_ + 1, 3);
   has_starved_inputs_ = lost_packets_ > 0;
   if (has_starved_inputs_)
     spdlog::warn("JACK was late with {} packets, which were not sent", std::exchange(lost_packets_, 0));

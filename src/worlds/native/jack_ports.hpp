@@ -117,7 +117,7 @@ class JackPorts {
   std::atomic<Duration> show_ahead_{};  ///< of the crystal. Zero until the clock is set
   std::atomic<bool> server_left_ = false;
   std::bitset<CardBridge::kMostChannels> has_begun_;  ///< the inputs that have given a sample
-  int reports_with_time_ = 0;
+  int reports_with_time_ = 0;                         ///< since the ports were last assigned
   std::uint64_t lost_packets_ = 0;
   bool has_starved_inputs_ = false;
   std::uint64_t jumps_told_ = 0;

@@ -106,30 +106,46 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
   }
 }
 
-/** Whether somebody else's request after `reply`'s concerns one of its receivers. True if that cannot be told. */
-async function isFollowed(reply: Reply) {
-  const most = 20;
-  const { entries } = await ask<{ entries: { id: string }[] }>(`/log?after=${reply.order}&limit=${most}`);
-  if (entries.length === most) return true;
-  const others = entries.filter(({ id }) => !ownIds.has(id));
-  const later = await Promise.all(others.map(({ id }) => ask<Reply>(`/requests/${encodeURIComponent(id)}`)));
-  const receivers = new Set(reply.receivers.map(({ receiver }) => receiver));
-  return later.some((it) => it.receivers.some(({ receiver }) => receivers.has(receiver)));
+type Log = { entries: { id: string; order: number }[] };
+let lastOrder = 0;
+
+/** Where the log ends now. */
+async function endOfLog() {
+  const { entries } = await ask<Log>(`/log?after=${lastOrder}&limit=10000`);
+  return (lastOrder = entries[entries.length - 1]?.order ?? lastOrder);
 }
 
-const send = (change: Change) =>
-  inTurn(change, async (mine) => {
-    const { label, touches } = change;
-    const before = touches && (await feedsOn(touches).catch(() => null));
-    if (before === null) return tell(label, "not sent", "the controller is not answering");
+/** Whether somebody else's request, later in the log than `since`, concerns one of `reply`'s receivers, or may. */
+async function isShared(reply: Reply, since: number) {
+  const most = 20;
+  if (reply.order <= since) return (lastOrder = 0), true; // the store was lost, and counts afresh
+  const { entries } = await ask<Log>(`/log?after=${since}&limit=${most}`);
+  if (entries.length === most) return true;
+  const others = entries.filter(({ id }) => !ownIds.has(id));
+  const replies = await Promise.all(others.map(({ id }) => ask<Reply>(`/requests/${encodeURIComponent(id)}`)));
+  const receivers = new Set(reply.receivers.map(({ receiver }) => receiver));
+  return replies.some((it) => it.receivers.some(({ receiver }) => receivers.has(receiver)));
+}
+
+function send(change: Change) {
+  const { label, touches } = change;
+  const isCorrection = open.some((earlier) => orderMatters(earlier.change, change));
+  return inTurn(change, async (mine) => {
+    if (!touches) return deliver(mine);
+    const look = async () => ({ since: await endOfLog(), before: await feedsOn(touches) });
+    let seen = await look().catch(() => null);
+    // The earlier change goes on being sent, so its correction must too.
+    while (!seen && isCorrection) seen = await pause(500).then(look).catch(() => null);
+    if (!seen) return tell(label, "not sent", "the controller is not answering");
+    const { since, before } = seen;
     await deliver(mine, async (reply) => {
-      if (!touches || !before) return;
-      // The answer may have been slow, and the routes are this change's work only if nobody has patched since.
+      // The request or its answer may have been slow. The difference is its own work only if nobody else has patched.
       const after = await feedsOn([...touches, ...before]);
-      const isShared = await isFollowed(reply).catch(() => true);
-      desk.done.push({ label, touches, before, after: isShared ? undefined : after });
+      const isOwn = !(await isShared(reply, since).catch(() => true));
+      desk.done.push({ label, touches, before, after: isOwn ? after : undefined });
     });
   });
+}
 
 const lacking = (feeds: Feed[], others: Feed[]) => {
   const known = new Set(others.map((feed) => JSON.stringify(feed)));
@@ -147,7 +163,7 @@ async function undo() {
     const gone = lacking(last.before, now);
     const come = lacking(now, last.before);
     if (gone.length + come.length === 0) return tell(label, "not sent", "there is nothing to take back");
-    if (!last.after) return tell(label, "not sent", "another change to that receiver came just after it");
+    if (!last.after) return tell(label, "not sent", "another change to that receiver came at the same time");
     if (JSON.stringify(now) !== JSON.stringify(last.after))
       return tell(label, "not sent", "those outputs have been changed since");
     const edits = [
