@@ -484,7 +484,7 @@ bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
   const auto failed_and_left = [&](const Progress& it) {
     return it.outcome == Outcome::superseded && it.receiver != Progress::kTheShow && !intake_.device_named(it.receiver);
   };
-  if (reply.receivers.front().receiver != Progress::kTheShow && std::ranges::any_of(reply.receivers, failed_and_left)) {
+  if (std::ranges::any_of(reply.receivers, failed_and_left) && reply.receivers.front().receiver != Progress::kTheShow) {
     Refusing marking{
         {{reply.id}, 0, cut_short_mark(ticket.request)}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
     for (const std::size_t device : tries_of(ticket.request, stations_).devices) {
