@@ -10,4 +10,4 @@
 
 **Test** `AStockElection.UnderAes67LocksWithinTenSecondsOfPowerUpThroughOneFault`.
 
-**Cost** Such a time is confirmed 2 s sooner, so an older time has less chance to turn up. The best grandmaster still listens afresh if both its own cables blink.
+**Cost** Such a time is confirmed 2 s sooner, so an older time has less chance to turn up. The best grandmaster still listens afresh if both its own cables blink, and [no backup has listened](bug-aes67-late-grandmaster-held-up-founding.md).

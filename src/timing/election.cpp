@@ -392,6 +392,7 @@ void Election::lead(LocalTime now) {
     claim_.reign.seniority = seniority_;
     claim_.reign.provisional = last_reign_.provisional;
     claim_.reign.has_every_switch = last_reign_.has_every_switch;
+    claim_.reign.has_rival = last_reign_.has_rival;
     // After an acting leader nobody is locked, and a lock taken before the votes are in might not last until then.
     if (!had_grandmaster()) estimate_->uncertainty.inherited = std::max(estimate_->uncertainty.inherited, kLockedNs);
     std::optional<LocalTime> rivals_end;
@@ -444,6 +445,8 @@ void Election::pulse(LocalTime now) {
 // mere quorum confirms it only with the first lock, in pulse(), and until then the older time would win.
 void Election::take_votes(const Poll::Result& votes, LocalTime now) {
   claim_.reign.support = votes.support;
+  last_reign_.has_rival = claim_.reign.has_rival = votes.has_rival;
+  if (!estimate_ && votes.has_listened) listened_for_ = claim_.reign.id;
   if (!estimate_) note_proposals_quorum(votes, now);
   if (!estimate_ && grandmaster(now) != 0 && (votes.has_device || !settings_.has_devices)) found(now);
   if (votes.released && mandate_ && !std::exchange(claim_.reign.released, true)) {
@@ -502,10 +505,16 @@ ClockIdentity Election::grandmaster(LocalTime now) const {
   // While one path gives way to another, the leader is still the leader.
   if (claim_.reign.office == Office::vacant && now - leader_heard_at_ >= graced(kLeaderTimeout)) return 0;
   const Office office = last_reign_.office;
-  const bool has_listened = tenure(now) >= kListening && (proposes_briefly_ || now - listening_since_ >= listening());
+  const bool is_spared = proposes_briefly_ || listened_for_ == last_reign_.id;
+  const bool has_listened = tenure(now) >= kListening && (is_spared || now - listening_since_ >= listening());
   const bool elected =
       office == Office::grandmaster || led_by_default() || (office == Office::proposed && has_listened);
   return elected ? last_reign_.leader.identity : 0;
+}
+
+bool Election::has_listened_for_others(LocalTime now) const {
+  return is_stock() && settings_.role == ClockRole::candidate && !leading_ && !estimate_ &&
+         now - listening_since_ >= listening();
 }
 
 Dataset Election::own_dataset() const {

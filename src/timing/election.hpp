@@ -88,6 +88,12 @@ class Election {
   /// Whether the quorum behind estimate() had every switch with devices on its side.
   bool had_every_switch() const { return last_reign_.has_every_switch; }
 
+  /// Whether the leader behind estimate() knew of another, with a quorum of other voters.
+  bool had_rival() const { return last_reign_.has_rival; }
+
+  /// True if this grandmaster could found a time by now, had it not given way to a better one's proposal.
+  bool has_listened_for_others(LocalTime now) const;
+
   /// For how long it has followed or led the present reign.
   Duration tenure(LocalTime now) const { return now - since_; }
 
@@ -145,6 +151,7 @@ class Election {
   bool qualified_ = false;  ///< see candidacy()
   bool has_only_our_switches_ = false;
   bool proposes_briefly_ = false;  ///< it has given up a guess, and its switches would tell it at once of any leader
+  std::optional<ReignId> listened_for_;  ///< its proposal, once a grandmaster that follows that has listened
   LocalTime listens_until_;
   LocalTime listening_since_;  ///< for a time. Stock clocks hear nothing of proposals, so those do not interrupt it
   std::optional<LocalTime> proposal_held_since_;  ///< by a quorum, without a break

@@ -63,9 +63,10 @@ void wide_field(ByteReader& in, float& value) {
 
 void claim_fields(auto& field, auto& claim, Layout layout) {
   auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader,
-         predecessor, released, failing, is_guess, has_every_switch, replaced_seats, pulsed_at] = claim.reign;
+         predecessor, released, failing, is_guess, has_every_switch, has_rival, replaced_seats, pulsed_at] =
+      claim.reign;
   if (layout == Layout::present)
-    flag_fields(field, is_guess, has_every_switch, backed, held, provisional, released, failing);
+    flag_fields(field, has_rival, is_guess, has_every_switch, backed, held, provisional, released, failing);
   field(id, office);
   if (layout == Layout::first) field(backed, held, provisional);
   field(seniority, rivals_end, support, voter_list, pledger_list);
@@ -207,7 +208,8 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into, std::uint16_t& declar
       return in_range(into.answer->asked_at);
     case Tag::ballot: {
       BallotView& ballot = into.ballot.emplace();
-      in(ballot.reign, ballot.pulse, ballot.has_device);
+      in(ballot.reign, ballot.pulse);
+      flag_fields(in, ballot.has_listened, ballot.hears_rival, ballot.has_device);
       if (layout == Layout::present) in(ballot.released);
       in(ballot.first);
       ballot.bits = in.rest();
@@ -312,10 +314,13 @@ void write(ByteWriter& out, const Answer& answer) {
 }
 
 void write(ByteWriter& out, const Ballot& ballot, Layout layout) {
-  if (ballot.voters.bits().empty() && !ballot.has_device && !ballot.released) return;
+  const bool has_listened = ballot.has_listened && layout == Layout::present;
+  const bool hears_rival = ballot.hears_rival && layout == Layout::present;
+  if (ballot.voters.bits().empty() && !ballot.has_device && !ballot.released && !has_listened && !hears_rival) return;
   write_ours(out, Tag::ballot, [&] {
     const Pulse pulse = ballot.voters.bits().empty() ? Pulse{} : ballot.pulse;
-    out(ballot.reign, pulse, ballot.has_device);
+    out(ballot.reign, pulse);
+    flag_fields(out, has_listened, hears_rival, ballot.has_device);
     if (layout == Layout::present) out(ballot.released);
     out(static_cast<std::uint16_t>(ballot.voters.first()));
     out.append(ballot.voters.bits());

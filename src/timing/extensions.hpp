@@ -45,6 +45,8 @@ struct BallotView {
   Pulse pulse;
   bool has_device = false;
   bool released = false;
+  bool hears_rival = false;
+  bool has_listened = false;
   std::uint16_t first = 0;
   Bytes bits;
 };

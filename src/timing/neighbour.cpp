@@ -109,6 +109,8 @@ void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) 
   ballot_.pulse = said.ballot->pulse;
   ballot_.has_device = said.ballot->has_device;
   ballot_.released = said.ballot->released;
+  ballot_.hears_rival = said.ballot->hears_rival;
+  ballot_.has_listened = said.ballot->has_listened;
   ballot_.voters.merge(said.ballot->first, said.ballot->bits);
 }
 

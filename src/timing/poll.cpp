@@ -109,6 +109,9 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   if (claim.reign.office == Office::vacant) return;
   ballot_.has_device = settings_.role == ClockRole::device && !claim.reign.has_time() && !abstaining_;
   ballot_.released = last_led_ != 0 && claim.reign.predecessor == last_led_ && !claim.reign.released;
+  const auto hears_rival = [&](const Port& port) { return port.hears_rival_of(claim.reign, now); };
+  ballot_.hears_rival = has_only_a_file_ && claim.reign.has_time() && std::ranges::any_of(ports, hears_rival);
+  ballot_.has_listened = has_listened_ && !claim.reign.has_time();
   if (!abstaining_) vote(claim, now);
   name_switches(claim, ports, now);
   for (const Port& port : ports) {
@@ -150,6 +153,8 @@ Poll::Result Poll::count(const Claim& claim, const Electorate& electorate, std::
     result.support = std::max(result.support, voters);
     result.has_device |= ballot_.has_device;
     result.released |= ballot_.released;
+    result.has_rival |= ballot_.hears_rival && has_only_a_file_;
+    result.has_listened |= ballot_.has_listened;
     if (!electorate.is_quorum(ballot_.voters) || ballot_.pulse > claim.pulse) break;
     result.confirmed = LocalTime{ballot_.pulse.ns};
     has_every_switch |= names_every_switch();

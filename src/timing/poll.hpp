@@ -33,6 +33,8 @@ class Poll {
     has_only_a_file_ = electorate.seats().has_only_a_file();
   }
 
+  void set_listened(bool has_listened) { has_listened_ = has_listened; }
+
   /// When a vote that is being held back by an earlier lease can be cast.
   LocalTime next_vote() const { return waiting_ ? lease_.free_at() : LocalTime::never(); }
 
@@ -49,6 +51,8 @@ class Poll {
     std::optional<LocalTime> pledged;    ///< and the latest that every device pledged to
     bool has_device = false;
     bool released = false;
+    bool has_rival = false;
+    bool has_listened = false;
     bool has_every_switch = false;  ///< of those with devices, and for so long that no device can be locked elsewhere
   };
 
@@ -77,6 +81,7 @@ class Poll {
   bool may_vote_ = true;
   std::uint32_t declaration_ = 0;
   bool has_only_a_file_ = false;
+  bool has_listened_ = false;
   bool abstaining_ = false;
   bool waiting_ = false;
   Ballot ballot_;

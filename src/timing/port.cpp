@@ -81,6 +81,12 @@ bool lacks_course(const Neighbour& master, LocalTime now) {
   return !master.link().is_blind() && (!master.answers(now) || master.link().likeliest(now).error > kAccurateNs);
 }
 
+/// Leaders with different voters can each have a quorum.
+bool are_rivals(const Reign& other, const Reign& own) {
+  return other.voter_list != own.voter_list && other.backed && other.id != own.id && other.has_time() &&
+         !other.is_stock();
+}
+
 RoundTrip round_trip_to(const Neighbour* neighbour) { return neighbour ? neighbour->link().round_trip() : RoundTrip{}; }
 
 }  // namespace
@@ -113,6 +119,9 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
   const bool announce = message.type == ptp::Type::announce;
   const bool stock = announce && !ours && settings_.profile.election == ElectionKind::stock;
 
+  // Over a path that works one way no clock can prove itself. A recording of this can only make a part more modest.
+  if (ours && are_rivals(said.claim->reign, voice_.claim().reign)) rival_ = {said.claim->reign.voter_list, arrived};
+
   // Followers that share a port hear one another, and have no need to know one another.
   Neighbour* neighbour = find(message.source);
   if (!neighbour && (stock || (ours && (announce || said.serving || serving())))) neighbour = &admit(message.source);
@@ -135,6 +144,11 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
   if (neighbour != master_.neighbour && message.type == ptp::Type::sync) decide_state(arrived);
   Upstream& upstream = neighbour == relay_.neighbour ? relay_ : master_;
   return neighbour == upstream.neighbour ? measure(upstream, message, said, arrived) : News{};
+}
+
+bool Port::hears_rival_of(const Reign& own, LocalTime now) const {
+  return rival_ && rival_->voter_list != own.voter_list &&
+         now - rival_->heard_at < kHoldoverWarrant + settings_.profile.grace;
 }
 
 // A signature shows who wrote a message, but not when. So a clock, or a new life of one, displaces another that is

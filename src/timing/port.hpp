@@ -83,6 +83,9 @@ class Port {
 
   std::span<const std::unique_ptr<Neighbour>> neighbours() const { return neighbours_; }
 
+  /// Whether it has lately heard of a leader with a quorum of other voters, even from a clock that cannot hear it.
+  bool hears_rival_of(const Reign& own, LocalTime now) const;
+
  private:
   /// A neighbour that this port measures, if any.
   struct Upstream {
@@ -140,6 +143,12 @@ class Port {
   std::uint16_t syncs_ = 0;
   std::uint16_t requests_ = 0;
   std::uint16_t signals_ = 0;
+
+  struct Rival {
+    std::uint32_t voter_list = 0;
+    LocalTime heard_at;
+  };
+  std::optional<Rival> rival_;
 };
 
 }  // namespace corvane::timing

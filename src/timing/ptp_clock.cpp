@@ -377,6 +377,7 @@ void PtpClock::count_votes(LocalTime now) {
   const bool counting = now >= count_at_ || now >= poll_.next_vote();
   if (counting) count_at_ = LocalTime::never();
   poll_.follow(electorate_);
+  poll_.set_listened(election_.has_listened_for_others(now));
   if (!election_.leading()) {
     ballot_grew_ = poll_.gather(election_.claim(), ports_, now) && counting;
     return;
@@ -467,6 +468,7 @@ PtpClock::Gist PtpClock::gist() const {
           .provisional = claim.reign.provisional,
           .failing = claim.reign.failing,
           .has_every_switch = claim.reign.has_every_switch,
+          .has_rival = claim.reign.has_rival,
           .inherits = error.inherited > 0,
           .disputed = error.dispute > 0,
           .parent = election_.source() ? election_.source()->neighbour->identity().clock : 0,

@@ -112,6 +112,7 @@ class PtpClock {
     bool provisional = false;
     bool failing = false;
     bool has_every_switch = false;
+    bool has_rival = false;
     bool inherits = false;
     bool disputed = false;
     ClockIdentity parent = 0;

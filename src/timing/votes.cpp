@@ -33,13 +33,15 @@ void Ballot::open(ReignId id) {
   reign = id;
   pulse = Pulse::never();
   voters.clear();
-  has_device = released = false;
+  has_device = released = hears_rival = has_listened = false;
 }
 
 void Ballot::count(const Ballot& other, Pulse since) {
   if (other.reign != reign) return;
   has_device |= other.has_device;
   released |= other.released;
+  hears_rival |= other.hears_rival;
+  has_listened |= other.has_listened;
   if (other.pulse < since || other.voters.size() == 0) return;
   voters.merge(other.voters);
   pulse = std::min(pulse, other.pulse);

@@ -52,8 +52,10 @@ struct Ballot {
   ReignId reign = 0;
   Pulse pulse;
   VoterSet voters;
-  bool has_device = false;  ///< a device follows the reign, voter or not. Told only to a reign that has no time yet
-  bool released = false;    ///< the leader of the reign's predecessor has stood down
+  bool has_device = false;    ///< a device follows the reign, voter or not. Told only to a reign that has no time yet
+  bool released = false;      ///< the leader of the reign's predecessor has stood down
+  bool hears_rival = false;   ///< a clock hears of a leader whose quorum is of other voters
+  bool has_listened = false;  ///< a grandmaster that follows this proposal has listened for a time, for long enough
 
   void open(ReignId id);
 

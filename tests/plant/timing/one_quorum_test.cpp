@@ -169,6 +169,24 @@ TEST(AnIsland, ThatHasOnlyAFileWithOtherVotersDoesNotLock) {
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
 }
 
+TEST(AnIsland, ThatHasOnlyAFileAndHearsALeaderWithOtherVotersMarksWhatItPlays) {
+  const std::string mix = R"(stream = [{ name = "mix", from = "west-desk" }]
+                             route = [{ stream = "mix", to = ["east-1", "west-1"] }])";
+  for (const char* switches : {"boundary", "transparent"}) {
+    const std::string text = fmt::format("defaults.switch.ptp = '{}'\n{}{}", switches, kLedFromTheWest, mix);
+    const ShowFile earlier(
+        edited(edited(text, R"(, { name = "gm-backup", switch = "west" })", ""), "voter = true", "voter = false"));
+    const Rehearsal run(plant(text), fmt::format(R"(
+      duration = "15s"
+      event = [{{ at = "4s", do = "cut", link = "west-*.up", direction = "down" }},
+               {{ at = "4s", for = "1s", do = "power-off", zone = "east", show = "{}", disk = "empty", clock_error = "3ms" }}])",
+                                                 earlier.path()));
+    EXPECT_TRUE(stayed(run, "east-1", LockState::unlocked, 6s, 15s)) << switches;
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s)) << switches;
+    EXPECT_TRUE(run.holds({time, align})) << switches;
+  }
+}
+
 Rehearsal first_night(const std::string& text, std::string_view events) {
   return {plant(text), fmt::format(R"(duration = "22s"
     event = [{{ at = "0s", do = "power-off", node = "controller" }}, {}])",
@@ -616,6 +634,15 @@ TEST(AStockElection, UnderAes67LocksWithinTenSecondsOfPowerUpThroughOneFault) {
         "at = '7s', for = '1s', do = 'cut', link = 'west-*.up', carrier_down = true"}) {
     const Rehearsal run(plant("ptp_profile = 'aes67'\n" + kEastAndWest),
                         fmt::format("duration = '18s'\nevent = [{{ {} }}]", fault));
+    EXPECT_NE(status_at(run, "west-1", 9500ms).reason, timing::Reason::no_show_time) << fault;
+    EXPECT_TRUE(run.holds({time, status})) << fault;
+  }
+}
+
+TEST(AStockElection, UnderAes67DoesNotListenAgainForAGrandmasterThatComesOnLate) {
+  for (const char* fault : {"at = '0s', for = '5s'", "at = '7s', for = '400ms'"}) {
+    const Rehearsal run(plant("ptp_profile = 'aes67'\ndefaults.switch.ptp = 'transparent'\n" + kEastAndWest),
+                        fmt::format("duration = '18s'\nevent = [{{ {}, do = 'power-off', node = 'gm-main' }}]", fault));
     EXPECT_NE(status_at(run, "west-1", 9500ms).reason, timing::Reason::no_show_time) << fault;
     EXPECT_TRUE(run.holds({time, status})) << fault;
   }
