@@ -255,6 +255,15 @@ while True:
 
 @at_paces("deadlines")
 def test_a_switch_that_has_forgotten_ptp_is_told_again_though_another_clock_is_heard(hall):
+    assert_joins_ptp_again(hall, "amp")
+
+
+@at_paces("deadlines")
+def test_a_switch_that_has_forgotten_ptp_is_told_again_by_a_leader_that_has_its_quorum(hall):
+    assert_joins_ptp_again(hall, "gm")
+
+
+def assert_joins_ptp_again(hall, node):
     hourly = "mcast_startup_query_interval 360000 mcast_query_interval 360000 mcast_membership_interval 720000"
     for leg in ("red", "blue"):
         hall.ip(f"link set dev {leg} type bridge mcast_querier 0 {hourly}", f"link set dev {leg} type bridge mcast_querier 1")
@@ -264,7 +273,7 @@ def test_a_switch_that_has_forgotten_ptp_is_told_again_though_another_clock_is_h
     plant.guest.start(sys.executable, "-c", OTHER_CLOCK, keeps_time=False)
 
     def joins():
-        return len(re.findall(r"port amp-\w+ grp 224\.0\.1\.129", hall.run("/usr/sbin/bridge", "mdb", "show").stdout))
+        return len(re.findall(rf"port {node}-\w+ grp 224\.0\.1\.129", hall.run("/usr/sbin/bridge", "mdb", "show").stdout))
 
     hall.pace.sleep(3)
     with hall.pace.held():
@@ -272,7 +281,7 @@ def test_a_switch_that_has_forgotten_ptp_is_told_again_though_another_clock_is_h
         time.sleep(3)
         assert joins() == 2
         for leg in ("red", "blue"):
-            hall.run("/usr/sbin/bridge", *f"mdb del dev {leg} port amp-{leg} grp 224.0.1.129".split(), check=True)
+            hall.run("/usr/sbin/bridge", *f"mdb del dev {leg} port {node}-{leg} grp 224.0.1.129".split(), check=True)
         assert joins() == 0
         hall.pace.sleep(4)
         CONTENT.wait_for(lambda: joins() == 2, 0)

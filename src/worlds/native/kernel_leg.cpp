@@ -115,12 +115,12 @@ bool KernelLeg::check_link() {
 }
 
 // The report may have been lost, or a switch further off may have forgotten it.
-void KernelLeg::repeat_silent_joins(bool lacks_a_leader) {
+void KernelLeg::repeat_silent_joins(bool may_have_lost_ptp) {
   if (!memberships_.catch_up() || !counters_.carrier) return;
   // Any clock on this side of that switch, of any domain, keeps PTP's group from falling silent.
-  checks_without_a_leader_ = lacks_a_leader ? checks_without_a_leader_ + 1 : 0;
+  checks_in_doubt_ = may_have_lost_ptp ? checks_in_doubt_ + 1 : 0;
   joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t silences) {
-    if (group.port == kPtpEventPort) silences = std::max(silences, checks_without_a_leader_);
+    if (group.port == kPtpEventPort) silences = std::max(silences, checks_in_doubt_);
     if (silences > 0 && (is_stream(group) || silences % kSilencesOfSlowGroups == 0)) {
       memberships_.report_again(membership(group, source));
     }

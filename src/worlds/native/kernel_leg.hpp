@@ -54,8 +54,8 @@ class KernelLeg {
   bool check_link();
 
   /// To be called every kJoinCheckInterval. Asks the switches again for each group from which nothing is coming,
-  /// and for PTP's while the node has no grandmaster with a quorum.
-  void repeat_silent_joins(bool lacks_a_leader);
+  /// and for PTP's while the node leads, or has no grandmaster with a quorum.
+  void repeat_silent_joins(bool may_have_lost_ptp);
   static constexpr Duration kJoinCheckInterval = 250ms;
 
   /// To be called every kQuietAfter. A switch's query is answered at once for the streams that have been quiet for that
@@ -115,7 +115,7 @@ class KernelLeg {
   std::set<std::uint16_t> listening_;
   fabric::Joins joins_;
   Memberships memberships_;
-  std::uint32_t checks_without_a_leader_ = 0;
+  std::uint32_t checks_in_doubt_ = 0;
   bool has_answered_ = false;  ///< a query, since the last tick
   boost::circular_buffer<AwaitedStamp> awaited_{64};
   evidence::PortCounters counters_;

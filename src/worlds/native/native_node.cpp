@@ -175,9 +175,10 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     if (jack_) jack_->set_time(clock_.tick());
   }
 
-  bool lacks_a_leader() const {
+  /// A leader cannot tell whether clocks beyond a switch are asking it for the time in vain.
+  bool may_have_lost_ptp() const {
     const timing::ClockStatus& status = testimony_.last_status();
-    return status.grandmaster == 0 || status.reason == timing::Reason::no_majority ||
+    return !status.source || status.grandmaster == 0 || status.reason == timing::Reason::no_majority ||
            status.reason == timing::Reason::provisional_time;
   }
 
@@ -196,7 +197,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
       if (changed || counters_due) witness_.write(legs_[leg].counters());
       if (tick_due) legs_[leg].tick();
-      if (joins_due && !changed) legs_[leg].repeat_silent_joins(lacks_a_leader());
+      if (joins_due && !changed) legs_[leg].repeat_silent_joins(may_have_lost_ptp());
     }
     const bool both_up = legs_.red.counters().carrier && legs_.blue.counters().carrier;
     links_due_ = clock_.now() + (both_up ? kLinkCheckInterval : kDeadLinkCheckInterval);
