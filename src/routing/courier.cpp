@@ -259,21 +259,30 @@ void Courier::open(const Header& header, Bytes encoded, Delivery& delivery) {
   } else if (!delivery.message) {
     delivery.dropped = Drop::not_understood;
   } else if (const auto* update = std::get_if<KeyUpdate>(&*delivery.message)) {
-    apply(*update, *key_for(header));
+    apply(*update, header.signer.generation, *key_for(header));
     delivery.message.reset();
   }
 }
 
-/// Generations only ever rise, so a recorded update changes nothing.
-void Courier::apply(const KeyUpdate& update, const Key& key) {
+/// A recorded update changes nothing. Generations rise, but for one that takes the place of a full box's oldest. That
+/// must be signed with the generation that it replaces, which is then gone.
+void Courier::apply(const KeyUpdate& update, Generation signed_with, const Key& key) {
   Keyring ring = outlet_.keys().ring();
   if (ring.box.empty()) return;
   const std::optional<Blob> fields = decrypt(update.encrypted, key);
   const std::optional<KeyGeneration> offered = fields ? decode<KeyGeneration>(*fields) : std::nullopt;
-  if (offered && offered->number > ring.newest().number && ring.is_secret()) ring.generations.push_back(*offered);
+  if (offered && offered->number > 0 && ring.is_secret() && !ring.find(offered->number)) {
+    const Generation number = offered->number;
+    if (number > ring.newest().number || (number > ring.oldest().number && number == update.oldest)) {
+      ring.generations.insert(std::ranges::upper_bound(ring.generations, number, {}, &KeyGeneration::number), *offered);
+    } else if (number < ring.oldest().number && signed_with == ring.oldest().number &&
+               ring.generations.size() == Keyring::kMostInABox) {
+      ring.generations.front() = *offered;
+    }
+  }
   while (ring.generations.size() > 1 && ring.oldest().number < update.oldest)
     ring.generations.erase(ring.generations.begin());
-  // The oldest stays until it is retired, as every box that is still waited for has it, whenever that one left.
+  // The oldest stays until it is retired, as the controller gives it to every box, for the sake of those that leave.
   if (ring.generations.size() > Keyring::kMostInABox) ring.generations.erase(ring.generations.begin() + 1);
   if (ring != outlet_.keys().ring()) outlet_.keys().replace(std::move(ring));
 }

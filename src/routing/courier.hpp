@@ -119,7 +119,7 @@ class Courier {
   std::optional<Blob> assemble(const Header& header, Bytes piece, Delivery& delivery);
   void make_room(const Header& header);
   void open(const Header& header, Bytes encoded, Delivery& delivery);
-  void apply(const KeyUpdate& update, const Key& key);
+  void apply(const KeyUpdate& update, Generation signed_with, const Key& key);
 
   Uid self_;
   std::uint32_t show_;

@@ -51,20 +51,37 @@ KeyServer::Standing KeyServer::hear(Leg leg, const Courier::Delivery& delivery, 
   if (peer.signer.generation > in_use_) use(peer.signer.generation);
   const bool may_drop = bulletin && peer.reported.newest >= oldest_accepted_ && now - peer.newest_since >= kOverlap;
   if (peer.signer.generation < in_use_) {
-    update(delivery.from, peer, 0);
+    update(delivery.from, peer, {peer.signer.generation, in_use_});
   } else if (may_drop && peer.reported.oldest < oldest_accepted_) {
-    update(delivery.from, peer, oldest_accepted_);
+    update(delivery.from, peer, {peer.signer.generation, oldest_accepted_, oldest_accepted_});
+  } else if (bulletin && should_be_given_oldest(peer)) {
+    update(delivery.from, peer, {peer.reported.oldest, oldest_accepted_});
   }
   return peer.signer.generation < oldest_accepted_ ? Standing::retired : Standing::member;
 }
 
-void KeyServer::update(Uid node, const Peer& peer, Generation oldest) {
+/// A new key file has only the newest generations, and a box that is away may have none of those. A controller that has
+/// restarted does not know which were retired, so it gives out only one that most boxes still hold.
+bool KeyServer::should_be_given_oldest(const Peer& peer) const {
+  const KeyState& keys = peer.reported;
+  if (keys.oldest <= oldest_accepted_ || keys.newest < keys.oldest + Keyring::kMostInABox - 1) return false;
+  int margin = 0;
+  for (const auto& [node, each] : peers_) {
+    if (each.member.is_controller() || !is_waited_for(each)) continue;
+    margin += each.reported.oldest == oldest_accepted_ ? 1 : -1;
+  }
+  return margin > 0;
+}
+
+void KeyServer::update(Uid node, const Peer& peer, const Offer& offer) {
   const Keyring& ring = keys_.ring();
-  const std::optional<Key> present = ring.key_of(peer.signer.holder, peer.signer.generation);
-  const std::optional<Key> next = ring.key_of(peer.signer.holder, in_use_);
+  const Generation given = ring.find(offer.given) ? offer.given : in_use_;
+  const std::optional<Key> present = ring.key_of(peer.signer.holder, offer.signed_with);
+  const std::optional<Key> next = ring.key_of(peer.signer.holder, given);
   if (!serving_ || peer.member.is_removed || peer.member.is_controller() || !present || !next) return;
-  const Blob offer = encode(KeyGeneration{in_use_, *next, ring.find(in_use_)->plant});
-  courier_.send(node, KeyUpdate{encrypt(offer, *present), oldest}, peer.signer, peer.leg);
+  const Blob fields = encode(KeyGeneration{given, *next, ring.find(given)->plant});
+  courier_.send(node, KeyUpdate{encrypt(fields, *present), offer.oldest}, {peer.signer.holder, offer.signed_with},
+                peer.leg);
 }
 
 std::size_t KeyServer::send(Uid to, const Message& message) {
@@ -88,7 +105,7 @@ std::size_t KeyServer::send(Uid to, const Message& message) {
 void KeyServer::use(Generation generation) {
   in_use_ = generation;
   for (const auto& [node, peer] : peers_) {
-    if (peer.heard && peer.signer.generation < in_use_) update(node, peer, 0);
+    if (peer.heard && peer.signer.generation < in_use_) update(node, peer, {peer.signer.generation, in_use_});
   }
 }
 

@@ -66,9 +66,16 @@ class KeyServer {
     LocalTime newest_since{};  ///< when it first reported its newest generation
   };
 
+  struct Offer {
+    Generation signed_with = 0;
+    Generation given = 0;
+    Generation oldest = 0;  ///< that the box is to keep
+  };
+
   void use(Generation generation);
   Generation common_to_controllers(LocalTime now) const;
-  void update(Uid node, const Peer& peer, Generation oldest);
+  bool should_be_given_oldest(const Peer& peer) const;
+  void update(Uid node, const Peer& peer, const Offer& offer);
   static bool is_waited_for(const Peer& peer) {
     return !peer.member.is_removed && (peer.heard || !peer.member.is_optional);
   }

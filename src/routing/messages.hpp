@@ -118,7 +118,7 @@ struct Handover {
 
 /// From a controller, to a box whose keys are out of date.
 struct KeyUpdate {
-  Blob encrypted;         ///< the KeyGeneration in use, under the key that signs this message
+  Blob encrypted;         ///< a KeyGeneration that it lacks, under the key that signs this message
   Generation oldest = 0;  ///< the box is to drop the generations before this one
 };
 

@@ -47,6 +47,9 @@ class KeyChange : public testing::Test {
   void rehearse(const std::string& scenario) {
     worlds::RunOptions options;
     options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform, auto&&... rest) {
+      if (show.nodes[node].role == show::Role::controller) show_keys = &platform.keys;
+      if (show.nodes[node].name == gets_new_file && held.contains(gets_new_file))
+        platform.keys.replace(show_keys->ring().for_box(std::exchange(gets_new_file, "")));
       auto real = worlds::assemble_node(show, node, platform, rest...);
       if (show.nodes[node].role == show::Role::controller) return real;
       return decltype(real)(new Observer(std::move(real), platform.keys, held[show.nodes[node].name]));
@@ -70,6 +73,8 @@ class KeyChange : public testing::Test {
 
   timing::LockState last_state_of(const char* name) { return run->facts<timing::ClockStatus>(name).back().state; }
 
+  std::string gets_new_file;  ///< when it first restarts
+  const routing::KeyStore* show_keys = nullptr;
   std::map<std::string, Generations> held;
   std::optional<Rehearsal> run;
 };
@@ -107,6 +112,35 @@ TEST_F(KeyChange, NodesThatWereAwayForManyChangesLockAndPlayEvenWithNoController
   EXPECT_EQ(last_state_of("amp-5"), timing::LockState::locked);
   EXPECT_EQ(last_state_of("amp-6"), timing::LockState::locked);
   EXPECT_EQ(held["amp-3"], (Generations{1, 5, 6}));
+}
+
+TEST_F(KeyChange, ABoxWithALaterKeyFileCanBeAwayTooAndLocksWithNoController) {
+  gets_new_file = "amp-5";
+  rehearse(R"(
+    duration = "24s"
+    event = [{ at = "3s", do = "power-off", node = "amp-6" }, { at = "4s", every = "1s", times = 3, do = "change-keys" },
+             { at = "8s", do = "power-off", node = "amp-5", for = "1s" }, { at = "13s", do = "power-off", node = "amp-5", for = "5s" },
+             { at = "14s", every = "1s", times = 2, do = "change-keys" }, { at = "17s", do = "power-off", node = "controller-*" }])");
+  EXPECT_EQ(held["amp-5"], (Generations{1, 3, 4}));
+  EXPECT_EQ(last_state_of("amp-5"), timing::LockState::locked);
+}
+
+TEST_F(KeyChange, ABoxThatLosesItsDiskIsGivenTheKeysThatAnAbsentOneHas) {
+  rehearse(R"(
+    duration = "22s"
+    event = [{ at = "3s", do = "change-keys" }, { at = "10s", do = "power-off", node = "amp-6" }, { at = "11s", do = "change-keys" },
+             { at = "13s", do = "power-off", node = "gm-2", for = "1s", disk = "empty" }])");
+  EXPECT_EQ(held["amp-6"], Generations{2});
+  EXPECT_EQ(held["gm-2"], (Generations{2, 3}));
+}
+
+TEST_F(KeyChange, ARestartedControllerBringsNoRetiredKeysBack) {
+  rehearse(R"(
+    duration = "22s"
+    event = [{ at = "3s", do = "change-keys" }, { at = "10s", do = "power-off", node = "amp-6" },
+             { at = "11s", every = "1s", times = 2, do = "change-keys" },
+             { at = "14s", do = "power-off", node = "controller-*", for = "1s" }])");
+  EXPECT_EQ(held["amp-3"], (Generations{2, 3, 4}));
 }
 
 TEST_F(KeyChange, CompletesWhenTheAbsentReturnThoughTheControllersWereRestarted) {
