@@ -124,12 +124,17 @@ Spans times_without(const Hearing& hearing, const VersionTimes& running, auto ha
   return times;
 }
 
-/// True if `version` gives the node's place to another box than the one that the run began with.
+/// True if `version` gives the node's place to a spare that the run has. A box that does not exist excuses nothing.
 bool replaces_first_box(const Hearing& hearing, const ShowVersion& version, NodeId node) {
   const auto& first = hearing.versions.at(evidence::kFirstShow).nodes;
   if (!version.nodes.contains(node) || !first.contains(node)) return false;
   const NameKey box = version.nodes.at(node).name;
-  return box != version.node_names.at(node) && box != first.at(node).name;
+  const auto is_that_spare = [&](const auto& it) { return it.second.kind == BootKind::spare && it.second.key == box; };
+  const auto has_it = [&](const auto& it) {
+    return std::ranges::any_of(hearing.versions.boots_of(it.first), is_that_spare);
+  };
+  return box != version.node_names.at(node) && box != first.at(node).name &&
+         (std::ranges::any_of(first, has_it) || std::ranges::any_of(version.nodes, has_it));
 }
 
 /// A spare is in the show only while the show names it as the node's box, and the first box only while it names none.

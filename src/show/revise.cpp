@@ -97,6 +97,8 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       if (next.was != old.was && !old.was.empty()) next.earlier_names.push_back(old.was);
       // The crew's file may not know of a replacement, and must not undo it.
       if (next.box.empty() || names_a_former_box(file.nodes[each], old)) next.box = old.box;
+      // That name is the node's, and the box that fills it may still have an earlier one.
+      if (old.box.empty() && !old.was.empty() && next.box == old.name) next.box.clear();
       if (next.box != old.box && !old.box.empty()) next.earlier_names.push_back(old.box);
       next.ports = old.ports;
       next.voter = old.voter;

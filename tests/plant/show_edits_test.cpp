@@ -1602,6 +1602,28 @@ TEST_F(ShowEdits, ASpareIsSilentUntilItIsGivenTheDeadBoxsPlace) {
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
 
+std::pair<std::string, std::string> with_wedge_as(std::string_view keys) {
+  return {R"({ name = ["amp", "wedge"], )",
+          fmt::format(R"({{ {}, kind = "amplifier", switch = "stage", outputs = 4 }}, {{ name = "amp", )", keys)};
+}
+
+TEST_F(ShowEdits, ARenamedNodeKeepsItsBoxIfAFileGivesItsPresentNameAsTheBoxs) {
+  write("renamed.toml", {with_wedge_as("name = 'left', was = 'wedge'")});
+  for (const char* keys : {"name = 'left', was = 'wedge', box = 'left'", "name = 'side', was = 'left', box = 'left'"}) {
+    write("boxed.toml", {with_wedge_as(keys)});
+    const Rehearsal run = play(std::string(kPatchAndSave) + R"({ at = "5s", do = "apply-show", file = "renamed.toml" },
+      { at = "7s", do = "apply-show", file = "boxed.toml" })");
+    EXPECT_EQ(outcomes(run).back(), kAcknowledged) << keys;
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"}) << keys;
+  }
+}
+
+TEST_F(ShowEdits, TheCheckerExcusesNoSilenceForABoxThatDoesNotExist) {
+  write("boxed.toml", {with_wedge_as("name = 'wedge', box = 'nobody'")});
+  const Rehearsal run = play(std::string(kPatchAndSave) + R"({ at = "5s", do = "apply-show", file = "boxed.toml" })");
+  EXPECT_EQ(static_cast<bool>(run.holds({Promise::play})), !ends_playing(run, "wedge").empty());
+}
+
 TEST_F(ShowEdits, AFileThatNamesABoxWhichHasGoneTakesNoPlaceFromTheSpareThatFollowed) {
   write("old.toml", {{R"({ name = ["amp", "wedge"], )", R"({ name = "wedge", kind = "amplifier", switch = "stage", )"
                                                         R"(outputs = 4, box = "spare-1" }, { name = "amp", )"}});
