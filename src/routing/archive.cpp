@@ -10,7 +10,7 @@ namespace corvane::routing {
 namespace {
 
 /// Four datagrams.
-constexpr std::size_t kPagesInAMessage = 8;
+constexpr std::size_t kPagesInAMessage = 4;
 
 PageNumber oldest_kept(PageNumber end) { return end - std::min<PageNumber>(end, Archive::kMostPages); }
 
@@ -50,12 +50,14 @@ void Archive::advance_to(PageNumber end) {
 
 void Archive::relieve(Table& table) {
   std::vector<RequestKey>& recent = table.recent;
-  while (recent.size() - open_receipts(recent).size() > Table::kMostRecent) {
+  while (recent.size() - open_receipts(recent).size() - std::ranges::count_if(recent, is_seal) > Table::kMostRecent) {
     Page page{end_};
     auto rest = recent.begin();
-    for (; page.requests.size() < Page::kLength; ++rest) {
+    for (std::size_t moved = 0; moved < Page::kLength; ++rest) {
       // A receipt is not open on a page, so its bare key stays behind.
-      if (!is_same_request(rest[0], rest[1])) page.requests.push_back(*rest);
+      if (is_same_request(rest[0], rest[1])) continue;
+      page.requests.push_back(*rest);
+      moved += !is_seal(*rest);
     }
     merge({page});
     recent.erase(recent.begin(), rest);
@@ -81,6 +83,13 @@ std::span<const RequestKey> Archive::entries_of(RequestKey request) const {
 bool Archive::has(RequestKey request) const { return !entries_of(request).empty(); }
 
 std::optional<Receipt> Archive::receipt(RequestKey request) const { return find_receipt(entries_of(request), request); }
+
+Likeness Archive::likeness(RequestKey request, std::uint64_t digest) const {
+  Likeness best = Likeness::unsealed;
+  if (!has(request)) return best;
+  for (const auto& [number, requests] : pages_) best = std::max(best, likeness_in(requests, request, digest));
+  return best;
+}
 
 std::vector<Page> Archive::pages(PageNumber from, PageNumber until) const {
   std::vector<Page> few;

@@ -19,7 +19,7 @@ using PageNumber = std::uint64_t;
 
 /// A table is sent and written whole with every change, but a page only once.
 struct Page {
-  static constexpr std::size_t kLength = 64;
+  static constexpr std::size_t kLength = 64;  ///< not counting seals
 
   PageNumber number = 0;
   std::vector<RequestKey> requests;
@@ -27,7 +27,7 @@ struct Page {
 
 class Archive {
  public:
-  /// 4,096 requests in 40 KiB. Any more, and a busy receiver's share of the store would grow after the log is full.
+  /// 4,096 requests in 70 KiB. Any more, and a busy receiver's share of the store would grow after the log is full.
   static constexpr std::size_t kMostPages = 64;
 
   explicit Archive(Uid receiver);
@@ -43,6 +43,7 @@ class Archive {
 
   bool has(RequestKey request) const;
   std::optional<Receipt> receipt(RequestKey request) const;
+  Likeness likeness(RequestKey request, std::uint64_t digest) const;
 
   /// The first few, for one message.
   std::vector<Page> pages(PageNumber from, PageNumber until) const;

@@ -230,7 +230,7 @@ bool Ledger::end_by_receipts() {
   for (const Operation& operation : queued) {
     const Ticket& ticket = operation.ticket;
     const std::optional<Receipt> known = receipt(ticket.request);
-    if (!known || !known->is_final() || (known->digest != 0 && known->digest != short_digest(ticket.digest))) {
+    if (!known || !known->is_final() || took_another(ticket.request, ticket.digest)) {
       turn_away(ticket, Outcome::superseded, kRemoved);
     } else if (known->has_failed()) {
       turn_away(ticket, known->outcome, fmt::format("an earlier try was {}", name(known->outcome)));
@@ -561,6 +561,22 @@ std::optional<Receipt> Ledger::receipt(RequestKey request, const Table& table) c
   return found;
 }
 
+Likeness Ledger::likeness(RequestKey request, std::uint64_t digest) const {
+  return std::max(likeness_in(record_.table.recent, request, digest), archive_.likeness(request, digest));
+}
+
+bool Ledger::took_another_id(RequestKey request) const {
+  const std::optional<Receipt> known = receipt(request);
+  return known && (known->digest == Receipt::kOfAnotherId || likeness(request, 0) == Likeness::other_id);
+}
+
+bool Ledger::took_another(RequestKey request, std::uint64_t digest) const {
+  const std::optional<Receipt> known = receipt(request);
+  if (!known || known->digest == 0) return false;
+  const Likeness sealed = likeness(request, digest);
+  return known->digest != short_digest(digest) || (sealed != Likeness::same && sealed != Likeness::unsealed);
+}
+
 void Ledger::note(const Receipt& receipt) {
   if (const auto known = this->receipt(receipt.request); known && known->is_final()) return;
   if (record_.receipts.size() >= kMostReceipts) record_.receipts.erase(record_.receipts.begin());
@@ -645,8 +661,7 @@ void Ledger::await_again(const Operation& operation, const Table& table, ShowTim
   const bool is_last = !table.recent.empty() && is_same_request(table.recent.back(), request);
   const bool can_tell =
       !std::holds_alternative<Lost>(operation.deed) && (!operation.inherited || !is_relative(operation) || is_last);
-  if (known && known->digest != 0 && operation.ticket.parts > 0 &&
-      known->digest != short_digest(operation.ticket.digest)) {
+  if (operation.ticket.parts > 0 && took_another(request, operation.ticket.digest)) {
     awaited.ticket.parts = 0;  // the receipt is the other request's
     return turn_away(awaited.ticket, Outcome::refused, "another request had that id");
   }

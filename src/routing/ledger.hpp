@@ -149,6 +149,10 @@ class Ledger {
   /// What is known here of a request, even if it is not in the table yet.
   std::optional<Receipt> receipt(RequestKey request) const { return receipt(request, record_.table); }
 
+  /// Whether the receipt under this key has proved to be of another id; and whether of that, or of other contents.
+  bool took_another_id(RequestKey request) const;
+  bool took_another(RequestKey request, std::uint64_t digest) const;
+
   /// Keeps a request's outcome, which is worth a version of its own.
   void note(const Receipt& receipt);
 
@@ -237,6 +241,7 @@ class Ledger {
   void adopt(const Table& table);
   void outrank(Version version);
   std::optional<Receipt> receipt(RequestKey request, const Table& table) const;
+  Likeness likeness(RequestKey request, std::uint64_t digest) const;
   bool owes_receipts() const;
   void supersede_a_repeat();
   void write_receipts(Table& next);

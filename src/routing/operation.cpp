@@ -218,6 +218,7 @@ void enact(const Operation& operation, const Change& change, Table& table) {
     table.cues.insert(std::ranges::upper_bound(table.cues, *ticket.at, {}, &Cue::at), std::move(cue));
   }
   if (ticket.parts == 0) return close_receipt(table.recent, {ticket.request});
+  table.recent.push_back(seal_of(ticket.request, ticket.digest));
   add_open_receipt(table.recent, ticket.receipt(Outcome::pending));
 }
 

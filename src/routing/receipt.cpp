@@ -17,6 +17,13 @@ constexpr int kPartsShift = 44;
 constexpr std::uint32_t kLastOutcome = static_cast<std::uint32_t>(Outcome::refused);
 constexpr std::uint32_t kMostShortParts = 7 - kLastOutcome;
 
+// A seal is a refusal whose digest has its top bit set, and that has under 4 parts. In its 44 bits, the last 28 find
+// it.
+constexpr RequestKey kSealForm = RequestKey{kLastOutcome} << kOutcomeShift | RequestKey{64} << kDigestShift;
+constexpr RequestKey kSealPlace = (RequestKey{1} << 28) - 1;
+constexpr RequestKey kSealId = RequestKey{1023} << 28;
+constexpr RequestKey kSealContents = RequestKey{255} << 38 | RequestKey{63} << kDigestShift;
+
 std::uint32_t more_bits(RequestKey request) { return ~request >> kPartsShift & Receipt::kMostParts; }
 
 RequestKey entry_of(const Receipt& receipt) {
@@ -60,6 +67,25 @@ std::vector<RequestKey> not_failed(std::span<const RequestKey> entries, std::siz
     if (!receipt.has_failed() || receipt.parts > most_parts) kept.push_back(entry);
   }
   return kept;
+}
+
+RequestKey seal_of(RequestKey request, std::uint64_t digest) {
+  return kSealForm | (digest & kSealContents) | (request >> kDigestShift << 28) | (~request & kSealPlace);
+}
+
+bool is_seal(RequestKey entry) { return (entry & ~(kSealPlace | kSealId | kSealContents)) == kSealForm; }
+
+Likeness likeness_in(std::span<const RequestKey> entries, RequestKey request, std::uint64_t digest) {
+  Likeness best = Likeness::unsealed;
+  if (!find_receipt(entries, request)) return best;
+  const RequestKey seal = seal_of(request, digest);
+  for (const RequestKey entry : entries) {
+    const RequestKey differs = entry ^ seal;
+    if (!is_seal(entry) || (differs & kSealPlace) != 0) continue;
+    if (differs == 0) return Likeness::same;
+    best = std::max(best, (differs & kSealId) == 0 ? Likeness::other_contents : Likeness::other_id);
+  }
+  return best;
 }
 
 std::vector<RequestKey> take_marks(std::vector<RequestKey>& entries) {

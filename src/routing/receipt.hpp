@@ -49,6 +49,15 @@ std::optional<Receipt> find_receipt(std::span<const RequestKey> entries, Request
 /// seldom like one with no more parts than the plant has `devices`.
 std::vector<RequestKey> not_failed(std::span<const RequestKey> entries, std::size_t devices);
 
+/// A *seal* is an entry that stands just before a request's own, and moves to a page with them. It has 10 more bits of
+/// the key and 14 more of the digest. To an older build it is the refusal of some other request.
+RequestKey seal_of(RequestKey request, std::uint64_t digest);
+bool is_seal(RequestKey entry);
+
+/// What the seals say of the request that has a receipt under this key, from the least alike to the most.
+enum class Likeness : std::uint8_t { unsealed, other_id, other_contents, same };
+Likeness likeness_in(std::span<const RequestKey> entries, RequestKey request, std::uint64_t digest);
+
 /// Says only that a request was accepted. It has a key of its own and a refusal's outcome, so that its keeper is not
 /// taken for one of the receivers, and so that it has no weight when two histories of a table meet.
 constexpr Receipt mark_of(RequestKey request) { return {request ^ 0x9e3779b97f4a7c15, Outcome::refused}; }

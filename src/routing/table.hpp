@@ -92,7 +92,7 @@ struct TableId {
 };
 
 struct Table {
-  static constexpr std::size_t kMostRecent = 128;
+  static constexpr std::size_t kMostRecent = 128;  ///< not counting seals
 
   Uid receiver = 0;
   /// Show time in microseconds when it was issued, or else its parent's plus one. It orders two histories only where

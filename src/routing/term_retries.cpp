@@ -80,13 +80,14 @@ const History::Entry* mistaken_for(RequestKey request, const History& history, c
 }
 
 bool has_only_others_receipts(RequestKey request, const std::vector<Station>& stations) {
-  bool any = false;
+  // Not every receipt has a seal, so one that proves it speaks for the rest of that request's.
+  std::set<std::uint32_t> doubtful;
+  std::set<std::uint32_t> others;
   for (const Station& station : stations) {
-    const std::optional<Receipt> receipt = station.ledger.receipt(request);
-    if (receipt && receipt->digest != Receipt::kOfAnotherId) return false;
-    any |= receipt.has_value();
+    if (const std::optional<Receipt> receipt = station.ledger.receipt(request))
+      (station.ledger.took_another_id(request) ? others : doubtful).insert(receipt->digest);
   }
-  return any;
+  return !others.empty() && std::ranges::includes(others, doubtful);
 }
 
 /// A refusal has no parts, so that member says which kind it was.
@@ -188,7 +189,8 @@ const Plant::Device* lacked_by(const std::vector<Quorum>& quorums, const std::se
 /// Whether a receiver has taken in a request with this id and these contents, and has not refused it.
 bool has_taken(const Station& station, RequestKey request, std::uint64_t digest) {
   const std::optional<Receipt> receipt = station.ledger.receipt(request);
-  return receipt && receipt->digest == short_digest(digest) && receipt->outcome != Outcome::refused;
+  return receipt && receipt->digest != 0 && receipt->outcome != Outcome::refused &&
+         !station.ledger.took_another(request, digest);
 }
 
 /// The keepers follow from the show alone, so a majority of them includes one of any half that saved a mark.
@@ -255,11 +257,8 @@ std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t 
                  fmt::format("by rare chance that id cannot be told from \"{}\"; give it another", other->reply.id)};
   }
   if (auto refusal = earlier_refusal(request, digest, now)) return refusal;
-  for (const Station& station : stations_) {
-    const std::optional<Receipt> receipt = station.ledger.receipt(key);
-    if (receipt && receipt->digest != 0 && receipt->digest != short_digest(digest))
-      return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request had that id"};
-  }
+  if (std::ranges::any_of(stations_, [&](const Station& it) { return it.ledger.took_another(key, digest); }))
+    return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request had that id"};
   return std::nullopt;
 }
 

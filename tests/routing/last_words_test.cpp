@@ -756,6 +756,47 @@ TEST_F(Words, ANewIdThatLooksLikeAnAcknowledgedOnePlaysThoughTheLogHasLostThat) 
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), delayed(stereo(4, 1), 9)}));
 }
 
+class WordsOfFourRacks : public Words {
+ protected:
+  WordsOfFourRacks() : Words(small_plant(4)) {}
+
+  /// Enough to move what came before to the archive.
+  void edit_many_times() {
+    for (std::size_t i = 0; i < 2 * Table::kMostRecent; ++i) ask(add(0, 6, 2), 30ms);
+    model.run_for(1s);
+  }
+
+  const Request first{"4371439", "crew", Patch{{add(0, 4, 1), add(1, 4, 1), add(2, 4, 1), add(3, 4, 1)}}};
+};
+
+TEST_F(WordsOfFourRacks, NoOtherContentsPassForARetryThoughTheLogHasLostTheRequest) {
+  ASSERT_EQ(ask(first).outcome, Outcome::acknowledged);
+  for (const std::int32_t from : {1, 1001}) {
+    lose_the_store();
+    for (std::int32_t samples = from; samples < from + 1000; ++samples) {
+      const Reply reply = ask(Request{first.id, "crew", Patch{{delay(0, 4, samples)}}});
+      ASSERT_EQ(reply.refusal, Refusal::id_reused) << samples;
+    }
+    EXPECT_EQ(ask(first).outcome, Outcome::acknowledged);
+    edit_many_times();
+  }
+}
+
+TEST_F(WordsOfFourRacks, ANewIdThatLooksLikeThatOfALargeRequestPlaysThoughTheLogHasLostThat) {
+  const Request second{"5207940", "crew", Patch{{delay(0, 4, 7)}}};
+  ASSERT_EQ(ask(first).outcome, Outcome::acknowledged);
+  lose_the_store();
+  EXPECT_EQ(ask(second).outcome, Outcome::acknowledged);
+  EXPECT_THAT(playing(0), testing::Contains(delayed(stereo(4, 1), 7)));
+
+  ask(delay(0, 4, 9));
+  edit_many_times();
+  lose_the_store();
+  EXPECT_EQ(ask(first).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(second).outcome, Outcome::acknowledged);
+  EXPECT_THAT(playing(0), testing::Contains(delayed(stereo(4, 1), 9)));
+}
+
 // ---- Withdrawals and absent racks
 
 TEST_F(Words, AWithdrawalThatOneRackRemembersDisarmsTheRackThatARetryArmed) {
