@@ -117,6 +117,8 @@ class Term {
   tl::expected<Plan, Rejection> check(const Request& request, LocalTime now) const;
   std::optional<Reply> earlier_answer(const Request& request, std::uint64_t digest, LocalTime now);
   Reply reject(const Request& request, std::uint64_t digest, const Rejection& rejection, LocalTime now);
+  Reply refuse_reused_id(const Request& request, std::uint64_t digest, std::string reason, LocalTime now);
+  void give_to_keepers(const Request& request, Refusing& refusing, LocalTime now);
   Reply answer_without_receivers(const Request& request, std::uint64_t digest, bool is_cut_short, LocalTime now);
   bool complete(const Ticket& ticket, Progress progress, LocalTime now);
   std::optional<bool> was_apply_acknowledged(RequestKey apply) const;

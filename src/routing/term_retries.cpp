@@ -244,22 +244,32 @@ std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t 
   const RequestKey key = key_of(request.id);
   if (const History::Entry* earlier = history_.find(key)) {
     if (earlier->digest == digest) return reply(key, now);
-    return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request had that id: " + earlier->what};
+    return refuse_reused_id(request, digest, "another request had that id: " + earlier->what, now);
   }
   if (auto refusal = refusals_.find(key, digest)) return refusal;
   for (const Refusing& each : refusing_) {
     if (each.word.digest == digest) return reply(key, now);
     if (each.word.reply.id == request.id && !each.waits_for.empty())
-      return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request has that id"};
+      return refuse_reused_id(request, digest, "another request has that id", now);
   }
   if (const History::Entry* other = mistaken_for(key, history_, stations_)) {
-    return Reply{request.id, Outcome::refused, Refusal::id_reused,
-                 fmt::format("by rare chance that id cannot be told from \"{}\"; give it another", other->reply.id)};
+    return refuse_reused_id(
+        request, digest,
+        fmt::format("by rare chance that id cannot be told from \"{}\"; give it another", other->reply.id), now);
   }
   if (auto refusal = earlier_refusal(request, digest, now)) return refusal;
   if (std::ranges::any_of(stations_, [&](const Station& it) { return it.ledger.took_another(key, digest); }))
-    return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request had that id"};
+    return refuse_reused_id(request, digest, "another request had that id", now);
   return std::nullopt;
+}
+
+/// What the id stands for is the other request, so this one cannot be `pending`. Its receivers are told all the same,
+/// since the other request may be lost with the store.
+Reply Term::refuse_reused_id(const Request& request, std::uint64_t digest, std::string reason, LocalTime now) {
+  Reply refusal{request.id, Outcome::refused, Refusal::id_reused, std::move(reason)};
+  Refusing refusing{{.receipt = receipt_of(refusal, digest)}};
+  if (!any_has(refusing.word.receipt, stations_)) give_to_keepers(request, refusing, now);
+  return refusal;
 }
 
 /// A refusal that a device keeps may never have been said, and another store may have granted the request since.
@@ -272,6 +282,7 @@ std::optional<Reply> Term::earlier_refusal(const Request& request, std::uint64_t
       std::ranges::any_of(stations_, [&](const Station& it) { return has_taken(it, key, digest); }))
     return std::nullopt;
   const auto kind = static_cast<Refusal>(keeper->ledger.receipt(kept)->parts);
+  if (kind == Refusal::id_reused) return Reply{request.id, Outcome::refused, kind, "another request had that id"};
   const Rejection rejection{makes_sense(kind) ? kind : Refusal::invalid, kRefusedBefore, false};
   if (any_has(mark_of(kept), stations_)) {
     refusals_.add({request.id, Outcome::refused, rejection.refusal, rejection.reason}, digest);
@@ -370,6 +381,12 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
 
   const Receipt receipt = receipt_of(refusal, digest);
   Refusing refusing{{std::move(refusal), digest, receipt}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
+  give_to_keepers(request, refusing, now);
+  hold_word(std::move(refusing));
+  return *reply(key_of(request.id), now);
+}
+
+void Term::give_to_keepers(const Request& request, Refusing& refusing, LocalTime now) {
   if (const auto* apply = std::get_if<ApplyShow>(&request.action)) {
     choose_keepers(*apply, refusing, now);
   } else {
@@ -377,8 +394,6 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
   }
   if (std::ranges::none_of(refusing.keepers, [&](const auto& it) { return stations_[it.first].can_save(now); }))
     add_witnesses(refusing, now);
-  hold_word(std::move(refusing));
-  return *reply(key_of(request.id), now);
 }
 
 /// A store cannot tell that it is old, and grants a request as soon as it hears the receiver. So only the receiver's

@@ -756,6 +756,20 @@ TEST_F(Words, ANewIdThatLooksLikeAnAcknowledgedOnePlaysThoughTheLogHasLostThat) 
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), delayed(stereo(4, 1), 9)}));
 }
 
+TEST_F(Words, APatchThatWasRefusedForAReusedIdDoesNotPlayOnceTheOtherRequestIsLost) {
+  cut(0);
+  const Request first = request(add(0, 4, 1));
+  ASSERT_EQ(ask(first).outcome, Outcome::pending);
+  const Request second{first.id, "crew", Patch{{add(1, 4, 2)}}};
+  ASSERT_EQ(ask(second).refusal, Refusal::id_reused);
+  EXPECT_EQ(outcome_after(100ms, {first.id}), Outcome::pending);
+  lose_the_store(0s);
+  mend(0);
+  EXPECT_EQ(ask(second).refusal, Refusal::id_reused);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+  EXPECT_EQ(ask(first).outcome, Outcome::acknowledged);
+}
+
 class WordsOfFourRacks : public Words {
  protected:
   WordsOfFourRacks() : Words(small_plant(4)) {}
