@@ -20,12 +20,14 @@ constexpr Duration kLongestReplayWait = 100ms;
 
 bool is_scheduled(const Intent::Step& step) { return step.request && step.request->head.ahead; }
 
-/// A recall keeps the scene as it was when armed. The scene can change after a withdrawal, or before a retry.
+/// A recall keeps the scene as it was when armed. The scene can change after a withdrawal, before a retry, or
+/// while the recall waits for a sample beyond that of an armed change.
 bool may_recall_older_scene(const Intent::Step& step) {
   if (!step.request || step.request->head.deed != Deed::recall) return false;
   const Request& request = *step.request;
   if (is_scheduled(step) && !request.is_acknowledged()) return true;
-  return step.must == TrueTime::never() && request.first_asked < request.accepted;
+  const bool is_put_back = !is_scheduled(step) && step.may > request.accepted;
+  return step.must == TrueTime::never() && (request.first_asked < request.accepted || is_put_back);
 }
 
 /// Two armed changes switch in the order of their samples, however late a receiver hears of them.

@@ -1397,6 +1397,18 @@ TEST_F(ShowEdits, AnArmedDelayActsOnAStreamThatTheShowGainedAfterItWasArmed) {
   EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 48);
 }
 
+TEST_F(ShowEdits, ARecallThatWaitsBehindAnArmedOnePlaysItsSceneAsItWasBeforeALaterSave) {
+  std::string night = R"({ at = "2.5s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
+    { at = "3s", do = "save-scene", node = "amp", scene = "one" },)";
+  for (int i = 0; i < 5; ++i) night += R"({ at = "4s", do = "recall-scene", scene = "one" },)";
+  const Rehearsal run = play(night + R"(
+    { at = "4.01s", do = "save-scene", node = "amp", scene = "one", changes = 0.0 },
+    { at = "4.02s", do = "recall-scene", scene = "one" },
+    { at = "4.03s", do = "recall-scene", scene = "one", in = "0.9s" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(outcomes(run), std::vector(10, kAcknowledged));
+}
+
 TEST_F(ShowEdits, AnArmedSwapDoesNotBringBackAStreamThatAnApplyHasRemoved) {
   write("less.toml", kNoTalkback);
   const Rehearsal run = play(
