@@ -165,6 +165,13 @@ Operations Intake::receivers_of(const Request& request) const {
   return operations;
 }
 
+bool Intake::may_gain_receivers(const Request& request) const {
+  const Request renamed = with_present_names(request);
+  const auto* patch = std::get_if<Patch>(&renamed.action);
+  if (!patch) return std::holds_alternative<Withdraw>(request.action);
+  return std::ranges::any_of(patch->edits, [&](const Edit& edit) { return !receiver_named(edit.receiver); });
+}
+
 Intake::Checked<std::size_t> Intake::receiver_named(const std::string& name) const {
   const auto device = device_named(name);
   if (!device) return reject(Refusal::unknown_name, "the show has no device named \"{:.64}\"", name);

@@ -38,6 +38,9 @@ class Intake {
   /// The receivers that `request` names, or that are in its scene, whether or not it makes sense.
   Operations receivers_of(const Request& request) const;
 
+  /// Whether it is a withdrawal, or a patch that names what is no receiver yet.
+  bool may_gain_receivers(const Request& request) const;
+
   std::optional<std::size_t> device_named(std::string_view name) const;
 
  private:

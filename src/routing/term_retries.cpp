@@ -109,6 +109,9 @@ Receipt joined_mark(const std::string& scene) { return scene_mark("joined", scen
 /// Says that the request was superseded at a receiver which has left the show, and so keeps no receipt of that.
 Receipt cut_short_mark(RequestKey request) { return {mark_of(~request).request, Outcome::refused, 1}; }
 
+/// Says that an apply ended as `unprotected`.
+Receipt unprotected_mark(RequestKey apply) { return mark_of(apply ^ key_of("unprotected\n")); }
+
 bool any_has(const Receipt& mark, const std::vector<Station>& stations) {
   return std::ranges::any_of(stations, [&](const Station& it) { return it.ledger.receipt(mark.request).has_value(); });
 }
@@ -412,6 +415,10 @@ void Term::choose_keepers(const Request& request, Refusing& refusing, LocalTime 
     add_keeper(refusing, device, now);
   }
   refusing.word.quorums = {quorum_of(plant_, own)};
+  // Any device may be given the name, or be armed for the request, and then be the only one that a new store hears.
+  if (intake_.may_gain_receivers(request) && has_heard_most()) {
+    for (const std::size_t device : in_order_for_marks(plant_)) add_keeper(refusing, device, now);
+  }
   if (!scene) return;
 
   for (const std::size_t device : keepers_of(plant_)) {
@@ -489,9 +496,10 @@ bool Term::load_word(Bytes stored) {
 bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
   // An old store finds an apply's part overwritten, though the apply had been acknowledged before that.
   if (progress.outcome == Outcome::superseded && progress.receiver != Progress::kTheShow &&
-      std::ranges::count(show_server_.stored()->recent, ticket.request) > 0 &&
-      was_apply_acknowledged(ticket.request).value_or(false))
-    progress = {std::move(progress.receiver), Outcome::acknowledged};
+      std::ranges::count(show_server_.stored()->recent, ticket.request) > 0) {
+    const Outcome earlier = outcome_of_apply(ticket.request).value_or(Outcome::superseded);
+    if (earlier != Outcome::superseded) progress = {std::move(progress.receiver), earlier};
+  }
   if (!history_.complete(ticket, std::move(progress))) return false;
   const Reply& reply = history_.find(ticket.request)->reply;
   const StoredShow& show = *show_server_.stored();
@@ -507,10 +515,13 @@ bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
     if (!marking.keepers.empty()) hold_word(std::move(marking));
     return true;
   }
-  if (reply.outcome != Outcome::acknowledged || std::ranges::count(show.recent, ticket.request) == 0 ||
-      std::ranges::count(show.acknowledged, ticket.request) > 0)
+  if (std::ranges::count(show.recent, ticket.request) == 0) return true;
+  const bool is_unprotected = reply.outcome == Outcome::unprotected;
+  if (!is_unprotected &&
+      (reply.outcome != Outcome::acknowledged || std::ranges::count(show.acknowledged, ticket.request) > 0))
     return true;
-  Refusing marking{{{reply.id}, 0, mark_of(ticket.request)}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
+  const Receipt mark = is_unprotected ? unprotected_mark(ticket.request) : mark_of(ticket.request);
+  Refusing marking{{{reply.id}, 0, mark}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
   const std::vector<std::size_t> keepers = keepers_of(plant_);
   for (const std::size_t device : in_order_for_marks(plant_)) {
     const Ledger& ledger = stations_[device].ledger;
@@ -523,11 +534,12 @@ bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
 }
 
 /// Of an apply that another has followed, and that the log has lost. Empty while an unheard device may have its mark.
-std::optional<bool> Term::was_apply_acknowledged(RequestKey apply) const {
+std::optional<Outcome> Term::outcome_of_apply(RequestKey apply) const {
+  if (any_has(unprotected_mark(apply), stations_)) return Outcome::unprotected;
   if (std::ranges::count(show_server_.stored()->acknowledged, apply) > 0 || any_has(mark_of(apply), stations_))
-    return true;
+    return Outcome::acknowledged;
   const auto is_heard = [](const Station& it) { return it.reconciled() || it.ledger.device().removed; };
-  return std::ranges::all_of(stations_, is_heard) ? std::optional(false) : std::nullopt;
+  return std::ranges::all_of(stations_, is_heard) ? std::optional(Outcome::superseded) : std::nullopt;
 }
 
 /// False if there are no more.

@@ -353,7 +353,8 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
 /// The last apply, if the log has lost it, counts when all that its retry would wait for is so already.
 bool Term::has_acknowledged_apply(RequestKey request, LocalTime now) const {
   const StoredShow& stored = *show_server_.stored();
-  if (was_apply_acknowledged(request).value_or(false)) return true;
+  if (const auto known = outcome_of_apply(request); known && known != Outcome::superseded)
+    return known == Outcome::acknowledged;
   if (const History::Entry* entry = history_.find(request)) {
     return std::ranges::all_of(entry->reply.receivers, [](const Progress& it) {
       return it.outcome == Outcome::acknowledged ||
@@ -413,17 +414,17 @@ Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
   const std::vector<RequestKey> recent = show_server_.stored()->recent;
   if (!recent.empty() && recent.back() == key) return await_apply(request, digest, now);
   if (std::ranges::count(recent, key) > 0) {
-    const std::optional<bool> was_acknowledged = was_apply_acknowledged(key);
-    if (!was_acknowledged)
+    const std::optional<Outcome> earlier = outcome_of_apply(key);
+    if (!earlier)
       return {
           request.id, Outcome::unavailable, {}, "it was applied, and the devices that know its outcome are unheard"};
     Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
     history_.add({std::move(told), show_time(now), request.who, describe(request), digest});
-    if (*was_acknowledged && !show_server_.has_quorum()) {
+    if (earlier == Outcome::acknowledged && !show_server_.has_quorum()) {
       applying_.push_back({key});
       apply_due_ = save_at_ = now;
-    } else if (*was_acknowledged) {
-      end_apply({key}, Outcome::acknowledged, {}, now);
+    } else if (earlier != Outcome::superseded) {
+      end_apply({key}, *earlier, {}, now);
     } else {
       end_apply({key}, Outcome::superseded, "it was applied once, and a later apply has followed it", now);
     }

@@ -1547,6 +1547,28 @@ TEST_F(RetriedApplies, OneIsNotSupersededWhileTheDevicesWithItsMarkAreUnheard) {
     { at = "7s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
 }
 
+TEST_F(ShowEdits, AnEmergencyApplyStaysUnprotectedThoughALaterChangeFollowsAndTheStoreIsLost) {
+  write("more.toml", kMore);
+  for (const char* later :
+       {R"(do = "remove-route", node = "wedge", output = 3)", R"(do = "apply-show", file = "more.toml")"}) {
+    const std::string night = fmt::format(R"({{ at = "5s", do = "apply-show", file = "more.toml", emergency = true }},
+      {{ at = "5.5s", {} }},
+      {{ at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" }})",
+                                          later);
+    std::size_t after_the_loss = 0;
+    for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+      const Rehearsal run = play(night, {.seed = seed, .late_copies_until = 11s});
+      const auto replies = run.facts<evidence::Replied>("control");
+      for (const auto& reply : replies) {
+        if (reply.request != replies.front().request || reply.outcome == routing::Outcome::pending) continue;
+        EXPECT_EQ(reply.outcome, routing::Outcome::unprotected) << later << ", " << seed;
+        after_the_loss += reply.when > TrueTime{} + 6s;
+      }
+    }
+    EXPECT_GT(after_the_loss, 0);
+  }
+}
+
 TEST_F(ShowEdits, AnApplyTakesNoOutputsFromAReceiverThatAnEmptyStoreHasNotHeard) {
   write("fewer.toml", {{"outputs = 4", "outputs = 2"}});
   const Rehearsal run = play(std::string(kPatchAndSave) + R"(

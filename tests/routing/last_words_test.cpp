@@ -318,8 +318,7 @@ TEST_F(Words, ARequestThatWasRefusedForAnUnknownNameStaysRefusedOnceTheNameExist
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
-// This is known to fail: the refusal names no receiver, so there is no disk that a later store must read.
-TEST_F(Words, DISABLED_APatchThatWasRefusedForAnUnknownRackDoesNotPlayOnceARackHasThatName) {
+TEST_F(Words, APatchThatWasRefusedForAnUnknownRackDoesNotPlayOnceARackHasThatName) {
   const Request patch = request(Edit{Verb::add, "stack", 4, "mix-1"});
   cut(3);
   const Outcome first = ask(patch, 2s).outcome;
@@ -328,6 +327,34 @@ TEST_F(Words, DISABLED_APatchThatWasRefusedForAnUnknownRackDoesNotPlayOnceARackH
   for (const NodeId node : {0, 1}) cut(node);
   lose_the_store(0s);
   mend(3);
+  model.run_for(4s);
+  ask(patch);
+  EXPECT_TRUE(first != Outcome::refused || playing(2) == Feeds{stereo(0, 0)});
+}
+
+TEST_F(Words, AWithdrawalThatWasRefusedForComingFirstDoesNotDisarmItsRackLater) {
+  const Request armed = timed(20s, {add(2, 4, 1)});
+  const Request withdrawal = request(Withdraw{armed.id});
+  model.run_for(2s);
+  ASSERT_EQ(ask(withdrawal, 2s).outcome, Outcome::refused);
+  ask(armed);
+  for (const NodeId node : {0, 1, 3}) cut(node);
+  lose_the_store(6s);
+  EXPECT_NE(ask(withdrawal, 2s).outcome, Outcome::acknowledged);
+  model.run_for(20s);
+  EXPECT_EQ(playing(2), (Feeds{stereo(0, 0), stereo(4, 1)}));
+}
+
+// This is known to fail. Nothing tells the refusal to wait for this rack, which might as well be added later.
+TEST_F(Words, DISABLED_APatchThatWasRefusedForAnUnknownRackDoesNotPlayOnceARackThatWasAwayHasThatName) {
+  const Request patch = request(Edit{Verb::remove, "stack", 0});
+  cut(2);
+  const Outcome first = ask(patch, 2s).outcome;
+  model.plant().devices[2].name = "stack";
+  model.node(2).key_store = KeyStore(show_keys().for_box("stack"));
+  for (const NodeId node : {0, 1, 3}) cut(node);
+  lose_the_store(0s);
+  mend(2);
   model.run_for(4s);
   ask(patch);
   EXPECT_TRUE(first != Outcome::refused || playing(2) == Feeds{stereo(0, 0)});
