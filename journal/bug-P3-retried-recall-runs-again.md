@@ -20,7 +20,7 @@ had its second request refused, or for one content in 127 acknowledged and not c
 has the first (`Term::inner_id`, `Words.ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame`). Once the log has lost the first, its 44 bits are
 all that is left, and a new id cannot be told from a reused one. An acknowledged request with up to three receivers now keeps 54 bits, in place of its count,
 which goes into three unused values of the outcome (`Words.ANewIdThatLooksLikeAnAcknowledgedOnePlays*`). A controller from before that reads such a receipt as a bare key.
-For other requests it is still open (`two-ids-with-one-receipt`): an entry has no more room, and a device of an older build refuses a table with a new field.
+For other requests it was mended later, by [a seal](bug-receipt-keeps-too-few-bits.md): an entry has no more room, and a device of an older build refuses a table with a new field.
 
 ## While all its receivers are away
 
