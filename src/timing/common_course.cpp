@@ -108,8 +108,10 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
   if (!good_ && course_ && !is_own() && course_->rank < rank) {
     samples.follow_neighbour(course_->time, own, now);
   } else if (!good_ && joined_at_ && now - *joined_at_ < kBriefDoubt) {
-    // Some neighbours may keep to a course from when estimates were good, until it lapses.
-    samples.lead_neighbours(own, good_at_ && now - *good_at_ < kLeaderTimeout, now);
+    // Some neighbours may keep to a course from when estimates were good, until it lapses. They drop it at once if
+    // it is of a time that they have left.
+    const bool gently = good_at_ && now - *good_at_ < kLeaderTimeout && moved_at_ <= good_at_;
+    samples.lead_neighbours(own, gently, now);
     issue(rank, *samples.show_time(), now);
   } else {
     samples.follow(clock, own, now);
