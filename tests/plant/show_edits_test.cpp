@@ -1569,6 +1569,15 @@ TEST_F(ShowEdits, AnEmergencyApplyStaysUnprotectedThoughALaterChangeFollowsAndTh
   }
 }
 
+TEST_F(ShowEdits, DISABLED_TheRemovalOfAReceiverThatCannotBeHeardIsNotAcknowledgedWhileItPlays) {
+  write("less.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "add-route", node = "wedge", stream = "mix" },
+    { at = "3s", for = "7s", do = "cut", node = "wedge", traffic = "control" },
+    { at = "7s", do = "apply-show", file = "less.toml", remove_routes = true })");
+  ASSERT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_GT(run.facts<evidence::Told>("").back().when, TrueTime{} + 10s);
+}
+
 TEST_F(ShowEdits, AnApplyTakesNoOutputsFromAReceiverThatAnEmptyStoreHasNotHeard) {
   write("fewer.toml", {{"outputs = 4", "outputs = 2"}});
   const Rehearsal run = play(std::string(kPatchAndSave) + R"(
