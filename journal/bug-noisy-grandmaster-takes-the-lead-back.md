@@ -11,3 +11,5 @@
 **Test.** That night, unchanged. It no longer reaches the bug that it is named for.
 
 **Cost.** After such an election the best dataset leads again only on `order take-over`, on its restart, or when the winner fails.
+
+The first form of this also held back a leader that had failed and recovered, which `AStockElection.GivesTheLeadBackToAFailedLeaderOnlyOnceItHasStayedWell` caught. Such a leader keeps its own rule.

@@ -90,7 +90,8 @@ void Election::note_links(LinkQuality links, bool has_only_our_switches, LocalTi
   if (links == LinkQuality::good || !leading_) links_poor_since_.reset();
   if (links_good_since_ <= now - kRecovered && failures_ == 1) has_failed_ = false;
   if (links_good_since_ <= now - kWellAgain) has_led_failing_ = false;
-  if (links == LinkQuality::recovering && !leading_ && tenure(now) < kFailing) passed_over_in_ = claim_.reign.id;
+  if (links == LinkQuality::recovering && !leading_ && !has_failed_ && tenure(now) < kFailing)
+    passed_over_in_ = claim_.reign.id;
   if (!leading_) return;
   if (links == LinkQuality::recovering) recovering_in_ = claim_.reign.id;
   if ((links == LinkQuality::poor || links == LinkQuality::recovering) && !links_poor_since_) links_poor_since_ = now;
