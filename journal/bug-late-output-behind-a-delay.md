@@ -14,6 +14,9 @@ no packet has said otherwise, the packets are slow, and the output falls silent.
 
 **Cost.** Up to 8 bytes in each packet of such a sender, as on a first night with no quorum. A sender of an earlier build never says it, and so is not played on the old time.
 
+**Open** (`late-output-echoes-while-adrift`). A tester of this fix found that the echo lasts if the sender loses its timing on the new time, or the grandmasters are off.
+The packet says that its sender does not know show time, and not which time it last knew. Saying that has not been tried.
+
 ## One whose own clock was poor fell silent
 
 **Seen.** A quarter of all stamps were out by up to 33 ms. An output took its own clock's error for slow packets, and lost 229.

@@ -10,3 +10,5 @@
 It has not been run against the swarm or the black-box tests, and the next apply would drop that quorum, so it is not in. Removing a dead box would need `--switched-off`.
 
 **Open.** The case is `removal-acknowledged-while-it-plays`.
+
+A tester of the fix for full trunks found what else follows: the receiver's room on a trunk is given away while it still takes its streams, and other routes there break up.

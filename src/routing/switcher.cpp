@@ -52,6 +52,7 @@ void Switcher::follow(const Table& table, bool stale) {
     if (!table_ || !table_->cue(cue.request)) new_cues_.push_back(cue.request);
   }
   table_ = table;
+  unfolded_.clear();
   table_is_new_ = true;
   joining_since_.reset();
   fold_applied_cues();
@@ -82,7 +83,9 @@ bool Switcher::has_applied(const Cue& cue) const {
 void Switcher::fold_applied_cues() {
   const auto is_applied = [this](const Cue& cue) { return std::ranges::count(applied_, cue.request) > 0; };
   for (const Cue& cue : table_->cues) {
-    if (is_applied(cue)) apply(cue.change, table_->feeds);
+    if (!is_applied(cue)) continue;
+    apply(cue.change, table_->feeds);
+    unfolded_.push_back(cue.request);
   }
   std::erase_if(table_->cues, is_applied);
 }
@@ -308,6 +311,10 @@ std::vector<media::Route> Switcher::routes_of(const Feeds& feeds) const {
 
 void Switcher::describe(Status& status, LocalTime now) const {
   status.fired.assign(applied_.end() - std::min(std::ssize(applied_), kMostFiredTold), applied_.end());
+  // A controller that folded only the later cues would leave the earlier ones to be applied over them.
+  for (const RequestKey request : unfolded_) {
+    if (std::ranges::count(status.fired, request) == 0) status.fired.push_back(request);
+  }
   status.switches.clear();
   for (const Held& held : held_) status.switches.push_back(held.made);
   status.playing.clear();

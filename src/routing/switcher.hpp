@@ -96,6 +96,7 @@ class Switcher {
   Playout& playout_;
   std::optional<Table> table_;
   std::vector<RequestKey> applied_;   ///< cues that were applied before show time went back, or the power went
+  std::vector<RequestKey> unfolded_;  ///< those of them that the controller's table still has as cues
   std::vector<RequestKey> new_cues_;  ///< that the table before did not have
   bool table_is_new_ = false;         ///< no patch has been made from it
   bool keeps_old_ = false;

@@ -667,6 +667,11 @@ void Term::follow(CompiledShow next, StoredShow stored, LocalTime now, bool is_f
     for (const Awaited& awaited : stations_[device].ledger.awaited()) history_.rename(awaited.ticket, name);
   }
   add_stations();
+  // The store did not even know of these receivers, so they may hold anything.
+  for (std::size_t device = before.size(); is_from_nodes && device < stations_.size(); ++device) {
+    stations_[device].ledger.set_may_be_old(true);
+    unsaved_.insert(device);
+  }
   for (std::size_t device = 0; device < stations_.size(); ++device) {
     admission_.claim(device, stations_[device].streams(now));
     stirred_.insert(device);

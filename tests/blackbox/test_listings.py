@@ -5,8 +5,9 @@ import http.client
 import tomllib
 
 import pytest
-from live import eventually
-from patching import add, patchable
+from live import PATIENCE_S, eventually
+from patching import add, patchable, show_file
+from product import as_file
 
 pytestmark = pytest.mark.rig
 
@@ -41,6 +42,23 @@ def test_after_a_lost_store_no_list_denies_what_an_unheard_receiver_has(tmp_path
         fault(plant, "power-on", "node=wedge-1")
         eventually(api.is_settled)
         assert api.get("/scenes") == {"scenes": [{"name": "one", "receivers": 1, "routes": 1}]}
+
+
+def test_after_a_lost_store_a_receiver_that_an_apply_added_is_in_doubt_too(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        added = '{ name = "late", kind = "amplifier", switch = "core", outputs = 2 },'
+        show = as_file(show_file(tmp_path).read_text().replace("device = [", "device = [" + added), tmp_path / "more.toml")
+        assert plant.ask("show", "apply", show, "--wait", PATIENCE_S).returncode == 0
+        fault(plant, "power-off", "node=control", "for=300ms", "disk=empty")
+
+        def has_the_nodes_show():
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                status = api.send("GET", "/status").json
+                unheard = [each["name"] for each in status.get("devices", []) if not each["reconciled"]]
+                return status.get("show_confirmed") and unheard == ["late"]
+
+        eventually(has_the_nodes_show)
+        assert api.send("GET", "/routes?receiver=late").status == 503
 
 
 def test_the_export_never_passes_a_pending_route_for_the_live_one(tmp_path):

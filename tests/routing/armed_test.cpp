@@ -194,6 +194,25 @@ TEST_F(SwitchedBeforeABlackout, ItStaysSwitchedAndALaterPatchTakesEffect) {
   EXPECT_EQ(playing(0), Feeds{stereo(2, 5)});
 }
 
+TEST_F(AtTheDesk, TheLastOfALongListOfCuesStaysSwitchedThroughABlackout) {
+  const ShowTime first = model.show_time() + 30s;
+  for (int n = 0; n < 20; ++n) {
+    Request cue = request(Patch{{add(0, 2, n < 19 ? 1 + n % 2 : 3)}});
+    cue.at = first + n * 200ms;
+    ask(cue, 100ms);
+  }
+  model.controller().power_off();
+  model.run_for(first + 5s - model.show_time());
+  for (NodeId node = 0; node <= 3; ++node) model.node(node).power_off();
+  model.refounded_by -= 1h;
+  for (NodeId node = 0; node <= 3; ++node) model.node(node).power_on();
+  model.controller().power_on();
+  model.run_for(3s);
+  EXPECT_THAT(playing(0), testing::Contains(stereo(2, 3)));
+  EXPECT_THAT(desk().armed(), IsEmpty());
+  EXPECT_EQ(ask(add(0, 2, 5)).outcome, Outcome::acknowledged);
+}
+
 TEST_F(SwitchedBeforeABlackout, AWithdrawalNamesTheRacksThatSwitched) {
   start_the_controller();
   const Reply reply = ask(Withdraw{recall.id});
