@@ -5,6 +5,7 @@
 #include <functional>
 #include <unordered_map>
 #include <unordered_set>
+#include <utility>
 
 #include "media/sender_info.hpp"
 #include "show/addresses.hpp"
@@ -84,7 +85,30 @@ bool names_a_former_box(const Node& in_file, const Node& old) {
          std::ranges::count(in_file.earlier_names, in_file.box) == 0;
 }
 
+/// Which of the file's nodes keep their present box, whatever the file says. The crew's file may not know of a
+/// replacement, and must not undo it. But a former box that the same file takes from another node has not gone.
+std::vector<bool> keep_their_boxes(const Show& file, const Positions& positions, const std::vector<Node>& nodes) {
+  std::vector<bool> keeps(file.nodes.size());
+  const auto is_released = [&](const std::string& box) {
+    for (std::size_t each = 0; each < keeps.size(); ++each) {
+      if (positions[each] < nodes.size() && nodes[positions[each]].box == box)
+        return !keeps[each] && file.nodes[each].box != box;
+    }
+    return false;
+  };
+  for (bool is_settled = false; !std::exchange(is_settled, true);) {
+    for (std::size_t each = 0; each < keeps.size(); ++each) {
+      const Node& node = file.nodes[each];
+      if (keeps[each] || positions[each] >= nodes.size()) continue;
+      keeps[each] = node.box.empty() || (names_a_former_box(node, nodes[positions[each]]) && !is_released(node.box));
+      if (keeps[each]) is_settled = false;
+    }
+  }
+  return keeps;
+}
+
 void revise_nodes(const Show& file, const Positions& positions, std::vector<Node>& nodes) {
+  const std::vector<bool> keeps_box = keep_their_boxes(file, positions, nodes);
   std::unordered_set<Uid> taken;
   for (const Node& node : nodes) taken.insert(node.uid);
   for (std::size_t each = 0; each < file.nodes.size(); ++each) {
@@ -95,8 +119,7 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       next.was = old.name == next.name ? old.was : old.name;
       next.earlier_names = old.earlier_names;
       if (next.was != old.was && !old.was.empty()) next.earlier_names.push_back(old.was);
-      // The crew's file may not know of a replacement, and must not undo it.
-      if (next.box.empty() || names_a_former_box(file.nodes[each], old)) next.box = old.box;
+      if (keeps_box[each]) next.box = old.box;
       // That name is the node's, and the box that fills it may still have an earlier one.
       if (old.box.empty() && !old.was.empty() && next.box == old.name) next.box.clear();
       if (next.box != old.box && !old.box.empty()) next.earlier_names.push_back(old.box);

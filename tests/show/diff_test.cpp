@@ -80,6 +80,26 @@ TEST(Diff, AChangedKeyIsGivenWithItsOldAndNewValues) {
                           "change stream click: channels from 1 to 2"));
 }
 
+/// The boxes of the desk and the amplifier, after a file for each of these pairs.
+std::vector<std::string> boxes_after(const std::vector<std::pair<std::string_view, std::string_view>>& files) {
+  Show show = parse_show(kShow).value();
+  for (const auto& [desk, amp] : files) {
+    std::string text(kShow);
+    text.insert(text.find("kind = \"console\""), fmt::format("box = '{}', ", desk));
+    text.insert(text.find("kind = \"amplifier\""), fmt::format("box = '{}', ", amp));
+    show = revise(show, parse_show(text).value()).value();
+  }
+  return {show.nodes[show.nodes.size() - 2].box, show.nodes.back().box};
+}
+
+TEST(Revision, SwapsTwoBoxesBack) {
+  EXPECT_THAT(boxes_after({{"a", "b"}, {"b", "a"}, {"a", "b"}}), ElementsAre("a", "b"));
+}
+
+TEST(Revision, TakesNoFormerBoxFromANodeWhoseOwnFormerBoxHasGone) {
+  EXPECT_THAT(boxes_after({{"a", "b"}, {"c", "b"}, {"c", "a"}, {"a", "b"}}), ElementsAre("c", "a"));
+}
+
 TEST(Revision, IsRefusedIfItGivesASecondPlaceToASpareThatItDoesNotKnowOf) {
   Show current = parse_show(kShow).value();
   current.nodes.back().box = "spare";
