@@ -186,7 +186,7 @@ bool Ledger::follow_plant(bool kept_their_positions, bool was_removed_earlier) {
     if (!was_removed_earlier) end_by_receipts();
   } else if (!kept_their_positions) {
     abandon(kOutOfDate, true);
-  } else {
+  } else if (!was_removed_earlier) {
     refit_queued_saves();
   }
   if (std::pair(id_, revision_) == before) return false;
@@ -195,6 +195,7 @@ bool Ledger::follow_plant(bool kept_their_positions, bool was_removed_earlier) {
 }
 
 /// A scene that was saved before an apply loses only what the apply took away, as it would have in the table.
+/// Not so for a show that was fetched: its applies may have come before the save, and then nobody allowed the loss.
 void Ledger::refit_queued_saves() {
   for (Operation& operation : record_.queued) {
     auto* save = std::get_if<SaveShare>(&operation.deed);
@@ -208,9 +209,25 @@ void Ledger::refit_queued_saves() {
   }
 }
 
-/// A table of version zero follows the show by itself. A later table than the apply may have the crew's later edits.
+/// A table of version zero follows the show by itself. A request that it took after the apply may be a later edit.
 bool Ledger::lacks_part(const Ticket& ticket) const {
-  return record_.table.version > 0 && record_.table.version < ticket.show && !took(ticket.request);
+  const Version edited = record_.unedited_since > 0 ? record_.unedited_since : record_.table.version;
+  return record_.table.version > 0 && edited < ticket.show && !took(ticket.request);
+}
+
+/// A cue that switched after the apply keeps its outputs, though it was folded before the part came back.
+void Ledger::enact_recovered(const Operation& part, const Change& change, Table& next) {
+  const Feeds before = next.feeds;
+  Change rest = change;
+  for (const Cue& cue : record_.folded) {
+    if (!part.accepted || cue.at <= media::sample_at(*part.accepted)) continue;
+    for (const Span outputs : cue.change.cleared) {
+      routing::apply({{outputs}, within(before, outputs)}, rest.added);
+      if (std::ranges::count(rest.cleared, outputs) == 0) rest.cleared.push_back(outputs);
+    }
+  }
+  enact(part, rest, next);
+  keep_in_undos(part, rest);
 }
 
 bool Ledger::recover_part(Operation part) {
@@ -353,6 +370,8 @@ bool Ledger::load(Bytes stored) {
     }
     saved_ = {found->table, found->table.id()};
     record_.unacknowledged = std::move(found->unacknowledged);
+    record_.unedited_since = found->unedited_since;
+    record_.folded = std::move(found->folded);
   }
   record_.in_service_under = found->in_service_under;
   record_.may_be_old = found->may_be_old;
@@ -459,6 +478,8 @@ void Ledger::outrank(Version version) {
 void Ledger::adopt(const Table& table) {
   ancestors_.clear();
   record_.unacknowledged.clear();
+  record_.unedited_since = 0;
+  record_.folded.clear();
   is_adopted_ = was_behind_ = true;
   hold_fitted(table);
   touch();
@@ -785,11 +806,14 @@ void Ledger::fold(Table& next, ShowTime device_time, std::optional<ShowTime> acc
       if (awaited.ticket.request == cue.request) awaited.change = cue.change;
     }
   }
-  const std::vector<Cue> cues = record_.undos.empty() ? std::vector<Cue>{} : next.cues;
+  const bool is_unedited = record_.unedited_since > 0;
+  const std::vector<Cue> cues = record_.undos.empty() && !is_unedited ? std::vector<Cue>{} : next.cues;
   next.fold_cues(media::sample_at(device_time), accepted);
   fold_fired(next, device_time, accepted);
   for (const Cue& cue : cues) {
-    if (!next.cue(cue.request)) keep_in_undos({}, cue.change);
+    if (next.cue(cue.request)) continue;
+    keep_in_undos({}, cue.change);
+    if (is_unedited && cue.scheduled) record_.folded.push_back({cue.at, true, cue.request, {cue.change.cleared, {}}});
   }
   for (const RequestKey request : incomplete) {
     if (next.cue(request)) continue;
@@ -843,9 +867,14 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
   if (would_switch_too_soon(ticket, *change, next)) return false;
   const Change to_prove = with_unproved_changes(*change, operation, next, record_.awaited, playing);
   if (!ticket.at && would_overtake(to_prove, next, device_time, patient)) return false;
+  if (is_unasked(operation)) {
+    enact_recovered(operation, *change, next);
+    return true;
+  }
   enact(operation, *change, next);
   if (!ticket.at) keep_in_undos(operation, *change);
-  if (is_unasked(operation)) return true;
+  record_.unedited_since = 0;
+  record_.folded.clear();
   const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
   record_.awaited.push_back(
       {.ticket = ticket, .change = to_prove, .version = next.version, .held_until = due + kHold, .revision = touch()});
@@ -855,6 +884,7 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
 bool Ledger::issue(ShowTime device_time, bool patient, const Admit& admit, const Feeds& playing,
                    const std::set<RequestKey>& held) {
   if (record_.table.version == 0) std::erase_if(record_.queued, is_unasked);
+  if (record_.unedited_since == 0) record_.unedited_since = std::max<Version>(id_.version, 1);
   Table next = record_.table;
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));

@@ -65,6 +65,8 @@ class Ledger {
     std::vector<Undo> undos{};
     std::vector<Source> taken{};  ///< streams that an awaited request took from the table, and the device may yet take
     bool may_be_old = false;      ///< the store has proved old, and the device has not been reconciled since
+    Version unedited_since = 0;   ///< later versions took none of the crew's requests. Zero if that is not known
+    std::vector<Cue> folded{};  ///< the scheduled cues that those versions folded, with only the outputs that they set
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -252,6 +254,7 @@ class Ledger {
   void keep_in_undos(const Operation& operation, const Change& change);
   void refit_queued_saves();
   bool lacks_part(const Ticket& ticket) const;
+  void enact_recovered(const Operation& part, const Change& change, Table& next);
   void hold(Table table);
   void hold_fitted(const Table& table);
   void abandon(const std::string& reason, bool asks_device);

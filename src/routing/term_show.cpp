@@ -379,6 +379,7 @@ StoredShow Term::next_stored(const Request& request, Proposal& proposal, LocalTi
   }
   for (auto& [device, operation] : proposal.operations) {
     operation.ticket = {.request = key_of(request.id), .show = stored.version};
+    operation.accepted = show_time(now);
     stored.parts.push_back({plant_.devices[device].uid, std::move(operation)});
   }
   for (const auto& [device, part] : route_changes_in(present, plant_)) {

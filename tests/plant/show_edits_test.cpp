@@ -1473,6 +1473,44 @@ TEST_F(ShowEdits, AnApplyThatComesBackWithTheShowUndoesNoLaterEdit) {
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"});
 }
 
+TEST_F(ShowEdits, AnApplyThatComesBackWithTheShowUndoesNoCueThatSwitchedAfterIt) {
+  write("more.toml", kMore);
+  const Rehearsal run = play(R"({ at = "3s", in = "3s", do = "add-route", node = "wedge", stream = "mix", output = 3 },
+    { at = "4s", for = "5s", do = "cut", node = "wedge", traffic = "control" },
+    { at = "5s", do = "apply-show", file = "more.toml", remove_routes = true },
+    { at = "7s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"});
+}
+
+/// The wedge misses an apply and has a cue that falls due. From 4.5 s to 10.5 s an empty store hears nobody else.
+constexpr auto kWedgeIsHeardFirst = R"(
+  { at = "2.5s", in = "1.5s", do = "add-route", node = "wedge", stream = "mix", output = 1 },
+  { at = "3s", for = "1.3s", do = "cut", node = "wedge", traffic = "control" },
+  { at = "3.5s", do = "apply-show", file = "more.toml" },
+  { at = "3.7s", do = "apply-show", file = "click.toml" },
+  { at = "4s", for = "6.5s", do = "cut", node = "amp", traffic = "control" },
+  { at = "4s", for = "6.5s", do = "cut", node = "desk", traffic = "control" },
+  { at = "4s", for = "6.5s", do = "cut", node = "gm", traffic = "control" },
+  { at = "4s", for = "500ms", do = "power-off", node = "control", disk = "empty" },)";
+
+TEST_F(ShowEdits, AnApplyReachesTheReceiverThatWasAwayThoughItsCueIsFoldedBeforeTheShowComesBack) {
+  write("more.toml", kMore);
+  write("click.toml", {kMore[0], kClickFirst[0]});
+  for (const char* restart : {"", R"({ at = "10.3s", for = "100ms", do = "power-off", node = "control" })"}) {
+    const Rehearsal run = play(kWedgeIsHeardFirst + std::string(restart));
+    EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"})) << restart;
+  }
+}
+
+TEST_F(ShowEdits, DISABLED_AnApplyReachesTheReceiverThatWasAwayThoughTheStoreThatFoldedItsCueIsLostToo) {
+  write("more.toml", kMore);
+  write("click.toml", {kMore[0], kClickFirst[0]});
+  const Rehearsal run =
+      play(kWedgeIsHeardFirst +
+           std::string(R"({ at = "10.3s", for = "100ms", do = "power-off", node = "control", disk = "empty" })"));
+  EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
+}
+
 TEST_F(ShowEdits, AnApplyNeedsConsentForTheStreamOfAnArmedSwapThatFindsNoRouteYet) {
   write("less.toml", kNoTalkback);
   const Rehearsal run =

@@ -54,6 +54,52 @@ TEST_F(AReceiversQueue, AnApplyThatDropsARouteAwaitsTheProofOfTheSwapThatReplace
   EXPECT_THAT(ledger.awaited().back().change.added, ElementsAre(stereo(0, 1)));
 }
 
+/// The receiver is armed at 0 s to play stream 1 from 2 s. An apply at 1 s patches stream 2 there, and beside it.
+class ARecoveredApply : public AReceiversQueue {
+ protected:
+  ARecoveredApply() {
+    enqueue({Verb::add, stereo(0, 1)}, {.request = 1, .at = media::sample_at(after(2s)), .scheduled = true});
+    issue(0s);
+  }
+
+  bool recover() {
+    return ledger.recover_part({.deed = Steps{{{Verb::add, stereo(0, 2)}, {Verb::add, stereo(2, 2)}}},
+                                .ticket = {.request = 2, .show = static_cast<ShowVersion>(after(1s).ns / 1000)},
+                                .accepted = after(1s)});
+  }
+};
+
+TEST_F(ARecoveredApply, LeavesItsOutputsToALaterCueThatHasBeenFolded) {
+  issue(3s);
+  EXPECT_TRUE(recover());
+  issue(4s);
+  EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 1), stereo(2, 2)));
+}
+
+TEST_F(ARecoveredApply, IsTakenThoughALaterTableWasIssuedForAReceipt) {
+  ledger.note({3, Outcome::refused, 1, 1});
+  issue(1500ms);
+  EXPECT_TRUE(recover());
+  issue(1600ms);
+  EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 2), stereo(2, 2)));
+}
+
+TEST_F(ARecoveredApply, IsDroppedAfterALaterEdit) {
+  enqueue({Verb::add, stereo(2, 1)}, {.request = 3});
+  issue(1500ms);
+  issue(3s);
+  EXPECT_FALSE(recover());
+}
+
+TEST_F(AReceiversQueue, ASaveThatDoesNotFitAFetchedShowIsRefusedWhole) {
+  ledger.enqueue({SaveShare{"act", Feeds{stereo(0, 1), stereo(2, 2)}}, {.request = 1}, true});
+  plant.streams[2].removed = true;
+  ledger.follow_plant(true, true);
+  issue(0ms);
+  EXPECT_THAT(ledger.table().shares, IsEmpty());
+  EXPECT_EQ(ledger.awaited().at(0).verdict, Outcome::refused);
+}
+
 TEST(Ledger, ARequestThatAReceiptShowsAsAcknowledgedStaysSoWhenItsReceiverIsRemoved) {
   Plant plant = small_plant(1);
   Ledger ledger(plant, plant.devices[0]);
