@@ -66,6 +66,11 @@ std::optional<ShowTime> Session::device_time(LocalTime now) const {
   return *status_->time + age - age / 10'000;
 }
 
+std::optional<LocalTime> Session::take_answered() {
+  if (status_->echo != Challenge{controller_, count_}) return std::nullopt;
+  return std::exchange(unanswered_since_, std::nullopt);
+}
+
 std::vector<Incident> Session::take_incidents() {
   std::vector<Incident> taken;
   std::uint64_t number = status_->first_incident;
@@ -94,7 +99,10 @@ LocalTime Session::due(const Wish& wish, LocalTime now) const {
 
 Directive Session::direct(const Wish& wish, LocalTime now) {
   const bool repeat = wished_ == wish;
-  if (!repeat) ++count_;
+  if (!repeat) {
+    ++count_;
+    unanswered_since_ = now;
+  }
   backoff_ = repeat ? std::min(2 * backoff_, kSlowestRepeat) : kFirstRepeat;
   wished_ = wish;
   sent_at_ = now;

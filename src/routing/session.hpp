@@ -45,6 +45,9 @@ class Session {
   /// What the device's clock reads, or a little less.
   std::optional<ShowTime> device_time(LocalTime now) const;
 
+  /// When the last directive was first sent, if the latest status is the first to answer it.
+  std::optional<LocalTime> take_answered();
+
   /// The incidents of the latest status that no earlier call has given.
   std::vector<Incident> take_incidents();
 
@@ -90,6 +93,7 @@ class Session {
   std::uint64_t count_ = 0;
   std::uint64_t count_at_binding_ = 0;  ///< only a later life than the one believed can echo more than this
   std::optional<Wish> wished_;          ///< in the last directive, unless the next must differ anyway
+  std::optional<LocalTime> unanswered_since_;
   bool prompted_ = false;
   bool lacks_pieces_ = false;
   LocalTime sent_at_;

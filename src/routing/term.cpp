@@ -246,6 +246,7 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived,
 
   const Status& latest = *station.session.status();
   time_.hear(latest, arrived);
+  if (const auto asked = station.session.take_answered()) time_.hear_answer(latest, *asked);
   if (latest.time) history_.date_patches(*latest.time);
   batch_.hear(device, latest);
   show_server_.note(latest.show, plant_.devices[device].name, arrived);
@@ -374,7 +375,7 @@ Reply Term::submit(const Request& request, LocalTime now) {
 
 void Term::enqueue(std::size_t device, Operation operation, LocalTime now) {
   Ledger& ledger = stations_[device].ledger;
-  operation.accepted = show_time(now);
+  operation.accepted = time_.time_despite_slow_reports(now);
   ledger.enqueue(std::move(operation));
   if (ledger.queued().size() + ledger.awaited().size() > kCrowded) ledger.make_room();
   admission_.claim(device, stations_[device].streams(now));
@@ -597,7 +598,7 @@ void Term::issue(std::size_t device, const std::set<RequestKey>& held, LocalTime
   Feeds playing;
   for (const Playing& each : station.session.status()->playing) playing.push_back(each.feed);
   const std::set<RequestKey> waiting =
-      with_request_behind_cue(held, station.ledger, *time, show_time(now).value_or(*time));
+      with_request_behind_cue(held, station.ledger, *time, time_.time_despite_slow_reports(now).value_or(*time));
   if (station.ledger.issue(*time, patient, admit, playing, waiting)) {
     admission_.claim(device, station.streams(now));
     save_now({device}, now);

@@ -29,7 +29,35 @@ class TimeTeller {
     return heard_->second + (now - heard_->first);
   }
 
+  /// After hear(). A status that answers a directive was made after that was `asked`, however slow the links are.
+  void hear_answer(const Status& status, LocalTime asked) {
+    if (!status.time || (is_locked_ && status.health.clock.state != timing::LockState::locked)) return;
+    if (bound_) {
+      const Duration age = asked - bound_->first;
+      const ShowTime most = bound_->second + age + std::chrono::abs(age) / kDrift;
+      if (most < *status.time && most + kLeastLag >= *show_time(asked)) return;
+    }
+    bound_ = {asked, *status.time};
+  }
+
+  /// If every report is slow, show_time() is behind by their journey, and this is not. It is ahead by no more than the
+  /// quickest journey of a directive, so a change that is due by this time cannot be forestalled any more.
+  std::optional<ShowTime> time_despite_slow_reports(LocalTime now) const {
+    const std::optional<ShowTime> reported = show_time(now);
+    if (!bound_) return reported;
+    const Duration age = now - bound_->first;
+    const Duration lag = bound_->second + age - age / kDrift - *reported;
+    return lag > kLeastLag && lag < kLongestLag ? *reported + lag : reported;
+  }
+
  private:
+  /// The controller's oscillator is within one part in so many of show time.
+  static constexpr int kDrift = 10'000;
+  /// Less is an ordinary round trip, and more is taken for a step of show time.
+  static constexpr Duration kLeastLag = 20ms;
+  static constexpr Duration kLongestLag = 5s;
+
+  std::optional<std::pair<LocalTime, ShowTime>> bound_;  ///< show time was no later than this then
   std::optional<std::pair<LocalTime, ShowTime>> heard_;
   Life device_ = 0;
   bool is_locked_ = false;  ///< whether that device was

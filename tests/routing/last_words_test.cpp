@@ -124,6 +124,31 @@ TEST_F(Words, AnEditComesAfterAnArmedChangeThatHasSwitchedThoughItsRacksReportsA
   EXPECT_NE(outcome_after(0s, armed), Outcome::pending);
 }
 
+TEST_F(Words, AnEditComesAfterAnArmedChangeThatHasSwitchedThoughTheControllersOwnLinksAreSlow) {
+  std::multimap<ShowTime, Model::Datagram> on_their_way;
+  Duration journey{};
+  model.loss = 1;
+  model.wiretap.clear();
+  model.on_tick = [&] {
+    for (const Model::Datagram& it : std::exchange(model.wiretap, {}))
+      on_their_way.emplace(model.show_time() + journey, it);
+    while (!on_their_way.empty() && on_their_way.begin()->first <= model.show_time())
+      model.inject(on_their_way.extract(on_their_way.begin()).mapped());
+  };
+  // The second leader never knows the links quick.
+  for (const bool restarts : {false, true}) {
+    const ShowTime due = model.show_time() + 15s;
+    ask(timed(15s, {add(0, 0, 1)}));
+    journey = 800ms;
+    model.run_for(3s);
+    if (restarts) model.controller().reboot();
+    model.run_for(due + 100ms - model.show_time());
+    ASSERT_EQ(playing(0), Feeds{stereo(0, 1)});
+    EXPECT_EQ(ask(add(0, 0, 2), 8s).outcome, Outcome::acknowledged) << restarts;
+    EXPECT_EQ(playing(0), Feeds{stereo(0, 2)}) << restarts;
+  }
+}
+
 // ---- Refusals
 
 TEST_F(Words, NoRackCarriesOutAPatchThatAnUnheardRackMayHaveToRefuse) {
@@ -223,12 +248,17 @@ TEST_F(Words, OtherDevicesKeepARefusalWhoseRackHasJustBeenCutOff) {
 TEST_F(Words, ARefusedPatchDoesNotPlayWhenOnlyDevicesThatMissedItsRefusalAreHeard) {
   const Request refused = request(Patch{{swap(0, 4, 1)}});
   for (const NodeId node : {0, 1, 3}) cut(node);
-  if (ask(refused, 1100ms).outcome == Outcome::pending) return;
+  // A store that heard only these would grant it, so it has no last word until its rack has saved the refusal.
+  const Reply reply = ask(refused, 1100ms);
+  ASSERT_EQ(reply.outcome, Outcome::pending);
+  ASSERT_EQ(outcome_after(5s, reply), Outcome::pending);
+  mend(0);
+  ASSERT_EQ(outcome_after(0s, reply), Outcome::refused);
   cut(2);
   lose_the_store(0s);
-  for (const NodeId node : {0, 1, 3}) mend(node);
+  for (const NodeId node : {1, 3}) mend(node);
   ASSERT_EQ(ask(add(0, 4, 2), 6s).outcome, Outcome::acknowledged);
-  EXPECT_NE(ask(refused).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(refused).outcome, Outcome::refused);
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
 }
 
