@@ -173,6 +173,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     delivery.message.reset();
   }
   if (key_server_.hear(leg, delivery, arrived) != KeyServer::Standing::member) return false;
+  first_heard_ = std::min(first_heard_, arrived);
   if (challenge) key_server_.send(delivery.from, *challenge);
   if (is_stale) return true;
   if (auto* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr) {
@@ -188,6 +189,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   const auto device = positions_.find(delivery.from);
   if (device == positions_.end()) return false;
   heard_ = std::max(heard_, arrived);
+  if (sends_beacons_) term_->expect_addresses_by(first_heard_ + 2 * kBulletinInterval);
   term_->note_pieces(device->second, delivery.lacks_pieces);
   if (!delivery.message) return true;
 

@@ -122,6 +122,7 @@ class Controller final : public Desk {
   std::map<Uid, LocalTime> rivals_since_;  ///< by receiver
 
   bool sends_beacons_;
+  LocalTime first_heard_ = LocalTime::never();  ///< any member of the show, whether or not this controller led
   bool has_foreign_switches_;
   PerLeg<wire::Ipv4> addresses_;
   std::vector<Uid> colleagues_;

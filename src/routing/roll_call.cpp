@@ -55,9 +55,20 @@ bool RollCall::has_answered(std::size_t device, Leader leader) const {
   return stations_[device].reconciled() && stations_[device].session.status()->leader == leader;
 }
 
+std::set<std::size_t> RollCall::begin(LocalTime now) {
+  std::set<std::size_t> asked;
+  if (closes_ != LocalTime::never()) return asked;
+  closes_ = std::max(now, counts_from_.value_or(now)) + kLongestCall;
+  // The controller's links may only just have come up, and its repeats have grown rarer than the call is long.
+  for (const auto& each : called_) {
+    stations_[each.first].session.hurry();
+    asked.insert(each.first);
+  }
+  return asked;
+}
+
 std::set<std::size_t> RollCall::run(Leader leader, ShowTime time, Duration lead, LocalTime now) {
   std::set<std::size_t> finished;
-  closes_ = std::min(closes_, now + kLongestCall);
   bool all_answered = true;
   for (const auto& [device, earliest] : called_) {
     const bool in_time = media::time_of(earliest) > time + kStillInTime;

@@ -28,6 +28,12 @@ class RollCall {
   /// Its table must not be sent as it was saved.
   bool withholds(std::size_t device) const;
 
+  /// Some receivers may be out of this controller's reach until then, so their time to answer counts from it.
+  void count_from(LocalTime time) { counts_from_ = time; }
+
+  /// Begins the call, unless it has begun. Returns the devices that are to be asked again.
+  std::set<std::size_t> begin(LocalTime now);
+
   /// Returns the devices that it has finished with, which need a commit.
   std::set<std::size_t> run(Leader leader, ShowTime time, Duration lead, LocalTime now);
   LocalTime due() const { return is_open() ? closes_ : LocalTime::never(); }
@@ -41,6 +47,7 @@ class RollCall {
   Pencil& pencil_;
   std::map<std::size_t, media::SampleTime> called_;  ///< each with its earliest sample
   std::map<std::size_t, Revision> moved_;
+  std::optional<LocalTime> counts_from_;
   LocalTime closes_ = LocalTime::never();
 };
 

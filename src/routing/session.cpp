@@ -56,6 +56,8 @@ void Session::note_copy(Leg leg, const Status& status, LocalTime arrived) {
   heard_on_both_ = std::max(heard_on_both_, status.switches.back().serial);
 }
 
+void Session::hurry() { backoff_ = kFirstRepeat; }
+
 bool Session::reachable(Leg leg, LocalTime now) const { return heard_[leg] && now - *heard_[leg] < kSilence; }
 
 std::optional<ShowTime> Session::device_time(LocalTime now) const {

@@ -27,6 +27,9 @@ class Session {
   /// While a long answer lacks pieces, a directive is repeated without backing off. True if that has changed.
   bool note_pieces(bool lacking) { return std::exchange(lacks_pieces_, lacking) != lacking; }
 
+  /// Its directive is repeated soon, however long it has gone unanswered.
+  void hurry();
+
   /// The latest that it believes.
   const std::optional<Status>& status() const { return status_; }
   Duration status_age(LocalTime now) const { return now - status_at_; }

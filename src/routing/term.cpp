@@ -443,6 +443,7 @@ LocalTime Term::run(LocalTime now) {
 
 void Term::call_the_roll(LocalTime now) {
   if (!roll_call_.is_open() || !show_time(now)) return;
+  stirred_.merge(roll_call_.begin(now));
   const std::set<std::size_t> finished = roll_call_.run(leader_, *show_time(now), scene_lead(), now);
   stirred_.insert(finished.begin(), finished.end());
   save_now(finished, now);

@@ -69,6 +69,9 @@ class Term {
   const std::vector<Station>& stations() const { return stations_; }
   const History& history() const { return history_; }
   Leadership leadership() const;
+  /// By then every device that is in reach has reported, and so given its address.
+  void expect_addresses_by(LocalTime time) { roll_call_.count_from(time); }
+
   std::optional<ShowTime> show_time(LocalTime now) const { return time_.show_time(now); }
 
  private:

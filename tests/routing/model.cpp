@@ -89,8 +89,8 @@ void Model::Node::power_on() {
   CompiledShow show{.uid = kShow.uid, .plant = plant};
   for (const Plant::Device& it : plant.devices)
     show.members.push_back({it.uid, it.node, Member::Role::device, {it.name}});
-  desk.emplace(ControllerSettings{id, show}, model_.random_.next(), static_cast<Outlet&>(*this),
-               [this] { return now(); });
+  desk.emplace(ControllerSettings{id, show, {}, model_.learns_addresses}, model_.random_.next(),
+               static_cast<Outlet&>(*this), [this] { return now(); });
   desk->subscribe([this](const Event& event) {
     if (const auto* reply = std::get_if<Reply>(&event)) model_.replies_[reply->id] = *reply;
     if (model_.on_event) model_.on_event(event);

@@ -59,6 +59,7 @@ class Model {
 
   Duration refounded_by{};  ///< change it only while no node has power
   std::set<StreamId> silent_streams;
+  bool learns_addresses = false;  ///< what a controller is told as it powers up
   double loss = 0;
   double duplication = 0;
   Duration jitter{};

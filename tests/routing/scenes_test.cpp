@@ -81,6 +81,35 @@ TEST_F(InheritedScenes, ARackThatIsAwayHoldsUpNoOther) {
   EXPECT_EQ(model.outcome_of(recall.id).reason, "switched late: rack-2");
 }
 
+TEST_F(InheritedScenes, TheyMoveAsAWholeThoughTheLeadersLinksComeUpAfterItHasStarted) {
+  for (Duration down = 150ms; down < 1200ms; down += 100ms) {
+    ask(Patch{{add(0, 2, 7), add(1, 2, 7), add(2, 2, 7)}});
+    const Reply recall = bequeath({0, 1, 2});
+    model.loss = 1;
+    model.run_for(down);
+    model.loss = 0;
+    ASSERT_EQ(outcome_after(2s, recall), Outcome::acknowledged);
+    for (NodeId node = 0; node < 3; ++node)
+      EXPECT_EQ(model.node(node).last_switch, model.outcome_of(recall.id).at) << down / 1ms << " ms, rack " << node;
+  }
+}
+
+TEST_F(InheritedScenes, TheyMoveAsAWholeThoughTheLeaderMustLearnEachAddressFromAReport) {
+  model.learns_addresses = true;
+  const Reply recall = bequeath({0, 1, 2});
+  std::set<NodeId> known;
+  model.loss = 1;
+  model.wiretap.clear();
+  model.on_tick = [&] {
+    for (const Model::Datagram& it : std::exchange(model.wiretap, {})) {
+      known.insert(it.from);
+      if (it.to == model.controller().id || known.contains(it.to)) model.inject(it);
+    }
+  };
+  ASSERT_EQ(outcome_after(3s, recall), Outcome::acknowledged);
+  for (NodeId node = 0; node < 3; ++node) EXPECT_EQ(model.node(node).last_switch, model.outcome_of(recall.id).at);
+}
+
 TEST_F(InheritedScenes, TheyKeepTheirOrderAndComeBeforeANewOne) {
   bequeath({0, 1, 2}, {Patch{{add(0, 2, 5), add(1, 2, 5)}, true}});
   const Request next = request(Patch{{add(1, 2, 7), add(2, 2, 7)}, true});
