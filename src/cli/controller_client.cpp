@@ -245,17 +245,24 @@ Result<Exit> ControllerClient::give_up(const Error& error) const {
 
 Result<Exit> ControllerClient::change_at(const std::string& at, const std::string& path, Json body) {
   if (at.empty()) return change("POST", path, std::move(body));
-  const Result<std::string> resolved = resolve_time(at);
-  if (!resolved) return give_up(resolved.error());
   const bool may_have_moved = at.starts_with('+') && !id_.empty();
-  const std::string first = may_have_moved ? time_of_first_try() : "";
-  lacks_first_time_ = may_have_moved && first.empty();
-  body["at"] = first.empty() ? *resolved : first;
-  return change("POST", path, std::move(body));
+  const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
+  for (;; std::this_thread::sleep_for(kBetweenTries)) {
+    const Result<std::string> resolved = resolve_time(at);
+    if (!resolved) return give_up(resolved.error());
+    const Result<std::string> first = may_have_moved ? time_of_first_try(body) : std::string();
+    if (first) {
+      lacks_first_time_ = may_have_moved && first->empty();
+      body["at"] = first->empty() ? *resolved : *first;
+      return change("POST", path, std::move(body));
+    }
+    if (!is_unavailable_ || Clock::now() >= deadline) return give_up(report(first.error()).value());
+  }
 }
 
-/// Empty if the controller knows of no time under --id. A leader has just answered, so none is waited for.
-std::string ControllerClient::time_of_first_try() {
+/// Empty if the controller knows of no time under --id, and an error if that was refused, or if only an unheard
+/// receiver could tell. A leader has just answered, so none is waited for.
+Result<std::string> ControllerClient::time_of_first_try(const Json& body) {
   const auto ask = [&](const std::string& target) {
     const double wait_s = std::exchange(wait_s_, 0);
     const Result<http::Response> response = persist({"GET", target});
@@ -269,7 +276,18 @@ std::string ControllerClient::time_of_first_try() {
     if (change.is_object() && change["id"] == id_ && change["at"].is_string()) return change["at"];
   }
   Json logged = ask("/api/v1/requests/" + http::percent_encoded(id_));
-  return logged["at"].is_string() ? logged["at"].get<std::string>() : "";
+  if (logged["at"].is_string()) return logged["at"].get<std::string>();
+  // A refusal keeps no time, and with a new one the same command would be judged afresh.
+  is_unavailable_ = logged["outcome"] != "refused";
+  if (!is_unavailable_)
+    return fail("refused before under the id {}: {}. To try afresh, give another id", id_, logged.value("reason", ""));
+  const Json& unheard = armed["unheard"];
+  for (const Json& edit : body.value("edits", Json::array())) {
+    if (std::count(unheard.begin(), unheard.end(), edit["receiver"]) == 0) continue;
+    return fail("{} has not been heard, and may be armed under the id {}: send it again later, or give a time of day",
+                edit["receiver"].get<std::string>(), id_);
+  }
+  return std::string();
 }
 
 Result<std::string> ControllerClient::resolve_time(const std::string& text) {

@@ -51,7 +51,7 @@ class ControllerClient {
 
  private:
   Result<std::string> resolve_time(const std::string& text);
-  std::string time_of_first_try();
+  Result<std::string> time_of_first_try(const Json& body);
   Result<std::string> fetch(http::Request request);
   Result<Json> parsed(const Result<std::string>& body) const;
   Result<> find_controllers();

@@ -135,6 +135,30 @@ def test_a_command_for_a_relative_time_is_not_refused_on_a_retry_after_the_store
         assert send(3, "+1s", 5)["outcome"] == "unavailable"
 
 
+def test_a_command_for_a_relative_time_takes_no_new_time_while_the_receiver_that_is_armed_is_unheard(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        def send():
+            done = plant.ask("route", "add", "vocal", "wedge-2", "--at", "+1h", "--id", "cue", "--wait", 0, "--json")
+            return json.loads(done.stdout or "{}")
+
+        armed = send()
+        eventually(lambda: [change["armed"] for change in api.get("/armed")["changes"]] == [["wedge-2"]])
+        plant.fault("cut", "node=wedge-2", "traffic=control", "for=4s")
+        plant.fault("power-off", "node=control", "for=300ms", "disk=empty")
+        eventually(lambda: '"cue"' not in plant.ask("log", "--json").stdout)
+        assert eventually(lambda: send().get("at_sample")) == armed["at_sample"]
+
+
+def test_a_command_for_a_relative_time_that_was_refused_stays_refused_under_its_id(plant, api):
+    def recall():
+        return plant.ask("scene", "recall", "not-yet", "--at", "+1s", "--id", "too-soon").returncode
+
+    assert recall() == 2
+    assert api.send("PUT", "/scenes/not-yet?wait_ms=10000", {"receivers": ["wedge-1"]}).status == 200
+    assert recall() == 2
+    assert api.send("DELETE", "/scenes/not-yet?wait_ms=10000").status == 200
+
+
 def test_concurrent_edits_of_one_output_end_as_the_last_in_the_log_says(plant, api):
     edits = [add("drums", "wedge-1", first_channel=1 + n % 8, channels=1, delay_samples=n) for n in range(24)]
     with concurrent.futures.ThreadPoolExecutor(12) as pool:
