@@ -285,6 +285,17 @@ TEST_F(Words, ARefusalWaitsForItsRackThroughARestartAndThenNeedsNoOtherDeviceOrS
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
 }
 
+TEST_F(Words, APatchThatWasRefusedForTheIdOfAWaitingRefusalDoesNotPlayOnceThatIsSaid) {
+  const Request mistaken = request(Patch{{swap(0, 4, 1)}});
+  cut(0);
+  ASSERT_EQ(ask(mistaken, 2s).outcome, Outcome::pending);
+  const Request other{mistaken.id, "crew", Patch{{add(2, 4, 1)}}};
+  ASSERT_EQ(ask(other).outcome, Outcome::refused);
+  mend(0);
+  EXPECT_EQ(ask(other).outcome, Outcome::refused);
+  EXPECT_EQ(playing(2), Feeds{stereo(0, 0)});
+}
+
 TEST_F(Words, ARefusalWaitsForNoDeviceButItsOwnRacks) {
   for (const NodeId node : {1, 2, 3}) cut(node);
   EXPECT_EQ(ask(swap(0, 4, 1), 50ms).outcome, Outcome::refused);
