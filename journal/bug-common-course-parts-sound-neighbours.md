@@ -28,6 +28,6 @@
 
 **Cause.** As that pulse spread, nodes that were still good issued courses, and took them back a moment later. It seems that some neighbours kept one, while the rest slewed at full speed.
 
-**Fix.** For 440 ms after its estimate was good, by when all such courses have lapsed, the node that sets the course slews at only 20 ppm.
+**Fix.** [A better course is no longer refused](bug-better-course-is-refused.md). A first fix slewed gently for a while, and [was undone](bug-gentle-slew-after-two-times-meet.md).
 
-**Test.** `TheSwarmFound.NodesWhoseEstimatesTurnPoorTogetherStayTogether`. **Cost.** Such a group begins a long slew up to 440 ms later.
+**Test.** `TheSwarmFound.NodesWhoseEstimatesTurnPoorTogetherStayTogether`. **Cost.** None seen.

@@ -1,11 +1,11 @@
-# A gentle slew held up the meeting of two times
+# A gentle slew parted outputs when two times met
 
-**Found by.** The swarm (`--edits` 71), after [the fix for courses from good estimates](bug-common-course-parts-sound-neighbours.md).
+**Found by.** The swarm (`--edits` 71), and a reviewer of [the fix for courses from good estimates](bug-common-course-parts-sound-neighbours.md).
 
-**Seen.** Amplifiers that had just booted fired 56 µs from the rest, over 2 s after a sound path had joined them.
+**Seen.** Amplifiers fired up to 60 µs apart, over 2 s after a sound path had joined them. After one short blackout it was so on 7 seeds in 100.
 
-**Cause.** A grandmaster that was cut off had founded a time of its own, and its estimate of that was good. Its first estimates of the plant's time were poor, so it slewed at only 20 ppm, as any node does just after its estimate was good. The nodes that had booted with it began on its course, 370 µs out, and arrived 250 ms later than they could have.
+**Cause.** That fix made a node slew at only 20 ppm for 440 ms after its estimate was good. The first estimates of another time are poor, so nodes that met one slewed gently while their neighbours slewed at full speed. Nodes that had booted meanwhile began on the slow course, and arrived 250 ms late.
 
-**Fix.** The slew is gentle only if the good estimate was of the present time. Neighbours drop courses of a time that they have left, so there are none to wait for.
+**Fix.** The gentle slew is undone. The night that it was made for holds without it, now that [a better course is not refused](bug-better-course-is-refused.md). Keeping it for good estimates of the present time was tried first, and left 1 of those 100 seeds broken.
 
-**Test.** `TheSwarmFound.ANodeThatLeavesAGoodEstimateOfAnotherTimeSlewsAtFullSpeed`. **Cost.** None seen.
+**Test.** `TheSwarmFound.ANodeThatLeavesAGoodEstimateOfAnotherTimeSlewsAtFullSpeed` and `test_short_blackout.py`. **Cost.** None seen.

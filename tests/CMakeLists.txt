@@ -93,6 +93,8 @@ add_test(NAME TheSwarmFound.NodesWhoseEstimatesTurnPoorTogetherStayTogether
          COMMAND swarm --harsh --pi --first 66100028 --seeds 1)
 add_test(NAME TheSwarmFound.ANodeThatLeavesAGoodEstimateOfAnotherTimeSlewsAtFullSpeed
          COMMAND swarm --edits --first 71 --seeds 1)
+add_test(NAME TheSwarmFound.ANodeFollowsItsNeighbourOntoABetterCourseThatWasIssuedEarlier
+         COMMAND swarm --stock --voters --sick-leaders --first 77400118 --seeds 1)
 add_test(NAME TheSwarmFound.TwoTimesMeetPromptlyAfterBadStamps COMMAND swarm --harsh --first 102130011 --seeds 1)
 add_test(NAME TheSwarmFound.ARouteThatASceneBeginsReportsItsWaitAtOnce COMMAND swarm --first 5301772 --seeds 1)
 add_test(NAME TheSwarmFound.ABoxThatIsAddedAgainUnderAnUnforeseenUidHasItsRoutesRecorded

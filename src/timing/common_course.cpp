@@ -76,14 +76,18 @@ void CommonCourse::hear(const Neighbour& from, const Course& theirs, LocalTime n
 bool CommonCourse::displaces_ours(const Course& course, ClockIdentity told_by) const {
   if (!course_) return true;
   if (course.rank.clock == course_->rank.clock) return course.serial > course_->serial;
-  if (course.rank < course_->rank) return !worsened_at_ || course.time.anchor > *worsened_at_;
+  if (course.rank < course_->rank)
+    return !worsened_at_ || course.time.anchor > *worsened_at_ || course.rank < best_given_up_;
   // The neighbour has left the course that it brought, and will pass on no more of it.
   return told_by == told_by_ && course.time.anchor > course_->time.anchor - kInterval;
 }
 
 void CommonCourse::hold(const Course& course, ClockIdentity told_by) {
-  if (course_ && course.rank > course_->rank)
+  if (course_ && course.rank > course_->rank) {
+    const bool have_lapsed = !worsened_at_ || course.time.anchor - *worsened_at_ > 2 * kLeaderTimeout;
+    best_given_up_ = have_lapsed ? course_->rank : std::min(best_given_up_, course_->rank);
     worsened_at_ = std::max(course.time.anchor, course_->time.anchor + kSameIssue);
+  }
   course_ = course;
   told_by_ = told_by;
   unsent_ = true;
@@ -96,7 +100,6 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
   if (course_ && !is_fresh(*course_, now)) course_.reset();
   const Course::Rank rank{grade_of(own.error), false, settings_.identity};
   good_ = rank.grade == 0;
-  if (good_) good_at_ = now;
 
   const auto is_accurate = [&](const Port& port) { return has_accurate_link(port, now); };
   if (!good_ && std::ranges::any_of(ports, is_accurate)) joined_at_ = now;
@@ -108,10 +111,7 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
   if (!good_ && course_ && !is_own() && course_->rank < rank) {
     samples.follow_neighbour(course_->time, own, now);
   } else if (!good_ && joined_at_ && now - *joined_at_ < kBriefDoubt) {
-    // Some neighbours may keep to a course from when estimates were good, until it lapses. They drop it at once if
-    // it is of a time that they have left.
-    const bool gently = good_at_ && now - *good_at_ < kLeaderTimeout && moved_at_ <= good_at_;
-    samples.lead_neighbours(own, gently, now);
+    samples.lead_neighbours(own, now);
     issue(rank, *samples.show_time(), now);
   } else {
     samples.follow(clock, own, now);

@@ -57,8 +57,8 @@ class CommonCourse {
   /// When course_ last gave way to a worse one. Copies of the better one may still be on their way, and would go round
   /// for ever if they were taken again. So only a course that was issued since may displace it.
   std::optional<LocalTime> worsened_at_;
+  Course::Rank best_given_up_;          ///< lately. A course that is better still can be no such copy
   std::optional<LocalTime> needed_at_;  ///< when a neighbour with a poor estimate was last heard
-  std::optional<LocalTime> good_at_;    ///< when this node's estimate was last good
   std::optional<LocalTime> asked_at_;
   std::optional<LocalTime> begins_at_;
   std::optional<LocalTime> joined_at_;  ///< when this node last had a poor estimate and an accurate link

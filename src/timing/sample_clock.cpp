@@ -42,11 +42,11 @@ void SampleClock::follow(const std::optional<Timeline>& clock, const Target& tar
   off_course_until_ = now;
 }
 
-void SampleClock::lead_neighbours(const Target& target, bool gently, LocalTime now) {
+void SampleClock::lead_neighbours(const Target& target, LocalTime now) {
   renumber(target, now);
   const Timeline time = with_possible_rate(target.time, now);
   const bool may_be_noise = target.error > kNoisy && abs(behind(time, now)) <= target.error;
-  steer_separately(time, gently || may_be_noise ? kCautiousSlew : slew_towards(time, now), now);
+  steer_separately(time, may_be_noise ? kCautiousSlew : slew_towards(time, now), now);
 }
 
 void SampleClock::follow_neighbour(const Timeline& course, const Target& own, LocalTime now) {

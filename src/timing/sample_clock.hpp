@@ -24,7 +24,7 @@ class SampleClock {
   void follow(const std::optional<Timeline>& clock, const Target& target, LocalTime now);
 
   /// While estimates are poor: see CommonCourse.
-  void lead_neighbours(const Target& target, bool gently, LocalTime now);
+  void lead_neighbours(const Target& target, LocalTime now);
   void follow_neighbour(const Timeline& course, const Target& own, LocalTime now);
   void begin_on(const Timeline& course);
 
