@@ -11,3 +11,6 @@
 **Test.** `test_after_a_lost_store_a_receiver_that_an_apply_added_is_in_doubt_too`.
 
 **Cost.** That includes one that was added and has never been switched on.
+
+The same tester found two more, which that test covers too. NMOS's `/active` said that a receiver in doubt was disabled, and is now 503. And a receiver that the leader's own apply had added
+made every unknown scene 503 until it was switched on. It no longer does, until that controller restarts.

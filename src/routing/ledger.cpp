@@ -375,6 +375,7 @@ bool Ledger::load(Bytes stored) {
   }
   record_.in_service_under = found->in_service_under;
   record_.may_be_old = found->may_be_old;
+  record_.fired = std::move(found->fired);
   record_.receipts = std::move(found->receipts);
   if (found->fingerprint != plant_.fingerprint(found->streams)) return true;
 
@@ -781,6 +782,15 @@ bool Ledger::supersede(const std::function<bool(const Awaited&)>& overtaken) {
     any = true;
   }
   return any;
+}
+
+void Ledger::note_fired(const std::vector<RequestKey>& fired) {
+  constexpr std::ptrdiff_t kMostKept = 64;
+  fired_ = fired;
+  for (const RequestKey request : fired) {
+    if (record_.table.cue(request) && std::ranges::count(record_.fired, request) == 0) record_.fired.push_back(request);
+  }
+  record_.fired.erase(record_.fired.begin(), record_.fired.end() - std::min(std::ssize(record_.fired), kMostKept));
 }
 
 /// A cue that switched before show time went back would otherwise hide every later change until its time came again.

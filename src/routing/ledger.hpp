@@ -67,6 +67,7 @@ class Ledger {
     bool may_be_old = false;      ///< the store has proved old, and the device has not been reconciled since
     Version unedited_since = 0;   ///< later versions took none of the crew's requests. Zero if that is not known
     std::vector<Cue> folded{};  ///< the scheduled cues that those versions folded, with only the outputs that they set
+    std::vector<RequestKey> fired{};  ///< the last cues that the device said had switched, which it forgets once folded
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -81,8 +82,10 @@ class Ledger {
   void note_held(TableId theirs, Streams playing = {});
 
   /// The device says that these cues have switched, though their time may be ahead again.
-  void note_fired(const std::vector<RequestKey>& fired) { fired_ = fired; }
-  bool has_fired(RequestKey request) const { return std::ranges::count(fired_, request) > 0; }
+  void note_fired(const std::vector<RequestKey>& fired);
+  bool has_fired(RequestKey request) const {
+    return std::ranges::count(fired_, request) + std::ranges::count(record_.fired, request) > 0;
+  }
 
   /// Whether the store that it was loaded from had ever served the device.
   bool has_served() const { return record_.in_service_under != 0 || id_.version > 0; }

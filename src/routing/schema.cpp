@@ -136,7 +136,7 @@ CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id, accept
 CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline, proved);
 CORVANE_FIELDS(Ledger::Undo, apply, show, table);
 CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts, in_service_under,
-               undos, taken, may_be_old, unedited_since, folded);
+               undos, taken, may_be_old, unedited_since, folded, fired);
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest, patched, patched_at);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);

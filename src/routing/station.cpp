@@ -348,9 +348,13 @@ ListedDevice Station::list(LocalTime now) const {
   }
   listed.is_in_doubt = is_in_doubt();
   listed.may_have_more =
-      listed.is_in_doubt || (!listed.reconciled && ledger.device().outputs > 0 && !ledger.is_in_service());
-  const auto is_due = [](const Awaited& it) { return !it.ticket.scheduled; };
-  listed.may_lack_edits = !listed.reconciled && (listed.has_queue || std::ranges::any_of(ledger.awaited(), is_due));
+      listed.is_in_doubt || (!listed.reconciled && ledger.device().outputs > 0 && !ledger.is_in_service() && !is_new);
+  const auto is_due = [](const Awaited& it) { return !it.ticket.scheduled && it.change.touches(kAllOutputs); };
+  const auto patches = [](const Operation& it) {
+    return std::holds_alternative<Steps>(it.deed) || std::holds_alternative<RecallScene>(it.deed);
+  };
+  listed.may_lack_edits = !listed.reconciled && (std::ranges::any_of(ledger.queued(), patches) ||
+                                                 std::ranges::any_of(ledger.awaited(), is_due));
   if (!listed.reconciled) return listed;
   list_live(outlook, listed, now);
   listed.held = session.status()->table.version;

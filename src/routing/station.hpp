@@ -34,6 +34,8 @@ class Station {
   /// It has not been reconciled, and may have routes, cues and scenes that the store is known to have lost.
   bool is_in_doubt() const { return ledger.may_be_old() && ledger.device().outputs > 0 && !reconciled(); }
 
+  bool is_new = false;  ///< this leader's own apply added the device, so no store has lost anything of it
+
   Session::Wish wish(Leader leader) const;
 
   /// What it takes from the network now, and all that it is going to.

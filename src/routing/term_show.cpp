@@ -668,8 +668,10 @@ void Term::follow(CompiledShow next, StoredShow stored, LocalTime now, bool is_f
     for (const Awaited& awaited : stations_[device].ledger.awaited()) history_.rename(awaited.ticket, name);
   }
   add_stations();
-  // The store did not even know of these receivers, so they may hold anything.
-  for (std::size_t device = before.size(); is_from_nodes && device < stations_.size(); ++device) {
+  for (std::size_t device = before.size(); device < stations_.size(); ++device) {
+    stations_[device].is_new = !is_from_nodes;
+    if (!is_from_nodes) continue;
+    // The store did not even know of this receiver, so it may hold anything.
     stations_[device].ledger.set_may_be_old(true);
     unsaved_.insert(device);
   }

@@ -6,6 +6,7 @@ import tomllib
 
 import pytest
 from live import PATIENCE_S, eventually
+from nmos import Client
 from patching import add, patchable, show_file
 from product import as_file
 
@@ -45,10 +46,11 @@ def test_after_a_lost_store_no_list_denies_what_an_unheard_receiver_has(tmp_path
 
 
 def test_after_a_lost_store_a_receiver_that_an_apply_added_is_in_doubt_too(tmp_path):
-    with patchable(tmp_path) as (plant, api):
+    with patchable(tmp_path, "--nmos", "serve") as (plant, api):
         added = '{ name = "late", kind = "amplifier", switch = "core", outputs = 2 },'
         show = as_file(show_file(tmp_path).read_text().replace("device = [", "device = [" + added), tmp_path / "more.toml")
         assert plant.ask("show", "apply", show, "--wait", PATIENCE_S).returncode == 0
+        assert api.send("GET", "/scenes/typo").status == 404, "this leader added it, so nothing can have been lost"
         fault(plant, "power-off", "node=control", "for=300ms", "disk=empty")
 
         def has_the_nodes_show():
@@ -59,6 +61,8 @@ def test_after_a_lost_store_a_receiver_that_an_apply_added_is_in_doubt_too(tmp_p
 
         eventually(has_the_nodes_show)
         assert api.send("GET", "/routes?receiver=late").status == 503
+        client = Client(api)
+        assert client.send("GET", client.path("receivers", "late:1") + "/active").status == 503
 
 
 def test_the_export_never_passes_a_pending_route_for_the_live_one(tmp_path):

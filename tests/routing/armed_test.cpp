@@ -221,6 +221,19 @@ TEST_F(SwitchedBeforeABlackout, AWithdrawalNamesTheRacksThatSwitched) {
   EXPECT_THAT(desk().armed(), IsEmpty());
 }
 
+TEST_F(SwitchedBeforeABlackout, AWithdrawalStillNamesThemAfterTheyAndTheControllerHaveRestarted) {
+  start_the_controller();
+  for (NodeId node = 0; node < 2; ++node) {
+    model.node(node).power_off();
+    model.node(node).power_on();
+  }
+  model.controller().power_off();
+  start_the_controller();
+  const Reply reply = ask(Withdraw{recall.id});
+  EXPECT_EQ(reply.outcome, Outcome::superseded);
+  EXPECT_THAT(reply.reason, HasSubstr("rack-0: it has switched already"));
+}
+
 TEST_F(SwitchedBeforeABlackout, ARackThatIsHeardOnlyAfterTheWithdrawalIsLateAndSwitchesBack) {
   model.node(0).cut = {true, true};
   start_the_controller();

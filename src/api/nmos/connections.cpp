@@ -169,7 +169,7 @@ Json Connections::active(const Terminal& terminal) const {
 
 bool Connections::knows_active(const Terminal& terminal) const {
   const routing::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
-  return !receiver || !receiver->may_lack_edits;
+  return !receiver || !(receiver->may_lack_edits || receiver->is_in_doubt);
 }
 
 Json Connections::staged(const Terminal& terminal) const {

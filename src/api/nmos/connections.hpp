@@ -30,7 +30,7 @@ class Connections {
   Json staged(const Terminal& terminal) const;
   Json active(const Terminal& terminal) const;
 
-  /// False for a receiver that has edits pending, and that this leader has not heard.
+  /// False for a receiver that this leader has not heard, if it has edits pending or the store is old.
   bool knows_active(const Terminal& terminal) const;
 
   /// Just after refresh(). Relative times count from that, so those of one bulk request fall on one sample.

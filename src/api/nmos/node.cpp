@@ -182,7 +182,7 @@ void Node::serve_connections(Kind kind) {
   add_terminal("GET", kind, one + "/active", [this](const Call& call, const Terminal& terminal, auto) {
     when_fresh(call, [this, call, &terminal] {
       if (connections_.knows_active(terminal)) return call.answer(connections_.active(terminal));
-      call.refuse(503, "a change is pending at this receiver, which has not been heard; try again");
+      call.refuse(503, "this receiver has not been heard, and may not have the routes that the store has; try again");
     });
   });
   add_terminal("PATCH", kind, one + "/staged", [this](const Call& call, const Terminal& terminal, auto body) {
