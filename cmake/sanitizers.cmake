@@ -1,4 +1,6 @@
 # Instrumented builds, for `make sanitize` and `make fuzz`. One build with clang serves both.
+# They report bad memory accesses, undefined behaviour and data races. Off, because they are too slow to keep deadlines;
+# the slowdown was not measured. Turn one on after changing a parser or a thread. See journal/hostile-input.md.
 set(CORVANE_SANITIZER "" CACHE STRING "address (with undefined behaviour, and libFuzzer's counters) or thread")
 
 if(CORVANE_SANITIZER STREQUAL address)

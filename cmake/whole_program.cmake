@@ -1,5 +1,8 @@
 # The code that a frame passes through is optimised as one, but only in `program`. Its objects hold ordinary code as
-# well, so the tests link as quickly as ever. It is off, since its gain is within the noise (journal/cables.md).
+# well, so the tests link as quickly as ever.
+# It may save 5% of the rig's processor time, but that is within the noise: the sim took 16.62 s with it and 16.56 s
+# without. Off, because it compiles those files twice. Turn it on to try a rig that only just fits its machine, and
+# measure both builds. See journal/cables.md, "Link-time optimisation".
 option(CORVANE_WHOLE_PROGRAM "Optimise the media path across files" OFF)
 
 function(optimise_as_one program)

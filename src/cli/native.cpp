@@ -212,6 +212,8 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
                   "The most space that its evidence takes; else 64. With 0 it keeps none")
       ->check(CLI::Range(0.125, 1e6) | CLI::Range(0.0, 0.0));
   options.add_flag("--log-json", arguments->log_json, "Log a JSON object on each line");
+  // This shows how a lock or a stream was lost; its cost was not measured. Off, because it fills the log. Turn it on
+  // while tracing a fault at one node. The journal has no entry on it; the nearest is journal/native-world.md.
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
   return [arguments](const std::string& name, const std::filesystem::path& store, const std::filesystem::path& config) {
     arguments->config = config;

@@ -18,7 +18,13 @@ struct OfficeArguments {
   std::string advertise;
   std::string peers;
   std::string show_log;
+  /// Lets other makers' NMOS controllers list and patch the devices; that gain has no figure. Off, because it is a
+  /// second way to change routes, whose answer is not an acknowledgement. Turn it on where the venue uses NMOS. See
+  /// journal/nmos.md.
   std::string nmos;
+  /// Tokens say who may look and who may patch, and TLS hides them on the wire; neither's cost was measured. Both are
+  /// off, because by default the API listens only on loopback. Turn both on to listen beyond it, which is refused
+  /// without tokens. See journal/hostile-input.md.
   std::string tokens;
   std::string tls_certificate;
   std::string tls_key;

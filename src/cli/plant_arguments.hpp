@@ -21,11 +21,20 @@ struct PlantArguments {
   std::string out;
   std::uint64_t seed = 1;
   show::LoadOptions reading;
+  /// Virtual time in one process: exact, repeatable, and able to run nights that are too long or too big for the rig.
+  /// Off, because no real process, socket or disk is tried. Turn it on for those nights, and for sweeps of seeds. See
+  /// journal/simulator.md for its speed.
   bool sim = false;
+  /// `kernel` shows that the lock does not depend on modelled stamps: the club settled at 92 to 126 ns on real ones.
+  /// Not the default, because the result then depends on the host. Choose it to check a change to the clocks against
+  /// real noise. See journal/kernel-stamps.md.
   std::string timestamps = "phy";
   std::vector<std::string> listen;
   std::vector<std::string> pcap;
   std::string disks;
+  /// With keys, no box can command another, and no guest can command any; that gain has no figure. None by default,
+  /// because the crew must make and keep the files. Give one to rehearse what a real show should always use. See
+  /// journal/keys.md.
   std::string key_file;
   OfficeArguments office;
   BerthArguments berth;

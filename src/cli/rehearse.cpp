@@ -74,6 +74,10 @@ Result<Exit> rehearse(const Arguments& arguments) {
 
 void declare_native(CLI::App& options, Arguments& arguments) {
   constexpr const char* kGroup = "With the installed nodes";
+  // This tries the sockets, joins and start-up that a crew installs, and found joins that were never repeated. Off,
+  // because it needs namespaces and a punctual host: at 100 ms, 3 nights of 8 lost packets. Turn it on after changing
+  // the native world. Add --switch-ptp to try the clocks too: behind plain bridges nothing locks. See
+  // journal/native-rehearsal.md.
   CLI::Option* native =
       options.add_flag("--native", arguments.native, "The installed nodes, on kernel bridges in network namespaces");
   native->group(kGroup)->excludes("--sim", "--lockstep", "--machines", "--timestamps");
@@ -90,6 +94,8 @@ void declare_native(CLI::App& options, Arguments& arguments) {
       ->check(CLI::IsMember(kinds))
       ->group(kGroup)
       ->needs(native);
+  // This lets a scenario that has such events run at all; there is nothing to measure. Off, so that no night passes by
+  // leaving faults out unasked. Turn it on to run the shipped scenarios. See journal/native-rehearsal.md.
   options
       .add_flag("--skip-unsupported", arguments.bridges.skip_unsupported,
                 "Leave out the events that need modelled hardware, such as heat. The report lists them")

@@ -18,9 +18,13 @@
 namespace corvane::show {
 
 struct LoadOptions {
-  std::optional<Duration> latency;    ///< from --latency-ms; checked like the file's own, which it replaces
-  std::optional<std::size_t> sites;   ///< from --sites: only the first so many
-  bool narrow = false;                ///< from --narrow: see narrow.hpp
+  std::optional<Duration> latency;   ///< from --latency-ms; checked like the file's own, which it replaces
+  std::optional<std::size_t> sites;  ///< from --sites: only the first so many
+  /// From --narrow (narrow.hpp): the same packet rates with far fewer bytes, so that a big show fits the paths between
+  /// machines: Stenholt on eight needs over 3 Gb/s at one without it. Off, because the rehearsal then carries neither
+  /// the show's content nor its load. Turn it on when those paths cannot carry the full show. See journal/machines.md,
+  /// which has the runs, and journal/scale.md.
+  bool narrow = false;
   std::optional<Duration> grace;      ///< from --grace-ms
   bool any_address = false;           ///< for real interfaces: see Show::any_address
   std::optional<Voters> voters;       ///< from --voters

@@ -24,8 +24,11 @@ enum class DeviceKind : std::uint8_t { stage_box, console, camera, amplifier, le
 
 /// Who votes, where the show file does not say so node by node.
 enum class Voters : std::uint8_t {
-  few,      ///< the grandmasters, and one or two devices as witnesses
-  devices,  ///< every device, and no grandmaster
+  few,  ///< the grandmasters, and one or two devices as witnesses
+  /// Every device votes, and no grandmaster. A plant with no grandmaster then keeps its quorum, and the club was locked
+  /// for 94.3% of clock-wars against 93.8%. Not the default, because nothing locks while half of the devices are off.
+  /// Choose it only if most devices are always on. See journal/few-voters.md.
+  devices,
 };
 
 struct Oscillator {
@@ -43,9 +46,15 @@ struct Node {
   Oscillator oscillator;
   std::uint8_t priority1 = 128;
   std::uint8_t priority2 = 128;
-  bool reference = false;  ///< of a grandmaster: it has GNSS or a house clock
+  /// This grandmaster steers show time to GNSS or a house clock. In the sim, that kept two islands within 1 µs through
+  /// 5 ppm of heat. Off, because it needs the hardware, and a false reference can pull show time by 1 ppm. Turn it on
+  /// for each grandmaster that has one. See journal/outside-reference.md.
+  bool reference = false;
   std::uint16_t outputs = 0;
   std::int32_t delay_samples = 0;  ///< for routes that name no delay of their own
+  /// The outputs are silent while the device is unlocked, so they cannot echo then. That gain was not measured. Off,
+  /// because sound must not wait for a lock, and a delayed output is silent twice for each loss of lock. Turn it on
+  /// where an echo is worse than silence, as on a delay tower. See journal/bug-K18-delayed-output-not-muted.md.
   bool mute_when_unlocked = false;
   std::optional<bool> voter_in_file;  ///< overrules choose_voters()
   bool voter = false;
@@ -54,7 +63,10 @@ struct Node {
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   bool timing_priority = true;  ///< of a switch. Without it, PTP waits in the lowest class
   bool undescribed = false;     ///< of a switch: it stands for a whole network of which the file says nothing
-  bool refuse_clock = false;    ///< of a wall socket: its switch serves time there, and takes none
+  /// Of a wall socket: its switch serves time there and takes none, so a guest cannot become the leader. That gain was
+  /// not measured. It is always on in the show's own election. Off in a stock election, whose grandmaster may have to
+  /// come in through a socket. Turn it on there for every other socket. See journal/stock-peers.md.
+  bool refuse_clock = false;
   Uid uid = 0;
   std::string was;                         ///< the name before its last rename, if any
   std::vector<std::string> earlier_names;  ///< before that. A box keeps the name that it was started with
@@ -123,13 +135,20 @@ struct ForeignRoute {
 
 struct Show {
   std::string name;
-  ShowTime start;                             ///< what a correct calendar reads when the run begins
-  Duration latency = 4ms;                     ///< from capture to playout, on every output
-  std::optional<Duration> rehearsal_latency;  ///< a looser one, for the rig on the wall clock of a shared machine
-  Duration skew_window = 2ms;                 ///< between the legs, that the latency must hold
-  Duration stamp_noise = 20ns;                ///< a phy stamp is wrong by up to this much, either way
-  std::string venue;                          ///< round trips that were measured at another are forgotten
-  bool surveyed = false;                      ///< no cable is longer than it is declared to be
+  ShowTime start;          ///< what a correct calendar reads when the run begins
+  Duration latency = 4ms;  ///< from capture to playout, on every output
+  /// A looser latency for the rig on the wall clock, so that the host's stalls cost no sound: in runs of 22 s a host
+  /// took a core away for 0.5 to 14 ms. None by default, so that a rehearsal tries the real latency. Set it when the
+  /// whole plant shares one machine and is not in lockstep. See journal/latency.md.
+  std::optional<Duration> rehearsal_latency;
+  Duration skew_window = 2ms;   ///< between the legs, that the latency must hold
+  Duration stamp_noise = 20ns;  ///< a phy stamp is wrong by up to this much, either way
+  std::string venue;            ///< round trips that were measured at another are forgotten
+  /// No round trip may exceed its declared length, even under `kernel` stamps, which are otherwise allowed 700 ns more.
+  /// That stops up to 270 ns of error from hiding on each link. Off, because those stamps really add about 500 ns, and
+  /// half of any excess enters the bound and can cost the lock. Turn it on under `kernel` stamps if every length is
+  /// measured and a false lock is worse than holdover. See journal/bug-small-delays-hide-in-default-cables.md.
+  bool surveyed = false;
   timing::Profile timing;
   std::optional<wire::Marks> dscp;  ///< if they are not the defaults
   std::vector<Node> nodes;

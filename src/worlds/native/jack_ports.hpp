@@ -20,7 +20,10 @@
 namespace corvane::native {
 
 struct CardOptions {
-  bool connect = false;  ///< joins the ports to the sound card's, in order
+  /// Joins the ports to the sound card's, in order, which saves patching them by hand; there is nothing to measure.
+  /// Off, because a server that is already running may have its own patch. Turn it on when output N should be the
+  /// card's channel N. The journal has no entry on this choice; the nearest is journal/sound-card-delay.md.
+  bool connect = false;
   // In samples: the delay that the sound system does not report, such as its converters'.
   int input_trim = 0;
   int output_trim = 0;

@@ -23,9 +23,15 @@ struct Options {
   std::filesystem::path key_file;                    ///< where `keys` came from, if anywhere
   routing::Keyring keys = routing::Keyring::none();  ///< a controller's are the show's, and any other node's its own
   std::string reference;                             ///< of a grandmaster: "system", or a card's clock
-  bool jack = false;                                 ///< sound comes from and goes to JACK ports
+  /// Sound comes from and goes to JACK ports, and so to a real card. Two racks were then 0.04 samples apart on the fake
+  /// clock. Off, because it needs a sound server. Turn it on, or give --card, on a box that is to make or take real
+  /// sound. See journal/sound-card-delay.md.
+  bool jack = false;
   CardOptions card;
-  bool sockets = false;      ///< media comes through UDP sockets, even where a packet ring is permitted
+  /// Media comes through UDP sockets, even where a packet ring is permitted. The firewall then sees it, and each leg
+  /// saves a ring of 13 MB or more. Off, because 200 streams took 77% of a core against 22%. Turn it on where media
+  /// must pass the firewall, on a device with few streams. See journal/native-receiver.md.
+  bool sockets = false;
   double error_ppm = 0;      ///< added to the crystal's own
   double error_seconds = 0;  ///< added to the calendar
   EvidenceOptions evidence;
