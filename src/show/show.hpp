@@ -144,10 +144,11 @@ struct Show {
   Duration skew_window = 2ms;   ///< between the legs, that the latency must hold
   Duration stamp_noise = 20ns;  ///< a phy stamp is wrong by up to this much, either way
   std::string venue;            ///< round trips that were measured at another are forgotten
-  /// No round trip may exceed its declared length, even under `kernel` stamps, which are otherwise allowed 700 ns more.
-  /// That stops up to 270 ns of error from hiding on each link. Off, because those stamps really add about 500 ns, and
-  /// half of any excess enters the bound and can cost the lock. Turn it on under `kernel` stamps if every length is
-  /// measured and a false lock is worse than holdover. See journal/bug-small-delays-hide-in-default-cables.md.
+  /// No round trip may exceed its declared length, even under `kernel` stamps, which are otherwise allowed what the
+  /// node measured of its kernel at power-up. A delay one way then cannot hide in that allowance; that gain was not
+  /// measured. Off, because those stamps really add 450 to 690 ns, and half of any excess enters the bound and can cost
+  /// the lock. Turn it on under `kernel` stamps if every length is measured and a false lock is worse than holdover.
+  /// See journal/bug-delay-hides-under-kernel-stamps.md and journal/bug-small-delays-hide-in-default-cables.md.
   bool surveyed = false;
   timing::Profile timing;
   std::optional<wire::Marks> dscp;  ///< if they are not the defaults

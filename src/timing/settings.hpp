@@ -42,8 +42,8 @@ enum class ServoKind : std::uint8_t { kalman, pi };
 /// How a link tells a delayed exchange from a good one.
 /// `lucky` settled at 92 to 126 ns under `kernel` stamps, where `levels` gave 309 ns and was locked for 44% of a night,
 /// so those stamps choose it themselves. It is not the default, because it was worse than `levels` behind unaware
-/// switches. Choose it for other software stamps. `none` gains nothing: choose it only to see what a filter is worth.
-/// See journal/kernel-stamps.md and journal/switch-kinds.md.
+/// switches, and on other hardware links it does nothing. Choose it only to compare the two. `none` gains nothing:
+/// choose it only to see what a filter is worth. See journal/kernel-stamps.md and journal/switch-kinds.md.
 enum class FilterKind : std::uint8_t {
   levels,  ///< a round trip repeats, as it does between hardware stamps, and a move to another level is followed
   lucky,   ///< most are late, by a little or a lot, so each is weighed by how near it comes to the shortest
