@@ -10,4 +10,4 @@
 
 **Test.** `tests/blackbox/test_second_night.py`, which also plants a wrong channel and a missing route.
 
-**Cost.** Two new records. Only the devices' copies are read. So the checker still does not know of a request that was pending as the last night ended, nor of an applied show that differs from tonight's file.
+**Cost.** Two new records. Only the devices' copies are read, [unless one is lost](bug-second-night-with-a-lost-disk.md). So the checker still does not know of a request that was pending as the last night ended, nor of an applied show that differs from tonight's file.

@@ -108,7 +108,9 @@ void read_requests(const Dossier& dossier, Hearing& hearing) {
 }
 
 void read_show_times(const Dossier& dossier, Hearing& hearing) {
-  if (std::ranges::none_of(hearing.requests.all(), [](const Request& it) { return it.head.ahead.has_value(); })) return;
+  if (std::ranges::none_of(hearing.requests.all(), [](const Request& it) { return it.head.ahead.has_value(); }) &&
+      std::ranges::all_of(hearing.kept_tables, [](const auto& it) { return it.second.armed.empty(); }))
+    return;
   for (NodeId node = 0; node < hearing.node_count(); ++node) {
     if (!hearing.is_device(node)) continue;
     for (evidence::FileReader& file : dossier.files_of(hearing.show.nodes[node], node)) {

@@ -59,6 +59,31 @@ Patchwork union_of(const Intent::Stages& stages, TrueTime from, TrueTime until) 
   return all;
 }
 
+bool is_free_of_faults(const Hearing& hearing) {
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    const NodeHistory& it = hearing.history.node(node);
+    const bool stays_on = it.lives.size() == 1 && end_of(it.lives.front()) >= hearing.history.end();
+    if (!stays_on || !it.frozen.empty() || !it.lost_disks.empty()) return false;
+  }
+  for (LinkId link = 0; link < hearing.show.links.size(); ++link) {
+    if (!hearing.history.link(link).empty()) return false;
+  }
+  return true;
+}
+
+/// When the first device's show time came to `time`, and when the last one's did.
+std::pair<TrueTime, TrueTime> when_devices_reach(const Hearing& hearing, ShowTime time) {
+  TrueTime first = TrueTime::never();
+  TrueTime last;
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    if (!hearing.is_device(node)) continue;
+    const TrueTime at = hearing.show_times.reached(node, time, {});
+    first = std::min(first, at);
+    last = std::max(last, at);
+  }
+  return {first, last};
+}
+
 }  // namespace
 
 Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_(receiver) {
@@ -75,30 +100,68 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   for (const Request* apply : hearing.requests.applies())
     changes_.emplace(apply, change_made_by(hearing, *apply, receiver));
   list_requests();
-  if (steps_.empty() && hearing.versions.empty()) return;
+  if (steps_.empty() && hearing.versions.empty() && !hearing.kept_tables.contains(receiver)) return;
   list_losses();
   doubt_unordered();
   mark_withdrawn();
   std::ranges::stable_sort(steps_, {}, &Step::may);
   let_cues_overtake();
   allow_either_order();
+  list_kept_cues();
   work_out_stages(std::move(table));
+  std::erase_if(steps_, [](const Step& step) { return step.kept_cue != nullptr; });
   fit_stages();
+}
+
+Patchwork Intent::in_original_forms(const Feeds& feeds) const {
+  Patchwork patch;
+  for (const Feed& feed : feeds) patch.put(hearing_.versions.original_of(feed));
+  return patch;
 }
 
 /// A run on the disks of an earlier one goes on from their patch and scenes.
 Intent::Table Intent::first_table() const {
   const auto kept = hearing_.kept_tables.find(receiver_);
-  if (kept == hearing_.kept_tables.end() || kept->second.patches.empty()) return {file_};
-  const auto patch_of = [&](const Feeds& feeds) {
-    Patchwork patch;
-    for (const Feed& feed : feeds) patch.put(hearing_.versions.original_of(feed));
-    return patch;
-  };
-  Table table{patch_of(kept->second.patches.front())};
-  for (const Feeds& armed : kept->second.patches) table.patch += patch_of(armed);
-  for (const auto& [scene, feeds] : kept->second.scenes) table.scenes[scene] = {patch_of(feeds)};
+  if (kept == hearing_.kept_tables.end()) return {file_};
+  Table table{in_original_forms(kept->second.live)};
+  for (const auto& [scene, feeds] : kept->second.scenes) table.scenes[scene] = {in_original_forms(feeds)};
   return table;
+}
+
+/// A change that an earlier run armed may switch only when show time comes to its sample. Nobody acknowledges it, so it
+/// is then in doubt like a pending request, unless nothing can have stood in its way.
+void Intent::list_kept_cues() {
+  const auto kept = hearing_.kept_tables.find(receiver_);
+  if (kept == hearing_.kept_tables.end()) return;
+  const bool is_clear =
+      !kept->second.from_store && is_free_of_faults(hearing_) &&
+      std::ranges::none_of(hearing_.requests.all(), [](const Request& it) { return it.head.deed == Deed::withdraw; });
+  Patchwork before = in_original_forms(kept->second.live);
+  for (const auto& [stamp, feeds] : kept->second.armed) {
+    const auto [first, last] = when_devices_reach(hearing_, media::time_of({stamp}));
+    if (first == TrueTime::never()) return;
+    const TrueTime may = std::max(first - kCueDoubt, TrueTime{});
+    const TrueTime over = last == TrueTime::never() ? last : last + kCueDoubt + kCatchingUp;
+    const Patchwork after = in_original_forms(feeds);
+    Patchwork& change = kept_cues_.emplace_back(Patchwork{after.feeds, after.silent - before.silent});
+    change.keep_only([&](const Feed& feed) { return !before.feeds.contains(feed); });
+    before = after;
+
+    // It keeps no order with the requests that are taken around its time.
+    std::set<TrueTime> turns{may};
+    bool is_certain = is_clear && over != TrueTime::never() &&
+                      std::ranges::none_of(change.feeds, [](const Feed& it) { return media::is_foreign(it.stream); });
+    for (const Step& other : steps_) {
+      if (other.kept_cue || other.may > over) continue;
+      is_certain = false;
+      turns.insert(std::max(may, other.may));
+    }
+    for (const TrueTime turn : turns) {
+      Step step{.may = turn, .kept_cue = &change};
+      if (is_certain) step = {.may = turn, .must = over, .after = after, .kept_cue = &change};
+      steps_.insert(std::ranges::upper_bound(steps_, turn, {}, &Step::may), std::move(step));
+    }
+  }
 }
 
 // Without a controller it joins its streams only when it has show time, and has waited for one in vain.
@@ -191,6 +254,10 @@ Spans Intent::catching_up(const std::vector<TrueTime>& losses) const {
 
 void Intent::list_losses() {
   std::vector<TrueTime> losses = hearing_.history.node(receiver_).lost_disks;
+  const auto kept = hearing_.kept_tables.find(receiver_);
+  const std::vector<Span>& lives = hearing_.history.node(receiver_).lives;
+  if (kept != hearing_.kept_tables.end() && kept->second.from_store && !lives.empty())
+    losses.push_back(start_of(lives.front()));
   behind_ = catching_up(losses);
   for (const Span span : behind_) hearing_.joins_of_all[receiver_].push_back({span});
 
@@ -402,6 +469,10 @@ Patchwork Intent::fitted(const Patchwork& patch, Span time) const {
 }
 
 void Intent::take(Step& step, Table& table, TrueTime now) {
+  if (step.kept_cue) {
+    now < step.must ? table.patch += * step.kept_cue : table.patch = step.after;
+    return;
+  }
   if (!step.request) {
     table += ever_;
     // With no table left, the routes are those of whichever version of the show survives.

@@ -1,6 +1,7 @@
 // What one receiver was asked to play at each moment, worked out from the show file, the requests and the lost disks.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -26,7 +27,8 @@ class Intent {
     Patchwork after;
     bool judged = false;
 
-    const FirstFile* file = nullptr;  ///< of a lost table: the controller's file may have taken its place
+    const FirstFile* file = nullptr;      ///< of a lost table: the controller's file may have taken its place
+    const Patchwork* kept_cue = nullptr;  ///< or it was armed in an earlier run. Such a step is never among steps()
   };
   using Stages = std::map<TrueTime, Patchwork>;
 
@@ -70,7 +72,9 @@ class Intent {
     Table& operator+=(const Table& other);
   };
 
+  Patchwork in_original_forms(const Feeds& feeds) const;
   Table first_table() const;
+  void list_kept_cues();
   void list_requests();
   TrueTime earliest_turn(const Request& armed) const;
   void list_losses();
@@ -102,7 +106,8 @@ class Intent {
   Spans store_behind_;
   std::map<const Request*, ShowChange> changes_;  ///< of each apply
   std::vector<Step> steps_;
-  Stages asked_;  ///< like every Table, it names streams by their original forms
+  std::deque<Patchwork> kept_cues_;  ///< what each allows
+  Stages asked_;                     ///< like every Table, it names streams by their original forms
   Stages stages_;
   std::optional<Patchwork> withdrawn_;             ///< what an old disk may still be armed for
   std::map<const Request*, TrueTime> saves_from_;  ///< saves that may have met the patch as it was that early

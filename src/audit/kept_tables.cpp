@@ -2,16 +2,33 @@
 
 namespace corvane::audit {
 
+/// Sums of times must not overflow, whatever a damaged record says.
+constexpr std::int64_t kLatestStamp = std::int64_t{1} << 47;
+
 void read_kept_tables(evidence::FileReader& file, std::map<NodeId, KeptTable>& into, Report& report) {
   const show::Show& hardware = report.manifest.show;
   const auto reject = [&] { report.evidence.add({{}, "a kept table", "names something that there cannot be"}); };
   Feeds* feeds = nullptr;
+  KeptTable needless;
+  bool is_needless = false;
   while (const auto record = file.next_before(TrueTime{1})) {
     if (const auto* head = std::get_if<evidence::KeptTable>(&record->fact)) {
       if (head->receiver >= hardware.nodes.size()) return reject();
-      KeptTable& table = into[head->receiver];
-      if (head->scene == 0 && !head->armed) table = {};
-      feeds = head->scene == 0 ? &table.patches.emplace_back() : &table.scenes[head->scene];
+      if (head->scene == 0 && !head->stamp) {
+        // The controller's machine does not see the disks of other machines.
+        const bool has_disk = into.contains(head->receiver) && !into.at(head->receiver).from_store;
+        is_needless = head->from_store && has_disk;
+      }
+      KeptTable& table = is_needless ? needless : into[head->receiver];
+      if (head->scene != 0) {
+        feeds = &table.scenes[head->scene];
+      } else if (head->stamp) {
+        if (*head->stamp < 0 || *head->stamp > kLatestStamp) return reject();
+        feeds = &table.armed[*head->stamp];
+      } else {
+        table = {.from_store = head->from_store};
+        feeds = &table.live;
+      }
     } else if (const auto* route = std::get_if<evidence::KeptRoute>(&record->fact)) {
       if (!feeds || (route->stream >= hardware.streams.size() && !media::is_foreign(route->stream))) return reject();
       feeds->insert(Feed::of(*route, route->stream));

@@ -10,7 +10,9 @@
 namespace corvane::audit {
 
 struct KeptTable {
-  std::vector<Feeds> patches;  ///< the live one, and what each of its armed changes makes of it
+  Feeds live;
+  std::map<std::int64_t, Feeds> armed;  ///< what it comes to at the stamp of each armed change
+  bool from_store = false;              ///< the device begins without it
   std::map<evidence::NameKey, Feeds> scenes;
 };
 

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "store/sqlite.hpp"
+
 namespace corvane::cli {
 namespace {
 
@@ -20,6 +22,9 @@ Result<std::unique_ptr<ControlRoom>> ControlRoom::open(const PlantArguments& arg
   return room->claim_disks(arguments, options)
       .and_then([&] { return room->seat_controllers(arguments.office, show, options.disks, settings); })
       .map([&] {
+        // A store that is named by a URL is no file, and adds nothing.
+        if (!settings.controllers.empty())
+          options.kept_store = [file = settings.controllers.begin()->second.store] { return store::peek(file); };
         settings.intercom = &room->intercom_.emplace(settings, arguments.office);
         return std::move(room);
       });

@@ -77,7 +77,7 @@ inline auto form(ShowForm& r)            { return Form("show-form", r.stream, r.
 inline auto form(ShowRoute& r)           { return Form("show-route", r.show, r.receiver, r.output, r.channels, r.stream,
                                                        r.first_channel, r.delay_samples); }
 inline auto form(BootsWith& r)           { return Form("boots-with", r.node, r.kind, r.key); }
-inline auto form(KeptTable& r)           { return Form("kept-table", r.receiver, r.scene, r.armed); }
+inline auto form(KeptTable& r)           { return Form("kept-table", r.receiver, r.scene, r.stamp, r.from_store); }
 inline auto form(KeptRoute& r)           { return Form("kept-route", r.output, r.channels, r.stream, r.first_channel,
                                                        r.delay_samples); }
 inline auto form(KeysRetired&)           { return Form("keys-retired"); }

@@ -359,8 +359,9 @@ struct BootsWith {
 /// A device's disk had a table from an earlier run when this one began. Its KeptRoute records follow.
 struct KeptTable {
   NodeId receiver = 0;
-  NameKey scene = 0;   ///< or its part of this saved scene
-  bool armed = false;  ///< or what it comes to once another of its armed changes has switched
+  NameKey scene = 0;                    ///< or its part of this saved scene
+  std::optional<std::int64_t> stamp{};  ///< or what it comes to once the change that is armed for then has switched
+  bool from_store = false;              ///< the disk had none, and this is the controller's copy
 };
 
 struct KeptRoute {

@@ -42,6 +42,12 @@ std::optional<Table> Agent::stored_table(const Contents& disk, const std::string
   return found == disk.end() ? std::nullopt : from_stored<Table>(found->second);
 }
 
+std::vector<RequestKey> Agent::stored_fired_cues(const Contents& disk, const std::string& prefix) {
+  const auto found = disk.find(prefix + kFiredKey);
+  if (found == disk.end()) return {};
+  return from_stored<FiredCues>(found->second).value_or(FiredCues{}).requests;
+}
+
 void Agent::reconfigure(const AgentSettings& settings) {
   controllers_ = settings.controllers;
   // Once it is confirmed, every table comes from the controller.

@@ -60,6 +60,7 @@ class Agent {
 
   /// From the contents of a whole disk, on which an agent's keys have that prefix.
   static std::optional<Table> stored_table(const Contents& disk, const std::string& prefix);
+  static std::vector<RequestKey> stored_fired_cues(const Contents& disk, const std::string& prefix);
 
  private:
   enum class Disk : std::uint8_t { opening, broken, open };

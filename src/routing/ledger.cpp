@@ -34,7 +34,7 @@ constexpr char kOvertaken[] = "a later change overtook it";
 constexpr char kRemoved[] = "it has been removed from the show";
 constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
-std::string store_key(const Plant::Device& device) { return fmt::format("{}{:08x}", Ledger::kPrefix, device.uid); }
+std::string store_key(Uid device) { return fmt::format("{}{:08x}", Ledger::kPrefix, device); }
 
 /// Withdrawals name no stream and can safely be repeated, so they survive any change of the store or the show.
 bool is_withdrawal(const Operation& operation) { return std::holds_alternative<Withdrawal>(operation.deed); }
@@ -349,11 +349,18 @@ void Ledger::abandon(const std::string& reason, bool asks_device) {
 }
 
 std::size_t Ledger::load(const Contents& store) {
-  const auto record = store.find(store_key(device_));
+  const auto record = store.find(store_key(device_.uid));
   const std::size_t damaged_pages = archive_.load(store);
   const bool is_damaged = record != store.end() && !load(record->second);
   record_.may_be_old |= is_damaged;
   return damaged_pages + is_damaged;
+}
+
+std::optional<Table> Ledger::stored_table(const Contents& store, Uid device) {
+  const auto found = store.find(store_key(device));
+  std::optional<Record> record = found == store.end() ? std::nullopt : from_stored<Record>(found->second);
+  if (!record || record->table.version == 0) return std::nullopt;
+  return std::move(record->table);
 }
 
 bool Ledger::load(Bytes stored) {
@@ -983,7 +990,7 @@ void Ledger::begin_save(Transaction& transaction, std::uint64_t leader_life) {
     if (!record_.awaited.empty() && !in_table.contains(stream) && plant_.knows(stream))
       record_.taken.push_back(plant_.stream(stream).source);
   }
-  transaction[store_key(device_)] = to_stored(record_);
+  transaction[store_key(device_.uid)] = to_stored(record_);
   archive_.begin_save(transaction);
   if (set_aside_) transaction[fmt::format("set-aside/{:08x}", device_.uid)] = to_stored(*set_aside_);
 }

@@ -72,6 +72,9 @@ class Ledger {
 
   Ledger(const Plant& plant, const Plant::Device& device);
 
+  /// Empty if the store has no version of that device's table but its show file's.
+  static std::optional<Table> stored_table(const Contents& store, Uid device);
+
   /// Returns how many of its records were damaged. Each counts as missing.
   std::size_t load(const Contents& store);
 

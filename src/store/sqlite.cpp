@@ -180,6 +180,19 @@ std::unique_ptr<Store> open_sqlite(const fs::path& file) {
   return std::make_unique<Store>(std::make_unique<SqliteKeeper>(file));
 }
 
+Contents peek(const fs::path& file) {
+  std::error_code error;
+  std::string folder = fs::temp_directory_path(error) / "corvane-store-XXXXXX";
+  if (!fs::is_regular_file(file, error) || !mkdtemp(folder.data())) return {};
+  const fs::path copy = fs::path(folder) / "store.db";
+  fs::copy_file(file, copy, error);
+  fs::copy_file(journal_of(file), journal_of(copy), error);
+  Contents contents;
+  if (Database database; database.open(copy) == SQLITE_OK) database.read(contents);
+  fs::remove_all(folder, error);
+  return contents;
+}
+
 void suffer(const fs::path& file, worlds::DiskFate fate) {
   std::error_code absent;
   if (fate.state == show::DiskState::empty) {

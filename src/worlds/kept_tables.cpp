@@ -2,33 +2,48 @@
 
 #include <fstream>
 #include <iterator>
+#include <set>
 
 #include "evidence/stream_numbers.hpp"
 #include "nodes/managed_host.hpp"
 #include "platform/disk_log.hpp"
 #include "routing/agent.hpp"
+#include "routing/ledger.hpp"
+#include "routing/show_server.hpp"
+#include "routing/stored.hpp"
 #include "worlds/show_records.hpp"
 
 namespace corvane::worlds {
 namespace {
 
-std::optional<routing::Table> table_on(const std::filesystem::path& disk, Uid show, Uid node) {
+Contents contents_of(const std::filesystem::path& disk) {
   std::error_code unreadable;
-  if (!std::filesystem::is_regular_file(disk, unreadable)) return std::nullopt;
+  if (!std::filesystem::is_regular_file(disk, unreadable)) return {};
   std::ifstream file(disk, std::ios::binary);
   const Blob log{std::istreambuf_iterator<char>(file), {}};
-  return routing::Agent::stored_table(platform::replay_log(log).contents,
-                                      nodes::ManagedHost::routes_prefix(show, node));
+  return platform::replay_log(log).contents;
+}
+
+std::optional<routing::Table> table_in_store(const Contents& store, Uid show, Uid node) {
+  const auto found = store.find(routing::ShowServer::kStoreKey);
+  if (found == store.end()) return std::nullopt;
+  const auto stored = routing::from_stored<routing::StoredShow>(found->second);
+  return stored && stored->uid == show ? routing::Ledger::stored_table(store, node) : std::nullopt;
 }
 
 }  // namespace
 
-void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, evidence::Sink& evidence) {
+void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
+                       evidence::Sink& evidence) {
   const evidence::StreamNumbers numbers(hardware);
   for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
     const show::Node& node = hardware.nodes[id];
     if (node.role != show::Role::device) continue;
-    const std::optional<routing::Table> table = table_on(disks / (node.name + ".disk"), hardware.uid, node.uid);
+    const Contents disk = contents_of(disks / (node.name + ".disk"));
+    const std::string prefix = nodes::ManagedHost::routes_prefix(hardware.uid, node.uid);
+    std::optional<routing::Table> table = routing::Agent::stored_table(disk, prefix);
+    const bool from_store = !table;
+    if (from_store) table = table_in_store(store, hardware.uid, node.uid);
     if (!table) continue;
     const auto write = [&](const evidence::KeptTable& head, const routing::Feeds& feeds) {
       evidence.write({{}, head});
@@ -39,15 +54,21 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
                                             route.delay_samples}});
       }
     };
-    // A change for the earliest safe sample switched long ago. One for a given time may have.
-    routing::Feeds switched = table->feeds;
+    // A change for the earliest safe sample switched long ago. The disk remembers those for a given time that did.
+    const std::vector<routing::RequestKey> fired = routing::Agent::stored_fired_cues(disk, prefix);
+    routing::Feeds live = table->feeds;
+    media::SampleTime switched;
+    std::set<media::SampleTime> armed;
     for (const routing::Cue& cue : table->cues) {
-      if (!cue.scheduled) switched = table->feeds_at(cue.at);
+      if (!cue.scheduled || std::ranges::count(fired, cue.request) > 0) {
+        live = table->feeds_at(switched = cue.at);
+      } else {
+        armed.insert(cue.at);
+      }
     }
-    write({id}, switched);
-    for (const routing::Cue& cue : table->cues) {
-      if (cue.scheduled) write({.receiver = id, .armed = true}, table->feeds_at(cue.at));
-    }
+    write({.receiver = id, .from_store = from_store}, live);
+    for (const media::SampleTime at : armed)
+      write({.receiver = id, .stamp = at.n}, table->feeds_at(std::max(at, switched)));
     for (const routing::Share& share : table->shares) write({id, key_of(share.scene)}, share.feeds);
   }
 }

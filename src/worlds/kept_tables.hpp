@@ -3,12 +3,14 @@
 
 #include <filesystem>
 
+#include "base/key_value.hpp"
 #include "evidence/records.hpp"
 #include "show/show.hpp"
 
 namespace corvane::worlds {
 
-/// A disk that is missing, damaged or of another show adds nothing.
-void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, evidence::Sink& evidence);
+/// For a disk that is missing, damaged or of another show, it takes the table that the controller's `store` has.
+void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
+                       evidence::Sink& evidence);
 
 }  // namespace corvane::worlds

@@ -23,7 +23,7 @@ Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const s
                                          scenario.duration > kLongestPlainRun);
   if (!writer) return tl::unexpected(writer.error());
   recorder->writer_ = std::move(*writer);
-  if (!options.disks.empty()) write_kept_tables(show, options.disks, recorder->conductor());
+  if (!options.disks.empty()) write_kept_tables(show, options.disks, options.kept_store(), recorder->conductor());
 
   for (const NodeId device : options.listen) {
     if (recorder->listened_.contains(device)) continue;

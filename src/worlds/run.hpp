@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/key_value.hpp"
 #include "evidence/manifest.hpp"
 #include "physics/chassis.hpp"
 #include "show/scenario.hpp"
@@ -45,6 +46,9 @@ struct RunOptions {
 
   /// Until then, the sim's crew sends some requests again, seconds after their last words.
   Duration late_copies_until{};
+
+  /// Reads what the controller's store has from an earlier run, for the evidence.
+  std::function<Contents()> kept_store = [] { return Contents{}; };
 };
 
 /// What a run cost. The verdict comes from the evidence.

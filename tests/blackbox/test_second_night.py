@@ -49,3 +49,55 @@ def test_a_device_that_does_not_play_what_its_disk_held_breaks_play(saturday, tm
     plant(evidence := Forgery(saturday, tmp_path))
     run = evidence.check()
     assert "play" in run.report["violations"] and said in run.stdout, run.stdout
+
+
+def test_a_device_that_has_lost_its_disk_is_held_to_the_stores_table(tmp_path):
+    night(tmp_path, "friday", "route add vocal wedge-2", "route remove array:1")
+    for name in "wedge-2", "array":
+        (tmp_path / "disks" / f"{name}.disk").unlink()
+    saturday = night(tmp_path, "saturday")
+    assert saturday.code == 0, saturday.stdout
+    lose_a_route(evidence := Forgery(saturday, tmp_path))
+    assert "output 8" in evidence.check().stdout
+
+
+@pytest.fixture(scope="module")
+def armed_night(tmp_path_factory):
+    """The night before has armed the removal of the array's route, for an hour later."""
+    folder = tmp_path_factory.mktemp("armed")
+    with running("up", show_file(folder), "--key", key_file(folder), "--disks", folder / "disks") as plant:
+        eventually(lambda: plant.status()["running_s"] > 5)
+        plant.ask("route", "remove", "array", "--at", "+3600s", "--wait", 0.2)
+        eventually(lambda: "array" in plant.ask("armed", "list").stdout)
+        done = plant.status()["running_s"]
+        eventually(lambda: plant.status()["running_s"] > done + 1)
+        plant.interrupt()
+    return night(folder, "saturday")
+
+
+def test_a_route_is_owed_until_its_kept_removal_falls_due(armed_night, tmp_path):
+    assert armed_night.code == 0, armed_night.stdout
+    evidence = Forgery(armed_night, tmp_path)
+    evidence.remove("array", [it for it in evidence.records("array") if it[1] in ("started", "stopped", "played", "gap", "stats", "arriving")])
+    run = evidence.check()
+    assert "play" in run.report["violations"] and "array output 1" in run.stdout, run.stdout
+
+
+def bring_the_cue_forward(evidence):
+    cue = next(it for it in evidence.find("conductor", "kept-table") if it[4] != "-")
+    cue[4] = evidence.find("array", "played")[0][9]
+
+
+def test_a_kept_removal_that_never_switches_breaks_play(armed_night, tmp_path):
+    bring_the_cue_forward(evidence := Forgery(armed_night, tmp_path))
+    run = evidence.check()
+    assert "play" in run.report["violations"] and "nobody asked for" in run.stdout, run.stdout
+
+
+@pytest.mark.xfail(reason="an open bug: see journal/bug-second-night-with-a-lost-disk.md", strict=True)
+def test_a_device_whose_disk_is_older_than_the_store_breaks_no_promise(tmp_path):
+    night(tmp_path, "thursday", "route add drums:1 wedge-2")
+    old = (disk := tmp_path / "disks" / "wedge-2.disk").read_bytes()
+    night(tmp_path, "friday", "route swap vocal wedge-2:1")
+    disk.write_bytes(old)
+    assert night(tmp_path, "saturday").code == 0

@@ -228,6 +228,17 @@ def test_a_box_that_gives_up_its_place_unasked_is_still_held_to_it(copy):
 
 
 @shares_a_night
+def test_a_restart_does_not_excuse_a_box_that_gives_up_its_place_unasked(copy):
+    records = read_records(file := copy / "amp-1" / f"{2:08}.txt.gz")
+    at = next(at for at, each in enumerate(records) if each[1] == "played")
+    time, last = records[at][0], records[at][9]
+    records[at:] = [each for each in records[at:] if each[1] not in ("played", "gap", "stopped")]
+    records[at:at] = [[time, "stopped", 2, last], [time, "place", 0, 0]]
+    write_records(file, records)
+    assert "output 3 plays nothing" in check(copy).stdout
+
+
+@shares_a_night
 def test_a_step_that_an_operator_ordered_breaks_nothing(copy):
     file = copy / "gm-backup" / "00000001.txt.gz"
     step_the_clock(records := read_records(file), ("obeyed", "set-clock"))

@@ -71,20 +71,25 @@ class RouteJudge {
     });
   }
 
-  /// A replacement is a new version of the show. A controller's first is not.
-  bool may_have_new_show(TrueTime from, TrueTime until) const {
-    const std::vector<Answer>& shows = answers_.at(0);
-    return !knows_requests(std::max(from, until - kDating), until) ||
-           std::any_of(shows.begin() + !shows.empty(), shows.end(),
-                       [&](const Answer& it) { return it.at > from - kDating && it.at < until + kDating; });
+  /// A replacement or a removal is a new version of the show. One from before a box had a table is no reason to drop
+  /// it.
+  bool may_have_lost_its_place(const SettledState& state, const Acknowledged& table, const Account& device) const {
+    TrueTime from = table.at;
+    for (const SettledState& other : device.states) {
+      if (other.table.version != table.version) continue;
+      const bool is_another_box = other.life != state.life && intersects(other.when, state.when);
+      if (is_another_box && !other.has_left) return true;
+      from = std::min(from, start_of(other.when));
+    }
+    const TrueTime until = start_of(state.when);
+    return !knows_requests(from, until) || std::ranges::any_of(answers_.at(0), [&](const Answer& show) {
+      return show.at > from - kDating && show.at < until + kDating;
+    });
   }
 
   /// A box that has been replaced answers for none of its spare's tables. One that gives up its place unasked does.
   bool is_of_a_replaced_box(const SettledState& state, const Acknowledged& table, const Account& device) const {
-    if (state.has_left) {
-      return state.table.version != table.version || state.booted > table.at ||
-             may_have_new_show(state.booted, start_of(state.when));
-    }
+    if (state.has_left) return state.table.version != table.version || may_have_lost_its_place(state, table, device);
     // It may be cut off, and not know. Then another box has had the table while this one ran.
     const auto is_spares = [&](const SettledState& other) {
       return other.table.version >= table.version && other.life != state.life && intersects(other.when, state.when);
