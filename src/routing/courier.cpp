@@ -265,7 +265,8 @@ void Courier::open(const Header& header, Bytes encoded, Delivery& delivery) {
 }
 
 /// A recorded update changes nothing. Generations rise, but for one that takes the place of a full box's oldest. That
-/// must be signed with the generation that it replaces, which is then gone.
+/// must be signed with the generation that it replaces, which is then gone. A box with room takes an older one only
+/// while it has dropped none.
 void Courier::apply(const KeyUpdate& update, Generation signed_with, const Key& key) {
   Keyring ring = outlet_.keys().ring();
   if (ring.box.empty()) return;
@@ -278,6 +279,9 @@ void Courier::apply(const KeyUpdate& update, Generation signed_with, const Key& 
     } else if (number < ring.oldest().number && signed_with == ring.oldest().number &&
                ring.generations.size() == Keyring::kMostInABox) {
       ring.generations.front() = *offered;
+    } else if (number < ring.oldest().number && ring.generations.size() < Keyring::kMostInABox &&
+               !outlet_.keys().may_have_dropped()) {
+      ring.generations.insert(ring.generations.begin(), *offered);
     }
   }
   while (ring.generations.size() > 1 && ring.oldest().number < update.oldest)

@@ -63,8 +63,7 @@ KeyServer::Standing KeyServer::hear(Leg leg, const Courier::Delivery& delivery, 
 /// A new key file has only the newest generations, and a box that is away may have none of those. A controller that has
 /// restarted does not know which were retired, so it gives out only one that most boxes still hold.
 bool KeyServer::should_be_given_oldest(const Peer& peer) const {
-  const KeyState& keys = peer.reported;
-  if (keys.oldest <= oldest_accepted_ || keys.newest < keys.oldest + Keyring::kMostInABox - 1) return false;
+  if (peer.reported.oldest <= oldest_accepted_) return false;
   int margin = 0;
   for (const auto& [node, each] : peers_) {
     if (each.member.is_controller() || !is_waited_for(each)) continue;

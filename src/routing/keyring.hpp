@@ -79,8 +79,12 @@ class KeyStore {
   /// Changes whenever ring() does.
   std::uint32_t revision() const { return revision_; }
 
+  /// Whether it may have dropped a generation since it had only its key file.
+  bool may_have_dropped() const { return may_have_dropped_; }
+
   /// Takes effect at once, and never waits for a disk.
   virtual void replace(Keyring ring) {
+    may_have_dropped_ |= ring.oldest().number > ring_.oldest().number;
     ring_ = std::move(ring);
     ++revision_;
   }
@@ -91,8 +95,16 @@ class KeyStore {
   /// Reads a controller's key file again. Returns what is wrong with the file, for people, or an empty string.
   virtual std::string reload() { return {}; }
 
+ protected:
+  /// Takes up what an earlier life saved.
+  void restore(Keyring saved) {
+    KeyStore::replace(std::move(saved));
+    may_have_dropped_ = true;
+  }
+
  private:
   Keyring ring_;
+  bool may_have_dropped_ = false;
   std::uint32_t revision_ = 1;
 };
 

@@ -104,7 +104,7 @@ class SavedKeys final : public routing::KeyStore {
     if (count > 0 && count <= Keyring::kMostInABox) {
       saved->box = given.box;
       saved->plant_id = given.plant_id;
-      KeyStore::replace(std::move(*saved));
+      restore(std::move(*saved));
     }
     saved_ = revision();
   }

@@ -50,6 +50,11 @@ class KeyChange : public testing::Test {
       if (show.nodes[node].role == show::Role::controller) show_keys = &platform.keys;
       if (show.nodes[node].name == gets_new_file && held.contains(gets_new_file))
         platform.keys.replace(show_keys->ring().for_box(std::exchange(gets_new_file, "")));
+      if (show.nodes[node].name == gets_newest_only && held.contains(gets_newest_only)) {
+        routing::Keyring file = show_keys->ring().for_box(std::exchange(gets_newest_only, ""));
+        file.generations = {file.newest()};
+        platform.keys = routing::KeyStore(file);
+      }
       auto real = worlds::assemble_node(show, node, platform, rest...);
       if (show.nodes[node].role == show::Role::controller) return real;
       return decltype(real)(new Observer(std::move(real), platform.keys, held[show.nodes[node].name]));
@@ -73,7 +78,8 @@ class KeyChange : public testing::Test {
 
   timing::LockState last_state_of(const char* name) { return run->facts<timing::ClockStatus>(name).back().state; }
 
-  std::string gets_new_file;  ///< when it first restarts
+  std::string gets_new_file;     ///< when it first restarts
+  std::string gets_newest_only;  ///< the same, as `key box` writes it, and with an empty disk
   const routing::KeyStore* show_keys = nullptr;
   std::map<std::string, Generations> held;
   std::optional<Rehearsal> run;
@@ -123,6 +129,15 @@ TEST_F(KeyChange, ABoxWithALaterKeyFileCanBeAwayTooAndLocksWithNoController) {
              { at = "14s", every = "1s", times = 2, do = "change-keys" }, { at = "17s", do = "power-off", node = "controller-*" }])");
   EXPECT_EQ(held["amp-5"], (Generations{1, 3, 4}));
   EXPECT_EQ(last_state_of("amp-5"), timing::LockState::locked);
+}
+
+TEST_F(KeyChange, ABoxWithOnlyTheNewestKeyIsGivenTheOneThatAnAbsentBoxHas) {
+  gets_newest_only = "gm-2";
+  rehearse(R"(
+    duration = "14s"
+    event = [{ at = "3s", do = "power-off", node = "amp-6" }, { at = "4s", do = "change-keys" },
+             { at = "7s", do = "power-off", node = "gm-2", for = "1s" }])");
+  EXPECT_EQ(held["gm-2"], (Generations{1, 2}));
 }
 
 TEST_F(KeyChange, ABoxThatLosesItsDiskIsGivenTheKeysThatAnAbsentOneHas) {

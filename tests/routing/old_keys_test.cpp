@@ -1,6 +1,7 @@
 // What a controller gives to, and believes of, a box whose key is old.
 #include <gmock/gmock.h>
 
+#include "routing/codec.hpp"
 #include "routing/model.hpp"
 #include "routing/stored.hpp"
 
@@ -172,6 +173,23 @@ TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheControllerStartsAgainWhileANodeIsOff)
   Controller with_other_keys(settings(), 3, host, [this] { return now; });
   with_other_keys.on_opened(store);
   EXPECT_EQ(with_other_keys.keys().oldest_accepted, 1);
+}
+
+TEST_F(OldKeys, ARecordedUpdateGivesARetiredKeyBackToNoBox) {
+  const Keyring both = show_keys({"secret", "another"}).for_box("gm");
+  Keyring file = both;
+  file.generations = {both.newest()};
+  Host box(file), sender(both);
+  const auto hear = [&](const KeyUpdate& update) {
+    Courier(kController, sender).send(kMember, update);
+    Courier(kMember, box).receive(sender.sent.back().second);
+  };
+  const KeyUpdate gift{encrypt(encode(both.oldest()), both.newest().secret)};
+  hear(gift);
+  EXPECT_EQ(box.key_store.ring(), both);
+  hear({.oldest = 2});
+  hear(gift);
+  EXPECT_EQ(box.key_store.ring(), file);
 }
 
 TEST_F(OldKeys, AVersionThatWouldWrapIsNotBelieved) {
