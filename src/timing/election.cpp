@@ -179,7 +179,9 @@ bool Election::takeover_is_ordered(LocalTime now) const {
 
 bool Election::should_succeed(LocalTime now) const {
   if (settings_.role != ClockRole::candidate || !estimate_ || only_guesses()) return false;
-  const bool adopted = has_adopted(*estimate_);
+  // With software stamps no wait would bring it nearer, and there is no lock to lose.
+  const bool is_coarse = source_ && source_->neighbour->link().has_coarse_stamps();
+  const bool adopted = has_adopted(*estimate_) || (is_coarse && !has_a_guess());
   // Handovers in quick succession would pile up what each inherits, and keep the plant out of lock. Devices also stay
   // pledged to the leader for a while, and cannot say locked under another. Under a large error there is no lock to
   // lose.

@@ -1,8 +1,11 @@
 // One show time outlives every grandmaster: founding, takeover, return and handover.
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "plant/timing/witness.hpp"
 #include "timing/limits.hpp"
+#include "worlds/assemble.hpp"
 
 namespace corvane::test {
 namespace {
@@ -107,6 +110,42 @@ TEST(Takeover, CanBeOrderedByTheOperator) {
   EXPECT_EQ(status_at(run, "gm-main", 15s + timing::kInterval + 5ms).grandmaster, identity(run, "gm-backup"));
   EXPECT_LT(bump(run, "near-2", 15s, 18s), 100ns);
   EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 5s, 20s));
+}
+
+/// Says of its stamps what a native node says of the kernel's.
+class CoarseClock final : public platform::Clock {
+ public:
+  explicit CoarseClock(platform::Clock& real) : real_(real) {}
+  LocalTime now() const override { return real_.now(); }
+  ShowTime calendar() const override { return real_.calendar(); }
+  timing::StampQuality stamp_quality(PortId) const override { return {.noise = 10us, .far_from_wire = true}; }
+  void steer(const Timeline& timeline) override { real_.steer(timeline); }
+  void steer_samples(const std::optional<Timeline>& count, Duration renumbering) override {
+    real_.steer_samples(count, renumbering);
+  }
+
+ private:
+  platform::Clock& real_;
+};
+
+TEST(Takeover, CanBeOrderedWithSoftwareStamps) {
+  std::list<CoarseClock> clocks;
+  std::list<platform::Platform> platforms;
+  worlds::RunOptions options{.threads = 1};
+  options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, auto&&... rest) {
+    platforms.push_back({clocks.emplace_back(real.clock), real.converters, real.reporter, real.disk, real.keys,
+                         real.entropy, real.panel, real.link_disk, real.serial});
+    return worlds::assemble_node(show, node, platforms.back(), rest...);
+  };
+  const Rehearsal run(load_show(kTwoRooms), R"(
+    duration = "24s"
+    event = [{ at = "15s", do = "take-over", node = "gm-backup" }, { at = "20s", do = "take-over", node = "gm-main" }])",
+                      options);
+  EXPECT_THAT(leaders(run, "near-2", 10s, 15s), ElementsAre(identity(run, "gm-main")));
+  EXPECT_THAT(leaders(run, "near-2", 17s, 20s), ElementsAre(identity(run, "gm-backup")));
+  EXPECT_THAT(leaders(run, "near-2", 22s, 24s), ElementsAre(identity(run, "gm-main")));
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+  EXPECT_THAT(run.facts<media::Gap>("near-2"), testing::IsEmpty());
 }
 
 TEST(Takeover, OrderedInHeatCostsNoLock) {
