@@ -309,3 +309,16 @@ def test_an_export_to_a_full_disk_is_an_error_and_no_crash(tmp_path):
         command = [CORVANE, "route", "export", "--plant", str(plant.launcher.pid), "--wait", "300"]
         done = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
         assert done.returncode == 2 and "cannot write" in done.stderr
+
+
+def test_a_looser_latency_by_option_is_only_the_rehearsals(tmp_path):
+    show = as_file('latency = "6ms"\n' + show_file(tmp_path).read_text(), tmp_path / "gig.toml")
+    with running("up", show, "--disks", tmp_path / "disks", rig=("--latency-ms", "100")) as plant:
+        exported = eventually(lambda: plant.ask("route", "export", "--unconfirmed", "--wait", 300).stdout)
+        assert '\nlatency = "6ms"\nrehearsal_latency = "100ms"\n' in exported
+        eventually(lambda: plant.ask("route", "add", "keys", "wedge-1", "--id", "once", "--wait", 300).returncode == 0)
+        plant.interrupt()
+    with running("up", show, "--disks", tmp_path / "disks", rig=("--lockstep",)) as plant:
+        eventually(apis_of(plant)["control"].is_settled)
+        edited = as_file(show.read_text().replace('"6ms"', '"8ms"'), tmp_path / "edited.toml")
+        assert "latency from 6ms to 8ms" in plant.ask("show", "diff", edited, "--wait", 300).stdout

@@ -138,7 +138,9 @@ Show read_show(Table& top, const LoadOptions& options) {
   read_settings(top, draft.show);
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
   draft.show.is_wall_clock_rehearsal = options.wall_clock_rehearsal;
-  if (options.wall_clock_rehearsal && draft.show.rehearsal_latency && !options.latency)
+  const bool is_loosened = options.wall_clock_rehearsal && options.latency > draft.show.latency;
+  if (is_loosened) draft.show.rehearsal_latency = options.latency;
+  if (is_loosened || (options.wall_clock_rehearsal && draft.show.rehearsal_latency && !options.latency))
     draft.show.written_latency = std::exchange(draft.show.latency, *draft.show.rehearsal_latency);
   draft.show.latency = options.latency.value_or(draft.show.latency);
   Voters voters = Voters::few;
