@@ -66,9 +66,9 @@ std::optional<NodeSettings> ShowClient::stored_settings(const ShowClientSettings
   return std::nullopt;
 }
 
-std::optional<std::string> ShowClient::stored_box(Uid node, const Contents& disk, const std::string& prefix) {
+std::optional<std::pair<Uid, std::string>> ShowClient::stored_box(const Contents& disk, const std::string& prefix) {
   const std::optional<Record> record = read<Record>(disk, prefix + kSettingsKey);
-  return record && record->settings.uid == node ? std::optional(record->box) : std::nullopt;
+  return record ? std::optional(std::pair(record->settings.uid, record->box)) : std::nullopt;
 }
 
 void ShowClient::on_opened(const Contents& contents) {

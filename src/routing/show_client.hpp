@@ -27,8 +27,8 @@ class ShowClient {
   static std::optional<NodeSettings> stored_settings(const ShowClientSettings& given, const Contents& disk,
                                                      const std::string& prefix = {});
 
-  /// The name of the box that wrote such a disk, if it had the place of `node`.
-  static std::optional<std::string> stored_box(Uid node, const Contents& disk, const std::string& prefix);
+  /// The place and the name of the box that wrote such a disk.
+  static std::optional<std::pair<Uid, std::string>> stored_box(const Contents& disk, const std::string& prefix);
 
   /// It is addressed by its box's name, since it may have no uid yet.
   Holder address() const { return holder_of(report().box); }

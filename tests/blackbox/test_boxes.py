@@ -123,3 +123,21 @@ def test_a_spare_is_still_in_its_place_tomorrow_by_the_same_disks_or_by_an_expor
             eventually(api.is_settled)
             assert playing(plant, "wedge-1") == {("wedge-1", 1, "keys")}
             assert api.send("POST", "/orders", {"order": "accept-cable", "node": "wedge-1"}).status == 200
+
+
+def test_a_spare_on_another_nodes_cables_takes_its_own_orders_and_is_in_its_place_tomorrow(tmp_path):
+    def order(node):
+        return api.send("POST", "/orders", {"order": "accept-cable", "node": node}).status
+
+    with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api):
+        api.acknowledged(add("keys", "wedge-1"))
+        plant.fault("power-off", "node=wedge-1")
+        plug_in(plant, api, "spare-1", "wedge-2")
+        assert plant.ask("box", "replace", "wedge-1", "spare-1", "--wait", 300).returncode == 0
+        eventually(lambda: "1 acknowledged" in plant.ask("route", "list", "wedge-1").stdout)
+        assert (order("wedge-1"), order("wedge-2")) == (200, 202)
+        plant.interrupt()
+    with running("up", tmp_path / "show.toml", "--also", tmp_path / "show.toml", "--disks", tmp_path / "disks", "--key", key_file(tmp_path)) as plant:
+        api = apis_of(plant)["control"]
+        eventually(lambda: "1 acknowledged" in plant.ask("route", "list", "wedge-1").stdout)
+        assert order("wedge-1") == 200

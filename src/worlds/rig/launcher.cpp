@@ -32,8 +32,14 @@ constexpr double kOverloadedShare = 0.05;
 constexpr double kShortestRunToJudgeS = 10;
 
 /// `boxes` has a name for each, with commas between. The rig knows a box only by the name that it was started with, so
-/// a name that an apply may have changed is followed by a space and the node's uid.
-std::vector<std::string> names_of_boxes(const show::Show& hardware, const std::string& boxes) {
+/// a name that an apply may have changed is followed by a space and the node's uid. A spare is found on
+/// whichever cables it has. Empty if a box is missing because another's spare has its cables.
+std::vector<std::string> names_of_boxes(const show::Show& hardware, const ProcessPlant& plant,
+                                        const worlds::Conductor& conductor, const std::string& boxes) {
+  std::map<NodeId, routing::Holder> spares;
+  for (const NodeId node : plant.nodes()) {
+    if (const routing::Holder spare = plant.umbilical(node).vitals().spare) spares[node] = spare;
+  }
   std::vector<std::string> names;
   std::istringstream list(boxes);
   for (std::string box; std::getline(list, box, ',');) {
@@ -41,8 +47,16 @@ std::vector<std::string> names_of_boxes(const show::Show& hardware, const std::s
     std::string name;
     Uid uid = 0;
     const bool has_uid = static_cast<bool>(words >> name >> uid);
-    const auto node = std::ranges::find(hardware.nodes, uid, &show::Node::uid);
-    names.push_back(has_uid && node != hardware.nodes.end() ? node->name : name);
+    std::optional<NodeId> cables;
+    for (const auto& [node, spare] : spares) {
+      if (spare == routing::holder_of(name) && (!cables || conductor.has_power(node))) cables = node;
+    }
+    const auto own = std::ranges::find(hardware.nodes, uid, &show::Node::uid);
+    if (!cables && has_uid && own != hardware.nodes.end()) {
+      cables = static_cast<NodeId>(own - hardware.nodes.begin());
+      if (spares.contains(*cables)) return {};
+    }
+    names.push_back(cables ? hardware.nodes[*cables].name : name);
   }
   return names;
 }
@@ -188,9 +202,9 @@ std::string Launcher::answer(const std::string& request) {
              std::ranges::all_of(words, &Json::is_string)) {
     const auto id = words[1].get<std::string>();
     std::vector<std::string> event(words.begin() + 3, words.end());
-    const std::vector<std::string> names = names_of_boxes(show_, words[2].get<std::string>());
+    const std::vector<std::string> names = names_of_boxes(show_, plant_, conductor_, words[2].get<std::string>());
     event.push_back(target_of_order(names));
-    const bool is_due = !orders_.contains(id) && can_take_order(show_, conductor_, names);
+    const bool is_due = !names.empty() && !orders_.contains(id) && can_take_order(show_, conductor_, names);
     reply = is_due ? inject(event) : Json{{"targets", orders_.count(id)}};
     if (reply.contains("targets") && reply["targets"] != 0) orders_.insert(id);
   }

@@ -62,13 +62,16 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
 }
 
 /// A spare that was given a place on an earlier night is still in it: its disk says so, or else the show file.
-worlds::Boot with_own_box(worlds::Boot boot, const show::Node& node, const std::filesystem::path& disks) {
+worlds::Boot with_own_box(worlds::Boot boot, const show::Show& show, const show::Node& node,
+                          const std::filesystem::path& disks) {
   if (!boot.file || (node.role != show::Role::device && node.role != show::Role::grandmaster)) return boot;
   std::ifstream file(disks / (node.name + ".disk"), std::ios::binary);
   const Blob log{std::istreambuf_iterator<char>(file), {}};
-  const std::string box =
-      routing::ShowClient::stored_box(node.uid, platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix)
-          .value_or(node.box);
+  const auto stored =
+      routing::ShowClient::stored_box(platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
+  // It may be on the cables of another node than the one whose place it has.
+  const bool has_place = stored && std::ranges::count(show.nodes, stored->first, &show::Node::uid) > 0;
+  const std::string box = has_place ? stored->second : node.box;
   if (!box.empty()) boot.place = std::exchange(boot.name, box);
   return boot;
 }
@@ -399,7 +402,9 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   if (!start) return {};
   Result<std::unique_ptr<worlds::Office>> office = nullptr;
   const worlds::Boot boot = with_own_box(worlds::boot_of(*show, shows->inventory, briefing.node, start->power_up),
-                                         show->nodes[briefing.node], briefing.options.disks);
+                                         *show, show->nodes[briefing.node], briefing.options.disks);
+  const bool is_spare = start->power_up.spare.front() != 0 || (!boot.place.empty() && boot.place != boot.name);
+  umbilical->vitals().spare = is_spare ? routing::holder_of(boot.name) : 0;
   if (boot.role == show::Role::controller) {
     office = open_office(*boot.file, *show::find_node(*boot.file, boot.name), fate_of_disk(briefing, start->power_up));
   }

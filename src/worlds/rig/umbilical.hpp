@@ -31,11 +31,12 @@ struct TappedFrame {
 /// What a process says about itself as a process, over all its lives.
 struct Vitals {
   std::atomic<bool> standing_by;
-  std::atomic<bool> real_time;  ///< the host granted its seat's priority
-  std::atomic<bool> waiting;    ///< for its next turn, even if that is overdue, or for its neighbours
-  std::atomic<int> process;     ///< its id, from when it takes its seat until its power goes
-  std::atomic<TrueTime> due;    ///< of the turn that it has not finished
-  std::atomic<TrueTime> ran;    ///< when it last began any work
+  std::atomic<bool> real_time;       ///< the host granted its seat's priority
+  std::atomic<bool> waiting;         ///< for its next turn, even if that is overdue, or for its neighbours
+  std::atomic<int> process;          ///< its id, from when it takes its seat until its power goes
+  std::atomic<TrueTime> due;         ///< of the turn that it has not finished
+  std::atomic<TrueTime> ran;         ///< when it last began any work
+  std::atomic<std::uint32_t> spare;  ///< a digest of the name on the box, if it is not the node's own. Else zero
   std::atomic<std::uint64_t> junk;
   std::atomic<std::uint64_t> unsent;
   std::atomic<std::uint64_t> turns;
