@@ -124,23 +124,25 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 |---|---|
 | [costs](costs.md) | What the fixes cost |
 | [easings](easings.md) | The checker's and the swarm's easings, one by one |
+| [fixes-tried](fixes-tried.md) | The fixes of the third check, tried by others |
 | [outside-audit-records](outside-audit-records.md) | The outside audit: its records, its findings, and the reviews of tests that changed |
 | [promise-check-1](promise-check-1.md) | Promise check 1 |
 | [promise-check-2](promise-check-2.md) | Promise check 2 |
+| [promise-check-3](promise-check-3.md) | Promise check 3 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
 | [test-changes-apply](test-changes-apply.md) | The changed test of the apply fixes, reviewed |
-| [test-changes-checker-2](test-changes-checker-2.md) | A second reading of the checker's and the promise check's easings |
 | [test-changes-checker](test-changes-checker.md) | Review of the changes to the checker's rules for moving outputs, and of four false verdicts |
-| [test-changes-history-2](test-changes-history-2.md) | Changed tests: the quorum for applies |
+| [test-changes-checker-2](test-changes-checker-2.md) | A second reading of the checker's and the promise check's easings |
 | [test-changes-history](test-changes-history.md) | Changed tests: old stores and disks |
+| [test-changes-history-2](test-changes-history-2.md) | Changed tests: the quorum for applies |
 | [test-changes-last-words](test-changes-last-words.md) | Changed tests and checker rules: last words |
 | [test-changes-names-2](test-changes-names-2.md) | An independent reader's verdict on the changed tests for names |
 | [test-changes-paths-2](test-changes-paths-2.md) | A review of the tests and checker rules that changed with the fixes for delays |
-| [test-changes-quorum-2](test-changes-quorum-2.md) | Changed tests and checker rules: seats, declarations and islands |
 | [test-changes-quorum](test-changes-quorum.md) | Review of the tests and checker rules that the quorum fixes changed |
+| [test-changes-quorum-2](test-changes-quorum-2.md) | Changed tests and checker rules: seats, declarations and islands |
 | [test-changes-second-reading](test-changes-second-reading.md) | A second reading: the changes that the first reviewers made to tests and to the checker |
-| [test-changes-sound-2](test-changes-sound-2.md) | A second reader's verdict on the changed tests of sound |
 | [test-changes-sound](test-changes-sound.md) | Changes to existing tests, for the fixes to sound |
+| [test-changes-sound-2](test-changes-sound-2.md) | A second reader's verdict on the changed tests of sound |
 | [test-changes-stamps-and-paths](test-changes-stamps-and-paths.md) | Review of the changed tests of real stamps and of bad paths |
 | [test-changes-words-2](test-changes-words-2.md) | Changes to tests of requests and last words, as another reader judged them |
 | [third-reading-routes](third-reading-routes.md) | A third reading of the fixes to routes, media and the checker |
@@ -264,81 +266,170 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-W7-keys-retired-without-a-switch](bug-W7-keys-retired-without-a-switch.md) | Keys were retired without a switch that was away |
 | [bug-W8-gap-after-a-thaw](bug-W8-gap-after-a-thaw.md) | A thawed receiver played out of place, and then dropped packets |
 | [bug-W9-lock-lost-when-noise-ends](bug-W9-lock-lost-when-noise-ends.md) | The lock was lost for 15 s when noise ended |
+| [bug-a-rehearsal-leaked-into-real-gear](bug-a-rehearsal-leaked-into-real-gear.md) | A rehearsal's addresses and latency reached real gear, by its store and by its export |
 | [bug-accept-cable-for-an-absent-box](bug-accept-cable-for-an-absent-box.md) | `accept-cable` accepted whatever round trip came next |
 | [bug-acknowledged-before-its-receipt](bug-acknowledged-before-its-receipt.md) | An acknowledged patch became superseded |
+| [bug-added-receiver-not-in-doubt](bug-added-receiver-not-in-doubt.md) | After a lost store, a receiver that an apply had added was taken to hold nothing |
 | [bug-added-voters-ignored](bug-added-voters-ignored.md) | An apply that added voters was acknowledged, and added none |
+| [bug-added-voters-lost-with-the-disks](bug-added-voters-lost-with-the-disks.md) | Added voters lost their votes with the clocks' disks |
+| [bug-aes67-founding-starts-over](bug-aes67-founding-starts-over.md) | Under AES67, one fault at power-up kept the plant silent for 16 s |
+| [bug-aes67-late-grandmaster-held-up-founding](bug-aes67-late-grandmaster-held-up-founding.md) | Under AES67, a main grandmaster that came on late kept the plant silent for 14 s |
+| [bug-apply-acknowledged-on-a-full-disk](bug-apply-acknowledged-on-a-full-disk.md) | An apply was acknowledged though a node in reach could not save it |
+| [bug-apply-cuts-an-idle-swap](bug-apply-cuts-an-idle-swap.md) | An apply removed an armed swap's stream without consent |
+| [bug-apply-drops-a-queued-save](bug-apply-drops-a-queued-save.md) | An apply made a receiver drop the whole of an earlier save |
+| [bug-apply-lacks-its-routes](bug-apply-lacks-its-routes.md) | A file's routes never reached a receiver that was away while the store was lost |
 | [bug-apply-that-most-nodes-missed](bug-apply-that-most-nodes-missed.md) | An apply that most nodes had missed was acknowledged, and then lost with the store |
+| [bug-away-for-three-key-changes](bug-away-for-three-key-changes.md) | A box that was away for three changes of keys had no time |
+| [bug-better-course-is-refused](bug-better-course-is-refused.md) | A node refused the better course that its neighbours had taken |
+| [bug-blackout-undoes-a-fired-cue](bug-blackout-undoes-a-fired-cue.md) | A blackout undid a cue that had switched, and its withdrawal named nobody |
 | [bug-bound-short-at-a-takeover](bug-bound-short-at-a-takeover.md) | A bound in holdover fell short as a backup took over |
 | [bug-busy-tap-never-plugged-in](bug-busy-tap-never-plugged-in.md) | A tap that was busy when first seen was never plugged in |
+| [bug-card-inputs-after-a-restart](bug-card-inputs-after-a-restart.md) | After an apply, a restart of a stage box put other microphones on its streams |
+| [bug-check-blames-a-replaced-box](bug-check-blames-a-replaced-box.md) | `check` held a replaced box to its spare's routes |
 | [bug-check-false-alarms](bug-check-false-alarms.md) | `corvane check` broke promises on right nights |
 | [bug-check-passes-a-forced-time](bug-check-passes-a-forced-time.md) | `corvane check` passed a plant that a grandmaster had left unlocked all night |
 | [bug-check-passes-requests-out-of-turn](bug-check-passes-requests-out-of-turn.md) | `corvane check` passed requests that were taken out of turn, taken twice, or read by the wrong names |
+| [bug-checker-drops-an-armed-delays-route](bug-checker-drops-an-armed-delays-route.md) | The checker called a route wrong that an armed delay had rightly kept |
+| [bug-checker-gives-a-waiting-recall-a-later-scene](bug-checker-gives-a-waiting-recall-a-later-scene.md) | The checker expected a waiting recall to play a later save of its scene |
+| [bug-common-course-parts-sound-neighbours](bug-common-course-parts-sound-neighbours.md) | The common course parted neighbours that a sound path joined |
 | [bug-consent-undoes-a-later-version](bug-consent-undoes-a-later-version.md) | An apply made by consent undid an acknowledged version |
+| [bug-console-earlier-change-lands-last](bug-console-earlier-change-lands-last.md) | A console's earlier change overwrote its later one |
+| [bug-console-undo-removes-a-later-route](bug-console-undo-removes-a-later-route.md) | The console's Undo removed a colleague's later route |
 | [bug-course-kept-from-an-earlier-leader](bug-course-kept-from-an-earlier-leader.md) | A device kept to an earlier leader's course, and echoed beside its neighbours |
+| [bug-dead-input-card-is-protected](bug-dead-input-card-is-protected.md) | A sender whose sound server had died sent silence, and the show was protected |
+| [bug-deaf-receiver-is-protected](bug-deaf-receiver-is-protected.md) | A receiver that could not hear the controller was protected while it was silent |
 | [bug-declaration-handed-to-a-restarted-part](bug-declaration-handed-to-a-restarted-part.md) | A box handed an old `declare-off` to a part that had restarted |
 | [bug-declaration-lapses-before-the-first-device](bug-declaration-lapses-before-the-first-device.md) | A `declare-off` lapsed while no device was on |
+| [bug-delay-hides-under-kernel-stamps](bug-delay-hides-under-kernel-stamps.md) | A delay one way hid in what a quick kernel left of its allowance |
 | [bug-dropped-apply-acknowledged-with-a-spare](bug-dropped-apply-acknowledged-with-a-spare.md) | An apply that had been dropped was acknowledged, because a spare's followed it |
 | [bug-edits-of-lasting-keys-are-ignored](bug-edits-of-lasting-keys-are-ignored.md) | Edits of `voter`, `voters`, `id`, `group` and a rehearsal's `wav` were acknowledged and ignored |
+| [bug-empty-reply-is-read](bug-empty-reply-is-read.md) | The controller read the first receiver of a reply that had none |
 | [bug-etcd-history-fills-its-quota](bug-etcd-history-fills-its-quota.md) | Large scenes filled etcd's quota with history |
 | [bug-export-clashes-with-a-foreign-route](bug-export-clashes-with-a-foreign-route.md) | An export did not load after an apply had taken a foreign stream's name or group |
+| [bug-export-has-a-pending-route](bug-export-has-a-pending-route.md) | The export gave a pending route as the live patch |
+| [bug-export-to-a-full-disk](bug-export-to-a-full-disk.md) | `route export` aborted when its output could not be written |
 | [bug-fake-clock-runs-ahead](bug-fake-clock-runs-ahead.md) | The fake clock could run on while a thread still had work |
+| [bug-file-island-echoed-in-holdover](bug-file-island-echoed-in-holdover.md) | An island on a file with other voters echoed the locked half, unmarked |
 | [bug-file-route-plays-between-settings-and-table](bug-file-route-plays-between-settings-and-table.md) | A file's route played the wrong stream between a controller's settings and its table |
+| [bug-fired-cue-drops-a-recovered-apply](bug-fired-cue-drops-a-recovered-apply.md) | A cue that fell due made a receiver miss an apply, after a lost store |
+| [bug-fired-cue-overwrites-a-later-patch](bug-fired-cue-overwrites-a-later-patch.md) | An armed change that had switched overwrote a later patch |
+| [bug-first-file-without-a-copy](bug-first-file-without-a-copy.md) | An empty store waits for ever for a copy that no node has |
+| [bug-first-gaps-miss-the-verdict](bug-first-gaps-miss-the-verdict.md) | Gaps in a route's first second never reached the verdict |
 | [bug-first-lock-flickers](bug-first-lock-flickers.md) | A first lock was lost again within a pulse |
 | [bug-first-lock-late-under-noise](bug-first-lock-late-under-noise.md) | Under undeclared noise the first lock came 0.75 s later |
 | [bug-first-night-stays-in-holdover](bug-first-night-stays-in-holdover.md) | A first night with the controller and one device off never locked |
+| [bug-first-sound-skips-the-agreement](bug-first-sound-skips-the-agreement.md) | Outputs begin apart when a poor grandmaster is first reached (open) |
+| [bug-foreign-sender-at-44k-plays-sharp](bug-foreign-sender-at-44k-plays-sharp.md) | A foreign sender that restarted at 44.1 kHz was played 8.8% sharp |
 | [bug-forged-copy-raised-no-alarm](bug-forged-copy-raised-no-alarm.md) | A forged or replayed packet was played, and nothing said so |
 | [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
 | [bug-gap-reports-died-with-the-power](bug-gap-reports-died-with-the-power.md) | Gaps that a device had reported never reached the show log |
+| [bug-gentle-slew-after-two-times-meet](bug-gentle-slew-after-two-times-meet.md) | A gentle slew parted outputs when two times met |
 | [bug-histories-that-numbers-cannot-order](bug-histories-that-numbers-cannot-order.md) | Of two histories the older won, because it had the higher number or was heard first |
+| [bug-id-in-use-refusal-plays-later](bug-id-in-use-refusal-plays-later.md) | A patch that was refused because a waiting refusal had its id played later |
+| [bug-island-confirmed-by-switches](bug-island-confirmed-by-switches.md) | Switches confirmed a file's voters for good, and a missing switch cost a first night its lock |
 | [bug-island-with-only-a-file](bug-island-with-only-a-file.md) | An island that restarted from an earlier file locked by itself |
 | [bug-islands-behind-stock-switches](bug-islands-behind-stock-switches.md) | Behind other makers' boundary clocks, two islands both said locked |
 | [bug-key-change-through-a-link](bug-key-change-through-a-link.md) | A change of keys through a symbolic link left the real file as it was |
 | [bug-key-change-waits-for-silent-switches](bug-key-change-waits-for-silent-switches.md) | A change of keys never ended in a show with transparent switches |
 | [bug-keys-withheld-for-good](bug-keys-withheld-for-good.md) | A controller withheld new keys for good, and the plant had no time |
+| [bug-late-leg-refused-after-a-burst](bug-late-leg-refused-after-a-burst.md) | A leg that came late was refused for 200 ms or more, while the other lost bursts |
+| [bug-late-output-behind-a-delay](bug-late-output-behind-a-delay.md) | A late output echoed for as long as its packets were slow by just its lateness |
+| [bug-late-recall-while-its-keepers-are-away](bug-late-recall-while-its-keepers-are-away.md) | A late copy of an acknowledged recall ran again, if most keepers of its mark had been away |
 | [bug-listed-voters-ignored](bug-listed-voters-ignored.md) | An apply acknowledged a listing's voters, and ignored them |
 | [bug-lock-flickers-at-the-limit](bug-lock-flickers-at-the-limit.md) | A lock whose bound was at the limit flickered eight times a second, for good |
+| [bug-long-cue-list-after-a-blackout](bug-long-cue-list-after-a-blackout.md) | After a blackout, an old cue of a long list came back over the last |
 | [bug-long-delay-on-one-leg-costs-the-lock](bug-long-delay-on-one-leg-costs-the-lock.md) | A delay of 50 ms on one leg cost the lock over the other, for good |
+| [bug-long-foreign-packets-never-acknowledged](bug-long-foreign-packets-never-acknowledged.md) | A foreign stream with long packets was never acknowledged |
 | [bug-longer-claim-moves-a-figure](bug-longer-claim-moves-a-figure.md) | Four more bytes in a claim failed two tests of the filters |
+| [bug-lost-store-lists-nothing](bug-lost-store-lists-nothing.md) | After a lost store, scenes, armed changes and routes were listed as not there |
+| [bug-lost-store-overloads-a-trunk](bug-lost-store-overloads-a-trunk.md) | After a lost store, a patch overloaded a trunk |
+| [bug-lucky-filter-behind-a-long-trunk](bug-lucky-filter-behind-a-long-trunk.md) | The `lucky` filter gave no lock behind a long transparent trunk, and a false one under bad stamps |
+| [bug-mean-of-two-paths-widens-the-bound](bug-mean-of-two-paths-widens-the-bound.md) | Averaging two good paths widened the bound, and cost a long chain its lock |
 | [bug-native-tests-fail-on-a-starved-sender](bug-native-tests-fail-on-a-starved-sender.md) | Two tests of native nodes failed when the host starved their sender |
 | [bug-native-trunk-flap-cost-packets](bug-native-trunk-flap-cost-packets.md) | Native nodes lost packets after a trunk's carrier had returned |
 | [bug-neighbours-echo-behind-transparent-switches](bug-neighbours-echo-behind-transparent-switches.md) | Neighbours on a transparent switch echoed when its trunk was faulty |
 | [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
 | [bug-new-election-steps-every-clock](bug-new-election-steps-every-clock.md) | A new `election` stepped every clock, and left a silence that was not reported |
+| [bug-new-key-file-revived-a-retired-key](bug-new-key-file-revived-a-retired-key.md) | A new key file gave a box a retired key again |
+| [bug-new-keys-wait-for-an-absent-node](bug-new-keys-wait-for-an-absent-node.md) | A device that had lost its keys was silent for 1.2 s after each start of the controller |
 | [bug-new-receiver-waited-for-a-renumbering](bug-new-receiver-waited-for-a-renumbering.md) | A receiver that was renumbered as it started stayed silent for 675 ms |
 | [bug-new-venue-forgets-a-watched-delay](bug-new-venue-forgets-a-watched-delay.md) | A new venue cost the lock under a delay both ways |
+| [bug-nmos-activation-lost-to-earlier-cue](bug-nmos-activation-lost-to-earlier-cue.md) | A scheduled NMOS activation gave way to a cue that had fired before it |
+| [bug-nmos-activation-lost-with-the-lead](bug-nmos-activation-lost-with-the-lead.md) | Scheduled NMOS activations were lost when etcd paused as they fell due |
+| [bug-nmos-cancelled-activation-fires](bug-nmos-cancelled-activation-fires.md) | An NMOS activation fired after its cancellation was answered 200 |
+| [bug-nmos-confirms-what-is-not-saved](bug-nmos-confirms-what-is-not-saved.md) | NMOS answered 200 for an activation that no disk had |
+| [bug-nmos-drops-delay-on-second-output](bug-nmos-drops-delay-on-second-output.md) | An NMOS activation dropped the crew's delay on a route's second output |
+| [bug-nmos-enable-loses-the-crews-route](bug-nmos-enable-loses-the-crews-route.md) | Disabling and enabling an NMOS receiver lost the crew's delay and channel |
+| [bug-nmos-old-staged-after-leading-again](bug-nmos-old-staged-after-leading-again.md) | A controller that led again had its old NMOS `/staged` |
+| [bug-nmos-overdue-activations-out-of-order](bug-nmos-overdue-activations-out-of-order.md) | Overdue NMOS activations were applied in the order of their ids |
+| [bug-nmos-salvo-removes-its-new-route](bug-nmos-salvo-removes-its-new-route.md) | An NMOS salvo removed the route that it had just made |
 | [bug-no-hardening](bug-no-hardening.md) | The program was built with no protection against overflows |
+| [bug-noisy-grandmaster-takes-the-lead-back](bug-noisy-grandmaster-takes-the-lead-back.md) | A grandmaster took the lead back while its copy of show time was still noisy |
+| [bug-old-file-gives-a-place-to-a-dead-box](bug-old-file-gives-a-place-to-a-dead-box.md) | An old file gave a spare's place to a box that had gone |
+| [bug-old-store-acknowledges-half-a-scene](bug-old-store-acknowledges-half-a-scene.md) | A save that named a removed stream was acknowledged without that route |
 | [bug-old-store-supersedes-an-acknowledged-apply](bug-old-store-supersedes-an-acknowledged-apply.md) | An old store called an acknowledged apply superseded |
 | [bug-old-store-takes-back-an-apply](bug-old-store-takes-back-an-apply.md) | An old store called an acknowledged apply `superseded` |
 | [bug-one-box-in-two-places](bug-one-box-in-two-places.md) | An apply gave one spare two places |
 | [bug-only-voter-founds-a-second-time](bug-only-voter-founds-a-second-time.md) | A grandmaster that was the only voter forced a new time on a playing plant |
+| [bug-opposite-delays-pass-as-wander](bug-opposite-delays-pass-as-wander.md) | Two delays that pass in opposite directions give a false lock |
 | [bug-order-for-a-renamed-node](bug-order-for-a-renamed-node.md) | The rig refused an order for a renamed node |
+| [bug-order-taken-by-a-dead-clock](bug-order-taken-by-a-dead-clock.md) | In the rig, a clock with no power "took the order" |
 | [bug-outputs-unmarked-after-an-xrun](bug-outputs-unmarked-after-an-xrun.md) | A sound card's outputs were out of step after an xrun, and unmarked |
+| [bug-outputs-wait-for-a-sender-that-had-sent-nothing](bug-outputs-wait-for-a-sender-that-had-sent-nothing.md) | Outputs waited for a renumbering that came before the sender's first packet |
 | [bug-overdue-activation-undid-a-patch](bug-overdue-activation-undid-a-patch.md) | An overdue NMOS activation undid a later patch |
 | [bug-overlapped-apply-changed-its-word](bug-overlapped-apply-changed-its-word.md) | An acknowledged apply became superseded |
+| [bug-pending-removal-frees-a-trunk](bug-pending-removal-frees-a-trunk.md) | A pending removal's room on a trunk was given away |
+| [bug-pi-locks-on-wild-stamps](bug-pi-locks-on-wild-stamps.md) | Under the PI servo, wild stamps from power-up gave a false lock |
 | [bug-pi-servo-coasts-through-bad-stamps](bug-pi-servo-coasts-through-bad-stamps.md) | The PI servo locked a microsecond out when bad stamps ended |
 | [bug-pi-servo-jumps-to-a-bad-stamp](bug-pi-servo-jumps-to-a-bad-stamp.md) | The PI servo jumped to a bad stamp, and said locked |
 | [bug-pi-servo-slow-to-lock](bug-pi-servo-slow-to-lock.md) | The PI servo lost its lock under heat, and took 15 s to lock after a fault |
+| [bug-ptp-join-lost-beside-another-clock](bug-ptp-join-lost-beside-another-clock.md) | Native nodes stayed without their grandmaster after a trunk had blinked |
+| [bug-ptp-join-lost-where-the-leader-is](bug-ptp-join-lost-where-the-leader-is.md) | The rest of a native plant had no time source after the leader's trunk had blinked |
 | [bug-ptp4l-times-out-on-the-fake-clock](bug-ptp4l-times-out-on-the-fake-clock.md) | ptp4l timed out in real time while the plant kept the fake clock |
 | [bug-queued-late-recall-runs-again](bug-queued-late-recall-runs-again.md) | A late copy of a recall waited in a queue, and then recalled the new scene |
 | [bug-real-stamps-test-fails-on-a-busy-host](bug-real-stamps-test-fails-on-a-busy-host.md) | The test of real stamps between machines failed on a busy host |
+| [bug-recall-names-the-stragglers-sample](bug-recall-names-the-stragglers-sample.md) | After a lost store, a recall's reply gave a late receiver's sample as its own |
+| [bug-receipt-keeps-too-few-bits](bug-receipt-keeps-too-few-bits.md) | After a lost store, another request could pass for a retry |
 | [bug-recorded-bulletins](bug-recorded-bulletins.md) | A recording made a dead node seem alive, and could divert a living one |
+| [bug-recording-wraps-at-4-gib](bug-recording-wraps-at-4-gib.md) | A recording over 4 GiB had a wrong length |
+| [bug-recovered-apply-overwrites-a-later-cue](bug-recovered-apply-overwrites-a-later-cue.md) | An apply that came back with the show replaced a cue that had switched after it |
 | [bug-refusals-that-were-lost-slow-or-false](bug-refusals-that-were-lost-slow-or-false.md) | Refusals that were lost, slow or false |
+| [bug-refused-box-replace-takes-effect](bug-refused-box-replace-takes-effect.md) | A refused `box replace` took effect later |
+| [bug-refused-name-plays](bug-refused-name-plays.md) | A patch that was refused for an unknown receiver played once a receiver had that name |
 | [bug-refused-patch-plays-while-its-keepers-are-away](bug-refused-patch-plays-while-its-keepers-are-away.md) | A refused patch played after a lost store |
+| [bug-relative-retry-refused-while-unheard](bug-relative-retry-refused-while-unheard.md) | A retry for a relative time took a new time, and was then refused though the change fired |
 | [bug-relay-left-too-soon](bug-relay-left-too-soon.md) | A device left its relay before the path to the master could hold a lock |
+| [bug-removal-acknowledged-while-it-plays](bug-removal-acknowledged-while-it-plays.md) | The removal of a receiver that could not be heard was acknowledged while it played |
+| [bug-removal-supersedes-an-acknowledged-request](bug-removal-supersedes-an-acknowledged-request.md) | An apply that removed a receiver turned an acknowledged request into a superseded one |
+| [bug-renamed-node-lost-its-box](bug-renamed-node-lost-its-box.md) | A file that gave a renamed node's name as its `box` silenced it |
 | [bug-renamed-voter-gives-other-seats](bug-renamed-voter-gives-other-seats.md) | A file that renamed a voter gave no lock beside the file before it |
+| [bug-replaced-box-stays-locked](bug-replaced-box-stays-locked.md) | A replaced box that stayed on its cables broke `election` and `play` |
+| [bug-replacement-acknowledged-on-one-network](bug-replacement-acknowledged-on-one-network.md) | `box replace` was acknowledged before the spare played, and with one cable out |
 | [bug-replayed-follow-ups-cost-the-lock](bug-replayed-follow-ups-cost-the-lock.md) | Replayed timing cost the lock behind transparent switches |
 | [bug-requests-that-stayed-pending](bug-requests-that-stayed-pending.md) | Requests stayed pending after every fault had ended |
+| [bug-restarted-controller-splits-a-scene](bug-restarted-controller-splits-a-scene.md) | An overdue scene split when the only controller restarted |
 | [bug-retries-after-a-lost-store](bug-retries-after-a-lost-store.md) | Two retries got wrong answers after a lost store |
+| [bug-retry-of-relative-time-is-refused](bug-retry-of-relative-time-is-refused.md) | The retry that the command recommends was refused, and the change fired |
 | [bug-retry-reads-a-name-as-its-first-holder](bug-retry-reads-a-name-as-its-first-holder.md) | A retry patched the stream that first had its name |
+| [bug-returning-box-shared-no-key](bug-returning-box-shared-no-key.md) | A box that was away shared no key with the grandmaster |
+| [bug-reused-id-refusal-is-not-kept](bug-reused-id-refusal-is-not-kept.md) | A patch that was refused for a reused id played after a lost store |
 | [bug-reused-name-between-two-files](bug-reused-name-between-two-files.md) | A reused name played the wrong stream where both ends had that name |
+| [bug-rig-forgot-its-spares](bug-rig-forgot-its-spares.md) | In the rig, a node whose box had been replaced was silent on every later night |
 | [bug-right-file-follows-a-wrong-latency](bug-right-file-follows-a-wrong-latency.md) | An amplifier gave up its right latency for its sender's wrong one, and echoed unmarked |
 | [bug-roll-call-moves-a-scene-past-an-armed-change](bug-roll-call-moves-a-scene-past-an-armed-change.md) | A new leader moved a scene past an armed change |
+| [bug-rolling-upgrade-loses-time](bug-rolling-upgrade-loses-time.md) | A rolling upgrade from 1477d47 left every device without a grandmaster |
+| [bug-route-begins-between-two-renumberings](bug-route-begins-between-two-renumberings.md) | A route that began between its two ends' renumberings lost its first packets |
 | [bug-scene-behind-an-edit-missed-the-release](bug-scene-behind-an-edit-missed-the-release.md) | A scene split when one receiver had it behind an edit |
 | [bug-scene-listed-without-a-receiver](bug-scene-listed-without-a-receiver.md) | A scene was listed without a receiver that was away |
+| [bug-second-night-is-judged-broken](bug-second-night-is-judged-broken.md) | A second night on the same disks was judged broken |
+| [bug-second-scene-splits](bug-second-scene-splits.md) | The second of two scenes split when the leader died |
 | [bug-silent-output-repeats-samples-in-a-later-place](bug-silent-output-repeats-samples-in-a-later-place.md) | An output that fell silent played samples again in a later place |
+| [bug-slow-link-lets-a-fired-cue-win](bug-slow-link-lets-a-fired-cue-win.md) | With slow links at the controller, an armed change that had switched overwrote a later patch |
+| [bug-slow-pictures-are-failing](bug-slow-pictures-are-failing.md) | Slow pictures in bursts kept a faultless show failing |
 | [bug-small-delays-hide-in-default-cables](bug-small-delays-hide-in-default-cables.md) | Small delays one way hid in the allowances for cables, and added up to a false lock |
 | [bug-stall-across-a-kill-fails-the-real-stamps-test](bug-stall-across-a-kill-fails-the-real-stamps-test.md) | A stall across a scripted power cut failed the test of real stamps |
 | [bug-stalled-show-log](bug-stalled-show-log.md) | A stalled disk under the show log stopped the API |
+| [bug-standby-answers-for-itself](bug-standby-answers-for-itself.md) | A standby refused orders, and said that nodes do not exist |
 | [bug-starved-sender-sent-only-late-packets](bug-starved-sender-sent-only-late-packets.md) | A starved sender spent its time on packets that were already too late |
 | [bug-stock-election-is-slow](bug-stock-election-is-slow.md) | A stock election is slower than its promise |
 | [bug-stored-settings-outlive-an-upgrade](bug-stored-settings-outlive-an-upgrade.md) | Settings that an earlier build had stored held no cable to its length |
@@ -347,19 +438,27 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-superseded-at-a-removed-receiver](bug-superseded-at-a-removed-receiver.md) | A superseded recall became acknowledged |
 | [bug-swap-behind-an-armed-change](bug-swap-behind-an-armed-change.md) | Edits that were to switch together were made only in part |
 | [bug-swap-split-after-lost-store](bug-swap-split-after-lost-store.md) | A swap was made at one receiver, and was impossible at the other |
+| [bug-swapped-boxes-cannot-be-swapped-back](bug-swapped-boxes-cannot-be-swapped-back.md) | Two boxes that a file had swapped could not be swapped back |
 | [bug-switch-added-again-gets-no-keys](bug-switch-added-again-gets-no-keys.md) | A switch that was removed and added again got no new keys |
 | [bug-switch-misses-calibration-of-added-neighbour](bug-switch-misses-calibration-of-added-neighbour.md) | A switch missed the calibration of a neighbour that was removed and added again |
+| [bug-table-waits-for-a-dead-stream-again-and-again](bug-table-waits-for-a-dead-stream-again-and-again.md) | An output was silent, with no route to report it, while its table waited |
 | [bug-take-over-spent-on-an-old-estimate](bug-take-over-spent-on-an-old-estimate.md) | An order to take over was lost just after a long cut |
+| [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
 | [bug-transparent-switch-drops-the-masters-answer](bug-transparent-switch-drops-the-masters-answer.md) | A transparent switch dropped the master's answer, and a device had no time |
 | [bug-two-boxes-cast-one-vote](bug-two-boxes-cast-one-vote.md) | Two boxes cast one vote, and a spare that was safe cast none |
 | [bug-two-nights-with-edits-and-latencies](bug-two-nights-with-edits-and-latencies.md) | Two nights of `--edits --latency --armed` |
+| [bug-unavailable-exits-as-refused](bug-unavailable-exits-as-refused.md) | A change that found no controller exited as refused |
+| [bug-unaware-switches-echo-in-the-rig](bug-unaware-switches-echo-in-the-rig.md) | In the rig, outputs behind unaware switches echoed with no fault |
 | [bug-undescribed-network-hides-a-delay](bug-undescribed-network-hides-a-delay.md) | Behind undescribed transparent clocks, a delay from power-up gave a false lock |
+| [bug-uneven-foreign-packets-lost-in-turns](bug-uneven-foreign-packets-lost-in-turns.md) | A foreign stream of uneven packets lost samples that one network had delivered |
 | [bug-unheard-controller-lists-an-old-show](bug-unheard-controller-lists-an-old-show.md) | A controller that had heard no node listed an old show as the show |
+| [bug-unprotected-apply-is-superseded](bug-unprotected-apply-is-superseded.md) | An emergency apply that was `unprotected` was `superseded` on a retry |
 | [bug-unsigned-sync-taken](bug-unsigned-sync-taken.md) | A Sync with no signature was taken in the name of our own grandmaster |
 | [bug-voter-loses-its-vote-with-a-card](bug-voter-loses-its-vote-with-a-card.md) | A native voter lost its vote with one network card |
 | [bug-waiting-delay-undoes-a-cue](bug-waiting-delay-undoes-a-cue.md) | A delay that waited for its sample undid an armed patch that had fired meanwhile |
 | [bug-waiting-route-falls-silent](bug-waiting-route-falls-silent.md) | An old route that waited for its successor fell silent at an apply |
 | [bug-wav-ignored-behind-transparent-switches](bug-wav-ignored-behind-transparent-switches.md) | A rehearsal with no boundary switch acknowledged a new `wav`, and ignored it |
+| [bug-withdrawal-forgets-a-restarted-receiver](bug-withdrawal-forgets-a-restarted-receiver.md) | After a blackout and one more restart, a withdrawal did not name the receiver that had switched |
 | [bug-withdrawal-late-after-time-went-back](bug-withdrawal-late-after-time-went-back.md) | A withdrawal did not name a receiver that had switched |
 | [bug-withdrawal-refused-where-nothing-was-armed](bug-withdrawal-refused-where-nothing-was-armed.md) | An acknowledged withdrawal became superseded |
 | [bug-withdrawal-unnamed-without-show-time](bug-withdrawal-unnamed-without-show-time.md) | A withdrawal did not name a receiver that had switched |

@@ -13,14 +13,25 @@ The larger costs. Each bug's page has its own, in full.
 | | A `declare-off` must be given again after the only grandmaster has been away | [old declarations](bug-T1-T21-old-declaration-comes-back.md) |
 | | In a stock election, a part with no quorum does not lock | [two islands](bug-islands-behind-stock-switches.md) |
 | | With 340 ns of `stamp_noise`, 67% of a night is locked, from 75% | [flicker](bug-lock-flickers-at-the-limit.md) |
+| | Under a lasting even delay, about one night in 15 loses its lock a few seconds before the 25 s | [opposite delays](bug-opposite-delays-pass-as-wander.md) |
+| | In a stock election, a better grandmaster that was noisy at the election does not take the lead back | [noise](bug-noisy-grandmaster-takes-the-lead-back.md) |
+| | Taking a better course made one random night break `align` by 31 µs | [common course](bug-better-course-is-refused.md) |
 | Sound | A late output that cannot slew into place in 2 s skips the distance, and reports it | [echo](bug-T14-echo-for-minutes.md) |
 | | A file that was never applied can silence a sender's routes until a controller is heard | [reused names](bug-reused-name-between-two-files.md) |
+| | An overrun at a sound card's input silences whole packets, and fails the verdict | [a dead card](bug-dead-input-card-is-protected.md) |
 | Waits | An apply is `pending` until half of the nodes have saved it, unless the rest are said to be off | [applies that most nodes missed](bug-apply-that-most-nodes-missed.md) |
 | | A refusal, and an overwritten request, are `pending` while their receiver is away | [refusals](bug-K9-refused-then-takes-effect.md) |
 | | After a start, edits wait 150 ms for the nodes, and longer for those that they concern | [old names](bug-P7-old-file-name-patches-wrong-stream.md) |
 | | The clocks' settings change only with the receivers off | [clock settings](bug-K13-M14-T7-clock-settings-silence-the-plant.md) |
+| | After a lost store, a new stream on a link that an absent receiver could fill is `unavailable`, and lists that would be empty are 503 | [full trunks](bug-lost-store-overloads-a-trunk.md) |
+| | One failing disk keeps every apply `pending` | [full disks](bug-apply-acknowledged-on-a-full-disk.md) |
+| | `box replace` is answered only once the spare plays on both networks | [spares](bug-replacement-acknowledged-on-one-network.md) |
+| | An NMOS activation for a receiver that is away gets 500 | [NMOS](bug-nmos-confirms-what-is-not-saved.md) |
 | Formats | RTP packets carry contributing sources: with keys, and for 3 s after a sender first hears a controller, or while it hears none | [tags](bug-streams-without-tags.md), [fingerprints](bug-reused-name-between-two-files.md) |
-| | PTP's TLVs have changed, so update all clocks together | [venues](bug-T5-old-venue-accepts-a-bad-cable.md), [seats](bug-two-boxes-cast-one-vote.md) |
+| | PTP's TLVs have changed. A port that hears an older clock [speaks its layout](bug-rolling-upgrade-loses-time.md) | [venues](bug-T5-old-venue-accepts-a-bad-cable.md), [seats](bug-two-boxes-cast-one-vote.md) |
 | | Devices join 224.0.0.200. Stock elections also use UDP port 5321 | [scenes](bug-K8-scene-splits-when-leader-dies.md), [votes](bug-islands-behind-stock-switches.md) |
 | | Old stores, disks and key files open. Earlier builds cannot use new key files, a store with queued requests, or the etcd that `up` has started | [keys](bug-M20-two-shows-with-one-name.md), [etcd](bug-S11-open-etcd-gives-token-away.md) |
 | | The leader compacts etcd's history | [its quota](bug-etcd-history-fills-its-quota.md) |
+| | A busy receiver's table grows by up to 1 KiB, and its archive from 40 to 70 KiB | [receipts](bug-receipt-keeps-too-few-bits.md) |
+| | A sender without show time adds up to 8 bytes to each packet | [late echo](bug-late-output-behind-a-delay.md) |
+| | A stream may have the key `card_inputs`, which exports write | [card inputs](bug-card-inputs-after-a-restart.md) |
