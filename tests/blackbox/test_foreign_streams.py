@@ -157,7 +157,10 @@ ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.0.1") + byte
 held = b""
 while packet := ear.recv(1500):
     stamp = int.from_bytes(packet[4:8], "big") - len(held) // 4 + 4_000_000_007
-    held += b"".join(packet[at : at + 2] for at in range(12, len(packet), 3))
+    start = 12 + 4 * (packet[0] & 15)
+    if packet[0] & 16:
+        start += 4 + 4 * int.from_bytes(packet[start + 2 : start + 4], "big")
+    held += b"".join(packet[at : at + 2] for at in range(start, len(packet), 3))
     if len(held) >= 4 * 77:
         mouth.sendto(struct.pack("!BBHII", 128, 96, 0, stamp % 2**32, 1) + held[: 4 * 77], ("239.69.0.1", 6000))
         held = held[4 * 77 :]
