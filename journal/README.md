@@ -130,9 +130,11 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [promise-check-2](promise-check-2.md) | Promise check 2 |
 | [promise-check-3](promise-check-3.md) | Promise check 3 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
+| [test-changes-3](test-changes-3.md) | Changed tests and checker rules, read by somebody who did not write them |
 | [test-changes-apply](test-changes-apply.md) | The changed test of the apply fixes, reviewed |
 | [test-changes-checker](test-changes-checker.md) | Review of the changes to the checker's rules for moving outputs, and of four false verdicts |
 | [test-changes-checker-2](test-changes-checker-2.md) | A second reading of the checker's and the promise check's easings |
+| [test-changes-checker-3](test-changes-checker-3.md) | Review of three changes to the checker |
 | [test-changes-history](test-changes-history.md) | Changed tests: old stores and disks |
 | [test-changes-history-2](test-changes-history-2.md) | Changed tests: the quorum for applies |
 | [test-changes-last-words](test-changes-last-words.md) | Changed tests and checker rules: last words |
@@ -286,7 +288,9 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-busy-tap-never-plugged-in](bug-busy-tap-never-plugged-in.md) | A tap that was busy when first seen was never plugged in |
 | [bug-card-inputs-after-a-restart](bug-card-inputs-after-a-restart.md) | After an apply, a restart of a stage box put other microphones on its streams |
 | [bug-check-blames-a-replaced-box](bug-check-blames-a-replaced-box.md) | `check` held a replaced box to its spare's routes |
+| [bug-check-excuses-a-box-that-leaves](bug-check-excuses-a-box-that-leaves.md) | `check` excused a box that gave up its place unasked |
 | [bug-check-false-alarms](bug-check-false-alarms.md) | `corvane check` broke promises on right nights |
+| [bug-check-ignores-the-time-of-a-kept-cue](bug-check-ignores-the-time-of-a-kept-cue.md) | On a second night, `check` demanded nothing of an output with an armed change |
 | [bug-check-passes-a-forced-time](bug-check-passes-a-forced-time.md) | `corvane check` passed a plant that a grandmaster had left unlocked all night |
 | [bug-check-passes-requests-out-of-turn](bug-check-passes-requests-out-of-turn.md) | `corvane check` passed requests that were taken out of turn, taken twice, or read by the wrong names |
 | [bug-checker-drops-an-armed-delays-route](bug-checker-drops-an-armed-delays-route.md) | The checker called a route wrong that an armed delay had rightly kept |
@@ -321,6 +325,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-first-sound-skips-the-agreement](bug-first-sound-skips-the-agreement.md) | Outputs begin apart when a poor grandmaster is first reached (open) |
 | [bug-foreign-sender-at-44k-plays-sharp](bug-foreign-sender-at-44k-plays-sharp.md) | A foreign sender that restarted at 44.1 kHz was played 8.8% sharp |
 | [bug-forged-copy-raised-no-alarm](bug-forged-copy-raised-no-alarm.md) | A forged or replayed packet was played, and nothing said so |
+| [bug-fresh-key-file-shut-out-a-returning-box](bug-fresh-key-file-shut-out-a-returning-box.md) | A grandmaster with a fresh key file gave no time to a box that had been away |
 | [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
 | [bug-gap-reports-died-with-the-power](bug-gap-reports-died-with-the-power.md) | Gaps that a device had reported never reached the show log |
 | [bug-gentle-slew-after-two-times-meet](bug-gentle-slew-after-two-times-meet.md) | A gentle slew parted outputs when two times met |
@@ -335,6 +340,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-late-leg-refused-after-a-burst](bug-late-leg-refused-after-a-burst.md) | A leg that came late was refused for 200 ms or more, while the other lost bursts |
 | [bug-late-output-behind-a-delay](bug-late-output-behind-a-delay.md) | A late output echoed for as long as its packets were slow by just its lateness |
 | [bug-late-recall-while-its-keepers-are-away](bug-late-recall-while-its-keepers-are-away.md) | A late copy of an acknowledged recall ran again, if most keepers of its mark had been away |
+| [bug-latency-option-reached-real-gear](bug-latency-option-reached-real-gear.md) | A rehearsal's `--latency-ms` reached real gear and the export |
 | [bug-listed-voters-ignored](bug-listed-voters-ignored.md) | An apply acknowledged a listing's voters, and ignored them |
 | [bug-lock-flickers-at-the-limit](bug-lock-flickers-at-the-limit.md) | A lock whose bound was at the limit flickered eight times a second, for good |
 | [bug-long-cue-list-after-a-blackout](bug-long-cue-list-after-a-blackout.md) | After a blackout, an old cue of a long list came back over the last |
@@ -415,6 +421,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-reused-id-refusal-is-not-kept](bug-reused-id-refusal-is-not-kept.md) | A patch that was refused for a reused id played after a lost store |
 | [bug-reused-name-between-two-files](bug-reused-name-between-two-files.md) | A reused name played the wrong stream where both ends had that name |
 | [bug-rig-forgot-its-spares](bug-rig-forgot-its-spares.md) | In the rig, a node whose box had been replaced was silent on every later night |
+| [bug-rig-lost-a-spare-on-other-cables](bug-rig-lost-a-spare-on-other-cables.md) | In the rig, a spare on another node's cables took no order, and was forgotten on the next night |
 | [bug-right-file-follows-a-wrong-latency](bug-right-file-follows-a-wrong-latency.md) | An amplifier gave up its right latency for its sender's wrong one, and echoed unmarked |
 | [bug-roll-call-moves-a-scene-past-an-armed-change](bug-roll-call-moves-a-scene-past-an-armed-change.md) | A new leader moved a scene past an armed change |
 | [bug-rolling-upgrade-loses-time](bug-rolling-upgrade-loses-time.md) | A rolling upgrade from 1477d47 left every device without a grandmaster |
@@ -422,6 +429,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-scene-behind-an-edit-missed-the-release](bug-scene-behind-an-edit-missed-the-release.md) | A scene split when one receiver had it behind an edit |
 | [bug-scene-listed-without-a-receiver](bug-scene-listed-without-a-receiver.md) | A scene was listed without a receiver that was away |
 | [bug-second-night-is-judged-broken](bug-second-night-is-judged-broken.md) | A second night on the same disks was judged broken |
+| [bug-second-night-with-a-lost-disk](bug-second-night-with-a-lost-disk.md) | A second night was judged broken if a device had lost its disk |
 | [bug-second-scene-splits](bug-second-scene-splits.md) | The second of two scenes split when the leader died |
 | [bug-silent-output-repeats-samples-in-a-later-place](bug-silent-output-repeats-samples-in-a-later-place.md) | An output that fell silent played samples again in a later place |
 | [bug-slow-link-lets-a-fired-cue-win](bug-slow-link-lets-a-fired-cue-win.md) | With slow links at the controller, an armed change that had switched overwrote a later patch |
@@ -442,7 +450,9 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-switch-added-again-gets-no-keys](bug-switch-added-again-gets-no-keys.md) | A switch that was removed and added again got no new keys |
 | [bug-switch-misses-calibration-of-added-neighbour](bug-switch-misses-calibration-of-added-neighbour.md) | A switch missed the calibration of a neighbour that was removed and added again |
 | [bug-table-waits-for-a-dead-stream-again-and-again](bug-table-waits-for-a-dead-stream-again-and-again.md) | An output was silent, with no route to report it, while its table waited |
+| [bug-take-over-did-nothing-on-software-stamps](bug-take-over-did-nothing-on-software-stamps.md) | With software stamps, `order take-over` was acknowledged and did nothing |
 | [bug-take-over-spent-on-an-old-estimate](bug-take-over-spent-on-an-old-estimate.md) | An order to take over was lost just after a long cut |
+| [bug-test-relay-reads-the-header-as-sound](bug-test-relay-reads-the-header-as-sound.md) | A test's relay took the RTP header extension for sound |
 | [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
 | [bug-transparent-switch-drops-the-masters-answer](bug-transparent-switch-drops-the-masters-answer.md) | A transparent switch dropped the master's answer, and a device had no time |
 | [bug-two-boxes-cast-one-vote](bug-two-boxes-cast-one-vote.md) | Two boxes cast one vote, and a spare that was safe cast none |
