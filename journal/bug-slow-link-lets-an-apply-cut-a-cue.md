@@ -8,5 +8,8 @@ The apply was acknowledged, and the crew's route was gone. With no delay it is r
 **Cause.** Two times are used. The losses are listed from the outlook at `Session::device_time` (`show_change.cpp`), which is behind by a report's journey, so the cue is still to come and nothing is lost.
 `Term::enqueue` dates the apply's part by `time_despite_slow_reports`, which is after the cue, so the part overwrites it.
 
-**Open.** The case is `slow-link-lets-an-apply-cut-a-cue`. Listing the losses at the time by which the part is dated has not been tried.
-By reading, the copy of the part that the show keeps is dated by a third, `show_time`.
+**Fix.** The losses are listed at the time by which the part is dated.
+
+**Test.** `ShowEdits.AnApplyOverSlowLinksNeedsConsentForTheRouteOfACueThatHasJustSwitched`.
+
+**Cost.** None. By reading, the copy of the part that the show keeps is still dated by a third time, `show_time`.

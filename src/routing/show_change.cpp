@@ -254,7 +254,7 @@ void plan_quorums(const CompiledShow& current, const CompiledShow& next, const s
 }
 
 ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, const std::vector<Station>& stations,
-                       LocalTime now) {
+                       LocalTime now, std::optional<ShowTime> accepted) {
   next.plant.foreign.insert(current.plant.foreign.begin(), current.plant.foreign.end());
   std::unordered_map<Uid, std::size_t> known;
   for (std::size_t each = 0; each < stations.size(); ++each) known[current.plant.devices[each].uid] = each;
@@ -273,7 +273,9 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
       continue;
     }
     const Station& station = stations[old->second];
-    Table table = station.ledger.outlook(station.session.device_time(now));
+    // A cue that is due by then comes before the apply, though slow reports have not told of it yet.
+    const std::optional<ShowTime> time = station.session.device_time(now);
+    Table table = station.ledger.outlook(time ? std::max(time, accepted) : time);
     const Streams expected = streams_of(table);
     const std::optional<Steps> steps =
         DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses)

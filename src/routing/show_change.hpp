@@ -17,9 +17,10 @@ struct ShowChange {
   Result<> room_beside_unheard;  ///< even for the routes that the store may have lost
 };
 
-/// It changes nothing. Everything in `current` has the same position in `next`.
+/// It changes nothing. Everything in `current` has the same position in `next`. `accepted` is the time that the apply's
+/// parts will have.
 ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, const std::vector<Station>& stations,
-                       LocalTime now);
+                       LocalTime now, std::optional<ShowTime> accepted = {});
 
 /// Those that `may_remove` does not cover.
 std::vector<Loss> not_allowed(std::vector<Loss> losses, const std::vector<std::string>& may_remove);

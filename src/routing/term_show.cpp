@@ -137,7 +137,8 @@ Result<> check_rehearsed_content(const CompiledShow& current, const CompiledShow
 
 Result<std::vector<Loss>> Term::losses(const ApplyShow& apply, LocalTime now) const {
   return compiler_.revise(show_.document, apply.file, {}).map([&](const CompiledShow& next) {
-    return not_allowed(plan_change(show_, next, stations_, now).losses, apply.may_remove);
+    return not_allowed(plan_change(show_, next, stations_, now, time_.time_despite_slow_reports(now)).losses,
+                       apply.may_remove);
   });
 }
 
@@ -334,7 +335,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   if (!possible) return refused(Refusal::invalid, possible.error().message);
   if (const auto quiet = check_clocks(*next, apply, now); !quiet) return tl::unexpected(quiet.error());
 
-  ShowChange change = plan_change(show_, *next, stations_, now);
+  ShowChange change = plan_change(show_, *next, stations_, now, time_.time_despite_slow_reports(now));
   if (std::vector<Loss> losses = not_allowed(std::move(change.losses), apply.may_remove); !losses.empty()) {
     std::string reason = describe(losses);
     losses.resize(std::min(losses.size(), kMostLossesTold));

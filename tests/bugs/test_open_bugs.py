@@ -22,7 +22,6 @@ CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 ON_THE_WALL_CLOCK = {
     "lone-controller-lists-its-file",
     "relative-retry-has-no-outcome",
-    "slow-link-lets-an-apply-cut-a-cue",
 }
 
 LONGEST_S = 150

@@ -1482,6 +1482,19 @@ TEST_F(ShowEdits, AnApplyThatComesBackWithTheShowUndoesNoCueThatSwitchedAfterIt)
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"});
 }
 
+TEST_F(ShowEdits, AnApplyOverSlowLinksNeedsConsentForTheRouteOfACueThatHasJustSwitched) {
+  write("filed.toml", {{R"({ stream = "mix", to = "amp" })",
+                        R"({ stream = "mix", to = "amp" }, { stream = "talkback", to = "wedge", output = 1 })"}});
+  for (const int ms : {9300, 9600, 9900, 10'200}) {
+    const Rehearsal run = play(
+        fmt::format(R"({{ at = "2s", for = "9s", do = "delay", node = "control", traffic = "control", by = "800ms" }},
+      {{ at = "6s", in = "4s", do = "add-route", node = "wedge", stream = "mix", output = 1 }},
+      {{ at = "{}ms", do = "apply-show", file = "filed.toml" }})",
+                    ms));
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"}) << ms;
+  }
+}
+
 /// The wedge misses an apply and has a cue that falls due. From 4.5 s to 10.5 s an empty store hears nobody else.
 constexpr auto kWedgeIsHeardFirst = R"(
   { at = "2.5s", in = "1.5s", do = "add-route", node = "wedge", stream = "mix", output = 1 },
