@@ -132,3 +132,11 @@ A breach that a limit admits is a breach. *Held* means on these nights and these
 | D76 | Held: no stall cost a sample in lockstep, a killed node was named, and nothing outlived the launcher |
 | D83, D85, D90, D92, D95 | Held, in part, in the same 4 nights |
 | D67, D72, D77 to D82, D84, D86 to D89, D91, D93, D94, D96, D97 | Not exercised |
+
+## After the fixes
+
+The check's own program was run again at `463058a`, by one who wrote some of the fixes: ten nights, 2,633 requests and 158 faults. Two were seeds that had failed before.
+Its judge heard no wrong sound, and found one breach beyond the limits. Neither of these was traced:
+
+- `sqlite mixed 3605`: a withdrawal was `superseded`, since one receiver had switched before show time went back (D27). docs/routes.md now says that it should be, and the judge was not changed.
+- `etcd known 3603`: `corvane check` said that a patch was acknowledged under a name that the show no longer had (D60). The judge found that the sound was what the client had asked for.
