@@ -276,6 +276,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-added-voters-lost-with-the-disks](bug-added-voters-lost-with-the-disks.md) | Added voters lost their votes with the clocks' disks |
 | [bug-aes67-founding-starts-over](bug-aes67-founding-starts-over.md) | Under AES67, one fault at power-up kept the plant silent for 16 s |
 | [bug-aes67-late-grandmaster-held-up-founding](bug-aes67-late-grandmaster-held-up-founding.md) | Under AES67, a main grandmaster that came on late kept the plant silent for 14 s |
+| [bug-aes67-two-late-grandmasters-found-late](bug-aes67-two-late-grandmasters-found-late.md) | Under AES67, two grandmasters that start late found late (open) |
 | [bug-apply-acknowledged-on-a-full-disk](bug-apply-acknowledged-on-a-full-disk.md) | An apply was acknowledged though a node in reach could not save it |
 | [bug-apply-cuts-an-idle-swap](bug-apply-cuts-an-idle-swap.md) | An apply removed an armed swap's stream without consent |
 | [bug-apply-drops-a-queued-save](bug-apply-drops-a-queued-save.md) | An apply made a receiver drop the whole of an earlier save |
@@ -331,7 +332,9 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-gentle-slew-after-two-times-meet](bug-gentle-slew-after-two-times-meet.md) | A gentle slew parted outputs when two times met |
 | [bug-histories-that-numbers-cannot-order](bug-histories-that-numbers-cannot-order.md) | Of two histories the older won, because it had the higher number or was heard first |
 | [bug-id-in-use-refusal-plays-later](bug-id-in-use-refusal-plays-later.md) | A patch that was refused because a waiting refusal had its id played later |
+| [bug-ignored-box-line-undoes-a-replacement](bug-ignored-box-line-undoes-a-replacement.md) | A `box` line that was ignored undoes a replacement (open) |
 | [bug-island-confirmed-by-switches](bug-island-confirmed-by-switches.md) | Switches confirmed a file's voters for good, and a missing switch cost a first night its lock |
+| [bug-island-forgets-its-rival](bug-island-forgets-its-rival.md) | An island forgets its rival when its leader is sent the show (open) |
 | [bug-island-with-only-a-file](bug-island-with-only-a-file.md) | An island that restarted from an earlier file locked by itself |
 | [bug-islands-behind-stock-switches](bug-islands-behind-stock-switches.md) | Behind other makers' boundary clocks, two islands both said locked |
 | [bug-key-change-through-a-link](bug-key-change-through-a-link.md) | A change of keys through a symbolic link left the real file as it was |
@@ -397,6 +400,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-recall-names-the-stragglers-sample](bug-recall-names-the-stragglers-sample.md) | After a lost store, a recall's reply gave a late receiver's sample as its own |
 | [bug-receipt-keeps-too-few-bits](bug-receipt-keeps-too-few-bits.md) | After a lost store, another request could pass for a retry |
 | [bug-recorded-bulletins](bug-recorded-bulletins.md) | A recording made a dead node seem alive, and could divert a living one |
+| [bug-recording-revives-a-retired-key](bug-recording-revives-a-retired-key.md) | A recording gives a retired key to a box that has lost its disk (open) |
 | [bug-recording-wraps-at-4-gib](bug-recording-wraps-at-4-gib.md) | A recording over 4 GiB had a wrong length |
 | [bug-recovered-apply-overwrites-a-later-cue](bug-recovered-apply-overwrites-a-later-cue.md) | An apply that came back with the show replaced a cue that had switched after it |
 | [bug-refusals-that-were-lost-slow-or-false](bug-refusals-that-were-lost-slow-or-false.md) | Refusals that were lost, slow or false |

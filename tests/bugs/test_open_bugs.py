@@ -22,6 +22,7 @@ CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 ON_THE_WALL_CLOCK = {
     "lone-controller-lists-its-file",
     "relative-retry-has-no-outcome",
+    "recording-revives-a-retired-key",
 }
 
 LONGEST_S = 150
