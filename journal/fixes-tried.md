@@ -141,3 +141,44 @@ Real processes, in lockstep unless it says native. Of 16 earlier scripts, 15 now
 | 6f641be, connectors | **held**, with a gap beside it | `nmos-denies-a-route-after-a-lost-store`. A pending scene save also makes `/active` 503. The console, foreign streams (native), JACK and salvos were read, and tried only with the earlier scripts. |
 | a500b94, a stock election | **held**, at its stated cost | Jitter at the leader for 1.3, 2, 3 and 6 s, then the leader switched off: all locked to one successor within 1.3 s. After the two short bursts the better grandmaster had not led again 23 s later; an earlier build's did at 9 s. docs/timing.md still says that it takes the lead back after 5 s. |
 | bc81386, an empty reply | **only read** | `any_of` is false for an empty list, so `front()` is not reached. No sanitizer was run. |
+
+## The last fixes to routes, tested
+
+On real processes, at 1e7d06e. Each trial ran once unless a count is given.
+
+| Commit | Verdict | What was tried |
+|---|---|---|
+| b6dad00, seals | held | The earlier script. 150 patches and 150 other bodies under their ids kept their words after a lost store. The starting build opened disks with 230 sealed requests, and after a lost store answered 46 retries without playing any again. |
+| 55e3569, reused ids | held | The earlier script, and those 150 refusals: all were refused again, and none played. |
+| 755a931, unknown receivers and `unprotected` | held | The earlier script for the apply. 150 mistyped receivers beside an armed change, with one receiver off: the cue switched on one sample, and all stayed refused after a lost store. Refused withdrawals were only read. |
+| 938f667, slow links | held for patches, **broken for applies** | A patch, a recall and a withdrawal just after a cue were right. So was a patch 1.5 s before a cue, after a restart (plain, cut off, slow) and after time went back 3 s. An apply just after a cue removes its route unasked, 5 of 5: `slow-link-lets-an-apply-cut-a-cue`. The build before was not tried. |
+| 6a2713d, scenes after a restart | held in the rig | The earlier script. The wait for learned addresses, on real interfaces, was only read. |
+| b3c6abe, relative times | held in sound and exit codes, **broken in its output** | The earlier script, an older store, and recalls with one or both receivers unheard all switched at the first time. With `--json` a refused retry has no `outcome`, 3 of 3: `relative-retry-has-no-outcome`. A waiting `scene recall` still takes a new time, and exits 1 though it is armed. |
+| 2cadaa0, swapped boxes | held | The earlier script. By reading: a stale `box` line undoes a `box replace`, if that old box has since filled another node and the file gives that node a new box. |
+| a1d4c29, recovered applies | held | Three earlier scripts. A cue before and a cue after an apply of four channels, with the receiver away and the store lost: plain, with a mistyped patch between, and with the receiver heard first. Both receivers ended alike each time. |
+| 6f32efa, fired cues and doubt | held | The two earlier scripts, and reading. |
+| 56615a4, the store keeps fired cues | held | The earlier script, and reading. Its changes to NMOS and to new receivers were only read. |
+
+### The changed test
+
+`ARefusedPatchDoesNotPlayWhenOnlyDevicesThatMissedItsRefusalAreHeard` (only read) is at least as strict as at ede905e. There it was disabled, and returned early on `pending`.
+Now it runs, requires `pending` for 5 s more, and requires `refused` where it took anything but `acknowledged`.
+Its name no longer fits: the rack is mended before the store is lost, so one device that is heard has the refusal.
+It does not try losing the store while the word is still `pending`, and the old test asserted nothing about that either.
+
+## Verdicts on the last fixes to time, keys and box lines
+
+Tried at 1e7d06e and, for the last two rows and the finds, at 463058a.
+
+| Commit | Verdict | What was tried |
+|---|---|---|
+| 37d2569, the island | broken, narrowly | Its own script holds in lockstep. If the island's leader is sent the show before a follower, that one echoes unmarked for 2.3 s: `island-forgets-its-rival` (lockstep 2 of 2). Of 191 sim nights, 2 had such an echo, and 9 others broke a promise: those looked at were a slow lock after the halves met, not traced. |
+| 37d2569, the late grandmaster | held for one fault | Both of its scripts hold in lockstep, and 172 of 178 sim nights. The other 6 had a restart of the backup too, which gives up to 14.6 s of silence: `aes67-two-late-grandmasters-found-late`. |
+| 95dbfef | held | Native nodes on three tiers of snooping bridges, with the trunk down for 1 s, and for 4 s with both grandmasters behind it. One leader again within 1.4 s. |
+| bc3c96f | broken | Alone it did nothing for a real new key file, which has one generation; a302323 mends that. A recording does give a retired key to a box that has lost its disk: `recording-revives-a-retired-key`. With the disk kept, no way was found by reading. |
+| b6e8947 | broken | The ignored line throws out a spare when the same file is applied again, and the checker passes that night. A file that also renames the node silences it at its second apply: `ignored-box-line-undoes-a-replacement` (native, 3 of 3). |
+| 1b2f100 | only read | Nothing found. No night was aimed at it. |
+| f8bab2e | only read | 994470c undid it. |
+| 994470c | held | 211 sim nights of short blackouts, cuts and bad stamps on 24 nodes, and 3 lockstep nights of the earlier find. |
+| a302323 (key files) | held, at its stated cost | Native: the earlier script, and one or two boxes of four with new files, all play. The recording after a lost disk works (2 of 2), and is now a known issue. |
+| 38237cb (`order take-over`) | held | Native, kernel stamps: 12 of 12 orders moved the lead, two of them just after that grandmaster had restarted. No gap at either receiver. |
