@@ -1,9 +1,13 @@
-# An island forgets its rival when its leader is sent the show (open)
+# An island forgot its rival when its leader was sent the show
 
-**Seen.** The east had restarted from a file with other voters, and heard the west one way only, so it was `unlocked`. Control traffic came back, but not to one amplifier. That one said `holdover` within 200 ns for 2.3 s, and played 1.9 ms from the west, unmarked. When the whole trunk heals at once, the same can last 50 ms.
+**Seen.** The east had restarted from a file with other voters, and heard the west one way only, so it was `unlocked`. Control traffic came back, but not to one amplifier. That one said `holdover` within 200 ns for 2.3 s, and played 1.9 ms from the west, unmarked. When the whole trunk healed at once, the same could last 50 ms.
 
 **Found by.** A reviewer of [the fix for such an island](bug-file-island-echoed-in-holdover.md).
 
-**Cause.** By reading: `Poll::count` reports a rival only while the leader itself has only a file. Once it has the show, its claim drops the flag. A follower that still has only the file then trusts its last warrant until that runs out.
+**Cause.** Once the leader has the show, the rival's voters are its own, so its claim tells of no rival. A follower then went back to the warrant of the reign before, whose quorum was of the file's voters.
 
-**Open.** The case `island-forgets-its-rival`. The leader could keep the flag for as long as a ballot tells of a rival.
+**Fix.** A clock that has heard of a rival stays `unlocked` until a quorum has answered its leader since. Keeping the flag in the leader's claim would not have done, as no ballot tells of a rival by then.
+
+**Test.** `AnIsland.ThatHasHeardOfARivalDoesNotGoBackToItsOldQuorumWhenSomeOfItIsSentTheShow`.
+
+**Cost.** When a rival falls silent, holdover returns a pulse or two later.

@@ -114,9 +114,8 @@ Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, 
 
   status.slew_left = round<std::chrono::seconds>(from_nanoseconds(off_course(*clock, estimate, now) / kFastestSlew));
   // Nothing bounds the distance to a rival's time, by which the rest of the plant may be playing.
-  const bool has_rival = standing.uncounted && election.had_rival();
-  if (bound < kUnknownNs && !has_rival) status.bound = from_nanoseconds(std::ceil(bound));
-  status.state = standing.cut_off || has_rival ? LockState::unlocked : state_of(bound);
+  if (bound < kUnknownNs && !standing.has_rival) status.bound = from_nanoseconds(std::ceil(bound));
+  status.state = standing.cut_off || standing.has_rival ? LockState::unlocked : state_of(bound);
   if (!election.had_grandmaster() || standing.pledged_elsewhere)
     status.state = std::min(status.state, LockState::holdover);
   const bool held_back = standing.uncounted && status.state == LockState::locked;
@@ -124,7 +123,7 @@ Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, 
   if (standing.needs_quorum && estimate.rival_margin(until, profile.grace) > 0) status.state = LockState::unlocked;
   status.state = hysteresis.apply(status.state, far, estimate.heard_at, now);
   status.reason = reason_for(election, off_course(*clock, estimate, now), until, profile.grace);
-  if (held_back || has_rival) status.reason = Reason::no_majority;
+  if (held_back || standing.has_rival) status.reason = Reason::no_majority;
   if (status.state == LockState::locked) {
     status.reason = Reason::in_step;
     status.grandmaster = election.last_leader();  // a lock outlasts its leader by a moment, and still rests on it

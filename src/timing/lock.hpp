@@ -13,6 +13,7 @@ struct Standing {
   bool has_time = false;           ///< it may play, even if its clock is not set
   bool pledged_here = false;       ///< to the leader that it follows
   bool uncounted = false;          ///< nothing rules out another leader with a quorum, though this one claims it
+  bool has_rival = false;          ///< it has heard of one, and no quorum has answered since
 };
 
 struct Lock {

@@ -291,9 +291,14 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
 
   const bool steered = steer(now) || set_again_;
   set_again_ = false;
-  const Standing standing{
-      cut_off(now),           poll_.is_pledged_against(election_.reign(), now), poll_.needs_quorum(now),
-      best_time_.has_value(), poll_.has_pledged_to(election_.reign()),          lacks_quorum()};
+  if (lacks_quorum() && election_.had_rival()) rival_heard_at_ = now;
+  const Standing standing{cut_off(now),
+                          poll_.is_pledged_against(election_.reign(), now),
+                          poll_.needs_quorum(now),
+                          best_time_.has_value(),
+                          poll_.has_pledged_to(election_.reign()),
+                          lacks_quorum(),
+                          has_rival()};
   lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, hysteresis_, now);
   due_ = std::min({pulse_at_, election_.next_decision(), election_.extra_pulse(), poll_.next_vote(),
                    steering_.arrives_at(), lock_.good_until});
@@ -451,6 +456,12 @@ bool PtpClock::lacks_quorum() const {
   // only while they are in reach, as those may come back beyond a cut and know of other voters.
   return lacks_stock_quorum_ ||
          (electorate_.seats().has_only_a_file() && !election_.leading() && !election_.had_every_switch());
+}
+
+/// News of a rival ends when the leader is given the rival's voters. The quorum that it had until then warrants
+/// nothing.
+bool PtpClock::has_rival() const {
+  return rival_heard_at_ && election_.estimate() && election_.estimate()->confirmed_at <= *rival_heard_at_;
 }
 
 bool PtpClock::cut_off(LocalTime now) const {

@@ -140,6 +140,7 @@ class PtpClock {
     return settings_.profile.election == ElectionKind::stock && settings_.role != ClockRole::boundary;
   }
   bool lacks_quorum() const;
+  bool has_rival() const;
   bool cut_off(LocalTime now) const;
   Gist gist() const;
   void check_invariants() const;
@@ -165,6 +166,7 @@ class PtpClock {
   Management management_;
 
   bool lacks_stock_quorum_ = false;
+  std::optional<LocalTime> rival_heard_at_;  ///< while nothing ruled one out
 
   // What the next run() has to do.
   bool undecided_ = true;

@@ -187,6 +187,27 @@ TEST(AnIsland, ThatHasOnlyAFileAndHearsALeaderWithOtherVotersMarksWhatItPlays) {
   }
 }
 
+TEST(AnIsland, ThatHasHeardOfARivalDoesNotGoBackToItsOldQuorumWhenSomeOfItIsSentTheShow) {
+  const std::string text = fmt::format(R"({}
+    stream = [{{ name = "mix", from = "west-desk" }}]
+    route = [{{ stream = "mix", to = ["east-1", "west-1"] }}])",
+                                       kLedFromTheWest);
+  const ShowFile earlier(
+      edited(edited(text, R"(, { name = "gm-backup", switch = "west" })", ""), "voter = true", "voter = false"));
+  for (const char* not_sent : {R"("east-1")", R"("gm-main")", R"(["gm-main", "east-1"])", R"("east-2")"}) {
+    const Rehearsal run(plant(text), fmt::format(R"(
+      duration = "16s"
+      event = [{{ at = "4s", for = "6s", do = "cut", link = "west-*.up", direction = "down" }},
+               {{ at = "4s", do = "cut", link = "west-*.up", direction = "down", traffic = "timing" }},
+               {{ at = "9s", do = "cut", node = {}, traffic = "control" }},
+               {{ at = "4s", for = "1s", do = "power-off", zone = "east", show = "{}", disk = "empty", clock_error = "3ms" }}])",
+                                                 not_sent, earlier.path()));
+    EXPECT_TRUE(stayed(run, "east-1", LockState::unlocked, 6s, 16s)) << not_sent;
+    EXPECT_TRUE(stayed(run, "east-2", LockState::unlocked, 6s, 16s)) << not_sent;
+    EXPECT_TRUE(run.holds({time, align})) << not_sent;
+  }
+}
+
 Rehearsal first_night(const std::string& text, std::string_view events) {
   return {plant(text), fmt::format(R"(duration = "22s"
     event = [{{ at = "0s", do = "power-off", node = "controller" }}, {}])",
