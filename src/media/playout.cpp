@@ -150,7 +150,11 @@ inline bool Playout::merge(const Copy& copy, ShowTime now) {
   const bool in_time = copy.margin > 0ns;
   if (!in_time) last_late_ = now;
   if (copy.packet < resume_from_) return in_time;
-  if (copy.packet < first_ && in_time && may_begin_sooner()) begin(first_owed(copy, now));
+  if (copy.packet < first_ && in_time && may_begin_sooner()) {
+    begin(first_owed(copy, now));
+    // No sweep has seen the wait, and the power may go before the next.
+    notice_gaps_before(std::min(copy.packet, first_due_after(copy.arrived)));
+  }
   if (copy.packet < first_ || copy.packet >= end_) return in_time;
   if (merge_.room_for(copy.packet) > merge_.unsettled()) [[unlikely]] {
     settle_before(merge_.room_for(copy.packet));

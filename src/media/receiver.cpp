@@ -536,6 +536,7 @@ void Receiver::begin_regardless(const Route& route) {
       // It may have waited since long before this patch, and that silence is already due to be reported.
       playout.begin(playout.earliest());
       playout.settle(now_ - kSettleAfter);
+      playout.notice_gaps(now_);
     }
   }
 }

@@ -207,6 +207,16 @@ TEST_F(Patch, ARouteThatIsRemovedWhileItWaitsNoticesWhatIsTooRecentToSettle) {
   EXPECT_LE(bench.deadline(bench.noticed.front().packets - 1), bench.now);
 }
 
+TEST_F(Patch, ARouteThatBeginsAfterAWaitNoticesThatWaitAtOnce) {
+  bench.receiver.prepare({&beside, 1});
+  bench.receiver.patch({&beside, 1}, at(0));
+  bench.deliver(bench.sent(44), Leg::red, beside.stream, ReceiverBench::bytes_of(beside.stream, bench.origin + 44));
+  bench.run_until(bench.sent(44) + 1us);
+  ASSERT_THAT(bench.noticed, testing::SizeIs(1)) << "a power cut before the next sweep would lose it";
+  EXPECT_EQ(bench.noticed.front().first, bench.origin);
+  EXPECT_GT(bench.noticed.front().packets, 40);
+}
+
 TEST_F(Patch, ProofOfArrivalIsForOneLegAndIgnoresStaleCopies) {
   bench.deliver(bench.sent(1050), Leg::red, spare.stream, ReceiverBench::bytes_of(spare.stream, bench.origin));
   send(spare.stream, 990);
