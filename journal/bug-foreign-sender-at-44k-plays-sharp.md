@@ -8,7 +8,7 @@
 
 **Fix.** The receiver times a sender that has its own clock. After three half seconds in a row that each drift by over 20 ms, it is silent with a `wrong-stream` gap.
 
-**Test.** `ForeignSenders.AnotherSampleRateIsSoonSilentAndTheRightOnePlaysAgain`.
+**Test.** `ForeignSenders.AnotherSampleRateIsSoonSilentAndTheRightOnePlaysAgain`. [A later fix](bug-foreign-rate-found-late-or-never.md) is quicker.
 
 **Cost.** The wrong rate still sounds for its first 2 s: holding every new sender back until it has been timed would silence honest ones. A sender that falls steadily behind by 4% is silenced too.
 

@@ -16,12 +16,6 @@ constexpr Duration kSilence = 1s;
 /// late.
 constexpr Duration kOtherOffset = 1s;
 
-/// 44.1 kHz drifts by 41 ms in a window, and no crystal by 1 ms.
-constexpr Duration kRateWindow = 500ms;
-constexpr Duration kMostDrift = 20ms;
-/// The next usual rate above ours is 88.2 kHz. A sender that is catching up after a stall is less fast than that.
-constexpr Duration kMostCatchingUp = 200ms;
-
 /// The RTP timestamp of the nearest sample to `time`.
 std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
   const std::int64_t sample = sample_at(time + Duration{1s} / kSampleRate / 2).n;
@@ -34,37 +28,14 @@ ForeignClock::ForeignClock(const Stream& stream, Duration latency)
     : cadence_(stream.format), latency_(latency), described_(stream.dialect->clock_offset), offset_(described_) {}
 
 bool ForeignClock::hear(const wire::RtpHeader& header, ShowTime arrival) {
-  if (!described_ && !cadence_.is_video()) watch_rate(header, arrival);
+  if (!described_ && !cadence_.is_video()) rate_.hear(header, arrival);
   const bool slipped = described_ ? follow_show_time(header, arrival) : follow_own_clock(header.timestamp, arrival);
-  has_slipped_adrift_ = drifts_ != 0 && (has_slipped_adrift_ || slipped);
   if (slipped) {
+    rate_.note_slip();
     last_in_step_ = arrival;
     adrift_since_.reset();
   }
   return slipped;
-}
-
-void ForeignClock::watch_rate(const wire::RtpHeader& header, ShowTime arrival) {
-  const auto age_in = [](const Window& window, std::uint32_t timestamp, ShowTime arrived) {
-    const auto samples = static_cast<std::int32_t>(timestamp - window.first.timestamp);
-    return arrived - window.began - Duration{1s} * samples / kSampleRate;
-  };
-  if (!window_ || window_->first.ssrc != header.ssrc) {
-    window_ = {header, arrival};
-    window_before_.reset();
-    drifts_ = 0;
-  }
-  if (std::chrono::abs(arrival - window_->began) < kRateWindow) {
-    window_->least_age = std::min(window_->least_age, age_in(*window_, header.timestamp, arrival));
-    return;
-  }
-  if (window_before_) {
-    const Duration drift = age_in(*window_before_, window_->first.timestamp, window_->began) + window_->least_age -
-                           window_before_->least_age;
-    const int sign = drift > kMostDrift ? 1 : drift < -kMostCatchingUp ? -1 : 0;
-    drifts_ = std::clamp(sign * drifts_ > 0 ? drifts_ + sign : sign, -kDriftsOfAWrongRate, kDriftsOfAWrongRate);
-  }
-  window_before_ = std::exchange(window_, Window{header, arrival});
 }
 
 bool ForeignClock::follow_own_clock(std::uint32_t timestamp, ShowTime arrival) {

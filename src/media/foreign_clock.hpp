@@ -2,10 +2,10 @@
 #pragma once
 
 #include <cstdint>
-#include <cstdlib>
 #include <optional>
 
 #include "media/cadence.hpp"
+#include "media/rate_watch.hpp"
 #include "wire/rtp.hpp"
 
 namespace corvane::media {
@@ -21,7 +21,7 @@ class ForeignClock {
   bool hear(const wire::RtpHeader& header, ShowTime arrival);
 
   /// True while a sender with its own clock counts its samples at another rate than ours, such as 44.1 kHz.
-  bool has_wrong_rate() const { return std::abs(drifts_) >= kDriftsOfAWrongRate && has_slipped_adrift_; }
+  bool has_wrong_rate() const { return rate_.has_wrong_rate(); }
 
   /// Anyone can announce an offset, so it is used only if the described offset has failed and the packets fit this one.
   void hear_announced(std::uint32_t offset) { announced_ = offset; }
@@ -32,9 +32,6 @@ class ForeignClock {
   }
 
  private:
-  static constexpr int kDriftsOfAWrongRate = 3;
-
-  void watch_rate(const wire::RtpHeader& header, ShowTime arrival);
   bool follow_own_clock(std::uint32_t timestamp, ShowTime arrival);
   bool follow_show_time(const wire::RtpHeader& header, ShowTime arrival);
   bool take_exact_offset(std::uint32_t timestamp, ShowTime arrival);
@@ -60,16 +57,7 @@ class ForeignClock {
   std::optional<ShowTime> window_began_;
   std::uint32_t estimate_ = 0;  ///< of a restarted sender's offset, while adrift
 
-  /// The quickest packet of a window, which bursts and stalls do not move.
-  struct Window {
-    wire::RtpHeader first;
-    ShowTime began;
-    Duration least_age{};  ///< beyond the first packet's
-  };
-  std::optional<Window> window_;
-  std::optional<Window> window_before_;
-  int drifts_ = 0;  ///< windows in a row that were much later than the one before, or if negative much earlier
-  bool has_slipped_adrift_ = false;  ///< during those. A delay that only grows within the latency does no harm
+  RateWatch rate_;
 };
 
 }  // namespace corvane::media

@@ -369,6 +369,54 @@ TEST_F(ForeignSenders, OneThatCatchesUpAfterAStallIsNotTakenForAnotherRate) {
   EXPECT_EQ(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 0);
 }
 
+// An open bug: tests/bugs/wrong-rate-sounds-until-it-is-timed.
+TEST_F(ForeignSenders, DISABLED_AnotherSampleRateIsNeverHeard) {
+  play({96, 24});
+  for (int n = 0; n < 1000; ++n) send_from(7, Leg::red, n, kNoon + Duration{1s} * 48 * n / 44'100);
+  bench.run_until(kNoon + 1100ms);
+  EXPECT_EQ(heard().size(), 0);
+}
+
+class AtAnotherRate : public ForeignSenders, public testing::WithParamInterface<std::pair<int, Duration>> {};
+
+TEST_P(AtAnotherRate, ASenderIsSilentOnceItsPaceTellsAndStaysSo) {
+  const auto [rate, known_after] = GetParam();
+  play({96, 24});
+  Random random(3);
+  const int packets = static_cast<int>(seconds(known_after + 3s) * rate / 48);
+  for (int n = 0; n < packets; ++n) {
+    // In bursts of 21 packets, as ffmpeg sends them.
+    const ShowTime at = kNoon + Duration{1s} * 48 * (n / 21 * 21) / rate + n % 21 * 20us + random.next() % 20 * 1us;
+    send_from(7, Leg::red, n, at);
+  }
+  bench.run_until(kNoon + known_after);
+  const std::size_t until_it_was_known = heard().size();
+  bench.run_until(kNoon + known_after + 3s);
+  EXPECT_EQ(heard().size(), until_it_was_known);
+  EXPECT_GE(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hertz, AtAnotherRate,
+                         testing::Values(std::pair{44'100, 500ms}, std::pair{32'000, 550ms}, std::pair{96'000, 500ms},
+                                         std::pair{64'000, 500ms}, std::pair{50'000, 2500ms}, std::pair{56'000, 3500ms},
+                                         std::pair{51'300, 80s}));
+
+TEST_F(ForeignSenders, OneThatIsFirstHeardWhileItCatchesUpIsNotTakenForAnotherRate) {
+  play({96, 24});
+  const auto at = [](int n) { return kNoon + n * 1ms + std::max(0us, 1s - n * 50us); };
+  for (int n = 0; n < 22'000; ++n) send_from(7, Leg::red, n, at(n));
+  bench.run_until(at(22'000));
+  EXPECT_EQ(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 0);
+}
+
+TEST_F(ForeignSenders, OneThatMakesUpALongStallAtThePaceOfAUsualRateIsNotTakenForIt) {
+  play({96, 24});
+  const auto at = [](int n) { return kNoon + n * 1ms + (n < 1500 ? 0us : std::max(0us, 2s - (n - 1500) * 250us)); };
+  for (int n = 0; n < 11'000; ++n) send_from(7, Leg::red, n, at(n));
+  bench.run_until(at(11'000));
+  EXPECT_EQ(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 0);
+}
+
 TEST_F(ForeignSenders, ASecondSenderOnTheGroupIsNotMixedIn) {
   play({96, 24, kOffset});
   for (const Leg leg : kLegs) {
