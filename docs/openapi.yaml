@@ -364,6 +364,7 @@ components:
         edits: { type: array, maxItems: 50000, items: { $ref: "#/components/schemas/Edit" } }
         together: { type: boolean, description: All receivers switch on one sample }
         at: *time
+        offset: &offset { type: string, description: "If `at` was worked out from the present time: by how much, such as 10s. A retry is known by this instead" }
     Edit:
       type: object
       required: [action, receiver, output]
@@ -386,7 +387,7 @@ components:
         routes: { type: array, items: { $ref: "#/components/schemas/SceneRoute" }, description: Else the live patch }
     Recall:
       type: object
-      properties: { id: *id, who: *who, emergency: *emergency, at: *time }
+      properties: { id: *id, who: *who, emergency: *emergency, at: *time, offset: *offset }
     Deletion:
       type: object
       properties: { id: *id, who: *who, emergency: *emergency }

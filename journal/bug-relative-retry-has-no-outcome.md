@@ -7,7 +7,9 @@ A retry that gives up on an unheard receiver has no `outcome` or `id` either. Th
 
 **Cause.** `ControllerClient::time_of_first_try` turns both into plain errors, and so they never reach the code in `change` that prints a reply.
 
-**Open.** The case is `relative-retry-has-no-outcome`. Printing the logged reply has not been tried.
+**Fix.** The controller now [knows such a retry by its offset](bug-other-offset-passes-for-a-retry.md), so the command sends it and prints the reply. One that waits for an unheard receiver prints
+`unavailable` and its id. A `scene recall` waits for its unheard receivers too; before, it took a new time.
 
-That fix also looks for unheard receivers only in `edits`, which a `scene recall` does not have. So a recall takes a new time, waits for the receiver, and exits 1 saying that
-its time is no longer known, though it is armed. One more retry finds it.
+**Test.** `test_a_refused_command_for_a_relative_time_gets_the_same_reply_after_the_store_is_lost` and `test_a_recall_for_a_relative_time_takes_no_new_time_*`.
+
+**Cost.** After a lost store, a recall with `--id` and a relative time waits until all its receivers are heard. A time of day does not.

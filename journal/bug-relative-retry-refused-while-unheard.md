@@ -13,6 +13,4 @@ Also, a refused `scene recall s --at +1s --id sc` was acknowledged under the sam
 
 **Cost.** With both `--id` and a relative time, a patch cannot be queued for a receiver that the store has never heard, and a corrected command needs a new id.
 
-**Open.** `--at +1h` under the id of an earlier `--at +1s` exits 0 with the old time (`other-offset-passes-for-a-retry`). A refused command is judged afresh once the store has lost the refusal.
-Both are because the controller never sees the offset. The log's times cannot stand in for it, since a first try may have been resent for a while before it was accepted.
-The fix is a field in the request that holds the offset, and counts in its digest in place of the time. That has not been tried.
+**Since.** [Another offset](bug-other-offset-passes-for-a-retry.md), and a refusal after a lost store, are mended too.

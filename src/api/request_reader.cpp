@@ -9,6 +9,7 @@
 #include "show/document.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
+#include "show/units.hpp"
 #include "worlds/timing_settings.hpp"
 
 namespace corvane::api {
@@ -130,11 +131,13 @@ std::optional<std::vector<routing::Edit>> read_edits(Object& object, const char*
   return edits;
 }
 
-std::optional<ShowTime> read_time(Object& object) {
+void read_time(Object& object, routing::Request& request) {
   const std::optional<std::string> text = object.text("at");
-  const std::optional<ShowTime> time = text ? parse_time(*text) : std::nullopt;
-  if (text && !time) object.reject("at", "must be a show time such as 2027-07-11T21:30:00.5Z");
-  return time;
+  request.at = text ? parse_time(*text) : std::nullopt;
+  if (text && !request.at) object.reject("at", "must be a show time such as 2027-07-11T21:30:00.5Z");
+  const std::optional<std::string> offset = object.text("offset");
+  request.offset = offset && text ? show::parse_duration(*offset) : std::nullopt;
+  if (offset && !request.offset) object.reject("offset", "must be a duration such as 10s, beside `at`");
 }
 
 /// The parser's own callback could tell, but with one it takes quadratic time over a list of objects.
@@ -189,7 +192,7 @@ routing::Request read_request(const Call& call, std::string_view body, ReadRest 
 routing::Request read_patch(const Call& call, std::string_view body) {
   return read_request(call, body, [](Object& object, routing::Request& request) {
     request.action = routing::Patch{object.need("edits", read_edits(object, "edits", true)), object.flag("together")};
-    request.at = read_time(object);
+    read_time(object, request);
   });
 }
 
@@ -204,7 +207,7 @@ routing::Request read_save(const Call& call, std::string_view body) {
 routing::Request read_recall(const Call& call, std::string_view body) {
   return read_request(call, body, [&](Object& object, routing::Request& request) {
     request.action = routing::RecallScene{call.text("name")};
-    request.at = read_time(object);
+    read_time(object, request);
   });
 }
 

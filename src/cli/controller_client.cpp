@@ -212,32 +212,29 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   const Clock::time_point began = Clock::now();
   const Result<http::Response> response =
       persist({method, path + kHold, {{"content-type", "application/json"}}, api::text_of(body)});
-  const auto unknown = [&](const std::string& why) {
-    if (remote_.json) fmt::print("{}\n", api::text_of({{"id", id}, {"outcome", "unavailable"}, {"error", why}}));
-    fmt::print(stderr, "corvane: {}\n", why);
-    return Exit::failed;
-  };
   if (!response || response->status == 503) {
-    return unknown(fmt::format("{}. It may yet take effect: to be sure, send it again with --id {}",
-                               response ? error_in(*response) : response.error().message, id));
+    return unknown(id, fmt::format("{}. It may yet take effect: to be sure, send it again with --id {}",
+                                   response ? error_in(*response) : response.error().message, id));
   }
   const Json reply = Json::parse(response->body, nullptr, false);
   if (!reply.contains("outcome")) return report({error_in(*response)});
-  if (lacks_first_time_ && reply["outcome"] == "refused" && error_in(*response).ends_with("request had that id")) {
-    return unknown(
-        fmt::format("a request with the id {} was taken earlier, and may have been this one: its time is no "
-                    "longer known, so check the patch",
-                    id));
-  }
-  if (remote_.json) fmt::print("{}\n", reply.dump(2));
+  // Not fmt::print, whose failure would end the command with a refusal's exit code.
+  if (remote_.json) std::puts(reply.dump(2).c_str());
   if (reply["outcome"] == "refused" && explain && !remote_.json) {
     explain(reply);
     std::fflush(stdout);
   }
   if (reply["outcome"] == "refused") return fail("refused: {}", error_in(*response));
   if (!remote_.json) print_reply(reply, Clock::now() - began);
+  std::fflush(stdout);  // The exit code is the change's, whether or not this could be written.
   if (reply["outcome"] == "unprotected") return Exit::unprotected;
   return reply["outcome"] == "acknowledged" ? Exit::ok : Exit::failed;
+}
+
+Exit ControllerClient::unknown(const std::string& id, const std::string& why) const {
+  if (remote_.json) fmt::print("{}\n", api::text_of({{"id", id}, {"outcome", "unavailable"}, {"error", why}}));
+  fmt::print(stderr, "corvane: {}\n", why);
+  return Exit::failed;
 }
 
 Result<Exit> ControllerClient::give_up(const Error& error) const {
@@ -248,24 +245,24 @@ Result<Exit> ControllerClient::give_up(const Error& error) const {
 
 Result<Exit> ControllerClient::change_at(const std::string& at, const std::string& path, Json body) {
   if (at.empty()) return change("POST", path, std::move(body));
+  if (at.starts_with('+')) body["offset"] = at.substr(1);
   const bool may_have_moved = at.starts_with('+') && !id_.empty();
   const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
   for (;; std::this_thread::sleep_for(kBetweenTries)) {
     const Result<std::string> resolved = resolve_time(at);
     if (!resolved) return give_up(resolved.error());
-    const Result<std::string> first = may_have_moved ? time_of_first_try(body) : std::string();
+    const Result<std::string> first = may_have_moved ? time_of_first_try(path, body) : std::string();
     if (first) {
-      lacks_first_time_ = may_have_moved && first->empty();
       body["at"] = first->empty() ? *resolved : *first;
       return change("POST", path, std::move(body));
     }
-    if (!is_unavailable_ || Clock::now() >= deadline) return give_up(report(first.error()).value());
+    if (Clock::now() >= deadline) return unknown(id_, first.error().message);
   }
 }
 
-/// Empty if the controller knows of no time under --id, and an error if that was refused, or if only an unheard
-/// receiver could tell. A leader has just answered, so none is waited for.
-Result<std::string> ControllerClient::time_of_first_try(const Json& body) {
+/// Empty if nothing is armed under --id, and an error if only an unheard receiver could tell. A leader has just
+/// answered, so none is waited for.
+Result<std::string> ControllerClient::time_of_first_try(const std::string& path, const Json& body) {
   const auto ask = [&](const std::string& target) {
     const double wait_s = std::exchange(wait_s_, 0);
     const Result<http::Response> response = persist({"GET", target});
@@ -278,18 +275,19 @@ Result<std::string> ControllerClient::time_of_first_try(const Json& body) {
   for (Json& change : armed["changes"]) {
     if (change.is_object() && change["id"] == id_ && change["at"].is_string()) return change["at"];
   }
-  Json logged = ask("/api/v1/requests/" + http::percent_encoded(id_));
-  if (logged["at"].is_string()) return logged["at"].get<std::string>();
-  // A refusal keeps no time, and with a new one the same command would be judged afresh.
-  is_unavailable_ = logged["outcome"] != "refused";
-  if (!is_unavailable_)
-    return fail("refused before under the id {}: {}. To try afresh, give another id", id_, logged.value("reason", ""));
+  if (ask("/api/v1/requests/" + http::percent_encoded(id_)).contains("outcome")) return std::string();
+  if (!armed["changes"].is_array()) return fail("no controller can say what is armed under the id {}", id_);
   const Json& unheard = armed["unheard"];
-  for (const Json& edit : body.value("edits", Json::array())) {
-    if (std::count(unheard.begin(), unheard.end(), edit["receiver"]) == 0) continue;
+  const auto wait_for = [&](const Json& receiver) {
     return fail("{} has not been heard, and may be armed under the id {}: send it again later, or give a time of day",
-                edit["receiver"].get<std::string>(), id_);
+                receiver.get<std::string>(), id_);
+  };
+  for (const Json& edit : body.value("edits", Json::array())) {
+    if (std::count(unheard.begin(), unheard.end(), edit["receiver"]) > 0) return wait_for(edit["receiver"]);
   }
+  // A scene is not listed while an unheard receiver may have a part of it.
+  if (!unheard.empty() && !body.contains("edits") && !ask(path.substr(0, path.rfind('/'))).contains("routes"))
+    return wait_for(unheard.front());
   return std::string();
 }
 

@@ -51,7 +51,8 @@ class ControllerClient {
 
  private:
   Result<std::string> resolve_time(const std::string& text);
-  Result<std::string> time_of_first_try(const Json& body);
+  Result<std::string> time_of_first_try(const std::string& path, const Json& body);
+  Exit unknown(const std::string& id, const std::string& why) const;
   Result<std::string> fetch(http::Request request);
   Result<Json> parsed(const Result<std::string>& body) const;
   Result<> find_controllers();
@@ -68,8 +69,7 @@ class ControllerClient {
   std::string id_;
   std::string who_;
   bool emergency_ = false;
-  bool is_unavailable_ = false;    ///< the last read found no controller that could answer
-  bool lacks_first_time_ = false;  ///< a relative time was worked out afresh, so a retry would have other contents
+  bool is_unavailable_ = false;  ///< the last read found no controller that could answer
   std::vector<http::Client> controllers_;
 };
 

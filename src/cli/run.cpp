@@ -64,7 +64,11 @@ void exit_plainly_if_output_fails() {
   });
 }
 
-int finish(const Result<Exit>& result) {
+int finish(Result<Exit> result) {
+  if (result == Exit::ok && std::fflush(stdout) != 0) {
+    print_log("corvane: cannot write to standard output\n");
+    result = Exit::bad_input;
+  }
   if (!result) print_log("corvane: {}\n", result.error().message);
   flush_log();
   return static_cast<int>(result.value_or(Exit::bad_input));

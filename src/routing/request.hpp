@@ -115,6 +115,10 @@ struct Request {
   Action action;
   std::optional<ShowTime> at;  ///< a patch or a recall switches together at this time, not at the earliest safe one
   bool emergency = false;      ///< one network is enough: it ends as `unprotected`, never as `acknowledged`
+
+  /// How far ahead `at` was asked to be, if the client worked it out. A retry is known by this, since its `at` may
+  /// differ.
+  std::optional<Duration> offset{};
 };
 
 /// All but `pending` are final, though a request that was `unavailable` is worth trying again.

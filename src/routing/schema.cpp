@@ -120,7 +120,7 @@ CORVANE_FIELDS(DeleteScene, name);
 CORVANE_FIELDS(Withdraw, request);
 CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
-CORVANE_FIELDS(Request, id, who, action, at, emergency);
+CORVANE_FIELDS(Request, id, who, action, at, emergency, offset);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late);
 CORVANE_FIELDS(Loss, receiver, output, channels, stream, scene, armed, why);
 CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses);

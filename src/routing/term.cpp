@@ -133,6 +133,7 @@ bool has_switched_before(const Operation& operation, const Ledger& ledger) {
 /// Not its author, so that a colleague's retry is still a retry.
 std::uint64_t digest_of_request(Request request) {
   request.who.clear();
+  if (request.offset) request.at.reset();
   if (auto* apply = std::get_if<ApplyShow>(&request.action); apply && !apply->purpose.empty()) {
     *apply = {.purpose = apply->purpose};
   }

@@ -7,7 +7,7 @@ import socket
 
 import contract
 import pytest
-from live import eventually, rig_module
+from live import PATIENCE_S, eventually, rig_module
 from patching import add, patchable, playing, remove
 from product import Run, corvane
 
@@ -132,7 +132,48 @@ def test_a_command_for_a_relative_time_is_not_refused_on_a_retry_after_the_store
         eventually(lambda: '"cue-1"' in plant.ask("armed", "list", "--json").stdout)
         again = eventually(lambda: (reply := send(1, "+1h", 0)).get("outcome", "unavailable") != "unavailable" and reply)
         assert (again["outcome"], again["at_sample"]) == ("pending", armed["at_sample"])
-        assert send(3, "+1s", 5)["outcome"] == "unavailable"
+        assert send(3, "+1s", PATIENCE_S)["outcome"] == "acknowledged"
+
+
+def test_a_command_for_another_relative_time_is_no_retry(plant, api):
+    def send(at):
+        return plant.ask("route", "add", "vocal", "wedge-3", "--at", at, "--id", "which-hour", "--wait", 0, "--json")
+
+    eventually(lambda: json.loads(send("+1h").stdout).get("outcome") == "pending")
+    assert json.loads(send("+2h").stdout)["refusal"] == "id-reused"
+    assert json.loads(send("+60m").stdout)["outcome"] == "pending"
+    assert plant.ask("armed", "withdraw", "which-hour", "--wait", PATIENCE_S).returncode == 0
+
+
+def test_a_refused_command_for_a_relative_time_gets_the_same_reply_after_the_store_is_lost(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        def recall():
+            done = plant.ask("scene", "recall", "not-yet", "--at", "+1s", "--id", "too-soon", "--wait", PATIENCE_S, "--json")
+            return done.returncode, *map(json.loads(done.stdout).get, ("outcome", "id"))
+
+        api.acknowledged(add("vocal", "wedge-2"), id="first")
+        eventually(lambda: recall()[0] == 2)
+        assert recall() == (2, "refused", "too-soon")
+        plant.fault("power-off", "node=control", "for=300ms", "disk=empty")
+        eventually(lambda: '"first"' not in plant.ask("log", "--json").stdout)
+        assert plant.ask("scene", "save", "not-yet", "--wait", PATIENCE_S).returncode == 0
+        assert recall() == (2, "refused", "too-soon")
+
+
+def test_a_recall_for_a_relative_time_takes_no_new_time_while_the_receiver_that_is_armed_is_unheard(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        def send():
+            return json.loads(plant.ask("scene", "recall", "one", "--at", "+1h", "--id", "cue", "--wait", 0, "--json").stdout)
+
+        assert plant.ask("scene", "save", "one", "wedge-2", "--wait", PATIENCE_S).returncode == 0
+        armed = eventually(lambda: send().get("at_sample"))
+        eventually(lambda: [change["armed"] for change in api.get("/armed")["changes"]] == [["wedge-2"]])
+        plant.fault("cut", "node=wedge-2", "traffic=control", "for=20s")
+        plant.fault("power-off", "node=control", "for=300ms", "disk=empty")
+        eventually(lambda: '"cue"' not in plant.ask("log", "--json").stdout)
+        waiting = eventually(lambda: "may be armed" in (reply := send()).get("error", "") and reply)
+        assert (waiting["outcome"], waiting["id"]) == ("unavailable", "cue")
+        assert eventually(lambda: send().get("at_sample")) == armed
 
 
 def test_a_command_for_a_relative_time_takes_no_new_time_while_the_receiver_that_is_armed_is_unheard(tmp_path):

@@ -322,3 +322,12 @@ def test_a_looser_latency_by_option_is_only_the_rehearsals(tmp_path):
         eventually(apis_of(plant)["control"].is_settled)
         edited = as_file(show.read_text().replace('"6ms"', '"8ms"'), tmp_path / "edited.toml")
         assert "latency from 6ms to 8ms" in plant.ask("show", "diff", edited, "--wait", 300).stdout
+
+
+def test_a_short_listing_that_cannot_be_written_is_no_success(tmp_path):
+    with patchable(tmp_path) as (plant, _), open("/dev/full", "w") as full:
+        command = [CORVANE, "scene", "list", "--json", "--plant", str(plant.launcher.pid), "--wait", "300"]
+        done = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
+        assert done.returncode == 2 and "cannot write" in done.stderr
+        command[1:3] = "scene", "save", "saved"
+        assert subprocess.run(command, stdout=full).returncode == 0
