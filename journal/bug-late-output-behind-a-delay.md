@@ -14,8 +14,26 @@ no packet has said otherwise, the packets are slow, and the output falls silent.
 
 **Cost.** Up to 8 bytes in each packet of such a sender, as on a first night with no quorum. A sender of an earlier build never says it, and so is not played on the old time.
 
-**Open** (`late-output-echoes-while-adrift`). A tester of this fix found that the echo lasts if the sender loses its timing on the new time, or the grandmasters are off.
-The packet says that its sender does not know show time, and not which time it last knew. Saying that has not been tried.
+## It still echoed while either end had no quorum
+
+**Seen.** The same echo lasted if the sender lost its timing on the new time, if the grandmasters were off, or if the amplifier had the new time from an island.
+
+**Found by.** A reviewer of the fix above.
+
+**Cause.** A packet said that its sender did not know show time, and not which time it last knew.
+
+**Fix.** Times now have names. A reign that continues a time keeps 16 bits of the id under which it was founded, and 16 more tell the reign. A sender that is adrift says four bits of
+the name in each packet, in bits that were spare. The output falls silent if for 1.2 s all of them match its own. The founding's bits are enough if its place is from another founding.
+So it does if it has left that founding for a time with no quorum, and its sender has one.
+
+**Test.** `ALateOutput.FallsSilentBehindSlowPacketsThoughNoQuorumVouchesForItsTimeOrItsSenders` and `ThatHasDriftedFallsSilentBehindSlowPacketsThoughNoGrandmasterIsLeft`.
+`PlaysOnIfItsSenderIsStillOnTheOldTimeAndTheNewOneHasLostItsGrandmasters` holds the other side.
+
+**Cost.** No message is longer. A reign's id has 47 random bits of its own, and had 63. Two foundings in 65,536 share a name, and then the echo lasts as before. So it does with a sender of an earlier build.
+
+**Open** (`late-output-echoes-while-adrift`). An output that has drifted, with no new founding, still echoes if its sender has long had no timing. No fix is possible that keeps `play`.
+In one night the sender kept show time, and its packets grew slower by 4 ms. In the other the packets are prompt, and the sender's oscillator lost 4 ms. Sender and receiver see the same in both.
+`align` asks for silence in the first, and `play` for sound in the second.
 
 ## One whose own clock was poor fell silent
 

@@ -94,6 +94,7 @@ std::optional<Packetiser::Opened> Packetiser::open(Bytes packet) const {
     const std::chrono::milliseconds total = wire::renumbering_of(*rtp);
     if (abs(total) > kLongestRenumbering) return std::nullopt;
     renumbering = {.total = total, .age = wire::renumbering_age_of(*rtp), .is_adrift = says_adrift(rtp->extension)};
+    if (renumbering.is_adrift) renumbering.time_name = time_name_in(rtp->extension, rtp->header.sequence);
     renumbering.was_at_start = renumbering.age >= kAtStart;
     if (renumbering.was_at_start) *renumbering.age -= kAtStart;
   }

@@ -193,8 +193,24 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
   copy.follows_others = opened->follows_others;
   copy.clock_error = clock_error_;
   copy.shares_time = has_the_only_time_ && !opened->renumbering.is_adrift && !opened->renumbering.age;
+  copy.has_new_founding = renumbering_.has_new_founding(local_now_);
+  if (!copy.shares_time) [[unlikely]]
+    compare_times(opened->renumbering, opened->sequence, copy);
   offer(subscription, copy, arrived);
   return Verdict::taken;
+}
+
+void Receiver::compare_times(const Renumbering& sender, std::uint16_t sequence, Copy& copy) const {
+  const std::uint32_t own = renumbering().time_name;
+  if (own == 0 || sender.age) return;
+  if (!sender.is_adrift) {
+    // The sender's time has a quorum now. This device left its old one for a time that had a quorum more recently.
+    copy.shares_founding = !is_backed_;
+    return;
+  }
+  const std::uint32_t differences = (sender.time_name ^ own) & told_bits(sequence);
+  copy.shares_founding = founding_of(differences) == 0;
+  copy.shares_time = differences == 0 && own != founding_of(own);
 }
 
 bool Receiver::is_named_alike(Subscription& subscription, Bytes packet, Bytes extension) const {

@@ -88,6 +88,12 @@ class Receiver {
     has_the_only_time_ = is_known && is_only_one;
   }
 
+  /// Which time that clock is on (see Renumbering), and whether a quorum answers its leader.
+  void note_time_name(std::uint32_t name, bool is_backed) {
+    renumbering_.note_time_name(name, local_now_);
+    is_backed_ = is_backed;
+  }
+
   /// How far the estimate that the clock follows may be from its leader's time.
   void note_clock_error(Duration error) { clock_error_ = error; }
 
@@ -141,6 +147,7 @@ class Receiver {
 
   Verdict take(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   Verdict take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  void compare_times(const Renumbering& sender, std::uint16_t sequence, Copy& copy) const;
   bool is_named_alike(Subscription& subscription, Bytes packet, Bytes extension) const;
   bool is_meant(Meaning& meaning, Subscription& subscription, Bytes packet, Bytes extension) const;
   bool knows(const Naming& own, const Subscription& subscription, const SaidFingerprint& said) const;
@@ -185,6 +192,7 @@ class Receiver {
   std::optional<Timeline> clock_;
   RenumberingTracker renumbering_;
   bool has_the_only_time_ = false;
+  bool is_backed_ = false;
   Duration clock_error_{};
   LocalTime local_now_;
   ShowTime now_;

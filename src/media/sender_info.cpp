@@ -17,6 +17,7 @@ constexpr wire::RtpElement kAdrift{.id = 7, .size = 1};
 /// wire::kCompact goes on with these flags, and then a name or a fingerprint.
 constexpr std::size_t kCompactFlags = 6;
 constexpr std::uint8_t kReused = 1, kHasName = 2, kHasFingerprint = 4, kIsAdrift = 8;
+constexpr int kTimeNameShift = 4;  // the flags' other bits, which are all that kAdrift holds
 
 constexpr std::int64_t kLastMillisecond = 24h * 365 * 97 / 1ms;
 
@@ -49,6 +50,11 @@ std::uint32_t fingerprint_for(const Fingerprints& fingerprints, std::uint64_t pa
   return fingerprints.all[packet % fingerprints.count] | (fingerprints.is_from_file ? 1u : 0u);
 }
 
+std::uint8_t part_of_time_name(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet) {
+  const auto sequence = static_cast<std::uint16_t>(packet + info.sequence_offset);
+  return static_cast<std::uint8_t>(renumbering.time_name >> first_told_bit(sequence) << kTimeNameShift);
+}
+
 Additions in_full(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, bool in_turn) {
   Additions full{.elements = info.elements};
   const std::size_t generations = in_turn ? std::min<std::size_t>(info.tags.generations, 1) : info.tags.generations;
@@ -65,7 +71,8 @@ Additions in_full(const SenderInfo& info, const Renumbering& renumbering, std::u
   }
   if (renumbering.total != 0ns || renumbering.age)
     wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), renumbering.age, full.elements);
-  if (renumbering.is_adrift && !renumbering.age) full.elements.add(kAdrift);  // there may not be room for both
+  if (renumbering.is_adrift && !renumbering.age)  // there may not be room for both
+    full.elements.add(kAdrift)[0] = part_of_time_name(info, renumbering, packet);
   return full;
 }
 
@@ -84,7 +91,7 @@ Additions compacted(const SenderInfo& info, const Renumbering& renumbering, std:
     bytes[kCompactFlags] = kHasFingerprint;
     store_be(&bytes[kCompactFlags + 1], fingerprint_for(info.fingerprints, packet));
   }
-  if (renumbering.is_adrift) bytes[kCompactFlags] |= kIsAdrift;
+  if (renumbering.is_adrift) bytes[kCompactFlags] |= kIsAdrift | part_of_time_name(info, renumbering, packet);
   if (renumbering.age) wire::add_renumbering_age(*renumbering.age, compact.elements);
   return compact;
 }
@@ -96,8 +103,11 @@ MutableBytes write_info(const SenderInfo& info, const Renumbering& renumbering, 
   Additions added = in_full(info, renumbering, packet, false);
   if (added.bytes() > room) added = in_full(info, renumbering, packet, true);
   if (added.bytes() > room) added = compacted(info, renumbering, packet);
-  if (added.bytes() > room && renumbering.age)
-    return write_info(info, {.total = renumbering.total, .is_adrift = renumbering.is_adrift}, packet, room, buffer);
+  if (added.bytes() > room && renumbering.age) {
+    Renumbering ageless = renumbering;
+    ageless.age.reset();
+    return write_info(info, ageless, packet, room, buffer);
+  }
   CORVANE_ASSERT(added.bytes() <= room);
   if (!added.elements.empty()) added.elements.write(buffer);
   std::uint8_t* const at = &buffer[wire::kRtpHeaderSize];
@@ -157,6 +167,12 @@ std::optional<SaidFingerprint> fingerprint_in(Bytes packet, Bytes extension, std
 bool says_adrift(Bytes extension) {
   const Bytes compact = wire::find_element(extension, wire::kCompact);
   return compact.empty() ? !wire::find_element(extension, kAdrift).empty() : (compact[kCompactFlags] & kIsAdrift) != 0;
+}
+
+std::uint32_t time_name_in(Bytes extension, std::uint16_t sequence) {
+  const Bytes compact = wire::find_element(extension, wire::kCompact);
+  const Bytes said = compact.empty() ? wire::find_element(extension, kAdrift) : compact.subspan(kCompactFlags);
+  return said.empty() ? 0 : std::uint32_t{said[0]} >> kTimeNameShift << first_told_bit(sequence);
 }
 
 Naming naming_in(Bytes extension, Uid stream, bool has_controller) {

@@ -78,6 +78,9 @@ SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, cons
 /// A packet that gives the age of a renumbering may leave this out.
 bool says_adrift(Bytes extension);
 
+/// The told_bits() of the name of such a sender's time.
+std::uint32_t time_name_in(Bytes extension, std::uint16_t sequence);
+
 /// What a packet of `stream` says, or implies by saying nothing.
 Naming naming_in(Bytes extension, Uid stream, bool has_controller);
 std::optional<LatencyClaim> latency_in(Bytes extension, std::uint16_t sequence_offset, bool has_controller);

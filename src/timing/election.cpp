@@ -349,6 +349,7 @@ void Election::enter(const Reign& reign, LocalTime now) {
   }
   if (reign.id != last_reign_.id || reign.office != last_reign_.office || (lapsed && !reign.has_time())) since_ = now;
   last_reign_ = reign;
+  founding_ = reign.is_stock() ? 0 : reign.id & kFoundingBits;
 }
 
 void Election::keep_former(LocalTime now) {
@@ -379,6 +380,7 @@ void Election::lead(LocalTime now) {
                   .voter_list = settings_.voter_list,
                   .pledger_list = settings_.pledgers.list,
                   .leader = own_dataset()};
+  if (founding() != 0) claim_.reign.id = founding() | (claim_.reign.id & ~kFoundingBits);
   if (estimate_) {
     // The whole plant will follow, so it leads with the course that its clock has kept, not with a poor path's guess.
     const LocalTime confirmed_at = estimate_->confirmed_at;

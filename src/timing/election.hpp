@@ -70,6 +70,9 @@ class Election {
   /// The reign that estimate() came from.
   ReignId reign() const { return last_reign_.id; }
 
+  /// The kFoundingBits of estimate()'s time. Zero if that is not known.
+  ReignId founding() const { return estimate_ ? founding_ : 0; }
+
   /// Whether it was a grandmaster's, and not an acting leader's.
   bool had_grandmaster() const { return last_reign_.office == Office::grandmaster; }
 
@@ -166,6 +169,7 @@ class Election {
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds
   Reign last_reign_;                ///< that this clock followed or led
+  ReignId founding_ = 0;
   Deposed deposed_;
   LocalTime since_;
   LocalTime had_grandmaster_at_;

@@ -20,6 +20,9 @@ constexpr Duration kCounting = 2ms;
 constexpr Duration kFirstWait = 6 * kInterval;
 constexpr Duration kLongestFirstWait = 3s;
 
+/// Two estimates that are this near to one time are never renumbered apart.
+constexpr double kSameTimeNs = 250'000;
+
 bool knows_as_ours(const Port& port, ClockIdentity clock) {
   return std::ranges::any_of(port.neighbours(), [clock](const auto& neighbour) {
     return neighbour->identity().clock == clock && !neighbour->is_stock();
@@ -214,9 +217,13 @@ void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
 }
 
 bool PtpClock::knows_show_time() const {
-  constexpr double kSameTimeNs = 250'000;  // two that are this near are never renumbered apart
   const std::optional<Estimate>& estimate = election_.estimate();
   return timeline() && estimate && estimate->bound(ran_at_, settings_.profile) < kSameTimeNs;
+}
+
+std::uint32_t PtpClock::time_name() const {
+  if (election_.founding() == 0 || nanoseconds(estimate_error()) >= kSameTimeNs) return 0;
+  return static_cast<std::uint32_t>(election_.founding() >> 32 | (election_.reign() & 0xffff));
 }
 
 void PtpClock::list_round_trips(LinkMemory& into) const {

@@ -57,6 +57,11 @@ class PtpClock {
   /// Whether its estimate is too near to show time to be of another time. The clock may still be slewing to that.
   bool knows_show_time() const;
 
+  /// Which time it is on, whether or not a quorum vouches for that: 16 bits of the founding, and 16 of the reign.
+  /// Zero unless its estimate is near a leader of ours.
+  std::uint32_t time_name() const;
+  bool is_backed() const { return election_.claim().reign.backed; }
+
   /// Then no quorum rules out a second time.
   bool follows_stock_clock() const { return election_.claim().reign.is_stock(); }
 

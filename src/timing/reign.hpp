@@ -14,6 +14,9 @@ using wire::ptp::Dataset;
 /// Drawn at random when a reign begins, so that it needs no disk.
 using ReignId = std::uint64_t;
 
+/// A reign that continues a time keeps these bits of the id under which that time was founded.
+inline constexpr ReignId kFoundingBits = ReignId{0xffff} << 48;
+
 enum class Office : std::uint8_t {
   vacant,       ///< no leader is heard
   proposed,     ///< a grandmaster without show time listens for one, before it founds its own

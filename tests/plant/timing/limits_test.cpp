@@ -134,6 +134,42 @@ TEST(ALateOutput, FallsSilentIfItsPacketsHaveBeenSlowByJustItsLatenessAllAlong) 
   EXPECT_TRUE(run.holds({align}));
 }
 
+TEST(ALateOutput, FallsSilentBehindSlowPacketsThoughNoQuorumVouchesForItsTimeOrItsSenders) {
+  for (const char* loss : {R"({ at = "9s", do = "cut", node = "desk", traffic = "timing" })",
+                           R"({ at = "9s", do = "power-off", node = "gm-*" })",
+                           R"({ at = "9s", do = "power-off", node = "gm-*" },
+                              { at = "9s", do = "cut", node = "desk", traffic = "timing" })",
+                           R"({ at = "9s", do = "cut", link = "far-*.up", traffic = "timing" })"}) {
+    const Rehearsal run = with_a_late_output(fmt::format(R"(
+      {{ at = "5s", for = "1s", do = "power-off", node = "*", except = ["far-amp-1", "controller"], clock_error = "50ms" }},
+      {{ at = "5.5s", do = "delay", node = "far-amp-1", traffic = "media", by = "52ms" }}, {})",
+                                                         loss)
+                                                 .c_str());
+    EXPECT_TRUE(run.holds({align})) << loss;
+  }
+}
+
+TEST(ALateOutput, ThatHasDriftedFallsSilentBehindSlowPacketsThoughNoGrandmasterIsLeft) {
+  const Rehearsal run(load_show("tests/cases/two-fields.toml", 4ms, show::Voters::few), R"(
+    duration = "46s"
+    event = [
+      { at = "4s", for = "36s", do = "cut", node = "far-amp-1", traffic = "timing" },
+      { at = "5s", do = "heat", node = "far-amp-1", ppm = -60, ramp = "1s" },
+      { at = "9s", do = "power-off", node = "gm-*" },
+      { at = "5s", do = "delay", node = "far-amp-1", traffic = "media", by = "4ms", ramp = "34s" },
+    ])");
+  EXPECT_TRUE(run.holds({align}));
+}
+
+TEST(ALateOutput, PlaysOnIfItsSenderIsStillOnTheOldTimeAndTheNewOneHasLostItsGrandmasters) {
+  const Rehearsal run = with_a_late_output(R"(
+    { at = "4s", do = "cut", node = "desk", traffic = "timing" },
+    { at = "5s", for = "1s", do = "power-off", node = "*", except = ["far-amp-1", "desk", "controller"], clock_error = "50ms" },
+    { at = "9s", do = "power-off", node = "gm-*" },)");
+  EXPECT_GT(run.facts<evidence::Played>("far-amp-1").back().when, TrueTime{} + 17s);
+  for (const auto& gap : run.facts<media::Gap>("far-amp-1")) EXPECT_LT(gap.when, TrueTime{} + 12s);
+}
+
 TEST(ALateOutput, PlaysOnIfItsSenderIsStillOnTheOldTime) {
   const Rehearsal run = with_a_late_output(R"(
     { at = "4s", do = "cut", node = "desk", traffic = "timing" },
