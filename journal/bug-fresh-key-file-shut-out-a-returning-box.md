@@ -8,7 +8,7 @@
 
 **Fix.** A box with room takes the oldest accepted generation too, while it has dropped none and has loaded no saved keys. So a recording of that update is of no use once the key is retired.
 
-**Cost.** After a lost disk, such a recording can give a box the retired key until a controller next hears it. A box that declines the offer is sent it with each bulletin while the change waits.
+**Cost.** After a lost disk, such a recording can give a box the retired key until a controller next hears it. [That is mended](bug-recording-revives-a-retired-key.md).
 
 **Open.** The box must hear a controller first, as `new-key-file-shares-no-key` shows.
 

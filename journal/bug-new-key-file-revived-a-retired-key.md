@@ -11,6 +11,6 @@ And a controller that restarted while any node was off accepted generation 1 aga
 which names the key by a digest, so that it does not apply to another key file.
 
 **Cost.** A box whose file is made after `key change` has no time until its neighbours have that generation. One more record in the store.
-A controller that has lost its store accepts the old keys until every node has been heard, unless `key retire` has marked them.
+A controller that has lost its store accepts the old keys until every node has been heard, unless `key retire` has marked them. [That is mended](bug-recording-revives-a-retired-key.md).
 
 **Tests.** `test_a_new_key_file_for_a_box_has_no_generation_that_the_plant_may_have_retired`, and `OldKeys.ARetiredKeyStaysSoThoughTheControllerStartsAgainWhileANodeIsOff`.

@@ -13,5 +13,6 @@ The leader does that only if most boxes hold that generation, since after a rest
 
 **Cost** A box takes an older generation from the controller, where it took only newer ones. No format changes.
 
-**Open** A box with a new key file or a lost disk must hear a controller for a few seconds first. And a controller that has restarted since a retirement may not give out the generation that the others have.
-Putting the oldest into every key file was not done: the show's file does not record what was retired without `key retire`, so new boxes would trust those keys. `new-key-file-shares-no-key` shows the first.
+**Open** A box with a new key file or a lost disk must hear a controller for a few seconds first. [A later fix](bug-recording-revives-a-retired-key.md) lets a controller that has lost its store give out the right generation, and lets a box take it whatever it has saved.
+The rest has no fix. `key box` reads only the show's file, which is the same byte for byte whether a box is still away with generation 1, or 1 has been retired because it was stolen.
+A key file that has 1 [revives the stolen key](bug-new-key-file-revived-a-retired-key.md) in the second case, and that is worse than a box that waits for a controller in the first. `new-key-file-shares-no-key` shows it.

@@ -27,7 +27,7 @@ Herald::Herald(const HeraldConfig& config, PortId ports, const platform::Platfor
       courier_(config.node, outlet, config.show),
       dark_since_(ports, clock_.now()) {
   Random random(~platform.entropy);
-  bulletin().life = random.next() | 1;
+  courier_.set_life(bulletin().life = random.next() | 1);
   bulletin().ports.resize(ports);
   if (keys_.ring().is_secret()) bulletin().echo = 0;
   // A plant powers up all at once, and must not report all at once.
@@ -96,7 +96,7 @@ bool Herald::look(const Timekeeper& timekeeper) {
 void Herald::send(Duration interval) {
   ++bulletin().sequence;
   routing::KeyState& keys = bulletin().keys;
-  keys = {keys_.ring().oldest().number, keys_.ring().newest().number, keys.saved};
+  keys = {keys_.ring().oldest().number, keys_.ring().newest().number, keys.saved, keys_.retired_before()};
   if (keys_.is_saved()) keys.saved = keys.newest;
   for (const Uid controller : controllers_) courier_.send(controller, message_);
   send_at_ = clock_.now() + interval;

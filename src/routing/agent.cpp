@@ -33,7 +33,7 @@ Agent::Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outle
       logbook_(settings.outputs),
       archive_(settings.first_table.receiver) {
   courier_.pace_long_messages();
-  status().device = random_.next() | 1;
+  courier_.set_life(status().device = random_.next() | 1);
   reconfigure(settings);
 }
 
@@ -88,7 +88,7 @@ void Agent::on_opened(const Contents& contents) {
     hold(std::move(*stored));
     status().synced = table_.version;
     // If it has answered with another table, it must be reconciled afresh.
-    status().device = random_.next() | 1;
+    courier_.set_life(status().device = random_.next() | 1);
     status().confirmed = false;
   }
   if (const auto fired = contents.find(kFiredKey); fired != contents.end()) {

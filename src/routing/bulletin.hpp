@@ -27,7 +27,8 @@ struct PortReport {
 struct KeyState {
   Generation oldest = 0;
   Generation newest = 0;
-  Generation saved = 0;  ///< the newest that it would still have after a power cut
+  Generation saved = 0;           ///< the newest that it would still have after a power cut
+  Generation retired_before = 0;  ///< as a controller last told it
 };
 
 /// Why a control datagram was dropped.

@@ -76,6 +76,7 @@ void Controller::index_show() {
     KeyServer::Member& speaker = speakers[member.uid];
     speaker.is_optional =
         member.may_never_speak || (has_foreign_switches_ && member.role == Member::Role::network_switch);
+    speaker.is_device = member.role == Member::Role::device;
     speaker.is_removed = member.removed && !show_.switch_behind(member);
     for (const std::string& name : member.names) speaker.holders.push_back(controls ? kControllers : holder_of(name));
   }
@@ -168,11 +169,8 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   std::optional<Order> challenge;
   const auto* doubted = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr;
   const bool is_stale = doubted && !challenges_.is_fresh(delivery.from, *doubted);
-  if (is_stale) {
-    challenge = challenges_.challenge(delivery.from, *doubted);
-    delivery.message.reset();
-  }
-  if (key_server_.hear(leg, delivery, arrived) != KeyServer::Standing::member) return false;
+  if (is_stale) challenge = challenges_.challenge(delivery.from, *doubted);
+  if (key_server_.hear(leg, delivery, is_stale, arrived) != KeyServer::Standing::member) return false;
   first_heard_ = std::min(first_heard_, arrived);
   if (challenge) key_server_.send(delivery.from, *challenge);
   if (is_stale) return true;

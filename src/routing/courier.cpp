@@ -259,36 +259,31 @@ void Courier::open(const Header& header, Bytes encoded, Delivery& delivery) {
   } else if (!delivery.message) {
     delivery.dropped = Drop::not_understood;
   } else if (const auto* update = std::get_if<KeyUpdate>(&*delivery.message)) {
-    apply(*update, header.signer.generation, *key_for(header));
+    apply(*update, *key_for(header));
     delivery.message.reset();
   }
 }
 
-/// A recorded update changes nothing. Generations rise, but for one that takes the place of a full box's oldest. That
-/// must be signed with the generation that it replaces, which is then gone. A box with room takes an older one only
-/// while it has dropped none.
-void Courier::apply(const KeyUpdate& update, Generation signed_with, const Key& key) {
-  Keyring ring = outlet_.keys().ring();
-  if (ring.box.empty()) return;
+/// A recorded update changes nothing: it names another life, or gives a generation that the box has or knows to be
+/// retired. An earlier build names no life, and so can give no generation before the box's oldest.
+void Courier::apply(const KeyUpdate& update, const Key& key) {
+  KeyStore& keys = outlet_.keys();
+  Keyring ring = keys.ring();
+  const bool is_fresh = update.life == life_.value_or(update.life);
+  if (ring.box.empty() || (!is_fresh && update.life != 0)) return;
+  keys.note_retired_before(update.oldest);
   const std::optional<Blob> fields = decrypt(update.encrypted, key);
   const std::optional<KeyGeneration> offered = fields ? decode<KeyGeneration>(*fields) : std::nullopt;
   if (offered && offered->number > 0 && ring.is_secret() && !ring.find(offered->number)) {
     const Generation number = offered->number;
-    if (number > ring.newest().number || (number > ring.oldest().number && number == update.oldest)) {
+    if (number >= keys.retired_before() && (is_fresh || number > ring.oldest().number))
       ring.generations.insert(std::ranges::upper_bound(ring.generations, number, {}, &KeyGeneration::number), *offered);
-    } else if (number < ring.oldest().number && signed_with == ring.oldest().number &&
-               ring.generations.size() == Keyring::kMostInABox) {
-      ring.generations.front() = *offered;
-    } else if (number < ring.oldest().number && ring.generations.size() < Keyring::kMostInABox &&
-               !outlet_.keys().may_have_dropped()) {
-      ring.generations.insert(ring.generations.begin(), *offered);
-    }
   }
   while (ring.generations.size() > 1 && ring.oldest().number < update.oldest)
     ring.generations.erase(ring.generations.begin());
   // The oldest stays until it is retired, as the controller gives it to every box, for the sake of those that leave.
   if (ring.generations.size() > Keyring::kMostInABox) ring.generations.erase(ring.generations.begin() + 1);
-  if (ring != outlet_.keys().ring()) outlet_.keys().replace(std::move(ring));
+  if (ring != keys.ring()) keys.replace(std::move(ring));
 }
 
 }  // namespace corvane::routing

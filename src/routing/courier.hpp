@@ -24,6 +24,9 @@ class Courier {
 
   void set_show(Uid show) { show_ = show; }
 
+  /// The life that its owner tells the controllers, and that a KeyUpdate must name from now on.
+  void set_life(std::uint64_t life) { life_ = life; }
+
   /// What a datagram's header claims, unchecked. Zero if it has none.
   static Uid sender_of(Bytes datagram);
   static Uid recipient_of(Bytes datagram);
@@ -119,10 +122,11 @@ class Courier {
   std::optional<Blob> assemble(const Header& header, Bytes piece, Delivery& delivery);
   void make_room(const Header& header);
   void open(const Header& header, Bytes encoded, Delivery& delivery);
-  void apply(const KeyUpdate& update, Generation signed_with, const Key& key);
+  void apply(const KeyUpdate& update, const Key& key);
 
   Uid self_;
   std::uint32_t show_;
+  std::optional<std::uint64_t> life_;
   Outlet& outlet_;
   Blob encoded_;
   /// By signer, so that no box can add a piece to another's message.

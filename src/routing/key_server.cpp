@@ -35,7 +35,7 @@ void KeyServer::set_members(const Members& members) {
   }
 }
 
-KeyServer::Standing KeyServer::hear(Leg leg, const Courier::Delivery& delivery, LocalTime now) {
+KeyServer::Standing KeyServer::hear(Leg leg, const Courier::Delivery& delivery, bool is_stale, LocalTime now) {
   const auto found = peers_.find(delivery.from);
   if (found == peers_.end() || std::ranges::count(found->second.member.holders, delivery.signer.holder) == 0) {
     return Standing::stranger;
@@ -45,10 +45,17 @@ KeyServer::Standing KeyServer::hear(Leg leg, const Courier::Delivery& delivery, 
   peer.leg = leg;
   peer.heard = now;
   const Bulletin* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr;
+  const Status* status = delivery.message ? std::get_if<Status>(&*delivery.message) : nullptr;
+  if (status) peer.life = status->device;
+  if (bulletin && !peer.member.is_device) peer.life = bulletin->life;
+  if (is_stale) bulletin = nullptr;
   if (bulletin && bulletin->keys.newest != peer.reported.newest) peer.newest_since = now;
   if (bulletin) peer.reported = bulletin->keys;
 
   if (peer.signer.generation > in_use_) use(peer.signer.generation);
+  // The boxes remember a retirement that the store has lost.
+  if (bulletin && !peer.member.is_removed)
+    retire_before(std::min(peer.reported.retired_before, peer.signer.generation));
   const bool may_drop = bulletin && peer.reported.newest >= oldest_accepted_ && now - peer.newest_since >= kOverlap;
   if (peer.signer.generation < in_use_) {
     update(delivery.from, peer, {peer.signer.generation, in_use_});
@@ -60,8 +67,8 @@ KeyServer::Standing KeyServer::hear(Leg leg, const Courier::Delivery& delivery, 
   return peer.signer.generation < oldest_accepted_ ? Standing::retired : Standing::member;
 }
 
-/// A new key file has only the newest generations, and a box that is away may have none of those. A controller that has
-/// restarted does not know which were retired, so it gives out only one that most boxes still hold.
+/// A new key file has only the newest generations, and a box that is away may have none of those. The store and the
+/// boxes that knew of a retirement may all have lost it, so only a generation that most boxes still hold is given out.
 bool KeyServer::should_be_given_oldest(const Peer& peer) const {
   if (peer.reported.oldest <= oldest_accepted_) return false;
   int margin = 0;
@@ -77,10 +84,10 @@ void KeyServer::update(Uid node, const Peer& peer, const Offer& offer) {
   const Generation given = ring.find(offer.given) ? offer.given : in_use_;
   const std::optional<Key> present = ring.key_of(peer.signer.holder, offer.signed_with);
   const std::optional<Key> next = ring.key_of(peer.signer.holder, given);
-  if (!serving_ || peer.member.is_removed || peer.member.is_controller() || !present || !next) return;
+  if (!serving_ || peer.member.is_removed || peer.member.is_controller() || !present || !next || peer.life == 0) return;
   const Blob fields = encode(KeyGeneration{given, *next, ring.find(given)->plant});
-  courier_.send(node, KeyUpdate{encrypt(fields, *present), offer.oldest}, {peer.signer.holder, offer.signed_with},
-                peer.leg);
+  courier_.send(node, KeyUpdate{encrypt(fields, *present), offer.oldest, peer.life},
+                {peer.signer.holder, offer.signed_with}, peer.leg);
 }
 
 std::size_t KeyServer::send(Uid to, const Message& message) {
@@ -148,11 +155,15 @@ std::string KeyServer::retirement() const {
 
 void KeyServer::restore_retirement(const std::string& stored) {
   for (const KeyGeneration& each : keys_.ring().generations) {
-    if (each.number <= oldest_accepted_ || mark_of(each) != stored) continue;
-    oldest_accepted_ = each.number;
-    if (each.number > in_use_) use(each.number);
-    has_retired_ = true;
+    if (mark_of(each) == stored) retire_before(each.number);
   }
+}
+
+void KeyServer::retire_before(Generation oldest) {
+  if (oldest <= oldest_accepted_ || !keys_.ring().find(oldest)) return;
+  oldest_accepted_ = oldest;
+  if (oldest > in_use_) use(oldest);
+  has_retired_ = true;
 }
 
 KeyProgress KeyServer::progress() const {

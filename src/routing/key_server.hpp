@@ -19,6 +19,7 @@ class KeyServer {
     std::vector<Holder> holders;  ///< the boxes that may speak for it, the likeliest first
     bool is_optional = false;     ///< it may never speak, so it is waited for only once it has been heard
     bool is_removed = false;      ///< it may have been stolen, so it is neither sent new keys nor waited for
+    bool is_device = false;       ///< its keys come by way of its routes' agent, which has a life of its own
 
     bool is_controller() const { return holders.front() == kControllers; }
   };
@@ -41,7 +42,8 @@ class KeyServer {
   };
 
   /// Call it for every authentic delivery, before acting on it. It sends the box whatever keys it lacks.
-  Standing hear(Leg leg, const Courier::Delivery& delivery, LocalTime now);
+  /// Of a bulletin that `is_stale`, only the life is used.
+  Standing hear(Leg leg, const Courier::Delivery& delivery, bool is_stale, LocalTime now);
 
   /// To a member, with the key of the box that last spoke for it; or to everyone. Returns the bytes sent on each leg.
   std::size_t send(Uid to, const Message& message);
@@ -62,6 +64,7 @@ class KeyServer {
     Courier::Signer signer;  ///< of its last datagram
     Leg leg = Leg::red;
     std::optional<LocalTime> heard{};
+    Life life = 0;  ///< that its updates name
     KeyState reported{};
     LocalTime newest_since{};  ///< when it first reported its newest generation
   };
@@ -73,6 +76,7 @@ class KeyServer {
   };
 
   void use(Generation generation);
+  void retire_before(Generation oldest);
   Generation common_to_controllers(LocalTime now) const;
   bool should_be_given_oldest(const Peer& peer) const;
   void update(Uid node, const Peer& peer, const Offer& offer);

@@ -79,12 +79,16 @@ class KeyStore {
   /// Changes whenever ring() does.
   std::uint32_t revision() const { return revision_; }
 
-  /// Whether it may have dropped a generation since it had only its key file.
-  bool may_have_dropped() const { return may_have_dropped_; }
+  /// A controller has said that the generations before this one are retired. A box saves that with its keys.
+  Generation retired_before() const { return retired_before_; }
+  void note_retired_before(Generation oldest) {
+    if (oldest <= retired_before_) return;
+    retired_before_ = oldest;
+    ++revision_;
+  }
 
   /// Takes effect at once, and never waits for a disk.
   virtual void replace(Keyring ring) {
-    may_have_dropped_ |= ring.oldest().number > ring_.oldest().number;
     ring_ = std::move(ring);
     ++revision_;
   }
@@ -95,16 +99,9 @@ class KeyStore {
   /// Reads a controller's key file again. Returns what is wrong with the file, for people, or an empty string.
   virtual std::string reload() { return {}; }
 
- protected:
-  /// Takes up what an earlier life saved.
-  void restore(Keyring saved) {
-    KeyStore::replace(std::move(saved));
-    may_have_dropped_ = true;
-  }
-
  private:
   Keyring ring_;
-  bool may_have_dropped_ = false;
+  Generation retired_before_ = 0;
   std::uint32_t revision_ = 1;
 };
 

@@ -120,6 +120,7 @@ struct Handover {
 struct KeyUpdate {
   Blob encrypted;         ///< a KeyGeneration that it lacks, under the key that signs this message
   Generation oldest = 0;  ///< the box is to drop the generations before this one
+  Life life = 0;          ///< of a device's Status, or of another node's Bulletin. Zero from an earlier build
 };
 
 using Message = std::variant<Directive, Status, Handover, Bulletin, Glance, KeyUpdate, Order, ShowReport, ShowDirective,

@@ -57,7 +57,7 @@ CORVANE_FIELDS(timing::LinkMemory, venue, links, completed_replacement, declarat
 
 CORVANE_FIELDS(KeyGeneration, number, secret, plant, retired);
 CORVANE_FIELDS(Keyring, box, generations, plant_id);
-CORVANE_FIELDS(KeyState, oldest, newest, saved);
+CORVANE_FIELDS(KeyState, oldest, newest, saved, retired_before);
 
 // ---- The show
 
@@ -106,7 +106,7 @@ CORVANE_FIELDS(Handover, controller, device, table, pages);
 CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
-CORVANE_FIELDS(KeyUpdate, encrypted, oldest);
+CORVANE_FIELDS(KeyUpdate, encrypted, oldest, life);
 CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order, show_report, show_directive,
                 beacon, switch_settings, release);
 

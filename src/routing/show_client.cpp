@@ -30,6 +30,7 @@ ShowClient::ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outle
       outlet_(outlet),
       courier_(holder_of(settings.box), outlet),
       message_(ShowReport{.life = random_.next() | 1, .box = settings.box, .is_grandmaster = settings.is_grandmaster}) {
+  courier_.set_life(report().life);
   report().sends_tags = true;
   if (!settings.from_file) return;
   report().file_show = settings.from_file->show.uid;

@@ -104,7 +104,12 @@ class SavedKeys final : public routing::KeyStore {
     if (count > 0 && count <= Keyring::kMostInABox) {
       saved->box = given.box;
       saved->plant_id = given.plant_id;
-      restore(std::move(*saved));
+      KeyStore::replace(std::move(*saved));
+    }
+    if (const auto record = opened->contents.find(kRetiredRecord); record != opened->contents.end()) {
+      const std::optional<Blob> number = routing::decrypt(record->second, cipher_);
+      if (number && number->size() == sizeof(routing::Generation))
+        note_retired_before(load_be<routing::Generation>(number->data()));
     }
     saved_ = revision();
   }
@@ -121,13 +126,18 @@ class SavedKeys final : public routing::KeyStore {
     }
     if (disk_ && !saving_ && saved_ != revision()) {
       saving_ = revision();
-      disk_->commit({{kRecord, routing::encrypt(routing::encode(ring()), cipher_)}}, {});
+      Blob number(sizeof(routing::Generation));
+      store_be(number.data(), retired_before());
+      disk_->commit({{kRecord, routing::encrypt(routing::encode(ring()), cipher_)},
+                     {kRetiredRecord, routing::encrypt(number, cipher_)}},
+                    {});
     }
     return saved_ == revision();
   }
 
  private:
   static constexpr char kRecord[] = "keys";
+  static constexpr char kRetiredRecord[] = "retired-before";
 
   Key cipher_;
   std::optional<rig::FileDisk> disk_;

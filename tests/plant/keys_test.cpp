@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "plant/rehearsal.hpp"
+#include "routing/messages.hpp"
+#include "wire/frame.hpp"
 
 namespace corvane::test {
 namespace {
@@ -18,6 +20,41 @@ constexpr auto kHall = R"(
   route = [{ stream = "mix-1", to = "amp-*" }])";
 
 using Generations = std::vector<routing::Generation>;
+
+/// Records what a node is sent in one life, and plays it to the next.
+class Replayer final : public platform::Node {
+ public:
+  using Tape = std::vector<std::pair<PortId, Blob>>;
+
+  Replayer(std::unique_ptr<platform::Node> node, platform::Clock& clock, Tape& tape)
+      : node_(std::move(node)),
+        clock_(clock),
+        play_at_(clock.now() + 1s),
+        earlier_(std::exchange(tape, {})),
+        tape_(tape) {}
+
+  void on_frame(PortId port, Bytes bytes, LocalTime at) override {
+    const auto frame = wire::parse_frame(bytes);
+    if (frame && frame->datagram.destination.port == routing::kUdpPort)
+      tape_.emplace_back(port, Blob(bytes.begin(), bytes.end()));
+    node_->on_frame(port, bytes, at);
+  }
+  void on_departure(PortId port, platform::StampTag tag, LocalTime at) override { node_->on_departure(port, tag, at); }
+  void on_carrier(PortId port, bool up) override { node_->on_carrier(port, up); }
+  LocalTime run() override {
+    if (clock_.now() >= play_at_) {
+      for (const auto& [port, bytes] : std::exchange(earlier_, {})) node_->on_frame(port, bytes, clock_.now());
+    }
+    return node_->run();
+  }
+
+ private:
+  std::unique_ptr<platform::Node> node_;
+  platform::Clock& clock_;
+  LocalTime play_at_;
+  Tape earlier_;
+  Tape& tape_;
+};
 
 class KeyChange : public testing::Test {
  protected:
@@ -55,8 +92,14 @@ class KeyChange : public testing::Test {
         file.generations = {file.newest()};
         platform.keys = routing::KeyStore(file);
       }
+      if (show.nodes[node].name == is_replayed_to && ++lives_replayed_to > 1) {
+        if (!key_file) key_file = platform.keys.ring();
+        platform.keys = routing::KeyStore(*key_file);
+      }
       auto real = worlds::assemble_node(show, node, platform, rest...);
       if (show.nodes[node].role == show::Role::controller) return real;
+      if (show.nodes[node].name == is_replayed_to && lives_replayed_to > 1)
+        real = std::make_unique<Replayer>(std::move(real), platform.clock, tape);
       return decltype(real)(new Observer(std::move(real), platform.keys, held[show.nodes[node].name]));
     };
     run.emplace(load_show(kHall), scenario, options);
@@ -80,6 +123,10 @@ class KeyChange : public testing::Test {
 
   std::string gets_new_file;     ///< when it first restarts
   std::string gets_newest_only;  ///< the same, as `key box` writes it, and with an empty disk
+  std::string is_replayed_to;    ///< its third life has the key file of its second, and hears all that the second did
+  int lives_replayed_to = 0;
+  std::optional<routing::Keyring> key_file;
+  Replayer::Tape tape;
   const routing::KeyStore* show_keys = nullptr;
   std::map<std::string, Generations> held;
   std::optional<Rehearsal> run;
@@ -138,6 +185,34 @@ TEST_F(KeyChange, ABoxWithOnlyTheNewestKeyIsGivenTheOneThatAnAbsentBoxHas) {
     event = [{ at = "3s", do = "power-off", node = "amp-6" }, { at = "4s", do = "change-keys" },
              { at = "7s", do = "power-off", node = "gm-2", for = "1s" }])");
   EXPECT_EQ(held["gm-2"], (Generations{1, 2}));
+}
+
+TEST_F(KeyChange, ARecordingGivesNoOlderKeyToABoxThatHasLostItsDisk) {
+  for (const char* name : {"amp-5", "gm-2", "foyer-red"}) {
+    held.clear();
+    tape.clear();
+    key_file.reset();
+    lives_replayed_to = 0;
+    gets_newest_only = is_replayed_to = name;
+    rehearse(fmt::format(R"(
+      duration = "15s"
+      event = [{{ at = "2s", do = "power-off", node = "amp-6" }}, {{ at = "3s", do = "change-keys" }},
+               {{ at = "5s", do = "power-off", node = "{0}", for = "100ms" }},
+               {{ at = "10s", do = "power-off", node = "controller-*" }},
+               {{ at = "11s", do = "power-off", node = "{0}", for = "100ms", disk = "empty" }}])",
+                         name));
+    EXPECT_EQ(held[name], Generations{2}) << name;
+  }
+}
+
+TEST_F(KeyChange, ARecordingGivesNoLaterKeyToABoxThatHasLostItsDisk) {
+  is_replayed_to = "amp-5";
+  rehearse(R"(
+    duration = "13s"
+    event = [{ at = "1s", do = "power-off", node = "amp-5", for = "100ms" }, { at = "2s", do = "change-keys" },
+             { at = "10s", do = "power-off", node = "controller-*" },
+             { at = "10s", do = "power-off", node = "amp-5", for = "100ms", disk = "empty" }])");
+  EXPECT_EQ(held["amp-5"], Generations{1});
 }
 
 TEST_F(KeyChange, ABoxThatLosesItsDiskIsGivenTheKeysThatAnAbsentOneHas) {

@@ -56,7 +56,8 @@ class OldKeys : public testing::Test {
     for (int n = 0; n < count; ++n) {
       const Keyring& ring = box.key_store.ring();
       Bulletin bulletin{.life = 1, .sequence = ++sequence};
-      bulletin.keys = {ring.oldest().number, ring.newest().number, ring.newest().number};
+      bulletin.keys = {ring.oldest().number, ring.newest().number, ring.newest().number,
+                       box.key_store.retired_before()};
       say(box, as, bulletin);
     }
   }
@@ -173,6 +174,32 @@ TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheControllerStartsAgainWhileANodeIsOff)
   Controller with_other_keys(settings(), 3, host, [this] { return now; });
   with_other_keys.on_opened(store);
   EXPECT_EQ(with_other_keys.keys().oldest_accepted, 1);
+}
+
+TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheStoreIsLostWhileANodeIsOff) {
+  controller.on_opened({});
+  change_keys();
+  send_bulletins(member, kMember, 20);
+  ASSERT_EQ(member.key_store.ring().oldest().number, 2);
+
+  ControllerSettings both = settings();
+  both.show.members[1].removed = false;
+  Controller restarted(std::move(both), 2, host, [this] { return now; });
+  leading = &restarted;
+  restarted.on_opened({});
+  send_bulletins(member, kMember, 1);
+  EXPECT_EQ(restarted.keys().oldest_accepted, 2);
+}
+
+TEST_F(OldKeys, ARemovedBoxCannotRetireAKey) {
+  controller.on_opened({});
+  change_keys();
+  Keyring file = show_keys({"secret", "another"}).for_box("stolen");
+  file.generations = {file.newest()};
+  Host removed(file);
+  removed.key_store.note_retired_before(2);
+  send_bulletins(removed, kStolen, 1);
+  EXPECT_EQ(controller.keys().oldest_accepted, 1);
 }
 
 TEST_F(OldKeys, ARecordedUpdateGivesARetiredKeyBackToNoBox) {
