@@ -155,6 +155,24 @@ def test_a_change_that_has_to_be_sent_again_does_not_overwrite_the_operators_nex
     eventually(lambda: wedge(plant) == set())
 
 
+def test_an_apply_does_not_overtake_a_patch_that_has_to_be_sent_again(plant, page, url, tmp_path):
+    api = Api(url, OPERATOR)
+    earlier = len(api.get("/log")["entries"])
+    hold_the_first_change(page, "throw new TypeError('lost on the way');")
+    patch_output_1(page, "vocal")
+    page.shows("#news", "it will be sent again")
+    page.go("show")
+    page.find("[type=file]").send_keys(str(as_file(SHOW.replace("outputs = 8", "outputs = 9"), tmp_path / "wider.toml")))
+    page.press("Apply now")
+    sleep(1)
+    page.run("window.released = true")
+    eventually(lambda: [entry["outcome"] != "pending" for entry in api.get("/log")["entries"][earlier:]] == [True, True])
+    assert "vocal" in api.get("/log")["entries"][earlier]["what"]
+    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1})
+    assert api.send("PUT", "/show?wait_ms=10000", {"text": SHOW}).status == 200
+    eventually(lambda: wedge(plant) == set())
+
+
 def test_undo_spares_a_patch_that_was_made_while_the_consoles_answer_was_lost(plant, page, url):
     api = Api(url, OPERATOR)
     hold_the_first_change(page, "await real(url, options); throw new TypeError('lost on the way back');")

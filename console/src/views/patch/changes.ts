@@ -53,11 +53,11 @@ interface Open {
 /** In the order in which the operator made them. */
 const open: Open[] = [];
 
-const isScene = ({ path }: Change) => path.startsWith("/scenes/");
+const mayTouchAny = ({ path }: Change) => path.startsWith("/scenes/") || path === "/show";
 
 function orderMatters(one: Change, other: Change) {
   if (one.touches && other.touches) return one.touches.some((it) => other.touches?.some((its) => overlap(it, its)));
-  return [one, other].every((change) => change.touches || isScene(change));
+  return [one, other].every((change) => change.touches || mayTouchAny(change));
 }
 
 const ahead = (mine: Open) => open.slice(0, open.indexOf(mine)).filter(({ change }) => orderMatters(change, mine.change));
