@@ -12,4 +12,6 @@
 
 **Cost.** The launcher copies the store once as it starts.
 
-**Open.** The verdict is still false, with the right sound, if the disk is an older copy or the store is etcd. `test_a_device_whose_disk_is_older_than_the_store_breaks_no_promise` shows the first. Neither has been tried. The first needs both tables in the evidence, and a rule of the checker's own for which one wins.
+**An older disk, and etcd.** Both gave the same false verdict. The launcher now reads etcd too, and records the store's table after the disk's if it is the later. The old routes may
+then play only until the device has caught up. A lone controller on etcd waits out its own lease when it restarts, so it now has the 5 s that one of several has; the record `leased-store` says so.
+The tests are the one above, on etcd, and `test_a_device_whose_disk_is_older_than_the_store_breaks_no_promise`. On several machines, only the disks beside a controller are compared with the store.

@@ -163,6 +163,10 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
   for (LostMachine& lost : report.fleet.lost) weigh_lost_evidence(hearing.history, lost);
   for (evidence::FileReader& file : dossier.first_conductors_files())
     read_kept_tables(file, hearing.kept_tables, report);
+  for (evidence::FileReader& file : dossier.first_conductors_files()) {
+    const auto first = file.next_before(TrueTime{1});
+    hearing.has_leased_store |= first && std::holds_alternative<evidence::LeasedStore>(first->fact);
+  }
   read_requests(dossier, hearing);
   read_show_times(dossier, hearing);
   work_out_absences(hearing);

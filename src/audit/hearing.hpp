@@ -85,6 +85,7 @@ struct Hearing {
   Requests requests{report};
   ShowVersions versions{report};
   std::map<NodeId, KeptTable> kept_tables;
+  bool has_leased_store = false;
   ShowTimes show_times;
   std::vector<FirstFile> first_files;
   std::map<NodeId, VersionTimes> running;  ///< of all but controllers. Empty if the run has one show

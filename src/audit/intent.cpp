@@ -111,6 +111,16 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   work_out_stages(std::move(table));
   std::erase_if(steps_, [](const Step& step) { return step.kept_cue != nullptr; });
   fit_stages();
+  add_outdated_routes();
+}
+
+/// As if they had been asked for in the run's first instant, so that only a stale table may have them.
+void Intent::add_outdated_routes() {
+  const auto kept = hearing_.kept_tables.find(receiver_);
+  if (kept == hearing_.kept_tables.end() || kept->second.outdated.empty()) return;
+  auto& [from, first] = *stages_.begin();
+  stages_.try_emplace(from + 1ns, first);
+  first.feeds.insert(kept->second.outdated.begin(), kept->second.outdated.end());
 }
 
 Patchwork Intent::in_original_forms(const Feeds& feeds) const {

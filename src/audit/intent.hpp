@@ -75,6 +75,7 @@ class Intent {
   Patchwork in_original_forms(const Feeds& feeds) const;
   Table first_table() const;
   void list_kept_cues();
+  void add_outdated_routes();
   void list_requests();
   TrueTime earliest_turn(const Request& armed) const;
   void list_losses();

@@ -11,13 +11,15 @@ void read_kept_tables(evidence::FileReader& file, std::map<NodeId, KeptTable>& i
   Feeds* feeds = nullptr;
   KeptTable needless;
   bool is_needless = false;
+  std::optional<NodeId> last_receiver;
   while (const auto record = file.next_before(TrueTime{1})) {
     if (const auto* head = std::get_if<evidence::KeptTable>(&record->fact)) {
       if (head->receiver >= hardware.nodes.size()) return reject();
       if (head->scene == 0 && !head->stamp) {
         // The controller's machine does not see the disks of other machines.
         const bool has_disk = into.contains(head->receiver) && !into.at(head->receiver).from_store;
-        is_needless = head->from_store && has_disk;
+        is_needless = head->from_store && has_disk && last_receiver != head->receiver;
+        last_receiver = head->receiver;
       }
       KeptTable& table = is_needless ? needless : into[head->receiver];
       if (head->scene != 0) {
@@ -26,7 +28,12 @@ void read_kept_tables(evidence::FileReader& file, std::map<NodeId, KeptTable>& i
         if (*head->stamp < 0 || *head->stamp > kLatestStamp) return reject();
         feeds = &table.armed[*head->stamp];
       } else {
-        table = {.from_store = head->from_store};
+        KeptTable later{.from_store = head->from_store};
+        if (head->from_store && !table.from_store) {
+          later.outdated = table.live;
+          for (const auto& [stamp, armed] : table.armed) later.outdated.insert(armed.begin(), armed.end());
+        }
+        table = std::move(later);
         feeds = &table.live;
       }
     } else if (const auto* route = std::get_if<evidence::KeptRoute>(&record->fact)) {

@@ -14,6 +14,7 @@ struct KeptTable {
   std::map<std::int64_t, Feeds> armed;  ///< what it comes to at the stamp of each armed change
   bool from_store = false;              ///< the device begins without it
   std::map<evidence::NameKey, Feeds> scenes;
+  Feeds outdated;  ///< what it may play until it has caught up, from a disk that is older than the store
 };
 
 /// `file` is a conductor's, which begins with these records. Its damage is reported when it is read for the others.

@@ -66,8 +66,9 @@ Spans out_of_reach(const Hearing& hearing, NodeId device) {
         cut &= troubled(hearing, show::path_between(hearing.show, controller, device, leg));
     }
     with_all &= cut;
-    if (controllers.size() == 1) break;
     const Spans absent = outages_of(hearing, controller);
+    if (controllers.size() == 1 && hearing.has_leased_store) apart += prolonged(absent, kTakeOver);
+    if (controllers.size() == 1) break;
     apart += prolonged(cut - absent, kTakeOver);
     apart += mapped(absent, [](Span span) { return between(start_of(span), start_of(span) + kTakeOver); });
   }

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include "store/sqlite.hpp"
-
 namespace corvane::cli {
 namespace {
 
@@ -22,9 +20,12 @@ Result<std::unique_ptr<ControlRoom>> ControlRoom::open(const PlantArguments& arg
   return room->claim_disks(arguments, options)
       .and_then([&] { return room->seat_controllers(arguments.office, show, options.disks, settings); })
       .map([&] {
-        // A store that is named by a URL is no file, and adds nothing.
-        if (!settings.controllers.empty())
-          options.kept_store = [file = settings.controllers.begin()->second.store] { return store::peek(file); };
+        if (!settings.controllers.empty() && !(room->etcd_ && arguments.disks.empty()))
+          options.kept_store = [store = settings.controllers.begin()->second.store, &show] {
+            return peek_at(store, show);
+          };
+        options.has_leased_store = !settings.controllers.empty() &&
+                                   settings.controllers.begin()->second.store.find("://") != std::string::npos;
         settings.intercom = &room->intercom_.emplace(settings, arguments.office);
         return std::move(room);
       });

@@ -57,6 +57,14 @@ class Office final : public worlds::Office {
 
 bool is_etcd(std::string_view store) { return store.starts_with(store::EtcdSettings::kScheme); }
 
+store::EtcdSettings etcd_settings(std::string_view url, const show::Show& show) {
+  store::EtcdSettings settings = *store::EtcdSettings::parse(url);
+  settings.names = {show.name};
+  if (!show.was.empty()) settings.names.push_back(show.was);
+  settings.aliases = {alias_of(show.uid), alias_of(show::uid_from(show.name, 0))};
+  return settings;
+}
+
 Result<api::Access> access_of(const OfficeArguments& arguments) {
   std::vector<http::Address> peers;
   for (const std::string_view peer : split(arguments.peers, ',')) {
@@ -90,6 +98,10 @@ Result<> check_store(const std::string& store, const show::Show& show) {
 }
 
 }  // namespace
+
+Contents peek_at(const std::string& store, const show::Show& show) {
+  return is_etcd(store) ? store::peek(etcd_settings(store, show)) : store::peek(std::filesystem::path(store));
+}
 
 std::string address_for_others(http::Address address) {
   char name[HOST_NAME_MAX + 1] = {};
@@ -175,10 +187,7 @@ Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& 
   const std::string reached_at = advertise.empty() ? address_for_others((*server)->address()) : advertise;
   std::unique_ptr<store::Store> kept;
   if (is_etcd(store)) {
-    store::EtcdSettings settings = *store::EtcdSettings::parse(store);
-    settings.names = {show.name};
-    if (!show.was.empty()) settings.names.push_back(show.was);
-    settings.aliases = {alias_of(show.uid), alias_of(show::uid_from(show.name, 0))};
+    store::EtcdSettings settings = etcd_settings(store, show);
     settings.controller = show.nodes[node].name;
     settings.address = reached_at;
     kept = store::open_etcd(std::move(settings));

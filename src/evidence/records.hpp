@@ -361,7 +361,7 @@ struct KeptTable {
   NodeId receiver = 0;
   NameKey scene = 0;                    ///< or its part of this saved scene
   std::optional<std::int64_t> stamp{};  ///< or what it comes to once the change that is armed for then has switched
-  bool from_store = false;              ///< the disk had none, and this is the controller's copy
+  bool from_store = false;              ///< the disk had none or an older one, and this is the controller's copy
 };
 
 struct KeptRoute {
@@ -371,6 +371,9 @@ struct KeptRoute {
   std::uint16_t first_channel = 0;
   std::int32_t delay_samples = 0;
 };
+
+/// The store is etcd, so a controller that restarts must wait out its own lease.
+struct LeasedStore {};
 
 /// The last word that the scenario's crew had on a request.
 struct Told {
@@ -424,7 +427,7 @@ using Fact =
                  ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
                  Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
                  ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed,
-                 AddedVoter, Placed, KeptTable, KeptRoute>;
+                 AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore>;
 
 struct Record {
   TrueTime at;

@@ -48,6 +48,22 @@ class EtcdKeeper final : public Store::Keeper {
 
   bool is_exclusive() const override { return lease_.holds(leads_under_); }
 
+  /// Reads without leading, so it fails if a leader writes meanwhile.
+  Result<Contents> peek() {
+    const Result<Contents> contents =
+        lease_.maintain()
+            .and_then([&] { return folder_.empty() ? find_folder() : Result<>(); })
+            .and_then([&] {
+              return transact({{"success", Json::array({get(EtcdLog::fence_key(folder_))})}});
+            })
+            .and_then([&](const Json& seen) -> Result<Contents> {
+              if (found_by(seen, 0).empty()) return Contents{};
+              return EtcdLog(etcd_, lease_, folder_, bytes_in(found_by(seen, 0)[0], "value")).read();
+            });
+    lease_.give_up();
+    return contents;
+  }
+
  private:
   std::string leader_key() const { return folder_ + "leader"; }
   std::string standby_key(std::string_view name) const { return fmt::format("{}standby/{}", folder_, name); }
@@ -185,6 +201,14 @@ Result<EtcdSettings> EtcdSettings::parse(std::string_view url) {
 
 std::unique_ptr<Store> open_etcd(EtcdSettings settings) {
   return std::make_unique<Store>(std::make_unique<EtcdKeeper>(std::move(settings)));
+}
+
+Contents peek(const EtcdSettings& settings) {
+  EtcdKeeper keeper(settings);
+  Result<Contents> contents = keeper.peek();
+  // One member may be away.
+  for (std::size_t tries = 1; !contents && tries < settings.members.size(); ++tries) contents = keeper.peek();
+  return contents.value_or(Contents{});
 }
 
 }  // namespace corvane::store

@@ -31,6 +31,43 @@ std::optional<routing::Table> table_in_store(const Contents& store, Uid show, Ui
   return stored && stored->uid == show ? routing::Ledger::stored_table(store, node) : std::nullopt;
 }
 
+/// Show time can go back, so a later table must also have a request that the other lacks.
+bool is_later(const routing::Table& table, const routing::Table& other) {
+  return table.version > other.version && !table.recent.empty() &&
+         std::ranges::count(other.recent, table.recent.back()) == 0 &&
+         (table.feeds != other.feeds ||
+          !std::ranges::equal(table.cues, other.cues, {}, &routing::Cue::request, &routing::Cue::request) ||
+          !std::ranges::equal(table.shares, other.shares, {}, &routing::Share::feeds, &routing::Share::feeds));
+}
+
+void write_table(NodeId id, const routing::Table& table, const std::vector<routing::RequestKey>& fired, bool from_store,
+                 const evidence::StreamNumbers& numbers, evidence::Sink& evidence) {
+  const auto write = [&](const evidence::KeptTable& head, const routing::Feeds& feeds) {
+    evidence.write({{}, head});
+    for (const routing::Feed& feed : feeds) {
+      const media::Route route = route_of(feed, table.source(feed.stream).stream);
+      evidence.write({{},
+                      evidence::KeptRoute{route.output, route.channels, numbers.of(route.stream), route.first_channel,
+                                          route.delay_samples}});
+    }
+  };
+  // A change for the earliest safe sample switched long ago. The disk remembers those for a given time that did.
+  routing::Feeds live = table.feeds;
+  media::SampleTime switched;
+  std::set<media::SampleTime> armed;
+  for (const routing::Cue& cue : table.cues) {
+    if (!cue.scheduled || std::ranges::count(fired, cue.request) > 0) {
+      live = table.feeds_at(switched = cue.at);
+    } else {
+      armed.insert(cue.at);
+    }
+  }
+  write({.receiver = id, .from_store = from_store}, live);
+  for (const media::SampleTime at : armed)
+    write({.receiver = id, .stamp = at.n}, table.feeds_at(std::max(at, switched)));
+  for (const routing::Share& share : table.shares) write({id, key_of(share.scene)}, share.feeds);
+}
+
 }  // namespace
 
 void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
@@ -41,35 +78,11 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
     if (node.role != show::Role::device) continue;
     const Contents disk = contents_of(disks / (node.name + ".disk"));
     const std::string prefix = nodes::ManagedHost::routes_prefix(hardware.uid, node.uid);
-    std::optional<routing::Table> table = routing::Agent::stored_table(disk, prefix);
-    const bool from_store = !table;
-    if (from_store) table = table_in_store(store, hardware.uid, node.uid);
-    if (!table) continue;
-    const auto write = [&](const evidence::KeptTable& head, const routing::Feeds& feeds) {
-      evidence.write({{}, head});
-      for (const routing::Feed& feed : feeds) {
-        const media::Route route = route_of(feed, table->source(feed.stream).stream);
-        evidence.write({{},
-                        evidence::KeptRoute{route.output, route.channels, numbers.of(route.stream), route.first_channel,
-                                            route.delay_samples}});
-      }
-    };
-    // A change for the earliest safe sample switched long ago. The disk remembers those for a given time that did.
     const std::vector<routing::RequestKey> fired = routing::Agent::stored_fired_cues(disk, prefix);
-    routing::Feeds live = table->feeds;
-    media::SampleTime switched;
-    std::set<media::SampleTime> armed;
-    for (const routing::Cue& cue : table->cues) {
-      if (!cue.scheduled || std::ranges::count(fired, cue.request) > 0) {
-        live = table->feeds_at(switched = cue.at);
-      } else {
-        armed.insert(cue.at);
-      }
-    }
-    write({.receiver = id, .from_store = from_store}, live);
-    for (const media::SampleTime at : armed)
-      write({.receiver = id, .stamp = at.n}, table->feeds_at(std::max(at, switched)));
-    for (const routing::Share& share : table->shares) write({id, key_of(share.scene)}, share.feeds);
+    const std::optional<routing::Table> own = routing::Agent::stored_table(disk, prefix);
+    const std::optional<routing::Table> stored = table_in_store(store, hardware.uid, node.uid);
+    if (own) write_table(id, *own, fired, false, numbers, evidence);
+    if (stored && (!own || is_later(*stored, *own))) write_table(id, *stored, fired, true, numbers, evidence);
   }
 }
 

@@ -9,7 +9,7 @@
 
 namespace corvane::worlds {
 
-/// For a disk that is missing, damaged or of another show, it takes the table that the controller's `store` has.
+/// For a disk that is missing, damaged, of another show or out of date, it adds the table that the `store` has.
 void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
                        evidence::Sink& evidence);
 

@@ -23,6 +23,7 @@ Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const s
                                          scenario.duration > kLongestPlainRun);
   if (!writer) return tl::unexpected(writer.error());
   recorder->writer_ = std::move(*writer);
+  if (options.has_leased_store) recorder->conductor().write({{}, evidence::LeasedStore{}});
   if (!options.disks.empty()) write_kept_tables(show, options.disks, options.kept_store(), recorder->conductor());
 
   for (const NodeId device : options.listen) {

@@ -49,6 +49,7 @@ struct RunOptions {
 
   /// Reads what the controller's store has from an earlier run, for the evidence.
   std::function<Contents()> kept_store = [] { return Contents{}; };
+  bool has_leased_store = false;
 };
 
 /// What a run cost. The verdict comes from the evidence.

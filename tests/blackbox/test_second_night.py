@@ -9,8 +9,8 @@ from product import Run, key_file
 pytestmark = [pytest.mark.rig, pytest.mark.xdist_group("second-night")]
 
 
-def night(folder, name, *commands):
-    options = "--key", key_file(folder), "--disks", folder / "disks", "--out", folder / name
+def night(folder, name, *commands, store="sqlite"):
+    options = "--key", key_file(folder), "--disks", folder / "disks", "--out", folder / name, "--store", store
     with running("up", show_file(folder), *options) as plant:
         eventually(lambda: plant.status()["running_s"] > 5)
         for command in commands:
@@ -51,11 +51,12 @@ def test_a_device_that_does_not_play_what_its_disk_held_breaks_play(saturday, tm
     assert "play" in run.report["violations"] and said in run.stdout, run.stdout
 
 
-def test_a_device_that_has_lost_its_disk_is_held_to_the_stores_table(tmp_path):
-    night(tmp_path, "friday", "route add vocal wedge-2", "route remove array:1")
+@pytest.mark.parametrize("store", ["sqlite", "etcd"])
+def test_a_device_that_has_lost_its_disk_is_held_to_the_stores_table(tmp_path, store):
+    night(tmp_path, "friday", "route add vocal wedge-2", "route remove array:1", store=store)
     for name in "wedge-2", "array":
         (tmp_path / "disks" / f"{name}.disk").unlink()
-    saturday = night(tmp_path, "saturday")
+    saturday = night(tmp_path, "saturday", store=store)
     assert saturday.code == 0, saturday.stdout
     lose_a_route(evidence := Forgery(saturday, tmp_path))
     assert "output 8" in evidence.check().stdout
@@ -94,10 +95,18 @@ def test_a_kept_removal_that_never_switches_breaks_play(armed_night, tmp_path):
     assert "play" in run.report["violations"] and "nobody asked for" in run.stdout, run.stdout
 
 
-@pytest.mark.xfail(reason="an open bug: see journal/bug-second-night-with-a-lost-disk.md", strict=True)
 def test_a_device_whose_disk_is_older_than_the_store_breaks_no_promise(tmp_path):
     night(tmp_path, "thursday", "route add drums:1 wedge-2")
     old = (disk := tmp_path / "disks" / "wedge-2.disk").read_bytes()
     night(tmp_path, "friday", "route swap vocal wedge-2:1")
     disk.write_bytes(old)
-    assert night(tmp_path, "saturday").code == 0
+    saturday = night(tmp_path, "saturday")
+    assert saturday.code == 0, saturday.stdout
+
+    # The two tables change places, so the device seems to end up on its old disk's.
+    evidence = Forgery(saturday, tmp_path)
+    records = evidence.records("conductor")
+    at = next(at for at, each in enumerate(records) if each[1] == "kept-table" and each[5] == 1)
+    assert [each[1] for each in records[at - 1 : at + 2]] == ["kept-route", "kept-table", "kept-route"]
+    records[at - 1], records[at + 1] = records[at + 1], records[at - 1]
+    assert "nobody asked for" in evidence.check().stdout

@@ -228,6 +228,18 @@ def test_a_box_that_gives_up_its_place_unasked_is_still_held_to_it(copy):
 
 
 @shares_a_night
+def test_a_box_that_gives_up_its_place_beside_a_hole_in_the_controllers_records_is_left_unjudged(copy):
+    leave_the_place_unasked(records := read_records(file := copy / "amp-1" / f"{1:08}.txt.gz"))
+    write_records(file, records)
+    left = next(each[0] for each in records if each[1] == "place" and each[2:] == [0, 0])
+    records = read_records(file := copy / "control" / f"{1:08}.txt.gz")
+    at = next(at for at, each in enumerate(records) if each[0] > left - 10**9 and each[1] != "header")
+    records.insert(at, [records[at - 1][0], "lost", 1])
+    write_records(file, records)
+    assert "a request left no record" in check(copy).stdout
+
+
+@shares_a_night
 def test_a_restart_does_not_excuse_a_box_that_gives_up_its_place_unasked(copy):
     records = read_records(file := copy / "amp-1" / f"{2:08}.txt.gz")
     at = next(at for at, each in enumerate(records) if each[1] == "played")

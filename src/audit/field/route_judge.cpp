@@ -71,20 +71,26 @@ class RouteJudge {
     });
   }
 
+  static TrueTime first_held(const Acknowledged& table, const Account& device) {
+    TrueTime from = table.at;
+    for (const SettledState& state : device.states) {
+      if (state.table.version == table.version) from = std::min(from, start_of(state.when));
+    }
+    return from;
+  }
+
   /// A replacement or a removal is a new version of the show. One from before a box had a table is no reason to drop
   /// it.
   bool may_have_lost_its_place(const SettledState& state, const Acknowledged& table, const Account& device) const {
-    TrueTime from = table.at;
     for (const SettledState& other : device.states) {
       if (other.table.version != table.version) continue;
       const bool is_another_box = other.life != state.life && intersects(other.when, state.when);
       if (is_another_box && !other.has_left) return true;
-      from = std::min(from, start_of(other.when));
     }
+    const TrueTime from = first_held(table, device);
     const TrueTime until = start_of(state.when);
-    return !knows_requests(from, until) || std::ranges::any_of(answers_.at(0), [&](const Answer& show) {
-      return show.at > from - kDating && show.at < until + kDating;
-    });
+    return std::ranges::any_of(
+        answers_.at(0), [&](const Answer& show) { return show.at > from - kDating && show.at < until + kDating; });
   }
 
   /// A box that has been replaced answers for none of its spare's tables. One that gives up its place unasked does.
@@ -111,7 +117,8 @@ class RouteJudge {
       const bool may_be_lost = state.table.version != table.version && restarted && controller_restarted;
       const bool may_be_asked = state.table.version > table.version && !knows_requests(table.at, end_of(both));
       const std::optional<std::string> fault = difference(table.outputs, state.outputs);
-      if (fault && (may_be_lost || may_be_asked)) {
+      const bool may_be_replaced = state.has_left && !knows_requests(first_held(table, device), start_of(state.when));
+      if (fault && (may_be_lost || may_be_asked || may_be_replaced)) {
         ++doubtful_;
         break;
       }
