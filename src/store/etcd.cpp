@@ -50,7 +50,7 @@ class EtcdKeeper final : public Store::Keeper {
 
   /// Reads without leading, so it fails if a leader writes meanwhile.
   Result<Contents> peek() {
-    const Result<Contents> contents =
+    Result<Contents> contents =
         lease_.maintain()
             .and_then([&] { return folder_.empty() ? find_folder() : Result<>(); })
             .and_then([&] {
