@@ -155,6 +155,21 @@ def test_a_change_that_has_to_be_sent_again_does_not_overwrite_the_operators_nex
     eventually(lambda: wedge(plant) == set())
 
 
+def test_undo_takes_back_the_latest_change_though_that_has_had_no_answer_yet(plant, page, url):
+    api = Api(url, OPERATOR)
+    patch_output_1(page, "vocal")
+    page.shows("#news", "wedge 1: acknowledged")
+    earlier = len(api.get("/log")["entries"])
+    hold_the_first_change(page, "while (!window.released) await new Promise((on) => setTimeout(on, 20)); return real(url, options);")
+    patch_output_1(page, "keys")
+    page.press("Undo")
+    page.run("window.released = true")
+    eventually(lambda: [entry["outcome"] != "pending" for entry in api.get("/log")["entries"][earlier:]] == [True, True])
+    eventually(lambda: wedge(plant) == {(1, "vocal")})
+    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1})
+    eventually(lambda: wedge(plant) == set())
+
+
 def test_an_apply_does_not_overtake_a_patch_that_has_to_be_sent_again(plant, page, url, tmp_path):
     api = Api(url, OPERATOR)
     earlier = len(api.get("/log")["entries"])

@@ -42,12 +42,16 @@ def hall(tmp_path, pace, monkeypatch):
         yield opened
 
 
-@pytest.fixture
-def jackd(hall):
+def start_jackd(hall, *options):
     timeout_ms = hall.pace.timeout(2) * 1000
-    server = hall.start("jackd", "--sync", "--timeout", timeout_ms, "-d", "dummy", "--rate", RATE, "--period", "2048")
+    server = hall.start("jackd", "--sync", "--timeout", timeout_ms, *options, "-d", "dummy", "--rate", RATE, "--period", "2048")
     assert hall.run("jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0, server.log.read_text()
     return server
+
+
+@pytest.fixture
+def jackd(hall):
+    return start_jackd(hall)
 
 
 def levels(sound):
@@ -186,6 +190,29 @@ def test_a_stream_whose_port_cannot_be_made_is_named_too(hall, jackd):
     jackd.process.kill()
     machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"))
     amp.await_that(lambda: "source cannot be read by amp" in machines["control"].run(CORVANE, "status").stdout)
+
+
+def test_a_route_to_an_output_whose_port_cannot_be_made_is_failing(hall):
+    before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
+    after = before.replace("outputs = 2", "outputs = 24").replace('stream = "tone"', 'stream = "tone", output = 23')
+    start_jackd(hall, "--port-max", 16)
+    show = as_file(before, hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    machines["box"].start_node("device", show, "--disk", hall.folder / "box")
+    amp = machines["amp"].start_node("device", show, "--jack", "--disk", hall.folder / "amp")
+    amp.await_line("plays tone")
+
+    machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"), "--remove-routes")
+    amp.await_line("the server refuses a port")
+    amp.await_that(lambda: "0 routes protected, 0 unprotected, 1 failing" in machines["control"].run(CORVANE, "status").stdout)
+
+
+def test_a_stream_that_is_called_output_takes_no_output_ports_name(hall, jackd):
+    text = hall.pace.show(SHOW).replace('from = "box" }', 'from = "box" }, { name = "output", from = "amp" }')
+    amp = hall.add_machine("amp", HOSTS["amp"]).start_node("device", as_file(text, hall.folder / "show.toml"), "--jack")
+    amp.await_line("inputs and 2 outputs")
 
 
 def test_an_apply_adds_and_renames_ports_and_the_new_ones_carry_sound(hall, jackd):

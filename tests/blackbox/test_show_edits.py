@@ -331,3 +331,19 @@ def test_a_short_listing_that_cannot_be_written_is_no_success(tmp_path):
         assert done.returncode == 2 and "cannot write" in done.stderr
         command[1:3] = "scene", "save", "saved"
         assert subprocess.run(command, stdout=full).returncode == 0
+
+
+def test_the_export_loads_after_a_run_at_more_than_the_rehearsal_latency(tmp_path):
+    show = as_file('latency = "6ms"\nrehearsal_latency = "100ms"\n' + show_file(tmp_path).read_text(), tmp_path / "gig.toml")
+    with running("up", show, rig=("--lockstep", "--latency-ms", "200")) as plant:
+        exported = as_file(plant.ask("route", "export", "--wait", 300).stdout, tmp_path / "exported.toml")
+    assert subprocess.run([CORVANE, "plan", exported], capture_output=True).returncode == 0
+
+
+@pytest.mark.xfail(reason="an open bug: see journal/bug-rig-status-names-the-wrong-stream.md", strict=True)
+def test_a_rigs_status_calls_streams_by_their_present_names(tmp_path):
+    with patchable(tmp_path) as (plant, _):
+        exported = plant.ask("route", "export", "--wait", 300).stdout
+        renamed = exported.replace('name = "main"', 'name = "house", was = "main"').replace('stream = "main"', 'stream = "house"')
+        assert plant.ask("show", "apply", as_file(renamed, tmp_path / "renamed.toml"), "--wait", 300).returncode == 0
+        eventually(lambda: plant.route_to("array")["stream"] == "house", 2)

@@ -143,6 +143,8 @@ Show read_show(Table& top, const LoadOptions& options) {
   if (is_loosened || (options.wall_clock_rehearsal && draft.show.rehearsal_latency && !options.latency))
     draft.show.written_latency = std::exchange(draft.show.latency, *draft.show.rehearsal_latency);
   draft.show.latency = options.latency.value_or(draft.show.latency);
+  if (draft.show.rehearsal_latency.value_or(draft.show.latency) < draft.show.latency)
+    draft.show.rehearsal_latency.reset();
   Voters voters = Voters::few;
   top.read("voters", voters, kVotersWords);
   if (top.find("voters") && options.voters.value_or(voters) == voters) draft.show.voters_in_file = voters;

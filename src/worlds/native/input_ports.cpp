@@ -57,7 +57,9 @@ std::vector<std::optional<std::size_t>> InputPorts::card_inputs() const {
 std::vector<std::string> InputPorts::names() const {
   std::vector<std::string> names;
   for (const Port& port : ports_) {
-    names.push_back(port.in_use ? fmt::format("{}_{}", port.name, port.channel + 1)
+    // The output ports are called output_1 and so on.
+    const std::string name = port.name == "output" ? "output.in" : port.name;
+    names.push_back(port.in_use ? fmt::format("{}_{}", name, port.channel + 1)
                                 : fmt::format("unused.{}", names.size() + 1));
   }
   return names;

@@ -253,9 +253,8 @@ bool JackPorts::play(const media::Block& block) {
   const media::Route& route = block.route;
   const auto* format = std::get_if<media::AudioFormat>(&route.stream.format);
   if (!format) return true;
-  const std::size_t outputs = outputs_.size();
-  const std::size_t channels =
-      std::min<std::size_t>(route.channels, outputs - std::min<std::size_t>(route.output, outputs));
+  const std::size_t channels = route.channels;
+  if (route.output + channels > outputs_.size()) return false;
   for (std::size_t channel = 0; channel < channels; ++channel) {
     if (block.fire < bridge_->horizon(route.output + channel)) return false;
   }

@@ -18,6 +18,8 @@ interface Done {
   touches: Outputs[];
   before: Feed[];
   after?: Feed[];
+  /** False until the change has had its first answer, and `before` and `after` are known. */
+  isKnown: boolean;
 }
 
 export const overlap = (one: Outputs, other: Outputs) =>
@@ -130,8 +132,16 @@ async function isShared(reply: Reply, since: number) {
 function send(change: Change) {
   const { label, touches } = change;
   const isCorrection = open.some((earlier) => orderMatters(earlier.change, change));
+  if (!touches) return inTurn(change, deliver);
+  // It is listed at once, so that an early Undo does not take back the change before it.
+  const done: Done = { label, touches, before: [], isKnown: false };
+  desk.done.push(done);
+  const forget = () => {
+    desk.done = desk.done.filter((it) => it !== done || done.isKnown);
+    if (!done.isKnown) Object.assign(done, { touches: [], isKnown: true });
+    redraw();
+  };
   return inTurn(change, async (mine) => {
-    if (!touches) return deliver(mine);
     const look = async () => ({ since: await endOfLog(), before: await feedsOn(touches) });
     let seen = await look().catch(() => null);
     // The earlier change goes on being sent, so its correction must too.
@@ -142,9 +152,9 @@ function send(change: Change) {
       // The request or its answer may have been slow. The difference is its own work only if nobody else has patched.
       const after = await feedsOn([...touches, ...before]);
       const isOwn = !(await isShared(reply, since).catch(() => true));
-      desk.done.push({ label, touches, before, after: isOwn ? after : undefined });
+      Object.assign(done, { before, after: isOwn ? after : undefined, isKnown: true });
     });
-  });
+  }).finally(forget);
 }
 
 const lacking = (feeds: Feed[], others: Feed[]) => {
@@ -157,6 +167,8 @@ async function undo() {
   const last = desk.done.pop();
   if (!last) return;
   const label = `Undo “${last.label}”`;
+  if (!last.isKnown) tell(label, "pending", "it waits for that change's answer");
+  while (!last.isKnown) await pause(50);
   await inTurn({ label, path: "/routes", touches: [...last.touches, ...last.before] }, async (mine) => {
     const now = await feedsOn([...last.touches, ...last.before]).catch(() => null);
     if (!now) return desk.done.push(last), tell(label, "not sent", "the controller is not answering");
