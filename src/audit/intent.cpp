@@ -572,11 +572,16 @@ Patchwork Intent::basis_of(const Request& request, std::int64_t output, const Pa
     if (!later || later == &request || step.may < listed || step.may > request.closed) continue;
     if (later->head.deed != Deed::patch || !later->edits.contains(receiver_)) continue;
     for (const evidence::Edited& each : later->edits.at(receiver_)) {
-      if (each.verb != routing::Verb::add) continue;
-      // Their order is asked last, since that is slow to work out after a lost store.
+      if (is_relative(each)) continue;
       const Feed feed = Feed::of(each, hearing_.versions.original_of(each.stream));
-      if (feed.feeds(output) && !basis.feeds.contains(feed) && !comes_before(hearing_, receiver_, request, *later))
-        basis.feeds.insert(feed);
+      // It may instead have cut short the route that was there.
+      Patchwork met{basis.feeds, {}};
+      if (!feed.feeds(output)) met.clear(feed.outputs());
+      if (each.verb == routing::Verb::add) met.feeds.insert(feed);
+      met.keep_only([&](const Feed& it) { return it.feeds(output) && !basis.feeds.contains(it); });
+      // Their order is asked last, since that is slow to work out after a lost store.
+      if (!met.feeds.empty() && !comes_before(hearing_, receiver_, request, *later))
+        basis.feeds.insert(met.feeds.begin(), met.feeds.end());
     }
   }
   basis.keep_only([&](const Feed& feed) { return feed.feeds(output); });
