@@ -25,11 +25,14 @@ bool Steering::steer_at(double slew, const Timeline& target, LocalTime now) {
   const auto behind = [&](LocalTime time) { return nanoseconds(target.show_time(time) - timeline_->show_time(time)); };
   const bool slewing = arrives_at_ != LocalTime::never();
   const bool on_course = std::abs(behind(slewing ? arrives_at_ : now + kInterval)) <= kNoiseNs;
-  if (on_course && (slewing ? now < arrives_at_ : now - timeline_->anchor < kGentlePause)) return false;
-
   const double error = std::clamp(behind(now), -kLongestStretchNs, kLongestStretchNs);
   const bool gentle = std::abs(error) <= kNoiseNs;
   const Duration span = gentle ? kGentle : std::max(kInterval, from_nanoseconds(std::abs(error) / slew));
+  // A cautious slew is not left to run once a faster one is allowed, or neighbours that took that would leave it
+  // behind.
+  const bool is_timely = now < arrives_at_ && arrives_at_ - now <= span + span / 8;
+  if (on_course && (slewing ? is_timely : now - timeline_->anchor < kGentlePause)) return false;
+
   timeline_ = timeline_->slewed(now, target.rate + error / nanoseconds(span));
   timeline_->slew_ends = now + span;
   timeline_->final_rate = target.rate;

@@ -36,6 +36,16 @@ TEST(Steering, ASlewEndsByItselfIfTheClockIsNotSteeredAgain) {
   }
 }
 
+TEST(Steering, ACautiousSlewGivesWayToAFasterOneToTheSameTarget) {
+  Steering steering;
+  steering.steer({}, {});
+  const Timeline target{.reading = ShowTime{} + 40us};
+  steering.steer_at(20e-6, target, LocalTime{} + 1s);
+  steering.steer(target, LocalTime{} + 1100ms);
+  const LocalTime soon = LocalTime{} + 1100ms + kInterval;
+  EXPECT_LE(abs(steering.timeline()->show_time(soon) - target.show_time(soon)), 2ns);
+}
+
 TEST(Steering, ALeaderThatIsYearsAwayIsStillOnlySlewedTowards) {
   Steering steering;
   steering.steer({}, {});
