@@ -1,11 +1,15 @@
-# Outputs begin apart when a poor grandmaster is first reached (open)
+# Outputs began apart when a poor grandmaster was first reached
 
 **Found by.** The swarm (`--voters --sick-leaders --stock` 77400233), and a reviewer of the fixes to the clocks.
 
-**Seen.** Amplifiers on sound links begin up to 470 µs apart, and echo for up to a second. All say that they are unlocked.
+**Seen.** Amplifiers on sound links began up to 470 µs apart, and echoed for up to a second. All said that they were unlocked.
 
-**Cause.** Neighbours agree on a first course only while their clocks are not set. With an error under about 360 µs the clock is set in the turn that brings the first time. Such a node begins at once, on its own estimate or on a proposal that the others then drop.
+**Cause.** Neighbours agree on a first course only while their clocks are not set. With an error under about 360 µs the clock was set in the turn that brought the first time. Such a node began at once, on its own estimate or on a proposal that the others then dropped.
 
-**Tried.** Going on with an agreement once it has begun does not mend it. Agreeing whether or not the clock is set does, but a device then has a clock and no sample clock for 125 ms, and 4 of 120 `--harsh` nights had a gap that was not reported. Setting the clock only after the agreement is still to be tried.
+**Tried.** Going on with an agreement once it has begun does not mend it. Agreeing whether or not the clock is set does, but a device then has a clock and no sample clock for 125 ms, and 4 of 120 `--harsh` nights had a gap that was not reported.
 
-**Test.** The case `first-sound-skips-the-agreement`.
+**Fix.** A node with a poor estimate and an accurate link sets its clock only once the agreement is over. On the plant that showed it, 26 nights of 100 broke `align`, and now none does.
+
+**Test.** `CommonCourse.IsAgreedBeforeClocksAreSetByAPoorGrandmasterThatIsReachedLate`.
+
+**Cost.** Such a node's first sound comes about 125 ms later. One with a good estimate does not wait.

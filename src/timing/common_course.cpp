@@ -104,6 +104,7 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
   const auto is_accurate = [&](const Port& port) { return has_accurate_link(port, now); };
   if (!good_ && std::ranges::any_of(ports, is_accurate)) joined_at_ = now;
   if (!samples.count() && !clock && joined_at_ == now && is_agreeing(rank, own.time, ports, now)) return;
+  has_begun_ = true;
   // A neighbour that slews has only just met the others, so this node may have been joined to it for longer.
   if (!samples.count() && slew_ && now - slew_->time.anchor < 2 * kInterval) samples.begin_on(slew_->time);
   if (course_ && !samples.count()) samples.begin_on(course_->time);
@@ -121,6 +122,11 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
     issue({0, slews, settings_.identity}, *samples.show_time(), now);
   }
   if (std::exchange(unsent_, false)) tell(ports, *course_, now);
+}
+
+bool CommonCourse::must_agree(Duration error, std::span<const Port> ports, LocalTime now) const {
+  if (has_begun_ || grade_of(error) == 0 || (begins_at_ && now >= *begins_at_)) return false;
+  return std::ranges::any_of(ports, [&](const Port& port) { return has_accurate_link(port, now); });
 }
 
 // Neighbours that come by a time in the same pulse would each begin on their own, up to a millisecond apart. So each

@@ -27,6 +27,9 @@ class CommonCourse {
 
   Duration own_error() const { return own_ ? own_->error : Duration::max(); }
 
+  /// Whether a node whose estimate may be out by `error` has yet to agree on a first course with its neighbours.
+  bool must_agree(Duration error, std::span<const Port> ports, LocalTime now) const;
+
   /// Steers `samples` by the node's `own` estimate or by the common course, and tells the neighbours.
   void steer(SampleClock& samples, const std::optional<Timeline>& clock, const SampleClock::Target& own,
              std::span<Port> ports, LocalTime now);
@@ -50,6 +53,7 @@ class CommonCourse {
   ClockIdentity told_by_ = 0;     ///< the neighbour that course_ came from
   std::uint32_t serial_ = 0;
   bool good_ = false;  ///< this node's estimate
+  bool has_begun_ = false;  ///< its sample clock
   bool heard_ = false;
   bool unsent_ = false;
   bool challenged_ = false;  ///< a node that should follow this one's course has issued its own since

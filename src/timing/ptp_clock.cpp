@@ -201,6 +201,10 @@ void PtpClock::order_set_clock() {
 
 void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
   if (!best_time_) return common_course_.wait(heard_time_at_ && now - *heard_time_at_ > kFirstWait / 2, ports_, now);
+  common_course_.steer(samples, timeline(), {*best_time_, best_times_error(now)}, ports_, now);
+}
+
+Duration PtpClock::best_times_error(LocalTime now) const {
   double error = kUnknownNs;
   if (const std::optional<Estimate>& estimate = election_.estimate()) {
     // Until the next pulse, since one exchange gives an offset but no rate.
@@ -213,7 +217,7 @@ void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
     if (is_earlier && kept->rival_margin(now, settings_.profile.grace) > kAccurateNs)
       error = std::max(error, 2 * kAccurateNs);
   }
-  common_course_.steer(samples, timeline(), {*best_time_, from_nanoseconds(error)}, ports_, now);
+  return from_nanoseconds(error);
 }
 
 bool PtpClock::knows_show_time() const {
@@ -439,6 +443,8 @@ bool PtpClock::steer(LocalTime now) {
   best_time_ = holdover_.course(target, now);
   if (!usable || election_.provisional()) return false;
   if (!timeline() && !election_.may_set_clock(now)) return false;
+  // A clock that is set drives the converters, so it waits for neighbours that are agreeing on their first course.
+  if (!timeline() && !inherited_ && common_course_.must_agree(best_times_error(now), ports_, now)) return false;
   election_.note_clock_set();
   if (inherited_ && !timeline()) steering_ = Steering(*inherited_);
   return steering_.steer(*best_time_, now);

@@ -139,6 +139,7 @@ class PtpClock {
   void count_votes(LocalTime now);
   void talk(bool pulse, LocalTime now);
   bool steer(LocalTime now);
+  Duration best_times_error(LocalTime now) const;
   bool time_to_set(const Estimate& estimate, LocalTime now) const;
   Duration time_waited(LocalTime now) const;
   bool votes_outside_ptp() const {

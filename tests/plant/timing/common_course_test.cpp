@@ -114,6 +114,21 @@ TEST(CommonCourse, IsAgreedBeforeNeighboursThatStartTogetherPlay) {
   }
 }
 
+TEST(CommonCourse, IsAgreedBeforeClocksAreSetByAPoorGrandmasterThatIsReachedLate) {
+  const std::string chain = R"(
+    election = "stock"
+    switch = [{ name = "s1" }, { name = "s{2..4}", uplink = "s{1..3}" }]
+    grandmaster = [{ name = "gm", red = "s4-red", blue = "s1-blue" }]
+    device = [{ name = "amp-{1..4}", kind = "amplifier", switch = "s{1..4}" }]
+    stream = [{ name = "main", from = "amp-1", channels = 1 }]
+    route = [{ stream = "main", to = "amp-{2..4}" }])";
+  const std::string night = R"(
+    duration = "5s"
+    event = [{ at = "0s", for = "3s", do = "cut", node = "gm" }, { at = "0s", do = "bad-stamps", node = "gm", by = "300us" }])";
+  for (std::uint64_t seed = 1; seed <= 40; ++seed)
+    EXPECT_TRUE(Rehearsal(chain, night, seed).holds()) << "seed " << seed;
+}
+
 TEST(CommonCourse, IsNotLeftAtFullSpeedWhenALinkIsBrieflyNoisy) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     const Rehearsal run(load_show(kFarRoom, 20ms), R"(
