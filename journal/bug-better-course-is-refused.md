@@ -8,4 +8,4 @@
 
 **Fix.** A course that is better than all that the node has lately given up can be no such copy, so it is taken. Taking any better course from the node that issued ours was tried first, and broke seed 77400281.
 
-**Test.** `TheSwarmFound.ANodeFollowsItsNeighbourOntoABetterCourseThatWasIssuedEarlier`. **Cost.** Seed 77400157 of the same swarm now breaks `align`, by 31 µs. There the grandmaster's course reaches two groups of nodes 21 µs apart, probably over a link with bad stamps that passes for accurate. It is listed in `rare-nights-lose-sound-or-lock`. The fix stays, since it replaces a gentle slew that broke ordinary nights.
+**Test.** `TheSwarmFound.ANodeFollowsItsNeighbourOntoABetterCourseThatWasIssuedEarlier`. **Cost.** Seed 77400157 of the same swarm then broke `align`, by 31 µs. That had [a cause of its own](bug-two-exchanges-bore-out-a-bad-one.md), which is mended.

@@ -95,6 +95,10 @@ add_test(NAME TheSwarmFound.ANodeThatLeavesAGoodEstimateOfAnotherTimeSlewsAtFull
          COMMAND swarm --edits --first 71 --seeds 1)
 add_test(NAME TheSwarmFound.ANodeFollowsItsNeighbourOntoABetterCourseThatWasIssuedEarlier
          COMMAND swarm --stock --voters --sick-leaders --first 77400118 --seeds 1)
+add_test(NAME TheSwarmFound.NodesWhoseEstimatesTurnGoodLeaveACautiousSlewTogether
+         COMMAND swarm --stock --voters --sick-leaders --first 77400273 --seeds 1)
+add_test(NAME TheSwarmFound.ABadStampDoesNotAgreeWithTwoExchangesThatCameTogether
+         COMMAND swarm --stock --voters --sick-leaders --first 77400157 --seeds 1)
 add_test(NAME TheSwarmFound.TwoTimesMeetPromptlyAfterBadStamps COMMAND swarm --harsh --first 102130011 --seeds 1)
 add_test(NAME TheSwarmFound.ARouteThatASceneBeginsReportsItsWaitAtOnce COMMAND swarm --first 5301772 --seeds 1)
 add_test(NAME TheSwarmFound.ABoxThatIsAddedAgainUnderAnUnforeseenUidHasItsRoutesRecorded

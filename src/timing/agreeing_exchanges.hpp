@@ -31,7 +31,10 @@ class AgreeingExchanges {
     for (std::size_t i = added_ - std::min(added_, points_.size()); i < added_; ++i) {
       const Point& point = points_[i % points_.size()];
       if (std::abs(point.round_trip - newest.round_trip) > tolerance || point.at >= newest.at) continue;
-      if (oldest && point.at > oldest->at) {
+      if (oldest) {
+        // Any line through one end passes a point that is right beside it, whatever the other end's error.
+        const Duration least = (newest.at - oldest->at) / kMostLeverage;
+        if (point.at - oldest->at < least || newest.at - point.at < least) continue;
         const Fit fit{newest.at, newest.offset, (newest.offset - oldest->offset) / seconds(newest.at - oldest->at)};
         if (std::abs(fit.offset_at(point.at) - point.offset) <= tolerance) {
           line_ = {fit, newest.round_trip};
@@ -50,6 +53,7 @@ class AgreeingExchanges {
 
  private:
   static constexpr Duration kLongestUse = 1500ms;
+  static constexpr int kMostLeverage = 16;
 
   std::array<Point, 16> points_{};
   std::size_t added_ = 0;

@@ -316,5 +316,15 @@ TEST(Link, KeepsTheDoubtOfALongRoundTripThatItForgetsUntilItHasMeasuredAgain) {
   }
 }
 
+TEST(AgreeingExchanges, TwoThatCameTogetherDoNotBearOutAThird) {
+  for (const Duration middle : {2ms, 998ms}) {
+    AgreeingExchanges exchanges;
+    exchanges.add({LocalTime{}, middle < 500ms ? 0.0 : 16'000, 500}, 300);
+    exchanges.add({LocalTime{} + middle, 0, 500}, 300);
+    exchanges.add({LocalTime{} + 1s, middle < 500ms ? 16'000 : 0.0, 500}, 300);
+    EXPECT_FALSE(exchanges.line(LocalTime{} + 1s));
+  }
+}
+
 }  // namespace
 }  // namespace corvane::timing
