@@ -52,7 +52,7 @@ class CommonCourse {
   std::optional<Course> slew_;    ///< the latest from a neighbour that was slewing
   ClockIdentity told_by_ = 0;     ///< the neighbour that course_ came from
   std::uint32_t serial_ = 0;
-  bool good_ = false;  ///< this node's estimate
+  bool good_ = false;       ///< this node's estimate
   bool has_begun_ = false;  ///< its sample clock
   bool heard_ = false;
   bool unsent_ = false;

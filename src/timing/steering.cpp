@@ -28,8 +28,7 @@ bool Steering::steer_at(double slew, const Timeline& target, LocalTime now) {
   const double error = std::clamp(behind(now), -kLongestStretchNs, kLongestStretchNs);
   const bool gentle = std::abs(error) <= kNoiseNs;
   const Duration span = gentle ? kGentle : std::max(kInterval, from_nanoseconds(std::abs(error) / slew));
-  // A cautious slew is not left to run once a faster one is allowed, or neighbours that took that would leave it
-  // behind.
+  // A cautious slew gives way once a faster one is allowed, or neighbours that took that would leave it behind.
   const bool is_timely = now < arrives_at_ && arrives_at_ - now <= span + span / 8;
   if (on_course && (slewing ? is_timely : now - timeline_->anchor < kGentlePause)) return false;
 
