@@ -41,10 +41,16 @@ bool is_withdrawal(const Operation& operation) { return std::holds_alternative<W
 
 bool is_unasked(const Operation& operation) { return operation.ticket.part == Ticket::kUnasked; }
 
+/// A step that finds no route at present would act on one that a later request put there before the cue's sample.
+bool touches(const Cue& cue, const Change& change) {
+  const auto edits_it = [&](const Step& step) { return change.touches(Span{step.feed.outputs.first, 1}); };
+  return cue.change.touches(change) || std::ranges::any_of(cue.steps, edits_it);
+}
+
 /// A leader that has lost its store chooses a sample without knowing of the cues that a receiver holds.
 bool would_switch_too_soon(const Ticket& ticket, const Change& change, const Table& table) {
   return ticket.at && !ticket.scheduled && std::ranges::any_of(table.cues, [&](const Cue& cue) {
-           return !cue.scheduled && cue.at > *ticket.at && cue.change.touches(change);
+           return !cue.scheduled && cue.at > *ticket.at && touches(cue, change);
          });
 }
 
@@ -761,7 +767,7 @@ bool Ledger::issue_urgent(Table& next, ShowTime device_time) {
 }
 
 bool Ledger::would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const {
-  const auto imminent = [&](const Cue& cue) { return !cue.scheduled && cue.change.touches(change); };
+  const auto imminent = [&](const Cue& cue) { return !cue.scheduled && touches(cue, change); };
   const auto unproved = [&](const Awaited& awaited) {
     return device_time < awaited.held_until && awaited.held_until < device_time + kLongestLead &&
            !awaited.ticket.scheduled && awaited.change.touches(change);

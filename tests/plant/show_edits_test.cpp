@@ -1515,13 +1515,26 @@ TEST_F(ShowEdits, AnApplyReachesTheReceiverThatWasAwayThoughItsCueIsFoldedBefore
   }
 }
 
-TEST_F(ShowEdits, DISABLED_AnApplyReachesTheReceiverThatWasAwayThoughTheStoreThatFoldedItsCueIsLostToo) {
+TEST_F(ShowEdits, AnApplyReachesTheReceiverThatWasAwayThoughTheStoreThatFoldedItsCueIsLostToo) {
   write("more.toml", kMore);
   write("click.toml", {kMore[0], kClickFirst[0]});
   const Rehearsal run =
       play(kWedgeIsHeardFirst +
            std::string(R"({ at = "10.3s", for = "100ms", do = "power-off", node = "control", disk = "empty" })"));
   EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
+}
+
+TEST_F(ShowEdits, AnApplyThatOutlivesTwoStoresUndoesNeitherALaterCueNorALaterEdit) {
+  write("click.toml", {kMore[0], kClickFirst[0]});
+  for (const char* later :
+       {R"({ at = "2.6s", in = "1.3s", do = "add-route", node = "wedge", stream = "mix", output = 3 },)",
+        R"({ at = "9.8s", do = "add-route", node = "wedge", stream = "mix", output = 3, emergency = true },)"}) {
+    std::string night = kWedgeIsHeardFirst + std::string(later);
+    night.replace(night.find("more.toml"), 9, "click.toml");
+    const Rehearsal run =
+        play(night + R"({ at = "10.3s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"}) << later;
+  }
 }
 
 TEST_F(ShowEdits, AnApplyNeedsConsentForTheStreamOfAnArmedSwapThatFindsNoRouteYet) {
@@ -1533,6 +1546,16 @@ TEST_F(ShowEdits, AnApplyNeedsConsentForTheStreamOfAnArmedSwapThatFindsNoRouteYe
     { at = "6s", do = "add-route", node = "amp", output = 1, stream = "mix" })");
   EXPECT_EQ(outcomes(run).at(1), routing::Outcome::refused);
   EXPECT_EQ(ends_playing(run, "amp"), Names{"talkback"});
+}
+
+TEST_F(ShowEdits, ADelayWhoseRouteAnApplyRemovesDoesNotDelayTheRouteThatTheApplyPutsThere) {
+  write("other.toml", {{R"({ name = "mix", from = "desk" }, )", ""}, {R"(stream = "mix")", R"(stream = "talkback")"}});
+  const Rehearsal run =
+      play(R"({ at = "3s", do = "delay-route", node = "amp", output = 1, delay_samples = 700, together = true },
+    { at = "3.05s", do = "apply-show", file = "other.toml", remove_routes = true })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"talkback"});
+  EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 0);
 }
 
 TEST_F(ShowEdits, AQueuedSaveLosesOnlyTheRoutesThatALaterApplyRemoves) {
@@ -1736,8 +1759,7 @@ TEST_F(ShowEdits, AFileThatNamesABoxWhichHasGoneTakesNoPlaceFromTheSpareThatFoll
   }
 }
 
-// An open bug: see journal/bug-first-file-without-a-copy.md.
-TEST_F(ShowEdits, DISABLED_NoNodeRunsAControllersFirstFileWithoutACopyForAnEmptyStoreToFetch) {
+TEST_F(ShowEdits, AnEmptyStoreDoesNotWaitForAFirstFileOfWhichNoNodeWasGivenACopy) {
   write("click.toml", kClickFirst);
   // The first controller is lost at each moment of handing out its file, and the next has another.
   for (int ms = 500; ms < 580; ms += 4) {
