@@ -151,6 +151,7 @@ void ShowServer::weigh_fork() {
   for (const auto& [holder, box] : boxes_) {
     const ShowId& theirs = box.report.show;
     if (!box.member || theirs == id_ || !weighed.insert(theirs.digest).second) continue;
+    if (theirs.version == kFirstShowVersion && uncopied_.contains(theirs.digest)) continue;
     if (is_ahead(theirs) || !stored_->lacks(theirs) || !may_claim(box.signer)) continue;
     if (theirs.version == kFirstShowVersion) {
       const std::optional<ShowId> in_service = first_version_in_service(theirs);
@@ -225,6 +226,7 @@ bool ShowServer::is_reachable(const Box& box, LocalTime now) { return now - box.
 
 bool ShowServer::is_ahead(const ShowId& theirs) const {
   if (theirs.uid != id_.uid || theirs == id_) return false;
+  if (theirs.version == kFirstShowVersion && uncopied_.contains(theirs.digest)) return false;
   const std::vector<ShowId>& line = stored_->builds_on;
   if (theirs == chosen_) return true;
   if (!line.empty() && theirs.version > line.front().version) {
@@ -254,9 +256,31 @@ bool ShowServer::may_claim(Courier::Signer signer) const {
 void ShowServer::review_claim(Generation oldest_accepted, LocalTime now) {
   oldest_accepted_ = oldest_accepted;
   if (!newest_ || may_claim(claimant_)) return;
+  note_claims_again(now);
+}
+
+void ShowServer::give_up_uncopied_file(const std::function<bool(Uid)>& is_unedited, LocalTime now) {
+  if (!newest_ || newest_->first.version != kFirstShowVersion || can_catch_up(now)) return;
+  const ShowId first = newest_->first;
+  // In a small plant every node with a disk is sent a copy at once. In a large one, the keepers may just be away.
+  const bool all_keep_copies = std::max(expected_, boxes_.size()) <= kKeepers;
+  const bool all_heard = has_heard_all();
+  for (const auto& [holder, box] : boxes_) {
+    if (box.report.copy.show == first) return;
+    if (box.report.show != first) continue;
+    if (!all_heard && !(all_keep_copies && box.report.has_disk)) return;
+    if (box.member && !box.report.is_grandmaster && !is_unedited(box.member->uid)) return;
+  }
+  uncopied_.insert(first.digest);
+  chosen_.reset();
+  weigh_fork();
+  note_claims_again(now);
+}
+
+/// A claim that is dropped may have hidden a true one.
+void ShowServer::note_claims_again(LocalTime now) {
   newest_.reset();
   source_.reset();
-  // The dropped claim may have hidden a true one.
   for (const auto& [holder, box] : boxes_) {
     note(box.report.show, box.report.box, now, holder);
     if (offers_newer_copy(box)) note(box.report.copy.show, box.report.box, now, holder);
@@ -328,6 +352,7 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
   if (box.backoff == 0ns || box.due == LocalTime::never()) schedule(signer.holder, box, now);
 
   if (is_new) weigh_heard();
+  if (uncopied_.erase(box.report.copy.show.digest) > 0) weigh_fork();
   if (has_changed && (contender_ || (box.report.show != id_ && stored_->lacks(box.report.show)))) weigh_fork();
   weigh_provisional(box);
   if (member && !member->removed && box.report.show == id_)

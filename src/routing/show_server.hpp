@@ -2,6 +2,7 @@
 // whole show, and fetches such a copy when the store proves to be old.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -70,6 +71,10 @@ class ShowServer {
 
   /// Drops a claim whose key has lost its right to make one.
   void review_claim(Generation oldest_accepted, LocalTime now);
+
+  /// Stops waiting for a first file that its controller was lost in handing out. The nodes that run it then count as
+  /// having only a file. `is_unedited` says whether a node is known to have no routes but that file's.
+  void give_up_uncopied_file(const std::function<bool(Uid)>& is_unedited, LocalTime now);
 
   /// True while the store's show may be the wrong one: the first nodes are still reporting, or lag() has a reason.
   /// A node that does not run that show already is then given neither settings nor a table.
@@ -195,6 +200,7 @@ class ShowServer {
   template <class Chosen>
   std::size_t count_nodes(Chosen chosen) const;
   bool is_run_by_most(const ShowId& show, bool with_unheard) const;
+  void note_claims_again(LocalTime now);
   void weigh_heard();
   void weigh_fork();
   void weigh_provisional(const Box& box);
@@ -219,6 +225,7 @@ class ShowServer {
   bool has_quorum_ = false;
   bool overrules_ = false;
   std::set<std::uint64_t> searched_;  ///< the digests of the versions that were wanted for their spares
+  std::set<std::uint64_t> uncopied_;  ///< the digests of the first files that have been given up
   bool is_own_ = false;
   bool must_count_ = true;  ///< the nodes that have saved the present version
 

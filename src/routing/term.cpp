@@ -130,6 +130,12 @@ bool has_switched_before(const Operation& operation, const Ledger& ledger) {
          (!recall || ledger.table().share(recall->name));
 }
 
+bool has_only_first_table(const std::vector<Station>& stations, Uid device) {
+  return std::ranges::any_of(stations, [&](const Station& it) {
+    return it.ledger.device().uid == device && it.session.status() && it.session.status()->table.version == 0;
+  });
+}
+
 /// Not its author, so that a colleague's retry is still a retry.
 std::uint64_t digest_of_request(Request request) {
   request.who.clear();
@@ -422,6 +428,7 @@ void Term::keep_memo(const std::string& name, std::optional<std::string> text, L
 
 LocalTime Term::run(LocalTime now) {
   show_server_.review_claim(sender_.oldest_accepted(), now);
+  show_server_.give_up_uncopied_file([this](Uid device) { return has_only_first_table(stations_, device); }, now);
   if (show_server_.run(now)) {
     for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
     if (show_server_.has_unsaved_changes()) save_at_ = std::min(save_at_, now);
