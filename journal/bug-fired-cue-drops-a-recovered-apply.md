@@ -8,9 +8,8 @@
 
 **Fix.** The ledger keeps the version since which the table has taken no request, and compares the apply with that. It also keeps the outputs of the cues that it has folded since, and the part leaves those of later cues alone.
 
-**Open.** Only the store has that version. If it is lost again after the cue is folded, and before the show is fetched, the part is still dropped.
-Mending that needs a new field in the route table, which earlier builds would refuse, or no tables until most nodes are heard. Neither has been tried.
+Only the store has that version, so [a second loss](bug-twice-lost-store-drops-an-apply.md) needed another fix.
 
-**Test.** `ShowEdits.AnApplyReachesTheReceiverThatWasAwayThoughItsCueIsFoldedBeforeTheShowComesBack` and `ARecoveredApply`. For what is open, `tests/bugs/twice-lost-store-drops-an-apply`.
+**Test.** `ShowEdits.AnApplyReachesTheReceiverThatWasAwayThoughItsCueIsFoldedBeforeTheShowComesBack` and `ARecoveredApply`.
 
 **Cost.** A ledger's record has two new fields, `unedited_since` and `folded`, which earlier builds skip.

@@ -215,17 +215,50 @@ void Ledger::refit_queued_saves() {
   }
 }
 
+Prelude Ledger::prelude_to(RequestKey apply, std::optional<ShowTime> time) const {
+  Prelude prelude{apply};
+  for (const Awaited& awaited : record_.awaited) prelude.open.push_back(awaited.ticket.request);
+  for (const Operation& operation : record_.queued) prelude.open.push_back(operation.ticket.request);
+  for (const RequestKey entry : last_requests(record_.table, archive_, archive_.end(), plant_.devices.size())) {
+    if (!find_receipt(prelude.open, entry)) prelude.last_ended = entry;
+  }
+  for (const Cue& cue : outlook(time).cues)
+    prelude.cues.push_back({cue.at, true, cue.request, {cue.change.cleared, {}}});
+  return prelude;
+}
+
+const Prelude* Ledger::prelude_of(RequestKey apply) const {
+  const auto found = std::ranges::find(record_.preludes, apply, &Prelude::apply);
+  return found == record_.preludes.end() ? nullptr : &*found;
+}
+
+/// A table lists its requests in the order in which it took them.
+bool Ledger::has_taken_nothing_after(const Prelude& prelude) const {
+  const std::vector<RequestKey> taken = last_requests(record_.table, archive_, archive_.end(), plant_.devices.size());
+  const auto last =
+      std::find_if(taken.rbegin(), taken.rend(), [&](RequestKey it) { return !find_receipt(prelude.open, it); });
+  return last == taken.rend() || is_same_request(*last, prelude.last_ended);
+}
+
 /// A table of version zero follows the show by itself. A request that it took after the apply may be a later edit.
-bool Ledger::lacks_part(const Ticket& ticket) const {
+bool Ledger::lacks_part(const Ticket& ticket, const Prelude* prelude) const {
   const Version edited = record_.unedited_since > 0 ? record_.unedited_since : record_.table.version;
-  return record_.table.version > 0 && edited < ticket.show && !took(ticket.request);
+  const bool is_unedited = edited < ticket.show || (prelude && has_taken_nothing_after(*prelude));
+  return record_.table.version > 0 && is_unedited && !took(ticket.request);
 }
 
 /// A cue that switched after the apply keeps its outputs, though it was folded before the part came back.
 void Ledger::enact_recovered(const Operation& part, const Change& change, Table& next) {
   const Feeds before = next.feeds;
   Change rest = change;
-  for (const Cue& cue : record_.folded) {
+  std::vector<Cue> folded = record_.folded;
+  if (const Prelude* prelude = prelude_of(part.ticket.request)) {
+    std::ranges::copy_if(prelude->cues, std::back_inserter(folded), [&](const Cue& it) {
+      const std::optional<Receipt> known = receipt(it.request, next);
+      return known && known->outcome != Outcome::refused && !next.cue(it.request) && !next.withdrawal(it.request);
+    });
+  }
+  for (const Cue& cue : folded) {
     if (!part.accepted || cue.at <= media::sample_at(*part.accepted)) continue;
     for (const Span outputs : cue.change.cleared) {
       routing::apply({{outputs}, within(before, outputs)}, rest.added);
@@ -236,9 +269,10 @@ void Ledger::enact_recovered(const Operation& part, const Change& change, Table&
   keep_in_undos(part, rest);
 }
 
-bool Ledger::recover_part(Operation part) {
-  const bool may_lack_it = record_.table.version == 0 || lacks_part(part.ticket);
+bool Ledger::recover_part(Operation part, const std::optional<Prelude>& prelude) {
+  const bool may_lack_it = record_.table.version == 0 || lacks_part(part.ticket, prelude ? &*prelude : nullptr);
   if (device_.removed || !may_lack_it || is_open(part.ticket.request)) return false;
+  if (prelude) record_.preludes.push_back(*prelude);
   part.ticket.part = Ticket::kUnasked;
   part.inherited = true;
   plant_.learn(part.foreign);
@@ -395,6 +429,7 @@ bool Ledger::load(Bytes stored) {
   record_.queued = std::move(found->queued);
   record_.awaited = std::move(found->awaited);
   record_.undos = std::move(found->undos);
+  record_.preludes = std::move(found->preludes);
   plant_.learn(found->taken);
   for (const Source& source : found->taken) taken_.insert(source.stream.id);
   for (const Undo& undo : record_.undos) plant_.learn(undo.table.sources);
@@ -520,7 +555,7 @@ void Ledger::adopt(const Table& table) {
   }
   // A queue from an old store may have been applied and overwritten so long ago that even the archive has forgotten it.
   std::erase_if(record_.queued, [&](const Operation& operation) {
-    if (lacks_part(operation.ticket)) return false;
+    if (lacks_part(operation.ticket, prelude_of(operation.ticket.request))) return false;
     if (is_unasked(operation)) return true;
     if (!operation.inherited || is_withdrawal(operation) || took(operation.ticket.request)) return false;
     turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
@@ -990,6 +1025,7 @@ void Ledger::begin_save(Transaction& transaction, std::uint64_t leader_life) {
   record_.streams =
       record_.queued.empty() && record_.awaited.empty() && record_.undos.empty() ? 0 : plant_.streams.size();
   record_.fingerprint = plant_.fingerprint(record_.streams);
+  std::erase_if(record_.preludes, [&](const Prelude& it) { return !is_open(it.apply); });
   record_.taken.clear();
   const Streams in_table = streams_joined_for(record_.table);
   for (const StreamId stream : taken_) {

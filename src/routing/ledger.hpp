@@ -68,6 +68,7 @@ class Ledger {
     Version unedited_since = 0;   ///< later versions took none of the crew's requests. Zero if that is not known
     std::vector<Cue> folded{};  ///< the scheduled cues that those versions folded, with only the outputs that they set
     std::vector<RequestKey> fired{};  ///< the last cues that the device said had switched, which it forgets once folded
+    std::vector<Prelude> preludes{};  ///< of the applies whose parts have been recovered, while those are queued
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -131,7 +132,10 @@ class Ledger {
   bool take_first_table(bool was_provisional);
 
   /// Queues this receiver's part of an apply that a lost store had, in case its table lacks that. True if it did.
-  bool recover_part(Operation part);
+  bool recover_part(Operation part, const std::optional<Prelude>& prelude = {});
+
+  /// Of an apply that is about to be queued.
+  Prelude prelude_to(RequestKey apply, std::optional<ShowTime> time) const;
 
   /// Supersedes the queued parts of every apply that is not among `applies`. Returns whether there were any.
   bool keep_only_parts_of(const std::vector<RequestKey>& applies);
@@ -259,7 +263,9 @@ class Ledger {
             const Feeds& playing);
   void keep_in_undos(const Operation& operation, const Change& change);
   void refit_queued_saves();
-  bool lacks_part(const Ticket& ticket) const;
+  const Prelude* prelude_of(RequestKey apply) const;
+  bool has_taken_nothing_after(const Prelude& prelude) const;
+  bool lacks_part(const Ticket& ticket, const Prelude* prelude) const;
   void enact_recovered(const Operation& part, const Change& change, Table& next);
   void hold(Table table);
   void hold_fitted(const Table& table);

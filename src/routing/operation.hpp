@@ -51,6 +51,15 @@ struct Operation {
   std::optional<ShowTime> accepted{};  ///< gives it its place among the scheduled cues, however long it waits
 };
 
+/// What came before an apply at one receiver. It travels with the show, so that any store can tell whether that
+/// receiver's table has taken a later request, whatever the table's number.
+struct Prelude {
+  RequestKey apply = 0;
+  RequestKey last_ended = 0;       ///< the last request that had taken effect there. Zero if there was none
+  std::vector<RequestKey> open{};  ///< those that were still pending
+  std::vector<Cue> cues{};         ///< those that were armed, with only the outputs that they set
+};
+
 /// What `step` comes to on these routes.
 std::vector<Step> unconditional(const Step& step, const Feeds& feeds);
 

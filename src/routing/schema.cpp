@@ -69,7 +69,8 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
                added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
                is_catching_up, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
-CORVANE_FIELDS(AppliedPart, receiver, operation);
+CORVANE_FIELDS(Prelude, apply, last_ended, open, cues);
+CORVANE_FIELDS(AppliedPart, receiver, operation, prelude);
 CORVANE_FIELDS(Quorum, nodes, needed);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on, ancestors, quorums, altered,
                spares, earlier_parts);
@@ -136,7 +137,7 @@ CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id, accept
 CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline, proved);
 CORVANE_FIELDS(Ledger::Undo, apply, show, table);
 CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts, in_service_under,
-               undos, taken, may_be_old, unedited_since, folded, fired);
+               undos, taken, may_be_old, unedited_since, folded, fired, preludes);
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest, patched, patched_at);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);

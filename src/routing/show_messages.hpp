@@ -33,6 +33,7 @@ struct ShowId {
 struct AppliedPart {
   Uid receiver = 0;
   Operation operation;
+  std::optional<Prelude> prelude{};  ///< if it adds or drops a route
 };
 
 /// So many of these nodes must have saved a version before it is acknowledged.

@@ -43,18 +43,21 @@ void append(std::vector<T>& list, T item, std::size_t most) {
   list.push_back(std::move(item));
 }
 
+bool changes_a_route(const Operation& operation) {
+  const auto* steps = std::get_if<Steps>(&operation.deed);
+  return steps && std::ranges::any_of(steps->list, [](const Step& step) { return step.feed.outputs != kAllOutputs; });
+}
+
 /// The parts in `show` that add or drop routes, oldest first, each with the position of its receiver.
 std::vector<std::pair<std::size_t, const AppliedPart*>> route_changes_in(const StoredShow& show, const Plant& plant) {
   std::unordered_map<Uid, std::size_t> positions;
   for (std::size_t device = 0; device < plant.devices.size(); ++device) positions[plant.devices[device].uid] = device;
-  const auto changes_a_route = [](const Step& step) { return step.feed.outputs != kAllOutputs; };
   std::vector<std::pair<std::size_t, const AppliedPart*>> found;
   for (const auto* parts : {&show.earlier_parts, &show.parts}) {
     for (const AppliedPart& part : *parts) {
-      const auto* steps = std::get_if<Steps>(&part.operation.deed);
       // An earlier build left the ticket empty.
-      if (!steps || part.operation.ticket.show == 0 || !positions.contains(part.receiver)) continue;
-      if (std::ranges::any_of(steps->list, changes_a_route)) found.emplace_back(positions.at(part.receiver), &part);
+      if (part.operation.ticket.show == 0 || !positions.contains(part.receiver)) continue;
+      if (changes_a_route(part.operation)) found.emplace_back(positions.at(part.receiver), &part);
     }
   }
   return found;
@@ -381,7 +384,9 @@ StoredShow Term::next_stored(const Request& request, Proposal& proposal, LocalTi
   for (auto& [device, operation] : proposal.operations) {
     operation.ticket = {.request = key_of(request.id), .show = stored.version};
     operation.accepted = show_time(now);
-    stored.parts.push_back({plant_.devices[device].uid, std::move(operation)});
+    std::optional<Prelude> prelude;
+    if (changes_a_route(operation)) prelude = stations_[device].ledger.prelude_to(key_of(request.id), show_time(now));
+    stored.parts.push_back({plant_.devices[device].uid, std::move(operation), std::move(prelude)});
   }
   for (const auto& [device, part] : route_changes_in(present, plant_)) {
     const RequestKey earlier = part->operation.ticket.request;
@@ -459,7 +464,7 @@ Reply Term::await_apply(const Request& request, std::uint64_t digest, LocalTime 
     accepted.at = media::sample_at(change.from);
   std::unordered_map<Uid, std::size_t> positions;
   for (std::size_t device = 0; device < stations_.size(); ++device) positions[plant_.devices[device].uid] = device;
-  for (auto [receiver, operation] : show_server_.stored()->parts) {
+  for (auto [receiver, operation, prelude] : show_server_.stored()->parts) {
     const std::size_t device = positions.at(receiver);
     const auto part = static_cast<std::uint32_t>(accepted.receivers.size());
     operation.ticket = {.request = key, .part = part, .emergency = request.emergency, .show = version};
@@ -610,7 +615,7 @@ void Term::catch_up(StoredShow later, LocalTime now) {
     note_misfit(stations_[device]);
   }
   for (const auto& [device, part] : route_changes_in(*show_server_.stored(), plant_)) {
-    if (stations_[device].ledger.recover_part(part->operation)) unsaved_.insert(device);
+    if (stations_[device].ledger.recover_part(part->operation, part->prelude)) unsaved_.insert(device);
   }
 }
 
