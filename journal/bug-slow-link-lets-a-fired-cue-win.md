@@ -12,4 +12,4 @@ between 20 ms and 5 s ahead of the reports, a request is dated by the bound.
 **Test.** `Words.AnEditComesAfterAnArmedChangeThatHasSwitchedThoughTheControllersOwnLinksAreSlow`.
 
 **Cost.** A leader that has only known slow links takes a request for later than a cue if it comes less than one journey before it. It could not have reached the receiver first.
-The bound gives way by 100 ppm from the last directive, so links that turn slow during an idle hour still leave a window of 360 ms.
+The bound gives way by 100 ppm from the last directive, which left [a window after a long wait](bug-slow-link-after-a-long-wait.md).

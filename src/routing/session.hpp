@@ -30,6 +30,12 @@ class Session {
   /// Its directive is repeated soon, however long it has gone unanswered.
   void hurry();
 
+  /// It is sent a new directive, though nothing is wanted of it.
+  void challenge() {
+    wished_.reset();
+    prompted_ = true;
+  }
+
   /// The latest that it believes.
   const std::optional<Status>& status() const { return status_; }
   Duration status_age(LocalTime now) const { return now - status_at_; }

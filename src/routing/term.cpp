@@ -24,6 +24,8 @@ constexpr Duration kLeastLeadHeld = 130ms;
 constexpr Duration kOutcomeSaveDelay = 200ms;
 constexpr Duration kSaveRetry = 500ms;
 constexpr Duration kQueuePoll = 10ms;
+/// The bound on show time gives way by half a millisecond meanwhile.
+constexpr Duration kBetweenTimeChecks = 5s;
 /// In characters, of the routes that an alarm names.
 constexpr std::size_t kLongestList = 400;
 /// With more requests pending, a receiver that is away would soon hold up the scenes of all the others.
@@ -162,6 +164,7 @@ Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin,
       admission_(plant_),
       intake_(plant_, stations_, admission_),
       leader_{1, life},
+      asked_time_(now),
       line_free_(now),
       save_at_(now),
       retry_at_(now) {
@@ -253,7 +256,11 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived,
 
   const Status& latest = *station.session.status();
   time_.hear(latest, arrived);
-  if (const auto asked = station.session.take_answered()) time_.hear_answer(latest, *asked);
+  if (const auto asked = station.session.take_answered()) {
+    time_.hear_answer(latest, *asked);
+    if (time_.heeds_answer(latest)) asked_time_ = now;
+  }
+  ask_time(station, now);
   if (latest.time) history_.date_patches(*latest.time);
   batch_.hear(device, latest);
   show_server_.note(latest.show, plant_.devices[device].name, arrived);
@@ -269,6 +276,17 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived,
   if (outranked || (obeyed_another && !has_served_)) note_old_store(now);
   if (news == Session::News::new_life) unsaved_.insert(device);
   if (news == Session::News::new_life || outranked) save_at_ = std::min(save_at_, arrived);
+}
+
+/// Only an answer tells a request that comes after an armed change from one before it, if the links have turned slow.
+void Term::ask_time(Station& station, LocalTime now) {
+  if (now - asked_time_ < kBetweenTimeChecks || !time_.heeds_answer(*station.session.status())) return;
+  asked_time_ = now;
+  const auto is_armed = [](const Station& it) {
+    return std::ranges::any_of(it.ledger.table().cues, &Cue::scheduled) ||
+           std::ranges::any_of(it.ledger.queued(), [](const Operation& each) { return each.ticket.scheduled; });
+  };
+  if (std::ranges::any_of(stations_, is_armed)) station.session.challenge();
 }
 
 void Term::note_earlier_leader(Life life, LocalTime now) {

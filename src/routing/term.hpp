@@ -81,6 +81,7 @@ class Term {
   void abandon_orphans();
   void note_earlier_leader(Life life, LocalTime now);
   Ledger::LastLeader last_leader() const;
+  void ask_time(Station& station, LocalTime now);
   void note_fork(Station& station);
   void note_old_store(LocalTime now);
   Duration scene_lead() const;
@@ -213,6 +214,7 @@ class Term {
   bool has_served_ = false;         ///< the store had served some device before this term
   bool knows_store_is_old_ = false;
   TimeTeller time_;
+  LocalTime asked_time_;  ///< when a device last answered, or was last asked to for the time's sake
 
   std::set<std::size_t> stirred_;
   std::set<std::pair<LocalTime, std::size_t>> agenda_;

@@ -31,13 +31,18 @@ class TimeTeller {
 
   /// After hear(). A status that answers a directive was made after that was `asked`, however slow the links are.
   void hear_answer(const Status& status, LocalTime asked) {
-    if (!status.time || (is_locked_ && status.health.clock.state != timing::LockState::locked)) return;
+    if (!heeds_answer(status)) return;
+    ShowTime latest = *status.time;
     if (bound_) {
       const Duration age = asked - bound_->first;
       const ShowTime most = bound_->second + age + std::chrono::abs(age) / kDrift;
-      if (most < *status.time && most + kLeastLag >= *show_time(asked)) return;
+      if (most < latest && most + kLeastLag >= *show_time(asked)) latest = most;
     }
-    bound_ = {asked, *status.time};
+    bound_ = {asked, latest};
+  }
+
+  bool heeds_answer(const Status& status) const {
+    return status.time && (!is_locked_ || status.health.clock.state == timing::LockState::locked);
   }
 
   /// If every report is slow, show_time() is behind by their journey, and this is not. It is ahead by no more than the

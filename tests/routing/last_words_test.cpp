@@ -124,6 +124,31 @@ TEST_F(Words, AnEditComesAfterAnArmedChangeThatHasSwitchedThoughItsRacksReportsA
   EXPECT_NE(outcome_after(0s, armed), Outcome::pending);
 }
 
+TEST_F(Words, AnEditComesAfterAnArmedChangeThatHasSwitchedThoughTheLinksTurnedSlowDuringItsLongWait) {
+  std::multimap<ShowTime, Model::Datagram> on_their_way;
+  Duration journey{};
+  model.loss = 1;
+  model.wiretap.clear();
+  model.on_tick = [&] {
+    for (const Model::Datagram& it : std::exchange(model.wiretap, {}))
+      on_their_way.emplace(model.show_time() + journey, it);
+    while (!on_their_way.empty() && on_their_way.begin()->first <= model.show_time())
+      model.inject(on_their_way.extract(on_their_way.begin()).mapped());
+  };
+  for (const Duration slow_for : {10s, 590s}) {
+    journey = 0s;
+    model.run_for(2s);
+    const ShowTime due = model.show_time() + 600s;
+    ask(timed(600s, {add(0, 0, 1)}));
+    model.run_for(due - slow_for - model.show_time());
+    journey = 800ms;
+    model.run_for(due + 20ms - model.show_time());
+    ASSERT_EQ(playing(0), Feeds{stereo(0, 1)});
+    EXPECT_EQ(ask(add(0, 0, 2), 8s).outcome, Outcome::acknowledged) << slow_for.count();
+    EXPECT_EQ(playing(0), Feeds{stereo(0, 2)}) << slow_for.count();
+  }
+}
+
 TEST_F(Words, AnEditComesAfterAnArmedChangeThatHasSwitchedThoughTheControllersOwnLinksAreSlow) {
   std::multimap<ShowTime, Model::Datagram> on_their_way;
   Duration journey{};
