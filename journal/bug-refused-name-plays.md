@@ -13,5 +13,10 @@ A withdrawal that was refused because nothing was armed yet had the same hole.
 
 **Cost.** A mistyped receiver, or a refused withdrawal, writes every device's table, and takes one of the 4,096 places in which each remembers its requests.
 
-**Left.** The receiver may have been away until the store was lost, or be new. If no other device is heard either, nothing in reach knows of the refusal, and the copy looks just like
-a first patch at a load-in. Only a wait for a box that may not exist yet, or for most devices before any patch, would close that. The case `refused-name-plays-once-it-is-given` now shows this.
+**A receiver that is new, or was away,** had no receipt, and could be the only one that a new store heard. So an apply that gives a receiver a name now gathers the refusals
+for unknown names from every ledger, and the show carries them (`StoredShow::refused`). A store that fetches the name fetches those too.
+The test is `ShowEdits.APatchThatWasRefusedForAnUnknownReceiverDoesNotPlayOnceAnApplyHasAddedItAndItAloneIsHeard`. It costs the show and its copies up to 8 kB, in a field that earlier builds skip.
+
+**Open, with no fix possible.** The name may come from the next controller's own file, and no apply. If only a box that missed the refusal is heard, then no disk in reach was written after it,
+and the copy is just a first patch at a load-in. The refusal could wait for every device that is away, but a mistyped name would then stay `pending` while any box is off, and a new box would still
+be missed. Or every patch could wait for most devices, and a load-in could patch nothing. The case `refused-name-plays-once-it-is-given` shows this.

@@ -631,6 +631,17 @@ std::optional<Receipt> Ledger::receipt(RequestKey request, const Table& table) c
   return found;
 }
 
+std::vector<RequestKey> Ledger::refusals(Refusal kind) const {
+  std::vector<RequestKey> entries = record_.table.recent;
+  for (const Receipt& noted : record_.receipts) close_receipt(entries, noted);
+  std::vector<RequestKey> found;
+  add_refusals(entries, kind, found);
+  for (PageNumber end = archive_.end(); end > 0 && end + Archive::kMostPages > archive_.end(); --end) {
+    for (const Page& page : archive_.pages(end - 1, end)) add_refusals(page.requests, kind, found);
+  }
+  return found;
+}
+
 Likeness Ledger::likeness(RequestKey request, std::uint64_t digest) const {
   return std::max(likeness_in(record_.table.recent, request, digest), archive_.likeness(request, digest));
 }

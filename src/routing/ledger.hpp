@@ -161,6 +161,9 @@ class Ledger {
   /// What is known here of a request, even if it is not in the table yet.
   std::optional<Receipt> receipt(RequestKey request) const { return receipt(request, record_.table); }
 
+  /// As entries of a table, the latest first.
+  std::vector<RequestKey> refusals(Refusal kind) const;
+
   /// Whether the receipt under this key has proved to be of another id; and whether of that, or of other contents.
   bool took_another_id(RequestKey request) const;
   bool took_another(RequestKey request, std::uint64_t digest) const;

@@ -69,6 +69,12 @@ std::vector<RequestKey> not_failed(std::span<const RequestKey> entries, std::siz
   return kept;
 }
 
+void add_refusals(std::span<const RequestKey> entries, Refusal kind, std::vector<RequestKey>& refusals) {
+  std::copy_if(entries.rbegin(), entries.rend(), std::back_inserter(refusals), [&](RequestKey entry) {
+    return entry == entry_of({entry, Outcome::refused, 0, static_cast<std::uint32_t>(kind)});
+  });
+}
+
 RequestKey seal_of(RequestKey request, std::uint64_t digest) {
   return kSealForm | (digest & kSealContents) | (request >> kDigestShift << 28) | (~request & kSealPlace);
 }

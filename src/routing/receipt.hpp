@@ -49,6 +49,9 @@ std::optional<Receipt> find_receipt(std::span<const RequestKey> entries, Request
 /// seldom like one with no more parts than the plant has `devices`.
 std::vector<RequestKey> not_failed(std::span<const RequestKey> entries, std::size_t devices);
 
+/// Appends the entries that say that a request was refused for that reason, the latest first.
+void add_refusals(std::span<const RequestKey> entries, Refusal kind, std::vector<RequestKey>& refusals);
+
 /// A *seal* is an entry that stands just before a request's own, and moves to a page with them. It has 10 more bits of
 /// the key and 14 more of the digest. To an older build it is the refusal of some other request.
 RequestKey seal_of(RequestKey request, std::uint64_t digest);

@@ -66,6 +66,10 @@ struct StoredShow {
   /// Of earlier applies, oldest first: the changes to the file's routes that their receivers had yet to save.
   std::vector<AppliedPart> earlier_parts{};
 
+  /// The receipts of requests that were refused for an unknown name before a device was last given one, the latest
+  /// first. That device may never have had them, but a store that learns its name from the show does.
+  std::vector<RequestKey> refused{};
+
   ShowId id() const;
 
   /// Whether `other` is known to be neither this version, under any number, nor one that led to it.

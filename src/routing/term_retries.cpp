@@ -281,10 +281,12 @@ std::optional<Reply> Term::earlier_refusal(const Request& request, std::uint64_t
   const RequestKey kept = refusal_key(key, digest);
   const auto keeper =
       std::ranges::find_if(stations_, [&](const Station& it) { return it.ledger.receipt(kept).has_value(); });
-  if (keeper == stations_.end() || std::ranges::count(show_server_.stored()->recent, key) > 0 ||
+  const std::optional<Receipt> receipt =
+      keeper == stations_.end() ? find_receipt(show_server_.stored()->refused, kept) : keeper->ledger.receipt(kept);
+  if (!receipt || std::ranges::count(show_server_.stored()->recent, key) > 0 ||
       std::ranges::any_of(stations_, [&](const Station& it) { return has_taken(it, key, digest); }))
     return std::nullopt;
-  const auto kind = static_cast<Refusal>(keeper->ledger.receipt(kept)->parts);
+  const auto kind = static_cast<Refusal>(receipt->parts);
   if (kind == Refusal::id_reused) return Reply{request.id, Outcome::refused, kind, "another request had that id"};
   const Rejection rejection{makes_sense(kind) ? kind : Refusal::invalid, kRefusedBefore, false};
   if (any_has(mark_of(kept), stations_)) {

@@ -20,6 +20,7 @@ constexpr std::size_t kMostReceiversTold = 10;
 constexpr std::size_t kMostRecentApplies = 256;
 constexpr std::size_t kMostAncestors = 64;
 constexpr std::size_t kMostLossesTold = 1000;
+constexpr std::size_t kMostRefused = 1000;
 
 tl::unexpected<Rejection> unavailable(std::string reason) {
   return tl::unexpected(Rejection{Refusal::none, std::move(reason)});
@@ -86,6 +87,29 @@ bool gives_a_name_away(const Plant& current, const Plant& next) {
       given |= !it.removed && devices.try_emplace(it.name, it.uid).first->second != it.uid;
   }
   return given;
+}
+
+bool names_a_new_receiver(const Plant& current, const Plant& next) {
+  std::set<std::string_view> known;
+  for (const Plant::Device& it : current.devices) {
+    if (!it.removed && it.outputs > 0) known.insert(it.name);
+  }
+  return std::ranges::any_of(
+      next.devices, [&](const Plant::Device& it) { return !it.removed && it.outputs > 0 && !known.contains(it.name); });
+}
+
+/// See StoredShow::refused. The devices remember those that the store has lost.
+std::vector<RequestKey> refused_names(const std::vector<Station>& stations, const std::vector<RequestKey>& earlier) {
+  std::vector<RequestKey> all;
+  std::set<RequestKey> seen;
+  const auto add = [&](const std::vector<RequestKey>& entries) {
+    for (const RequestKey entry : entries) {
+      if (all.size() < kMostRefused && seen.insert(entry).second) all.push_back(entry);
+    }
+  };
+  for (const Station& station : stations) add(station.ledger.refusals(Refusal::unknown_name));
+  add(earlier);
+  return all;
 }
 
 /// A patch of a foreign stream is refused for the same clash, and an export that had one would not load.
@@ -393,6 +417,8 @@ StoredShow Term::next_stored(const Request& request, Proposal& proposal, LocalTi
     if (stations_[device].ledger.is_open(earlier) && !stations_[device].has_saved(earlier))
       stored.earlier_parts.push_back(*part);
   }
+  const bool gives_a_name = names_a_new_receiver(plant_, proposal.next.plant);
+  stored.refused = gives_a_name ? refused_names(stations_, present.refused) : present.refused;
   stored.ancestors = present.ancestors;
   append(stored.ancestors, show_server_.id(), kMostAncestors);
 
@@ -613,6 +639,10 @@ void Term::catch_up(StoredShow later, LocalTime now) {
     if (stations_[device].ledger.undo_all_but(applies)) unsaved_.insert(device);
     if (stations_[device].ledger.take_first_table(was_provisional)) unsaved_.insert(device);
     note_misfit(stations_[device]);
+    for (const Operation& it : stations_[device].ledger.queued()) {
+      const RequestKey kept = refusal_key(it.ticket.request, it.ticket.digest);
+      if (const auto refusal = find_receipt(show_server_.stored()->refused, kept)) note(device, *refusal, now);
+    }
   }
   for (const auto& [device, part] : route_changes_in(*show_server_.stored(), plant_)) {
     if (stations_[device].ledger.recover_part(part->operation, part->prelude)) unsaved_.insert(device);

@@ -1558,6 +1558,25 @@ TEST_F(ShowEdits, ADelayWhoseRouteAnApplyRemovesDoesNotDelayTheRouteThatTheApply
   EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 0);
 }
 
+TEST_F(ShowEdits, APatchThatWasRefusedForAnUnknownReceiverDoesNotPlayOnceAnApplyHasAddedItAndItAloneIsHeard) {
+  const Replacements side{{"device = [", R"(device = [{ name = "side", kind = "amplifier", switch = "stage" }, )"},
+                          {"route = [", R"(route = [{ stream = "mix", to = "side" }, )"}};
+  write("guest.toml", side);
+  write("draft.toml", {side[0], side[1], {R"(name = "Gig")", "name = 'Gig'\nservo = 'pi'"}});
+  const std::string night = R"({ at = "1.4s", do = "apply-show", file = "draft.toml" },
+    { at = "1.5s", do = "remove-route", node = "side", output = 1 },
+    { at = "2s", do = "apply-show", file = "guest.toml" },
+    { at = "3.5s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "3.5s", for = "7s", do = "cut", node = ["gm", "desk", "amp", "wedge"], traffic = "control" })";
+  // Only some seeds send a late copy while the new receiver alone is heard.
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    const Rehearsal run = play(night, {.seed = seed, .late_copies_until = 11s});
+    EXPECT_EQ(outcomes(run), (std::vector{routing::Outcome::refused, routing::Outcome::refused, kAcknowledged}))
+        << seed;
+    EXPECT_EQ(ends_playing(run, "side"), Names{"mix"}) << seed;
+  }
+}
+
 TEST_F(ShowEdits, AQueuedSaveLosesOnlyTheRoutesThatALaterApplyRemoves) {
   const std::pair narrow{R"(to = "amp")", R"(to = "amp", channels = 1, output = 1)"};
   start_with("both.toml",
