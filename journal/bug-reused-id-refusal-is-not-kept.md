@@ -12,5 +12,4 @@
 
 **Cost.** Each such refusal writes its receivers' tables once.
 
-**Left.** It is said at once, and does not wait for their disks. It cannot be `pending`, since a client that then asked after the id would get the other request's word.
-So a store that is lost before any of them has it still loses it.
+It was still said at once, which was [another bug](bug-reused-id-is-refused-too-soon.md).

@@ -19,6 +19,9 @@ constexpr std::uint64_t kLongestWaitMs = 60'000;
 /// A client that does not wait for outcomes is still to be told of its mistake, which takes three commits to save.
 constexpr Duration kLeastWaitForRefusal = 300ms;
 
+/// The refusal of a reused id is told only to a retry.
+constexpr Duration kBetweenRetries = 20ms;
+
 /// A client that looks only at the status cannot take anything else for an acknowledgement.
 int status_of(const Reply& reply) {
   constexpr int kByOutcome[] = {202, 200, 207, 409, 409, 503};
@@ -56,11 +59,14 @@ class Changes {
     submit_with(call, [request = std::move(request)](routing::Desk& desk) { return api::submit(desk, request); });
   }
 
-  void submit_with(const Call& call, std::function<Reply(routing::Desk&)> submission) {
-    service_.ask_leader(call, std::move(submission),
-                        [this, call, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
-                          answer_or_hold(call, reply, reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait);
-                        });
+  void submit_with(const Call& call, const std::function<Reply(routing::Desk&)>& submission, Duration waited = {}) {
+    service_.ask_leader(call, submission, [=, this, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
+      const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
+      if (reply.outcome != Outcome::unavailable || !reply.reason.starts_with(routing::kAboutToBeRefused) ||
+          waited >= patience)
+        return answer_or_hold(call, reply, patience);
+      service_.server->after(kBetweenRetries, [=, this] { submit_with(call, submission, waited + kBetweenRetries); });
+    });
   }
 
   /// `unknown` is the status for a request that the leader does not have.

@@ -140,6 +140,9 @@ constexpr std::string_view name(Outcome outcome) {
 /// The reason given when only a device still remembers a refusal.
 inline constexpr char kRefusedBefore[] = "an earlier try was refused";
 
+/// Begins the reason of a reply whose refusal waits for a disk.
+inline constexpr char kAboutToBeRefused[] = "it will be refused once";
+
 enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused, would_remove };
 
 /// Orders one receiver's tables: a later one is greater. Zero is the show file's.

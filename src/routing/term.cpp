@@ -417,7 +417,7 @@ std::optional<Reply> Term::reply(RequestKey request, LocalTime now) const {
     if (!entry) reply = Reply{.id = unsaid.id, .reason = "the controller is saving its refusal: " + unsaid.reason};
     if (each.waits_for.empty()) continue;
     reply->reason = entry ? "too few devices have saved its answer; " + each.waits_for + " has not"
-                          : fmt::format("it will be refused once {} has saved that: {}", each.waits_for, unsaid.reason);
+                          : fmt::format("{} {} has saved that: {}", kAboutToBeRefused, each.waits_for, unsaid.reason);
   }
   if (!reply || reply->outcome != Outcome::pending) return reply;
   if (entry && entry->reply.outcome == Outcome::pending) explain_wait(*reply, now);

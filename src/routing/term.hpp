@@ -204,6 +204,7 @@ class Term {
   History history_;
   Refusals refusals_;
   std::vector<Refusing> refusing_;  ///< oldest first
+  std::deque<Refusing> reused_;     ///< likewise. Only a retry asks after these, and no store holds them
   Pencil pencil_{stations_, history_};
   RollCall roll_call_{stations_, history_, pencil_};
   CueBatch batch_;

@@ -26,6 +26,9 @@ constexpr std::ptrdiff_t kMostUnsaidRefusals = 1000;
 /// A receiver keeps only so many marks, so no more scene requests can wait for it.
 constexpr std::ptrdiff_t kMostUnsaidScenes = 64;
 
+/// Of the refusals of reused ids that wait. One that is forgotten starts again with its retry.
+constexpr std::size_t kMostReused = 64;
+
 /// The devices that keep a mark of every request for a scene.
 constexpr std::size_t kMarkKeepers = 5;
 
@@ -266,13 +269,34 @@ std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t 
   return std::nullopt;
 }
 
-/// What the id stands for is the other request, so this one cannot be `pending`. Its receivers are told all the same,
-/// since the other request may be lost with the store.
+/// What the id stands for is the other request, so this one cannot be `pending`. That request may be lost with the
+/// store, so this one is `unavailable` until the devices that could take it have saved that request or this refusal.
 Reply Term::refuse_reused_id(const Request& request, std::uint64_t digest, std::string reason, LocalTime now) {
   Reply refusal{request.id, Outcome::refused, Refusal::id_reused, std::move(reason)};
-  Refusing refusing{{.receipt = receipt_of(refusal, digest)}};
-  if (!any_has(refusing.word.receipt, stations_)) give_to_keepers(request, refusing, now);
-  return refusal;
+  const Receipt receipt = receipt_of(refusal, digest);
+  const auto has_saved_other = [&](const auto& each) {
+    const Station& it = stations_[each.first];
+    return it.reconciled() && it.ledger.took(key_of(request.id)) &&
+           it.ledger.took_another(key_of(request.id), digest) && it.session.status()->synced >= it.ledger.id().version;
+  };
+  const Operations named = intake_.receivers_of(request);
+  if (std::holds_alternative<Patch>(request.action) && !intake_.may_gain_receivers(request) && !named.empty() &&
+      std::ranges::all_of(named, has_saved_other))
+    return refusal;
+
+  auto refusing = std::ranges::find(reused_, digest, [](const Refusing& it) { return it.word.digest; });
+  if (refusing == reused_.end()) {
+    if (reused_.size() == kMostReused) reused_.pop_front();
+    reused_.push_back({{.digest = digest, .receipt = receipt}, {}, now + kLongestRefusing, now + kBetweenWitnesses});
+    refusing = std::prev(reused_.end());
+    give_to_keepers(request, *refusing, now);
+  }
+  if (!must_wait(*refusing, now)) return refusal;
+  const std::string keepers = refusing->waits_for.empty() ? "its devices have" : refusing->waits_for + " has";
+  return {request.id,
+          Outcome::unavailable,
+          {},
+          fmt::format("{} {} saved that: {}", kAboutToBeRefused, keepers, refusal.reason)};
 }
 
 /// A refusal that a device keeps may never have been said, and another store may have granted the request since.
@@ -287,7 +311,7 @@ std::optional<Reply> Term::earlier_refusal(const Request& request, std::uint64_t
       std::ranges::any_of(stations_, [&](const Station& it) { return has_taken(it, key, digest); }))
     return std::nullopt;
   const auto kind = static_cast<Refusal>(receipt->parts);
-  if (kind == Refusal::id_reused) return Reply{request.id, Outcome::refused, kind, "another request had that id"};
+  if (kind == Refusal::id_reused) return refuse_reused_id(request, digest, "another request had that id", now);
   const Rejection rejection{makes_sense(kind) ? kind : Refusal::invalid, kRefusedBefore, false};
   if (any_has(mark_of(kept), stations_)) {
     refusals_.add({request.id, Outcome::refused, rejection.refusal, rejection.reason}, digest);

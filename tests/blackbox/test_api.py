@@ -106,6 +106,7 @@ def test_a_retry_takes_effect_once_and_its_id_cannot_be_used_for_another(api):
     assert api.acknowledged(add("vocal", "wedge-1"), id="once") == first
     assert api.routes("wedge-1") == {("wedge-1", 1, "keys")}
     assert api.patch(add("main", "wedge-1"), id="once").json["refusal"] == "id-reused"
+    assert api.patch(add("main", "wedge-2"), id="once", wait_ms=60_000).json["refusal"] == "id-reused"
 
 
 def test_a_command_for_a_relative_time_can_be_sent_again_under_its_id(plant, api):

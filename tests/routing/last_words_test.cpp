@@ -32,6 +32,12 @@ class Words : public AtTheDesk {
     model.node(node).cut = {};
     model.run_for(2s);
   }
+  /// As a client does.
+  Reply ask_until_available(const Request& asked) {
+    for (int tries = 0; tries < 10 && desk().submit(asked).outcome == Outcome::unavailable; ++tries)
+      model.run_for(10ms);
+    return ask(asked);
+  }
   void rename_stream(StreamId stream, std::string name) { model.plant().streams[stream].source.name = std::move(name); }
 };
 
@@ -293,7 +299,7 @@ TEST_F(Words, ARefusalWaitsForItsRackThroughARestartAndThenNeedsNoOtherDeviceOrS
   cut(0);
   const Reply reply = ask(refused, 5s);
   ASSERT_EQ(reply.outcome, Outcome::pending);
-  EXPECT_EQ(ask(Request{refused.id, "crew", Patch{{add(2, 4, 1)}}}).refusal, Refusal::id_reused);
+  EXPECT_EQ(ask_until_available({refused.id, "crew", Patch{{add(2, 4, 1)}}}).refusal, Refusal::id_reused);
   model.controller().reboot();
   EXPECT_EQ(outcome_after(3s, reply), Outcome::pending);
   EXPECT_EQ(ask(refused).outcome, Outcome::pending);
@@ -315,7 +321,7 @@ TEST_F(Words, APatchThatWasRefusedForTheIdOfAWaitingRefusalDoesNotPlayOnceThatIs
   cut(0);
   ASSERT_EQ(ask(mistaken, 2s).outcome, Outcome::pending);
   const Request other{mistaken.id, "crew", Patch{{add(2, 4, 1)}}};
-  ASSERT_EQ(ask(other).outcome, Outcome::refused);
+  ASSERT_EQ(ask_until_available(other).outcome, Outcome::refused);
   mend(0);
   EXPECT_EQ(ask(other).outcome, Outcome::refused);
   EXPECT_EQ(playing(2), Feeds{stereo(0, 0)});
@@ -814,7 +820,7 @@ TEST_F(Words, AnIdIsNotFreeForOtherContentsAfterTheStoreIsLost) {
   ask(patch);
   lose_the_store();
   patch.action = Patch{{add(1, 4, 2)}};
-  EXPECT_EQ(ask(patch).refusal, Refusal::id_reused);
+  EXPECT_EQ(ask_until_available(patch).refusal, Refusal::id_reused);
 }
 
 TEST_F(Words, ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame) {
@@ -854,13 +860,30 @@ TEST_F(Words, APatchThatWasRefusedForAReusedIdDoesNotPlayOnceTheOtherRequestIsLo
   const Request first = request(add(0, 4, 1));
   ASSERT_EQ(ask(first).outcome, Outcome::pending);
   const Request second{first.id, "crew", Patch{{add(1, 4, 2)}}};
-  ASSERT_EQ(ask(second).refusal, Refusal::id_reused);
+  ASSERT_EQ(ask_until_available(second).refusal, Refusal::id_reused);
   EXPECT_EQ(outcome_after(100ms, {first.id}), Outcome::pending);
   lose_the_store(0s);
   mend(0);
   EXPECT_EQ(ask(second).refusal, Refusal::id_reused);
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
   EXPECT_EQ(ask(first).outcome, Outcome::acknowledged);
+}
+
+TEST_F(Words, AReusedIdIsRefusedOnlyOnceNoLostStoreCanGrantIt) {
+  const Request first = request(add(0, 4, 1));
+  ASSERT_EQ(ask(first).outcome, Outcome::acknowledged);
+  const Request second{first.id, "crew", Patch{{add(1, 4, 2)}}};
+  EXPECT_EQ(desk().submit(second).outcome, Outcome::unavailable) << "no disk has it yet";
+  cut(1);
+  model.run_for(5s);
+  EXPECT_THAT(desk().submit(second).reason, HasSubstr("once rack-1 has saved that"));
+  mend(1);
+  ASSERT_EQ(ask_until_available(second).refusal, Refusal::id_reused);
+  EXPECT_EQ(desk().reply(first.id)->outcome, Outcome::acknowledged);
+  for (const NodeId node : {0, 2, 3}) cut(node);
+  lose_the_store();
+  EXPECT_EQ(ask_until_available(second).refusal, Refusal::id_reused);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
 }
 
 class WordsOfFourRacks : public Words {
