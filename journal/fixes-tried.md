@@ -65,7 +65,7 @@ a mistyped `box replace` or scene name waits for the dead box itself. The reply 
 - `ALateRecallDoesNotRunThoughMostKeepers...` is as strict: it brings a keeper back only if the word is pending.
 - `ARefusedPatchDoesNotPlayWhenOnlyDevicesThatMissedItsRefusalAreHeard` now always leaves at its `if (... == pending) return;`, having asserted nothing. It would still catch the old bug, but should assert `pending` or go on.
 
-**A gap in the evidence** (read, from be36cbc). A refusal that waits through a change of leader gets no `request` record, since `Door::refusing_` dies with the process and the next takes a retry for a repeat. The checker cannot judge it.
+**A gap in the evidence** (read, from be36cbc). A refusal that waits through a change of leader gets no `request` record, since `Door::refusing_` dies with the process and the next takes a retry for a repeat. The checker could not judge it. [Mended since](bug-waiting-refusal-has-no-record.md).
 
 ## Fixes to applies, replacements, keys, gaps and renumbering, tried at 0866c80
 

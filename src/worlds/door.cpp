@@ -43,21 +43,13 @@ routing::Reply Door::submit(const routing::Request& request) {
   if (reply.outcome == routing::Outcome::unavailable) return reply;
   if (is_being_refused(reply)) {
     const bool is_new = !(before && is_being_refused(*before)) && !reply.reason.ends_with(routing::kRefusedBefore);
-    if (is_new) refusing_.insert_or_assign(request.id, request);
+    if (!is_new) return reply;
+    // It has been judged on how things stand now, though it is told only later, and perhaps by another leader.
+    record(request, false);
+    write(evidence::Replied{key_of(request.id), 0, routing::Outcome::pending, routing::Refusal::none, std::nullopt});
     return reply;
   }
-  // A recall that was refused before this save was judged on how things stood then, though it is told only later.
-  if (const auto* save = std::get_if<routing::SaveScene>(&request.action); save && !known) {
-    std::erase_if(refusing_, [&](const auto& each) {
-      const auto* recall = std::get_if<routing::RecallScene>(&each.second.action);
-      if (!recall || recall->name != save->name) return false;
-      record(each.second, false);
-      write(evidence::Replied{key_of(each.first), 0, routing::Outcome::pending, routing::Refusal::none, std::nullopt});
-      return true;
-    });
-  }
   if (!known) {
-    refusing_.erase(request.id);
     said_.erase({key_of(request.id), reply.order});
     record(request, reply.order > 0);
   }
@@ -160,9 +152,6 @@ void Door::forget_before(std::uint64_t newest) const {
 void Door::record(const routing::Reply& reply) const {
   if (is_being_refused(reply)) return;
   follow_show();
-  if (const auto asked = refusing_.extract(reply.id);
-      asked && reply.order == 0 && reply.reason != routing::kRefusedBefore)
-    record(asked.mapped(), false);
   const evidence::NameKey request = key_of(reply.id);
   const auto [said, first] = said_.try_emplace({request, reply.order}, reply.outcome);
   if (!first && std::exchange(said->second, reply.outcome) == reply.outcome) return;

@@ -69,9 +69,6 @@ class Door final : public routing::Desk {
 
   /// What has been written already, by request and order, so that a retry adds nothing.
   mutable std::map<std::pair<evidence::NameKey, std::uint64_t>, routing::Outcome> said_;
-
-  /// Those whose refusal is being saved. If it never is, they were neither taken nor answered, and leave no record.
-  mutable std::map<std::string, routing::Request> refusing_;
 };
 
 }  // namespace corvane::worlds

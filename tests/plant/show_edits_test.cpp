@@ -1577,6 +1577,18 @@ TEST_F(ShowEdits, APatchThatWasRefusedForAnUnknownReceiverDoesNotPlayOnceAnApply
   }
 }
 
+TEST_F(ShowEdits, ARefusalThatWaitsThroughARestartIsInTheEvidenceAsOfWhenItWasJudged) {
+  const Rehearsal run = play(R"({ at = "2.9s", for = "3s", do = "cut", node = "wedge", traffic = "control" },
+    { at = "3s", do = "swap-route", node = "wedge", stream = "talkback", output = 1 },
+    { at = "4s", for = "100ms", do = "power-off", node = "control" })");
+  ASSERT_EQ(outcomes(run), std::vector{routing::Outcome::refused});
+  const auto requests = run.facts<evidence::Requested>("control");
+  ASSERT_EQ(requests.size(), 1u);
+  EXPECT_LT(requests.front().when, TrueTime{} + 4s);
+  EXPECT_EQ(run.report().routes.requests, 1u);
+  EXPECT_EQ(run.report().routes.pending, 0u);
+}
+
 TEST_F(ShowEdits, AQueuedSaveLosesOnlyTheRoutesThatALaterApplyRemoves) {
   const std::pair narrow{R"(to = "amp")", R"(to = "amp", channels = 1, output = 1)"};
   start_with("both.toml",
