@@ -1,16 +1,20 @@
-# After a lost store, a patch overloaded a trunk
+# After a lost store, a patch can overload a trunk that an unheard receiver is using
 
-**Seen.** The store was lost while a rack that filled a trunk was off. A fourth stream for its neighbour was acknowledged. When the
-rack came back, all four routes were silent.
+**Seen.** A receiver fills a trunk, and cannot be heard by a controller that has lost its store. A patch onto that trunk is granted if the load is of foreign streams, or if it is an emergency.
 
-**Found by.** The check of the promises.
+**Found by.** Reading, with the fix that makes patches wait for such a receiver.
 
-**Cause.** Admission knew only the store's tables.
+**Cause.** Such a receiver was taken to play only the show's own streams. And an emergency waits for nobody.
 
-**Fix.** When a device shows the store to be old, each receiver that has not been heard is marked, in the store. Until it is heard,
-a new stream on a link must leave room for the largest streams of the show that it could take there (`Admission::admit_beside`).
+**Fix.** Each of its outputs may now also take foreign streams like the largest that the show or any other receiver has (`Admission::most_on`).
 
-**Test.** The `Trunk` tests in `room_test.cpp`, and `TightTrunk.AfterALostStoreAnApplyWaitsForAReceiverThatMayFillIt`.
+**Test.** `TrunkWithGuests.AnUnheardRackMayTakeForeignStreamsLikeThoseThatOthersHave`.
 
-**Cost.** A new field in the store's record. After a lost store, a new stream on a link that an absent receiver could fill is
-`unavailable` until that receiver is heard or removed. An emergency still goes through, at the crew's risk. Foreign streams have no bound, and are not counted.
+**Cost.** In a show with foreign streams, more patches are `unavailable` on the links of a receiver that has not been heard since the loss.
+
+**Open.** The case `lost-store-overloads-a-trunk` shows two nights.
+
+- Only the unheard receiver has foreign streams. Nothing in reach knows of them. Assuming the largest stream that could be patched would stop every patch on its links, in shows that have
+  no guests too. Not built: having other devices save a note of each foreign patch before it is acknowledged.
+- An emergency. The controller sees the same whether the trunk is full or the receiver is off, and on the second night the message must be played
+  (`Trunk.AnEmergencyDoesNotWaitForAnUnheardRack`). So no fix is possible. An ordinary patch is told of the doubt, and the crew can choose.

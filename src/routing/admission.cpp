@@ -93,14 +93,22 @@ double Admission::most_on(Lane lane, std::size_t sounds, std::size_t pictures) c
     if (is_behind(plant_.devices[*each.sender], lane / 2) != (lane % 2 == 1)) continue;
     candidates.emplace(each.bits_per_second, std::holds_alternative<media::VideoFormat>(stream.format));
   }
+  double foreign_sound = 0;
+  double foreign_pictures = 0;
+  // Nobody knows which foreign streams they have, so each output may have one like the largest that is known.
+  for (const auto& [id, each] : plant_.foreign) {
+    const bool is_video = std::holds_alternative<media::VideoFormat>(each.source.stream.format);
+    double& largest = is_video ? foreign_pictures : foreign_sound;
+    if (lane % 2 == 0) largest = std::max(largest, each.bits_per_second);
+  }
   double most = 0;
   for (const auto& [rate, is_video] : candidates) {
     std::size_t& left = is_video ? pictures : sounds;
     if (left == 0) continue;
     --left;
-    most += rate;
+    most += std::max(rate, is_video ? foreign_pictures : foreign_sound);
   }
-  return most;
+  return most + static_cast<double>(sounds) * foreign_sound + static_cast<double>(pictures) * foreign_pictures;
 }
 
 Result<> Admission::admit_beside(const std::vector<std::size_t>& unheard,

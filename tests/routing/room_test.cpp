@@ -98,5 +98,58 @@ TEST_F(Trunk, ARoomyLinkDoesNotWaitAfterALostStore) {
   EXPECT_EQ(ask(add(1, 2, 3)).outcome, Outcome::acknowledged);
 }
 
+/// Rack 0 fills a trunk that has room for all the show's own streams, with two of somebody else's.
+class TrunkWithGuests : public Trunk {
+ protected:
+  TrunkWithGuests() {
+    for (Plant::Link& link : model.plant().links) {
+      if (link.name.starts_with("trunk")) link.bits_per_second = 85e6;
+    }
+    restart_with(model.store().contents);
+    EXPECT_EQ(ask(Patch{{guest(0, 6, 1), guest(0, 7, 2)}}).outcome, Outcome::acknowledged);
+    EXPECT_EQ(ask(add(1, 2, 3)).refusal, Refusal::overload);
+  }
+
+  static Edit guest(int to, media::OutputId output, std::uint8_t which) {
+    const media::Flow red{{}, {wire::Ipv4::of(239, 69, 0, which), 5004}};
+    const media::Flow blue{{}, {wire::Ipv4::of(239, 69, 1, which), 5004}};
+    const media::AudioFormat format{.channels = 20, .samples_per_packet = 12};
+    return {.receiver = rack(to),
+            .output = output,
+            .stream = fmt::format("guest-{}", which),
+            .channels = 1,
+            .foreign = {{0, format, {red, blue}, {{96, 24, 0}}}}};
+  }
+
+  Outcome patch_beside_the_unheard_rack() {
+    model.node(0).power_off();
+    restart_with({});
+    return ask(add(1, 2, 4)).outcome;
+  }
+};
+
+TEST_F(TrunkWithGuests, AnUnheardRackMayTakeForeignStreamsLikeThoseThatOthersHave) {
+  ASSERT_EQ(ask(guest(2, 6, 3)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(patch_beside_the_unheard_rack(), Outcome::unavailable);
+}
+
+// These two are known to fail: see journal/bug-lost-store-overloads-a-trunk.md.
+TEST_F(TrunkWithGuests, DISABLED_NoPatchOverloadsItThoughOnlyAnUnheardRackHasForeignStreams) {
+  EXPECT_EQ(patch_beside_the_unheard_rack(), Outcome::unavailable);
+}
+
+TEST_F(Trunk, DISABLED_NoPatchOverloadsItThoughItIsAnEmergency) {
+  model.node(0).cut = {true, true};
+  restart_with({});
+  Request alarm = request(add(1, 2, 3));
+  alarm.emergency = true;
+  ask(alarm);
+  std::set<StreamId> crossing;
+  for (const NodeId rack : {0, 1}) {
+    for (const Feed& feed : playing(rack)) crossing.insert(feed.stream);
+  }
+  EXPECT_LE(crossing.size(), 3u);
+}
+
 }  // namespace
 }  // namespace corvane::routing::test
