@@ -263,6 +263,27 @@ Spans store_without_show(const Hearing& hearing) {
   return times;
 }
 
+Spans store_without_pending_show(const Hearing& hearing) {
+  Spans times;
+  for (const TrueTime loss : store_losses(hearing)) {
+    const Request* latest = nullptr;
+    TrueTime overruled = TrueTime::never();
+    for (const Request* apply : hearing.requests.applies()) {
+      if (apply->accepted < loss) latest = apply;
+      if (apply->is_acknowledged() && apply->accepted > loss) overruled = std::min(overruled, apply->closed);
+    }
+    if (!latest || latest->closed <= loss) continue;
+    for (const auto& [node, member] : hearing.versions.at(latest->head.scene).nodes) {
+      if (!hearing.is_device(node) && !hearing.is_grandmaster(node)) continue;
+      const Spans apart = out_of_touch(hearing, node);
+      if (contains(apart, latest->accepted.ns) || !hearing.history.node(node).life_at(loss)) continue;
+      const TrueTime until = std::min(overruled, first_clear(apart, loss, kCatchingUp));
+      if (until > loss + kCatchingUp + kStartUp) times += between(loss, until);
+    }
+  }
+  return times;
+}
+
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
   return {hearing.versions, version_before(hearing, apply), apply.head.scene, receiver};
 }

@@ -18,6 +18,9 @@ std::vector<const Request*> applies_during(const Hearing& hearing, const Request
 /// When a lost store could reach no node that has the acknowledged show. It confirms nobody once it knows of that show.
 Spans store_without_show(const Hearing& hearing);
 
+/// The same for an apply that was still pending: a node that had it may tell of it, and go before it is fetched.
+Spans store_without_pending_show(const Hearing& hearing);
+
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver);
 
 /// After a loss of the store, an apply that was never acknowledged may be undone, so the next may follow an earlier

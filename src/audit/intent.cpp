@@ -94,7 +94,7 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   Table table = first_table();
   asked_ = stages_ = {{TrueTime{-kForever}, table.patch}};
   out_of_touch_ = audit::out_of_touch(hearing, receiver);
-  unconfirmable_ = out_of_touch_ + store_without_show(hearing);
+  unconfirmable_ = out_of_touch_ + store_without_show(hearing) + store_without_pending_show(hearing);
   for (const Span life : hearing.history.node(receiver).lives)
     hearing.joins_of_all[receiver].push_back({first_joins(life, start_of(life) + kLockLimit)});
   for (const Request* apply : hearing.requests.applies())

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "audit/check.hpp"
 #include "plant/rehearsal.hpp"
 #include "show/load.hpp"
 
@@ -96,6 +97,15 @@ std::set<std::string> ends_playing(const Rehearsal& run, const std::string& devi
 
 bool played_throughout(const Rehearsal& run, const std::string& device) {
   return run.facts<media::Gap>(device).empty() && run.facts<evidence::RouteStopped>(device).empty();
+}
+
+/// The verdict once the last `old` in a node's evidence has been changed.
+audit::Report with_planted(const Rehearsal& run, const std::string& node, std::string_view old, std::string_view with) {
+  const std::filesystem::path path = run.folder() / "evidence" / "nodes" / (node + ".txt");
+  std::string text;
+  std::getline(std::ifstream(path), text, '\0');
+  std::ofstream(path) << text.replace(text.rfind(old), old.size(), with);
+  return audit::check({run.folder()}).value();
 }
 
 using Names = std::set<std::string>;
@@ -1800,6 +1810,21 @@ TEST_F(ShowEdits, AnEmptyStoreDoesNotWaitForAFirstFileOfWhichNoNodeWasGivenACopy
                                            ms + 1));
     EXPECT_EQ(outcomes(run), std::vector{kAcknowledged}) << ms;
   }
+}
+
+TEST_F(ShowEdits, AReceiverMayWaitForItsTableWhileTheStoreWaitsForAPendingApplyButNotOtherwise) {
+  write("click.toml", kClickFirst);
+  const Rehearsal run = play(R"({ at = "1.5s", for = "4.5s", do = "power-off", node = "amp", disk = "empty" },
+    { at = "1.5s", for = "1.8s", do = "cut", node = ["desk", "wedge"], traffic = "control" },
+    { at = "2s", do = "apply-show", file = "click.toml" },
+    { at = "3s", for = "500ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "3.6s", for = "6s", do = "cut", node = "gm", traffic = "control" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_GT(run.facts<evidence::RouteStarted>("amp").back().when, TrueTime{} + 7s);
+  const auto apply = run.facts<evidence::Requested>("control").front();
+  const std::string accepted = fmt::format("{} reply {} 1 pending", apply.when.ns, apply.request);
+  const std::string refused = fmt::format("{} reply {} 0 refused", apply.when.ns, apply.request);
+  EXPECT_EQ(with_planted(run, "control", accepted, refused).verdict(Promise::play), audit::Verdict::broken);
 }
 
 TEST_F(ShowEdits, AScenarioThatMovesACableIsRefusedWithTheReason) {
