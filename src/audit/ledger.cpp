@@ -2,6 +2,7 @@
 
 #include "audit/limits.hpp"
 #include "audit/patchwork.hpp"
+#include "audit/reused_names.hpp"
 #include "audit/words.hpp"
 #include "evidence/condenser.hpp"
 
@@ -92,6 +93,14 @@ void Ledger::show(TrueTime at, const evidence::Shown& shown) {
   enter(at, {shown.first, shown.first + shown.packets}, shown.outcome, shown.fire - shown.stamp);
 }
 
+/// Whether a run of packets that ended `at` was compared with a stream that no end meant.
+bool Ledger::is_misread(TrueTime at, const Spans& packets) const {
+  const Span whole = hull(packets);
+  const Duration length = media::time_of(cadence_.stamp(whole.upper())) - media::time_of(cadence_.stamp(whole.lower()));
+  const Spans times = prolonged(misread_file(books_.hearing, stream_, receiver_), playout_);
+  return contains(times, between(at - length, at));
+}
+
 std::optional<std::int64_t> Ledger::enter(TrueTime at, Span units, Outcome outcome, std::int64_t offset) {
   const Spans packets(packets_of(units));
   if (outcome == Outcome::late) {
@@ -112,7 +121,7 @@ std::optional<std::int64_t> Ledger::enter(TrueTime at, Span units, Outcome outco
     const std::string amount = counted(static_cast<std::uint64_t>(std::abs(slip)), "sample");
     complain(Promise::play, at, packets, fmt::format("played {} {}", amount, slip > 0 ? "late" : "early"));
   }
-  if (outcome != (media::is_foreign(stream_) ? Outcome::foreign : Outcome::intact)) {
+  if (outcome != (media::is_foreign(stream_) ? Outcome::foreign : Outcome::intact) && !is_misread(at, packets)) {
     complain(Promise::play, at, packets, "played with the wrong content");
   }
   complain(Promise::play, at, packets_of(played_ & units), "played twice");

@@ -76,6 +76,7 @@ class Ledger {
     bool is_gap = false;
   };
 
+  bool is_misread(TrueTime at, const Spans& packets) const;
   std::optional<std::int64_t> enter(TrueTime at, Span units, evidence::Outcome outcome, std::int64_t offset);
   const Spell* spell_of(Span units) const;
   std::optional<std::int64_t> seam_in(Span units) const;

@@ -47,6 +47,28 @@ bool is_another_file(const Hearing& hearing, evidence::NameKey version) {
 
 }  // namespace
 
+Spans misread_file(const Hearing& hearing, StreamId stream, NodeId receiver) {
+  if (media::is_foreign(stream) || hearing.versions.empty()) return {};
+  const StreamId original = hearing.versions.original_of(stream);
+  Spans times;
+  for (const NodeId end : {hearing.show.streams[stream].sender, receiver}) {
+    for (const auto& [key, running] : hearing.running.at(end)) {
+      const ShowVersion& file = hearing.versions.at(key);
+      if (!file.mistakes.contains(stream)) continue;
+      std::vector<const ShowVersion*> versions{&hearing.versions.at(evidence::kFirstShow)};
+      Spans borne_out;
+      for (const Request* apply : hearing.requests.applies()) {
+        const ShowVersion& made = *versions.emplace_back(&hearing.versions.at(apply->head.scene));
+        const Span since = between(apply->accepted, TrueTime::never());
+        if (made.streams == file.streams && made.names == file.names) borne_out += since;
+        if (names_in(versions, original).size() > 1) borne_out -= since;
+      }
+      times += running & borne_out;
+    }
+  }
+  return times & (hearing.uninformed.at(hearing.show.streams[stream].sender) + hearing.uninformed.at(receiver));
+}
+
 Spans doubtful_name(const Hearing& hearing, StreamId stream, NodeId receiver) {
   const StreamId original = hearing.versions.original_of(stream);
   if (media::is_foreign(stream) || hearing.versions.empty()) return {};

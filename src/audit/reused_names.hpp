@@ -10,4 +10,9 @@ namespace corvane::audit {
 /// may be silent.
 Spans doubtful_name(const Hearing& hearing, StreamId stream, NodeId receiver);
 
+/// The laboratory reads a file as if every earlier apply had been accepted, and has its converters carry another
+/// stream where it then finds a mistake. This is when an end may go by such a file, though a controller has accepted
+/// one with just its streams and names, and none has ever given this stream another name.
+Spans misread_file(const Hearing& hearing, StreamId stream, NodeId receiver);
+
 }  // namespace corvane::audit

@@ -71,7 +71,10 @@ void ShowVersions::hear(const evidence::Record& record) {
                                              versions_[it.show].names[it.original] = it.name;
                                              return true;
                                            },
-                                           [](const evidence::ShowMistake&) { return true; },
+                                           [&](const evidence::ShowMistake& it) {
+                                             versions_[it.show].mistakes.insert(it.stream);
+                                             return true;
+                                           },
                                            [&](const evidence::ShowLatency& it) {
                                              if (it.latency < 0s || it.latency > media::kLongestLatency) return false;
                                              latencies_.insert(*(versions_[it.show].latency = it.latency));

@@ -16,6 +16,7 @@ struct ShowVersion {
   std::set<NodeId> added_voters;
   std::map<StreamId, StreamId> streams;         ///< by original
   std::map<StreamId, evidence::NameKey> names;  ///< likewise
+  std::set<StreamId> mistakes;                  ///< the forms by which the laboratory takes this file to mean others
   std::optional<Duration> latency;              ///< unless it is the manifest's
   std::map<NodeId, std::set<Feed>> routes;
 

@@ -1827,6 +1827,23 @@ TEST_F(ShowEdits, AReceiverMayWaitForItsTableWhileTheStoreWaitsForAPendingApplyB
   EXPECT_EQ(with_planted(run, "control", accepted, refused).verdict(Promise::play), audit::Verdict::broken);
 }
 
+TEST_F(ShowEdits, AFileMeansWhatItMeantWhenItWasAppliedThoughAnEarlierOneWasRefused) {
+  write("less.toml", kNoTalkback);
+  write("same.toml", {});
+  write("reused.toml", {{R"({ name = "talkback", from = "desk" })",
+                         R"({ name = "old", was = "talkback", from = "desk" }, { name = "talkback", from = "desk" })"},
+                        {"route = [", R"(route = [{ stream = "talkback", to = "wedge", output = 3 }, )"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
+    { at = "2.5s", do = "apply-show", file = "less.toml" },
+    { at = "3s", do = "apply-show", file = "same.toml" },
+    { at = "3.5s", do = "apply-show", file = "reused.toml" },
+    { at = "4s", for = "3s", do = "cut", node = "desk", traffic = "control" },
+    { at = "4s", for = "100ms", do = "power-off", node = "desk", disk = "empty", show = "reused.toml" })");
+  ASSERT_FALSE(run.facts<evidence::ShowMistake>("").empty());
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(with_planted(run, "wedge", " intact ", " wrong ").verdict(Promise::play), audit::Verdict::broken);
+}
+
 TEST_F(ShowEdits, AScenarioThatMovesACableIsRefusedWithTheReason) {
   write("moved.toml", {{R"(kind = "console", switch = "core")", R"(kind = "console", switch = "stage")"}});
   EXPECT_THAT(scenario(R"({ at = "1s", do = "apply-show", file = "moved.toml" })").error().message,
