@@ -104,6 +104,7 @@ void read_requests(const Dossier& dossier, Hearing& hearing) {
   for (const NodeId node : controllers_of(hearing.show)) {
     read(dossier.files_of(hearing.show.nodes[node], node));
   }
+  hearing.versions.start_from_kept();
   hearing.requests.hear_all(std::move(records));
 }
 

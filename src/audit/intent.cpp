@@ -91,6 +91,8 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   for (const show::Route& route : hearing.show.all_routes()) {
     if (route.receiver == receiver) file_.put(Feed::of(route.media, route.media.stream.id));
   }
+  if (hearing.versions.starts_from_kept())
+    file_ = in_original_forms(hearing.versions.at(evidence::kFirstShow).patch_of(receiver).feeds);
   Table table = first_table();
   asked_ = stages_ = {{TrueTime{-kForever}, table.patch}};
   out_of_touch_ = audit::out_of_touch(hearing, receiver);

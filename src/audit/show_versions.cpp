@@ -89,6 +89,12 @@ void ShowVersions::hear(const evidence::Record& record) {
   if (!sound) report_.evidence.add({record.at, "a version of the show", "names something that there cannot be"});
 }
 
+void ShowVersions::start_from_kept() {
+  auto kept = versions_.extract(evidence::kKeptShow);
+  starts_from_kept_ = !kept.empty();
+  if (kept) versions_[evidence::kFirstShow] = std::move(kept.mapped());
+}
+
 const ShowVersion& ShowVersions::at(evidence::NameKey show) const { return at_or_empty(versions_, show); }
 
 Feed ShowVersions::original_of(Feed feed) const {

@@ -34,6 +34,10 @@ class ShowVersions {
   static bool concerns(const evidence::Record& record);
   void hear(const evidence::Record& record);
 
+  /// Once all are heard: a show that was kept from an earlier run takes the place of the first.
+  void start_from_kept();
+  bool starts_from_kept() const { return starts_from_kept_; }
+
   bool empty() const { return versions_.empty(); }
 
   /// A version that the evidence does not describe contains nothing.
@@ -65,6 +69,7 @@ class ShowVersions {
 
  private:
   Report& report_;
+  bool starts_from_kept_ = false;
   std::set<Duration> latencies_;
   std::map<evidence::NameKey, ShowVersion> versions_;
   std::map<StreamId, StreamId> originals_;

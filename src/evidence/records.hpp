@@ -276,6 +276,9 @@ struct AcknowledgedTable {
 /// A digest of a version's records, or this for the show that the run starts with.
 inline constexpr NameKey kFirstShow = 0;
 
+/// The show that the store has from an earlier run. It is the one that the run starts with, whatever the file says.
+inline constexpr NameKey kKeptShow = 1;
+
 struct ShowNode {
   NameKey show = 0;
   NodeId node = 0;

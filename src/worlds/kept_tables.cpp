@@ -11,6 +11,7 @@
 #include "routing/ledger.hpp"
 #include "routing/show_server.hpp"
 #include "routing/stored.hpp"
+#include "worlds/routing_settings.hpp"
 #include "worlds/show_records.hpp"
 
 namespace corvane::worlds {
@@ -24,11 +25,11 @@ Contents contents_of(const std::filesystem::path& disk) {
   return platform::replay_log(log).contents;
 }
 
-std::optional<routing::Table> table_in_store(const Contents& store, Uid show, Uid node) {
+std::optional<routing::StoredShow> show_in_store(const Contents& store, Uid show) {
   const auto found = store.find(routing::ShowServer::kStoreKey);
   if (found == store.end()) return std::nullopt;
-  const auto stored = routing::from_stored<routing::StoredShow>(found->second);
-  return stored && stored->uid == show ? routing::Ledger::stored_table(store, node) : std::nullopt;
+  auto stored = routing::from_stored<routing::StoredShow>(found->second);
+  return stored && stored->uid == show ? stored : std::nullopt;
 }
 
 /// Show time can go back, so a later table must also have a request that the other lacks.
@@ -73,6 +74,7 @@ void write_table(NodeId id, const routing::Table& table, const std::vector<routi
 void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
                        evidence::Sink& evidence) {
   const evidence::StreamNumbers numbers(hardware);
+  const bool is_its_store = show_in_store(store, hardware.uid).has_value();
   for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
     const show::Node& node = hardware.nodes[id];
     if (node.role != show::Role::device) continue;
@@ -80,10 +82,20 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
     const std::string prefix = nodes::ManagedHost::routes_prefix(hardware.uid, node.uid);
     const std::vector<routing::RequestKey> fired = routing::Agent::stored_fired_cues(disk, prefix);
     const std::optional<routing::Table> own = routing::Agent::stored_table(disk, prefix);
-    const std::optional<routing::Table> stored = table_in_store(store, hardware.uid, node.uid);
+    const std::optional<routing::Table> stored =
+        is_its_store ? routing::Ledger::stored_table(store, node.uid) : std::nullopt;
     if (own) write_table(id, *own, fired, false, numbers, evidence);
     if (stored && (!own || is_later(*stored, *own))) write_table(id, *stored, fired, true, numbers, evidence);
   }
+}
+
+void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const Contents& store,
+                     evidence::Sink& evidence) {
+  const std::optional<routing::StoredShow> stored = show_in_store(store, hardware.uid);
+  if (!stored) return;
+  const Result<show::Show> kept = settled_for(hardware, stored->document);
+  if (!kept || (stored->version == routing::kFirstShowVersion && kept->latency == hardware.latency)) return;
+  ShowRecords(hardware, inventory, evidence).write_kept(*kept);
 }
 
 }  // namespace corvane::worlds

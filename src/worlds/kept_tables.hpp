@@ -5,6 +5,7 @@
 
 #include "base/key_value.hpp"
 #include "evidence/records.hpp"
+#include "show/inventory.hpp"
 #include "show/show.hpp"
 
 namespace corvane::worlds {
@@ -12,5 +13,9 @@ namespace corvane::worlds {
 /// For a disk that is missing, damaged, of another show or out of date, it adds the table that the `store` has.
 void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
                        evidence::Sink& evidence);
+
+/// Nothing, unless `store` has a version of this show that was applied, or that has another latency.
+void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const Contents& store,
+                     evidence::Sink& evidence);
 
 }  // namespace corvane::worlds

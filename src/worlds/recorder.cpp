@@ -24,7 +24,11 @@ Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const s
   if (!writer) return tl::unexpected(writer.error());
   recorder->writer_ = std::move(*writer);
   if (options.has_leased_store) recorder->conductor().write({{}, evidence::LeasedStore{}});
-  if (!options.disks.empty()) write_kept_tables(show, options.disks, options.kept_store(), recorder->conductor());
+  if (!options.disks.empty()) {
+    const Contents store = options.kept_store();
+    write_kept_show(show, scenario.inventory, store, recorder->conductor());
+    write_kept_tables(show, options.disks, store, recorder->conductor());
+  }
 
   for (const NodeId device : options.listen) {
     if (recorder->listened_.contains(device)) continue;

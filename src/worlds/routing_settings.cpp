@@ -356,6 +356,10 @@ nodes::Peers controllers_of(const show::Show& show) {
   return peers;
 }
 
+Result<show::Show> settled_for(const show::Show& file, Bytes document) {
+  return KindOfRun(file).settle(document, {}).and_then([](const auto& it) { return show::from_document(it.document); });
+}
+
 nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
   const KindOfRun here(show);
   nodes::ControllerConfig config{{show.nodes[node].uid,

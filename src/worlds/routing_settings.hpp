@@ -15,6 +15,9 @@ routing::NodeSettings node_settings(const show::Show& show, NodeId node);
 /// Where a modelled plant has its controllers.
 nodes::Peers controllers_of(const show::Show& show);
 
+/// What a controller that runs `file` makes of a stored show, which may be from another kind of run.
+Result<show::Show> settled_for(const show::Show& file, Bytes document);
+
 nodes::ControllerConfig controller_config(const show::Show& show, NodeId node);
 
 }  // namespace corvane::worlds

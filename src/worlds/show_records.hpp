@@ -26,6 +26,7 @@ class ShowRecords {
   /// Each version is written only once, and the show that the run starts with before any other. Returns its key.
   evidence::NameKey write(const show::Show& version, TrueTime now);
   void write_first(TrueTime now);
+  void write_kept(const show::Show& version) { write_once(version, evidence::kKeptShow, {}); }
 
  private:
   std::optional<NodeId> number_of(const show::Node& node) const { return inventory_.node_with(node.uid, hardware_); }

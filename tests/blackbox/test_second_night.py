@@ -4,7 +4,7 @@ import pytest
 from forgery import Forgery
 from live import PATIENCE_S, eventually, running
 from patching import show_file
-from product import Run, key_file
+from product import Run, as_file, key_file
 
 pytestmark = [pytest.mark.rig, pytest.mark.xdist_group("second-night")]
 
@@ -110,3 +110,14 @@ def test_a_device_whose_disk_is_older_than_the_store_breaks_no_promise(tmp_path)
     assert [each[1] for each in records[at - 1 : at + 2]] == ["kept-route", "kept-table", "kept-route"]
     records[at - 1], records[at + 1] = records[at + 1], records[at - 1]
     assert "nobody asked for" in evidence.check().stdout
+
+
+def test_a_night_is_judged_by_the_show_that_was_applied_the_night_before(tmp_path):
+    slower = as_file('latency = "8ms"\n' + show_file(tmp_path).read_text(), tmp_path / "slower.toml")
+    night(tmp_path, "friday", f"show apply {slower}")
+    saturday = night(tmp_path, "saturday", "route add keys wedge-1")
+    assert saturday.code == 0, saturday.stdout
+
+    evidence = Forgery(saturday, tmp_path)
+    evidence.find("conductor", "show-latency")[0][3] += 10**6
+    assert "took a latency that no show has" in evidence.check().stdout

@@ -344,6 +344,6 @@ def test_the_export_loads_after_a_run_at_more_than_the_rehearsal_latency(tmp_pat
 def test_a_rigs_status_calls_streams_by_their_present_names(tmp_path):
     with patchable(tmp_path) as (plant, _):
         exported = plant.ask("route", "export", "--wait", 300).stdout
-        renamed = exported.replace('name = "main"', 'name = "house", was = "main"').replace('stream = "main"', 'stream = "house"')
+        renamed = exported.replace('name = "main"', 'name = "house"\nwas = "main"').replace('stream = "main"', 'stream = "house"')
         assert plant.ask("show", "apply", as_file(renamed, tmp_path / "renamed.toml"), "--wait", 300).returncode == 0
         eventually(lambda: plant.route_to("array")["stream"] == "house", 2)

@@ -1,0 +1,13 @@
+# The night after an apply was judged broken
+
+**Seen.** One night applied a longer `latency`. The next, on the same disks and from the same file, played rightly, and its report said "took a latency that no show has".
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**Cause.** The checker took the run's file for the show, though the store had a later one.
+
+**Fix.** The launcher records the stored show, and the checker starts from that.
+
+**Test.** `test_a_night_is_judged_by_the_show_that_was_applied_the_night_before`.
+
+**Cost.** None. The report's heading and `corvane status` still give the file's latency.
