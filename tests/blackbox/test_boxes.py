@@ -141,3 +141,15 @@ def test_a_spare_on_another_nodes_cables_takes_its_own_orders_and_is_in_its_plac
         api = apis_of(plant)["control"]
         eventually(lambda: "1 acknowledged" in plant.ask("route", "list", "wedge-1").stdout)
         assert order("wedge-1") == 200
+
+
+@pytest.mark.xfail(reason="an open bug: see journal/bug-check-blames-a-spare-on-other-cables.md", strict=True)
+def test_a_night_with_a_spare_on_another_nodes_cables_breaks_no_promise(tmp_path):
+    with patchable(tmp_path, "--also", show_file(tmp_path), "--out", tmp_path / "night") as (plant, api):
+        api.acknowledged(add("keys", "wedge-1"))
+        plant.fault("power-off", "node=wedge-1")
+        plug_in(plant, api, "spare-1", "wedge-2")
+        assert plant.ask("box", "replace", "wedge-1", "spare-1", "--wait", 300).returncode == 0
+        eventually(lambda: "1 acknowledged" in plant.ask("route", "list", "wedge-1").stdout)
+        code, said = plant.interrupt()
+    assert code == 0, said
