@@ -8,7 +8,7 @@ import shutil
 import sys
 import traceback
 
-from outside.plant import ROOT
+from outside.plant import ROOT, corvane
 
 from .answers import Answers
 from .clock_night import ClockNight
@@ -37,6 +37,10 @@ def judge_rig(folder):
         answers.judge()
         Monitoring(truth, answers).judge()
     judge_timing(truth)
+    if events := truth.etcd_faults():
+        (folder / "etcd-faults.toml").write_text(events)
+        checked = corvane("check", folder, "--faults", folder / "etcd-faults.toml")
+        assert checked.returncode in (0, 1), checked.stderr
     truth.figures.update(requests=len(truth.requests), faults=sum(len(each["events"]) for each in truth.episodes),
                          key_changes=len(truth.record["key_changes"]))
     return truth

@@ -146,7 +146,8 @@ class Crew:
     def arm_patches(self):
         rng = self.night.rng("armed")
         while self.night.working():
-            edits = [self.draw_edit(rng, receiver, MONO) for receiver in rng.sample(RECEIVERS, rng.randint(1, 4))]
+            outputs = MONO + WIDE * (self.night.mix == "slow")
+            edits = [self.draw_edit(rng, receiver, outputs) for receiver in rng.sample(RECEIVERS, rng.randint(1, 4))]
             self.arm(rng, "armed", "/routes", {"edits": edits}, edits, rng.choice([0, 1, 4]))
             self.night.sleep(rng.uniform(0.2, 1))
 

@@ -12,6 +12,8 @@ MIXES = {
     "pairs": ["blackout_and_store", "blackout_and_disks", "split_and_store", "split_and_disks", "leader_and_store"],
     "known": ["missed_edit", "missed_edit", "keepers_away", "amid_request", "amid_request", "amid_request", "last_moment",
               "tidied_file", "tidied_file", "store_twice"],
+    "slow": ["slow_and_store", "slow_and_store", "slow_and_devices", "slow_and_request", "slow_and_request", "one_leg_and_store",
+             "store_in_a_row", "cue_and_store", "cue_and_blackout"],
     "calm": ["network"],
 }
 
@@ -274,6 +276,52 @@ class Faults:
         self.store()
         self.night.sleep(self.rng.uniform(1, 3))
         self.lose_store()
+
+    def slow(self):
+        """Control messages are late, lost, out of order or repeated, on both networks. Sound and time are spared."""
+        rng, lasts = self.rng, self.lasts() + 3
+        for node in rng.choice([self.night.shows.controllers, rng.sample(DEVICES, 1), rng.sample(DEVICES, 3)]):
+            harm, keys = rng.choice([("delay", {"by": f"{rng.randint(40, 600)}ms"}), ("jitter", {"by": f"{rng.randint(40, 400)}ms"}),
+                                     ("loss", {"share": 0.7}), ("replay", {"after": f"{rng.randint(200, 2500)}ms"})])
+            self.fault(harm, lasts, node=node, traffic="control", **keys, **rng.choice([{}, {"direction": "up"}, {"direction": "down"}]))
+        self.night.sleep(rng.uniform(0, 2.5))
+
+    def slow_and_store(self):
+        self.slow()
+        self.rng.choice([self.store, self.lose_store])()
+
+    def slow_and_devices(self):
+        self.slow()
+        self.devices()
+
+    def slow_and_request(self):
+        self.slow()
+        self.amid_request()
+
+    def one_leg_and_store(self):
+        """Requests pile up, since none can be acknowledged."""
+        self.fault("cut", self.lasts() + 3, link=f"{self.rng.choice(['near', 'far'])}-{self.rng.choice(['red', 'blue'])}.up")
+        self.night.sleep(self.rng.uniform(1, 3))
+        self.lose_store()
+
+    def store_in_a_row(self):
+        self.unheard(self.rng.sample(DEVICES, self.rng.randint(1, 2)), self.lasts() + 4)
+        for _ in range(3):
+            self.lose_store()
+            self.night.sleep(self.rng.uniform(0.8, 2.5))
+
+    def await_cue(self):
+        self.await_request(lambda each: "at_sample" in each and each["replies"] and each["replies"][-1]["reply"].get("order"))
+        self.night.sleep(self.rng.uniform(0, 1.5))
+
+    def cue_and_store(self):
+        self.await_cue()
+        self.stop(self.rng.choice(DEVICES[2:]), self.lasts() + 1)
+        self.lose_store()
+
+    def cue_and_blackout(self):
+        self.await_cue()
+        self.blackout_and_store()
 
     def reconciled(self):
         status = self.crew.http("GET", "/status")[1]

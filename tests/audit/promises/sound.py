@@ -145,7 +145,9 @@ class Sound:
             return
         request = writes[0].request
         named = request.get("outcome") == "acknowledged" and request["last"].get("at_sample")
-        if not named or t > request["answered"] + 0.1:
+        switches_back = any("withdraws" in each and at_receiver(each, receiver).get("late") and each["asked"] < t < each["answered"] + 0.1
+                            for each in truth.requests)
+        if not named or t > request["answered"] + 0.1 or switches_back:
             return
         if not at_receiver(request, receiver).get("late") and recording.sound[a - 1, output - 1] // LOOP != mark:
             fired = truth.show[receiver][truth.at(t)] + (t * 1000 - truth.at(t)) * 48 + truth.run.show["start"] * 48 // MS
@@ -219,6 +221,17 @@ class Sound:
                 truth.breaks("B5",
                              f"{receiver}:{output} has {(judged & wrong).sum()} ms {what}, at {grid[long][0] / 1000}")
 
+    def judge_verdicts(self):
+        """The show is not protected while a steady output has been silent for 2.5 s."""
+        for read in self.truth.record["reads"]:
+            if read["path"] == "/health" and read["reply"].get("verdict") == "protected" and read["got"] < self.truth.end:
+                self.truth.figures["verdicts_heard"] += 1
+                silent = [place for place, heard in self.places.items() if np.isnan(heard[span(read["sent"] - 2.5, read["got"])]).all()
+                          and all(each.values == {self.truth.record["marks"][STEADY[place[1]]]}
+                                  for each in self.registers.possible(*place, "source", read["sent"] - 2.5, read["got"]))]
+                if silent:
+                    self.truth.breaks("D55", f"at {read['got']:.2f} it is protected, and {silent} have been silent for 2.5 s")
+
     def judge_steps(self, receiver, recording):
         sounding = recording.sound[recording.samples[:-1]].any(axis=1)
         steps = np.abs(np.diff(recording.times) * 1e9 - np.diff(recording.samples) * MS / 48) * sounding
@@ -268,3 +281,4 @@ class Sound:
                 self.truth.breaks("B4",
                                   f"{receiver} has no recording for {missing.sum()} ms from {missing.argmax() / 1000}")
         self.judge_alignment()
+        self.judge_verdicts()

@@ -6,6 +6,7 @@ import math
 import numpy as np
 from outside.clocks import UNLOCKED, Clocks, lasted, ticks
 from outside.crew import FINAL
+from outside.edited_shows import block
 from outside.run import AUDIO, CONTROL, MS, NEVER, S, TIMING, LinkFault, Run, read_records
 
 from .shows import CHANNELS, ZONES
@@ -47,6 +48,16 @@ class Truth:
     def counts(self, promise, t):
         """`corvane check` can follow only the clocks once a spare has taken a place from another device's cables."""
         return promise == "time" or not any(each.get("last") and each["begin"] < t for each in self.episodes)
+
+    def etcd_faults(self):
+        """The rig does not see etcd go, so `corvane check` must be told of it."""
+        events = []
+        for began, ended, _ in (each for each in self.record["etcd"] if each[2] == "all"):
+            begin, end = max(0, self.earliest(began)), self.latest(ended)
+            disk = next(each["store"] for each in reversed(self.episodes) if each["begin"] <= begin)
+            events.append(block("event", at=f"{begin:.3f}s", do="power-off", store="etcd", disk=disk,
+                                **{"for": f"{end - begin:.3f}s"}))
+        return "".join(events)
 
     def add_bad_stamps(self):
         """The outside audit makes no bad stamps. They count here as jitter on all of that node's links."""
