@@ -198,8 +198,9 @@ LocalTime Agent::run(LocalTime now, const std::optional<Timeline>& clock) {
   stirred_ = false;
   had_time_ = clock.has_value();
 
-  next_run_ = std::min(release(now, had_time_), save(now));
+  next_run_ = release(now, had_time_);
   next_run_ = std::min(next_run_, switcher_.run(now, clock));
+  next_run_ = std::min(next_run_, save(now));
   changed_ |= switcher_.take_news();
   mark_table();
   if (disk_ != Disk::opening) next_run_ = std::min(next_run_, report(now, clock));
@@ -259,7 +260,7 @@ void Agent::watch_gaps(LocalTime now) {
 std::vector<RequestKey> Agent::fired_cues() const {
   std::vector<RequestKey> fired;
   for (const Cue& cue : table_.cues) {
-    if (cue.scheduled && switcher_.has_applied(cue)) fired.push_back(cue.request);
+    if (cue.scheduled && switcher_.has_switched(cue)) fired.push_back(cue.request);
   }
   return fired;
 }

@@ -74,10 +74,11 @@ void Switcher::renumber(std::int64_t samples) {
   }
   fold_applied_cues();
   last_.cues_until = last_.cues_until + samples;
+  reached_ = reached_ + samples;
 }
 
-bool Switcher::has_applied(const Cue& cue) const {
-  return cue.at <= last_.cues_until || std::ranges::count(applied_, cue.request) > 0;
+bool Switcher::has_switched(const Cue& cue) const {
+  return cue.at <= std::min(reached_, last_.cues_until) || std::ranges::count(applied_, cue.request) > 0;
 }
 
 void Switcher::fold_applied_cues() {
@@ -102,6 +103,10 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (taking_hold() && playout_.patched()) take_hold(now);
   LocalTime next = advance(now, *clock, taking_hold());
   if (taking_hold()) next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), now + kPoll));
+  reached_ = std::max(reached_, std::min(last_.cues_until, media::sample_at(clock->show_time(now))));
+  const auto cue = std::ranges::upper_bound(table_->cues, reached_, {}, &Cue::at);
+  if (cue != table_->cues.end() && cue->at <= last_.cues_until)
+    next = std::min(next, std::max(clock->local_time(media::time_of(cue->at)), now + kPoll));
   return std::min(next, prove(now));
 }
 

@@ -42,8 +42,8 @@ class Switcher {
   /// Show time has jumped. A cue that is now past is applied late, and one that has been applied stays so.
   void renumber(std::int64_t samples);
 
-  /// Whether the outputs have been given a cue, which cannot be taken back.
-  bool has_applied(const Cue& cue) const;
+  /// Whether the outputs have been given a cue, and its sample has come. Until then a power cut would take it back.
+  bool has_switched(const Cue& cue) const;
 
   /// The cue was applied before the power went, so it stays applied whatever the time is now. Call it before follow().
   void note_applied(RequestKey request) { applied_.push_back(request); }
@@ -105,7 +105,8 @@ class Switcher {
   std::vector<Joined> joined_;  ///< for the next patch
   LocalTime changed_at_;        ///< when it began to follow the present table
 
-  Switch last_;  ///< the last patch, which may not have taken hold
+  media::SampleTime reached_;  ///< by the clock, as far as the last patch
+  Switch last_;                ///< the last patch, which may not have taken hold
   std::vector<media::Route> patched_;
   std::vector<Held> held_;
   std::vector<Watched> watched_;

@@ -194,6 +194,23 @@ TEST_F(SwitchedBeforeABlackout, ItStaysSwitchedAndALaterPatchTakesEffect) {
   EXPECT_EQ(playing(0), Feeds{stereo(2, 5)});
 }
 
+TEST_F(AtTheDesk, ABlackoutLeavesACueSwitchedOnlyIfItsSampleHadCome) {
+  for (const Duration after : {-50ms, -5ms, 30ms}) {
+    Request cue = request(add(0, 2, 1));
+    cue.at = model.show_time() + 2s;
+    ask(cue);
+    model.controller().power_off();
+    model.run_for(*cue.at + after - model.show_time());
+    for (NodeId node = 0; node <= 3; ++node) model.node(node).power_off();
+    model.refounded_by -= 1h;
+    for (NodeId node = 0; node <= 4; ++node) model.node(node).power_on();
+    model.run_for(3s);
+    EXPECT_EQ(std::ranges::count(playing(0), stereo(2, 1)), after > 0s) << after.count();
+    if (after > 0s) break;
+    EXPECT_EQ(ask(Withdraw{cue.id}).outcome, Outcome::acknowledged) << after.count();
+  }
+}
+
 TEST_F(AtTheDesk, TheLastOfALongListOfCuesStaysSwitchedThroughABlackout) {
   const ShowTime first = model.show_time() + 30s;
   for (int n = 0; n < 20; ++n) {
