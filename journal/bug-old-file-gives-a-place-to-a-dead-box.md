@@ -8,7 +8,7 @@
 
 **Fix.** A file that names a box which has been replaced since leaves the place as it is. `box replace` can still bring that box back.
 
-**Left.** A file can still name a box that has never had the place, and is not heard. That apply is `pending`. Refusing it was tried, and left spares without a place in 3 nights of 40.
+**Left.** A file can still name a box that has never had the place, and is not heard. That apply is `pending`. Refusing it was tried, and left spares without a place in 3 nights of 40. [It is now refused](bug-ignored-box-line-undoes-a-replacement.md) if the old box is running.
 
 **Test.** `ShowEdits.AFileThatNamesABoxWhichHasGoneTakesNoPlaceFromTheSpareThatFollowed`.
 

@@ -12,4 +12,4 @@
 
 **Cost** Such a line cannot shut out a box of the earlier name.
 
-**Open** Any other wrong `box` line still takes the place from the running box: `wrong-box-line-silences-a-node`. [Refusing it](bug-old-file-gives-a-place-to-a-dead-box.md) was tried, and undone.
+[A later fix](bug-ignored-box-line-undoes-a-replacement.md) deals with other wrong `box` lines.

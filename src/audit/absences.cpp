@@ -137,6 +137,14 @@ bool replaces_first_box(const Hearing& hearing, const ShowVersion& version, Node
          (std::ranges::any_of(first, has_it) || std::ranges::any_of(version.nodes, has_it));
 }
 
+/// True if `version` gives the node's place to a name that is neither the node's nor that of any box.
+bool names_no_box(const Hearing& hearing, const ShowVersion& version, NodeId node) {
+  const auto& first = hearing.versions.at(evidence::kFirstShow).nodes;
+  const NameKey box = version.nodes.at(node).name;
+  return first.contains(node) && box != version.node_names.at(node) && box != first.at(node).name &&
+         !replaces_first_box(hearing, version, node);
+}
+
 /// A spare is in the show only while the show names it as the node's box, and the first box only while it names none.
 Spans absences_of(const Hearing& hearing, NodeId node, const VersionTimes& running) {
   Spans times = times_without(hearing, running, [&](const ShowVersion& it) { return it.nodes.contains(node); });
@@ -148,9 +156,10 @@ Spans absences_of(const Hearing& hearing, NodeId node, const VersionTimes& runni
     is_first_box &= boot.kind != BootKind::spare;
     if (is_first_box) times += life & replaced;
     if (boot.kind != BootKind::spare) continue;
-    times += life & times_without(hearing, running, [&](const ShowVersion& it) {
-               return it.nodes.contains(node) && it.nodes.at(node).name == boot.key;
-             });
+    times +=
+        life & times_without(hearing, running, [&](const ShowVersion& it) {
+          return it.nodes.contains(node) && (it.nodes.at(node).name == boot.key || names_no_box(hearing, it, node));
+        });
   }
   return times;
 }

@@ -208,6 +208,21 @@ std::optional<Uid> ShowServer::place_of(const ShowReport& report) const {
   return member->uid;
 }
 
+std::optional<ShowServer::Displaced> ShowServer::displaced_by(const CompiledShow& next, LocalTime now) const {
+  for (const auto& [holder, box] : boxes_) {
+    if (!box.member || box.member->removed || !is_reachable(box, now)) continue;
+    const auto place = std::ranges::lower_bound(next.members, box.member->node, {}, &Member::node);
+    const auto can_fill = [&](const std::string& name) {
+      const auto other = boxes_.find(holder_of(name));
+      return other != boxes_.end() && is_reachable(other->second, now) &&
+             other->second.report.is_grandmaster == box.report.is_grandmaster;
+    };
+    if (!place->removed && std::ranges::none_of(place->names, can_fill))
+      return Displaced{box.report.box, box.heard, place->names.front()};
+  }
+  return std::nullopt;
+}
+
 bool ShowServer::is_forgotten_spare(const ShowReport& report, LocalTime now) const {
   if (member_for(report) || is_in_doubt() || unacknowledged_ || !has_listened(now)) return false;
   const auto place = by_uid_.find(report.uid);

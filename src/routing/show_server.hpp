@@ -146,6 +146,15 @@ class ShowServer {
   /// The node that a box fills. Empty if there is none, or if the show may be the wrong one.
   std::optional<Uid> place_of(const ShowReport& report) const;
 
+  struct Displaced {
+    std::string box;
+    LocalTime heard;
+    std::string successor;
+  };
+
+  /// A box in reach whose place `next` gives to one that is not, if there is one.
+  std::optional<Displaced> displaced_by(const CompiledShow& next, LocalTime now) const;
+
   /// Whether the box is a spare that another history of the show put in the place of a box which is still not heard.
   bool is_forgotten_spare(const ShowReport& report, LocalTime now) const;
 

@@ -152,6 +152,8 @@ class Term {
   tl::expected<void, Rejection> check_ready(const ApplyShow& apply, LocalTime now) const;
   tl::expected<Proposal, Rejection> propose(const Request& request, LocalTime now);
   bool latency_is_changing(LocalTime now) const;
+  LocalTime first_asked(const Request& request, LocalTime now);
+  tl::expected<void, Rejection> check_boxes(const CompiledShow& next, const Request& request, LocalTime now);
   tl::expected<void, Rejection> check_latency(const CompiledShow& next, const Request& request, LocalTime now);
   tl::expected<void, Rejection> check_clocks(const CompiledShow& next, const ApplyShow& apply, LocalTime now) const;
   LocalTime serve_switches(LocalTime now);
@@ -195,8 +197,8 @@ class Term {
     bool has_time = false;      ///< its number is a show time
     bool acknowledged = false;  ///< it, or an earlier one of this leader's
   };
-  std::optional<OwnVersion> own_version_;          ///< if this leader issued the show's present version
-  std::map<RequestKey, LocalTime> latency_asked_;  ///< when each recent change of latency was first asked for
+  std::optional<OwnVersion> own_version_;        ///< if this leader issued the show's present version
+  std::map<RequestKey, LocalTime> first_asked_;  ///< of each recent apply that waits to hear from a node
   std::vector<Station> stations_;
   Admission admission_;
   Intake intake_;

@@ -261,14 +261,32 @@ bool Term::latency_is_changing(LocalTime now) const {
   return *time < from + kTimeDoubt && from < *time + 2 * kLatencyLead;
 }
 
+LocalTime Term::first_asked(const Request& request, LocalTime now) {
+  std::erase_if(first_asked_, [&](const auto& each) { return now - each.second > kLongestRetry; });
+  return first_asked_.try_emplace(key_of(request.id), now).first->second;
+}
+
+/// A running box loses its place only to one that can be heard. But it may have died just before the crew asked.
+tl::expected<void, Rejection> Term::check_boxes(const CompiledShow& next, const Request& request, LocalTime now) {
+  const std::optional<ShowServer::Displaced> old = show_server_.displaced_by(next, now);
+  if (!old) return {};
+  if (old->heard <= first_asked(request, now)) {
+    return unavailable(fmt::format("no box \"{:.64}\" can be heard, and {} may still be running; send it again",
+                                   old->successor, old->box));
+  }
+  return refused(Refusal::unknown_name,
+                 fmt::format("no box \"{:.64}\" can be heard to take the place of {}, which is running; switch it on, "
+                             "or delete that `box` line",
+                             old->successor, old->box));
+}
+
 /// A receiver that plays on at the old latency echoes the rest, so each must have been heard since the crew asked.
 tl::expected<void, Rejection> Term::check_latency(const CompiledShow& next, const Request& request, LocalTime now) {
   if (stations_.empty()) return {};
   const NodeId any = plant_.devices.front().node;
   if (show_.settings_of(any).latency == next.settings_of(any).latency) return {};
   if (latency_is_changing(now)) return unavailable("the last change of latency waits for its sample; send it again");
-  std::erase_if(latency_asked_, [&](const auto& each) { return now - each.second > kLongestRetry; });
-  const LocalTime asked = latency_asked_.try_emplace(key_of(request.id), now).first->second;
+  const LocalTime asked = first_asked(request, now);
 
   const std::vector<std::string>& off = std::get<ApplyShow>(request.action).switched_off;
   if (std::ranges::count(off, ApplyShow::kEverything) > 0) return {};
@@ -373,6 +391,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
     return tl::unexpected(heard.error());
   if (!change.room) return refused(Refusal::overload, change.room.error().message);
   if (!change.room_beside_unheard && !request.emergency) return unavailable(change.room_beside_unheard.error().message);
+  if (const auto heard = check_boxes(*next, request, now); !heard) return tl::unexpected(heard.error());
   if (const auto heard = check_latency(*next, request, now); !heard) return tl::unexpected(heard.error());
   return Proposal{std::move(*next), std::move(change.operations), std::move(spares)};
 }

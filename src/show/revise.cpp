@@ -85,8 +85,14 @@ bool names_a_former_box(const Node& in_file, const Node& old) {
          std::ranges::count(in_file.earlier_names, in_file.box) == 0;
 }
 
+/// Whether `box` is only a name of a renamed node that has no spare. The box that fills it may have any of its names.
+bool names_the_node(const std::string& box, const Node& old) {
+  return old.box.empty() && !old.was.empty() && (box == old.name || std::ranges::count(old.earlier_names, box) > 0);
+}
+
 /// Which of the file's nodes keep their present box, whatever the file says. The crew's file may not know of a
-/// replacement, and must not undo it. But a former box that the same file takes from another node has not gone.
+/// replacement, and must not undo it. But a file that swaps boxes back knows of it: that gives the node's present box
+/// another place, and takes its former box from another node.
 std::vector<bool> keep_their_boxes(const Show& file, const Positions& positions, const std::vector<Node>& nodes) {
   std::vector<bool> keeps(file.nodes.size());
   const auto is_released = [&](const std::string& box) {
@@ -100,7 +106,11 @@ std::vector<bool> keep_their_boxes(const Show& file, const Positions& positions,
     for (std::size_t each = 0; each < keeps.size(); ++each) {
       const Node& node = file.nodes[each];
       if (keeps[each] || positions[each] >= nodes.size()) continue;
-      keeps[each] = node.box.empty() || (names_a_former_box(node, nodes[positions[each]]) && !is_released(node.box));
+      const Node& old = nodes[positions[each]];
+      const auto swaps = [&] {
+        return is_released(node.box) && std::ranges::count(file.nodes, old.box, &Node::box) > 0;
+      };
+      keeps[each] = node.box.empty() || (names_a_former_box(node, old) && !swaps());
       if (keeps[each]) is_settled = false;
     }
   }
@@ -120,8 +130,11 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       next.earlier_names = old.earlier_names;
       if (next.was != old.was && !old.was.empty()) next.earlier_names.push_back(old.was);
       if (keeps_box[each]) next.box = old.box;
-      // That name is the node's, and the box that fills it may still have an earlier one.
-      if (old.box.empty() && !old.was.empty() && next.box == old.name) next.box.clear();
+      if (names_the_node(next.box, old)) {
+        // From now on the line names a former box, should a spare take the place.
+        if (std::ranges::count(next.earlier_names, next.box) == 0) next.earlier_names.push_back(next.box);
+        next.box.clear();
+      }
       if (next.box != old.box && !old.box.empty()) next.earlier_names.push_back(old.box);
       next.ports = old.ports;
       next.voter = old.voter;

@@ -1776,6 +1776,51 @@ TEST_F(ShowEdits, ARenamedNodeKeepsItsBoxIfAFileGivesItsPresentNameAsTheBoxs) {
   }
 }
 
+TEST_F(ShowEdits, ABoxLineThatWasIgnoredIsIgnoredWhenTheFileIsAppliedAgain) {
+  write("renamed.toml", {with_wedge_as("name = 'left', was = 'wedge'")});
+  const std::string replaced = R"({ at = "6s", for = "0.1s", do = "power-off", node = "wedge", spare = "spare" },
+                                  { at = "7s", do = "replace", node = "wedge" },)";
+  for (const char* keys : {"name = 'left', was = 'wedge', box = 'left'", "name = 'side', was = 'left', box = 'left'"}) {
+    write("boxed.toml", {with_wedge_as(keys)});
+    for (const std::string& meanwhile : {std::string(), replaced}) {
+      const Rehearsal run = play(std::string(kPatchAndSave) + meanwhile + R"(
+        { at = "4s", do = "apply-show", file = "renamed.toml" }, { at = "5s", do = "apply-show", file = "boxed.toml" },
+        { at = "10s", do = "apply-show", file = "boxed.toml" })");
+      EXPECT_EQ(outcomes(run), std::vector(meanwhile.empty() ? 5 : 6, kAcknowledged)) << keys << meanwhile;
+      EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"}) << keys << meanwhile;
+    }
+  }
+}
+
+TEST_F(ShowEdits, AFileTakesNoPlaceFromARunningBoxForOneThatCannotBeHeard) {
+  write("boxed.toml", {with_wedge_as("name = 'wedge', box = 'nobody'")});
+  const Rehearsal run = play(std::string(kPatchAndSave) + R"({ at = "5s", do = "apply-show", file = "boxed.toml" })");
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, routing::Outcome::refused}));
+  EXPECT_TRUE(played_throughout(run, "wedge"));
+}
+
+TEST_F(ShowEdits, AFileGivesThePlaceOfABoxThatHasJustDiedToASpareThatIsNotOnYet) {
+  write("boxed.toml", {with_wedge_as("name = 'wedge', box = 'spare'")});
+  const Rehearsal run = play(std::string(kPatchAndSave) + R"(
+    { at = "4s", for = "5s", do = "power-off", node = "wedge", spare = "spare" },
+    { at = "4.1s", do = "apply-show", file = "boxed.toml" })");
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
+TEST_F(ShowEdits, TheCheckerExcusesNoSilenceOfABoxOrASpareThatWasAwayAndLostItsPlaceToNoBox) {
+  write("boxed.toml", {with_wedge_as("name = 'wedge', box = 'nobody'")});
+  const std::string replaced = R"({ at = "1.5s", for = "0.1s", do = "power-off", node = "wedge", spare = "spare" },
+                                  { at = "2.5s", do = "replace", node = "wedge" },)";
+  for (const std::string& before : {std::string(), replaced}) {
+    const Rehearsal run = play(before + std::string(kPatchAndSave) + R"(
+      { at = "4.5s", for = "4s", do = "cut", node = "wedge", traffic = "control" },
+      { at = "8s", do = "apply-show", file = "boxed.toml" })");
+    ASSERT_EQ(ends_playing(run, "wedge"), Names{}) << before;
+    EXPECT_FALSE(run.holds({Promise::play})) << before;
+  }
+}
+
 TEST_F(ShowEdits, TheCheckerExcusesNoSilenceForABoxThatDoesNotExist) {
   write("boxed.toml", {with_wedge_as("name = 'wedge', box = 'nobody'")});
   const Rehearsal run = play(std::string(kPatchAndSave) + R"({ at = "5s", do = "apply-show", file = "boxed.toml" })");

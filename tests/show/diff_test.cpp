@@ -100,6 +100,10 @@ TEST(Revision, TakesNoFormerBoxFromANodeWhoseOwnFormerBoxHasGone) {
   EXPECT_THAT(boxes_after({{"a", "b"}, {"c", "b"}, {"c", "a"}, {"a", "b"}}), ElementsAre("c", "a"));
 }
 
+TEST(Revision, TakesNoFormerBoxFromAnotherNodeIfTheFileDoesNotKnowOfTheSpareThatFollowedIt) {
+  EXPECT_THAT(boxes_after({{"a", "b"}, {"c", "b"}, {"c", "a"}, {"a", "d"}}), ElementsAre("c", "d"));
+}
+
 TEST(Revision, IsRefusedIfItGivesASecondPlaceToASpareThatItDoesNotKnowOf) {
   Show current = parse_show(kShow).value();
   current.nodes.back().box = "spare";
