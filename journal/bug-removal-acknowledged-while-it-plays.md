@@ -1,14 +1,19 @@
 # The removal of a receiver that could not be heard was acknowledged while it played
 
-**Seen.** On real processes it played on for 4 s, until it was reached.
+**Seen.** On real processes it played on for 4 s, until it was reached. Its room on a full trunk was given away meanwhile, and other routes there broke up.
 
-**Found by.** The check of the promises.
+**Found by.** The check of the promises. A tester of the fix for full trunks found the second part.
 
-**Cause.** An apply waits for a removed device to fall silent only while that is in reach.
+**Cause.** An apply waited for a removed device to fall silent only while that was in reach. A removed device had no path, and so took no room.
 
-**Tried.** In `plan_quorums`, a quorum of one for each removed receiver that the crew has not named as off. That passes the case and the other tests of removals in `plant_test`.
-It has not been run against the swarm or the black-box tests, and the next apply would drop that quorum, so it is not in. Removing a dead box would need `--switched-off`.
+**Tried first.** A quorum of one for each removed receiver. The next apply would have dropped it, and to carry it on would have kept every later apply `pending`.
 
-**Open.** The case is `removal-acknowledged-while-it-plays`.
+**Fix.** The stored show lists each removed receiver that may be playing, with its request and its streams. That request has a part for the receiver, which ends when the receiver has saved the
+removal and plays nothing, when its box has taken another place, or when an apply names it with `--switched-off`. Until then its streams count on every link.
 
-A tester of the fix for full trunks found what else follows: the receiver's room on a trunk is given away while it still takes its streams, and other routes there break up.
+**Cost.** Removing a dead receiver that has routes takes `--switched-off NAME`. Without that the apply is in force but `pending`, and its reason says so. An apply that removes a receiver and
+gives its room to another stream is refused, as any exchange on a full link is. One field in the stored show, which earlier builds skip.
+After a lost store, the room that is kept is that of the routes which the controller knew.
+
+**Tests.** `ShowEdits.TheRemovalOfAReceiverThatCannotBeHeardIsNotAcknowledgedWhileItPlays`, `ARemovalWaitsForItsReceiverThroughARestartOrALossOfTheStore`,
+`TheRemovalOfADeadReceiverHoldsUpNoOtherApplyAndEndsWhenTheCrewSaysThatItIsOff`, and `TightTrunk.ARemovedReceiverKeepsItsRoomUntilItHasFallenSilent`.

@@ -27,9 +27,10 @@ void Admission::reset() {
 
 std::vector<Admission::Lane> Admission::path(StreamId stream, std::size_t receiver) const {
   std::vector<Lane> lanes;
-  if (plant_.stream(stream).removed || plant_.devices[receiver].removed) return lanes;
+  if (plant_.stream(stream).removed) return lanes;
   for (const Leg leg : kLegs) {
     const auto& down = plant_.devices[receiver].to_root[leg];
+    if (down.empty()) continue;
     const std::optional<std::size_t> sender = plant_.stream(stream).sender;
     if (!sender) {
       // Nobody knows where a foreign stream comes in, so it is counted from the root down.

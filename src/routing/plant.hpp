@@ -21,7 +21,7 @@ struct Plant {
     PerLeg<std::vector<LinkId>> to_root;
     Feeds feeds;  ///< the show file's
     Uid uid = 0;
-    bool removed = false;  ///< and so it has no outputs and no links
+    bool removed = false;  ///< and so it has no outputs
     Span displays{};       ///< these outputs take video, and all others audio
     std::string was{};     ///< its name before its last rename
   };

@@ -72,8 +72,9 @@ CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(Prelude, apply, last_ended, open, cues);
 CORVANE_FIELDS(AppliedPart, receiver, operation, prelude);
 CORVANE_FIELDS(Quorum, nodes, needed);
+CORVANE_FIELDS(Removal, receiver, request, version, streams);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on, ancestors, quorums, altered,
-               spares, earlier_parts, refused);
+               spares, earlier_parts, refused, removals);
 CORVANE_FIELDS(media::NameFilter, low, high);
 CORVANE_FIELDS(media::Naming, stream, name, reused, siblings, fingerprints);
 CORVANE_FIELDS(Input, source, wav, wav_name, fingerprints, card_inputs);

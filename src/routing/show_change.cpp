@@ -254,7 +254,7 @@ void plan_quorums(const CompiledShow& current, const CompiledShow& next, const s
 }
 
 ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, const std::vector<Station>& stations,
-                       LocalTime now, std::optional<ShowTime> accepted) {
+                       LocalTime now, std::optional<ShowTime> accepted, const std::vector<Removal>& removals) {
   next.plant.foreign.insert(current.plant.foreign.begin(), current.plant.foreign.end());
   std::unordered_map<Uid, std::size_t> known;
   for (std::size_t each = 0; each < stations.size(); ++each) known[current.plant.devices[each].uid] = each;
@@ -280,9 +280,10 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
     const std::optional<Steps> steps =
         DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses)
             .plan(table, station, replaced.contains(device.uid));
-    if (device.removed) continue;
+    if (device.removed && std::ranges::count(removals, device.uid, &Removal::receiver) == 0) continue;
     const Streams taken = station.streams(now);
     meanwhile.claim(position, taken);
+    if (device.removed) continue;
     if (station.is_in_doubt()) unheard.push_back(position);
     // What a pending request has removed, or an armed swap is to bring, is not in the outlook.
     Streams after = wanted[position] = streams_of(table);

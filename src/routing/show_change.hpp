@@ -18,9 +18,9 @@ struct ShowChange {
 };
 
 /// It changes nothing. Everything in `current` has the same position in `next`. `accepted` is the time that the apply's
-/// parts will have.
+/// parts will have. The receivers in `removals` keep their room on the links.
 ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, const std::vector<Station>& stations,
-                       LocalTime now, std::optional<ShowTime> accepted = {});
+                       LocalTime now, std::optional<ShowTime> accepted = {}, const std::vector<Removal>& removals = {});
 
 /// Those that `may_remove` does not cover.
 std::vector<Loss> not_allowed(std::vector<Loss> losses, const std::vector<std::string>& may_remove);

@@ -44,6 +44,14 @@ struct Quorum {
   bool operator==(const Quorum&) const = default;
 };
 
+/// A receiver that an apply has removed, and that plays on until it hears of that.
+struct Removal {
+  Uid receiver = 0;
+  RequestKey request = 0;
+  ShowVersion version = 0;
+  std::vector<StreamId> streams{};  ///< that it may be taking
+};
+
 struct StoredShow {
   Uid uid = 0;
   ShowVersion version = 0;
@@ -69,6 +77,9 @@ struct StoredShow {
   /// The receipts of requests that were refused for an unknown name before a device was last given one, the latest
   /// first. That device may never have had them, but a store that learns its name from the show does.
   std::vector<RequestKey> refused{};
+
+  /// Of this apply and of earlier ones, unless the receiver had fallen silent or the crew has said that it is off.
+  std::vector<Removal> removals{};
 
   ShowId id() const;
 

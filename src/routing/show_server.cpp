@@ -208,6 +208,15 @@ std::optional<Uid> ShowServer::place_of(const ShowReport& report) const {
   return member->uid;
 }
 
+bool ShowServer::has_left(Uid node, ShowVersion version) const {
+  return std::ranges::any_of(by_uid_.at(node)->names, [&](const std::string& name) {
+    const auto box = boxes_.find(holder_of(name));
+    if (box == boxes_.end()) return false;
+    const ShowReport& report = box->second.report;
+    return report.uid != node && report.show.uid == id_.uid && report.show.version >= version && !report.owes_save();
+  });
+}
+
 std::optional<ShowServer::Displaced> ShowServer::displaced_by(const CompiledShow& next, LocalTime now) const {
   for (const auto& [holder, box] : boxes_) {
     if (!box.member || box.member->removed || !is_reachable(box, now)) continue;

@@ -146,6 +146,9 @@ class ShowServer {
   /// The node that a box fills. Empty if there is none, or if the show may be the wrong one.
   std::optional<Uid> place_of(const ShowReport& report) const;
 
+  /// Whether a box of that removed node has since taken another place, in this version or a later one.
+  bool has_left(Uid node, ShowVersion version) const;
+
   struct Displaced {
     std::string box;
     LocalTime heard;

@@ -96,7 +96,10 @@ Session::Wish Station::wish(Leader leader) const {
 }
 
 Streams Station::streams(LocalTime now) const {
-  return ledger.device().removed ? Streams{} : ledger.streams(session.device_time(now));
+  if (!ledger.device().removed) return ledger.streams(session.device_time(now));
+  Streams streams = removal ? Streams(removal->streams.begin(), removal->streams.end()) : Streams{};
+  std::erase_if(streams, [&](StreamId stream) { return !plant_.knows(stream); });
+  return streams;
 }
 
 const char* Station::queue_waits_for(LocalTime now) const {

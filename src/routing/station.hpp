@@ -36,6 +36,8 @@ class Station {
 
   bool is_new = false;  ///< this leader's own apply added the device, so no store has lost anything of it
 
+  std::optional<Removal> removal;  ///< while the device has been removed, and may not have heard of it
+
   Session::Wish wish(Leader leader) const;
 
   /// What it takes from the network now, and all that it is going to.

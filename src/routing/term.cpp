@@ -170,6 +170,7 @@ Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin,
       retry_at_(now) {
   add_stations();
   load(store);
+  follow_removals(now);
   abandon_orphans();
   show_server_.set_unacknowledged(!applying_.empty());
   if (const std::vector<RequestKey>& applies = show_server_.stored()->recent; applying_.empty() && !applies.empty()) {
@@ -228,7 +229,7 @@ void Term::abandon_orphans() {
     const RequestKey request = key_of(entry.reply.id);
     for (std::uint32_t part = 0; part < entry.reply.receivers.size(); ++part) {
       const Progress& progress = entry.reply.receivers[part];
-      if (progress.outcome != Outcome::pending) continue;
+      if (progress.outcome != Outcome::pending || is_removal(entry.reply, part)) continue;
       const std::vector<RequestKey>& applied = show_server_.stored()->recent;
       if (progress.receiver == Progress::kTheShow && std::ranges::count(applied, request) > 0) {
         applying_.push_back({request, part});
@@ -430,7 +431,10 @@ void Term::explain_wait(Reply& reply, LocalTime now) const {
   for (Progress& progress : reply.receivers) {
     if (progress.outcome != Outcome::pending) continue;
     if (progress.receiver == Progress::kTheShow) progress.reason = acknowledgement_waits_for(now);
-    if (const auto device = intake_.device_named(progress.receiver)) {
+    if (is_removal(reply, &progress - reply.receivers.data())) {
+      progress.reason = "it may play on until it is reached; if it is off, apply the show again with --switched-off " +
+                        progress.receiver;
+    } else if (const auto device = intake_.device_named(progress.receiver)) {
       progress = stations_[*device].judge(request, now).value_or(progress);
     }
     // Only attend() ends a wait, so that what is said here is never taken back.
@@ -460,6 +464,7 @@ LocalTime Term::run(LocalTime now) {
   const LocalTime next_refusal = attend_refusals(now);
   for (const std::size_t device : std::exchange(stirred_, {})) attend(device, now);
   const LocalTime next_switch = serve_switches(now);
+  attend_removals(now);
   const LocalTime next_apply = attend_apply(now);
   const LocalTime next_save = save(now);
   const LocalTime next_send = send(now);

@@ -148,6 +148,7 @@ class Term {
     CompiledShow next;
     Operations operations;
     std::vector<Uid> spares;  ///< as in StoredShow
+    std::vector<Removal> removals;
   };
   tl::expected<void, Rejection> check_ready(const ApplyShow& apply, LocalTime now) const;
   tl::expected<Proposal, Rejection> propose(const Request& request, LocalTime now);
@@ -178,6 +179,11 @@ class Term {
   bool lacks_unlogged_apply(const StoredShow& other) const;
   void keep_own_version_latest(LocalTime now);
   void number_show_again(LocalTime now);
+  std::vector<Removal> plan_removals(const CompiledShow& next, const Request& request, LocalTime now) const;
+  void follow_removals(LocalTime now);
+  void attend_removals(LocalTime now);
+  void end_removal(std::size_t device, Outcome outcome, std::string reason, LocalTime now);
+  bool is_removal(const Reply& reply, std::size_t part) const;
   LocalTime attend_apply(LocalTime now);
   void end_apply(Ticket ticket, Outcome outcome, std::string reason, LocalTime now);
 
@@ -192,6 +198,7 @@ class Term {
   SwitchServer switch_server_{show_, sender_};
   std::vector<Ticket> applying_;  ///< the applies that wait for the show to be stored and handed out
   LocalTime apply_due_;
+  std::set<std::size_t> leaving_;      ///< the stations that have a removal
   std::optional<StoredShow> fetched_;  ///< a node's copy of another history, until it is known which of the two wins
   struct OwnVersion {
     bool has_time = false;      ///< its number is a show time

@@ -73,6 +73,13 @@ bool has_node(const CompiledShow& show, Uid uid) {
   return std::ranges::any_of(show.members, [&](const Member& member) { return member.uid == uid && !member.removed; });
 }
 
+/// The part of an apply that waits for a removed receiver. It comes after that of any other receiver of that name.
+std::optional<std::uint32_t> part_named(const Reply& reply, const std::string& name) {
+  const auto last = std::ranges::find(reply.receivers.rbegin(), reply.receivers.rend(), name, &Progress::receiver);
+  if (last == reply.receivers.rend() || last->outcome != Outcome::pending) return std::nullopt;
+  return static_cast<std::uint32_t>(reply.receivers.rend() - last - 1);
+}
+
 /// Whether some name of `current` means another stream or device in `next`.
 bool gives_a_name_away(const Plant& current, const Plant& next) {
   std::map<std::string_view, Uid> streams;
@@ -380,7 +387,8 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   if (!possible) return refused(Refusal::invalid, possible.error().message);
   if (const auto quiet = check_clocks(*next, apply, now); !quiet) return tl::unexpected(quiet.error());
 
-  ShowChange change = plan_change(show_, *next, stations_, now, time_.time_despite_slow_reports(now));
+  std::vector<Removal> removals = plan_removals(*next, request, now);
+  ShowChange change = plan_change(show_, *next, stations_, now, time_.time_despite_slow_reports(now), removals);
   if (std::vector<Loss> losses = not_allowed(std::move(change.losses), apply.may_remove); !losses.empty()) {
     std::string reason = describe(losses);
     losses.resize(std::min(losses.size(), kMostLossesTold));
@@ -393,7 +401,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   if (!change.room_beside_unheard && !request.emergency) return unavailable(change.room_beside_unheard.error().message);
   if (const auto heard = check_boxes(*next, request, now); !heard) return tl::unexpected(heard.error());
   if (const auto heard = check_latency(*next, request, now); !heard) return tl::unexpected(heard.error());
-  return Proposal{std::move(*next), std::move(change.operations), std::move(spares)};
+  return Proposal{std::move(*next), std::move(change.operations), std::move(spares), std::move(removals)};
 }
 
 /// An apply that waits only for the show to be saved counts, since it is acknowledged with the version that follows it.
@@ -409,6 +417,8 @@ bool Term::has_acknowledged_apply(RequestKey request, LocalTime now) const {
     });
   }
   if (stored.recent.empty() || stored.recent.back() != request || !apply_waits_for(now).empty()) return false;
+  if (std::ranges::any_of(leaving_, [&](std::size_t it) { return stations_[it].removal->request == request; }))
+    return false;
   return std::ranges::all_of(stored.parts, [&](const AppliedPart& part) {
     const auto is_its = [&](const Station& station) { return station.ledger.device().uid == part.receiver; };
     const auto station = std::ranges::find_if(stations_, is_its);
@@ -438,6 +448,10 @@ StoredShow Term::next_stored(const Request& request, Proposal& proposal, LocalTi
   }
   const bool gives_a_name = names_a_new_receiver(plant_, proposal.next.plant);
   stored.refused = gives_a_name ? refused_names(stations_, present.refused) : present.refused;
+  stored.removals = std::move(proposal.removals);
+  for (Removal& removal : stored.removals) {
+    if (removal.version == 0) removal.version = stored.version;
+  }
   stored.ancestors = present.ancestors;
   append(stored.ancestors, show_server_.id(), kMostAncestors);
 
@@ -516,6 +530,9 @@ Reply Term::await_apply(const Request& request, std::uint64_t digest, LocalTime 
     accepted.receivers.push_back({plant_.devices[device].name});
     plant_.learn(operation.foreign);
     enqueue(device, std::move(operation), now);
+  }
+  for (const std::size_t device : leaving_) {
+    if (stations_[device].removal->request == key) accepted.receivers.push_back({plant_.devices[device].name});
   }
   applying_.push_back({key});
   apply_due_ = save_at_ = now;
@@ -723,6 +740,7 @@ void Term::follow(CompiledShow next, StoredShow stored, LocalTime now, bool is_f
     for (const Awaited& awaited : stations_[device].ledger.awaited()) history_.rename(awaited.ticket, name);
   }
   add_stations();
+  follow_removals(now);
   for (std::size_t device = before.size(); device < stations_.size(); ++device) {
     stations_[device].is_new = !is_from_nodes;
     if (!is_from_nodes) continue;
@@ -783,6 +801,84 @@ void Term::number_show_again(LocalTime now) {
   for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
   save_at_ = now;
   events_.emplace_back(ShowChanged{show_server_.id().version});
+}
+
+/// The receivers that `next` lacks, and that may be playing. A new one has no version yet.
+std::vector<Removal> Term::plan_removals(const CompiledShow& next, const Request& request, LocalTime now) const {
+  const std::vector<std::string>& off = std::get<ApplyShow>(request.action).switched_off;
+  const auto is_named = [&](std::string_view name) { return std::ranges::count(off, name) > 0; };
+  std::vector<Removal> removals;
+  for (const Station& station : stations_) {
+    const Plant::Device& device = station.ledger.device();
+    if (device.removed ? !station.removal : device.outputs == 0) continue;
+    const Member& member = *std::ranges::lower_bound(next.members, device.node, {}, &Member::node);
+    if (!member.removed) continue;
+    if (is_named(ApplyShow::kEverything) || is_named(device.name) || std::ranges::any_of(member.names, is_named))
+      continue;
+    const Streams streams = station.streams(now);
+    if (station.removal) {
+      removals.push_back(*station.removal);
+    } else if (!streams.empty() || station.is_in_doubt()) {
+      removals.push_back({device.uid, key_of(request.id), 0, {streams.begin(), streams.end()}});
+    }
+  }
+  return removals;
+}
+
+/// Gives the stations the removals of the present version, and ends those that it no longer has.
+void Term::follow_removals(LocalTime now) {
+  const StoredShow& stored = *show_server_.stored();
+  if (stored.removals.empty() && leaving_.empty()) return;
+  for (std::size_t device = 0; device < stations_.size(); ++device) {
+    Station& station = stations_[device];
+    const auto removal = std::ranges::find(stored.removals, plant_.devices[device].uid, &Removal::receiver);
+    const bool is_listed = removal != stored.removals.end();
+    if (station.removal && !(is_listed && removal->request == station.removal->request)) {
+      if (std::ranges::count(stored.recent, station.removal->request) > 0) {
+        end_removal(device, Outcome::acknowledged, {}, now);
+      } else {
+        end_removal(device, Outcome::superseded, "the nodes have a later version of the show, without it", now);
+      }
+    }
+    if (!is_listed || !plant_.devices[device].removed) continue;
+    const History::Entry* entry = history_.find(removal->request);
+    if (entry && !part_named(entry->reply, plant_.devices[device].name)) continue;
+    station.removal = *removal;
+    leaving_.insert(device);
+    admission_.claim(device, station.streams(now));
+  }
+}
+
+void Term::attend_removals(LocalTime now) {
+  std::vector<std::size_t> silent;
+  for (const std::size_t device : leaving_) {
+    const Removal& removal = *stations_[device].removal;
+    const std::optional<Status>& status = stations_[device].session.status();
+    if ((status && status->show.uid == show_.uid && status->saved_show >= removal.version && status->playing.empty()) ||
+        show_server_.has_left(removal.receiver, removal.version))
+      silent.push_back(device);
+  }
+  for (const std::size_t device : silent) end_removal(device, Outcome::acknowledged, {}, now);
+}
+
+void Term::end_removal(std::size_t device, Outcome outcome, std::string reason, LocalTime now) {
+  const RequestKey request = std::exchange(stations_[device].removal, std::nullopt)->request;
+  leaving_.erase(device);
+  admission_.claim(device, stations_[device].streams(now));
+  const std::string& name = plant_.devices[device].name;
+  const History::Entry* entry = history_.find(request);
+  if (const auto part = entry ? part_named(entry->reply, name) : std::nullopt) {
+    complete({request, *part}, {name, outcome, std::move(reason)}, now);
+    save_at_ = std::min(save_at_, now);
+  }
+}
+
+bool Term::is_removal(const Reply& reply, std::size_t part) const {
+  return std::ranges::any_of(leaving_, [&](std::size_t device) {
+    return plant_.devices[device].name == reply.receivers[part].receiver &&
+           stations_[device].removal->request == key_of(reply.id) &&
+           part_named(reply, plant_.devices[device].name) == part;
+  });
 }
 
 LocalTime Term::attend_apply(LocalTime now) {

@@ -7,17 +7,6 @@
 namespace corvane::show {
 namespace {
 
-std::vector<LinkId> links_to_root(const Show& show, NodeId node, Leg network) {
-  std::vector<LinkId> links;
-  while (const auto link = uplink_of(show, node, network)) {
-    // Removed switches can make a ring, if one of them had become the root over the other.
-    if (show.links[*link].removed && std::ranges::count(links, *link) > 0) break;
-    links.push_back(*link);
-    node = show.links[*link].upper.node;
-  }
-  return links;
-}
-
 template <class Named>
 std::optional<std::uint32_t> position_of(const std::vector<Named>& list, std::string_view name) {
   const auto found = std::ranges::find_if(list, [&](const Named& each) { return each.name == name && !each.removed; });
@@ -34,6 +23,17 @@ std::optional<LinkId> uplink_of(const Show& show, NodeId node, Leg network) {
   const Link& first = show.links[below.ports.front()];
   if (first.lower.node != node || (first.removed && !below.removed)) return std::nullopt;
   return below.ports.front();
+}
+
+std::vector<LinkId> links_to_root(const Show& show, NodeId node, Leg network) {
+  std::vector<LinkId> links;
+  while (const auto link = uplink_of(show, node, network)) {
+    // Removed switches can make a ring, if one of them had become the root over the other.
+    if (show.links[*link].removed && std::ranges::count(links, *link) > 0) break;
+    links.push_back(*link);
+    node = show.links[*link].upper.node;
+  }
+  return links;
 }
 
 bool has_switch_below(const Show& show, NodeId node) {

@@ -20,6 +20,9 @@ struct Hop {
 /// The link from `node` towards the root of `network`. The root has none, nor has a switch of the other network.
 std::optional<LinkId> uplink_of(const Show& show, NodeId node, Leg network);
 
+/// From `node` upwards. A removed node has the links that it last had.
+std::vector<LinkId> links_to_root(const Show& show, NodeId node, Leg network);
+
 /// Whether any switch hangs from this one.
 bool has_switch_below(const Show& show, NodeId node);
 

@@ -46,17 +46,13 @@ std::vector<routing::Member> members_of(const show::Show& show) {
 
 routing::Plant::Device device_of(const show::Show& show, NodeId node) {
   const show::Node& facts = show.nodes[node];
-  if (facts.removed) return {.node = node, .name = facts.name, .uid = facts.uid, .removed = true};
-  routing::Plant::Device device{node, facts.name, facts.outputs, facts.delay_samples};
-  device.uid = facts.uid;
+  routing::Plant::Device device{.node = node, .name = facts.name, .uid = facts.uid, .removed = facts.removed};
+  for (const Leg leg : kLegs) device.to_root[leg] = show::links_to_root(show, node, leg);
+  if (facts.removed) return device;
+  device.outputs = facts.outputs;
+  device.delay_samples = facts.delay_samples;
   device.was = facts.was;
   device.displays = {facts.first_display, facts.displays};
-  for (const Leg leg : kLegs) {
-    for (auto link = show::uplink_of(show, node, leg); link;
-         link = show::uplink_of(show, show.links[*link].upper.node, leg)) {
-      device.to_root[leg].push_back(*link);
-    }
-  }
   return device;
 }
 

@@ -147,6 +147,20 @@ TEST_F(TightTrunk, AnApplyIsNotGivenTheRoomOfARemovalThatIsPending) {
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
 
+TEST_F(TightTrunk, ARemovedReceiverKeepsItsRoomUntilItHasFallenSilent) {
+  Replacements less = with_routes("");
+  less.emplace_back(R"(["amp", "wedge"])", R"("wedge")");
+  write("less.toml", less);
+  for (const char* restart : {"", R"({ at = "5s", for = "100ms", do = "power-off", node = "control" },)"}) {
+    const Rehearsal run =
+        play(std::string(restart) + R"({ at = "3s", for = "6s", do = "cut", node = "amp", traffic = "control" },
+      { at = "3.5s", do = "apply-show", file = "less.toml", remove_routes = true },
+      { at = "7s", do = "add-route", node = "wedge", stream = "talkback", output = 1 },
+      { at = "11s", do = "add-route", node = "wedge", stream = "talkback", output = 1 })");
+    EXPECT_EQ(outcomes(run), (std::vector{routing::Outcome::refused, kAcknowledged, kAcknowledged})) << restart;
+  }
+}
+
 TEST_F(TightTrunk, AfterALostStoreAnApplyWaitsForAReceiverThatMayFillIt) {
   start_with("none.toml", with_routes(""));
   const Rehearsal run = play(R"({ at = "3s", do = "add-route", node = "amp", stream = "mix", output = 1 },
@@ -1684,13 +1698,48 @@ TEST_F(ShowEdits, AnEmergencyApplyStaysUnprotectedThoughALaterChangeFollowsAndTh
   }
 }
 
-TEST_F(ShowEdits, DISABLED_TheRemovalOfAReceiverThatCannotBeHeardIsNotAcknowledgedWhileItPlays) {
+TEST_F(ShowEdits, TheRemovalOfAReceiverThatCannotBeHeardIsNotAcknowledgedWhileItPlays) {
   write("less.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
   const Rehearsal run = play(R"({ at = "2s", do = "add-route", node = "wedge", stream = "mix" },
     { at = "3s", for = "7s", do = "cut", node = "wedge", traffic = "control" },
     { at = "7s", do = "apply-show", file = "less.toml", remove_routes = true })");
   ASSERT_EQ(outcomes(run), std::vector(2, kAcknowledged));
   EXPECT_GT(run.facts<evidence::Told>("").back().when, TrueTime{} + 10s);
+}
+
+TEST_F(ShowEdits, ARemovalWaitsForItsReceiverThroughARestartOrALossOfTheStore) {
+  write("less.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
+  for (const char* disk : {"kept", "empty"}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "2s", do = "add-route", node = "wedge", stream = "mix" }},
+      {{ at = "3s", for = "7s", do = "cut", node = "wedge", traffic = "control" }},
+      {{ at = "4s", do = "apply-show", file = "less.toml", remove_routes = true }},
+      {{ at = "7.5s", for = "100ms", do = "power-off", node = "control", disk = "{}" }})",
+                                           disk));
+    ASSERT_EQ(outcomes(run), std::vector(2, kAcknowledged)) << disk;
+    EXPECT_GT(run.facts<evidence::Told>("").back().when, TrueTime{} + 10s) << disk;
+    EXPECT_TRUE(run.holds({Promise::play, Promise::ack})) << disk;
+  }
+}
+
+TEST_F(ShowEdits, TheRemovalOfADeadReceiverHoldsUpNoOtherApplyAndEndsWhenTheCrewSaysThatItIsOff) {
+  write("less.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "add-route", node = "wedge", stream = "mix" },
+    { at = "3s", do = "power-off", node = "wedge" },
+    { at = "7s", do = "apply-show", file = "less.toml", remove_routes = true },
+    { at = "8s", do = "apply-show", file = "less.toml" },
+    { at = "10s", do = "apply-show", file = "less.toml", switched_off = true })");
+  ASSERT_EQ(outcomes(run), std::vector(4, kAcknowledged));
+  const auto told = run.facts<evidence::Told>("");
+  EXPECT_LT(told[1].when, TrueTime{} + 9s);
+  EXPECT_GT(told[2].when, TrueTime{} + 10s);
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+}
+
+TEST_F(ShowEdits, TheRemovalOfADeadReceiverThatHasNoRoutesWaitsForNothing) {
+  write("less.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
+  const Rehearsal run = play(R"({ at = "3s", do = "power-off", node = "wedge" },
+    { at = "7s", do = "apply-show", file = "less.toml" })");
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
 }
 
 TEST_F(ShowEdits, AnApplyTakesNoOutputsFromAReceiverThatAnEmptyStoreHasNotHeard) {
