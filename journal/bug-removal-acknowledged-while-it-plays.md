@@ -8,8 +8,10 @@
 
 **Tried first.** A quorum of one for each removed receiver. The next apply would have dropped it, and to carry it on would have kept every later apply `pending`.
 
-**Fix.** The stored show lists each removed receiver that may be playing, with its request and its streams. That request has a part for the receiver, which ends when the receiver has saved the
-removal and plays nothing, when its box has taken another place, or when an apply names it with `--switched-off`. Until then its streams count on every link.
+**Fix.** The stored show lists each removed receiver that may be playing, with its request and its streams. That request has a part for the receiver, which ends when its box has saved the
+removal and plays nothing, or when an apply names it with `--switched-off`. Until then its streams count on every link.
+
+The first version went by the receiver's status, which does not count once its key is retired. The swarm found that in 2 nights of 450.
 
 **Cost.** Removing a dead receiver that has routes takes `--switched-off NAME`. Without that the apply is in force but `pending`, and its reason says so. An apply that removes a receiver and
 gives its room to another stream is refused, as any exchange on a full link is. One field in the stored show, which earlier builds skip.

@@ -26,3 +26,9 @@ In 56002081 and 73200016 a late apply names a spare that has gone. [Refusing it]
 The node then waits for the box of its own name, which is dead, and nobody asks for the spare again. `pending` is the true answer, and `box replace` ends it.
 Giving such a node its former spare was considered and not built: removing a node is how a stolen box is shut out. 73300140 now takes another course and passes, which is no fix.
 The case is `request-stays-pending`.
+
+**Traced later.** 56002081 passes since a file [takes no place from a running box](bug-ignored-box-line-undoes-a-replacement.md) for one that has gone. In the three that had not been traced, `pending` is true as well:
+
+- In 7710013 the sim's crew replaces a node before the apply that adds it has been taken. Its file then changes nothing and is acknowledged, where `box replace` would be refused, so it does not ask again.
+- In 7710037 two changes are armed for a time. A blackout then takes show time back by minutes, and they wait for that time. `withdraw` ends them.
+- In 7710125 about 25 recalls have waited for unheard receivers. They switch in turn, 207 ms apart, and the night ends before the last three.

@@ -88,7 +88,7 @@ class DevicePlan {
       if (!station.reconciled() && device_.outputs > 0 && !next_.stream(id).removed) streams.insert(id);
     }
     for (const StreamId stream : streams) {
-      if (has_new_box || is_altered(stream)) steps_.list.push_back({Verb::add, {kAllOutputs, stream}, true});
+      if (is_altered(stream)) steps_.list.push_back({Verb::add, {kAllOutputs, stream}, true});
     }
     follow_the_file(table.feeds);
     return has_new_box || touched_ || !steps_.list.empty() ? std::optional(steps_) : std::nullopt;

@@ -208,12 +208,26 @@ std::optional<Uid> ShowServer::place_of(const ShowReport& report) const {
   return member->uid;
 }
 
-bool ShowServer::has_left(Uid node, ShowVersion version) const {
+const ShowReport* ShowServer::spare_of(Uid node) const {
+  const auto member = by_uid_.find(node);
+  if (member == by_uid_.end() || member->second->replaced.empty()) return nullptr;
+  const auto box = boxes_.find(holder_of(member->second->names.front()));
+  return box == boxes_.end() ? nullptr : &box->second.report;
+}
+
+bool ShowServer::is_in_reach(Uid node, LocalTime now) const {
+  return std::ranges::any_of(by_uid_.at(node)->names, [&](const std::string& name) {
+    const auto box = boxes_.find(holder_of(name));
+    return box != boxes_.end() && is_reachable(box->second, now);
+  });
+}
+
+bool ShowServer::has_saved(Uid node, ShowVersion version) const {
   return std::ranges::any_of(by_uid_.at(node)->names, [&](const std::string& name) {
     const auto box = boxes_.find(holder_of(name));
     if (box == boxes_.end()) return false;
     const ShowReport& report = box->second.report;
-    return report.uid != node && report.show.uid == id_.uid && report.show.version >= version && !report.owes_save();
+    return report.show.uid == id_.uid && report.show.version >= version && !report.owes_save();
   });
 }
 
@@ -221,10 +235,10 @@ std::optional<ShowServer::Displaced> ShowServer::displaced_by(const CompiledShow
   for (const auto& [holder, box] : boxes_) {
     if (!box.member || box.member->removed || !is_reachable(box, now)) continue;
     const auto place = std::ranges::lower_bound(next.members, box.member->node, {}, &Member::node);
-    const auto can_fill = [&](const std::string& name) {
+    const auto can_fill = [&, is_grandmaster = box.report.is_grandmaster](const std::string& name) {
       const auto other = boxes_.find(holder_of(name));
       return other != boxes_.end() && is_reachable(other->second, now) &&
-             other->second.report.is_grandmaster == box.report.is_grandmaster;
+             other->second.report.is_grandmaster == is_grandmaster;
     };
     if (!place->removed && std::ranges::none_of(place->names, can_fill))
       return Displaced{box.report.box, box.heard, place->names.front()};

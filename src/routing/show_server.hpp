@@ -146,8 +146,12 @@ class ShowServer {
   /// The node that a box fills. Empty if there is none, or if the show may be the wrong one.
   std::optional<Uid> place_of(const ShowReport& report) const;
 
-  /// Whether a box of that removed node has since taken another place, in this version or a later one.
-  bool has_left(Uid node, ShowVersion version) const;
+  /// The last report of the spare that fills that node. Null if the node has its first box.
+  const ShowReport* spare_of(Uid node) const;
+  bool is_in_reach(Uid node, LocalTime now) const;
+
+  /// Whether a box of that node has saved its settings of this version, or of a later one.
+  bool has_saved(Uid node, ShowVersion version) const;
 
   struct Displaced {
     std::string box;

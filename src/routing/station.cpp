@@ -141,6 +141,8 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
     return {progress.receiver, proved->outcome, proved->reason, proved->version, proved->from, proved->late};
 
   progress.reason = reconciled() ? lacks(awaited, progress) : kCatchingUp;
+  if (progress.reason.empty() && awaited.ticket.show > 0 && awaited.change.cleared.empty())
+    progress.reason = spare_lacks(now);
   if (progress.reason.empty()) {
     const Source* one_legged = one_legged_in(awaited.change.added);
     if (one_legged) progress.reason = one_legged->name + kHasOneLeg;
@@ -244,6 +246,22 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
   if (made == status.switches.end()) return lacks_switch(awaited);
   if (awaited.deadline && progress.late && !status.switches.back().deferred.empty()) return "it is switching back";
   return awaited.settled > 0 ? lacks_proof(awaited, *made) : kUnsaved;
+}
+
+/// A replacement changes no route, so nothing can overtake it. The spare proves whatever routes the node has by then.
+std::string Station::spare_lacks(LocalTime now) const {
+  const ShowReport* spare = show_.spare_of(ledger.device().uid);
+  if (!spare) return {};
+  const std::vector<Playing>& playing = session.status()->playing;
+  for (const Feed& feed : ledger.table().feeds) {
+    const Plant::Stream& stream = plant_.stream(feed.stream);
+    if (stream.sender && !show_.is_in_reach(plant_.devices[*stream.sender].uid, now)) continue;
+    const auto it = std::ranges::find(playing, feed, &Playing::feed);
+    if (it != playing.end() && (one_legged_in({feed}) ? it->proved_on_one : it->proved_on_both) > 0) continue;
+    return fmt::format("waiting for {} to arrive on {}", stream.source.name,
+                       missing_legs(it == playing.end() ? PerLeg<bool>{} : it->arriving));
+  }
+  return spare->input_trouble;
 }
 
 std::string Station::lacks_switch(const Awaited& awaited) const {

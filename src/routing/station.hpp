@@ -86,6 +86,7 @@ class Station {
   const char* queue_waits_for(LocalTime now) const;
   const Source* one_legged_in(const Feeds& feeds) const;
   std::string lacks(const Awaited& awaited, Progress& progress) const;
+  std::string spare_lacks(LocalTime now) const;
   std::string lacks_switch(const Awaited& awaited) const;
   std::string lacks_proof(const Awaited& awaited, const Switch& made) const;
   ListedRoute list(const Feed& feed, LocalTime now) const;

@@ -853,9 +853,10 @@ void Term::attend_removals(LocalTime now) {
   std::vector<std::size_t> silent;
   for (const std::size_t device : leaving_) {
     const Removal& removal = *stations_[device].removal;
-    const std::optional<Status>& status = stations_[device].session.status();
-    if ((status && status->show.uid == show_.uid && status->saved_show >= removal.version && status->playing.empty()) ||
-        show_server_.has_left(removal.receiver, removal.version))
+    const Session& session = stations_[device].session;
+    // A device falls silent by its settings alone, and sends no status that counts once its key is retired.
+    if (show_server_.has_saved(removal.receiver, removal.version) &&
+        (!session.reachable(now) || session.status()->playing.empty()))
       silent.push_back(device);
   }
   for (const std::size_t device : silent) end_removal(device, Outcome::acknowledged, {}, now);

@@ -79,6 +79,30 @@ def test_a_sender_that_lacks_a_file_starts_raises_an_alarm_and_sends_the_file_on
     plant.await_noise(amp, "amp", jingle, slice(2, 4))
 
 
+def test_the_replacement_of_a_sender_is_pending_until_the_spare_can_read_its_file(hall):
+    plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
+    plant.start_controller()
+    box, amp = plant.start_device("box"), plant.start_device("amp")
+    plant.await_noise(amp, "amp", plant.noise)
+    box.interrupt()
+    hidden = (hall.folder / "music.wav").rename(hall.folder / "hidden.wav")
+    spare = plant.machines["box"].start(CORVANE, "device", "spare", "--red", "red", "--blue", "blue", "--disk", hall.folder / "spare.disk")
+    spare.await_that(lambda: "spare" in plant.ask("box", "list").stdout)
+
+    def replace():
+        return plant.ask("box", "replace", "box", "spare", "--id", "swap", "--wait", 1)
+
+    def has_answered():
+        said = replace()
+        return said.returncode == 0 or "music.wav" in said.stdout + said.stderr
+
+    spare.await_that(has_answered)
+    assert replace().returncode == 1
+    hidden.rename(hall.folder / "music.wav")
+    spare.await_that(lambda: replace().returncode == 0)
+    plant.await_noise(amp, "amp", plant.noise)
+
+
 def test_a_sender_plays_the_file_beside_its_own_show_file_wherever_the_controller_has_that(hall):
     route = '{ stream = "music", to = "amp" }'
     plant = EditedPlant(hall, MUSIC, route)

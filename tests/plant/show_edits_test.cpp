@@ -1641,6 +1641,25 @@ TEST_F(ShowEdits, AReplacementIsAcknowledgedOnlyOnceTheSpareIsOnBothNetworks) {
   }
 }
 
+TEST_F(ShowEdits, AReplacementDoesNotWaitForASenderThatIsOff) {
+  const Rehearsal run = play(R"({ at = "2s", do = "power-off", node = "desk" },
+    { at = "4s", for = "1s", do = "power-off", node = "amp", spare = "spare" },
+    { at = "7s", do = "replace", node = "amp" })");
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
+  EXPECT_FALSE(run.report().any_broken());
+}
+
+TEST_F(ShowEdits, APatchOfARouteThatASpareHasYetToProveDoesNotSupersedeTheReplacement) {
+  for (const char* edit : {R"(do = "add-route", stream = "talkback")", R"(do = "remove-route")"}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "3s", for = "7s", do = "cut", link = "desk.blue" }},
+      {{ at = "4s", for = "1s", do = "power-off", node = "amp", spare = "spare" }},
+      {{ at = "6s", do = "replace", node = "amp" }}, {{ at = "8s", {}, node = "amp", output = 1 }})",
+                                           edit));
+    EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged)) << edit;
+    EXPECT_TRUE(run.holds({Promise::play, Promise::ack})) << edit;
+  }
+}
+
 /// The last words that the controller gave in all its lives, to late copies too. The store is lost at 7 s.
 class RetriedApplies : public ShowEdits {
  protected:
@@ -1733,6 +1752,14 @@ TEST_F(ShowEdits, TheRemovalOfADeadReceiverHoldsUpNoOtherApplyAndEndsWhenTheCrew
   EXPECT_LT(told[1].when, TrueTime{} + 9s);
   EXPECT_GT(told[2].when, TrueTime{} + 10s);
   EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+}
+
+TEST_F(ShowEdits, ARemovalEndsWhenItsReceiverReturnsWithARetiredKey) {
+  write("less.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "add-route", node = "wedge", stream = "mix" },
+    { at = "3s", for = "7s", do = "power-off", node = "wedge" },
+    { at = "4s", do = "apply-show", file = "less.toml", remove_routes = true }, { at = "5s", do = "change-keys" })");
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
 }
 
 TEST_F(ShowEdits, TheRemovalOfADeadReceiverThatHasNoRoutesWaitsForNothing) {
