@@ -30,6 +30,10 @@ struct Uncertainty {
   LocalTime linked_at;        ///< the same, leaving out those that the leader came into office with
   Coast coast;                ///< of the last link on the path
 
+  /// The part of `strayed` that a clock is not steered by. It may be a delay that passes to one direction, or wander. A
+  /// clock that stops short of it is not far out either way, and its bound allows for the distance to its estimate.
+  double unfollowed() const;
+
   /// From the leader's time, `age` after the measurements, if no oscillator is warming or cooling.
   double distance(Duration age = {}) const;
 
@@ -46,6 +50,9 @@ struct Estimate {
   LocalTime heard_at;         ///< when the leader sent the latest pulse to come this way
   LocalTime confirmed_at;     ///< when it sent the latest that most voters answered
   std::int32_t pull_ppb = 0;  ///< while it is steered: how far the leader has taken the rate from its baseline
+
+  /// Less what is unfollowed().
+  Estimate as_followed() const;
 
   /// How far another leader, elected since, may have moved show time away from ours.
   double rival_margin(LocalTime time, Duration grace) const;

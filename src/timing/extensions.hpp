@@ -81,6 +81,9 @@ struct Extensions {
   std::optional<wire::ptp::TimeProperties> serving;
 };
 
+/// What write_detours() adds to a message.
+inline constexpr std::size_t kDetoursSize = 28;
+
 /// The most that a SeatTable adds to a message.
 inline constexpr std::size_t kLongestSeatTable = 16 + 17 * kMostHeldSeats;
 

@@ -430,7 +430,8 @@ double Link::unwitnessed_shift() {
 }
 
 /// Delays that pass slowly on several links add up along the path, whereas the wander of each oscillator between them
-/// cancels. So the path's straying is taken for wander only while it could not, as a passage, make a lock false.
+/// cancels. So the path's straying is taken for wander only while what a clock follows of it could not, as a passage,
+/// make a lock false.
 void Link::add_straying(Uncertainty& path) const {
   if (!witness_ || !witness_->first) return;
   const Fit& first = *witness_->first;
@@ -439,9 +440,11 @@ void Link::add_straying(Uncertainty& path) const {
   calm.rate_variance = std::min(first.rate_variance, calm_rate_variance());
   const double hidden = kHiddenStraying * std::sqrt(coasting_variance(calm, fit().at));
   const double wander = 5 * std::sqrt(coasting_variance(first, fit().at));
-  double limit = std::max(wander, kLeastStraying);
-  if (path.doubt < kLockedNs) limit = std::min(limit, kLockedNs - path.doubt - hidden);
-  if (std::abs(path.strayed) > limit) path.doubt += std::abs(std::exchange(path.strayed, 0.0F)) + wander;
+  const double followed = std::abs(path.strayed - path.unfollowed());
+  const bool is_risky =
+      path.doubt < kLockedNs && (followed + path.doubt + hidden > kLockedNs || std::abs(path.unfollowed()) > kLockedNs);
+  if (is_risky || std::abs(path.strayed) > std::max(wander, kLeastStraying))
+    path.doubt += std::abs(std::exchange(path.strayed, 0.0F)) + wander;
 }
 
 void Link::follow_detour(const Sample& sample) {

@@ -45,8 +45,8 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
       const Reign& reign = neighbour->claim().reign;
       if (!estimate || deposed.bars(reign, now)) continue;
       // What the leader came into office with is common to every path, and would make them all look alike.
-      const double distance =
-          estimate->bound_from_leader(now, settings_.profile.drift_ppb) - estimate->uncertainty.dispute;
+      const double distance = estimate->bound_from_leader(now, settings_.profile.drift_ppb) -
+                              estimate->uncertainty.dispute + std::abs(estimate->uncertainty.unfollowed());
       offers_.push_back(
           {neighbour.get(), *estimate, distance, neighbour->cost(now), now - estimate->heard_at < kFresh});
       // Two clocks on one segment may each prefer the other, and would swap at every message.
@@ -127,6 +127,9 @@ Source Selection::cross_check(const Offer& chosen, LocalTime now) const {
   Source source{chosen.neighbour, chosen.estimate, chosen.cost};
   double& dispute = source.estimate.uncertainty.dispute;
   const Uncertainty& own = chosen.estimate.uncertainty;
+  const auto width = [now](const Uncertainty& error) {
+    return error.distance(now - error.linked_at) + error.surprise + std::abs(error.unfollowed());
+  };
   for (const Offer& other : offers_) {
     if (&other == &chosen || other.convicted || !other.fresh) continue;
     const double difference = apart(chosen.estimate, other.estimate, now);
@@ -134,8 +137,7 @@ Source Selection::cross_check(const Offer& chosen, LocalTime now) const {
     // A delay is measured by one oscillator and acts on another's time, which tells when it is of milliseconds.
     if (std::abs(difference) > (chosen.distance + other.distance) * (1 + kWidestRate)) {
       dispute = std::max(dispute, std::abs(difference) + other.distance);
-    } else if (theirs.distance(now - theirs.linked_at) + theirs.surprise <
-               1.5 * (own.distance(now - own.linked_at) + own.surprise)) {
+    } else if (width(theirs) < 1.5 * width(own)) {
       source.second_opinion = from_nanoseconds(difference / 2);
       const bool is_noise = square(difference / 5) <= own.offset_variance + theirs.offset_variance;
       source.agreeing = is_noise ? std::optional(other.estimate) : std::nullopt;

@@ -67,6 +67,7 @@ void Voice::delay_req(PortId port, std::uint16_t sequence, LocalTime now, const 
   write_stance(out, port, now, round_trip);
   write_ballot(out, layout(port, now));
   if (echo) write(out, *echo);
+  write_straying(out);
   write_seats(out, false, now);
   send(out, request);
 }
@@ -92,6 +93,7 @@ void Voice::signal(PortId port, std::uint16_t sequence, LocalTime now) {
   write_stance(out, port, now, {});
   write_ballot(out, layout(port, now));
   write(out, stamps_[port]);
+  write_straying(out);
   write_seats(out, false, now);
   send(out, signal);
 }
@@ -131,6 +133,7 @@ void Voice::prove(PortId port, const ptp::Message& challenge, const Reading& ask
   write_ballot(out, layout(port, now));
   write(out, Answer{asked.life, {asked.oscillator.ns}});
   write(out, stamps_[port]);
+  write_straying(out);
   write_seats(out, true, now);
   send(out, proof);
 }
@@ -172,6 +175,13 @@ void Voice::write_ballot(ByteWriter& out, Layout layout) const {
   constexpr std::size_t kHeadAndEcho = 30 + 50;
   const std::size_t rest = kHeadAndEcho + stance_.ballot.voters.bits().size() + kLongestSignature;
   if (layout == Layout::present || out.written().size() + rest <= buffer_.size()) write(out, stance_.ballot, layout);
+}
+
+/// A follower's claim is a path too. Without this it would pass for one that has not strayed, and be preferred.
+void Voice::write_straying(ByteWriter& out) const {
+  const Uncertainty& error = claim().estimate.uncertainty;
+  if (error.strayed != 0 && out.written().size() + kDetoursSize + kLongestSignature <= buffer_.size())
+    write_detours(out, error);
 }
 
 /// Only a ballot of thousands of devices, at the end of a very long path, leaves no room.

@@ -252,6 +252,53 @@ TEST(ADelayBothWays, ThatPassesToOppositeDirectionsOnTwoChainsGivesNoFalseLock) 
   }
 }
 
+const std::string kTwoChains = R"(
+  name = "two chains"
+  switch = [
+    { name = "core" },
+    { name = "{a,b}1", uplink = "core" },
+    { name = "a{2..5}", uplink = "a{1..4}" },
+    { name = "b{2..5}", uplink = "b{1..4}" },
+  ]
+  grandmaster = [{ name = "gm-{1,2}", switch = "core" }]
+  device = [
+    { name = "amp-{a,b}-{1..3}", switch = "{a,b}5", kind = "amplifier" },
+    { name = "desk", switch = "core", kind = "console" },
+  ])";
+
+TEST(ADelayBothWays, ThatPassesToOppositeDirectionsAsSlowlyAsWanderGivesNoFalseLock) {
+  const show::Show show = load_show(kTwoChains, 4ms, show::Voters::few);
+  for (const char* ramp : {"100s", "130s"}) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+      const Rehearsal run(show,
+                          fmt::format(R"(
+        duration = "32s"
+        event = [
+          {{ at = "5s", for = "1s", do = "delay", link = "{{a,b}}?-*.up", by = "3us" }},
+          {{ at = "6s", do = "delay", link = "a?-*.up", direction = "down", from = "3us", by = "2.4us", ramp = "{0}" }},
+          {{ at = "6s", do = "delay", link = "a?-*.up", direction = "up", from = "3us", by = "3.6us", ramp = "{0}" }},
+          {{ at = "6s", do = "delay", link = "b?-*.up", direction = "down", from = "3us", by = "3.6us", ramp = "{0}" }},
+          {{ at = "6s", do = "delay", link = "b?-*.up", direction = "up", from = "3us", by = "2.4us", ramp = "{0}" }},
+        ])",
+                                      ramp),
+                          {.seed = seed, .threads = 1});
+      EXPECT_TRUE(run.holds({time})) << ramp << ", seed " << seed;
+    }
+  }
+}
+
+TEST(ADelayBothWays, OnEveryLinkKeepsTheLockFor25SecondsThoughOscillatorsWander) {
+  const show::Show show = load_show(kTwoChains, 4ms, show::Voters::few);
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "34s"
+      event = [{ at = "6s", do = "delay", link = "*", by = "25us" }])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_TRUE(run.holds({time, status})) << seed;
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << seed;
+  }
+}
+
 TEST(ADelayBothWays, OnOneLegCostsNoLockHoweverLongItLasts) {
   const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "120s"
