@@ -567,6 +567,7 @@ Spans Intent::edit(const Request& request, Patchwork& patch, TrueTime now, TrueT
 Patchwork Intent::basis_of(const Request& request, std::int64_t output, const Patchwork& patch, TrueTime since,
                            TrueTime now) const {
   Patchwork basis = since < TrueTime::never() ? union_of(asked_, since, now) += patch : patch;
+  basis.keep_only([&](const Feed& feed) { return feed.feeds(output); });
   // An armed change is listed ahead of the edits that come shortly before its time, and may meet a route of theirs.
   const TrueTime listed = request.head.ahead ? earliest_turn(request) : TrueTime::never();
   for (const Step& step : steps_) {
@@ -576,17 +577,22 @@ Patchwork Intent::basis_of(const Request& request, std::int64_t output, const Pa
     for (const evidence::Edited& each : later->edits.at(receiver_)) {
       if (is_relative(each)) continue;
       const Feed feed = Feed::of(each, hearing_.versions.original_of(each.stream));
+      std::vector<Feed> met;
+      if (each.verb == routing::Verb::add && feed.feeds(output)) met.push_back(feed);
       // It may instead have cut short the route that was there.
-      Patchwork met{basis.feeds, {}};
-      if (!feed.feeds(output)) met.clear(feed.outputs());
-      if (each.verb == routing::Verb::add) met.feeds.insert(feed);
-      met.keep_only([&](const Feed& it) { return it.feeds(output) && !basis.feeds.contains(it); });
+      if (!feed.feeds(output) && step.may - listed <= 2 * kCueDoubt) {
+        for (Feed rest : basis.feeds) {
+          if (feed.first > output) rest.end = std::min(rest.end, feed.first);
+          if (feed.first < output) rest.first = std::max(rest.first, feed.end);
+          met.push_back(rest);
+        }
+      }
+      std::erase_if(met, [&](const Feed& it) { return basis.feeds.contains(it); });
       // Their order is asked last, since that is slow to work out after a lost store.
-      if (!met.feeds.empty() && !comes_before(hearing_, receiver_, request, *later))
-        basis.feeds.insert(met.feeds.begin(), met.feeds.end());
+      if (!met.empty() && !comes_before(hearing_, receiver_, request, *later))
+        basis.feeds.insert(met.begin(), met.end());
     }
   }
-  basis.keep_only([&](const Feed& feed) { return feed.feeds(output); });
   // An apply narrows routes at once, ahead of the requests that are waiting.
   for (const Request* apply : applies_during(hearing_, request)) {
     Patchwork narrowed = basis;
