@@ -169,6 +169,7 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
     hearing.has_leased_store |= first && std::holds_alternative<evidence::LeasedStore>(first->fact);
   }
   read_requests(dossier, hearing);
+  reread_repeated_applies(hearing);
   read_show_times(dossier, hearing);
   work_out_absences(hearing);
   reread_names(hearing);

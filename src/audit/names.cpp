@@ -75,6 +75,27 @@ std::optional<Edited> meaning_of(const Hearing& hearing, const Request& request,
 
 }  // namespace
 
+void reread_repeated_applies(Hearing& hearing) {
+  const auto is_kept = [&](TrueTime from, TrueTime until) {
+    for (NodeId node = 0; node < hearing.node_count(); ++node) {
+      const auto meanwhile = [&](TrueTime loss) { return from <= loss && loss <= until; };
+      if (hearing.is_device(node) && std::ranges::any_of(hearing.history.node(node).lost_disks, meanwhile))
+        return false;
+    }
+    return true;
+  };
+  std::vector<const Request*> earlier;
+  for (Request& apply : hearing.requests.all()) {
+    if (!apply.is_apply() || apply.was_refused()) continue;
+    const auto is_done = [&](const Request* it) { return it->is_acknowledged() && it->closed <= apply.accepted; };
+    const auto is_first_try = [&](const Request* it) { return it->head.request == apply.head.request && is_done(it); };
+    const auto first = std::ranges::find_if(earlier, is_first_try);
+    if (first != earlier.end() && is_done(earlier.back()) && is_kept((*first)->accepted, apply.accepted))
+      apply.head.scene = earlier.back()->head.scene;
+    earlier.push_back(&apply);
+  }
+}
+
 void reread_names(Hearing& hearing) {
   if (hearing.versions.empty()) return;
   for (Request& request : hearing.requests.all()) {

@@ -9,4 +9,7 @@ namespace corvane::audit {
 /// the controller made of it is a route that nobody asked for.
 void reread_names(Hearing& hearing);
 
+/// An old store that answers a late copy of an apply records its own show with it. That takes no show back.
+void reread_repeated_applies(Hearing& hearing);
+
 }  // namespace corvane::audit

@@ -197,6 +197,20 @@ def test_a_new_request_that_is_acknowledged_under_a_name_which_the_show_no_longe
     assert_names(forged, play="nobody asked for", ack="under a name that the show no longer had")
 
 
+def test_an_old_store_that_answers_a_late_copy_of_an_apply_takes_no_name_back(tmp_path):
+    first = SHOW.replace('name = "dj"', 'name = "guest", was = "dj"').replace('stream = "dj"', 'stream = "guest"')
+    second = first.replace('name = "click"', 'name = "old-click", was = "click"')
+    lost = off(7, 0.1, "control", ', disk = "empty"')
+    forged = night(tmp_path, APPLY % (4, "first"), APPLY % (5.5, "second"), lost, add(9, "click"), first=first, second=second)
+    request = forged.find("control", "request")[0]
+    forged.add("control", 8 * SECOND, *request[1:])
+    forged.add("control", 8 * SECOND, "reply", request[2], 77, "acknowledged", "-", "-")
+    assert (run := forged.check()).code == 0, run.stdout
+
+    forged.find("control", "named")[0][3] = first_name_of(forged, 1)
+    assert_names(forged, play="nobody asked for", ack="under a name that the show no longer had")
+
+
 def test_an_apply_with_no_answer_is_not_taken_for_lost_while_its_controller_lives(tmp_path):
     more = SHOW.replace("route = [", 'route = [{ stream = "dj", to = "amp", output = 2 }, ')
     forged = night(tmp_path / "both", APPLY % (4, "more"), APPLY % (9, "show"), more=more)
