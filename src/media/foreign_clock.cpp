@@ -27,12 +27,17 @@ std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
 ForeignClock::ForeignClock(const Stream& stream, Duration latency)
     : cadence_(stream.format), latency_(latency), described_(stream.dialect->clock_offset), offset_(described_) {}
 
+void ForeignClock::set_latency(Duration latency) {
+  latency_ = latency;
+  if (!described_) last_in_step_ = {};
+}
+
 bool ForeignClock::hear(const wire::RtpHeader& header, ShowTime arrival) {
   if (!described_ && !cadence_.is_video()) rate_.hear(header, arrival);
   const bool slipped = described_ ? follow_show_time(header, arrival) : follow_own_clock(header.timestamp, arrival);
   if (slipped) {
     rate_.note_slip();
-    last_in_step_ = arrival;
+    last_in_step_ = last_fit_ = arrival;
     adrift_since_.reset();
   }
   return slipped;
@@ -62,15 +67,23 @@ bool ForeignClock::follow_show_time(const wire::RtpHeader& header, ShowTime arri
   last_in_step_ = arrival;
   adrift_since_.reset();
   ssrc_ = header.ssrc;
+  // This near, only an announcement tells another offset from a delay.
+  if (fits(age)) {
+    last_fit_ = arrival;
+  } else if (announced_ && arrival - last_fit_ >= kPatience && fits(age_by(*announced_, header.timestamp, arrival))) {
+    offset_ = announced_;
+    return true;
+  }
   if (offset_ != described_ && offset_ != announced_) return take_exact_offset(header.timestamp, arrival);
   note_age(age, arrival);
   return false;
 }
 
+bool ForeignClock::fits(Duration age) const { return age >= 0ns && age <= cadence_.deadline(0, latency_) - ShowTime{}; }
+
 bool ForeignClock::take_exact_offset(std::uint32_t timestamp, ShowTime arrival) {
   for (const std::optional<std::uint32_t> offset : {described_, announced_}) {
-    const Duration age = offset ? age_by(*offset, timestamp, arrival) : -1ns;
-    if (age < 0ns || age > cadence_.deadline(0, latency_) - ShowTime{}) continue;
+    if (!offset || !fits(age_by(*offset, timestamp, arrival))) continue;
     offset_ = offset;
     return true;
   }

@@ -20,6 +20,9 @@ class ForeignClock {
   /// Give it every packet. True if this packet caused a slip.
   bool hear(const wire::RtpHeader& header, ShowTime arrival);
 
+  /// A sender with its own clock that is out of step under this one slips at once.
+  void set_latency(Duration latency);
+
   /// True while a sender with its own clock counts its samples at another rate than ours, such as 44.1 kHz.
   bool has_wrong_rate() const { return rate_.has_wrong_rate(); }
 
@@ -34,6 +37,7 @@ class ForeignClock {
  private:
   bool follow_own_clock(std::uint32_t timestamp, ShowTime arrival);
   bool follow_show_time(const wire::RtpHeader& header, ShowTime arrival);
+  bool fits(Duration age) const;
   bool take_exact_offset(std::uint32_t timestamp, ShowTime arrival);
   bool estimate_offset(const wire::RtpHeader& header, ShowTime arrival);
   void note_age(Duration age, ShowTime arrival);
@@ -49,6 +53,7 @@ class ForeignClock {
   std::optional<std::uint32_t> announced_;
   std::optional<std::uint32_t> offset_;
   ShowTime last_in_step_;
+  ShowTime last_fit_;  ///< of a sender on show time: a packet came between its stamp and its deadline
   std::optional<ShowTime> adrift_since_;
 
   std::uint32_t ssrc_ = 0;             ///< of the last packet that was in step

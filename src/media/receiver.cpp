@@ -493,7 +493,7 @@ void Receiver::change_latency(Duration latency, SampleTime wanted) {
   last_sequence_offset_ = 0;
   std::vector<Route> routes;
   for (const auto& subscription : subscriptions_) {
-    if (subscription->recutter) subscription->recutter = std::make_unique<Recutter>(subscription->stream, latency_);
+    if (subscription->recutter) subscription->recutter->set_latency(latency_);
     for (const Playout& playout : subscription->playouts) {
       if (playout.stopped()) continue;
       routes.push_back(playout.asked());

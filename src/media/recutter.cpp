@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 #include "media/packetiser.hpp"
 #include "media/playout.hpp"
@@ -44,13 +45,27 @@ Recutter::Recutter(const Stream& stream, Duration latency)
     our_unit_bytes_ = kGroupBytes;
     slot_bytes_ = raster_->segments(0).pixel_bytes();
   }
-  // A packet stays for as long as the later leg can still help to complete it.
-  const auto in_latency = static_cast<std::size_t>(seconds(latency) * cadence_.packets_per_second());
-  slots_.resize(in_latency + 2 * static_cast<std::size_t>(cadence_.packets_per_frame()) + kMostTouched);
-  // Clearing a few whole pictures here would hold up the routes that are playing.
-  contents_ = std::make_unique_for_overwrite<std::uint8_t[]>(slots_.size() * slot_bytes_);
+  set_latency(latency);
   completed_.reserve(kMostTouched);
   if (!raster_) passed_over_.reserve(kMostPassedOver);
+}
+
+void Recutter::set_latency(Duration latency) {
+  latency_ = latency;
+  clock_.set_latency(latency);
+  // A packet stays for as long as the later leg can still help to complete it.
+  const auto in_latency = static_cast<std::size_t>(seconds(latency) * cadence_.packets_per_second());
+  const std::size_t count = in_latency + 2 * static_cast<std::size_t>(cadence_.packets_per_frame()) + kMostTouched;
+  const std::vector<Slot> slots = std::exchange(slots_, std::vector<Slot>(count));
+  // Clearing a few whole pictures here would hold up the routes that are playing.
+  const auto contents = std::exchange(contents_, std::make_unique_for_overwrite<std::uint8_t[]>(count * slot_bytes_));
+  for (std::size_t before = 0; before < slots.size(); ++before) {
+    const PacketNumber packet = slots[before].packet;
+    if (packet < 0 || packet <= newest_ - static_cast<PacketNumber>(kMostTouched)) continue;
+    const std::size_t index = static_cast<std::size_t>(packet) % count;
+    slots_[index] = slots[before];
+    std::copy_n(&contents[before * slot_bytes_], slot_bytes_, &contents_[index * slot_bytes_]);
+  }
 }
 
 bool Recutter::is_sound(Bytes packet) const {

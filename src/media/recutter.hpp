@@ -25,6 +25,9 @@ class Recutter {
     Bytes content;  ///< L24 or 10-bit pixel groups. Empty if it is too far ahead to keep
   };
 
+  /// It keeps what it has learnt of the sender, and the packets that it has begun. This allocates.
+  void set_latency(Duration latency);
+
   /// Whether `packet` is RTP of this stream's type and shape.
   bool is_sound(Bytes packet) const;
 

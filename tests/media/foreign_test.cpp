@@ -184,6 +184,34 @@ TEST_F(ForeignRestart, IsFollowedAtOnceByItsAnnouncementEvenIfTheOldOffsetWasNev
   EXPECT_EQ(lateness_at(510), 0);
 }
 
+TEST_F(ForeignRestart, IsFollowedByItsAnnouncementToAnOffsetUnderASecondAway) {
+  send_span(0, 1000, kOffset);
+  int ms = 1000;
+  for (const std::uint32_t offset : {kOffset + 24'000, kOffset - 12'000, kOffset}) {
+    announce(offset);
+    send_span(ms + 100, ms + 1500, offset);
+    ms += 1500;
+    EXPECT_EQ(lateness_at(ms - 500), 0) << ms;
+  }
+}
+
+TEST_F(ForeignRestart, ADelayThatFitsAnAnnouncementForUnder200MsMovesNothing) {
+  send_span(0, 500, kOffset);
+  announce(kOffset - 480);
+  send_span(500, 650, kOffset, 10ms);
+  send_span(662, 1000, kOffset);
+  EXPECT_EQ(lateness_at(640), std::nullopt);
+  EXPECT_EQ(lateness_at(670), 0);
+}
+
+TEST_F(ForeignRestart, AChangeOfLatencyLosesNoSampleThoughOurPacketsStraddleTheirs) {
+  send_span(0, 500, kOffset);
+  bench.receiver.set_latency(8ms, {}, 2);
+  send_span(500, 1000, kOffset);
+  EXPECT_GE(heard().size(), 998 * 48);
+  EXPECT_EQ(breaks(), 0);
+}
+
 TEST_F(ForeignRestart, AnAnnouncementCorrectsAnEstimate) {
   send_span(0, 1000, kOffset);
   send_span(1500, 2000, kNewOffset, 500us);
