@@ -110,6 +110,7 @@ routing::Edit read_edit(Object object, bool has_verb) {
       if (!sdp) throw BadRequest{sdp.error().message};
       edit.foreign = media::foreign_stream(*sdp);
     }
+    edit.announced = has_verb && object.flag("sap");
     edit.first_channel = static_cast<std::uint16_t>(object.number("first_channel", 1, kMostChannels).value_or(1) - 1);
   }
   if (edit.verb == add || edit.verb == remove) edit.channels = object.number("channels", 1, kMostChannels);

@@ -142,8 +142,15 @@ tl::unexpected<Error> ControllerClient::report(Error error) const {
   return tl::unexpected(std::move(error));
 }
 
-Result<std::string> ControllerClient::fetch(http::Request request) {
-  Result<http::Response> response = persist(std::move(request));
+Result<std::string> ControllerClient::fetch(http::Request request) { return body_of(persist(std::move(request))); }
+
+Result<std::string> ControllerClient::fetch_for_change(const std::string& target) {
+  Result<http::Response> response = persist({"GET", target});
+  if (response && (response->status == 404 || response->status == 409) && !id_.empty()) return std::string();
+  return body_of(std::move(response));
+}
+
+Result<std::string> ControllerClient::body_of(Result<http::Response> response) {
   is_unavailable_ = response ? response->status == 503 : !controllers_.empty();
   if (!response) return report(response.error());
   if (response->status != 200) return report({error_in(*response)});

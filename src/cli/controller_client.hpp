@@ -49,7 +49,11 @@ class ControllerClient {
   /// After a read that a change needed has failed. If no controller could answer, the change was not refused.
   Result<Exit> give_up(const Error& error) const;
 
+  /// As fetch(), but empty if there is no such thing and the change may be a retry, which only the controller can tell.
+  Result<std::string> fetch_for_change(const std::string& target);
+
  private:
+  Result<std::string> body_of(Result<http::Response> response);
   Result<std::string> resolve_time(const std::string& text);
   Result<std::string> time_of_first_try(const std::string& path, const Json& body);
   Exit unknown(const std::string& id, const std::string& why) const;

@@ -103,11 +103,12 @@ Result<std::string> read_sdp(const std::string& file) {
 Result<Exit> send_edit(EditArguments& arguments) {
   Result<Json> edit = edit_of(arguments);
   if (!edit) return tl::unexpected(edit.error());
+  if (arguments.announced) (*edit)["sap"] = true;
   if (arguments.announced || !arguments.sdp_file.empty()) {
-    const auto sdp =
-        arguments.announced ? fetch_sdp(arguments.client, (*edit)["stream"]) : read_sdp(arguments.sdp_file);
+    const auto sdp = arguments.announced ? arguments.client.fetch_for_change(sdp_path((*edit)["stream"]))
+                                         : read_sdp(arguments.sdp_file);
     if (!sdp) return arguments.client.give_up(sdp.error());
-    (*edit)["sdp"] = *sdp;
+    if (!sdp->empty()) (*edit)["sdp"] = *sdp;
   }
   return arguments.client.change_at(arguments.at, "/api/v1/routes", {{"edits", Json::array({*edit})}});
 }

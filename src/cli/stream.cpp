@@ -48,7 +48,7 @@ Action declare_sdp(CLI::App& options) {
   client->declare(options);
   return [client, stream, leg] {
     const auto on_that_leg = [&](const std::string& sdp) { return narrowed(sdp, *leg); };
-    return fetch_sdp(*client, *stream).and_then(on_that_leg).map([&](const std::string& sdp) {
+    return client->fetch(sdp_path(*stream)).and_then(on_that_leg).map([&](const std::string& sdp) {
       fmt::print("{}", client->wants_json() ? Json{{"sdp", sdp}}.dump(2) + "\n" : sdp);
       return Exit::ok;
     });
@@ -57,8 +57,8 @@ Action declare_sdp(CLI::App& options) {
 
 }  // namespace
 
-Result<std::string> fetch_sdp(ControllerClient& client, const std::string& stream) {
-  return client.fetch(fmt::format("/api/v1/streams/{}/sdp", http::percent_encoded(stream)));
+std::string sdp_path(const std::string& stream) {
+  return fmt::format("/api/v1/streams/{}/sdp", http::percent_encoded(stream));
 }
 
 Action declare_stream(CLI::App& options) {

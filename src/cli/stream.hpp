@@ -7,6 +7,6 @@ namespace corvane::cli {
 
 Action declare_stream(CLI::App& options);
 
-Result<std::string> fetch_sdp(ControllerClient& client, const std::string& stream);
+std::string sdp_path(const std::string& stream);
 
 }  // namespace corvane::cli

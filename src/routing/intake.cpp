@@ -181,6 +181,12 @@ Intake::Checked<std::size_t> Intake::receiver_named(const std::string& name) con
 
 Intake::Checked<StreamId> Intake::stream_of(const Edit& edit) const {
   const auto named = streams_.find(edit.stream);
+  if (edit.announced && named != streams_.end()) {
+    return reject(Refusal::invalid, "{} is the show's own; route a foreign stream of that name by its SDP file",
+                  edit.stream);
+  }
+  if (edit.announced && !edit.foreign)
+    return reject(Refusal::unknown_name, "no one stream is announced as \"{:.64}\"", edit.stream);
   if (!edit.foreign) {
     if (named != streams_.end()) return named->second;
     return reject(Refusal::unknown_name, "the show has no stream named \"{:.64}\"", edit.stream);

@@ -34,6 +34,9 @@ struct Edit {
   std::optional<std::int32_t> delay_samples;  ///< add (else the receiver's own), delay
   std::optional<media::Stream> foreign{};     ///< add, swap: somebody else's stream, which `stream` then only labels
 
+  /// `stream` is a name that is announced by SAP. A retry is known by that, since `foreign` may differ or be missing.
+  bool announced = false;
+
   bool operator==(const Edit&) const = default;
 };
 

@@ -114,7 +114,7 @@ CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_upda
 
 // ---- Requests
 
-CORVANE_FIELDS(Edit, verb, receiver, output, stream, first_channel, channels, delay_samples, foreign);
+CORVANE_FIELDS(Edit, verb, receiver, output, stream, first_channel, channels, delay_samples, foreign, announced);
 CORVANE_FIELDS(Patch, edits, together);
 CORVANE_FIELDS(SaveScene, name, receivers, routes);
 CORVANE_FIELDS(RecallScene, name);

@@ -142,6 +142,13 @@ bool has_only_first_table(const std::vector<Station>& stations, Uid device) {
 std::uint64_t digest_of_request(Request request) {
   request.who.clear();
   if (request.offset) request.at.reset();
+  const auto forget_what_may_differ = [](Edit& edit) {
+    if (edit.announced) edit.foreign.reset();
+    if (edit.foreign) edit.foreign->uid = 0;
+  };
+  if (auto* patch = std::get_if<Patch>(&request.action)) std::ranges::for_each(patch->edits, forget_what_may_differ);
+  if (auto* save = std::get_if<SaveScene>(&request.action); save && save->routes)
+    std::ranges::for_each(*save->routes, forget_what_may_differ);
   if (auto* apply = std::get_if<ApplyShow>(&request.action); apply && !apply->purpose.empty()) {
     *apply = {.purpose = apply->purpose};
   }

@@ -334,6 +334,19 @@ def test_the_route_that_nobody_touched_lost_nothing(plant):
     assert plant.route_to("array")["played"] > 0 and not plant.harmed("array")
 
 
+def test_the_retry_of_a_route_by_sap_needs_no_announcement_and_such_a_route_is_never_the_shows_own(plant, api):
+    sdp = "v=0\no=- 1 1 IN IP4 10.1.200.1\ns=dj\nt=0 0\nm=audio 5004 RTP/AVP 96\nc=IN IP4 239.69.0.1/32\na=rtpmap:96 L16/48000/2\n"
+    first = api.patch(add("dj", "wedge-1", sdp=sdp, sap=True), id="by-sap", wait_ms=0).json
+    changed = api.patch(add("dj", "wedge-1", sdp=sdp.replace("L16", "L24"), sap=True), id="by-sap", wait_ms=0).json
+    assert (changed["outcome"], changed["order"]) == ("pending", first["order"])
+    by_sap = lambda *words: plant.ask("route", "add", *words, "--sap", "--wait", 0)
+    assert by_sap("dj", "wedge-1:1", "--id", "by-sap").stdout.startswith("pending")
+    assert plant.ask("route", "add", "dj", "wedge-1:3", "--sap", "--id", "not-announced").returncode == 2
+    assert plant.ask("route", "add", "keys", "wedge-1:3", "--sap").returncode == 2
+    api.acknowledged(remove("wedge-1"))
+    assert api.routes() == MAIN
+
+
 def test_a_streams_own_sdp_routes_it_and_a_damaged_one_is_refused_with_its_line(api):
     assert "keys" in [stream["name"] for stream in api.get("/streams")["streams"]]
     sdp = api.send("GET", "/streams/keys/sdp").body.decode()

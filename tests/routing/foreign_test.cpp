@@ -61,6 +61,14 @@ TEST_F(ForeignRoutes, AreRefusedAShowsNameOrAReservedPort) {
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
+TEST_F(ForeignRoutes, AnAnnouncedNameNeverMeansTheShowsOwnStream) {
+  Edit edit{.receiver = rack(0), .output = 4, .stream = "mix-1", .announced = true};
+  EXPECT_THAT(ask(edit).reason, HasSubstr("is the show's own"));
+  edit.stream = "guest";
+  EXPECT_THAT(ask(edit).reason, HasSubstr("no one stream is announced"));
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
 struct ForeignPictures : AtTheDesk {
   ForeignPictures() : AtTheDesk(one_screen()) {}
 

@@ -130,7 +130,7 @@ function NewRoute({
     const label = `Patch ${stream.name} to ${device.name} ${range(feed.output, feed.channels)}`;
     const sdp = stream.kind === "foreign" ? await sdpOf(stream.name).catch(() => null) : undefined;
     if (sdp === null) return changes.tell(label, "not sent", "no one stream is announced under that name");
-    const edits = keepingDelays(feed, routes).map((part) => ({ action: "add", ...part, sdp }));
+    const edits = keepingDelays(feed, routes).map((part) => ({ action: "add", ...part, sdp, sap: sdp ? true : undefined }));
     changes.send({ label, path: "/routes", body: { edits }, touches: [feed] });
   };
   const field = (key: keyof typeof draft, label: string, most: number) => (
