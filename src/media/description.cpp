@@ -1,5 +1,7 @@
 #include "media/description.hpp"
 
+#include <utility>
+
 #include "base/overloaded.hpp"
 #include "media/packetiser.hpp"
 #include "wire/address_text.hpp"
@@ -19,6 +21,16 @@ Format format_of(const wire::SdpAudio& audio) {
 
 Format format_of(const wire::SdpVideo& video) {
   return VideoFormat{video.width, video.height, video.rate_numerator, video.rate_denominator};
+}
+
+std::string only(Leg leg) { return fmt::format("{}-only", name(leg)); }
+
+bool is_in_format_of(const Stream& foreign, const Stream& own) {
+  const Stream told = foreign_stream(describe({}, own, {}));
+  const auto* said = std::get_if<AudioFormat>(&foreign.format);
+  return foreign.dialect && foreign.dialect->payload_type == told.dialect->payload_type &&
+         foreign.dialect->bits == told.dialect->bits &&
+         (said ? said->channels == std::get<AudioFormat>(own.format).channels : foreign.format == told.format);
 }
 
 Result<> check_flow(const Flow& flow) {
@@ -60,6 +72,9 @@ Stream foreign_stream(const wire::Sdp& sdp) {
   Stream stream{.format = std::visit([](const auto& format) { return format_of(format); }, media.format),
                 .flows = {flow_of(sdp.paths.front()), flow_of(sdp.paths.back())}};
   if (sdp.paths.front().mid == name(Leg::blue)) std::swap(stream.flows.red, stream.flows.blue);
+  if (sdp.paths.size() == 1 && sdp.paths.front().mid == only(Leg::red)) stream.flows.blue = {};
+  if (sdp.paths.size() == 1 && sdp.paths.front().mid == only(Leg::blue)) stream.flows.red = {};
+  if (std::in_range<Uid>(sdp.session)) stream.uid = static_cast<Uid>(sdp.session);
   // Which grandmaster it names is no matter: that changes during a show, and the timestamps tell the truth.
   stream.dialect = {media.payload_type, std::visit([](const auto& format) { return format.bits; }, media.format),
                     media.ptp ? media.clock_offset : std::nullopt};
@@ -74,6 +89,8 @@ wire::Sdp describe_foreign(std::string name, const Stream& stream) {
   sdp.media.clock_offset = dialect.clock_offset;
   if (!dialect.clock_offset) sdp.media.ptp.reset();
   if (!stream.has_two_legs()) sdp.paths = {stream.flows.red.exists() ? sdp.paths.front() : sdp.paths.back()};
+  if (!stream.flows.blue.exists()) sdp.paths.front().mid = only(Leg::red);
+  if (!stream.flows.red.exists()) sdp.paths.front().mid = only(Leg::blue);
   return sdp;
 }
 
@@ -94,15 +111,23 @@ bool shares_a_group(const Stream& foreign, const Stream& own) {
   });
 }
 
-bool tells_of(const Stream& foreign, const Stream& own) {
+bool would_receive(const PerLeg<Flow>& flows, const Stream& own) {
   const auto is = [](const Flow& said, const Flow& flow) {
     return said.group == flow.group &&
            (said.source == flow.source || said.source == wire::Ipv4{} || flow.source == wire::Ipv4{});
   };
-  return foreign.format.index() == own.format.index() && std::ranges::all_of(kLegs, [&](Leg leg) {
-           const Flow& said = foreign.flows[leg];
-           return !said.exists() || is(said, own.flows.red) || is(said, own.flows.blue);
-         });
+  return std::ranges::all_of(kLegs, [&](Leg leg) {
+    return !flows[leg].exists() || is(flows[leg], own.flows.red) || is(flows[leg], own.flows.blue);
+  });
+}
+
+bool tells_of(const Stream& foreign, const Stream& own) {
+  if (foreign.format.index() != own.format.index() || !would_receive(foreign.flows, own)) return false;
+  const bool names_its_source = std::ranges::any_of(kLegs, [&](Leg leg) {
+    const Flow& said = foreign.flows[leg];
+    return said.source != wire::Ipv4{} && (said == own.flows.red || said == own.flows.blue);
+  });
+  return foreign.uid == own.uid || (names_its_source && is_in_format_of(foreign, own));
 }
 
 }  // namespace corvane::media

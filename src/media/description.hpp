@@ -12,7 +12,9 @@ namespace corvane::media {
 wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClock& clock);
 
 /// The foreign stream that `sdp` tells of, still without an id. To route it, put it in routing::Edit::foreign.
-/// Of two paths the first is red, unless they are named the other way. A lone path is listened for on both networks.
+/// Its `uid` is the SDP's session, which for one of the show's own streams is that stream's uid.
+/// Of two paths the first is red, unless they are named the other way. A lone path is listened for on both networks,
+/// unless describe_foreign() has named it for one.
 Stream foreign_stream(const wire::Sdp& sdp);
 
 /// The reverse of that.
@@ -23,7 +25,11 @@ Result<> check_foreign(const Stream& stream);
 
 bool shares_a_group(const Stream& foreign, const Stream& own);
 
-/// Whether `foreign` was made from the SDP of `own`, or of one of its legs.
+/// Whether each of `flows` would receive a leg of `own`.
+bool would_receive(const PerLeg<Flow>& flows, const Stream& own);
+
+/// Whether `foreign` was made from the SDP of `own`, or of one of its legs. A group alone does not show that: it must
+/// have its session too, or else its source and its format.
 bool tells_of(const Stream& foreign, const Stream& own);
 
 }  // namespace corvane::media

@@ -37,6 +37,7 @@ void refit_step(Step& step, const media::Format& old, std::optional<StreamId> su
 Source foreign_source(std::string name, media::Stream stream) {
   Source source{std::move(name), stream};
   source.stream.id = 0;
+  source.stream.uid = 0;
   source.stream.id = static_cast<StreamId>(digest_of(encode(source))) | media::kForeignBit;
   return source;
 }

@@ -1,5 +1,7 @@
 """NMOS is another way to the same routes. What plays is judged by the receivers' own evidence."""
 
+from datetime import datetime, timedelta, timezone
+
 import pytest
 from live import eventually, rig_module, running
 from nmos import CONNECTION, NODE, NOW, Client, Registry
@@ -163,6 +165,141 @@ def test_an_overdue_activation_does_not_give_way_to_a_cue_that_fired_before_it(r
     eventually(lambda: playing(plant, "wedge-2") == {("wedge-2", 1, "keys")})
     eventually(lambda: playing(plant, "wedge-2") == {("wedge-2", 1, "vocal")})
     api.acknowledged(remove("wedge-2", 1))
+
+
+def after(seconds):
+    return {"mode": "activate_scheduled_relative", "requested_time": f"{seconds}:0"}
+
+
+def time_of(response, more_ms=0):
+    """Of an activation, for the API."""
+    seconds, ns = map(int, response.json["activation"]["activation_time"].split(":"))
+    time = datetime.fromtimestamp(seconds, timezone.utc) + timedelta(microseconds=ns // 1000 + more_ms * 1000)
+    return time.strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def is_over(client, receiver):
+    return client.get(client.path("receivers", receiver) + "/staged")["activation"]["mode"] is None
+
+
+def delays(api, receiver):
+    routes = api.get(f"/routes?receiver={receiver}")["routes"]
+    return [(route["stream"], route["first_channel"], route["delay_samples"]) for route in routes]
+
+
+def test_an_activation_that_fell_due_while_the_controller_was_paused_gives_way_to_a_later_cue(room):
+    plant, api, client = room
+    answers = [client.patch(f"wedge-{n}:1", client.connection_to("vocal", after(4))) for n in (1, 2)]
+    assert api.patch(add("keys", "wedge-1", 1), at=time_of(answers[0], 1000), wait_ms=0).status == 202
+    eventually(lambda: [change["armed"] for change in api.get("/armed")["changes"]] == [["wedge-1"]])
+    plant.fault("freeze", "node=control", "for=7s")
+    eventually(lambda: playing(plant, "wedge-2") == {("wedge-2", 1, "vocal")})
+    eventually(lambda: is_over(client, "wedge-1:1"))
+    assert api.routes("wedge-1") == {("wedge-1", 1, "keys")}
+    eventually(api.is_settled)
+    api.acknowledged(remove("wedge-1", 1), remove("wedge-2", 1))
+
+
+def test_an_activation_that_is_armed_cannot_be_cancelled_at_a_new_leader_that_has_not_heard_its_receiver(room):
+    plant, api, client = room
+    path = client.path("receivers", "wedge-1:1") + "/staged"
+    assert client.patch("wedge-1:1", client.connection_to("vocal", after(2))).status == 202
+    eventually(lambda: any(change["armed"] for change in api.get("/armed")["changes"]) or playing(plant, "wedge-1"))
+    plant.fault("cut", "node=wedge-1", "traffic=control", "for=5s")
+    plant.fault("power-off", "node=control", "for=100ms")
+    eventually(lambda: leads(api) and not all(device["reconciled"] for device in api.get("/status")["devices"]))
+    was_waiting = not is_over(client, "wedge-1:1")
+    assert client.send("PATCH", path, {"activation": {"mode": None}}).status in (423, 503) or not was_waiting
+    eventually(lambda: playing(plant, "wedge-1") == {("wedge-1", 1, "vocal")} and api.is_settled())
+    eventually(lambda: is_over(client, "wedge-1:1"))
+    api.acknowledged(remove("wedge-1", 1))
+
+
+def test_an_activation_keeps_the_delay_of_each_output(room):
+    _, api, client = room
+    api.acknowledged(add("vocal", "wedge-1", 1), add("vocal", "wedge-1", 2, delay_samples=480))
+    assert outcome_of(api, client.patch("wedge-1:1", client.connection_to("keys"))) == "acknowledged"
+    assert delays(api, "wedge-1") == [("keys", 1, 0), ("keys", 2, 480)]
+    for enable, routes in {False: [], True: delays(api, "wedge-1")}.items():
+        assert outcome_of(api, client.patch("wedge-1:1", {"master_enable": enable, "activation": NOW})) == "acknowledged"
+        assert delays(api, "wedge-1") == routes
+    api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
+
+
+def test_an_activation_keeps_a_delay_that_is_set_or_that_switches_in_its_last_second(room):
+    _, api, client = room
+    api.acknowledged(add("keys", "wedge-1", 1), add("keys", "wedge-2", 1))
+    delay = lambda wedge: {"action": "delay", "receiver": wedge, "output": 1, "delay_samples": 480}
+    answers = [client.patch(f"wedge-{n}:1", client.connection_to("main", after(3))) for n in (1, 2)]
+    assert api.patch(delay("wedge-2"), at=time_of(answers[1], -10), wait_ms=0).status == 202
+    is_armed = lambda: any("wedge-1" in change["armed"] for change in api.get("/armed")["changes"])
+    eventually(lambda: is_armed() or is_over(client, "wedge-1:1"))
+    api.patch(delay("wedge-1"))
+    eventually(lambda: is_over(client, "wedge-1:1") and is_over(client, "wedge-2:1") and api.is_settled())
+    assert delays(api, "wedge-*") == [("main", 1, 480)] * 2
+    api.acknowledged(remove("wedge-1", 1), remove("wedge-2", 1))
+
+
+def test_somebody_elses_sdp_on_one_of_the_shows_groups_is_refused(room):
+    _, api, client = room
+    group = next(each for each in api.get("/streams")["streams"] if each["name"] == "vocal")["groups"][0]
+    sdp = FOREIGN.replace("239.69.0.1", group.split(":")[0])
+    file = {"type": "application/sdp", "data": sdp}
+    assert "not as described" in client.patch("wedge-1:1", {"master_enable": True, "activation": NOW, "transport_file": file}).text
+    assert "not as described" in api.patch(add("dj", "wedge-1", sdp=sdp)).json["reason"]
+    assert api.routes("wedge-1") == set()
+
+
+def test_an_activation_follows_a_stream_that_moves_and_never_a_name_that_is_reused(tmp_path):
+    text = show_file(tmp_path).read_text()
+
+    def show(streams, amps):
+        streams = "".join(f'{{ name = "{name}", from = "{sender}", channels = 1 }}, ' for name, sender in streams.items())
+        devices = '{ name = "desk", kind = "console", switch = "core" }, '
+        devices += "".join(f'{{ name = "{name}", kind = "amplifier", switch = "core", outputs = 2 }}, ' for name in amps)
+        edited = text.replace("stream = [", "stream = [" + streams).replace("device = [", "device = [" + devices)
+        return as_file(edited, tmp_path / "edited.toml")
+
+    with running("up", show({"mix": "box", "talk": "box"}, ["sub"]), "--nmos", "serve") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        client = Client(api)
+        old = client.connection_to("mix")
+        for receiver, stream in {"wedge-1:1": "mix", "sub:1": "vocal", "wedge-2:1": "talk"}.items():
+            assert client.patch(receiver, client.connection_to(stream, after(12))).status == 202
+        assert plant.ask("show", "apply", show({"talk": "desk"}, [])).returncode == 0
+        assert plant.ask("show", "apply", show({"mix": "desk", "talk": "desk"}, ["sub"])).returncode == 0
+        assert "removed" in client.patch("wedge-3:1", old).text
+        eventually(lambda: is_over(client, "wedge-1:1") and is_over(client, "wedge-2:1"), 20)
+        assert api.routes() - api.routes("array") == {("wedge-2", 1, "talk")}
+
+
+def test_a_big_salvo_is_armed_sooner_and_switches_on_one_sample(tmp_path):
+    desks = '{ name = "desk-{1..25}", kind = "console", switch = "core", outputs = 48 },'
+    show = as_file(show_file(tmp_path).read_text().replace("device = [", "device = [" + desks), tmp_path / "big.toml")
+    with running("up", show, "--nmos", "serve") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        client = Client(api)
+        ids = [each["id"] for each in client.get(f"{NODE}/receivers") if each["label"].startswith("desk-")]
+        later = client.connection_to("vocal", after(8))
+        answers = client.send("POST", f"{CONNECTION}/bulk/receivers", [{"id": each, "params": later} for each in ids]).json
+        assert [each["code"] for each in answers] == [202] * 1200
+        log = lambda: client.get("/api/v1/log?limit=2000")["entries"]
+        eventually(lambda: [entry["outcome"] for entry in log()] == ["acknowledged"] * 1200, every=1)
+        replies = [client.get(f"/api/v1/requests/{entry['id']}") for entry in log()]
+        assert len({reply["receivers"][0]["from_sample"] for reply in replies}) == 1
+        assert datetime.fromisoformat(replies[0]["at"]) - datetime.fromisoformat(log()[0]["time"]) > timedelta(seconds=1.2)
+
+
+def test_an_export_with_a_route_that_listens_on_one_leg_can_be_applied(tmp_path):
+    with patchable(tmp_path, "--nmos", "serve") as (plant, api):
+        file = {"type": "application/sdp", "data": FOREIGN}
+        assert Client(api).patch("wedge-1:1", {"master_enable": True, "activation": NOW, "transport_file": file}).status == 200
+        eventually(lambda: plant.ask("route", "export", tmp_path / "export.toml").returncode == 0)
+        applied = plant.ask("show", "apply", tmp_path / "export.toml", "--wait", 1)
+        assert "\npending" in applied.stdout, "it is taken, and waits only because nobody sends that stream"
+        assert api.routes("wedge-1") == {("wedge-1", 1, "239.69.0.1")}
 
 
 def test_a_salvo_that_disables_the_second_output_of_a_new_route_leaves_that_route(room):

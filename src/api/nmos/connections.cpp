@@ -16,12 +16,18 @@ using routing::Reply;
 
 /// A request for a given time cannot be withdrawn and an activation can, so it is held here until this long before.
 constexpr Duration kHandOver = 1s;
+/// Or this long for each of a salvo, which is four times what a busy machine has needed.
+constexpr Duration kHandOverForEach = 2ms;
 /// For the proof of both networks. Clients commonly give up after a second.
 constexpr Duration kPatience = 700ms;
 /// Longer, for a receiver in reach to be given the route at all.
 constexpr Duration kPatienceForTheTable = 4s;
 constexpr Duration kGlance = 10ms;
 constexpr Duration kFurthestAhead = 96h;
+
+constexpr char kRequestPrefix[] = "nmos-";
+constexpr char kNoTime[] = "no device has told the controller the show time yet; try again";
+constexpr char kRemoved[] = "it has been removed from the show";
 
 const media::Route* find_route(const routing::ListedDevice* device, std::uint32_t output) {
   if (!device) return nullptr;
@@ -41,22 +47,24 @@ bool patches(const routing::LogEntry& entry, const routing::ReceiverOutputs& out
   });
 }
 
-/// Whether the log has a patch of these outputs that took its turn between `due` and now, other than the `activations`.
-/// It may have left them as they were before.
-bool is_patched_since(const routing::Desk& desk, const routing::ReceiverOutputs& outputs, ShowTime due,
-                      const std::vector<std::string>& activations) {
-  return std::ranges::any_of(desk.log(0, std::numeric_limits<std::size_t>::max()), [&](const routing::LogEntry& it) {
+using Log = std::vector<routing::LogEntry>;
+
+/// Whether the log has a patch of these outputs that took its turn between `due` and `now`, other than the
+/// `activations`. It may have left them as they were before. A new leader's time may be behind the log that it
+/// `inherited`.
+bool is_patched_since(const Log& log, const routing::ReceiverOutputs& outputs, ShowTime due,
+                      std::optional<ShowTime> now, const std::vector<std::string>& activations, bool inherited) {
+  return std::ranges::any_of(log, [&](const routing::LogEntry& it) {
     const bool has_failed = it.outcome == Outcome::refused || it.outcome == Outcome::superseded;
-    const bool has_come = it.patched_at == it.time || !it.time || it.patched_at <= desk.show_time();
-    return it.patched_at > due && has_come && !has_failed && std::ranges::count(activations, it.id) == 0 &&
-           patches(it, outputs);
+    const bool has_come = (inherited && (it.patched_at == it.time || !it.time)) || it.patched_at <= now;
+    return it.patched_at > due && has_come && !has_failed && patches(it, outputs) &&
+           std::ranges::count(activations, it.id) == 0;
   });
 }
 
 /// Whether the log has a patch of these outputs that took its turn from `first` to `last`.
-bool is_patched_between(const routing::Desk& desk, const routing::ReceiverOutputs& outputs, ShowTime first,
-                        ShowTime last) {
-  return std::ranges::any_of(desk.log(0, std::numeric_limits<std::size_t>::max()), [&](const routing::LogEntry& it) {
+bool is_patched_between(const Log& log, const routing::ReceiverOutputs& outputs, ShowTime first, ShowTime last) {
+  return std::ranges::any_of(log, [&](const routing::LogEntry& it) {
     return it.patched_at >= first && it.patched_at <= last && it.outcome != Outcome::refused && patches(it, outputs);
   });
 }
@@ -68,7 +76,16 @@ bool is_cancellation(const Json& body) {
 
 }  // namespace
 
-Connections::Connections(Service& service, Catalogue& catalogue) : service_(service), catalogue_(catalogue) {}
+Connections::Connections(Service& service, Catalogue& catalogue) : service_(service), catalogue_(catalogue) {
+  // The crew may set a delay after an activation has been armed with the old one.
+  service.hatch.subscribe([this](const routing::Event& event) {
+    const auto* reply = std::get_if<Reply>(&event);
+    if (!reply || reply->id.starts_with(kRequestPrefix)) return;
+    const auto is_armed = [](const auto& it) { return it.second.under_way && it.second.under_way->edit; };
+    if (std::ranges::none_of(notes_, is_armed)) return;
+    refresh([] {});
+  });
+}
 
 void Connections::refresh(std::function<void()> then) {
   waiting_.push_back(std::move(then));
@@ -85,6 +102,8 @@ void Connections::refresh(std::function<void()> then) {
         std::tie(leadership_, time_, refreshed_, devices, scheduled) = std::move(seen);
         if (leadership_.leading) take(std::move(devices));
         if (std::exchange(diary_epoch_, leadership_.epoch) != leadership_.epoch) inherit(scheduled);
+        if (leadership_.leading) keep_delays();
+        count_salvos();
         for (const auto& each : std::exchange(waiting_, {})) each();
       });
 }
@@ -95,7 +114,6 @@ void Connections::inherit(const Diary::Entries& entries) {
   for (auto& [id, notes] : notes_) {
     if (!notes.under_way || !notes.under_way->done) notes = {};
   }
-  inherited_.clear();
   std::vector<Ticket> tickets;
   for (const auto& [id, entry] : entries) {
     const Terminal* terminal = catalogue_.terminal(Kind::receiver, id);
@@ -125,6 +143,7 @@ void Connections::take(std::vector<routing::ListedDevice> devices) {
       const auto notes = notes_.find(receiver.id);
       if (notes != notes_.end() && notes->second.stream != stream_of(route_of(receiver))) {
         notes->second.active = {};
+        notes->second.channels = 0;
         if (!notes->second.under_way && !notes->second.has_staged_since) notes->second.staged = {};
       }
       if (notes != notes_.end() && !notes->second.under_way && route_feeding(receiver)) notes->second.disabled.reset();
@@ -156,6 +175,33 @@ const media::Route* Connections::route_of(const Terminal& terminal) const {
   return route && route->output == terminal.index ? route : nullptr;
 }
 
+/// With the parts that its last activation made for the sake of their delays, for as long as they carry on from it.
+std::optional<media::Route> Connections::whole_route_of(const Terminal& terminal) const {
+  const media::Route* first = route_of(terminal);
+  if (!first) return std::nullopt;
+  media::Route whole = *first;
+  const auto notes = notes_.find(terminal.id);
+  while (notes != notes_.end() && whole.channels < notes->second.channels) {
+    const media::Route* next = find_route(device(terminal.node), whole.output + whole.channels);
+    if (!next || next->stream != whole.stream || next->first_channel != whole.first_channel + whole.channels) break;
+    whole.channels += next->channels;
+  }
+  return whole;
+}
+
+/// Keeps what a client switches off, for when it is switched on again.
+void Connections::note_disabled(const Activation& activation) {
+  const Terminal& terminal = *activation.terminal;
+  const std::optional<media::Route> whole = whole_route_of(terminal);
+  if (!whole) return;
+  const bool disables = activation.edit && activation.edit->verb == routing::Verb::remove;
+  notes_[terminal.id].disabled = disables ? whole : std::nullopt;
+  for (int channel = 1; disables && channel < whole->channels; ++channel) {
+    const Terminal& neighbour = catalogue_.receiver(terminal.node, whole->output + channel);
+    if (const media::Route* part = route_of(neighbour)) notes_[neighbour.id].disabled = *part;
+  }
+}
+
 Json Connections::active(const Terminal& terminal) const {
   const auto notes = notes_.find(terminal.id);
   if (notes != notes_.end() && !notes->second.active.is_null()) return notes->second.active;
@@ -179,16 +225,94 @@ Json Connections::staged(const Terminal& terminal) const {
 
 Duration Connections::until(ShowTime time) const { return time_ ? time - *time_ - (Lookout::now() - refreshed_) : 0s; }
 
+Duration Connections::until_hand_over(const Activation& activation) const {
+  const auto salvo = salvos_.find(activation.at);
+  return until(activation.at) - std::max(kHandOver, kHandOverForEach * (salvo == salvos_.end() ? 0 : salvo->second));
+}
+
+void Connections::count_salvos() {
+  salvos_.clear();
+  for (const auto& [id, notes] : notes_) {
+    if (notes.under_way && notes.under_way->scheduled) ++salvos_[notes.under_way->at];
+  }
+}
+
 std::optional<routing::Edit> Connections::edit_of(const Activation& activation) const {
   const Terminal& terminal = *activation.terminal;
+  if (!is_listed(terminal)) throw BadRequest{kRemoved};
   if (terminal.kind == Kind::sender) return std::nullopt;
-  const media::Route* before = route_feeding(terminal);
+  const std::optional<media::Route> whole = whole_route_of(terminal);
+  const media::Route* before = whole ? &*whole : route_feeding(terminal);
   const auto notes = notes_.find(terminal.id);
   if (!before && notes != notes_.end() && notes->second.disabled) before = &*notes->second.disabled;
-  const routing::Edit edit =
-      edit_for(service_.show, terminal, resolved(service_.show, terminal, activation.staged), before);
+  const Json parameters = resolved(service_.show, terminal, activation.staged);
+  const Uid own = activation.stream ? *activation.stream : own_stream_in(service_.show, parameters);
+  routing::Edit edit = edit_for(service_.show, terminal, parameters, own, before);
+  if (edit.verb == routing::Verb::remove && whole && whole->channels > route_of(terminal)->channels)
+    edit.channels = whole->channels;
   const bool a_neighbours = route_feeding(terminal) != route_of(terminal);
   return edit.verb == routing::Verb::remove && a_neighbours ? std::nullopt : std::optional(edit);
+}
+
+/// The crew's delay of an output, as it will be just before the activation. One that has none goes with the first.
+std::int32_t Connections::delay_for(const Activation& activation, media::OutputId output) const {
+  const Terminal& terminal = *activation.terminal;
+  const show::Node& node = service_.show.nodes[terminal.node];
+  const routing::ListedDevice* receiver = device(terminal.node);
+  const bool is_first = output == terminal.index;
+  std::int32_t delay = is_first ? activation.edit->delay_samples.value_or(node.delay_samples) : node.delay_samples;
+  if (const media::Route* route = find_route(receiver, output)) {
+    delay = route->delay_samples;
+  } else if (!is_first && output < node.outputs) {
+    const auto notes = notes_.find(catalogue_.receiver(terminal.node, output).id);
+    if (notes != notes_.end() && notes->second.disabled) delay = notes->second.disabled->delay_samples;
+  }
+  for (std::size_t i = 0; receiver && i < receiver->armed_delays.size(); ++i) {
+    const routing::ArmedDelay& armed = receiver->armed_delays[i];
+    if (armed.at > media::sample_at(activation.at) || armed.request.starts_with(activation.request)) break;
+    if (armed.outputs.overlaps({output, 1}) && !armed.request.starts_with(kRequestPrefix)) delay = armed.samples;
+  }
+  return is_first || delay != node.delay_samples ? delay : delay_for(activation, activation.edit->output);
+}
+
+/// A route has one delay, so an addition is cut wherever its outputs' delays differ.
+std::vector<routing::Edit> Connections::edits_with_delays(const Activation& activation) const {
+  const routing::Edit& whole = *activation.edit;
+  if (whole.verb != routing::Verb::add) return {whole};
+  std::vector<routing::Edit> edits;
+  for (std::uint16_t channel = 0; channel < *whole.channels; ++channel) {
+    const auto output = static_cast<media::OutputId>(whole.output + channel);
+    const std::int32_t delay = delay_for(activation, output);
+    if (edits.empty() || edits.back().delay_samples != delay) {
+      routing::Edit& edit = edits.emplace_back(whole);
+      edit.output = output;
+      edit.first_channel = static_cast<std::uint16_t>(whole.first_channel + channel);
+      edit.channels = 0;
+      edit.delay_samples = delay;
+    }
+    ++*edits.back().channels;
+  }
+  return edits;
+}
+
+bool Connections::has_other_delays_armed(const Activation& activation) const {
+  const routing::ListedDevice* receiver = device(activation.terminal->node);
+  if (!receiver) return false;
+  std::map<media::OutputId, std::int32_t> delays;
+  for (const routing::ArmedDelay& armed : receiver->armed_delays) {
+    if (!armed.request.starts_with(activation.request)) continue;
+    for (media::OutputId output = armed.outputs.first; output < armed.outputs.end(); ++output)
+      delays[output] = armed.samples;
+  }
+  // A silent output's may be that of a disabled route, which only an earlier leader knew.
+  return std::ranges::any_of(delays, [&](const auto& it) {
+    return find_route(receiver, it.first) && it.second != delay_for(activation, it.first);
+  });
+}
+
+/// False once an apply has removed it, whatever has been given its name since.
+bool Connections::is_listed(const Terminal& terminal) const {
+  return catalogue_.terminal(terminal.kind, terminal.id) != nullptr;
 }
 
 bool Connections::knows_table(const Activation& activation) const {
@@ -219,14 +343,18 @@ bool Connections::is_overtaken(const Activation& activation) const {
 
 void Connections::patch(const Terminal& terminal, const Json& body, const std::string& who, const Done& done) {
   Notes& notes = notes_[terminal.id];
-  if (notes.under_way && notes.under_way->handed_over) {
+  // An earlier leader may have armed it, and an old store would not show that.
+  const bool is_inherited = notes.under_way && notes.under_way->inherited;
+  if (is_inherited && !time_) return done({503, kNoTime});
+  const bool may_be_armed = is_inherited && (notes.under_way->was_submitted || until_hand_over(*notes.under_way) <= 0s);
+  if (may_be_armed || (notes.under_way && notes.under_way->handed_over)) {
     return done({423, "an activation is taking effect, and it is too late to cancel it; try again in a second"});
   }
   if (notes.under_way && !is_cancellation(body)) {
     return done({423, "an activation is scheduled; cancel it first, with an activation whose mode is null"});
   }
   const auto ticket =
-      std::make_shared<Activation>(Activation{{.who = who, .request = "nmos-" + fresh_request_id()}, &terminal});
+      std::make_shared<Activation>(Activation{{.who = who, .request = kRequestPrefix + fresh_request_id()}, &terminal});
   ticket->done = done;
   try {
     ticket->staged = patched(service_.show, terminal, staged(terminal), body);
@@ -250,8 +378,10 @@ void Connections::cancel(const Terminal& terminal, const Done& done) {
 }
 
 void Connections::begin(const Ticket& ticket) {
+  if (ticket->terminal->kind == Kind::receiver)
+    ticket->stream = own_stream_in(service_.show, resolved(service_.show, *ticket->terminal, ticket->staged));
   edit_of(*ticket);  // so that a mistake is refused now, and not when its time comes
-  if (!time_) return ticket->done({503, "no device has told the controller the show time yet; try again"});
+  if (!time_) return ticket->done({503, kNoTime});
   Json& activation = ticket->staged["activation"];
   const Duration asked{parse_tai(activation["requested_time"]).value_or(0)};
   ticket->scheduled = activation["mode"] != kImmediate;
@@ -262,7 +392,8 @@ void Connections::begin(const Ticket& ticket) {
   activation["activation_time"] = tai_text(ticket->at.ns);
   Notes& notes = notes_[ticket->terminal->id];
   notes.under_way = ticket;
-  if (!ticket->scheduled) return hand_over(ticket);
+  if (!ticket->scheduled) return hand_over({ticket});
+  ++salvos_[ticket->at];
   notes.staged = ticket->staged;
   ticket->found = outputs_of(*ticket);
   ticket->found_at = *time_;
@@ -276,9 +407,9 @@ void Connections::begin(const Ticket& ticket) {
 void Connections::wait_for_time(const Ticket& ticket) {
   if (!is_under_way(ticket) || ticket->handed_over) return;
   if (!leadership_.leading) return let_go(ticket);
-  const Duration left = until(ticket->at) - kHandOver;
-  if (left <= 0s && time_ && knows_table(*ticket))
-    return ticket->inherited ? hand_over_inherited(ticket->terminal->node) : hand_over(ticket);
+  if (!is_listed(*ticket->terminal)) return abandon(ticket, {404, kRemoved});
+  const Duration left = until_hand_over(*ticket);
+  if (left <= 0s && time_ && knows_table(*ticket)) return hand_over_due(ticket->terminal->node);
   if (left > 0s && knows_table(*ticket) && ticket->found != outputs_of(*ticket)) {
     ticket->found = outputs_of(*ticket);
     ticket->found_at = *time_;
@@ -290,18 +421,24 @@ void Connections::wait_for_time(const Ticket& ticket) {
 }
 
 /// All that are due at one device go at once, in order, so that none takes another for a later patch.
-void Connections::hand_over_inherited(NodeId node) {
+void Connections::hand_over_due(NodeId node) {
   std::vector<Ticket> due;
   for (const auto& [id, notes] : notes_) {
     const Ticket& ticket = notes.under_way;
-    if (!ticket || !ticket->inherited || ticket->handed_over || ticket->terminal->node != node) continue;
-    if (knows_table(*ticket) && until(ticket->at) <= kHandOver) due.push_back(ticket);
+    // One that has not had its 202 is not saved yet.
+    if (!ticket || ticket->done || ticket->terminal->node != node) continue;
+    if (knows_table(*ticket) && until_hand_over(*ticket) <= 0s) due.push_back(ticket);
   }
-  std::ranges::sort(due, {}, [](const Ticket& ticket) { return ticket->at; });
+  std::ranges::sort(due, {}, [](const Ticket& ticket) { return std::pair(ticket->at, ticket->terminal->index); });
   for (const Ticket& ticket : due) {
-    if (std::ranges::count(inherited_, ticket->request) == 0) inherited_.push_back(ticket->request);
+    if (ticket->handed_over) continue;
+    for (const Ticket& other : due) {
+      if (other->at <= ticket->at && std::ranges::count(ticket->earlier, other->request) == 0)
+        ticket->earlier.push_back(other->request);
+    }
   }
-  for (const Ticket& ticket : due) hand_over(ticket);
+  std::erase_if(due, [](const Ticket& ticket) { return ticket->handed_over; });
+  hand_over(due);
 }
 
 /// Whether a lower receiver's change, which has been asked for no later, may alter whose route feeds its output.
@@ -319,39 +456,95 @@ bool Connections::awaits_a_neighbour(const Activation& activation) const {
   return false;
 }
 
-void Connections::hand_over(const Ticket& ticket) {
+/// Adds it to `tickets` and its request to `submissions`, if it has one to make now.
+void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, std::vector<Submission>& submissions) {
   if (!is_under_way(ticket)) return;
+  if (!is_listed(*ticket->terminal)) return abandon(ticket, {404, kRemoved});
   if (!std::exchange(ticket->handed_over, true)) ticket->was_overtaken = is_overtaken(*ticket);
   // A removal takes whatever route feeds the output at its turn, so it must know whose that is.
-  if (awaits_a_neighbour(*ticket)) return service_.server->after(kGlance, [this, ticket] { hand_over(ticket); });
+  if (awaits_a_neighbour(*ticket)) return service_.server->after(kGlance, [this, ticket] { hand_over({ticket}); });
   try {
     ticket->edit = edit_of(*ticket);
   } catch (const BadRequest& bad) {
     return abandon(ticket, {400, bad.why});
   }
-  if (const media::Route* route = route_of(*ticket->terminal)) {
-    const bool disables = ticket->edit && ticket->edit->verb == routing::Verb::remove;
-    notes_[ticket->terminal->id].disabled = disables ? std::optional(*route) : std::nullopt;
-  }
+  note_disabled(*ticket);
   const Duration left = std::max<Duration>(until(ticket->at), 0s);
   if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
-  routing::Request request{ticket->request, ticket->who, routing::Patch{{*ticket->edit}}};
-  const bool overtaken = ticket->was_overtaken;
   const routing::ReceiverOutputs outputs{service_.show.nodes[ticket->terminal->node].uid,
                                          {ticket->edit->output, ticket->edit->channels.value_or(1)}};
-  const std::vector<std::string> overdue = ticket->inherited ? inherited_ : std::vector<std::string>();
+  submissions.push_back({{ticket->request, ticket->who, routing::Patch{edits_with_delays(*ticket)}},
+                         outputs,
+                         ticket->at,
+                         ticket->found_at,
+                         ticket->scheduled,
+                         ticket->inherited,
+                         ticket->was_overtaken,
+                         ticket->earlier});
+  tickets.push_back(ticket);
+}
+
+/// On the controller's thread. `log` is read when it is first needed.
+Reply Connections::submit(routing::Desk& desk, Submission it, std::optional<Log>& log) {
+  if (const std::optional<Reply> taken = desk.reply(it.request.id)) return *taken;
+  const std::optional<ShowTime> now = desk.show_time();
+  const bool is_ahead = it.scheduled && it.at > now;
+  if (it.scheduled && (it.inherited || !is_ahead)) {
+    if (!log) log = desk.log(0, std::numeric_limits<std::size_t>::max());
+    // A change that took its turn before the activation was due, such as a cue, may be why the outputs differ.
+    if ((it.overtaken && !is_patched_between(*log, it.outputs, it.found_at, it.at)) ||
+        is_patched_since(*log, it.outputs, it.at, now, it.earlier, it.inherited))
+      return {{}, Outcome::refused, {}, "its outputs have been patched since it fell due"};
+  }
+  if (is_ahead) it.request.at = it.at;
+  return desk.submit(it.request);
+}
+
+/// In one question, since the controller makes and saves a table after each.
+void Connections::hand_over(const std::vector<Ticket>& due) {
+  std::vector<Ticket> tickets;
+  std::vector<Submission> submissions;
+  for (const Ticket& ticket : due) prepare(ticket, tickets, submissions);
+  if (tickets.empty()) return;
   service_.hatch.ask(
-      [=, at = ticket->at, found_at = ticket->found_at, scheduled = ticket->scheduled,
-       inherited = ticket->inherited](routing::Desk& desk) mutable {
-        if (const std::optional<Reply> taken = desk.reply(request.id)) return *taken;
-        // A change that took its turn before the activation was due, such as a cue, may be why the outputs differ.
-        if ((overtaken && !is_patched_between(desk, outputs, found_at, at)) ||
-            (inherited && is_patched_since(desk, outputs, at, overdue)))
-          return Reply{{}, Outcome::refused, {}, "its outputs have been patched since it fell due"};
-        if (scheduled && at > desk.show_time()) request.at = at;
-        return desk.submit(request);
+      [submissions = std::move(submissions), version = service_.version](routing::Desk& desk) {
+        // Its names may have gone to others.
+        const Reply stale{{}, Outcome::unavailable, {}, "the show has just changed; try again"};
+        std::optional<Log> log;
+        std::vector<Reply> replies;
+        replies.reserve(submissions.size());
+        for (const Submission& each : submissions)
+          replies.push_back(desk.show()->version == version ? submit(desk, each, log) : stale);
+        return replies;
       },
-      [=, this](const Reply& reply) { follow(ticket, reply, Lookout::now() + left + kPatience); });
+      [this, tickets](const std::vector<Reply>& replies) {
+        for (std::size_t i = 0; i < tickets.size(); ++i)
+          follow(tickets[i], replies[i], Lookout::now() + std::max<Duration>(until(tickets[i]->at), 0s) + kPatience);
+      });
+}
+
+/// An armed request cannot be changed, so another follows it on the same sample.
+void Connections::keep_delays() {
+  for (const auto& [id, notes] : notes_) {
+    const Ticket& ticket = notes.under_way;
+    if (!ticket || !ticket->handed_over || !ticket->edit || !is_listed(*ticket->terminal)) continue;
+    if (!has_other_delays_armed(*ticket)) continue;
+    Activation again = *ticket;
+    try {
+      again.edit->receiver = service_.show.nodes[ticket->terminal->node].name;
+      again.edit->stream = edit_of(*ticket).value_or(*ticket->edit).stream;
+    } catch (const BadRequest&) {
+      continue;  // an apply has taken its stream away
+    }
+    routing::Request request{ticket->request + "-" + fresh_request_id(), ticket->who,
+                             routing::Patch{edits_with_delays(again)}};
+    service_.hatch.ask(
+        [request, at = ticket->at, version = service_.version](routing::Desk& desk) mutable {
+          if (at > desk.show_time()) request.at = at;
+          return desk.show()->version == version ? desk.submit(request) : Reply{};
+        },
+        [](const Reply&) {});
+  }
 }
 
 void Connections::follow(const Ticket& ticket, const Reply& reply, Duration deadline) {
@@ -367,7 +560,8 @@ void Connections::follow(const Ticket& ticket, const Reply& reply, Duration dead
     return service_.server->after(std::max<Duration>(until(ticket->at), 0s),
                                   [=, this] { refresh([=, this] { await_table(ticket, reply, deadline); }); });
   }
-  ask_again(ticket, reply, deadline, kGlance);
+  // Nothing is proved before its time, and a salvo's questions would hold up the rest of it.
+  ask_again(ticket, reply, deadline, std::max(kGlance, until(ticket->at)));
 }
 
 void Connections::ask_again(const Ticket& ticket, const Reply& reply, Duration deadline, Duration pause) {
@@ -405,7 +599,8 @@ bool Connections::is_applied(const Activation& activation) const {
   if (!leadership_.leading) return false;
   if (edit.verb == routing::Verb::remove) return !route;
   if (!route || edit.foreign) return route && route->stream.flows == edit.foreign->flows;
-  return !route->stream.dialect && service_.show.streams[route->stream.id].name == edit.stream;
+  return !route->stream.dialect && (activation.stream ? route->stream.uid == *activation.stream
+                                                      : service_.show.streams[route->stream.id].name == edit.stream);
 }
 
 void Connections::conclude(const Ticket& ticket, const Reply& reply) {
@@ -421,6 +616,7 @@ void Connections::conclude(const Ticket& ticket, const Reply& reply) {
   notes = {ticket->staged, resolved(service_.show, terminal, ticket->staged), stream_of(route), nullptr,
            route ? std::nullopt : notes.disabled};
   notes.staged["activation"] = no_activation();
+  if (route && ticket->edit) notes.channels = ticket->edit->channels.value_or(0);
   // One of the show's own streams is taken on both legs, however few were asked for.
   if (route)
     notes.active["transport_params"] = parameters_of(service_.show, catalogue_, terminal, route)["transport_params"];

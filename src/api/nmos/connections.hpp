@@ -44,9 +44,23 @@ class Connections {
     bool handed_over = false;    ///< from then on it cannot be withdrawn
     bool was_overtaken = false;  ///< as it was handed over
     std::optional<routing::Edit> edit;
+    std::vector<std::string>
+        earlier;  ///< the requests of activations that are due no later, and so are no later patches
     Done done;
   };
   using Ticket = std::shared_ptr<Activation>;
+
+  /// What the controller's thread is told of an activation.
+  struct Submission {
+    routing::Request request;
+    routing::ReceiverOutputs outputs;
+    ShowTime at;
+    ShowTime found_at;
+    bool scheduled = false;
+    bool inherited = false;
+    bool overtaken = false;
+    std::vector<std::string> earlier;
+  };
 
   /// What the routes do not hold. It is in memory only.
   struct Notes {
@@ -56,12 +70,18 @@ class Connections {
     Ticket under_way;
     std::optional<media::Route> disabled;  ///< what a client switched off, whose delay and channels come back with it
     bool has_staged_since = false;         ///< the last activation. If not, `staged` follows the crew's patches
+    std::uint16_t channels = 0;            ///< that the last activation patched
   };
 
   const routing::ListedDevice* device(NodeId node) const;
   const media::Route* route_feeding(const Terminal& terminal) const;
   const media::Route* route_of(const Terminal& terminal) const;
+  std::optional<media::Route> whole_route_of(const Terminal& terminal) const;
   std::optional<routing::Edit> edit_of(const Activation& activation) const;
+  std::int32_t delay_for(const Activation& activation, media::OutputId output) const;
+  std::vector<routing::Edit> edits_with_delays(const Activation& activation) const;
+  bool has_other_delays_armed(const Activation& activation) const;
+  bool is_listed(const Terminal& terminal) const;
   bool knows_table(const Activation& activation) const;
   Json outputs_of(const Activation& activation) const;
   bool is_overtaken(const Activation& activation) const;
@@ -69,6 +89,7 @@ class Connections {
   bool has_reached_receiver(const Activation& activation, const routing::Reply& reply) const;
   bool is_applied(const Activation& activation) const;
   Duration until(ShowTime time) const;
+  Duration until_hand_over(const Activation& activation) const;
 
   void take(std::vector<routing::ListedDevice> devices);
   void announce(const Terminal& terminal, bool activated);
@@ -77,8 +98,13 @@ class Connections {
   void cancel(const Terminal& terminal, const Done& done);
   void begin(const Ticket& ticket);
   void wait_for_time(const Ticket& ticket);
-  void hand_over_inherited(NodeId node);
-  void hand_over(const Ticket& ticket);
+  void hand_over_due(NodeId node);
+  void hand_over(const std::vector<Ticket>& due);
+  void prepare(const Ticket& ticket, std::vector<Ticket>& tickets, std::vector<Submission>& submissions);
+  static routing::Reply submit(routing::Desk& desk, Submission it, std::optional<std::vector<routing::LogEntry>>& log);
+  void note_disabled(const Activation& activation);
+  void keep_delays();
+  void count_salvos();
   void follow(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
   void ask_again(const Ticket& ticket, const routing::Reply& reply, Duration deadline, Duration pause);
   void await_table(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
@@ -96,7 +122,7 @@ class Connections {
   std::vector<routing::ListedDevice> devices_;
   std::vector<std::function<void()>> waiting_;
   std::map<std::string, Notes> notes_;
-  std::vector<std::string> inherited_;  ///< the requests of overdue activations, which are no later patches
+  std::map<ShowTime, int> salvos_;  ///< how many activations are under way for each time
 };
 
 }  // namespace corvane::api::nmos

@@ -12,9 +12,12 @@ constexpr Duration kGlance = 2ms;
 
 void Diary::write(const std::string& terminal, const Entry* entry, const std::function<void(bool)>& then) {
   std::optional<std::string> text;
-  if (entry)
-    text = text_of(
-        Json::array({entry->staged, entry->who, entry->at.ns, entry->request, entry->found, entry->found_at.ns}));
+  if (entry) {
+    Json fields =
+        Json::array({entry->staged, entry->who, entry->at.ns, entry->request, entry->found, entry->found_at.ns});
+    if (entry->stream) fields.push_back(*entry->stream);
+    text = text_of(fields);
+  }
   service_.hatch.ask(
       [memo = kPrefix + terminal, text, epoch = epoch_](routing::Desk& desk) {
         if (desk.leadership().epoch == epoch) desk.keep_memo(memo, text);
@@ -42,9 +45,11 @@ Diary::Entries Diary::read(const routing::Desk& desk) {
   for (const auto& [memo, text] : desk.memos()) {
     if (!memo.starts_with(kPrefix)) continue;
     Json fields = Json::parse(text);
-    entries[memo.substr(kPrefix.size())] = {
+    Entry& entry = entries[memo.substr(kPrefix.size())] = {
         fields[0], fields[1], ShowTime{fields[2].get<std::int64_t>()},
         fields[3], fields[4], ShowTime{fields[fields.size() > 5 ? 5 : 2].get<std::int64_t>()}};
+    if (fields.size() > 6) entry.stream = fields[6].get<Uid>();
+    entry.was_submitted = desk.reply(entry.request).has_value();
   }
   return entries;
 }

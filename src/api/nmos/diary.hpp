@@ -14,6 +14,9 @@ class Diary {
     std::string request;  ///< its id, which is fixed beforehand so that no restart can apply it twice
     Json found;           ///< what its outputs played when it was last seen waiting
     ShowTime found_at{};  ///< when they first did
+    /// The show's stream that it meant when it was made, or zero for none. An earlier build did not keep that.
+    std::optional<Uid> stream{};
+    bool was_submitted = false;  ///< the log had its request when it was read
   };
 
   /// By a sender's or a receiver's id.

@@ -127,14 +127,15 @@ media::Stream presumed_stream(const show::Show& show, bool for_display) {
 }
 
 /// Sets the edit's source, and returns it.
-media::Stream choose_stream(const show::Show& show, const show::Node& device, const Json& parameters,
+media::Stream choose_stream(const show::Show& show, const show::Node& device, const Json& parameters, Uid meant,
                             const media::Route* route, routing::Edit& edit) {
-  const PerLeg<media::Flow> flows = flows_in(parameters);
   for (const show::Stream& own : show.streams) {
-    if (!media::tells_of({.format = own.media.format, .flows = flows}, own.media)) continue;
+    if (own.removed || own.media.uid != meant) continue;
     edit.stream = own.name;
     return own.media;
   }
+  require(meant == 0, "that sender has been removed from the show");
+  const PerLeg<media::Flow> flows = flows_in(parameters);
   const Json& file = parameters["transport_file"];
   media::Stream stream = presumed_stream(show, device.is_display(edit.output));
   if (route && route->stream.dialect && route->stream.flows == flows) stream = route->stream;
@@ -142,6 +143,10 @@ media::Stream choose_stream(const show::Show& show, const show::Node& device, co
   stream.id = 0;
   stream.flows = flows;
   if (const Result<> sound = media::check_foreign(stream); !sound) throw BadRequest{sound.error().message};
+  for (const show::Stream& own : show.streams) {
+    require(own.removed || !media::shares_a_group(stream, own.media),
+            "that group carries the show's own {}, which is not as described; send to another", own.name);
+  }
   edit.stream = dotted((flows.red.exists() ? flows.red : flows.blue).group.address);
   edit.foreign = stream;
   return stream;
@@ -229,7 +234,25 @@ Json resolved(const show::Show& show, const Terminal& terminal, Json staged) {
   return staged;
 }
 
-routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters,
+Uid own_stream_in(const show::Show& show, const Json& parameters) {
+  if (parameters["master_enable"] == false) return 0;
+  const PerLeg<media::Flow> flows = flows_in(parameters);
+  const Json& file = parameters["transport_file"];
+  const auto described = file["data"].is_null() ? std::nullopt : std::optional(media::foreign_stream(sdp_in(file)));
+  Uid found = 0;
+  for (const show::Stream& own : show.streams) {
+    if (!media::would_receive(flows, own.media)) continue;
+    // A file that was staged for other groups says nothing of these.
+    const bool is_described = described && media::shares_a_group(*described, own.media);
+    if (is_described && described->uid == own.media.uid) return own.media.uid;
+    if (own.removed) continue;
+    if (!is_described || media::tells_of({0, described->format, flows, described->dialect}, own.media))
+      found = own.media.uid;
+  }
+  return found;
+}
+
+routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters, Uid own,
                        const media::Route* feeding) {
   const show::Node& device = show.nodes[receiver.node];
   const media::Route* route = feeding && feeding->output == receiver.index ? feeding : nullptr;
@@ -237,7 +260,7 @@ routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const J
   if (parameters["master_enable"] == false) return edit;
 
   edit.verb = routing::Verb::add;
-  const media::Stream stream = choose_stream(show, device, parameters, route, edit);
+  const media::Stream stream = choose_stream(show, device, parameters, own, route, edit);
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
   require(device.is_display(edit.output) == !audio, "output {} of {} takes {}", edit.output + 1, device.name,
           audio ? "video, not audio" : "audio, not video");

@@ -28,8 +28,12 @@ Json patched(const show::Show& show, const Terminal& terminal, Json staged, cons
 /// With a value in place of each "auto".
 Json resolved(const show::Show& show, const Terminal& terminal, Json staged);
 
-/// The edit that a receiver's resolved parameters ask for, where `feeding` has its output now. Throws BadRequest.
-routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters,
+/// The show's stream that a receiver's resolved parameters ask for, or zero. It may have been removed. Throws
+/// BadRequest.
+Uid own_stream_in(const show::Show& show, const Json& parameters);
+
+/// The edit that they ask for, where they meant `own` and `feeding` has its output now. Throws BadRequest.
+routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters, Uid own,
                        const media::Route* feeding);
 
 }  // namespace corvane::api::nmos
