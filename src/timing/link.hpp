@@ -89,7 +89,7 @@ class Link {
   bool is_recovering() const { return noise_.has_ended(); }
 
   /// False if its stamps are of a kind that is always poor.
-  bool could_give_a_lock() const { return !is_blind(); }
+  bool could_give_a_lock() const { return !is_blind() && !has_coarse_stamps(); }
   /// True if either end says that its stamps alone keep it from adopting the other's time closely.
   bool has_coarse_stamps() const { return nanoseconds(stamps_.noise) >= kAdoptedNs / 2; }
   /// True when the latest round trip alone shows that the link is of no use, even to a sample clock.

@@ -115,10 +115,10 @@ TEST(Takeover, CanBeOrderedByTheOperator) {
 /// Says of its stamps what a native node says of the kernel's.
 class CoarseClock final : public platform::Clock {
  public:
-  explicit CoarseClock(platform::Clock& real) : real_(real) {}
+  explicit CoarseClock(platform::Clock& real, bool far_from_wire = true) : real_(real), far_from_wire_(far_from_wire) {}
   LocalTime now() const override { return real_.now(); }
   ShowTime calendar() const override { return real_.calendar(); }
-  timing::StampQuality stamp_quality(PortId) const override { return {.noise = 10us, .far_from_wire = true}; }
+  timing::StampQuality stamp_quality(PortId) const override { return {.noise = 10us, .far_from_wire = far_from_wire_}; }
   void steer(const Timeline& timeline) override { real_.steer(timeline); }
   void steer_samples(const std::optional<Timeline>& count, Duration renumbering) override {
     real_.steer_samples(count, renumbering);
@@ -126,6 +126,7 @@ class CoarseClock final : public platform::Clock {
 
  private:
   platform::Clock& real_;
+  bool far_from_wire_;
 };
 
 TEST(Takeover, CanBeOrderedWithSoftwareStamps) {
@@ -146,6 +147,24 @@ TEST(Takeover, CanBeOrderedWithSoftwareStamps) {
   EXPECT_THAT(leaders(run, "near-2", 22s, 24s), ElementsAre(identity(run, "gm-main")));
   EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
   EXPECT_THAT(run.facts<media::Gap>("near-2"), testing::IsEmpty());
+}
+
+TEST(Takeover, IsNotTriedForTheSakeOfSoftwareStampsOnVirtualCables) {
+  std::list<CoarseClock> clocks;
+  std::list<platform::Platform> platforms;
+  worlds::RunOptions options{.threads = 1};
+  options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, auto&&... rest) {
+    platforms.push_back({clocks.emplace_back(real.clock, false), real.converters, real.reporter, real.disk, real.keys,
+                         real.entropy, real.panel, real.link_disk, real.serial});
+    return worlds::assemble_node(show, node, platforms.back(), rest...);
+  };
+  const Rehearsal run(load_show(R"(
+    ptp_profile = "st2059-2"
+    switch = [{ name = "core", ptp = "transparent" }]
+    grandmaster = [{ name = "gm-1", priority1 = 10, switch = "core" }, { name = "gm-2", priority1 = 20, switch = "core" }]
+    device = [{ name = "amp", count = 2, kind = "amplifier", switch = "core" }])"),
+                      R"(duration = "20s")", options);
+  EXPECT_THAT(leaders(run, "amp-1", 8s, 20s), ElementsAre(identity(run, "gm-1")));
 }
 
 TEST(Takeover, OrderedInHeatCostsNoLock) {
