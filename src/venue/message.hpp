@@ -27,9 +27,9 @@ struct Message {
   };
 
   Kind kind = Kind::hello;
-  std::uint32_t session = 0;  ///< the tester's
-  std::uint32_t tag = 0;      ///< an answer repeats it
-  std::uint16_t group = 0;
+  std::uint32_t session = 0;   ///< the tester's
+  std::uint32_t tag = 0;       ///< an answer repeats it
+  std::uint16_t group = 0;     ///< of `heard_ptp`, the UDP port that it was heard on. Zero from an earlier build
   std::uint8_t dscp = 0;       ///< of a probe, as it was sent; of `heard`, as the probe arrived
   std::uint8_t corrected = 0;  ///< of `heard_ptp`: its correctionField had been changed
   Leg sent_on = Leg::red;      ///< as the sender of this message names its interfaces

@@ -10,11 +10,12 @@ namespace {
 using enum Message::Kind;
 
 /// A transparent clock may have passed it on from its own address, so the answer goes to everybody.
-void answer_ptp(const ProbePort& port, Leg leg, Bytes payload) {
-  const std::optional<wire::ptp::Message> ptp = wire::ptp::parse(payload);
+void answer_ptp(const ProbePort& port, Leg leg, const wire::Datagram& datagram) {
+  const std::optional<wire::ptp::Message> ptp = wire::ptp::parse(datagram.payload);
   if (!ptp || ptp->source.clock >> 32 != kTestClock >> 32) return;
   const Message answer{.kind = heard_ptp,
                        .session = static_cast<std::uint32_t>(ptp->source.clock),
+                       .group = datagram.destination.port,
                        .corrected = ptp->correction != 0,
                        .sent_on = leg};
   port.send(Station::everybody(), kProbePort, 0, answer.bytes());
@@ -23,7 +24,7 @@ void answer_ptp(const ProbePort& port, Leg leg, Bytes payload) {
 void answer_frame(const ProbePort& port, Leg leg, Bytes frame) {
   const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
   if (!datagram || source_mac(frame).is_group()) return;
-  if (datagram->destination.port != kProbePort) return answer_ptp(port, leg, datagram->payload);
+  if (datagram->destination.port != kProbePort) return answer_ptp(port, leg, *datagram);
   const std::optional<Message> asked = Message::parse(datagram->payload);
   if (!asked) return;
   const Station asker{source_mac(frame), datagram->source.address};

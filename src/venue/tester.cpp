@@ -113,8 +113,8 @@ class Tester {
     };
     wire::ptp::Message message{.domain = settings_.domain(), .source = {kTestClock | session_, 1}, .log_interval = -3};
     for (int tried = 0; tried < 128 && is_used(message.domain); ++tried) message.domain = (message.domain + 1) % 128;
-    passage_ = PtpPassage::blocked;
-    for (int round = 0; round < (passage_ == PtpPassage::blocked ? kPtpTakes / kRound : kRepeats); ++round) {
+    event_passage_ = general_passage_ = PtpPassage::blocked;
+    for (int round = 0; round < (passage() == PtpPassage::blocked ? kPtpTakes / kRound : kRepeats); ++round) {
       ++message.sequence;
       for (const wire::ptp::Type type : {wire::ptp::Type::sync, wire::ptp::Type::follow_up}) {
         message.type = type;
@@ -128,7 +128,13 @@ class Tester {
       }
       catch_up(leg);
     }
-    if (responders_[leg]) seen_[leg].ptp_passage = passage_;
+    if (responders_[leg]) seen_[leg].ptp_passage = passage();
+  }
+
+  /// A clock needs both of PTP's ports.
+  PtpPassage passage() const {
+    const auto [worse, better] = std::minmax(event_passage_, general_passage_);
+    return worse == PtpPassage::blocked ? worse : better;
   }
 
   /// Probes are as long as the load's packets and travel in their midst, so that only their marks set them apart.
@@ -218,8 +224,11 @@ class Tester {
       if (!responders_[leg] && message.sent_on == leg && !seen_[leg].responder_lost) responders_[leg] = from;
     }
     if (!responders_[leg] || from.mac != responders_[leg]->mac || message.tag >= next_tag_) return;
-    if (message.kind == heard_ptp)
-      passage_ = std::max(passage_, message.corrected ? PtpPassage::corrected : PtpPassage::unchanged);
+    if (message.kind == heard_ptp) {
+      const PtpPassage found = message.corrected ? PtpPassage::corrected : PtpPassage::unchanged;
+      if (message.group != wire::ptp::kGeneralPort) event_passage_ = std::max(event_passage_, found);
+      if (message.group != wire::ptp::kEventPort) general_passage_ = std::max(general_passage_, found);
+    }
     ++answers_[message.tag].count;
     if (message.kind == heard) answers_[message.tag].marks.insert({message.dscp, dscp});
   }
@@ -232,7 +241,8 @@ class Tester {
   PerLeg<std::optional<Station>> responders_;
   std::uint32_t next_tag_ = 1;
   std::map<std::uint32_t, Answers> answers_;
-  PtpPassage passage_ = PtpPassage::blocked;  ///< on the network that is being tried
+  PtpPassage event_passage_ = PtpPassage::blocked;  ///< on the network that is being tried
+  PtpPassage general_passage_ = PtpPassage::blocked;
 };
 
 }  // namespace

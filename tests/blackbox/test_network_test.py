@@ -114,6 +114,16 @@ def test_filtered_multicast_flooded_unregistered_groups_and_a_shared_switch_are_
     found.assert_is("separation", None, "warning", "one switch serves both")
 
 
+def test_ptp_fails_if_either_of_its_two_ports_is_blocked(site):
+    site.filter("red", "udp dport 319 drop")
+    site.filter("blue", "udp dport 320 drop")
+    site.respond()
+    found = site.test()
+    assert found.code == 1
+    for leg in LEGS:
+        found.assert_is("ptp", leg, "fail", "does not get through")
+
+
 def test_a_load_is_announced_and_tells_priority_queues_from_a_single_queue(site):
     site.hall.tc(
         "qdisc add dev far-red root handle 1: htb default 2",
