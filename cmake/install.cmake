@@ -2,6 +2,7 @@
 install(TARGETS corvane DESTINATION bin)
 install(DIRECTORY shows scenarios DESTINATION share/corvane)
 install(FILES deploy/60-corvane-ptp.rules DESTINATION lib/udev/rules.d)
+install(FILES deploy/60-corvane.sysctl DESTINATION lib/sysctl.d RENAME 60-corvane.conf)
 install(DIRECTORY deploy/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service PATTERN *.conf)
 
 # The documents keep the tree's shape, so that their links still lead somewhere.

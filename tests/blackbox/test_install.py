@@ -26,6 +26,7 @@ def assert_complete(prefix, out):
     verdict = run(program, "rehearse", "shows/club.toml", "scenarios/quiet.toml", "--sim", "--out", out, cwd=data)
     assert "No promise broke." in verdict
     assert "ExecStart=corvane up" in (prefix / "lib" / "systemd" / "system" / "corvane.service").read_text()
+    assert "gc_thresh3 = 32768" in (prefix / "lib" / "sysctl.d" / "60-corvane.conf").read_text()
     for unit in ("device.service", "grandmaster.service", "controller.service", ".service.d/10-common.conf"):
         assert (prefix / "lib" / "systemd" / "system" / f"corvane-{unit}").exists()
     for document in (documents / "README.md", documents / "docs" / "guide.md", documents / "docs" / "shows.md"):
