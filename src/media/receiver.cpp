@@ -87,6 +87,7 @@ bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagra
     if (!subscription.sources->is_chosen(leg, packet.source) && !has_its_tag(subscription, leg, datagram, actions))
       return false;
     packet.key |= rtp.header.sequence;
+    packet.port = datagram.source.port;
   } else if (subscription.packetiser.cadence().is_video()) {
     // Other makers' packets may be numbered differently on each leg, so a first row and pixel stand for the number.
     packet.content = rtp.payload.subspan(2);

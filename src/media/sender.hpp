@@ -35,6 +35,13 @@ class Sender {
     info_.plant_id = plant_id;
   }
 
+  /// Of all the audio that its device sends, which falls behind together. That catches up no faster than a full link
+  /// has room for, after a head start that a port's buffer holds. Until this is called there is no such limit.
+  void set_audio_rate(double bits_per_second) {
+    head_start_ = std::max(kLeastHeadStart, from_seconds(kHeadStartBits / bits_per_second));
+    speed_ = 1 + std::max(kSpareShare, kSpareBitsPerSecond / bits_per_second);
+  }
+
   void set_tags(const SourceTags& tags) { info_.tags = tags; }
   void set_fingerprints(const Fingerprints& fingerprints) { info_.fingerprints = fingerprints; }
 
@@ -52,13 +59,7 @@ class Sender {
     } else if (cadence.deadline(*next_, latency_) <= now) {
       skip_to(now);
     }
-    if (now >= next_burst_) {
-      // On a starved host turns may stay further apart than a burst is long, and the backlog would then only grow.
-      const ShowTime last_burst = next_burst_ - kBetweenBursts;
-      const bool was_behind = burst_ends_ < last_burst;
-      burst_ends_ = next_time_ + std::max(kLongestBurst, was_behind ? 2 * (now - last_burst) : 0ns);
-      next_burst_ = now + kBetweenBursts;
-    }
+    if (now >= next_burst_) begin_burst(now);
     return now < next_time() ? std::nullopt : next_;
   }
 
@@ -85,7 +86,9 @@ class Sender {
   /// The packet that due() named has gone.
   void sent() {
     info_.is_first = false;
+    const ShowTime before = next_time_;
     move_to(*next_ + 1);
+    spent_ += next_time_ - before;
   }
 
   /// The packet that is due has no content. Its receivers report a gap.
@@ -94,11 +97,29 @@ class Sender {
   ShowTime next_time() const { return next_time_ < burst_ends_ ? next_time_ : std::max(next_time_, next_burst_); }
 
  private:
-  static constexpr std::size_t kLongestExtension = 40;
-
   // Senders that share a host stall together, and their whole backlogs at once would overflow a console's port.
   static constexpr Duration kLongestBurst = 8ms;
   static constexpr Duration kBetweenBursts = 750us;
+
+  static constexpr double kHeadStartBits = 8 * 128 * 1024;  ///< a quarter of a usual buffer
+  static constexpr Duration kLeastHeadStart = 4ms;     ///< so that no packet is left less time than at that latency
+  static constexpr double kSpareShare = 0.1;           ///< what admission leaves of any link
+  static constexpr double kSpareBitsPerSecond = 80e6;  ///< and a little less than that of 1 Gb/s
+
+  void begin_burst(ShowTime now) {
+    const ShowTime last_burst = next_burst_ - kBetweenBursts;
+    const Duration gap = now - last_burst;
+    // On a starved host turns may stay further apart than a burst is long, and the backlog would then only grow.
+    const bool was_behind = burst_ends_ < last_burst;
+    Duration length = std::max(kLongestBurst, was_behind ? 2 * gap : 0ns);
+    if (head_start_) {
+      const bool is_starved = was_behind && gap > *head_start_ && gap < latency_;
+      spent_ = gap > *head_start_ ? 0ns : std::max(0ns, spent_ - from_seconds(speed_ * seconds(gap)));
+      if (!is_starved) length = std::min(length, *head_start_ - spent_);
+    }
+    burst_ends_ = next_time_ + length;
+    next_burst_ = now + kBetweenBursts;
+  }
 
   void skip_to(ShowTime now) {
     const Cadence& cadence = packetiser_.cadence();
@@ -121,6 +142,9 @@ class Sender {
   ShowTime burst_ends_;  ///< what is due from here on waits for the next burst
   ShowTime next_burst_;
   Duration lead_{};  ///< the time in hand of the first packet after a skip
+  std::optional<Duration> head_start_;
+  double speed_ = 1;  ///< at which it catches up after that
+  Duration spent_{};  ///< of the head start
 };
 
 }  // namespace corvane::media

@@ -63,6 +63,10 @@ struct SenderInfo {
   bool is_plain() const { return elements.empty() && !name && tags.generations + fingerprints.count == 0; }
 };
 
+/// The most bytes that write_info() adds. Only a sender whose addresses the show does not fix has sources to list.
+inline constexpr std::size_t kLongestExtension = 40;
+inline constexpr std::size_t kLongestSourceList = 60;
+
 /// Adds contributing sources and an extension to the fixed header in `buffer`, in at most `room` bytes, which is 20 or
 /// more. Returns where the payload goes.
 MutableBytes write_info(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, std::size_t room,

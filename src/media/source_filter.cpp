@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/random.hpp"
 #include "media/cadence.hpp"
 
 namespace corvane::media {
@@ -24,6 +25,11 @@ Duration picture_time(const Cadence& cadence) {
 }
 
 }  // namespace
+
+std::uint16_t pairing_port(const PerLeg<wire::Ipv4>& addresses) {
+  const std::uint64_t both = std::uint64_t{addresses.red.bits} << 32 | addresses.blue.bits;
+  return static_cast<std::uint16_t>(kFirstPairingPort + Random(both).next() % (65'536 - kFirstPairingPort));
+}
 
 SourceFilter::SourceFilter(const Stream& stream, Duration latency)
     : timeout_(kSenderTimeout + picture_time(Cadence(stream.format))),
@@ -67,7 +73,10 @@ bool SourceFilter::consider(const Packet& packet, const Arrivals& playable) {
   // A sender's two legs begin together, and may lose different packets from the start.
   const std::optional<Source>& first = chosen_[other(leg)];
   const bool begins_with_it = !chosen_[leg] && !banned_[leg] && now - chosen_at_[other(leg)] < timeout_;
-  if (first && first->ssrc == packet.source.ssrc && (begins_with_it || fixed_[leg] != wire::Ipv4{}))
+  if (!first || first->ssrc != packet.source.ssrc) return true;
+  PerLeg<wire::Ipv4> addresses{first->address, first->address};
+  addresses[leg] = packet.source.address;
+  if (begins_with_it || fixed_[leg] != wire::Ipv4{} || packet.port == pairing_port(addresses))
     choose(leg, packet.source, now);
   return true;
 }

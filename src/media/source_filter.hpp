@@ -12,7 +12,11 @@
 
 namespace corvane::media {
 
-/// Nothing in a packet ties a sender's red address to its blue one, except that both legs carry the same content.
+/// The UDP port from which a sender with these addresses sends on both legs. Linux gives out none of them by itself.
+inline constexpr std::uint16_t kFirstPairingPort = 61000;
+std::uint16_t pairing_port(const PerLeg<wire::Ipv4>& addresses);
+
+/// Only their content, and the pairing port of our own senders, tie a sender's red address to its blue one.
 /// So a new source on one leg is played only once it agrees with the other leg, and only for as long as it does.
 /// docs/media.md gives the rules. Safe in real time.
 class SourceFilter {
@@ -32,6 +36,7 @@ class SourceFilter {
     std::uint64_t key = 0;  ///< equal in the two copies of a packet
     Bytes content;
     LocalTime arrived;
+    std::uint16_t port = 0;  ///< that it came from, if its sender is one of ours
   };
 
   /// When each leg last brought a packet that could be played.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "nodes/latency_notice.hpp"
+#include "wire/frame.hpp"
 #include "wire/sap.hpp"
 
 namespace corvane::nodes {
@@ -36,6 +37,19 @@ std::uint32_t source_tag(const routing::KeyGeneration& keys, Uid sender, Leg leg
   store_be(&purpose[11], address.bits);
   const std::string_view text(reinterpret_cast<const char*>(purpose.data()), purpose.size());
   return load_be<std::uint32_t>(routing::derive_key(keys.plant, text).data());
+}
+
+void pace_catching_up(std::vector<media::Sender>& senders) {
+  double bits_per_second = 0;
+  for (const media::Sender& sender : senders) {
+    const media::Packetiser& packetiser = sender.packetiser();
+    if (packetiser.cadence().is_video()) continue;
+    const std::size_t bytes = wire::line_size(wire::kUdpFrameOverhead + packetiser.largest_packet());
+    bits_per_second += packetiser.cadence().packets_per_second() * static_cast<double>(8 * bytes);
+  }
+  for (media::Sender& sender : senders) {
+    if (!sender.packetiser().cadence().is_video()) sender.set_audio_rate(bits_per_second);
+  }
 }
 
 }  // namespace
@@ -85,6 +99,7 @@ void Device::set_senders(const DeviceConfig& config) {
     senders.back().reconfigure(stream, media::naming_of(stream.uid, config.namings));
   }
   senders_ = std::move(senders);
+  pace_catching_up(senders_);
   tagged_keys_.reset();
   fingerprints_ = config.sent_fingerprints;
   fingerprints_.resize(senders_.size());
@@ -294,6 +309,9 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
 
   if (!platform_.converters.has_source(stream)) return now + kSourceWait;
   const Duration delay = platform_.converters.capture_delay(stream);
+  std::optional<std::uint16_t> port;
+  if (stream.flows.red.source == wire::Ipv4{})
+    port = media::pairing_port({network_.address(Leg::red), network_.address(Leg::blue)});
   while (const auto packet = sender.due(now - delay)) {
     if (sender.is_behind(now) && !sender.keeps_up(platform_.converters.read_clock().value_or(now), delay)) continue;
     const media::Packetiser::Blank blank =
@@ -305,7 +323,7 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
     }
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = stream.flows[leg].group;
-      network_.send(leg, {{.port = group.port}, group, dscp, blank.packet}, platform::kNoStamp);
+      network_.send(leg, {{.port = port.value_or(group.port)}, group, dscp, blank.packet}, platform::kNoStamp);
     }
     sender.sent();
   }

@@ -24,5 +24,20 @@ TEST(ALegThatComesLate, IsTakenWithTheFirstPacketThatBothBringThoughTheOtherLost
   EXPECT_TRUE(takes(Leg::blue, 521));
 }
 
+TEST(SourceFilter, ALateLegIsTakenAtOnceOnlyIfItsPortNamesBothOfTheSendersAddresses) {
+  const std::uint16_t own = pairing_port({{1}, {2}});
+  for (const std::uint16_t port : {own, pairing_port({{3}, {2}}), std::uint16_t{5004}}) {
+    SourceFilter filter(Stream{}, 4ms);
+    SourceFilter::Arrivals playable;
+    for (std::uint32_t packet = 0; packet < 600; ++packet) {
+      const Leg leg = packet >= 500 && packet % 2 == 1 ? Leg::blue : Leg::red;
+      const LocalTime now = LocalTime{} + 1ms * packet;
+      const bool taken = filter.takes({leg, {{leg == Leg::red ? 1u : 2u}, 7}, packet, {}, now, port}, playable);
+      ASSERT_EQ(taken, leg == Leg::red || port == own) << port << " " << packet;
+      if (taken) playable[leg] = now;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace corvane::media

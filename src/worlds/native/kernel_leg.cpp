@@ -42,6 +42,8 @@ KernelLeg::KernelLeg(Leg leg, Interface interface, std::size_t ring_frames)
 void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
   const bool has_address = interface_.address() != wire::Ipv4{};
   const UdpSocket* socket = has_address ? socket_for({datagram.source.port, interface_.address()}) : nullptr;
+  // Another program may have the port that a stream would rather come from.
+  if (socket == nullptr && has_address) socket = socket_for({datagram.destination.port, interface_.address()});
   if (socket == nullptr || !counters_.carrier) {
     ++counters_.no_carrier;
     return;
