@@ -20,6 +20,29 @@ namespace corvane::fabric {
 inline constexpr std::size_t kTrafficClasses = static_cast<std::size_t>(wire::Traffic::other) + 1;
 inline constexpr std::size_t kJunkSize = wire::kMaxFrameSize;
 
+/// A place in the order of service. Each class has one, and bulky control traffic has one between audio and video.
+class Rank {
+ public:
+  static constexpr std::size_t kCount = kTrafficClasses + 1;
+
+  constexpr Rank(wire::Traffic traffic) : index_(static_cast<std::uint8_t>(traffic)) { index_ += index_ >= kBulk; }
+  static constexpr Rank bulk() { return Rank(kBulk); }
+
+  constexpr std::size_t index() const { return index_; }
+  static constexpr wire::Traffic traffic_at(std::size_t index) {
+    return index == kBulk ? wire::Traffic::control : static_cast<wire::Traffic>(index - (index > kBulk));
+  }
+
+  auto operator<=>(const Rank&) const = default;
+
+ private:
+  static constexpr auto kBulk = static_cast<std::uint8_t>(wire::Traffic::video);
+
+  constexpr explicit Rank(std::uint8_t index) : index_(index) {}
+
+  std::uint8_t index_;
+};
+
 /// Every frame offered is sent, overflowed, flushed, or still waiting.
 struct EgressCounters {
   std::uint64_t frames = 0;
@@ -65,10 +88,10 @@ class EgressQueue {
   /// A full buffer makes room by pushing out the newest frames of lower classes, or else refuses this one.
   /// `dropped(Frame&&)` is called for each frame that is lost either way.
   template <class Dropped>
-  void push(Frame frame, std::size_t size, wire::Traffic traffic, Time now, Dropped&& dropped) {
-    const auto rank = static_cast<std::size_t>(traffic);
+  void push(Frame frame, std::size_t size, Rank place, Time now, Dropped&& dropped) {
+    const std::size_t rank = place.index();
     if (wire::stored_size(size) > room_ && !make_room(wire::stored_size(size), rank, dropped)) {
-      ++counters_.overflowed[rank];
+      ++overflowed(rank);
       dropped(std::move(frame));
       return;
     }
@@ -79,9 +102,9 @@ class EgressQueue {
   /// As push(), `frames` times. `dropped` hears only of frames that have a handle.
   template <class Dropped>
   void push_junk(std::size_t frames, wire::Traffic traffic, Time now, Dropped&& dropped) {
-    const auto rank = static_cast<std::size_t>(traffic);
+    const std::size_t rank = Rank(traffic).index();
     const std::size_t admitted = std::min(frames, within_reach(rank) / kJunkStored);
-    counters_.overflowed[rank] += frames - admitted;
+    overflowed(rank) += frames - admitted;
     if (admitted == 0) return;
     make_room(admitted * kJunkStored, rank, dropped);
     if (queues_[rank].empty() || queues_[rank].back().junk == 0) append(rank, {.offered = now});
@@ -91,8 +114,8 @@ class EgressQueue {
   }
 
   /// Whether junk of this class, or of a more urgent one, is waiting.
-  bool has_junk_ahead_of(wire::Traffic traffic) const {
-    return std::ranges::any_of(std::span(junk_).first(static_cast<std::size_t>(traffic) + 1), std::identity{});
+  bool has_junk_ahead_of(Rank place) const {
+    return std::ranges::any_of(std::span(junk_).first(place.index() + 1), std::identity{});
   }
 
   /// Then pop_junk() is called in place of pop().
@@ -109,7 +132,7 @@ class EgressQueue {
     release_junk(rank, static_cast<std::size_t>(frames));
     free_at_ = start + frames * each;
     count_sent(kJunkSize, static_cast<std::size_t>(frames));
-    return static_cast<wire::Traffic>(rank);
+    return Rank::traffic_at(rank);
   }
 
   bool empty() const { return waiting_ == 0; }
@@ -152,6 +175,10 @@ class EgressQueue {
   };
 
   static constexpr std::size_t kJunkStored = wire::stored_size(kJunkSize);
+
+  std::uint64_t& overflowed(std::size_t rank) {
+    return counters_.overflowed[static_cast<std::size_t>(Rank::traffic_at(rank))];
+  }
 
   std::size_t highest() const { return static_cast<std::size_t>(std::countr_zero(waiting_)); }
   std::size_t lowest() const { return static_cast<std::size_t>(std::bit_width(waiting_)) - 1; }
@@ -217,7 +244,7 @@ class EgressQueue {
     if (within_reach(rank) < needed) return false;
     while (room_ < needed) {
       const std::size_t victim = lowest();
-      counters_.overflowed[victim] += drop_newest(victim, needed - room_, dropped);
+      overflowed(victim) += drop_newest(victim, needed - room_, dropped);
     }
     return true;
   }
@@ -227,9 +254,9 @@ class EgressQueue {
   Time free_at_{-Time::never().ns};
   unsigned waiting_ = 0;  ///< a bit for each class that has a frame
   EgressCounters counters_;
-  std::array<std::size_t, kTrafficClasses> held_{};  ///< bytes
-  std::array<std::size_t, kTrafficClasses> junk_{};  ///< frames
-  std::array<boost::circular_buffer<Waiting>, kTrafficClasses> queues_;
+  std::array<std::size_t, Rank::kCount> held_{};  ///< bytes
+  std::array<std::size_t, Rank::kCount> junk_{};  ///< frames
+  std::array<boost::circular_buffer<Waiting>, Rank::kCount> queues_;
 };
 
 }  // namespace corvane::fabric

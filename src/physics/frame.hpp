@@ -44,6 +44,7 @@ struct FrameLabel {
   Docket docket;  ///< if there is one, only the outline is here
   std::uint16_t size;
   wire::Traffic traffic;
+  bool is_bulk;
   bool plain_udp;
   bool crosses_threads;
   std::uint16_t into_slab;  ///< in bytes
@@ -106,6 +107,7 @@ class Frame {
 
   std::size_t size() const { return label_->size; }
   wire::Traffic traffic() const { return label_->traffic; }
+  bool is_bulk() const { return label_->is_bulk; }
   bool is_media() const { return wire::is_media(traffic()); }
 
   /// The bytes never change, so they are checked once, when they are copied in, and not by each node that they reach.

@@ -39,6 +39,7 @@ FramePool::FramePool(std::size_t reserve, bool crosses_threads)
 Frame FramePool::copy(Filling& filling, Bytes bytes) {
   FrameLabel& label = place(filling, bytes.size(), bytes.size());
   label.traffic = wire::classify(bytes, marks_);
+  label.is_bulk = label.traffic == wire::Traffic::control && wire::is_bulk(bytes, marks_);
   label.plain_udp = wire::is_plain_udp(bytes);
   std::memcpy(label.bytes(), bytes.data(), bytes.size());
   return Frame(&label);

@@ -11,8 +11,6 @@ namespace {
 /// Bursts that would come closer than this are poured several at once, which bounds what any flood costs to model.
 constexpr Duration kClosestBursts = 1us;
 
-std::size_t rank_of(wire::Traffic traffic) { return static_cast<std::size_t>(traffic); }
-
 wire::Traffic least_urgent(show::TrafficSet set) {
   const unsigned classes = set.bits & ((1u << fabric::kTrafficClasses) - 1);
   return classes == 0 ? wire::Traffic::other : static_cast<wire::Traffic>(std::bit_width(classes) - 1);
@@ -86,16 +84,16 @@ void Transmitter::admit(Offer&& offer) {
   } else if (queue_.send_if_idle(size, offer.at)) {
     leave(std::move(offer), offer.at);
   } else {
-    enqueue(std::move(offer), size, offer.frame.traffic());
+    enqueue(std::move(offer), size);
   }
 }
 
-void Transmitter::enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic) {
+void Transmitter::enqueue(Offer&& offer, std::size_t size) {
   const TrueTime now = offer.at;
-  if (traffic == wire::Traffic::timing && !timing_priority_) traffic = wire::Traffic::other;
+  const fabric::Rank rank = class_of(offer.frame);
   if (!floods_.empty() && offer.frame.docket()) offer.frame = cable_.frames().keep(std::move(offer.frame));
-  queue_.push(std::move(offer), size, traffic, now, [this](Offer&& lost) {
-    const bool flooded = queue_.has_junk_ahead_of(lost.frame.traffic());
+  queue_.push(std::move(offer), size, rank, now, [this](Offer&& lost) {
+    const bool flooded = queue_.has_junk_ahead_of(rank_of(lost.frame));
     cable_.record(lost.frame, flooded ? evidence::Harm::flooded_out : evidence::Harm::overflowed);
   });
 }
@@ -103,11 +101,11 @@ void Transmitter::enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic
 void Transmitter::leave_queue(TrueTime undisturbed_until) {
   if (queue_.junk_is_next()) {
     const wire::Traffic traffic = queue_.pop_junk(undisturbed_until);
-    std::ranges::fill(std::span(junk_sent_).subspan(rank_of(traffic)), queue_.free_at());
+    std::ranges::fill(std::span(junk_sent_).subspan(fabric::Rank(traffic).index()), queue_.free_at());
     return;
   }
   auto [offer, start, end] = queue_.pop();
-  if (junk_sent_[rank_of(offer.frame.traffic())] > offer.at) {
+  if (junk_sent_[rank_of(offer.frame).index()] > offer.at) {
     cable_.record(offer.frame, evidence::Harm::delayed, start - offer.at);
   }
   leave(std::move(offer), start);
@@ -125,7 +123,7 @@ void Transmitter::set_carrier(bool up) {
 
 void Transmitter::abandon_queue() {
   queue_.flush([this](Offer&& lost) {
-    if (junk_sent_[rank_of(lost.frame.traffic())] > lost.at)
+    if (junk_sent_[rank_of(lost.frame).index()] > lost.at)
       cable_.record(lost.frame, evidence::Harm::delayed, queue_.free_at() - lost.at);
   });
 }

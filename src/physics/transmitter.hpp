@@ -83,16 +83,17 @@ class alignas(64) Transmitter {
   /// Takes in all that has been offered since no offer was last waiting to be played.
   struct Burst {
     std::size_t bytes = 0;
-    wire::Traffic most_urgent = wire::Traffic::other;
+    fabric::Rank most_urgent = wire::Traffic::other;
   };
 
-  wire::Traffic class_of(const Frame& frame) const {
-    return frame.traffic() == wire::Traffic::timing && !timing_priority_ ? wire::Traffic::other : frame.traffic();
+  static fabric::Rank rank_of(const Frame& frame) { return frame.is_bulk() ? fabric::Rank::bulk() : frame.traffic(); }
+  fabric::Rank class_of(const Frame& frame) const {
+    return frame.traffic() == wire::Traffic::timing && !timing_priority_ ? wire::Traffic::other : rank_of(frame);
   }
   void send_unhindered(TrueTime horizon);
   bool goes_round(const Offer& offer) const;
   void admit(Offer&& offer);
-  void enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic);
+  void enqueue(Offer&& offer, std::size_t size);
   void pour_flood();
   void leave(Offer&& offer, TrueTime start);
   void leave_queue(TrueTime undisturbed_until);
@@ -115,7 +116,7 @@ class alignas(64) Transmitter {
 
   // By class, with the junk of that class and of all more urgent ones. Junk of a lower class excuses nothing: keeping
   // it out of the way is what the priorities are for.
-  std::array<TrueTime, fabric::kTrafficClasses> junk_sent_{};
+  std::array<TrueTime, fabric::Rank::kCount> junk_sent_{};
 };
 
 }  // namespace corvane::physics

@@ -48,6 +48,12 @@ constexpr std::optional<Datagram> peek_udp(Bytes frame) {
   return datagram_in(frame);
 }
 
+/// Whether a frame of control traffic has video's mark, as tables and long messages do, and so waits behind audio.
+constexpr bool is_bulk(Bytes control_frame, const Marks& marks) {
+  const std::optional<Datagram> datagram = peek_udp(control_frame);
+  return datagram && datagram->dscp != marks.control && traffic_of(datagram->dscp, 0, marks) == Traffic::video;
+}
+
 /// What parse_frame() gives for a frame that is_plain_udp().
 constexpr Frame open_plain_udp(Bytes frame) {
   return {
