@@ -12,6 +12,7 @@
 #include "cli/service_notifier.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
+#include "show/traffic.hpp"
 #include "show/tree.hpp"
 #include "show/words.hpp"
 #include "worlds/key_file.hpp"
@@ -147,6 +148,8 @@ Result<Exit> run_native(const std::string& name, const std::filesystem::path& st
   spdlog::set_pattern("%T.%e %l " + name + ": %v");
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
+  if (const Result<> room = boot.file ? check_room_for_headers(*boot.file) : Result<>(); !room)
+    spdlog::warn("{}: {}", arguments.show.string(), room.error().message);
   native::Options options = arguments.options;
   const Result<> keyed = load_keys(name, arguments, options);
   if (!keyed) return tl::unexpected(keyed.error());

@@ -44,6 +44,8 @@ Result<Exit> plan_on_machines(const PlanOptions& options, const show::Show& show
 Result<Exit> plan(const PlanOptions& options) {
   const auto show = show::load_show(options.show, options.reading);
   if (!show) return tl::unexpected(show.error());
+  if (const Result<> room = check_room_for_headers(*show); !room)
+    return fail("{}: {}", options.show, room.error().message);
   for (const std::string& file : options.scenarios) {
     if (const auto scenario = show::load_scenario(file, *show); !scenario) return tl::unexpected(scenario.error());
   }

@@ -2,6 +2,7 @@
 
 #include "cli/show_options.hpp"
 #include "show/names.hpp"
+#include "show/traffic.hpp"
 #include "show/tree.hpp"
 #include "worlds/key_file.hpp"
 
@@ -102,7 +103,16 @@ show::LoadOptions PlantArguments::load_options() const {
   return how;
 }
 
-Result<show::Show> PlantArguments::load_show() const { return show::load_show(show, load_options()); }
+Result<show::Show> PlantArguments::load_show() const {
+  Result<show::Show> loaded = show::load_show(show, load_options());
+  const Result<> room = loaded ? check_room_for_headers(*loaded) : Result<>();
+  if (room) return loaded;
+  std::error_code unread;
+  const bool has_run = !disks.empty() && !std::filesystem::is_empty(disks, unread) && !unread;
+  if (!has_run) return fail("{}: {}", show, room.error().message);
+  fmt::print(stderr, "corvane: warning: {}: {}\n", show, room.error().message);
+  return loaded;
+}
 
 Result<routing::Keyring> PlantArguments::load_keys() const {
   if (key_file.empty()) return routing::Keyring::none();

@@ -1,5 +1,6 @@
 #include "show/traffic.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 #include <utility>
@@ -14,6 +15,7 @@ Load& Load::operator+=(const Load& more) {
   streams += more.streams;
   packets_per_second += more.packets_per_second;
   bits_per_second += more.bits_per_second;
+  reserved += more.reserved;
   audio_bytes += more.audio_bytes;
   video_bytes += more.video_bytes;
   return *this;
@@ -24,6 +26,13 @@ Load load_of(const media::Stream& stream) {
   const std::size_t bytes = wire::line_size(wire::kUdpFrameOverhead + packetiser.largest_packet());
   const double rate = packetiser.cadence().packets_per_second();
   Load load{.streams = 1, .packets_per_second = rate, .bits_per_second = rate * static_cast<double>(bytes * 8)};
+
+  const bool has_fixed_sources = stream.flows.red.source != wire::Ipv4{} && stream.flows.blue.source != wire::Ipv4{};
+  const std::size_t added = media::kLongestExtension + (has_fixed_sources ? 0 : media::kLongestSourceList);
+  const std::size_t longest =
+      std::min(packetiser.largest_packet() + (stream.dialect ? 0 : added), wire::kMaxDatagramPayload);
+  const double most = rate * static_cast<double>(wire::line_size(wire::kUdpFrameOverhead + longest) * 8);
+  load.reserved = std::max(load.bits_per_second, most * kMostLinkShare / kMostShareWithHeaders);
 
   const auto* video = std::get_if<media::VideoFormat>(&stream.format);
   const bool whole_frames = video && video->pacing == media::Pacing::burst;
@@ -81,6 +90,22 @@ std::vector<Hop> overloaded(const Show& show, std::span<const LinkLoad> loads) {
     }
   }
   return hops;
+}
+
+Result<> check_room_for_headers(const Show& show) {
+  const std::vector<LinkLoad> loads = link_loads(show, show.routes);
+  for (LinkId id = 0; id < loads.size(); ++id) {
+    const Link& link = show.links[id];
+    const double reserved = std::max(loads[id].down.reserved, loads[id].up.reserved);
+    const double share = reserved / static_cast<double>(link.bits_per_second);
+    if (share <= kMostLinkShare) continue;
+    return fail(
+        "link \"{}\" could be {:.0f}% full once its packets have longer headers, as after a rename, a change of "
+        "latency "
+        "or the loss of the controller; raise its `rate` or its streams' `packet_samples`, or send fewer across it",
+        link.name, 100 * share * kMostShareWithHeaders / kMostLinkShare);
+  }
+  return {};
 }
 
 }  // namespace corvane::show

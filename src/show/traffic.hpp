@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/result.hpp"
 #include "show/show.hpp"
 #include "show/tree.hpp"
 
@@ -13,10 +14,14 @@ namespace corvane::show {
 /// Media may fill this share of a link. The rest is for timing, control and catching up after a burst.
 inline constexpr double kMostLinkShare = 0.9;
 
+/// With the longest headers that its senders may come to need, media may fill this share.
+inline constexpr double kMostShareWithHeaders = 0.99;
+
 struct Load {
   std::uint32_t streams = 0;
   double packets_per_second = 0;
   double bits_per_second = 0;     ///< on the wire, with preamble and gap
+  double reserved = 0;            ///< of kMostLinkShare: the same, or more if longer headers could fill the rest
   std::uint64_t audio_bytes = 0;  ///< in each millisecond's burst
   std::uint64_t video_bytes = 0;  ///< if every stream sends its largest burst at once
 
@@ -39,5 +44,9 @@ std::vector<LinkLoad> link_loads(const Show& show, std::span<const Route> routes
 
 /// The hops that `loads` fills beyond kMostLinkShare.
 std::vector<Hop> overloaded(const Show& show, std::span<const LinkLoad> loads);
+
+/// Whether every link has what its streams reserve. This is not asked when a file is read, since earlier builds did not
+/// ask it, and a plant that they set up must still start.
+Result<> check_room_for_headers(const Show& show);
 
 }  // namespace corvane::show

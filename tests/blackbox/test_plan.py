@@ -52,3 +52,23 @@ def test_measuring_recommends_a_latency_with_room_above_the_slowest_packet(pace)
     slowest = measured["latency_needed_ms"]["max"]
     assert slowest > 3, "a packet takes 1 ms to capture, and the only leg was 2 ms late"
     assert 2 * slowest <= measured["recommended_latency_ms"] <= 2 * slowest + 1
+
+
+@pytest.mark.rig
+def test_a_link_that_longer_headers_would_overfill_is_refused_but_kept_disks_still_start(tmp_path):
+    (show := tmp_path / "ears.toml").write_text("""
+        latency = "4ms"
+        switch = [{ name = "core" }, { name = "far", uplink = "core", link = { rate = "100M" } }]
+        grandmaster = [{ name = "gm", switch = "core" }]
+        controller = [{ name = "ctl", switch = "core" }]
+        device = [{ name = "desk", kind = "console", switch = "core" }, { name = "rack", kind = "amplifier", switch = "far", outputs = 24 }]
+        stream = [{ name = "mix", count = 12, from = "desk", channels = 2, packet_samples = 6 }]
+        route = [{ stream = "mix-*", to = "rack" }]""")
+    (night := tmp_path / "night.toml").write_text('duration = "1s"')
+    rehearse = ("rehearse", show, night, "--lockstep", "--out", tmp_path / "out", "--disks", tmp_path / "disks")
+    for words in (("plan", show), rehearse):
+        done = subprocess.run([CORVANE, *words], capture_output=True, text=True)
+        assert done.returncode == 2 and "could be 118% full" in done.stderr, done.stderr
+    (tmp_path / "disks" / "rack").mkdir(parents=True)
+    done = subprocess.run([CORVANE, *rehearse], capture_output=True, text=True)
+    assert done.returncode == 0 and "warning" in done.stderr, done.stderr
