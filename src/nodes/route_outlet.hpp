@@ -25,14 +25,8 @@ class RouteOutlet final : public routing::Outlet {
     for (const Leg leg : kLegs) network_.join(leg, {routing::kBeaconGroup, routing::kUdpPort}, {});
   }
 
-  /// Nothing is sent to a peer whose address is not known yet.
-  void send(Leg leg, Uid to, Bytes datagram) override {
-    auto address = to == routing::Courier::kEveryone ? routing::kBeaconGroup : peers_.find(to, leg);
-    if (answering && answering->peer == to && answering->leg == leg) address = answering->address;
-    if (!address) return;
-    const wire::Endpoint peer{*address, routing::kUdpPort};
-    network_.send(leg, {{.port = peer.port}, peer, network_.marks().control, datagram}, platform::kNoStamp);
-  }
+  void send(Leg leg, Uid to, Bytes datagram) override { send_marked(leg, to, datagram, network_.marks().control); }
+  void send_bulk(Leg leg, Uid to, Bytes datagram) override { send_marked(leg, to, datagram, network_.marks().video); }
 
   void commit(Transaction transaction) override {
     disk_.commit(std::move(transaction), clock_.now());
@@ -65,6 +59,15 @@ class RouteOutlet final : public routing::Outlet {
   std::optional<Origin> answering;
 
  private:
+  /// Nothing is sent to a peer whose address is not known yet.
+  void send_marked(Leg leg, Uid to, Bytes datagram, std::uint8_t dscp) {
+    auto address = to == routing::Courier::kEveryone ? routing::kBeaconGroup : peers_.find(to, leg);
+    if (answering && answering->peer == to && answering->leg == leg) address = answering->address;
+    if (!address) return;
+    const wire::Endpoint peer{*address, routing::kUdpPort};
+    network_.send(leg, {{.port = peer.port}, peer, dscp, datagram}, platform::kNoStamp);
+  }
+
   const AddressBook& peers_;
   platform::Clock& clock_;
   platform::Disk& disk_;

@@ -83,7 +83,50 @@ std::map<Admission::Lane, double> Admission::loads_with(const std::map<std::size
   return loads;
 }
 
-Result<> Admission::admit(const std::map<std::size_t, Streams>& more) const { return check(loads_with(more)); }
+Result<> Admission::admit(const std::map<std::size_t, Streams>& more) const {
+  return check(loads_with(more)).and_then([&] { return check_bursts(more); });
+}
+
+/// Pictures that are sent at once begin on the same instant, and a buffer must hold what its link cannot carry
+/// meanwhile. A lone stream can spoil only itself.
+Result<> Admission::check_bursts(const std::map<std::size_t, Streams>& more) const {
+  const auto is_video = [&](StreamId id) {
+    return std::holds_alternative<media::VideoFormat>(plant_.stream(id).source.stream.format);
+  };
+  std::map<Lane, Streams> pictures;
+  for (const auto& [device, streams] : more) {
+    for (const StreamId stream : streams) {
+      if (!is_video(stream)) continue;
+      for (const Lane lane : path(stream, device)) {
+        if (!takers_.contains(crossing(lane, stream))) pictures[lane].insert(stream);
+      }
+    }
+  }
+  for (auto& [lane, streams] : pictures) {
+    for (StreamId id = 0; id < plant_.streams.size(); ++id) {
+      if (is_video(id) && takers_.contains(crossing(lane, id))) streams.insert(id);
+    }
+    double bytes = 0;
+    double inflow = 0;
+    std::set<std::size_t> senders;
+    for (const StreamId id : streams) {
+      const Plant::Stream& stream = plant_.stream(id);
+      bytes += stream.burst_bytes;
+      if (stream.burst_bytes > 0 && senders.insert(*stream.sender).second)
+        inflow += plant_.links[plant_.devices[*stream.sender].to_root.red.front()].bits_per_second;
+    }
+    const Plant::Link& link = plant_.links[lane / 2];
+    if (streams.size() < 2 || senders.empty()) continue;
+    const double waiting = bytes * (1 - link.bits_per_second / inflow);
+    if (waiting <= link.buffer_bytes) continue;
+    return fail(
+        "link {} would have to hold {:.0f} KiB of pictures that are sent at once, and its buffer holds {:.0f}: remove "
+        "a "
+        "route of video that crosses it first, or give those streams even `pacing`",
+        link.name, waiting / 1024, link.buffer_bytes / 1024);
+  }
+  return {};
+}
 
 /// The most that so many streams could add to a lane.
 double Admission::most_on(Lane lane, std::size_t sounds, std::size_t pictures) const {

@@ -24,7 +24,8 @@ class Admission {
   /// All that `device` takes or is about to, old and new alike: during a switch it has both.
   void claim(std::size_t device, const Streams& streams);
 
-  /// Whether there is room for these devices to take these streams too. If not, it names the fullest link.
+  /// Whether there is room for these devices to take these streams too. If not, it names the fullest link, or one whose
+  /// buffer would overflow.
   Result<> admit(const std::map<std::size_t, Streams>& more) const;
 
   /// Whether there is room for them even if the `unheard` devices take more than they claim: two of the show's streams
@@ -43,6 +44,7 @@ class Admission {
   std::map<Lane, double> loads_with(const std::map<std::size_t, Streams>& more) const;
   double most_on(Lane lane, std::size_t sounds, std::size_t pictures) const;
   Result<> check(const std::map<Lane, double>& loads) const;
+  Result<> check_bursts(const std::map<std::size_t, Streams>& more) const;
   void count(Lane lane, StreamId stream, int step);
 
   const Plant& plant_;

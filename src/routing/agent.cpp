@@ -151,6 +151,7 @@ bool Agent::on_datagram(Bytes datagram) {
   }
   auto* directive = std::get_if<Directive>(&*delivery.message);
   if (!directive) return false;
+  is_crowded_ = directive->is_crowded;
 
   stirred_ = true;
   const Leader& leader = status().leader;
@@ -334,7 +335,7 @@ void Agent::tell_controllers() {
 
 void Agent::send_status(Uid controller, Challenge echo) {
   status().echo = echo;
-  courier_.send(controller, status_);
+  courier_.send(controller, status_, is_crowded_ ? Courier::Place::behind : Courier::Place::ahead);
 }
 
 }  // namespace corvane::routing

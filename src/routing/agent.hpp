@@ -127,6 +127,7 @@ class Agent {
   bool changed_ = true;  ///< since the last status
   bool owes_status_ = false;
   bool owes_table_ = false;
+  bool is_crowded_ = false;
   PageNumber owes_pages_ = 0;  ///< with it, from this one on
   std::optional<LocalTime> next_health_;
   LocalTime last_report_;

@@ -25,7 +25,7 @@ constexpr std::size_t kMostBytesOfSigner = 32 << 20;
 constexpr std::size_t kMostBytes = 128 << 20;
 constexpr std::size_t kBookkeepingOfPiece = 256;
 
-/// In pieces. It holds up audio for 0.1 ms on a link of 1 Gb/s, and is enough for a chunk of the show.
+/// In pieces. It takes 0.1 ms on a link of 1 Gb/s, and is enough for a chunk of the show.
 constexpr int kLongestBurst = 8;
 /// One recipient is sent this share of its slowest link, and at most 100 Mb/s. All together are sent 200 Mb/s.
 constexpr double kShareOfLink = 0.15;
@@ -35,6 +35,11 @@ constexpr Duration kPieceTimeForAll = 60us;
 Duration piece_time(double bits_per_second) {
   const double share = kShareOfLink * std::max(bits_per_second, 1e6);
   return std::max(kLeastPieceTime, from_seconds(8 * wire::kMaxDatagramPayload / share));
+}
+
+bool has_table(const Message& message) {
+  const auto* directive = std::get_if<Directive>(&message);
+  return std::holds_alternative<Handover>(message) || (directive && (directive->table || !directive->pages.empty()));
 }
 
 /// Keyed BLAKE2b.
@@ -91,12 +96,12 @@ std::optional<Key> Courier::key_for(const Header& header) const {
   return generation ? std::optional(derive_key(generation->plant, "everyone")) : std::nullopt;
 }
 
-std::size_t Courier::send(Uid to, const Message& message) {
+std::size_t Courier::send(Uid to, const Message& message, Place place) {
   const Keyring& ring = outlet_.keys().ring();
-  return send(to, message, {holder_of(ring.box), ring.newest().number});
+  return send(to, message, {holder_of(ring.box), ring.newest().number}, {}, place);
 }
 
-std::size_t Courier::send(Uid to, const Message& message, Signer signer, std::optional<Leg> only) {
+std::size_t Courier::send(Uid to, const Message& message, Signer signer, std::optional<Leg> only, Place place) {
   encoded_.clear();
   encode(message, encoded_);
   const std::size_t count = (encoded_.size() + kPieceSize - 1) / kPieceSize;
@@ -105,25 +110,28 @@ std::size_t Courier::send(Uid to, const Message& message, Signer signer, std::op
   Header header{self_, to, show_, signer, digest_of(encoded_), 0, static_cast<std::uint16_t>(count)};
   const std::optional<Key> key = key_for(header);
   if (!key) return 0;
+  const bool is_bulk = place == Place::by_content ? count > 1 || has_table(message) : place == Place::behind;
   if (paces_ && count > kLongestBurst) {
-    enqueue({header, *key, only, message.index(), encoded_});
+    enqueue({header, *key, only, message.index(), encoded_, is_bulk});
     return 0;
   }
   if (const auto queue = queues_.find(to); queue != queues_.end()) {
     std::erase_if(queue->second.messages, [&](const Outgoing& older) { return older.kind == message.index(); });
   }
-  for (; header.index < count; ++header.index) send_piece(header, encoded_, *key, only);
+  for (; header.index < count; ++header.index) send_piece(header, encoded_, *key, only, is_bulk);
   return encoded_.size() + count * (kHeaderSize + kTagSize);
 }
 
-void Courier::send_piece(const Header& header, Bytes encoded, const Key& key, std::optional<Leg> only) {
+void Courier::send_piece(const Header& header, Bytes encoded, const Key& key, std::optional<Leg> only, bool is_bulk) {
   const Bytes rest = encoded.subspan(header.index * kPieceSize);
   std::array<std::uint8_t, wire::kMaxDatagramPayload> datagram;
   header.write(datagram.data());
   std::uint8_t* tag = copy_bytes(rest.first(std::min(rest.size(), kPieceSize)), datagram.data() + kHeaderSize);
   write_tag({datagram.data(), tag}, key, tag);
+  const Bytes whole{datagram.data(), tag + kTagSize};
   for (const Leg leg : kLegs) {
-    if (leg == only.value_or(leg)) outlet_.send(leg, header.to, {datagram.data(), tag + kTagSize});
+    if (leg != only.value_or(leg)) continue;
+    is_bulk ? outlet_.send_bulk(leg, header.to, whole) : outlet_.send(leg, header.to, whole);
   }
 }
 
@@ -164,7 +172,7 @@ LocalTime Courier::run(LocalTime now) {
     const int burst = std::max(1, static_cast<int>(kLongestBurst * kLeastPieceTime / queue.piece_time));
     const int pieces = std::min(burst, header.count - header.index);
     for (int sent = 0; sent < pieces; ++sent, ++header.index)
-      send_piece(header, message.encoded, message.key, message.only);
+      send_piece(header, message.encoded, message.key, message.only, message.is_bulk);
     queue.due = now + pieces * queue.piece_time;
     line_free_ = std::max(line_free_, now - kLongestBurst * kLeastPieceTime) + pieces * kPieceTimeForAll;
     if (header.index < header.count) continue;

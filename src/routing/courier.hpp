@@ -37,14 +37,19 @@ class Courier {
     Generation generation = 0;
   };
 
+  /// Of a message in every queue, beside audio. By their content, tables and messages of several datagrams go behind:
+  /// no pace could allow for every link that many nodes share.
+  enum class Place : std::uint8_t { by_content, ahead, behind };
+
   /// On both legs, or `only` on one. Returns the bytes sent on each. It allocates only for a message larger than any
   /// before. Nothing is sent with a key that this node lacks.
-  std::size_t send(Uid to, const Message& message, Signer signer, std::optional<Leg> only = {});
+  std::size_t send(Uid to, const Message& message, Signer signer, std::optional<Leg> only = {},
+                   Place place = Place::by_content);
 
   /// From a box, with its newest key.
-  std::size_t send(Uid to, const Message& message);
+  std::size_t send(Uid to, const Message& message, Place place = Place::by_content);
 
-  /// Control traffic outranks audio in every queue. From now on a long message only joins a queue for its recipient,
+  /// A burst would overflow a slow link. From now on a long message only joins a queue for its recipient,
   /// and counts as no bytes sent. A repeat of one in that queue is dropped, and a later one of its kind replaces any
   /// that has not begun.
   void pace_long_messages() { paces_ = true; }
@@ -93,6 +98,7 @@ class Courier {
     std::optional<Leg> only;
     std::size_t kind = 0;
     Blob encoded;
+    bool is_bulk = false;
     bool is_repeat = false;  ///< all of it has been sent before
   };
 
@@ -116,7 +122,7 @@ class Courier {
     std::uint64_t last_piece = 0;  ///< its key in `by_last_piece_`
   };
 
-  void send_piece(const Header& header, Bytes encoded, const Key& key, std::optional<Leg> only);
+  void send_piece(const Header& header, Bytes encoded, const Key& key, std::optional<Leg> only, bool is_bulk);
   void enqueue(Outgoing&& message);
   std::optional<Key> key_for(const Header& header) const;
   std::optional<Blob> assemble(const Header& header, Bytes piece, Delivery& delivery);

@@ -22,6 +22,9 @@ class Outlet {
 
   virtual void send(Leg leg, Uid to, Bytes datagram) = 0;
 
+  /// The same, but it is to wait behind audio in every queue.
+  virtual void send_bulk(Leg leg, Uid to, Bytes datagram) { send(leg, to, datagram); }
+
   /// One at a time. The answer comes in a later call, never within this one.
   virtual void commit(Transaction transaction) = 0;
 

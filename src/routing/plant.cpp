@@ -50,6 +50,24 @@ double Plant::slowest_link_to(const Device& device) const {
   return slowest;
 }
 
+// Any trunk may lie on the way to a controller.
+bool Plant::has_crowded_trunk() const {
+  constexpr double kStatusBytes = 320;
+  constexpr double kBytesOfRoute = 48;
+  constexpr Duration kLongestHoldUp = 500us;
+  double bytes = 0;
+  double slowest = std::numeric_limits<double>::max();
+  for (const Device& device : devices) {
+    if (device.removed) continue;
+    bytes += kStatusBytes + kBytesOfRoute * device.outputs;
+    for (const Leg leg : kLegs) {
+      for (std::size_t hop = 1; hop < device.to_root[leg].size(); ++hop)
+        slowest = std::min(slowest, links[device.to_root[leg][hop]].bits_per_second);
+    }
+  }
+  return 8 * bytes / slowest > seconds(kLongestHoldUp);
+}
+
 void Plant::learn(const std::vector<Source>& sources) const {
   for (const Source& source : sources) {
     if (!media::is_foreign(source.stream.id)) continue;

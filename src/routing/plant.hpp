@@ -29,14 +29,16 @@ struct Plant {
   struct Stream {
     Source source;
     std::optional<std::size_t> sender;  ///< in `devices`, unless it is foreign
-    double bits_per_second = 0;
+    double bits_per_second = 0;         ///< with any room that it needs for longer headers
     bool removed = false;
-    std::string was{};  ///< its name before its last rename
+    std::string was{};       ///< its name before its last rename
+    double burst_bytes = 0;  ///< a whole picture, if it sends each at once
   };
 
   struct Link {
     std::string name;
     double bits_per_second = 0;  ///< that media may use, each way
+    double buffer_bytes = 0;
   };
 
   std::deque<Device> devices;   ///< each stays where it is in memory, for its Ledger
@@ -52,6 +54,9 @@ struct Plant {
 
   /// In bits each second.
   double slowest_link_to(const Device& device) const;
+
+  /// Whether the statuses of all the devices, which a scene brings at one instant, could hold up audio on a trunk.
+  bool has_crowded_trunk() const;
 
   /// Makes the foreign ones among `sources` known.
   void learn(const std::vector<Source>& sources) const;

@@ -97,7 +97,7 @@ CORVANE_FIELDS(ShowClient::Copy, id, bytes);
 CORVANE_FIELDS(Leader, epoch, life);
 CORVANE_FIELDS(Challenge, life, count);
 CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, incidents_taken, pages, wants_pages,
-               batch);
+               batch, is_crowded);
 CORVANE_FIELDS(Release, leader, batch);
 CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);

@@ -140,7 +140,7 @@ struct CopyId {
   bool operator==(const CopyId&) const = default;
 };
 
-/// Control traffic goes ahead of audio, so a copy travels in chunks, each sent when the last has been answered.
+/// So as to fill no queue, a copy travels in chunks, each sent when the last has been answered.
 struct CopyChunk {
   static constexpr std::uint32_t kLargest = 8000;
 

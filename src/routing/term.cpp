@@ -31,9 +31,11 @@ constexpr std::size_t kLongestList = 400;
 /// With more requests pending, a receiver that is away would soon hold up the scenes of all the others.
 constexpr std::size_t kCrowded = kMostWaiting * 9 / 10;
 
-/// Control traffic outranks audio in every queue, so a scene's tables leave at 200 Mb/s and not in one burst.
+/// A scene's tables leave at 200 Mb/s, and not in one burst that no buffer would hold.
 constexpr Duration kByteTime = 40ns;
 constexpr Duration kLongestBurst = 1ms;
+/// Audio that overfills a link must not keep out the table that would remove it, so now and then one goes ahead of it.
+constexpr Duration kBetweenOverdue = 100ms;
 
 /// The streams of the show that a patch has named, in the sense that the store gave to their names.
 std::vector<StreamId> named_streams(const Operation& operation) {
@@ -175,6 +177,7 @@ Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin,
       line_free_(now),
       save_at_(now),
       retry_at_(now) {
+  has_crowded_trunk_ = plant_.has_crowded_trunk();
   add_stations();
   load(store);
   follow_removals(now);
@@ -731,11 +734,15 @@ LocalTime Term::send(LocalTime now) {
     Station& station = stations_[device];
     const Session::Wish wish = wish_for(device);
     Directive directive = station.session.direct(wish, now);
+    directive.is_crowded = has_crowded_trunk_;
     if (wish.offered) directive.batch = batch_.number_for(device);
     const bool has_it = directive.batch > 0 && station.session.status()->held_aside == wish.offered->version;
     if (wish.offered && !has_it) directive.table = station.ledger.saved_table();
     if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);
-    const std::size_t bytes = sender_.send(plant_.devices[device].uid, std::move(directive));
+    const bool is_overdue = now >= next_overdue_ && station.session.is_overdue(now);
+    if (is_overdue) next_overdue_ = now + kBetweenOverdue;
+    const std::size_t bytes = sender_.send(plant_.devices[device].uid, std::move(directive),
+                                           is_overdue ? Courier::Place::ahead : Courier::Place::by_content);
     line_free_ += kByteTime * static_cast<std::int64_t>(bytes);
     if (wish.offered) batch_.note_sent(device, bytes == 0, now);
     in_outbox_[device] = false;

@@ -347,7 +347,6 @@ tl::expected<void, Rejection> Term::check_clocks(const CompiledShow& next, const
 
 /// The nodes whose places `next` gives to spares, if it does nothing else and the store's show may be an old one.
 std::vector<Uid> Term::only_given_to_spares(const CompiledShow& next, const media::LatencyChange& when) const {
-  if (show_server_.has_heard_most() || show_server_.is_provisional()) return {};
   std::vector<Uid> nodes;
   for (const Member& member : next.members) {
     const auto old = std::ranges::find(show_.members, member.uid, &Member::uid);
@@ -394,10 +393,13 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
     losses.resize(std::min(losses.size(), kMostLossesTold));
     return refused(Refusal::would_remove, std::move(reason), std::move(losses));
   }
-  std::vector<Uid> spares = only_given_to_spares(*next, when);
+  const bool may_be_stale = !show_server_.has_heard_most() && !show_server_.is_provisional();
+  std::vector<Uid> spares = may_be_stale ? only_given_to_spares(*next, when) : std::vector<Uid>{};
   if (const auto heard = check_unheard(next->plant, apply, !spares.empty()); !heard)
     return tl::unexpected(heard.error());
-  if (!change.room) return refused(Refusal::overload, change.room.error().message);
+  // An earlier build may have left a link too full, and a spare adds nothing to it.
+  if (!change.room && only_given_to_spares(*next, when).empty())
+    return refused(Refusal::overload, change.room.error().message);
   if (!change.room_beside_unheard && !request.emergency) return unavailable(change.room_beside_unheard.error().message);
   if (const auto heard = check_boxes(*next, request, now); !heard) return tl::unexpected(heard.error());
   if (const auto heard = check_latency(*next, request, now); !heard) return tl::unexpected(heard.error());
@@ -729,6 +731,7 @@ void Term::follow(CompiledShow next, StoredShow stored, LocalTime now, bool is_f
   show_server_.replace(std::move(stored));
   intake_.index_names();
   admission_.reset();
+  has_crowded_trunk_ = plant_.has_crowded_trunk();
 
   const bool kept_positions = plant_.fingerprint(streams) == fingerprint;
   for (std::size_t device = 0; device < stations_.size(); ++device) {

@@ -70,13 +70,17 @@ routing::Plant plant_of(const show::Show& show) {
   for (const show::Stream& stream : show.streams) {
     plant.streams.push_back({{stream.name, stream.media},
                              positions[stream.sender],
-                             show::load_of(stream.media).bits_per_second,
+                             show::load_of(stream.media).reserved,
                              stream.removed,
                              stream.was});
+    const auto* video = std::get_if<media::VideoFormat>(&stream.media.format);
+    if (video && video->pacing == media::Pacing::burst)
+      plant.streams.back().burst_bytes = static_cast<double>(show::load_of(stream.media).video_bytes);
   }
   for (const auto& [name, route] : show.foreign_routes) plant.learn({{name, route.media.stream}});
   for (const show::Link& link : show.links) {
-    plant.links.push_back({link.name, show::kMostLinkShare * static_cast<double>(link.bits_per_second)});
+    plant.links.push_back({link.name, show::kMostLinkShare * static_cast<double>(link.bits_per_second),
+                           static_cast<double>(link.buffer_bytes)});
   }
   return plant;
 }

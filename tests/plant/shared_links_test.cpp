@@ -1,0 +1,149 @@
+// What some nodes send in a hurry must not cost other nodes' audio its place on a link that they share.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "plant/rehearsal.hpp"
+
+namespace corvane::test {
+namespace {
+
+using testing::IsEmpty;
+
+/// With the skew window of 2 ms, this fills a latency of 4 ms.
+constexpr Duration kMostNeeded = 2ms;
+
+std::string with_trunk(const std::string& rate, const std::string& rest) {
+  return R"(
+    switch = [{ name = "core" }, { name = "far", uplink = "core", link = { rate = ")" +
+         rate + R"(" } }]
+    grandmaster = [{ name = "gm", count = 2, switch = "core" }]
+    controller = [{ name = "ctl", switch = "core" }]
+  )" + rest;
+}
+
+const std::string kConcourse = with_trunk("100M", R"(
+  device = [{ name = "desk", kind = "console", switch = "core" },
+            { name = ["amp-{1..40}", "pa"], kind = "amplifier", switch = "far", outputs = 4 }]
+  stream = [{ name = ["a", "b"], from = "desk" }]
+  route = [{ stream = "a", to = ["amp-*", "pa"] }])");
+
+TEST(SharedLinks, TheTablesOfScenesWaitBehindAudioOnASlowTrunk) {
+  const Rehearsal run(load_show(kConcourse, 4ms), R"(
+    duration = "11s"
+    event = [{ at = "2.5s", every = "150ms", times = 45, do = "save-scene", scene = "x", node = "amp-*" },
+             { at = "9.5s", every = "500ms", times = 2, do = "recall-scene", scene = "x" }])");
+  EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::ack}));
+  EXPECT_THAT(run.facts<media::Gap>("pa"), IsEmpty());
+  EXPECT_LT(run.report().media.latency_needed->max, kMostNeeded);
+}
+
+TEST(SharedLinks, TablesThatAreHandedOverWaitBehindAudio) {
+  std::string show = with_trunk("1G", R"(
+    device = [{ name = "pa", kind = "amplifier", switch = "core" }, { name = "box", kind = "stage-box", switch = "far" },
+              { name = "amp-{1..56}", kind = "amplifier", switch = "far" }]
+    stream = [{ name = "mic", from = "box", channels = 1 }]
+    route = [{ stream = "mic", to = "pa" },)");
+  for (int each = 0; each < 8; ++each)
+    show += fmt::format(R"({{ stream = "mic", to = "amp-*", delay_samples = {} }},)", 200 + each);
+  std::string night = R"(duration = "8s"
+    event = [{ at = "6s", for = "0.5s", do = "power-off", node = "ctl", disk = "empty" },)";
+  for (int each = 0; each < 70; ++each) {
+    night += fmt::format(R"({{ at = "{}ms", do = "save-scene", scene = "song-{}", node = "amp-*" }},)",
+                         2000 + 40 * each, each);
+  }
+  const Rehearsal run(load_show(show + "]", 4ms), night + "]");
+  EXPECT_TRUE(run.holds({audit::Promise::play}));
+  EXPECT_THAT(run.facts<media::Gap>("pa"), IsEmpty());
+  EXPECT_LT(run.report().media.latency_needed->max, kMostNeeded);
+}
+
+TEST(SharedLinks, TheStatusesThatASceneBringsWaitBehindAudioOnACrowdedTrunk) {
+  const Rehearsal run(load_show(with_trunk("100M", R"(
+    device = [{ name = "pa", kind = "amplifier", switch = "core" }, { name = "box", kind = "stage-box", switch = "far" },
+              { name = "amp-{1..100}", kind = "amplifier", switch = "far" }]
+    stream = [{ name = "mic", from = "box", channels = 1 }]
+    route = [{ stream = "mic", to = ["pa", "amp-*"] }])"),
+                                4ms),
+                      R"(
+    duration = "7s"
+    event = [{ at = "2.5s", every = "150ms", times = 7, do = "save-scene", scene = "x", node = "amp-*" },
+             { at = "4s", do = "recall-scene", scene = "x" }, { at = "5.5s", for = "0.5s", do = "power-off", node = "ctl" }])");
+  EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::ack}));
+  EXPECT_LT(run.report().media.latency_needed->max, kMostNeeded);
+}
+
+TEST(SharedLinks, ATableGetsPastAudioThatOverfillsBothNetworks) {
+  const Rehearsal run(load_show(with_trunk("100M", R"(
+    device = [{ name = "desk", kind = "console", switch = "core" }, { name = "pa", kind = "amplifier", switch = "far" }]
+    stream = [{ name = "a", from = "desk" }]
+    route = [{ stream = "a", to = "pa" }])"),
+                                4ms),
+                      R"(
+    duration = "7s"
+    event = [{ at = "3s", do = "flood", role = "uplink", traffic = "audio", load = 1.5 },
+             { at = "4s", do = "remove-route", node = "pa", output = 1 }])");
+  const auto answers = run.facts<evidence::Replied>("ctl");
+  ASSERT_THAT(answers, testing::Not(IsEmpty()));
+  EXPECT_EQ(answers.back().outcome, routing::Outcome::acknowledged);
+}
+
+TEST(SharedLinks, AThawedSenderCatchesUpWithoutOverflowingAPort) {
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "ctl", switch = "core" }]
+    device = [{ name = "recorder", kind = "console", switch = "core" },
+              { name = ["desk", "box"], kind = "console", switch = "core" }]
+    stream = [{ name = "vocal", count = 30, from = "box", channels = 8 },
+              { name = "stem", count = 30, from = "desk", channels = 8 }]
+    route = [{ stream = ["vocal-*", "stem-*"], to = "recorder" }])",
+                                100ms),
+                      R"(
+    duration = "5s"
+    event = [{ at = "2s", every = "611.3ms", times = 4, do = "freeze", node = "desk", for = "200ms" }])");
+  EXPECT_TRUE(run.holds({audit::Promise::play}));
+  for (const auto& port : run.facts<evidence::PortCounters>("core-red")) ASSERT_EQ(port.overflowed, 0);
+}
+
+/// Twelve of its mixes fill 88% of the trunk, and 106% once they tell of a change of latency.
+const std::string kInEars = with_trunk("100M", R"(
+    device = [{ name = "desk", kind = "console", switch = "core" },
+              { name = "rack", kind = "amplifier", switch = "far", outputs = 24 }]
+    stream = [{ name = "mix", count = 12, from = "desk", channels = 2, packet_samples = 6 }]
+    route = [{ to = "rack", stream = "mix-*" }])");
+
+TEST(SharedLinks, AChangeOfLatencyIsRefusedOnALinkThatAnEarlierBuildFilled) {
+  const evidence::Scratch folder;
+  std::ofstream(folder.path() / "next.toml") << "name = \"show\"\nlatency = \"5ms\"\n" << kInEars;
+  const Rehearsal run(load_show("name = \"show\"\n" + kInEars, 4ms), R"(
+    duration = "6s"
+    event = [{ at = "4s", do = "apply-show", file = ")" + (folder.path() / "next.toml").string() +
+                                                                         R"(" }])");
+  const auto replies = run.facts<evidence::Replied>("ctl");
+  ASSERT_THAT(replies, testing::Not(IsEmpty()));
+  EXPECT_EQ(replies.back().refusal, routing::Refusal::overload);
+  for (const auto& gap : run.facts<media::Gap>("rack")) ASSERT_LT(gap.when, TrueTime{} + 4s);
+}
+
+TEST(SharedLinks, APictureWhoseBurstWouldOverflowABufferBesideAnotherIsRefused) {
+  for (const bool fits : {true, false}) {
+    const Rehearsal run(load_show(with_trunk("10G", R"(
+      stream = [{ name = "v", count = 2, from = "cam-*", picture = "512x288", pacing = "burst" }]
+      route = [{ stream = "v-1", to = "wall" }]
+      device = [{ name = "wall", kind = "led-processor", outputs = 2, displays = 2, switch = "core" },
+                { name = "cam", count = 2, kind = "camera", switch = "core", link = { rate = ")" +
+                                                        std::string(fits ? "1G" : "10G") + "\" } }]"),
+                                  8ms),
+                        R"(
+      duration = "4s"
+      event = [{ at = "3s", do = "add-route", node = "wall", output = 2, stream = "v-2" }])");
+    EXPECT_TRUE(run.holds({audit::Promise::play}));
+    EXPECT_EQ(run.facts<evidence::Replied>("ctl").back().refusal,
+              fits ? routing::Refusal::none : routing::Refusal::overload);
+  }
+}
+
+}  // namespace
+}  // namespace corvane::test
