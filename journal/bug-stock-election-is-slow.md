@@ -21,7 +21,13 @@ with a good link, which is after the plant must have settled.
 
 That costs one more flag in a claim. A leader whose noise pauses in its first 3 s is replaced up to 2 s later.
 
-**Open** (`stock-election-is-slow`) Two of those 300 nights are left. The only grandmaster's own stamps are out by 100 µs, and a switch leads with a provisional time. The grandmaster's copy of that stays a guess,
-so it never leads. If it did, the whole part would play by those stamps, so that was not tried. The checker counts it as a candidate, and was not eased. One of the two passed before, by chance: its grandmaster now founds a time sooner, and is then counted.
+**A third time.** A grandmaster with bad stamps of its own followed a switch, and never succeeded it. **Found by.** The swarm. Under the show's election it sets its clock in the end, and then leads.
+In a stock election no clock is set by a switch, nor anywhere by a provisional time, so its copy stayed a guess. It now succeeds after a second if it is within 150 µs:
+`TheSwarmFound.AGrandmasterWithBadStampsSucceedsASwitchInAStockElection` and `...AfterARestart`.
+
+The plant then plays by those stamps, as it does under the show's election. In 1,600 nights with `--stock --voters --sick-leaders` that mended about 13, and two others had outputs 21 and 22 µs apart.
+
+**Open** (`stock-election-is-slow`) One that is further out still does not lead. With a limit of 1 ms, seven more nights in 1,000 kept `election`, but two more broke `align`, one by 122 µs, and bounds fell short in three more.
+A switch that keeps good time does less harm than that. The checker counts such a grandmaster as a candidate, and was not eased.
 
 Also seen, with no case: behind transparent switches, with every timing message replayed a second later, a backup takes 2.4 s to lead.

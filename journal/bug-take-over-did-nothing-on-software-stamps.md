@@ -9,6 +9,6 @@
 **Fix.** If the link to its source has such stamps, it is enough that its time is no guess: within 1 ms and 2 ppm. An unplanned takeover asks no more.
 
 **Cost.** Such a handover passes the backup's error on to the plant, as an unplanned one does. If only the backup has software stamps, the plant loses its lock.
-The answer to an order still says only that the clock took it. One that is given to a grandmaster that has just booted may lapse.
+The answer to an order still says only that the clock took it. One for a grandmaster that has just booted [now waits](bug-take-over-lapses-after-a-start.md).
 
 **Test.** `Takeover.CanBeOrderedWithSoftwareStamps`.

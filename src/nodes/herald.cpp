@@ -54,6 +54,8 @@ void Herald::obey(const routing::Order& order, Timekeeper& timekeeper) {
   const bool fresh = order.sequence > obeyed_after_;
   const bool valid = order.button < platform::kButtonWords.size() && order.port < bulletin().ports.size();
   if (!fresh || !valid || order.id == bulletin().last_order) return;
+  // The controller sends it again, and its operator is told that it is pending.
+  if (!timekeeper.can_obey(static_cast<platform::Button>(order.button))) return;
   bulletin().last_order = order.id;
   obeyed_after_ = bulletin().sequence;
   look_at_ = send_at_ = clock_.now();

@@ -40,6 +40,9 @@ class Timekeeper : private timing::Transmitter {
 
   /// An operator's order, from the panel or from a controller.
   void obey(platform::Press order);
+  bool can_obey(platform::Button button) const {
+    return button != platform::Button::take_over || protocol_.can_take_over(clock_.now());
+  }
 
   void share_seats(timing::AddedSeats& added) { protocol_.share_seats(added, clock_.now()); }
 

@@ -19,6 +19,9 @@ constexpr Duration kStockListening = 2500ms;  // AES67 announces every two secon
 /// A stock port that comes up, or loses its master, is silent for up to four Announce intervals.
 constexpr int kStockSilentIntervals = 4;
 
+/// Proposals that pause for longer may have come through a switch that has restarted, and is silent anew.
+constexpr Duration kLongestLull = 1s;
+
 /// A stock boundary clock announces a new grandmaster at once, and steps its own clock only some Syncs later.
 constexpr Duration kStockSettling = 3s;
 
@@ -40,6 +43,10 @@ constexpr Duration kPatientOrder = 3s;
 /// A handover waits less, so that it and the successor's own wait are over within an election's 2 s of the order.
 constexpr Duration kPatientTakeover = 1200ms;
 
+/// That wait begins once the grandmaster has the leader's time. One that has just started, or been joined again, has as
+/// long for that as a plant has to settle.
+constexpr Duration kLongestWaitForTime = 10s;
+
 /// A leader whose links have all been poor for this long has failed. A sound link that is new, or has met a step of
 /// delay, recovers sooner.
 constexpr Duration kFailing = 1s;
@@ -60,6 +67,9 @@ constexpr double kWorthKeepingNs = 50;
 /// A plant that followed a leader this far out would slew for seconds, and lose sound if it were much more.
 constexpr double kGuessNs = 1e6;
 
+/// From further out than this, a grandmaster that has only a guess costs more sound by leading than by staying back.
+constexpr double kNearGuessNs = 150'000;
+
 /// One exchange gives no rate. A plant that followed such a leader would drift apart by a sample in a second or two.
 constexpr double kGuessPpb = 2'000;
 
@@ -75,10 +85,13 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
       listens_until_(boot),
       listening_since_(boot),
       since_(boot),
+      apprentice_since_(boot),
       had_grandmaster_at_(boot),
       leader_heard_at_(boot),
+      leaders_heard_since_(boot),
       inherited_heard_at_(boot - kLongAgo),
       takeover_ordered_at_(boot - kLongAgo),
+      takeover_waits_since_(boot - kLongAgo),
       founding_ordered_at_(boot - kLongAgo) {
   claim_.estimate.timeline = calendar_;
   stand_by();
@@ -110,9 +123,8 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (best && accepts(*best)) {
     follow(*best, now);
     if (is_stock() && settings_.role == ClockRole::candidate && estimate_ && !only_guesses() && source_has_settled(now))
-      qualified_ |= tenure(now) >= (led_by_default() ? listening() : apprenticeship());
-    if (!should_succeed(now)) return;
-    succeed(now);
+      qualified_ |= led_by_default() ? tenure(now) >= listening() : now - apprentice_since_ >= apprenticeship();
+    if (should_succeed(now)) succeed(now);
   } else if (!leading_) {
     stand_by();
     if (only_guesses()) {
@@ -126,6 +138,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (leading_ && !estimate_ && grandmaster(now) != 0 && (now - founding_ordered_at_ < kPatientOrder || is_stock()))
     found(now);
   if (leading_ && now - founding_ordered_at_ < kPatientOrder) end_provisional();
+  review_takeover(now);
   qualified_ |= is_stock() && leading_ && claim_.reign.office == Office::grandmaster;
 }
 
@@ -174,14 +187,33 @@ bool Election::would_demote(const Reign& offered) const {
 }
 
 bool Election::takeover_is_ordered(LocalTime now) const {
-  return now - takeover_ordered_at_ < kPatientTakeover + 2 * settings_.profile.grace;
+  return now - takeover_waits_since_ < kPatientTakeover + 2 * settings_.profile.grace;
+}
+
+void Election::order_takeover(LocalTime now) {
+  if (leads_with_time()) return;
+  takeover_ordered_at_ = takeover_waits_since_ = now;
+}
+
+void Election::review_takeover(LocalTime now) {
+  if (leads_with_time() || !takeover_is_ordered(now)) {
+    takeover_waits_since_ = now - kLongAgo;
+  } else if (now - takeover_ordered_at_ < kLongestWaitForTime && !is_fit_to_take_over(now)) {
+    takeover_waits_since_ = now;
+  }
+}
+
+bool Election::is_fit_to_take_over(LocalTime now) const {
+  if (!source_ || !estimate_ || only_guesses()) return false;
+  // After a long cut it may still hold its old estimate, with which it would lose at once and spend the order.
+  if (now - estimate_->uncertainty.linked_at >= graced(kHoldoverWarrant)) return false;
+  // With software stamps no wait would bring it nearer, and there is no lock to lose.
+  return has_adopted(*estimate_) || (source_->neighbour->link().has_coarse_stamps() && !has_a_guess());
 }
 
 bool Election::should_succeed(LocalTime now) const {
-  if (settings_.role != ClockRole::candidate || !estimate_ || only_guesses()) return false;
-  // With software stamps no wait would bring it nearer, and there is no lock to lose.
-  const bool is_coarse = source_ && source_->neighbour->link().has_coarse_stamps();
-  const bool adopted = has_adopted(*estimate_) || (is_coarse && !has_a_guess());
+  if (settings_.role != ClockRole::candidate || !estimate_) return false;
+  if (only_guesses()) return has_waited_in_vain(now);
   // Handovers in quick succession would pile up what each inherits, and keep the plant out of lock. Devices also stay
   // pledged to the leader for a while, and cannot say locked under another. Under a large error there is no lock to
   // lose.
@@ -190,9 +222,7 @@ bool Election::should_succeed(LocalTime now) const {
                        (claim_.reign.released && tenure(now) < graced(kLockWarrant) + kInterval);
   const bool shedding = claim_.reign.held || tenure(now) < graced(kLease + 2 * kInterval);
   const bool clearing = inherited > 0 ? inherited <= kAdoptedNs && shedding : pledged;
-  // After a long cut it may still hold its old estimate, with which it would lose at once and spend the order.
-  const bool recent = now - estimate_->uncertainty.linked_at < graced(kHoldoverWarrant);
-  if (adopted && recent && !clearing && takeover_is_ordered(now)) {
+  if (takeover_is_ordered(now) && is_fit_to_take_over(now) && !clearing) {
     // Just after a measurement, when what it inherits is at its best.
     if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
       return true;
@@ -200,11 +230,27 @@ bool Election::should_succeed(LocalTime now) const {
   // A successor that was not backed would at once give way again to a leader that is.
   const bool would_win = !claim_.reign.backed || now - estimate_->confirmed_at <= graced(kLease);
   if (would_win && should_replace_failing_leader(now)) return true;
-  // A second change of leader, to a copy of show time that is still noisy, would cost the whole plant its lock.
-  const bool stays_back =
-      (has_failed_ || passed_over_in_ == claim_.reign.id) && claim_.reign.office == Office::grandmaster;
-  if (is_stock()) return would_win && qualified_ && !stays_back && own_dataset() < claim_.reign.leader;
+  if (is_stock()) return would_win && qualified_ && own_dataset() < claim_.reign.leader && !stays_back(clearing, now);
   return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship();
+}
+
+/// In a stock election, the better dataset waits while a change of leader would cost the plant its lock, or move it to
+/// a copy of show time that is still noisy.
+bool Election::stays_back(bool is_clearing, LocalTime now) const {
+  if (claim_.reign.office != Office::grandmaster) return false;
+  if (has_failed_ || passed_over_in_ == claim_.reign.id) return true;
+  if (claim_.reign.is_stock() || !source_->neighbour->link().could_give_a_lock()) return false;
+  if (estimate_->uncertainty.inherited > kLockedNs) return links_good_since_ > now;  // nobody is locked yet
+  if (is_clearing || !is_fit_to_take_over(now)) return true;
+  return estimate_->uncertainty.distance(1s) > kLockedNs && links_good_since_ > now - 2 * kFailing;
+}
+
+/// A grandmaster with bad stamps sets its clock in the end, and then succeeds an acting leader. But no clock is set by
+/// such a leader in a stock election, nor by a provisional time, so there it succeeds once its guess is near.
+bool Election::has_waited_in_vain(LocalTime now) const {
+  return claim_.reign.office == Office::acting && !led_by_default() && (is_stock() || provisional()) &&
+         tenure(now) >= kLongestApprenticeship &&
+         estimate_->uncertainty.distance() + estimate_->uncertainty.surprise <= kNearGuessNs;
 }
 
 /// A backup must have reason to think that it would do better. Under noise on every link, its own may merely recover
@@ -287,6 +333,7 @@ void Election::follow(const Source& source, LocalTime now) {
   leading_ = false;
   mandate_.reset();
   source_ = source;
+  if (now - leader_heard_at_ > graced(kLongestLull)) leaders_heard_since_ = now;
   leader_heard_at_ = std::max(leader_heard_at_, source.estimate.heard_at);
 
   claim_ = upstream;
@@ -347,7 +394,15 @@ void Election::enter(const Reign& reign, LocalTime now) {
   if (reign.id != last_reign_.id && estimate_ && (lapsed || (leading_ && path_lost_at_))) {
     deposed_ = {last_reign_.id, estimate_->timeline.show_time(now), now + 2 * graced(kLease)};
   }
-  if (reign.id != last_reign_.id || reign.office != last_reign_.office || (lapsed && !reign.has_time())) since_ = now;
+  if (reign.id != last_reign_.id || reign.office != last_reign_.office || (lapsed && !reign.has_time())) {
+    since_ = now;
+    // Grandmasters that learn an acting leader's time together are ready together. If the best began again under the
+    // first to succeed, it would take over just as the plant had locked.
+    const bool goes_on = !lapsed && last_reign_.office == Office::acting && !last_reign_.is_stock() &&
+                         reign.office == Office::grandmaster && !reign.is_stock() &&
+                         reign.provisional == last_reign_.provisional;
+    if (!goes_on) apprentice_since_ = now;
+  }
   last_reign_ = reign;
   founding_ = reign.is_stock() ? 0 : reign.id & kFoundingBits;
 }
@@ -372,7 +427,6 @@ void Election::stand_by() {
 void Election::lead(LocalTime now) {
   stand_by();
   leading_ = true;
-  takeover_ordered_at_ = now - kLongAgo;
   proposal_held_since_.reset();
   claim_.cost = 0;
   claim_.reign = {.id = random_.next() | 1,
@@ -494,7 +548,7 @@ void Election::check_invariants() const {
 void Election::wake(LocalTime now) {
   stand_by();
   last_reign_.leader = {};
-  leader_heard_at_ = had_grandmaster_at_ = now;
+  leader_heard_at_ = leaders_heard_since_ = had_grandmaster_at_ = now;
 }
 
 void Election::listen_again(bool has_only_our_switches, LocalTime now) {
@@ -518,8 +572,8 @@ ClockIdentity Election::grandmaster(LocalTime now) const {
 }
 
 bool Election::has_listened_for_others(LocalTime now) const {
-  return is_stock() && settings_.role == ClockRole::candidate && !leading_ && !estimate_ &&
-         now - listening_since_ >= listening();
+  const LocalTime since = settings_.role == ClockRole::candidate ? listening_since_ : leaders_heard_since_;
+  return is_stock() && !leading_ && !estimate_ && now - since >= listening();
 }
 
 Dataset Election::own_dataset() const {

@@ -46,14 +46,18 @@ class Election {
   std::optional<Dataset> candidacy() const { return qualified_ ? std::optional(own_dataset()) : std::nullopt; }
 
   /// An operator's orders.
-  void order_takeover(LocalTime now) { takeover_ordered_at_ = now; }
+  void order_takeover(LocalTime now);
   void order_founding(LocalTime now) { founding_ordered_at_ = now; }
+
+  /// Whether it holds its leader's time well enough to obey an order to take over.
+  bool is_fit_to_take_over(LocalTime now) const;
 
   Dataset own_dataset() const;
   const Claim& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }
   const Deposed& deposed() const { return deposed_; }
   bool leading() const { return leading_; }
+  bool leads_with_time() const { return leading_ && estimate_; }
   const std::optional<Source>& source() const { return source_; }
 
   /// Zero under an acting leader of our own, and under a proposal that is still new.
@@ -94,7 +98,8 @@ class Election {
   /// Whether the leader behind estimate() knew of another, with a quorum of other voters.
   bool had_rival() const { return last_reign_.has_rival; }
 
-  /// True if this grandmaster could found a time by now, had it not given way to a better one's proposal.
+  /// True if this grandmaster could found a time by now, had it not given way to a better one's proposal. For any other
+  /// clock, if it has heard proposals and no time for as long.
   bool has_listened_for_others(LocalTime now) const;
 
   /// For how long it has followed or led the present reign.
@@ -113,6 +118,7 @@ class Election {
   bool is_implausible(const Source& source) const;
   bool would_demote(const Reign& offered) const;
   bool takeover_is_ordered(LocalTime now) const;
+  void review_takeover(LocalTime now);
   bool should_succeed(LocalTime now) const;
   bool should_replace_failing_leader(LocalTime now) const;
   Duration apprenticeship() const;
@@ -120,6 +126,8 @@ class Election {
   bool source_has_settled(LocalTime now) const;
   bool only_guesses() const;
   bool has_a_guess() const;
+  bool stays_back(bool is_clearing, LocalTime now) const;
+  bool has_waited_in_vain(LocalTime now) const;
   std::optional<Duration> patience() const;
   void succeed(LocalTime now);
   void follow(const Source& source, LocalTime now);
@@ -154,7 +162,7 @@ class Election {
   bool qualified_ = false;  ///< see candidacy()
   bool has_only_our_switches_ = false;
   bool proposes_briefly_ = false;  ///< it has given up a guess, and its switches would tell it at once of any leader
-  std::optional<ReignId> listened_for_;  ///< its proposal, once a grandmaster that follows that has listened
+  std::optional<ReignId> listened_for_;  ///< its proposal, once a clock that follows that has listened
   LocalTime listens_until_;
   LocalTime listening_since_;  ///< for a time. Stock clocks hear nothing of proposals, so those do not interrupt it
   std::optional<LocalTime> proposal_held_since_;  ///< by a quorum, without a break
@@ -172,11 +180,14 @@ class Election {
   ReignId founding_ = 0;
   Deposed deposed_;
   LocalTime since_;
+  LocalTime apprentice_since_;  ///< in a stock election: it has been learning the present time
   LocalTime had_grandmaster_at_;
   LocalTime leader_heard_at_;
+  LocalTime leaders_heard_since_;          ///< one or another, with no long lull
   LocalTime inherited_heard_at_;           ///< when the leader last said that it carries an inherited error
   std::optional<LocalTime> path_lost_at_;  ///< while no neighbour offers any leader
   LocalTime takeover_ordered_at_;
+  LocalTime takeover_waits_since_;  ///< that order, or when it last had no time to obey with
   LocalTime founding_ordered_at_;
 };
 

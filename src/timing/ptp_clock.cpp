@@ -179,7 +179,7 @@ void PtpClock::on_carrier(PortId port, bool up) {
 }
 
 void PtpClock::order_takeover(LocalTime now) {
-  if (!election_.leading()) election_.order_takeover(now);
+  election_.order_takeover(now);
   undecided_ = true;
 }
 

@@ -40,6 +40,7 @@ class PtpClock {
 
   /// An operator's orders to a grandmaster: to take the lead, and to confirm a provisional time without a quorum.
   void order_takeover(LocalTime now);
+  bool can_take_over(LocalTime now) const { return election_.leads_with_time() || election_.is_fit_to_take_over(now); }
   void order_founding(LocalTime now);
 
   /// An operator's word, to any clock, that the voters which it cannot reach have no power.

@@ -34,6 +34,11 @@ bool outranks(const Reign& one, const Reign& other, ElectionKind election) {
   // A leader that started from a file with other voters may be a quorum by itself.
   if (one.backed && one.voter_list != other.voter_list && one.support != other.support)
     return one.support > other.support;
+  // After a declaration that the grandmasters have outlived, a voter that was cut off may be a quorum by itself.
+  if (one.held && other.held && one.voter_list == other.voter_list && one.office != other.office) {
+    const bool is_grandmaster = one.office == Office::grandmaster;
+    if (is_grandmaster ? one.support >= other.support : other.support >= one.support) return is_grandmaster;
+  }
   if (const int younger = compare_ages(one, other); younger != 0) return younger > 0;
   if (election == ElectionKind::stock) {
     // A failing leader gives way to the successor that names it, whatever their datasets.

@@ -55,7 +55,7 @@ struct Ballot {
   bool has_device = false;    ///< a device follows the reign, voter or not. Told only to a reign that has no time yet
   bool released = false;      ///< the leader of the reign's predecessor has stood down
   bool hears_rival = false;   ///< a clock hears of a leader whose quorum is of other voters
-  bool has_listened = false;  ///< a grandmaster that follows this proposal has listened for a time, for long enough
+  bool has_listened = false;  ///< a clock that follows this proposal has listened for a time, for long enough
 
   void open(ReignId id);
 

@@ -31,6 +31,23 @@ def test_one_command_gives_a_quorum_to_a_plant_whose_other_voters_are_off(hall):
     assert "gm-truck" in control.run(CORVANE, "order", "take-over", "gm-truk", "--wait", "300", "--controller", API).stderr
 
 
+def test_a_take_over_is_not_acknowledged_by_a_clock_that_cannot_obey_it(hall):
+    show = as_file(SHOW, hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
+    control = machines["control"]
+    machines["gm"].start_node("grandmaster", show)
+    control.start_node("controller", show, "--store", hall.folder / "control.db", "--api", API)
+
+    def order(*words, wait=300):
+        return control.run(CORVANE, "order", *words, "--wait", str(wait), "--controller", API)
+
+    assert order("accept-reference", "gm").returncode == 0
+    assert "not a grandmaster" in order("take-over", "amp").stderr
+    assert order("take-over", "gm", "--id", "once", wait=3).returncode == 1  # no time is founded until a device comes
+    machines["amp"].start_node("device", show).await_line("provisional-time")
+    assert order("take-over", "gm", "--id", "once").returncode == 0
+
+
 TWO_GRANDMASTERS = """name = "Orders"
 latency = "12ms"
 switch = [{ name = "core" }]

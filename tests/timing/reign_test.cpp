@@ -32,6 +32,13 @@ TEST(ShowOrder, PutsAMajorityBeforeALaterCalendar) {
   EXPECT_TRUE(outranks(backed, survivor, ElectionKind::show));
 }
 
+TEST(ShowOrder, PutsAGrandmastersQuorumBeforeALoneVoterThatTakesItselfForOne) {
+  const Reign voter{.office = Office::acting, .backed = true, .held = true, .seniority = {1000}, .support = 1};
+  const Reign most{.office = Office::grandmaster, .backed = true, .held = true, .seniority = {1}, .support = 2};
+  EXPECT_TRUE(outranks(most, voter, ElectionKind::show));
+  EXPECT_FALSE(outranks(voter, most, ElectionKind::show));
+}
+
 TEST(ShowOrder, PutsAnyShowTimeBeforeAProposalToFoundOne) {
   const Reign proposal{.office = Office::proposed, .leader = {.priority1 = 0}};
   EXPECT_TRUE(outranks({.office = Office::acting}, proposal, ElectionKind::show));

@@ -669,6 +669,32 @@ TEST(AStockElection, UnderAes67DoesNotListenAgainForAGrandmasterThatComesOnLate)
   }
 }
 
+TEST(AStockElection, UnderAes67DoesNotListenAgainForTwoGrandmastersThatTakeTurns) {
+  const Rehearsal run(plant("ptp_profile = 'aes67'\ndefaults.switch.ptp = 'transparent'\n" + kEastAndWest), R"(
+    duration = "18s"
+    event = [{ at = "0s", for = "4s", do = "power-off", node = "gm-main" },
+             { at = "7.4s", for = "300ms", do = "power-off", node = "gm-backup" }])");
+  EXPECT_NE(status_at(run, "west-1", 9500ms).reason, timing::Reason::no_show_time);
+  EXPECT_TRUE(run.holds({time, status}));
+}
+
+TEST(AStockElection, UnderAes67ListensInFullThoughTheDevicesWereOnLongBefore) {
+  const Rehearsal run(plant("ptp_profile = 'aes67'\ndefaults.switch.ptp = 'transparent'\n" + kEastAndWest), R"(
+    duration = "22s"
+    event = [{ at = "0s", for = "10s", do = "power-off", role = "candidate" }])");
+  EXPECT_EQ(status_at(run, "west-1", 18s).reason, timing::Reason::no_show_time);
+  EXPECT_NE(status_at(run, "west-1", 19500ms).reason, timing::Reason::no_show_time);
+}
+
+TEST(AStockElection, DoesNotGiveTheLeadToTheBestGrandmasterWhileItsStampsAreBad) {
+  const Rehearsal run(plant(kStock), R"(
+    duration = "30s"
+    event = [{ at = "0s", for = "8s", do = "power-off", node = "gm-main" },
+             { at = "7s", for = "9s", do = "bad-stamps", node = "gm-main", by = "10us" }])");
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 7s, 30s));
+  EXPECT_EQ(status_at(run, "west-1", 29s).grandmaster, identity(run, "gm-main"));
+}
+
 TEST(AStockElection, LetsOnlyOneSideOfASplitLock) {
   const Rehearsal run(plant(kStock), R"(
     duration = "30s"

@@ -112,6 +112,22 @@ TEST(Takeover, CanBeOrderedByTheOperator) {
   EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 5s, 20s));
 }
 
+TEST(Takeover, OrderedOfAGrandmasterThatHasJustStartedWaitsUntilThatHasTheTime) {
+  for (const char* order : {"8.02s", "8.2s", "8.6s"}) {
+    const Rehearsal run(kTwoRooms, fmt::format(R"(
+      duration = "16s"
+      event = [
+        {{ at = "6s", for = "2s", do = "power-off", node = "gm-backup" }},
+        {{ at = "6s", for = "4s", do = "cut", node = "gm-backup" }},
+        {{ at = "{}", do = "take-over", node = "gm-backup" }},
+      ])",
+                                               order));
+    EXPECT_THAT(leaders(run, "near-2", 12s, 16s), ElementsAre(identity(run, "gm-backup"))) << order;
+    EXPECT_LT(bump(run, "near-2", 9s, 14s), 1us) << order;
+    EXPECT_TRUE(run.holds({play})) << order;
+  }
+}
+
 /// Says of its stamps what a native node says of the kernel's.
 class CoarseClock final : public platform::Clock {
  public:
