@@ -97,6 +97,8 @@ add_test(NAME TheSwarmFound.TheBestGrandmasterTakesOverBeforeThePlantLocksAndNot
          COMMAND swarm --stock --first 55200015 --seeds 1)
 add_test(NAME TheSwarmFound.AVoterThatWasAQuorumByItselfDoesNotDeposeAGrandmaster
          COMMAND swarm --voters --first 99310049 --seeds 1)
+add_test(NAME TheSwarmFound.AStockElectionsHandBackIsJudgedAsAHandover
+         COMMAND swarm --stock --voters --sick-leaders --first 31420369 --seeds 1)
 add_test(NAME TheSwarmFound.NodesWhoseEstimatesTurnPoorTogetherStayTogether
          COMMAND swarm --harsh --pi --first 66100028 --seeds 1)
 add_test(NAME TheSwarmFound.ANodeThatLeavesAGoodEstimateOfAnotherTimeSlewsAtFullSpeed

@@ -13,8 +13,13 @@ void ElectionJudge::judge(const Moment& moment) {
     after_failure_ = dispute && ((dispute->leaderless && was_led_) || electing);
     if (!electing || moment.reach.was_ordered()) since_ = moment.from;
     note_electorates(moment);
-    won_ = false;
+    won_ = handed_back_ = false;
   }
+  // In a stock election the best dataset takes the lead back while the plant settles. That is a handover, once.
+  const bool is_stock = hearing_.show.timing.election == timing::ElectionKind::stock;
+  if (is_stock && after_failure_ && dispute && dispute->two_lead && !disputed_ && moment.from < since_ + kSettling &&
+      !std::exchange(handed_back_, true))
+    since_ = moment.from;
   // Each burst of a half-failing link is a fault of its own, at a time that no record gives.
   if (dispute && !disputed_) began_ = moment.from;
   was_led_ = false;
@@ -91,7 +96,7 @@ std::optional<ElectionJudge::Dispute> ElectionJudge::find_dispute(const Moment& 
     bool alone = true;
     for (const NodeId rival : leaders) {
       if (rival == leader) continue;
-      if (sound[rival] == sound[leader]) return Dispute{rival, "led as well as " + hearing_.name(leader)};
+      if (sound[rival] == sound[leader]) return Dispute{rival, "led as well as " + hearing_.name(leader), false, true};
       alone &= possible[rival] != possible[leader];
     }
     // An election is over when its result is known everywhere.

@@ -20,6 +20,7 @@ class ElectionJudge {
     NodeId node = 0;
     std::string what;
     bool leaderless = false;
+    bool two_lead = false;
   };
 
   /// The grandmasters that a node may be joined to, and whether most voters are; then the same for sound paths.
@@ -42,7 +43,8 @@ class ElectionJudge {
   TrueTime since_;  ///< the failure, or else the last fault; or a later handover or arrival of a candidate
   TrueTime began_;  ///< the present dispute
   bool after_failure_ = false;
-  bool won_ = false;  ///< amid half-failing links, whose later disputes are not part of the election
+  bool won_ = false;          ///< amid half-failing links, whose later disputes are not part of the election
+  bool handed_back_ = false;  ///< since the last fault
   bool was_led_ = false;
   bool disputed_ = false;
   Onset overdue_;
