@@ -10,8 +10,12 @@ and told in its next life. A controller drops those that it had taken already.
 An outage's first piece is now saved after 20 ms, and later ones at the same growing intervals: `Telemetry.AGapFromJustBeforeAPowerCutReachesAControllerThatWasAway`.
 That costs about four more commits for each outage, and none while a controller answers within 20 ms.
 
-**Open.** The last 310 ms of a longer outage that runs into a power cut is still only in the evidence, though the log has that outage. The case is `last-gaps-miss-the-show-log`.
-Saving every piece at once would take 100 commits a second for as long as any sender is off, which wears a disk out. No fix can keep the last 60 ms, in which a gap's cause is found, nor the commit itself.
+Once a gap has had to be saved, each further piece is now saved at once: `Telemetry.TheEndOfALongOutageReachesAControllerThatWasAwayAtThePowerCut`. That takes 100 commits a second,
+which would wear a disk out while a sender is off, so there is an allowance of 1,000 that grows back by one a second: `Telemetry.AnOutageWithNoEndIsSavedOnlyAFewTimesASecond`.
+
+**Open** (`last-gaps-miss-the-show-log`). Once that allowance is spent, or while a controller takes the pieces, the last 310 ms before a power cut are still only in the evidence, though the log has that outage.
+An outage that ends just after the last save and one that goes on until the power cut leave the same disk, so only a save or a message for every piece could tell them apart.
+No fix can keep the last 60 ms, in which a gap's cause is found, nor the commit itself.
 
 **Test.** `Telemetry.GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce` and `Telemetry.AGapReachesTheControllerAtOnce`.
 
@@ -25,4 +29,4 @@ Saving every piece at once would take 100 commits a second for as long as any se
 | A restarted controller logged a gap again | The show log leaves out a gap that is among its recent entries, which it reads back at its start | `ShowLog.AGapThatADeviceTellsARestartedControllerAgainIsLoggedOnce` |
 | A full logbook was saved four times a second, though nothing in it changed | It is saved only when it changes | `Telemetry.AFullBookIsNotSavedAgainAndAgain` |
 
-The controller's event stream may still repeat a gap after a restart, and two controllers may each log it. An unbroken outage with no controller is still saved four times a second.
+The controller's event stream may still repeat a gap after a restart, and two controllers may each log it. An unbroken outage with no controller is still saved about five times a second.

@@ -17,6 +17,10 @@ constexpr char kGapsKey[] = "gaps";
 constexpr Duration kSaveGapsAfter = 250ms;
 /// The first pieces of an outage are saved sooner: as soon as a controller's answer is this overdue.
 constexpr Duration kAnswerTime = 20ms;
+/// While no controller takes them, each further piece is saved at once. That would wear a disk out if a sender were off
+/// all night, so there are only so many such saves, and then one a second.
+constexpr int kMostQuickSaves = 1000;
+constexpr Duration kQuickSaveCosts = 1s;
 constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
@@ -250,6 +254,10 @@ void Agent::watch_gaps(LocalTime now) {
     last_gap_ = now;
     tell_gaps_at_ = std::min(tell_gaps_at_, now + (now - gaps_since_));
     save_gaps_at_ = std::min(save_gaps_at_, now + std::min(now - gaps_since_ + kAnswerTime, kSaveGapsAfter));
+    if (disk_has_gaps_ && save_gaps_at_ > now && quick_saves_paid_at_ < now + kMostQuickSaves * kQuickSaveCosts) {
+      quick_saves_paid_at_ = std::max(quick_saves_paid_at_, now) + kQuickSaveCosts;
+      save_gaps_at_ = now;
+    }
   } else {
     tell_gaps_at_ = LocalTime::never();
     save_gaps_at_ = disk_has_gaps_ ? now : LocalTime::never();

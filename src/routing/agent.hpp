@@ -115,6 +115,7 @@ class Agent {
   bool disk_has_gaps_ = false;       ///< or may have
   bool saving_gaps_ = false;
   LocalTime save_gaps_at_ = LocalTime::never();
+  LocalTime quick_saves_paid_at_;
   LocalTime tell_gaps_at_ = LocalTime::never();
   std::optional<LocalTime> last_gap_;
   LocalTime gaps_since_;  ///< with no long pause between them

@@ -84,8 +84,7 @@ TEST_F(Telemetry, AFullBookIsNotSavedAgainAndAgain) {
   EXPECT_EQ(saves_after(600), saves);
 }
 
-// An open bug: see journal/bug-gap-reports-died-with-the-power.md.
-TEST_F(Telemetry, DISABLED_TheEndOfALongOutageReachesAControllerThatWasAwayAtThePowerCut) {
+TEST_F(Telemetry, TheEndOfALongOutageReachesAControllerThatWasAwayAtThePowerCut) {
   model.controller().power_off();
   for (media::PacketNumber first = 0; first < 2000; first += 10) {
     logbook().note_gap({.first = first, .packets = 10});
@@ -95,6 +94,30 @@ TEST_F(Telemetry, DISABLED_TheEndOfALongOutageReachesAControllerThatWasAwayAtThe
   model.controller().power_on();
   model.run_for(3s);
   EXPECT_EQ(gaps.back().first + gaps.back().packets, 2000);
+}
+
+// An open bug: see journal/bug-gap-reports-died-with-the-power.md.
+TEST_F(Telemetry, DISABLED_TheEndOfAnOutageOfAMinuteReachesAControllerThatWasAwayAtThePowerCut) {
+  model.controller().power_off();
+  for (media::PacketNumber first = 0; first < 60'100; first += 10) {
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  model.node(0).reboot();
+  model.controller().power_on();
+  model.run_for(3s);
+  EXPECT_EQ(gaps.back().first + gaps.back().packets, 60'100);
+}
+
+TEST_F(Telemetry, AnOutageWithNoEndIsSavedOnlyAFewTimesASecond) {
+  model.controller().power_off();
+  std::size_t saves = 0;
+  for (media::PacketNumber first = 0; first < 25'000; first += 10) {
+    if (first == 15'000) saves = model.node(0).disk.past.size();
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  EXPECT_LE(model.node(0).disk.past.size() - saves, 55);
 }
 
 TEST_F(Telemetry, GapsThatAControllerTakesAreNeverSaved) {
