@@ -13,3 +13,4 @@ with a good copy, and once the pledges have run out.
 **Test.** `TheSwarmFound.TheBestGrandmasterTakesOverBeforeThePlantLocksAndNotJustAfter` and `AStockElection.DoesNotGiveTheLeadToTheBestGrandmasterWhileItsStampsAreBad`.
 
 **Cost.** The best dataset leads up to a second later, and not at all while its links are too poor for a lock that they could give. Other makers' leaders are displaced as before.
+In a deep plant the handover can still pass through holdover, as an ordered one can: seed 31420662 in `rare-nights-lose-sound-or-lock`, which passed before.
