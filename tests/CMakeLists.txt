@@ -99,6 +99,7 @@ add_test(NAME TheSwarmFound.AVoterThatWasAQuorumByItselfDoesNotDeposeAGrandmaste
          COMMAND swarm --voters --first 99310049 --seeds 1)
 add_test(NAME TheSwarmFound.AStockElectionsHandBackIsJudgedAsAHandover
          COMMAND swarm --stock --voters --sick-leaders --first 31420369 --seeds 1)
+add_test(NAME TheSwarmFound.ALegThatComesInTheOthersBurstIsPlayed COMMAND swarm --edits --first 88600047 --seeds 1)
 add_test(NAME TheSwarmFound.NodesWhoseEstimatesTurnPoorTogetherStayTogether
          COMMAND swarm --harsh --pi --first 66100028 --seeds 1)
 add_test(NAME TheSwarmFound.ANodeThatLeavesAGoodEstimateOfAnotherTimeSlewsAtFullSpeed
