@@ -132,7 +132,7 @@ void ShowClient::hear(ShowDirective&& directive) {
     in_service_since_.reset();
     news_ = stirred_ = owes_report_ = true;
   }
-  if (directive.release && directive.show.version > report().show.version) {
+  if (directive.release && directive.show.version >= report().show.version && directive.show != report().show) {
     hold({});
     settings_.reset();
     must_erase_settings_ = true;

@@ -192,7 +192,7 @@ struct ShowDirective {
   std::uint64_t sequence = 0;        ///< of the last report that the controller had
   std::uint64_t challenge = 0;       ///< if not zero, the box is to echo this, and do nothing else
   bool stand_by = false;             ///< the box is to stop, until it is sent a directive without this
-  bool release = false;              ///< its place has gone to a spare, so the box is to stop and forget its settings
+  bool release = false;              ///< it has lost its place, so the box is to stop and forget its settings
   timing::AddedSeats added_seats{};  ///< if its report lacked some
 };
 

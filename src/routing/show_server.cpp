@@ -56,9 +56,12 @@ std::optional<StoredShow> decrypt_copy(Bytes copy, const KeyStore& keys) {
 ShowId StoredShow::id() const { return {uid, version, digest_of(document)}; }
 
 bool StoredShow::lacks(const ShowId& other) const {
-  const bool are_first = version == kFirstShowVersion && other.version == kFirstShowVersion;
-  if (other.uid != uid || !(are_first || (!ancestors.empty() && other.version > ancestors.front().version)))
-    return false;
+  if (other.uid != uid || other.version < kFirstShowVersion) return false;
+  // A first version may have been numbered again. The list of ancestors may have lost its start.
+  const bool can_tell =
+      ancestors.empty() ? recent.empty() && other.version <= version
+                        : other.version > ancestors.front().version || ancestors.front().version == kFirstShowVersion;
+  if (!can_tell) return false;
   return std::ranges::count(ancestors, other.digest, &ShowId::digest) == 0 && other.digest != digest_of(document);
 }
 
@@ -153,7 +156,7 @@ void ShowServer::weigh_fork() {
     if (!box.member || theirs == id_ || !weighed.insert(theirs.digest).second) continue;
     if (theirs.version == kFirstShowVersion && uncopied_.contains(theirs.digest)) continue;
     if (is_ahead(theirs) || !stored_->lacks(theirs) || !may_claim(box.signer)) continue;
-    if (theirs.version == kFirstShowVersion) {
+    if (theirs.version == kFirstShowVersion && id_.version == kFirstShowVersion) {
       const std::optional<ShowId> in_service = first_version_in_service(theirs);
       if (in_service == theirs) chosen_ = theirs;
       if (!in_service) contender_ = holder;
@@ -258,6 +261,14 @@ bool ShowServer::is_replaced(const ShowReport& report) const {
   const auto own = by_uid_.find(report.uid);
   return own != by_uid_.end() && report.show.uid == id_.uid && report.show.version < id_.version &&
          std::ranges::count(own->second->replaced, report.box) > 0;
+}
+
+/// Its settings are from a history of the show that has lost, so it would play routes that nobody can list or remove.
+bool ShowServer::runs_a_lost_place(const ShowReport& report, LocalTime now) const {
+  if (report.show.uid != id_.uid || report.show.version == 0 || report.show == id_ || is_ahead(report.show))
+    return false;
+  return !is_in_doubt() && !provisional_ && !unacknowledged_ && has_listened(now) && is_run_by_most() &&
+         !is_forgotten_spare(report, now);
 }
 
 bool ShowServer::is_reachable(const Box& box, LocalTime now) { return now - box.heard < kSilence; }
@@ -577,7 +588,7 @@ void ShowServer::encrypt_copy(Generation generation) {
   copy_id_ = {id_, digest_of(copy_), static_cast<std::uint32_t>(copy_.size())};
 }
 
-std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box& box) const {
+std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box& box, LocalTime now) const {
   const ShowReport& report = box.report;
   ShowDirective directive{.life = report.life, .show = id_, .sequence = report.sequence};
   if (source_ == holder && !polling_) {
@@ -588,7 +599,7 @@ std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box&
   if (saved_.id != id_ || newest_ || rival_ || contender_) return std::nullopt;
   if (!box.member) {
     directive.release = true;
-    return is_replaced(report) ? std::optional(directive) : std::nullopt;
+    return is_replaced(report) || runs_a_lost_place(report, now) ? std::optional(directive) : std::nullopt;
   }
   // A node that ran a version of which no copy survived would leave an old store waiting for ever.
   const bool gets_copy = box.keeps_copy || (report.has_disk && keepers_.size() < kKeepers);
@@ -614,7 +625,7 @@ std::size_t ShowServer::send_next(LocalTime now) {
   const Holder holder = agenda_.begin()->second;
   Box& box = boxes_.at(holder);
   encrypt_copy(keys_.ring().newest().number);
-  std::optional<ShowDirective> directive = is_reachable(box, now) ? directive_for(holder, box) : std::nullopt;
+  std::optional<ShowDirective> directive = is_reachable(box, now) ? directive_for(holder, box, now) : std::nullopt;
   box.backoff = directive ? std::clamp<Duration>(2 * box.backoff, kFirstRepeat, kSlowestRepeat) : 0ns;
   schedule(holder, box, directive ? now + box.backoff : LocalTime::never());
   return directive ? courier_.send(holder, std::move(*directive), box.signer) : 0;

@@ -212,6 +212,7 @@ class ShowServer {
   bool offers_newer_copy(const Box& box) const;
   bool may_claim(Courier::Signer signer) const;
   bool has_heard_all() const;
+  bool runs_a_lost_place(const ShowReport& report, LocalTime now) const;
   bool remembers(const Box& box) const { return box.brought.uid == id_.uid && box.brought.version > 0; }
   template <class Chosen>
   std::size_t count_nodes(Chosen chosen) const;
@@ -226,7 +227,7 @@ class ShowServer {
   bool has_enough_copies() const;
   void encrypt_copy(Generation generation);
   std::optional<StoredShow> take(Box& box, const CopyChunk& chunk);
-  std::optional<ShowDirective> directive_for(Holder holder, const Box& box) const;
+  std::optional<ShowDirective> directive_for(Holder holder, const Box& box, LocalTime now) const;
   void schedule(Holder holder, Box& box, LocalTime when);
   void schedule_all(LocalTime now);
 

@@ -69,6 +69,13 @@ bool gives_way(const StoredShow& show, const ShowId& other) {
   return !show.spares.empty() && other.version > show.builds_on.front().version && show.lacks(other);
 }
 
+/// Whether `other` began from another file than `show`, which has had no apply.
+bool began_otherwise(const StoredShow& other, const StoredShow& show) {
+  const std::uint64_t digest = show.id().digest;
+  return show.recent.empty() && other.id().digest != digest &&
+         std::ranges::count(other.ancestors, digest, &ShowId::digest) == 0;
+}
+
 bool has_node(const CompiledShow& show, Uid uid) {
   return std::ranges::any_of(show.members, [&](const Member& member) { return member.uid == uid && !member.removed; });
 }
@@ -577,13 +584,15 @@ bool Term::choose_history(StoredShow& other, LocalTime now) {
     if (in_service != other.id()) return in_service.has_value();
   }
   const History::Entry* lacked = acknowledged_apply_lacked_by(other);
-  const bool is_fork = lacked || lacks_unlogged_apply(other);
+  const bool was_started_afresh = !show_server_.is_provisional() && began_otherwise(other, *present);
+  const bool is_fork = lacked || lacks_unlogged_apply(other) || was_started_afresh;
   if (is_fork) damage_ = "the store and the nodes had different histories of the show: compare it with its file";
   // With no show time, or one that has gone back since, the later apply can have the lower number. And an old copy of
   // the store may not know that its apply went on to be acknowledged.
   const bool is_lower = other.version <= ours.version && !show_server_.is_provisional();
   if ((lacked && !lacked->time) || ((is_fork || is_lower) && show_server_.is_run_by_most())) {
-    overrule(other, now);
+    // The spares of an earlier plant take no place from a box of this one.
+    was_started_afresh ? number_show_again(now) : overrule(other, now);
     return true;
   }
   if (is_fork && show_server_.may_be_run_by_most()) return false;

@@ -1357,6 +1357,50 @@ TEST_F(ShowEdits, ADraftThatOneNodeWithAnEmptyDiskTookDoesNotReplaceTheShowThatT
   }
 }
 
+/// The show has had an apply. Then all but the wedge, which is off until 7 s, start afresh from a newer file.
+class StartedAfresh : public ShowEdits {
+ protected:
+  Rehearsal play_with(std::string_view events) {
+    write("less.toml", kNoTalkback);
+    write("new.toml", kClickFirst);
+    return play(std::string(events) + R"({ at = "1.5s", do = "apply-show", file = "less.toml" },
+      { at = "2.5s", for = "4.5s", do = "power-off", node = "wedge" },
+      { at = "2.5s", for = "100ms", do = "power-off", node = ["gm", "desk", "amp"], disk = "empty", show = "new.toml" },
+      { at = "2.5s", for = "100ms", do = "power-off", node = "control", disk = "empty", show = "new.toml" },
+      { at = "5s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
+      { at = "10.5s", do = "add-route", node = "wedge", stream = "talkback" })");
+  }
+};
+
+TEST_F(StartedAfresh, OneOldDiskDoesNotTakeThePlantBackToItsShow) {
+  const Rehearsal run = play_with("");
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
+TEST_F(StartedAfresh, NorIfTheControllerHearsThatDiskFirst) {
+  for (const char* disk : {"kept", "empty"}) {
+    const Rehearsal run = play_with(fmt::format(R"(
+      {{ at = "6s", for = "1s", do = "power-off", node = "control", disk = "{}", show = "new.toml" }},
+      {{ at = "6s", for = "3s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" }},)",
+                                                disk));
+    EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"})) << disk;
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"}) << disk;
+  }
+}
+
+TEST_F(ShowEdits, ABoxThatOnlyAnotherHistoryHadAPlaceForFallsSilent) {
+  write("guest.toml", kGuest);
+  write("new.toml", kClickFirst);
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "guest.toml" },
+    { at = "3.5s", for = "4s", do = "power-off", node = "guest" },
+    { at = "3.5s", for = "100ms", do = "power-off", node = ["control", "gm", "desk", "amp", "wedge"], disk = "empty", show = "new.toml" },
+    { at = "6s", do = "apply-show", file = "new.toml" })");
+  EXPECT_EQ(ends_playing(run, "guest"), Names{});
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
 TEST_F(ShowEdits, AControllersFileIsTheShowIfNoNodeHasMetAController) {
   write("other.toml", kOtherRoutes);
   const Rehearsal run = play(R"({ at = "0s", for = "5s", do = "power-off", node = "control", show = "other.toml" })");
