@@ -777,8 +777,10 @@ void Ledger::withdraw(const Operation& operation, Table& next, ShowTime device_t
     // version is less than the microsecond in which it was issued.
     const bool is_past =
         media::time_of(at) <= device_time && std::cmp_greater_equal(id_.version, media::time_of(at).ns / 1000);
-    const bool folded =
-        took(request, next) && !next.cue(request) && !next.withdrawal(request) && (is_past || has_fired(request));
+    // A request that was turned away has a receipt too, and never had a cue.
+    const bool has_failed = receipt(request, next).value_or(Receipt{}).has_failed();
+    const bool folded = took(request, next) && !next.cue(request) && !next.withdrawal(request) &&
+                        ((is_past && !has_failed) || has_fired(request));
     if (folded) return turn_away(operation.ticket, Outcome::refused, "it has switched already");
     enact(operation, {}, next);
   }

@@ -955,6 +955,20 @@ TEST_F(Words, ARetryOfAWithdrawalStillNamesTheRackThatItReachedTooLate) {
   EXPECT_THAT(ask(withdrawal).reason, HasSubstr("too late"));
 }
 
+TEST_F(Words, AWithdrawalDoesNotSayThatARackWhichNeverHadTheCueHasSwitched) {
+  cut(1);
+  const Request armed = timed(3s, {add(0, 4, 1), add(1, 4, 1)});
+  const Request withdrawal = request(Withdraw{armed.id});
+  ask(armed);
+  ask(withdrawal);
+  lose_the_store(4s);
+  mend(1);
+  ASSERT_EQ(ask(armed, 2s).outcome, Outcome::superseded);
+  const Reply reply = ask(withdrawal, 2s);
+  EXPECT_EQ(reply.outcome, Outcome::acknowledged) << reply.reason;
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
 /// Rack 2 was unheard, so it was given the recall, though it is not in the scene. It needed no withdrawal.
 class AWithdrawnRecallThatOneRackHadNoPartIn : public Words {
  protected:
