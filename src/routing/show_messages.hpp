@@ -179,6 +179,7 @@ struct ShowReport {
   /// A node that was given no disk has nothing to save. One whose disk fails has.
   bool owes_save() const { return !saved && (has_disk || !disk_trouble.empty()); }
   timing::AddedSeats added_seats{};
+  std::string show_name{};  ///< of `show`
 };
 
 /// From the leading controller. A node takes only one that names its life.

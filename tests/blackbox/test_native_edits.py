@@ -1,9 +1,11 @@
 """Edits of the show on native nodes, which do not share the controller's or the crew's files."""
 
 import json
+import re
 import shutil
 
 import numpy as np
+import pytest
 from guests import API, GEAR, HOSTS, sdp_by_hand
 from live import eventually, running
 from product import CORVANE, as_file, corvane
@@ -149,6 +151,28 @@ def test_real_gear_takes_an_applied_latency_though_its_old_one_was_the_rehearsal
     tight = as_file(text.replace('"100ms"', '"50ms"', 1), hall.folder / "tight.toml")
     controller.await_that(lambda: control.run(CORVANE, "show", "diff", tight, "--controller", API).returncode == 0)
     assert "latency from 100ms to 50ms" in control.run(CORVANE, "show", "diff", tight, "--controller", API).stdout
+
+
+@pytest.mark.parametrize("restarts", (False, True))
+def test_a_show_that_was_renamed_twice_outlives_its_store(hall, restarts):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.start_controller()
+    devices = [plant.start_device(name) for name in ("box", "amp")]
+    plant.controller.await_that(lambda: plant.ask("route", "add", "music", "amp", "--id", "once").returncode == 0)
+    text = plant.show.read_text()
+    first = re.search('^name = (".*")$', text, re.MULTILINE)
+    for name, was in (('"Friday"', first[1]), ('"Saturday"', '"Friday"')):
+        plant.apply(as_file(text.replace(first[0], f"name = {name}\nwas = {was}", 1), plant.show))
+    for node in [plant.controller] + devices * restarts:
+        node.interrupt()
+    for file in hall.folder.glob("control.db*"):
+        if file.is_file():
+            file.unlink()
+    plant.start_controller()
+    if restarts:
+        devices = [plant.start_device(name) for name in ("box", "amp")]
+    plant.controller.await_that(lambda: "1 acknowledged" in plant.ask("route", "list").stdout)
+    plant.await_noise(devices[1], "amp", plant.noise)
 
 
 def test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs(hall):
