@@ -11,6 +11,8 @@ namespace {
 constexpr char kTableKey[] = "table";
 constexpr char kLeaderKey[] = "leader";
 constexpr char kFiredKey[] = "fired";
+/// A Table of the old routes that play until their successors come, and of the requests that were open.
+constexpr char kOutgoingKey[] = "outgoing";
 constexpr char kGapsKey[] = "gaps";
 /// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
 /// log.
@@ -70,6 +72,43 @@ void Agent::hold(Table table) {
   table_ = std::move(table);
   table_followed_ = false;
   status().table = table_.id();
+  check_outgoing();
+}
+
+void Agent::restore_outgoing(Bytes record) {
+  disk_has_outgoing_ = true;
+  const std::optional<Table> old = from_stored<Table>(record);
+  if (!old || old->receiver != table_.receiver || old->recent.empty()) return;
+  std::vector<media::Route> routes;
+  for (const Feed& feed : old->feeds) routes.push_back(route_of(feed, old->source(feed.stream).stream));
+  switcher_.keep(std::move(routes));
+  restored_for_ = old->recent;
+  check_outgoing();
+}
+
+/// The disk may be an old one, and the change that replaces those routes may have been acknowledged since.
+void Agent::check_outgoing() {
+  if (restored_for_.empty()) return;
+  if (!table_status_ || stale_until_) {
+    const std::vector<Receipt> open = open_receipts(table_.recent);
+    const auto is_open = [&](RequestKey it) { return std::ranges::count(open, it, &Receipt::request) > 0; };
+    if (std::ranges::all_of(restored_for_, is_open)) return;
+    switcher_.keep({});
+  }
+  restored_for_.clear();
+}
+
+void Agent::save_outgoing(Transaction& transaction) {
+  const std::vector<media::Route> routes = switcher_.outgoing(table_);
+  Table old{.receiver = table_.receiver};
+  for (const Receipt& open : open_receipts(table_.recent)) old.recent.push_back(open.request);
+  for (const media::Route& route : routes) old.feeds.push_back(feed_of(route));
+  old.describe_sources([&](StreamId id) {
+    return Source{{}, std::ranges::find(routes, id, [](const media::Route& it) { return it.stream.id; })->stream};
+  });
+  saving_outgoing_ = !old.feeds.empty() && !old.recent.empty();
+  disk_has_outgoing_ |= saving_outgoing_;
+  if (disk_has_outgoing_) transaction[kOutgoingKey] = saving_outgoing_ ? std::optional(to_stored(old)) : std::nullopt;
 }
 
 void Agent::take_if_released() {
@@ -101,6 +140,7 @@ void Agent::on_opened(const Contents& contents) {
       if (table_.cue(request)) switcher_.note_applied(request);
     }
   }
+  if (const auto old = contents.find(kOutgoingKey); old != contents.end()) restore_outgoing(old->second);
   if (const auto leader = contents.find(kLeaderKey); leader != contents.end() && !status().confirmed)
     status().confirmed_under = saved_leader_ = from_stored<Life>(leader->second).value_or(0);
   if (const auto saved = contents.find(kGapsKey); saved != contents.end()) {
@@ -119,6 +159,8 @@ void Agent::on_committed() {
   status().synced = *std::exchange(saving_, std::nullopt);
   saved_leader_ = saving_leader_;
   saved_fired_ = saving_fired_;
+  saved_waits_ = saving_waits_;
+  disk_has_outgoing_ = saving_outgoing_;
   archive_.end_save();
   saving_gaps_ = false;
   status().disk_trouble.clear();
@@ -277,7 +319,8 @@ std::vector<RequestKey> Agent::fired_cues() const {
 LocalTime Agent::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
   const bool lacks_leader = saved_leader_ != status().confirmed_under;
-  const bool is_saved = status().synced == table_.version && archive_.is_saved() && !lacks_leader;
+  const bool is_saved = status().synced == table_.version && archive_.is_saved() && !lacks_leader &&
+                        (!disk_has_outgoing_ || saved_waits_ == switcher_.last_change_of_waits());
   if (disk_ != Disk::open || saving_) return LocalTime::never();
   saving_fired_ = fired_cues();
   if (is_saved && saving_fired_ == saved_fired_ && now < save_gaps_at_) return save_gaps_at_;
@@ -289,6 +332,8 @@ LocalTime Agent::save(LocalTime now) {
   if (lacks_leader) transaction[kLeaderKey] = to_stored(saving_leader_);
   if (saving_fired_ != saved_fired_)
     transaction[kFiredKey] = saving_fired_.empty() ? std::nullopt : std::optional(to_stored(FiredCues{saving_fired_}));
+  saving_waits_ = switcher_.last_change_of_waits();
+  save_outgoing(transaction);
   archive_.begin_save(transaction);
   if (now >= save_gaps_at_) {
     const SavedGaps saved{table_.receiver, logbook_.gaps()};

@@ -72,6 +72,9 @@ class Agent {
   void mark_table();
   void watch_gaps(LocalTime now);
   std::vector<RequestKey> fired_cues() const;
+  void restore_outgoing(Bytes record);
+  void check_outgoing();
+  void save_outgoing(Transaction& transaction);
   LocalTime save(LocalTime now);
   LocalTime report(LocalTime now, const std::optional<Timeline>& clock);
   void tell_controllers();
@@ -109,6 +112,11 @@ class Agent {
   Life saved_leader_ = 0;
   std::vector<RequestKey> saving_fired_;
   std::vector<RequestKey> saved_fired_;
+  std::vector<RequestKey> restored_for_;  ///< the requests that were open when its outgoing routes were saved
+  bool disk_has_outgoing_ = false;        ///< or may have
+  bool saving_outgoing_ = false;
+  Serial saving_waits_ = 0;  ///< of Switcher::last_change_of_waits()
+  Serial saved_waits_ = 0;
   bool save_failed_ = false;
   std::optional<LocalTime> save_after_;
   std::uint64_t gaps_revision_ = 0;  ///< the logbook's, when it was last looked at

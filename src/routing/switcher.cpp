@@ -43,6 +43,12 @@ std::optional<media::Route> refitted(media::Route route, const Table& table) {
   return route;
 }
 
+bool replaces_any(const Feed& feed, const std::vector<media::Route>& routes) {
+  return std::ranges::any_of(routes, [&](const media::Route& route) {
+    return route.stream.id != feed.stream && feed_of(route).outputs.overlaps(feed.outputs);
+  });
+}
+
 }  // namespace
 
 void Switcher::follow(const Table& table, bool stale) {
@@ -95,7 +101,7 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!table_) return LocalTime::never();
   if (!clock) {
     // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
-    keeps_old_ = false;  // nothing has sounded, so there is nothing to keep
+    keeps_old_ = false;  // nothing new has sounded, so there is nothing more to keep
     if (table_is_new_ && table_->cues.empty()) patch({}, now);
     return LocalTime::never();
   }
@@ -193,11 +199,8 @@ bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
 Feeds Switcher::must_wait(const Feeds& target, media::SampleTime from, LocalTime now) const {
   Feeds waiting;
   for (const Feed& feed : target) {
-    const auto replaces = [&](const media::Route& route) {
-      return route.stream.id != feed.stream && feed_of(route).outputs.overlaps(feed.outputs);
-    };
     const auto cued = [&](const Cue& cue) { return cue.at <= from && cue.change.touches(feed.outputs); };
-    if (!has_come(feed, now) && std::ranges::any_of(patched_, replaces) && std::ranges::none_of(table_->cues, cued))
+    if (!has_come(feed, now) && replaces_any(feed, old_routes()) && std::ranges::none_of(table_->cues, cued))
       waiting.push_back(feed);
   }
   return waiting;
@@ -205,29 +208,43 @@ Feeds Switcher::must_wait(const Feeds& target, media::SampleTime from, LocalTime
 
 /// A stream that was arriving a moment ago is about to show whether its sender is still there.
 bool Switcher::awaits_next_packet(const Feeds& target, media::SampleTime from, LocalTime now) const {
-  if (!keeps_old_ || now - *joining_since_ >= kFirstLegWait) return false;
+  if (now - *joining_since_ >= kFirstLegWait) return false;
   return std::ranges::any_of(must_wait(target, from, now), [&](const Feed& feed) { return arriving(feed, now); });
 }
 
 /// The table may no longer describe the streams that are kept, so they are taken from the last patch.
-std::vector<media::Route> Switcher::routes_keeping(Feeds target, const Feeds& deferred) const {
-  std::erase_if(target, [&](const Feed& feed) { return std::ranges::count(deferred, feed) > 0; });
-  std::vector<media::Route> routes = routes_of(target);
-  for (const media::Route& old : patched_) {
-    for (const Feed& feed : deferred) {
+std::vector<media::Route> Switcher::old_routes_under(const Feeds& feeds, const Table& table) const {
+  std::vector<media::Route> routes;
+  for (const media::Route& old : old_routes()) {
+    for (const Feed& feed : feeds) {
       for (const Feed& part : within({feed_of(old)}, feed.outputs)) {
-        if (const auto route = refitted(route_of(part, old.stream), *table_)) routes.push_back(*route);
+        if (const auto route = refitted(route_of(part, old.stream), table)) routes.push_back(*route);
       }
     }
   }
-  std::ranges::sort(routes, {}, &media::Route::output);
   return routes;
+}
+
+std::vector<media::Route> Switcher::outgoing(const Table& table) const {
+  Feeds successors;
+  for (const Feed& feed : table.feeds) {
+    if (replaces_any(feed, old_routes())) successors.push_back(feed);
+  }
+  return old_routes_under(successors, table);
 }
 
 void Switcher::patch(media::SampleTime from, LocalTime now) {
   Feeds come = table_->feeds_at(from);
-  last_ = {last_.serial + 1, table_->version, from, from, keeps_old_ ? must_wait(come, from, now) : Feeds{}};
-  patched_ = routes_keeping(come, last_.deferred);
+  Feeds deferred = must_wait(come, from, now);
+  kept_ = old_routes_under(deferred, *table_);
+  if (deferred != last_.deferred) waits_changed_ = last_.serial + 1;
+  last_ = {last_.serial + 1, table_->version, from, from, std::move(deferred)};
+  patched_ = kept_;
+  for (const Feed& feed : come) {
+    if (std::ranges::count(last_.deferred, feed) == 0)
+      patched_.push_back(route_of(feed, table_->source(feed.stream).stream));
+  }
+  std::ranges::sort(patched_, {}, &media::Route::output);
 
   // A route whose stream has stopped begins with its next packet, rather than with a gap, if it is not prepared.
   std::erase_if(come, [&](const Feed& feed) {

@@ -48,6 +48,15 @@ class Switcher {
   /// The cue was applied before the power went, so it stays applied whatever the time is now. Call it before follow().
   void note_applied(RequestKey request) { applied_.push_back(request); }
 
+  /// The old routes that would play on in place of `table`'s, if their successors did not come.
+  std::vector<media::Route> outgoing(const Table& table) const;
+
+  /// These were outgoing before the power went, so they play until their successors come. Call it before follow().
+  void keep(std::vector<media::Route> routes) { kept_ = std::move(routes); }
+
+  /// The last patch that began or ended the wait of some old route.
+  Serial last_change_of_waits() const { return waits_changed_; }
+
   /// Whether a switch has taken hold or a proof has come since the last call.
   bool take_news() { return std::exchange(news_, false); }
 
@@ -81,7 +90,8 @@ class Switcher {
   bool new_streams_arrive(const Feeds& target, LocalTime now);
   void prepare(Feeds target);
   Feeds must_wait(const Feeds& target, media::SampleTime from, LocalTime now) const;
-  std::vector<media::Route> routes_keeping(Feeds target, const Feeds& deferred) const;
+  const std::vector<media::Route>& old_routes() const { return keeps_old_ && last_.serial > 0 ? patched_ : kept_; }
+  std::vector<media::Route> old_routes_under(const Feeds& feeds, const Table& table) const;
   void patch(media::SampleTime from, LocalTime now);
   void keep_to_cues(media::SampleTime from);
   void take_hold(LocalTime now);
@@ -108,6 +118,8 @@ class Switcher {
   media::SampleTime reached_;  ///< by the clock, as far as the last patch
   Switch last_;                ///< the last patch, which may not have taken hold
   std::vector<media::Route> patched_;
+  std::vector<media::Route> kept_;  ///< those of them that play in place of what is deferred
+  Serial waits_changed_ = 0;
   std::vector<Held> held_;
   std::vector<Watched> watched_;
   bool news_ = false;

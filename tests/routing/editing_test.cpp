@@ -115,6 +115,55 @@ TEST_F(Editing, ASwapKeepsTheOldRouteUntilItsStreamComesAndHoldsUpNoOtherOutput)
   EXPECT_EQ(model.outcome_of(swapped.id).receivers.at(0).from, model.node(0).last_switch);
 }
 
+TEST_F(Editing, TheOldRoutePlaysOnThroughRestartsWithOrWithoutAController) {
+  model.silent_streams = {7};
+  const Reply swapped = ask(swap(0, 0, 7));
+  model.node(0).reboot();
+  model.run_for(2s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+  EXPECT_THAT(desk().reply(swapped.id)->reason, HasSubstr("the old route plays on"));
+
+  model.controller().power_off();
+  model.node(0).reboot();
+  model.run_for(2s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+  model.controller().power_on();
+  model.run_for(2s);
+  EXPECT_EQ(ask(add(0, 4, 2)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+
+  model.silent_streams = {};
+  EXPECT_EQ(outcome_after(100ms, swapped), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 7), stereo(4, 2)}));
+}
+
+TEST_F(Editing, NoDiskBringsTheOldRouteBackOnceTheSwapIsAcknowledged) {
+  model.silent_streams = {7};
+  const Reply swapped = ask(swap(0, 0, 7));
+  const Contents waiting = model.node(0).disk.contents;
+  model.silent_streams = {};
+  ASSERT_EQ(outcome_after(100ms, swapped), Outcome::acknowledged);
+  model.silent_streams = {7};
+  for (const Contents& disk : {Contents(model.node(0).disk.contents), waiting}) {
+    reboot_with(model.node(0), disk);
+    model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 0)}); };
+    model.run_for(2s);
+    EXPECT_EQ(playing(0), Feeds{stereo(0, 7)});
+  }
+}
+
+TEST_F(Editing, NorDoesARestartOnceItsSuccessorHasSounded) {
+  model.silent_streams = {7};
+  ask(swap(0, 0, 7));
+  model.controller().power_off();
+  model.silent_streams = {};
+  model.run_for(100ms);
+  model.silent_streams = {7};
+  model.node(0).reboot();
+  model.run_for(2s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 7)});
+}
+
 TEST_F(Editing, ARemovalSilencesAnOldRouteThatIsPlayingOn) {
   model.silent_streams = {7};
   ask(swap(0, 0, 7));
