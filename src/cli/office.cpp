@@ -17,6 +17,13 @@ namespace {
 
 std::string alias_of(Uid show) { return fmt::format("{:08x}", show); }
 
+/// When the store has been closed, its file alone is to hold everything, as whoever copies it expects.
+struct FoldedAtTheEnd {
+  std::filesystem::path file;
+
+  ~FoldedAtTheEnd() { store::fold_journal(file); }
+};
+
 class Office final : public worlds::Office {
  public:
   Office(const show::Show& show, NodeId node, std::unique_ptr<store::Store> store, std::unique_ptr<http::Server> server,
@@ -31,6 +38,8 @@ class Office final : public worlds::Office {
     service_.on_new_show([this] { store_->set_alias(alias_of(show::uid_from(service_.show.name, 0))); });
     service_.launcher = launcher;
   }
+
+  void fold_at_the_end(const std::filesystem::path& file) { folded_.file = file; }
 
   void start() { service_.start(); }
   void start_with_nmos(const http::Address& address, api::nmos::Discovery discovery) {
@@ -50,6 +59,7 @@ class Office final : public worlds::Office {
 
   std::string name_;
   bool troubled_ = false;
+  FoldedAtTheEnd folded_;
   std::unique_ptr<store::Store> store_;
   api::Service service_;
   std::optional<api::nmos::Node> nmos_;
@@ -197,6 +207,7 @@ Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& 
   }
   auto office =
       std::make_unique<Office>(show, node, std::move(kept), std::move(*server), *access, std::move(*log), launcher);
+  if (!is_etcd(store)) office->fold_at_the_end(store);
   if (nmos.empty()) {
     office->start();
     return office;

@@ -180,6 +180,14 @@ std::unique_ptr<Store> open_sqlite(const fs::path& file) {
   return std::make_unique<Store>(std::make_unique<SqliteKeeper>(file));
 }
 
+void fold_journal(const fs::path& file) {
+  std::error_code error;
+  if (!fs::is_regular_file(file, error)) return;
+  Contents contents;
+  if (Database database; database.open(file) == SQLITE_OK && database.read(contents) == SQLITE_OK)
+    database.run("PRAGMA wal_checkpoint(TRUNCATE)");
+}
+
 Contents peek(const fs::path& file) {
   std::error_code error;
   std::string folder = fs::temp_directory_path(error) / "corvane-store-XXXXXX";

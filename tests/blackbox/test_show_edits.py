@@ -304,6 +304,19 @@ def test_a_rehearsals_latency_is_neither_exported_as_the_shows_nor_kept_for_a_ni
         assert "latency from 6ms to 8ms" in plant.ask("show", "diff", edited, "--wait", 300).stdout
 
 
+@pytest.mark.rig
+def test_after_a_clean_stop_the_stores_file_alone_has_every_route(tmp_path):
+    show = show_file(tmp_path)
+    with running("up", show, "--store", tmp_path / "first.db") as plant:
+        eventually(lambda: plant.ask("route", "add", "keys", "wedge-1", "--id", "once", "--wait", 300).returncode == 0)
+        plant.interrupt()
+    (tmp_path / "copy.db").write_bytes((tmp_path / "first.db").read_bytes())
+    with running("up", show, "--store", tmp_path / "copy.db") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        assert api.routes("wedge-1") == {("wedge-1", 1, "keys")}
+
+
 def test_an_export_to_a_full_disk_is_an_error_and_no_crash(tmp_path):
     with patchable(tmp_path) as (plant, _), open("/dev/full", "w") as full:
         command = [CORVANE, "route", "export", "--plant", str(plant.launcher.pid), "--wait", "300"]
