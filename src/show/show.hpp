@@ -168,7 +168,7 @@ struct Show {
 
   std::optional<Voters> voters_in_file{};  ///< if the file has `voters`, and no option overruled that
 
-  std::optional<Duration> written_latency{};  ///< the file's `latency`, while `rehearsal_latency` stands in for it
+  std::optional<Duration> written_latency{};  ///< the file's `latency`, while `latency` is the `rehearsal_latency`
 
   wire::Marks marks() const { return dscp.value_or(wire::kDefaultMarks); }
 

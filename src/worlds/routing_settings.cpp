@@ -212,7 +212,7 @@ class KindOfRun {
       : any_address_(file.any_address),
         is_wall_clock_rehearsal_(file.is_wall_clock_rehearsal),
         has_kernel_stamps_(file.has_kernel_stamps),
-        has_rehearsal_latency_(file.written_latency.has_value()),
+        has_rehearsal_latency_(file.is_wall_clock_rehearsal && file.written_latency.has_value()),
         latency_(file.latency),
         stamp_noise_(file.stamp_noise),
         timing_(file.timing) {}
@@ -221,7 +221,7 @@ class KindOfRun {
     return show::from_document(document).map([&](show::Show&& show) {
       const bool is_from_elsewhere = (any_address_ && !show.any_address) ||
                                      show.is_wall_clock_rehearsal != is_wall_clock_rehearsal_ ||
-                                     show.has_kernel_stamps != has_kernel_stamps_;
+                                     show.has_kernel_stamps != has_kernel_stamps_ || is_unmarked_rehearsal(show);
       routing::CompiledShow compiled = compile_with(std::move(show), {document.begin(), document.end()});
       compiled.is_from_elsewhere = is_from_elsewhere;
       return compiled;
@@ -231,7 +231,8 @@ class KindOfRun {
   Result<routing::CompiledShow> settle(Bytes document, const media::LatencyChange& when) const {
     return show::from_document(document).map([&](show::Show&& show) {
       const Duration before = show.latency;
-      if (std::exchange(show.is_wall_clock_rehearsal, is_wall_clock_rehearsal_) != is_wall_clock_rehearsal_)
+      if (std::exchange(show.is_wall_clock_rehearsal, is_wall_clock_rehearsal_) != is_wall_clock_rehearsal_ ||
+          is_unmarked_rehearsal(show))
         settle_latency(show);
       if (show.latency != before) show.latency_change = {when.version, when.from, before};
       // allowing_for() cannot be undone, so these come from the file.
@@ -248,12 +249,19 @@ class KindOfRun {
   }
 
  private:
+  /// An earlier build did not say that it was on the wall clock, nor what the file's latency was.
+  bool is_unmarked_rehearsal(const show::Show& show) const {
+    return !is_wall_clock_rehearsal_ && !show.any_address && !show.written_latency &&
+           show.latency == show.rehearsal_latency && show.latency != latency_;
+  }
+
   void settle_latency(show::Show& show) const {
     if (has_rehearsal_latency_ && show.rehearsal_latency) {
       show.written_latency = std::exchange(show.latency, *show.rehearsal_latency);
     } else if (!is_wall_clock_rehearsal_ && show.latency == show.rehearsal_latency) {
       // An earlier build did not keep the written one.
-      show.latency = std::exchange(show.written_latency, std::nullopt).value_or(latency_);
+      show.latency = show.written_latency.value_or(latency_);
+      if (show.latency != show.rehearsal_latency) show.written_latency.reset();
     }
   }
 

@@ -145,6 +145,8 @@ Show read_show(Table& top, const LoadOptions& options) {
   draft.show.latency = options.latency.value_or(draft.show.latency);
   if (draft.show.rehearsal_latency.value_or(draft.show.latency) < draft.show.latency)
     draft.show.rehearsal_latency.reset();
+  if (draft.show.rehearsal_latency == draft.show.latency && !draft.show.written_latency)
+    draft.show.written_latency = draft.show.latency;
   Voters voters = Voters::few;
   top.read("voters", voters, kVotersWords);
   if (top.find("voters") && options.voters.value_or(voters) == voters) draft.show.voters_in_file = voters;
