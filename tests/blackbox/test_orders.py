@@ -29,6 +29,7 @@ def test_one_command_gives_a_quorum_to_a_plant_whose_other_voters_are_off(hall):
 
     assert control.run(CORVANE, "order", "declare-off", "amp", "--wait", "300", "--controller", API).returncode == 0
     assert "gm-truck" in control.run(CORVANE, "order", "take-over", "gm-truk", "--wait", "300", "--controller", API).stderr
+    assert "no grandmaster" in control.run(CORVANE, "order", "take-over", "amp", "--wait", "300", "--controller", API).stderr
 
 
 def test_a_take_over_is_not_acknowledged_by_a_clock_that_cannot_obey_it(hall):
