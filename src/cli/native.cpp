@@ -10,11 +10,15 @@
 #include "base/log.hpp"
 #include "cli/json_lines.hpp"
 #include "cli/service_notifier.hpp"
+#include "routing/show_server.hpp"
+#include "routing/stored.hpp"
+#include "show/document.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
 #include "show/traffic.hpp"
 #include "show/tree.hpp"
 #include "show/words.hpp"
+#include "store/sqlite.hpp"
 #include "worlds/key_file.hpp"
 #include "worlds/native/jack_server.hpp"
 #include "worlds/native/native_node.hpp"
@@ -124,6 +128,18 @@ void place_evidence(const Arguments& arguments, const std::filesystem::path& sto
   if (evidence.most_bytes == 0) evidence.folder.clear();
 }
 
+/// The show in a controller's SQLite store, if real gear has run it. It can stand in for the file.
+std::optional<show::Show> show_in_store(const std::filesystem::path& file) {
+  const Contents contents = store::peek(file);
+  const auto record = contents.find(routing::ShowServer::kStoreKey);
+  if (record == contents.end() || contents.contains(routing::ShowServer::kProvisionalKey)) return std::nullopt;
+  const std::optional<routing::StoredShow> stored = routing::from_stored<routing::StoredShow>(record->second);
+  if (!stored) return std::nullopt;
+  Result<show::Show> show = show::from_document(stored->document);
+  if (!show || !show->any_address || show->is_wall_clock_rehearsal || show->has_kernel_stamps) return std::nullopt;
+  return std::move(*show);
+}
+
 Result<Exit> run_native(const std::string& name, const std::filesystem::path& store, const Arguments& arguments) {
   const PerLeg<std::string>& interfaces = arguments.options.interfaces;
   if (interfaces.red.empty() || interfaces.blue.empty()) {
@@ -136,8 +152,13 @@ Result<Exit> run_native(const std::string& name, const std::filesystem::path& st
   if (arguments.command == "grandmaster") boot.role = show::Role::grandmaster;
 
   Result<show::Show> file;
+  std::string mistake;
   if (!arguments.show.empty()) {
     file = show::load_show(arguments.show, {.any_address = true});
+    if (std::optional<show::Show> stored = !file && controls ? show_in_store(store) : std::nullopt) {
+      mistake = file.error().message;
+      file = std::move(*stored);
+    }
     const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });
     if (!node) return tl::unexpected(node.error());
     boot.file = &*file;
@@ -150,6 +171,7 @@ Result<Exit> run_native(const std::string& name, const std::filesystem::path& st
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
   if (const Result<> room = boot.file ? check_room_for_headers(*boot.file) : Result<>(); !room)
     spdlog::warn("{}: {}", arguments.show.string(), room.error().message);
+  if (!mistake.empty()) spdlog::warn("it goes by its store, as its file cannot be read: {}", mistake);
   native::Options options = arguments.options;
   const Result<> keyed = load_keys(name, arguments, options);
   if (!keyed) return tl::unexpected(keyed.error());

@@ -175,6 +175,18 @@ def test_a_show_that_was_renamed_twice_outlives_its_store(hall, restarts):
     plant.await_noise(devices[1], "amp", plant.noise)
 
 
+def test_a_controller_whose_file_has_a_typo_goes_by_its_store(hall):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.start_controller()
+    plant.start_device("box"), plant.start_device("amp")
+    plant.controller.await_that(lambda: plant.ask("route", "add", "music", "amp", "--id", "once").returncode == 0)
+    plant.controller.interrupt()
+    typo = as_file("latancy = 1\n" + plant.show.read_text(), hall.folder / "typo.toml")
+    plant.start_controller(typo)
+    plant.controller.await_line("latancy")
+    plant.controller.await_that(lambda: "1 acknowledged" in plant.ask("route", "list").stdout)
+
+
 def test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs(hall):
     plant = EditedPlant(hall, MUSIC, "")
     plant.start_controller()
