@@ -54,7 +54,7 @@ Action declare_adopt(CLI::App& options) {
   arguments->declare_key<std::string>(options, "--switch", "switch", "The pair of switches that it is plugged into");
   arguments->declare_key<std::string>(options, "--red", "red", "Instead of --switch: its switch on red");
   arguments->declare_key<std::string>(options, "--blue", "blue", "And its switch on blue");
-  arguments->declare_key<int>(options, "--outputs", "outputs", "How many, if not its kind's usual number");
+  arguments->declare_key<int>(options, "--outputs", "outputs", "How many. Without this it has none, and can only send");
   arguments->declare_change(options);
   return [arguments] {
     Result<Exit> outcome = arguments->post("adopt");
