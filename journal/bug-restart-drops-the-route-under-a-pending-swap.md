@@ -14,3 +14,4 @@ A field in the table would have made devices of earlier builds refuse every swap
 The old route has only that copy. It is still lost with the disk, or if the swap is replaced while the receiver is off. The same goes for one that only an apply replaces, since an apply leaves no open receipt.
 
 **Test.** `Editing.TheOldRoutePlaysOnThroughRestartsWithOrWithoutAController` and the two after it.
+`Changeover.APlainSwapToADeadStreamKeepsTheOldRouteOrElseReportsItsSilence` had expected the silence. It now expects sound with the disk, and the reported gap without it.

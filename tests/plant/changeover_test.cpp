@@ -78,15 +78,23 @@ TEST(Changeover, AnOutputThatIsGivenADeadStreamReportsAllOfItsSilence) {
 }
 
 TEST(Changeover, APlainSwapToADeadStreamKeepsTheOldRouteOrElseReportsItsSilence) {
-  const Rehearsal run(kShow, R"(
-    duration = "12s"
-    event = [{ at = "4s", for = "6s", do = "cut", node = "box", traffic = "media" },
-             { at = "5s", do = "swap-route", node = "amp-{1..2}", stream = "mics" },
-             { at = "6s", for = "100ms", do = "power-off", node = "amp-2" }])");
-  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
-  EXPECT_EQ(run.report().routes.acknowledged, 2);
-  EXPECT_TRUE(run.facts<media::Gap>("amp-1").empty());
-  EXPECT_FALSE(run.facts<media::Gap>("amp-2").empty());
+  for (const std::string_view disk : {"kept", "empty"}) {
+    const Rehearsal run(kShow, fmt::format(R"(
+      duration = "12s"
+      event = [{{ at = "4s", for = "6s", do = "cut", node = "box", traffic = "media" }},
+               {{ at = "5s", do = "swap-route", node = "amp-{{1..2}}", stream = "mics" }},
+               {{ at = "6s", for = "100ms", do = "power-off", node = "amp-2", disk = "{}" }}])",
+                                           disk));
+    EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack})) << disk;
+    EXPECT_EQ(run.report().routes.acknowledged, 2);
+    EXPECT_TRUE(run.facts<media::Gap>("amp-1").empty());
+    EXPECT_EQ(run.facts<media::Gap>("amp-2").empty(), disk == "kept");
+    const auto plays_at_9s = [&](const evidence::Played& it) {
+      const media::SampleTime then = media::sample_at(run.show().start + 9s);
+      return it.stamp <= then && then < it.stamp + it.samples;
+    };
+    EXPECT_EQ(std::ranges::any_of(run.facts<evidence::Played>("amp-2"), plays_at_9s), disk == "kept");
+  }
 }
 
 TEST(Changeover, ASwapWhoseJoinsAreSlowHasNoGap) {
