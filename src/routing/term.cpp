@@ -157,6 +157,16 @@ std::uint64_t digest_of_request(Request request) {
   return digest_of(encode(request));
 }
 
+/// The same, or the digest of the request's `first_try` if that was this very apply, as an earlier build read its file.
+std::uint64_t digest_of_retry(const Request& request, const History::Entry* first_try, const ShowCompiler& compiler) {
+  const std::uint64_t digest = digest_of_request(request);
+  const auto* apply = std::get_if<ApplyShow>(&request.action);
+  if (!apply || !first_try || first_try->digest == digest || !compiler.as_earlier_builds_read) return digest;
+  Request earlier = request;
+  std::get<ApplyShow>(earlier.action).file = compiler.as_earlier_builds_read(apply->file).value_or(apply->file);
+  return digest_of_request(std::move(earlier)) == first_try->digest ? first_try->digest : digest;
+}
+
 }  // namespace
 
 Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin, Life life, const Contents& store,
@@ -367,7 +377,7 @@ Duration Term::scene_lead() const { return kSceneLead + 2 * commit_took_; }
 
 Reply Term::submit(const Request& request, LocalTime now) {
   const RequestKey key = key_of(request.id);
-  const std::uint64_t digest = digest_of_request(request);
+  const std::uint64_t digest = digest_of_retry(request, history_.find(key), compiler_);
   if (auto answer = earlier_answer(request, digest, now)) return *answer;
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
   if (show_server_.may_be_another_show()) return {request.id, Outcome::unavailable, {}, show_server_.lag()};
@@ -680,8 +690,8 @@ void Term::on_committed(LocalTime now) {
   commit_took_ = std::min<Duration>(std::max(now - done.began, commit_took_ * 3 / 4), 200ms);
   const std::set<std::size_t> held_back = pencil_.end_save(show_time(now).value_or(ShowTime{}), scene_lead());
   save_now(held_back, now);
-  std::ranges::move(history_.end_save(), std::back_inserter(events_));
-  std::ranges::move(refusals_.end_save(), std::back_inserter(events_));
+  for (Reply& reply : history_.end_save()) events_.emplace_back(std::move(reply));
+  for (Reply& reply : refusals_.end_save()) events_.emplace_back(std::move(reply));
   std::map<std::size_t, media::SampleTime> cued;
   for (const std::size_t device : done.devices) {
     if (held_back.contains(device)) continue;

@@ -343,6 +343,16 @@ Result<Blob> with_box(Bytes document, Uid uid, const std::string& box) {
   });
 }
 
+Result<Blob> as_earlier_builds_read(Bytes document) {
+  return show::from_document(document).map([](show::Show&& file) {
+    for (show::Stream& stream : file.streams) stream.wav_name.clear();
+    file.is_wall_clock_rehearsal = false;
+    file.written_latency.reset();
+    file.voters_in_file.reset();
+    return show::to_document(file);
+  });
+}
+
 PerLeg<wire::Ipv4> addresses_of(NodeId node) {
   return {show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
 }
@@ -375,7 +385,7 @@ nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
   nodes::ControllerConfig config{{show.nodes[node].uid,
                                   compile(show),
                                   {std::bind_front(&KindOfRun::compile_document, here), compile_revision, with_boxes,
-                                   with_box, std::bind_front(&KindOfRun::settle, here)},
+                                   with_box, std::bind_front(&KindOfRun::settle, here), as_earlier_builds_read},
                                   show.any_address}};
   for (NodeId peer = 0; peer < show.nodes.size() && !show.any_address; ++peer) {
     config.peers[show.nodes[peer].uid] = addresses_of(peer);

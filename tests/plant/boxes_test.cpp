@@ -78,6 +78,7 @@ class TwoBoxes : public testing::Test {
       desk.submit({"rename", "", routing::ApplyShow{to_document(file)}});
       renamed.clear();
     }
+    if (each_turn) each_turn(show, desk);
     std::vector<alarms::Alarm> found;
     find_control_trouble(show, {.troubles = desk.troubles()}, found);
     for (const alarms::Alarm& each : found) alarms.insert(each.title);
@@ -95,6 +96,7 @@ class TwoBoxes : public testing::Test {
   }
 
   std::string renamed;  ///< a show to apply at 3 s
+  std::function<void(const show::Show&, routing::Desk&)> each_turn;
   routing::KeyStore bench_keys;
   std::vector<std::string> strangers;
   std::set<std::string> alarms;
@@ -145,6 +147,22 @@ TEST_F(TwoBoxes, AReplacedBoxThatComesBackGivesWayAndBecomesASpare) {
   for (const auto& gap : run->facts<media::Gap>("amp-1")) {
     EXPECT_LT(gap.first + gap.packets, (run->show().start + 8s).ns / 1'000'000);
   }
+}
+
+using AnUpgrade = TwoBoxes;
+
+TEST_F(AnUpgrade, LeavesTheRetryOfAnApplyItsWordThoughTheFileIsReadMoreFully) {
+  std::vector<routing::Outcome> outcomes;
+  each_turn = [&](const show::Show& show, routing::Desk& desk) {
+    if (outcomes.size() == 3 || desk.show_time() < show.start + 4s + 2s * std::ssize(outcomes)) return;
+    show::Show file = show;
+    if (!outcomes.empty()) file.streams.front().wav_name = "mix.wav";
+    if (outcomes.size() == 2) file.venue = "another";
+    outcomes.push_back(desk.submit({"once", "", routing::ApplyShow{to_document(file)}}).outcome);
+  };
+  rehearse("bench", true, "");
+  using enum routing::Outcome;
+  EXPECT_THAT(outcomes, ElementsAre(pending, acknowledged, testing::Ne(acknowledged)));
 }
 
 }  // namespace
