@@ -124,6 +124,24 @@ std::vector<RequestKey> last_requests(const Table& table, const Archive& archive
   return requests;
 }
 
+/// The last request that took effect, leaving out those that were `open`, or zero if none has. A page keeps no order,
+/// so it gives all that may be the last. Empty if the archive has forgotten.
+std::vector<RequestKey> last_ended(const Table& table, const Archive& archive, const std::vector<RequestKey>& open,
+                                   std::size_t devices) {
+  const auto ended_in = [&](const std::vector<RequestKey>& entries) {
+    std::vector<RequestKey> ended = not_failed(entries, devices);
+    std::erase_if(ended, [&](RequestKey it) { return find_receipt(open, it).has_value(); });
+    return ended;
+  };
+  if (const std::vector<RequestKey> ended = ended_in(table.recent); !ended.empty()) return {ended.back()};
+  for (PageNumber end = archive.end(); end > 0; --end) {
+    const std::vector<Page> page = archive.pages(end - 1, end);
+    if (page.empty()) return {};
+    if (std::vector<RequestKey> ended = ended_in(page.front().requests); !ended.empty()) return ended;
+  }
+  return {0};
+}
+
 int channels_of(const Source& source) {
   const auto* audio = std::get_if<media::AudioFormat>(&source.stream.format);
   return audio ? audio->channels : 1;
@@ -219,9 +237,8 @@ Prelude Ledger::prelude_to(RequestKey apply, std::optional<ShowTime> time) const
   Prelude prelude{apply};
   for (const Awaited& awaited : record_.awaited) prelude.open.push_back(awaited.ticket.request);
   for (const Operation& operation : record_.queued) prelude.open.push_back(operation.ticket.request);
-  for (const RequestKey entry : last_requests(record_.table, archive_, archive_.end(), plant_.devices.size())) {
-    if (!find_receipt(prelude.open, entry)) prelude.last_ended = entry;
-  }
+  const std::vector<RequestKey> last = last_ended(record_.table, archive_, prelude.open, plant_.devices.size());
+  if (!last.empty()) prelude.last_ended = last.back();
   for (const Cue& cue : outlook(time).cues)
     prelude.cues.push_back({cue.at, true, cue.request, {cue.change.cleared, {}}});
   return prelude;
@@ -234,10 +251,9 @@ const Prelude* Ledger::prelude_of(RequestKey apply) const {
 
 /// A table lists its requests in the order in which it took them.
 bool Ledger::has_taken_nothing_after(const Prelude& prelude) const {
-  const std::vector<RequestKey> taken = last_requests(record_.table, archive_, archive_.end(), plant_.devices.size());
-  const auto last =
-      std::find_if(taken.rbegin(), taken.rend(), [&](RequestKey it) { return !find_receipt(prelude.open, it); });
-  return last == taken.rend() || is_same_request(*last, prelude.last_ended);
+  const std::vector<RequestKey> last = last_ended(record_.table, archive_, prelude.open, plant_.devices.size());
+  const auto came_before = [&](RequestKey it) { return it == 0 || is_same_request(it, prelude.last_ended); };
+  return !last.empty() && std::ranges::all_of(last, came_before);
 }
 
 /// A table of version zero follows the show by itself. A request that it took after the apply may be a later edit.

@@ -91,6 +91,60 @@ TEST_F(ARecoveredApply, IsDroppedAfterALaterEdit) {
   EXPECT_FALSE(recover());
 }
 
+/// An apply at 1 s puts stream 2 on the first outputs, the crew then puts stream 1 there, and the store is lost.
+class AnOverwrittenApply : public AReceiversQueue {
+ protected:
+  void patch(RequestKey request, Duration at) {
+    enqueue({Verb::add, stereo(0, 1)}, {.request = request});
+    issue(at);
+    ledger.retire([](const Awaited&) { return true; });
+  }
+
+  void refuse(std::size_t count) {
+    while (count-- > 0) {
+      ledger.note({key_of(std::to_string(count)), Outcome::refused, 1, 1});
+      if (count % 50 == 0) issue(3s);
+    }
+  }
+
+  bool is_recovered_by_an_empty_store(const Prelude& prelude) {
+    std::vector<Page> pages;
+    for (PageNumber each = 0; each < ledger.archive().end(); ++each)
+      std::ranges::copy(ledger.archive().pages(each, each + 1), std::back_inserter(pages));
+    Ledger empty{plant, plant.devices[0]};
+    empty.meet(ledger.table(), pages, 0, {});
+    return empty.recover_part(apply, prelude);
+  }
+
+  const Operation apply{.deed = Steps{{{Verb::add, stereo(0, 2)}}},
+                        .ticket = {.request = 5, .show = static_cast<ShowVersion>(after(1s).ns / 1000)},
+                        .admitted = true};
+};
+
+TEST_F(AnOverwrittenApply, IsNotMadeAgainOnceRefusalsHaveFilledTheArchive) {
+  const Prelude prelude = ledger.prelude_to(5, after(1s));
+  ledger.enqueue(apply);
+  issue(1s);
+  patch(6, 2s);
+  refuse(4400);
+  EXPECT_FALSE(is_recovered_by_an_empty_store(prelude));
+}
+
+TEST_F(AnOverwrittenApply, IsNotMadeOnceRefusalsHaveMovedTheLaterEditToAPageWithAnEarlierOne) {
+  patch(9, 0s);
+  const Prelude prelude = ledger.prelude_to(5, after(1s));
+  patch(6, 2s);
+  refuse(300);
+  EXPECT_FALSE(is_recovered_by_an_empty_store(prelude));
+}
+
+TEST_F(AnOverwrittenApply, IsMadeIfOnlyRefusalsHaveFollowedIt) {
+  patch(9, 0s);
+  const Prelude prelude = ledger.prelude_to(5, after(1s));
+  refuse(300);
+  EXPECT_TRUE(is_recovered_by_an_empty_store(prelude));
+}
+
 TEST_F(AReceiversQueue, ASaveThatDoesNotFitAFetchedShowIsRefusedWhole) {
   ledger.enqueue({SaveShare{"act", Feeds{stereo(0, 1), stereo(2, 2)}}, {.request = 1}, true});
   plant.streams[2].removed = true;
