@@ -10,7 +10,7 @@ And a part that was found in the store was dropped as out of date if the store h
 **Fix.** The show keeps each part that its receiver has not saved, through later applies. A controller that fetches the show queues them, ahead of its own requests.
 Such a part is carried out if the receiver's table is older than the apply and has not taken it.
 
-**Left.** A table that took a request after the apply is never changed so, since that may be a later edit. That needs an edit by a store that had not yet heard of the apply, or an apply with no show time. See also [a cue that fell due](bug-fired-cue-drops-a-recovered-apply.md).
+**Left.** A table that took a request after the apply [needed another fix](bug-unrelated-edit-drops-a-recovered-apply.md). See also [a cue that fell due](bug-fired-cue-drops-a-recovered-apply.md).
 Parts that an earlier build stored are not queued.
 
 **Test.** `ShowEdits.AnApplyReachesTheReceiverThatWasAwayThoughAnotherFollowedItAndTheStoreWasLost`, and the two after it.

@@ -27,6 +27,9 @@ constexpr std::size_t kMostReceipts = 1000;
 /// Of the applies in a row that wait for their acknowledgement. The earliest ones matter most.
 constexpr std::size_t kMostUndos = 8;
 
+/// Of the edits, and of the folded cues, that an apply which comes back with the show must leave alone.
+constexpr std::size_t kMostListed = 32;
+
 /// A receiver keeps marks out of its archive, where they would take the places of its own receipts.
 constexpr std::ptrdiff_t kMostMarks = 64;
 
@@ -38,6 +41,8 @@ std::string store_key(Uid device) { return fmt::format("{}{:08x}", Ledger::kPref
 
 /// Withdrawals name no stream and can safely be repeated, so they survive any change of the store or the show.
 bool is_withdrawal(const Operation& operation) { return std::holds_alternative<Withdrawal>(operation.deed); }
+
+Version version_at(ShowTime time) { return static_cast<Version>(std::max<std::int64_t>(time.ns, 0) / 1000); }
 
 bool is_unasked(const Operation& operation) { return operation.ticket.part == Ticket::kUnasked; }
 
@@ -256,30 +261,67 @@ bool Ledger::has_taken_nothing_after(const Prelude& prelude) const {
   return !last.empty() && std::ranges::all_of(last, came_before);
 }
 
-/// A table of version zero follows the show by itself. A request that it took after the apply may be a later edit.
+/// A table of version zero follows the show by itself. A request that it took after the apply may be a later edit, so
+/// the outputs of every such request must be known.
 bool Ledger::lacks_part(const Ticket& ticket, const Prelude* prelude) const {
-  const Version edited = record_.unedited_since > 0 ? record_.unedited_since : record_.table.version;
-  const bool is_unedited = edited < ticket.show || (prelude && has_taken_nothing_after(*prelude));
-  return record_.table.version > 0 && is_unedited && !took(ticket.request);
+  const auto is_before = [&](Version version) { return version > 0 && version < ticket.show; };
+  const bool can_tell = is_before(record_.table.version) || is_before(record_.unedited_since) ||
+                        is_before(record_.listed_since) || (prelude && has_taken_nothing_after(*prelude));
+  return record_.table.version > 0 && can_tell && !took(ticket.request);
 }
 
-/// A cue that switched after the apply keeps its outputs, though it was folded before the part came back.
-void Ledger::enact_recovered(const Operation& part, const Change& change, Table& next) {
-  const Feeds before = next.feeds;
-  Change rest = change;
+void Ledger::list_edit(const Ticket& ticket, const Change& change, Version version) {
+  Version& since = record_.listed_since;
+  std::vector<Edited>& edits = record_.edits;
+  std::vector<Cue>& folded = record_.folded;
+  const Version unedited_since = std::exchange(record_.unedited_since, 0);
+  // An apply's steps assume that the applies before it have been made.
+  if (ticket.show != 0) {
+    since = 0;
+    edits.clear();
+    folded.clear();
+    return;
+  }
+  if (since == 0) since = unedited_since;
+  if (!ticket.scheduled && !change.cleared.empty()) {
+    std::erase_if(edits, [&](const Edited& it) { return it.outputs == change.cleared; });
+    edits.push_back({version, ticket.request, change.cleared});
+  }
+  for (; edits.size() > kMostListed; edits.erase(edits.begin())) since = std::max(since, edits.front().version);
+  for (; folded.size() > kMostListed; folded.erase(folded.begin()))
+    since = std::max(since, version_at(media::time_of(folded.front().at)));
+}
+
+/// The outputs of the edits and the cues that came after the apply, but went into the table before its part came back.
+std::vector<Span> Ledger::set_after(const Operation& part, const Table& next) const {
+  const Prelude* prelude = prelude_of(part.ticket.request);
   std::vector<Cue> folded = record_.folded;
-  if (const Prelude* prelude = prelude_of(part.ticket.request)) {
+  if (prelude) {
     std::ranges::copy_if(prelude->cues, std::back_inserter(folded), [&](const Cue& it) {
       const std::optional<Receipt> known = receipt(it.request, next);
       return known && known->outcome != Outcome::refused && !next.cue(it.request) && !next.withdrawal(it.request);
     });
   }
+  std::vector<Span> outputs;
   for (const Cue& cue : folded) {
-    if (!part.accepted || cue.at <= media::sample_at(*part.accepted)) continue;
-    for (const Span outputs : cue.change.cleared) {
-      routing::apply({{outputs}, within(before, outputs)}, rest.added);
-      if (std::ranges::count(rest.cleared, outputs) == 0) rest.cleared.push_back(outputs);
-    }
+    if (part.accepted && cue.at > media::sample_at(*part.accepted))
+      outputs.insert(outputs.end(), cue.change.cleared.begin(), cue.change.cleared.end());
+  }
+  for (const Edited& edit : record_.edits) {
+    const bool came_before =
+        edit.version < part.ticket.show ||
+        (prelude && (is_same_request(edit.request, prelude->last_ended) || find_receipt(prelude->open, edit.request)));
+    if (!came_before) outputs.insert(outputs.end(), edit.outputs.begin(), edit.outputs.end());
+  }
+  return outputs;
+}
+
+void Ledger::enact_recovered(const Operation& part, const Change& change, Table& next) {
+  Change rest = change;
+  for (const Span outputs : set_after(part, next)) {
+    if (!change.touches(outputs)) continue;
+    routing::apply({{outputs}, within(next.feeds, outputs)}, rest.added);
+    if (std::ranges::count(rest.cleared, outputs) == 0) rest.cleared.push_back(outputs);
   }
   enact(part, rest, next);
   keep_in_undos(part, rest);
@@ -435,6 +477,8 @@ bool Ledger::load(Bytes stored) {
     record_.unacknowledged = std::move(found->unacknowledged);
     record_.unedited_since = found->unedited_since;
     record_.folded = std::move(found->folded);
+    record_.listed_since = found->listed_since;
+    record_.edits = std::move(found->edits);
   }
   record_.in_service_under = found->in_service_under;
   record_.may_be_old = found->may_be_old;
@@ -543,7 +587,8 @@ void Ledger::outrank(Version version) {
 void Ledger::adopt(const Table& table) {
   ancestors_.clear();
   record_.unacknowledged.clear();
-  record_.unedited_since = 0;
+  record_.unedited_since = record_.listed_since = 0;
+  record_.edits.clear();
   record_.folded.clear();
   is_adopted_ = was_behind_ = true;
   hold_fitted(table);
@@ -893,14 +938,14 @@ void Ledger::fold(Table& next, ShowTime device_time, std::optional<ShowTime> acc
       if (awaited.ticket.request == cue.request) awaited.change = cue.change;
     }
   }
-  const bool is_unedited = record_.unedited_since > 0;
-  const std::vector<Cue> cues = record_.undos.empty() && !is_unedited ? std::vector<Cue>{} : next.cues;
+  const bool is_listing = record_.unedited_since > 0 || record_.listed_since > 0;
+  const std::vector<Cue> cues = record_.undos.empty() && !is_listing ? std::vector<Cue>{} : next.cues;
   next.fold_cues(media::sample_at(device_time), accepted);
   fold_fired(next, device_time, accepted);
   for (const Cue& cue : cues) {
     if (next.cue(cue.request)) continue;
     keep_in_undos({}, cue.change);
-    if (is_unedited && cue.scheduled) record_.folded.push_back({cue.at, true, cue.request, {cue.change.cleared, {}}});
+    if (is_listing && cue.scheduled) record_.folded.push_back({cue.at, true, cue.request, {cue.change.cleared, {}}});
   }
   for (const RequestKey request : incomplete) {
     if (next.cue(request)) continue;
@@ -960,8 +1005,7 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
   }
   enact(operation, *change, next);
   if (!ticket.at) keep_in_undos(operation, *change);
-  record_.unedited_since = 0;
-  record_.folded.clear();
+  list_edit(ticket, *change, next.version);
   const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
   record_.awaited.push_back(
       {.ticket = ticket, .change = to_prove, .version = next.version, .held_until = due + kHold, .revision = touch()});
@@ -974,7 +1018,7 @@ bool Ledger::issue(ShowTime device_time, bool patient, const Admit& admit, const
   if (record_.unedited_since == 0) record_.unedited_since = std::max<Version>(id_.version, 1);
   Table next = record_.table;
   next.parent = id_;
-  next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
+  next.version = std::max(id_.version + 1, version_at(device_time));
   const bool urgent = issue_urgent(next, device_time) || owes_receipts();
   // A receiver that was away takes its requests and its cues in the order in which the others took them.
   auto operation = record_.queued.begin();

@@ -53,6 +53,13 @@ class Ledger {
     bool is_open = false;    ///< devices that have not been heard could make one so
   };
 
+  /// The outputs that one of the crew's requests set, whether or not that changed them.
+  struct Edited {
+    Version version = 0;
+    RequestKey request = 0;
+    std::vector<Span> outputs;
+  };
+
   struct Record {
     Table table;
     std::vector<Operation> queued;
@@ -66,9 +73,11 @@ class Ledger {
     std::vector<Source> taken{};  ///< streams that an awaited request took from the table, and the device may yet take
     bool may_be_old = false;      ///< the store has proved old, and the device has not been reconciled since
     Version unedited_since = 0;   ///< later versions took none of the crew's requests. Zero if that is not known
-    std::vector<Cue> folded{};  ///< the scheduled cues that those versions folded, with only the outputs that they set
+    std::vector<Cue> folded{};    ///< the scheduled cues that were folded since, with only the outputs that they set
     std::vector<RequestKey> fired{};  ///< the last cues that the device said had switched, which it forgets once folded
     std::vector<Prelude> preludes{};  ///< of the applies whose parts have been recovered, while those are queued
+    Version listed_since = 0;         ///< `edits` and `folded` have all that later versions set. Zero if they have not
+    std::vector<Edited> edits{};
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -269,6 +278,8 @@ class Ledger {
   const Prelude* prelude_of(RequestKey apply) const;
   bool has_taken_nothing_after(const Prelude& prelude) const;
   bool lacks_part(const Ticket& ticket, const Prelude* prelude) const;
+  void list_edit(const Ticket& ticket, const Change& change, Version version);
+  std::vector<Span> set_after(const Operation& part, const Table& next) const;
   void enact_recovered(const Operation& part, const Change& change, Table& next);
   void hold(Table table);
   void hold_fitted(const Table& table);

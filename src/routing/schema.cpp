@@ -137,8 +137,9 @@ CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, dele
 CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id, accepted);
 CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline, proved);
 CORVANE_FIELDS(Ledger::Undo, apply, show, table);
+CORVANE_FIELDS(Ledger::Edited, version, request, outputs);
 CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts, in_service_under,
-               undos, taken, may_be_old, unedited_since, folded, fired, preludes);
+               undos, taken, may_be_old, unedited_since, folded, fired, preludes, listed_since, edits);
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest, patched, patched_at);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);

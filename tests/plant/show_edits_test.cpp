@@ -1592,6 +1592,27 @@ TEST_F(ShowEdits, AnApplyReachesTheReceiverThatWasAwayThoughTheStoreThatFoldedIt
   EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
 }
 
+TEST_F(ShowEdits, AnApplyReachesTheReceiverThatWasAwayThoughAnEmptyStoreHasTakenAnotherRequestThere) {
+  write("more.toml", kMore);
+  write("click.toml", {kMore[0], kClickFirst[0]});
+  for (const char* request : {R"({ at = "9.8s", do = "remove-route", node = "wedge", output = 2 },)",
+                              R"({ at = "9.8s", do = "save-scene", node = "wedge", scene = "one" },)"}) {
+    for (const char* restart : {"", R"({ at = "10.3s", for = "100ms", do = "power-off", node = "control" })"}) {
+      const Rehearsal run = play(kWedgeIsHeardFirst + std::string(request) + restart);
+      EXPECT_THAT(ends_playing(run, "wedge"), testing::Contains("talkback")) << request << restart;
+    }
+  }
+}
+
+TEST_F(ShowEdits, DISABLED_AnApplyReachesTheReceiverThatWasAwayThoughTheStoreThatEditedAnotherOutputIsLostToo) {
+  write("more.toml", kMore);
+  write("click.toml", {kMore[0], kClickFirst[0]});
+  const Rehearsal run = play(kWedgeIsHeardFirst + std::string(R"(
+    { at = "9.8s", do = "remove-route", node = "wedge", output = 2 },
+    { at = "10.3s", for = "100ms", do = "power-off", node = "control", disk = "empty" })"));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
 TEST_F(ShowEdits, AnApplyThatOutlivesTwoStoresUndoesNeitherALaterCueNorALaterEdit) {
   write("click.toml", {kMore[0], kClickFirst[0]});
   for (const char* later :

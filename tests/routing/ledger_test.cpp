@@ -84,11 +84,35 @@ TEST_F(ARecoveredApply, IsTakenThoughALaterTableWasIssuedForAReceipt) {
   EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 2), stereo(2, 2)));
 }
 
-TEST_F(ARecoveredApply, IsDroppedAfterALaterEdit) {
+TEST_F(ARecoveredApply, LeavesItsOutputsToALaterEdit) {
   enqueue({Verb::add, stereo(2, 1)}, {.request = 3});
   issue(1500ms);
   issue(3s);
-  EXPECT_FALSE(recover());
+  recover();
+  issue(4s);
+  EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 1), stereo(2, 1)));
+}
+
+TEST_F(ARecoveredApply, IsTakenBesideALaterEditThatChangedNothingAndOverAnEarlierOne) {
+  enqueue({Verb::remove, stereo(0, 0)}, {.request = 3});
+  issue(500ms);
+  enqueue({Verb::remove, stereo(2, 0)}, {.request = 4});
+  issue(1200ms);
+  EXPECT_TRUE(recover());
+  issue(1500ms);
+  EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 2)));
+}
+
+TEST_F(ARecoveredApply, UndoesNoLaterEditThatIsTooOldToBeListed) {
+  enqueue({Verb::add, stereo(2, 1)}, {.request = 3});
+  issue(1100ms);
+  for (media::OutputId output = 4; output < 100; ++output) {
+    enqueue({Verb::remove, {{output, 1}}}, {.request = output});
+    issue(1100ms + output * 1ms);
+  }
+  recover();
+  issue(4s);
+  EXPECT_THAT(within(ledger.table().feeds, {2, 2}), ElementsAre(stereo(2, 1)));
 }
 
 /// An apply at 1 s puts stream 2 on the first outputs, the crew then puts stream 1 there, and the store is lost.
