@@ -11,3 +11,5 @@
 **Test.** `test_undo_takes_back_the_latest_change_though_that_has_had_no_answer_yet`.
 
 **Cost.** Such an Undo waits up to a second.
+
+**Checked.** A tester of this fix found that a save or a second Undo overtook the one that waited. It now keeps its place: `test_a_second_undo_does_not_overtake_one_that_waits`.

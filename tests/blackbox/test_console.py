@@ -170,6 +170,32 @@ def test_undo_takes_back_the_latest_change_though_that_has_had_no_answer_yet(pla
     eventually(lambda: wedge(plant) == set())
 
 
+def test_a_second_undo_does_not_overtake_one_that_waits(plant, page, url):
+    patch_output_1(page, "vocal")
+    page.shows("#news", "wedge 1: acknowledged")
+    hold_the_first_change(page, "while (!window.released) await new Promise((on) => setTimeout(on, 20)); return real(url, options);")
+    patch_output_1(page, "keys")
+    page.press("Undo")
+    page.press("Undo")
+    earlier = len((api := Api(url, OPERATOR)).get("/log")["entries"])
+    page.run("window.released = true")
+    eventually(lambda: [entry["outcome"] != "pending" for entry in api.get("/log")["entries"][earlier:]] == [True] * 3)
+    eventually(lambda: wedge(plant) == set())
+
+
+def test_an_apply_that_the_controller_puts_off_holds_up_no_patch(plant, page, url, tmp_path):
+    page.go("show")
+    page.find("[type=file]").send_keys(str(as_file(SHOW.replace("outputs = 8", "outputs = 9"), tmp_path / "wider.toml")))
+    hold_the_first_change(page, 'return new Response(JSON.stringify({ error: "sub has not been heard" }), { status: 503 });')
+    page.press("Apply now")
+    page.shows("#news", "sub has not been heard")
+    patch_output_1(page, "vocal")
+    eventually(lambda: wedge(plant) == {(1, "vocal")})
+    Api(url, OPERATOR).acknowledged({"action": "remove", "receiver": "wedge", "output": 1})
+    eventually(lambda: wedge(plant) == set())
+    page.driver.refresh()
+
+
 def test_an_apply_does_not_overtake_a_patch_that_has_to_be_sent_again(plant, page, url, tmp_path):
     api = Api(url, OPERATOR)
     earlier = len(api.get("/log")["entries"])

@@ -50,12 +50,15 @@ const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part)
 interface Open {
   change: Change;
   accepted: boolean;
+  /** The controller's last answer was that it cannot take it yet. */
+  isPutOff?: boolean;
 }
 
 /** In the order in which the operator made them. */
 const open: Open[] = [];
 
-const mayTouchAny = ({ path }: Change) => path.startsWith("/scenes/") || path === "/show";
+const isApply = ({ path }: Change) => path === "/show";
+const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
 
 function orderMatters(one: Change, other: Change) {
   if (one.touches && other.touches) return one.touches.some((it) => other.touches?.some((its) => overlap(it, its)));
@@ -64,16 +67,20 @@ function orderMatters(one: Change, other: Change) {
 
 const ahead = (mine: Open) => open.slice(0, open.indexOf(mine)).filter(({ change }) => orderMatters(change, mine.change));
 
+/** An apply can be put off for as long as a device is away, or be what another change needs. The show must go on. */
+const mustWait = (mine: Open) =>
+  ahead(mine).some((it) => !it.accepted && !(it.isPutOff && (isApply(it.change) || isApply(mine.change))));
+
 /** The controller takes changes in the order in which they reach it, so a later one must not get there first. */
 async function awaitTurn(mine: Open) {
-  while (ahead(mine).some(({ accepted }) => !accepted)) await pause(50);
+  while (mustWait(mine)) await pause(50);
 }
 
 async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
   const mine = { change, accepted: false };
   open.push(mine);
   try {
-    if (ahead(mine).some(({ accepted }) => !accepted)) tell(change.label, "pending", "it waits for an earlier change");
+    if (mustWait(mine)) tell(change.label, "pending", "it waits for an earlier change");
     await awaitTurn(mine);
     await work(mine);
   } finally {
@@ -102,7 +109,9 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       if (error instanceof Refusal && error.status !== 503 && error.status !== 307)
         return report("not acknowledged", error.message);
       for (const each of [...ahead(mine), mine]) each.accepted = false;
-      report("pending", "the controller is not answering; it will be sent again");
+      mine.isPutOff = error instanceof Refusal && error.status === 503;
+      const why = mine.isPutOff && isApply(mine.change) ? (error as Refusal).message : "the controller is not answering";
+      report("pending", `${why}; it will be sent again`);
       await pause(500);
     }
   }
@@ -167,9 +176,8 @@ async function undo() {
   const last = desk.done.pop();
   if (!last) return;
   const label = `Undo “${last.label}”`;
-  if (!last.isKnown) tell(label, "pending", "it waits for that change's answer");
-  while (!last.isKnown) await pause(50);
   await inTurn({ label, path: "/routes", touches: [...last.touches, ...last.before] }, async (mine) => {
+    while (!last.isKnown) await pause(50);
     const now = await feedsOn([...last.touches, ...last.before]).catch(() => null);
     if (!now) return desk.done.push(last), tell(label, "not sent", "the controller is not answering");
     const gone = lacking(last.before, now);
