@@ -15,3 +15,5 @@
 **An older disk, and etcd.** Both gave the same false verdict. The launcher now reads etcd too, and records the store's table after the disk's if it is the later. The old routes may
 then play only until the device has caught up. A lone controller on etcd waits out its own lease when it restarts, so it now has the 5 s that one of several has; the record `leased-store` says so.
 The tests are the one above, on etcd, and `test_a_device_whose_disk_is_older_than_the_store_breaks_no_promise`. On several machines, only the disks beside a controller are compared with the store.
+
+**Checked.** A tester found that those 5 s also excused the start of a first night, which has no lease to wait for. They no longer do.

@@ -67,7 +67,12 @@ Spans out_of_reach(const Hearing& hearing, NodeId device) {
     }
     with_all &= cut;
     const Spans absent = outages_of(hearing, controller);
-    if (controllers.size() == 1 && hearing.has_leased_store) apart += prolonged(absent, kTakeOver);
+    if (controllers.size() == 1 && hearing.has_leased_store) {
+      // At its first start there is a lease only if there has been an earlier run.
+      for (const Span span : absent) {
+        if (start_of(span) > TrueTime{} || !hearing.kept_tables.empty()) apart += prolonged(Spans(span), kTakeOver);
+      }
+    }
     if (controllers.size() == 1) break;
     apart += prolonged(cut - absent, kTakeOver);
     apart += mapped(absent, [](Span span) { return between(start_of(span), start_of(span) + kTakeOver); });

@@ -89,13 +89,24 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
   }
 }
 
-void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const Contents& store,
-                     evidence::Sink& evidence) {
+void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const std::filesystem::path& disks,
+                     const Contents& store, evidence::Sink& evidence) {
   const std::optional<routing::StoredShow> stored = show_in_store(store, hardware.uid);
-  if (!stored) return;
-  const Result<show::Show> kept = settled_for(hardware, stored->document);
-  if (!kept || (stored->version == routing::kFirstShowVersion && kept->latency == hardware.latency)) return;
-  ShowRecords(hardware, inventory, evidence).write_kept(*kept);
+  Result<show::Show> kept = stored ? settled_for(hardware, stored->document) : hardware;
+  if (!kept) return;
+  const bool is_applied = stored && stored->version > routing::kFirstShowVersion;
+  // The nodes' copies of a later show are encrypted, but their settings have its latency.
+  routing::ShowVersion latest = stored ? stored->version : routing::kFirstShowVersion;
+  for (const show::Node& node : hardware.nodes) {
+    if (node.role != show::Role::device) continue;
+    const Contents disk = contents_of(disks / (node.name + ".disk"));
+    const auto settings =
+        routing::ShowClient::stored_settings({.box = node.name}, disk, nodes::ManagedHost::kDiskPrefix);
+    if (!settings || settings->show.uid != hardware.uid || settings->show.version <= latest) continue;
+    latest = settings->show.version;
+    kept->latency = settings->latency;
+  }
+  if (is_applied || kept->latency != hardware.latency) ShowRecords(hardware, inventory, evidence).write_kept(*kept);
 }
 
 }  // namespace corvane::worlds

@@ -14,8 +14,8 @@ namespace corvane::worlds {
 void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
                        evidence::Sink& evidence);
 
-/// Nothing, unless `store` has a version of this show that was applied, or that has another latency.
-void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const Contents& store,
-                     evidence::Sink& evidence);
+/// Nothing, unless `store` has a version of this show that was applied, or it or the disks have another latency.
+void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const std::filesystem::path& disks,
+                     const Contents& store, evidence::Sink& evidence);
 
 }  // namespace corvane::worlds

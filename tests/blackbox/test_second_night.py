@@ -112,9 +112,12 @@ def test_a_device_whose_disk_is_older_than_the_store_breaks_no_promise(tmp_path)
     assert "nobody asked for" in evidence.check().stdout
 
 
-def test_a_night_is_judged_by_the_show_that_was_applied_the_night_before(tmp_path):
+@pytest.mark.parametrize("store", ["kept", "lost"])
+def test_a_night_is_judged_by_the_show_that_was_applied_the_night_before(tmp_path, store):
     slower = as_file('latency = "8ms"\n' + show_file(tmp_path).read_text(), tmp_path / "slower.toml")
     night(tmp_path, "friday", f"show apply {slower}")
+    for file in (tmp_path / "disks").glob("control.db*") if store == "lost" else ():
+        file.unlink()
     saturday = night(tmp_path, "saturday", "route add keys wedge-1")
     assert saturday.code == 0, saturday.stdout
 
