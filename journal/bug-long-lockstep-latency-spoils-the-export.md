@@ -11,3 +11,6 @@
 **Test.** `test_the_export_loads_after_a_run_at_more_than_the_rehearsal_latency`.
 
 **Cost.** None.
+
+**Checked.** A tester of this fix found that `show apply --latency-ms` made a wall-clock rehearsal's latency the written one. The command now sends the option beside the file, as the new key `latency`:
+`test_an_apply_with_a_rehearsals_latency_option_leaves_the_written_latency`.

@@ -10,4 +10,7 @@
 
 **Test.** `test_a_command_for_another_relative_time_is_no_retry`. The retry of a change that switched before the store was lost is now `acknowledged`, where its test took `unavailable`.
 
-**Cost.** A new key in the API. An older controller refuses it with a clear error, so upgrade controllers before the command. A first try from an older command cannot be retried by a newer.
+**Cost.** A new key in the API. An older controller refuses it with a clear error, so upgrade controllers before the command.
+
+**Checked.** A tester of this fix found that the retry of an older command's cue was refused, though that was armed. The log now knows it without its offset too:
+`test_a_command_for_a_relative_time_is_the_retry_of_one_that_an_earlier_build_sent_with_no_offset`. An older command's retry of a newer one's cue is still refused.

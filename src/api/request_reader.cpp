@@ -167,9 +167,14 @@ Value parse(std::string_view body) {
 
 show::Show read_show(Object& object, const show::Show& running) {
   const std::string file = object.text("file").value_or("show.toml").substr(0, routing::kLongestName);
-  const show::LoadOptions options{.wall_clock_rehearsal = running.is_wall_clock_rehearsal,
-                                  .sent_to = &running,
-                                  .sent_from = object.text("folder").value_or("")};
+  show::LoadOptions options{.wall_clock_rehearsal = running.is_wall_clock_rehearsal,
+                            .sent_to = &running,
+                            .sent_from = object.text("folder").value_or("")};
+  if (const std::optional<std::string> latency = object.text("latency")) {
+    options.latency = show::parse_duration(*latency);
+    if (!options.latency || *options.latency < 0s || *options.latency > media::kLongestLatency)
+      object.reject("latency", "must be a duration such as 4ms, of at most 2s");
+  }
   Result<show::Show> show = show::parse_show(object.need("text", object.text("text")), file, options);
   if (!show) throw BadRequest{show.error().message};
   return worlds::allowing_for(running.has_kernel_stamps ? physics::Stamps::kernel : physics::Stamps::phy,

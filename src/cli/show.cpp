@@ -6,6 +6,7 @@
 #include "cli/show_options.hpp"
 #include "cli/table.hpp"
 #include "show/export.hpp"
+#include "show/units.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -20,7 +21,10 @@ struct Arguments {
 
   /// The file is read here, where its sites and its WAV files are.
   Result<Json> body() const {
-    return show::load_show(file, reading).map([&](show::Show show) {
+    // Only the controller knows whether the option is to replace `latency` or `rehearsal_latency`.
+    show::LoadOptions as_written = reading;
+    as_written.latency.reset();
+    return show::load_show(file, as_written).map([&](show::Show show) {
       const std::filesystem::path path = std::filesystem::absolute(file);
       Json body{{"file", path.filename().string()}};
       for (show::Stream& stream : show.streams) {
@@ -28,6 +32,7 @@ struct Arguments {
         if (!stream.wav.empty()) body["folder"] = path.parent_path().string();
       }
       body["text"] = show::to_toml_for_apply(show);
+      if (reading.latency) body["latency"] = show::format_duration(*reading.latency);
       return body;
     });
   }

@@ -157,13 +157,15 @@ std::uint64_t digest_of_request(Request request) {
   return digest_of(encode(request));
 }
 
-/// The same, or the digest of the request's `first_try` if that was this very apply, as an earlier build read its file.
+/// The same, or the digest of the request's `first_try` if that was this very request, as an earlier build sent or read
+/// it.
 std::uint64_t digest_of_retry(const Request& request, const History::Entry* first_try, const ShowCompiler& compiler) {
   const std::uint64_t digest = digest_of_request(request);
-  const auto* apply = std::get_if<ApplyShow>(&request.action);
-  if (!apply || !first_try || first_try->digest == digest || !compiler.as_earlier_builds_read) return digest;
+  if (!first_try || first_try->digest == digest) return digest;
   Request earlier = request;
-  std::get<ApplyShow>(earlier.action).file = compiler.as_earlier_builds_read(apply->file).value_or(apply->file);
+  earlier.offset.reset();
+  if (auto* apply = std::get_if<ApplyShow>(&earlier.action); apply && compiler.as_earlier_builds_read)
+    apply->file = compiler.as_earlier_builds_read(apply->file).value_or(apply->file);
   return digest_of_request(std::move(earlier)) == first_try->digest ? first_try->digest : digest;
 }
 

@@ -146,6 +146,17 @@ def test_a_command_for_another_relative_time_is_no_retry(plant, api):
     assert plant.ask("armed", "withdraw", "which-hour", "--wait", PATIENCE_S).returncode == 0
 
 
+def test_a_command_for_a_relative_time_is_the_retry_of_one_that_an_earlier_build_sent_with_no_offset(plant, api):
+    def send(at, name):
+        return json.loads(plant.ask("route", "add", "vocal", "wedge-3", "--at", at, "--id", name, "--wait", 0, "--json").stdout)
+
+    at = eventually(lambda: send("+1h", "for-its-time").get("at"))
+    assert send(at, "as-of-old")["outcome"] == "pending"
+    assert eventually(lambda: send("+1h", "as-of-old")["outcome"] == "pending")
+    for name in "for-its-time", "as-of-old":
+        assert plant.ask("armed", "withdraw", name, "--wait", PATIENCE_S).returncode == 0
+
+
 def test_a_refused_command_for_a_relative_time_gets_the_same_reply_after_the_store_is_lost(tmp_path):
     with patchable(tmp_path) as (plant, api):
         def recall():

@@ -360,3 +360,10 @@ def test_a_rigs_status_calls_streams_by_their_present_names(tmp_path):
         renamed = exported.replace('name = "main"', 'name = "house"\nwas = "main"').replace('stream = "main"', 'stream = "house"')
         assert plant.ask("show", "apply", as_file(renamed, tmp_path / "renamed.toml"), "--wait", 300).returncode == 0
         eventually(lambda: plant.route_to("array")["stream"] == "house", 2)
+
+
+def test_an_apply_with_a_rehearsals_latency_option_leaves_the_written_latency(tmp_path):
+    show = as_file('latency = "6ms"\n' + show_file(tmp_path).read_text(), tmp_path / "gig.toml")
+    with running("up", show, rig=("--latency-ms", "300")) as plant:
+        assert plant.ask("show", "apply", show, "--latency-ms", 300, "--wait", 300).returncode == 0
+        assert '\nlatency = "6ms"\n' in plant.ask("route", "export", "--wait", 300).stdout
