@@ -14,3 +14,6 @@ That holds too where a new store hears the old disk first. A box with settings f
 A plant that is started afresh from the very same first file cannot be told from one that lost those disks, and still takes the applies back.
 
 **Test.** `StartedAfresh.*` and `ShowEdits.ABoxThatOnlyAnotherHistoryHadAPlaceForFallsSilent`.
+
+**Open.** `tests/bugs/same-first-file-takes-old-applies`. To let most nodes win there too would lose an acknowledged apply that only a few disks still have, so that was not tried.
+A first version would need a mark of its own founding, which every store made from one file now shares on purpose.

@@ -15,3 +15,5 @@ The old route has only that copy. It is still lost with the disk, or if the swap
 
 **Test.** `Editing.TheOldRoutePlaysOnThroughRestartsWithOrWithoutAController` and the two after it.
 `Changeover.APlainSwapToADeadStreamKeepsTheOldRouteOrElseReportsItsSilence` had expected the silence. It now expects sound with the disk, and the reported gap without it.
+
+**Open.** `tests/bugs/outgoing-route-has-one-copy`. A second copy needs the store to keep the old route and send it beside the table. That has not been tried.

@@ -1390,6 +1390,24 @@ TEST_F(StartedAfresh, NorIfTheControllerHearsThatDiskFirst) {
   }
 }
 
+TEST_F(ShowEdits, DISABLED_OneOldDiskDoesNotTakeBackAPlantThatWasStartedAfreshFromTheSameFile) {
+  write("less.toml", kNoTalkback);
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "less.toml" },
+    { at = "2.5s", for = "4.5s", do = "power-off", node = "wedge" },
+    { at = "2.5s", for = "100ms", do = "power-off", node = ["control", "gm", "desk", "amp"], disk = "empty" },
+    { at = "5s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
+  EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
+}
+
+TEST_F(ShowEdits, DISABLED_TheRouteUnderAPendingSwapOutlivesItsReceiversDisk) {
+  write("guest.toml", kGuest);
+  const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "guest.toml" },
+    { at = "7s", do = "power-off", node = "guest" },
+    { at = "7.5s", do = "swap-route", node = "amp", stream = "dj" },
+    { at = "8s", for = "100ms", do = "power-off", node = "amp", disk = "empty" })");
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
 TEST_F(ShowEdits, ABoxThatOnlyAnotherHistoryHadAPlaceForFallsSilent) {
   write("guest.toml", kGuest);
   write("new.toml", kClickFirst);
