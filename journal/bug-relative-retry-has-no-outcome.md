@@ -12,4 +12,4 @@ A retry that gives up on an unheard receiver has no `outcome` or `id` either. Th
 
 **Test.** `test_a_refused_command_for_a_relative_time_gets_the_same_reply_after_the_store_is_lost` and `test_a_recall_for_a_relative_time_takes_no_new_time_*`.
 
-**Cost.** After a lost store, a recall with `--id` and a relative time waits until all its receivers are heard. A time of day does not.
+**Cost.** After a lost store, a recall with `--id` and a relative time waits until every receiver that may be in its scene is heard. A time of day does not.

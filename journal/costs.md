@@ -7,18 +7,22 @@ The larger costs. Each bug's page has its own, in full.
 | Speed | Three of the club's bad nights in the sim, with their checks, take 17.1 s (16.1 to 19.9) at `aca13d1`, and 14.0 s (13.8 to 14.8) at `49927d3`: five runs each on an idle machine. The earlier fixes, and a native node alone, have not been measured | [hardening](bug-no-hardening.md), [comparing copies](bug-forged-copy-raised-no-alarm.md), [earlier gap reports](bug-K16-last-110ms-unreported.md) and [a stricter checker](easings.md), not told apart |
 | | An edit is acknowledged in 20 ms in the sim, from 11. It sounds as soon as before | [a receipt on the receiver's disk](bug-acknowledged-before-its-receipt.md) |
 | | A table of 1 MB takes 0.1 s on 1G, and a scene's lead grows with it | [pacing](bug-R7-big-table-silences-its-receiver.md) |
+| | While audio overfills both networks, a change takes about 1.2 s, from 20 ms | [control traffic](bug-control-traffic-starved-a-trunk.md) |
 | Time locked | About 60 m of cable that the show leaves out costs the lock, until it is stated or accepted | [small delays](bug-small-delays-hide-in-default-cables.md) |
 | | A lasting delay on every path gives `holdover` after 25 s, until it is accepted | [a delay that changes direction](bug-T10-delay-changes-direction.md) |
 | | A part that has only files, and cannot show that they are the plant's, says `holdover` | [an island with only a file](bug-island-with-only-a-file.md) |
 | | A `declare-off` must be given again after the only grandmaster has been away | [old declarations](bug-T1-T21-old-declaration-comes-back.md) |
 | | In a stock election, a part with no quorum does not lock | [two islands](bug-islands-behind-stock-switches.md) |
 | | With 340 ns of `stamp_noise`, 67% of a night is locked, from 75% | [flicker](bug-lock-flickers-at-the-limit.md) |
-| | Under a lasting even delay, about one night in 15 loses its lock a few seconds before the 25 s | [opposite delays](bug-opposite-delays-pass-as-wander.md) |
+| | Under a lasting even delay, locked clocks spread by up to 290 ns, from 130 | [opposite delays](bug-opposite-delays-pass-as-wander.md) |
 | | In a stock election, a better grandmaster that was noisy at the election does not take the lead back | [noise](bug-noisy-grandmaster-takes-the-lead-back.md) |
-| | Taking a better course made one random night break `align` by 31 µs | [common course](bug-better-course-is-refused.md) |
+| | In a stock election, the best dataset leads up to a second later | [handovers](bug-stock-handover-costs-the-lock.md) |
 | Sound | A late output that cannot slew into place in 2 s skips the distance, and reports it | [echo](bug-T14-echo-for-minutes.md) |
 | | A file that was never applied can silence a sender's routes until a controller is heard | [reused names](bug-reused-name-between-two-files.md) |
 | | An overrun at a sound card's input silences whole packets, and fails the verdict | [a dead card](bug-dead-input-card-is-protected.md) |
+| | A node's first sound comes about 125 ms later if its estimate is poor | [first sound](bug-first-sound-skips-the-agreement.md) |
+| | Short packets may fill less of a link: stereo in 6 samples 73%, or 53% on real interfaces. A show that is fuller takes no apply until it is relieved | [headers](bug-longer-headers-overfilled-a-link.md) |
+| | A patch is refused if its burst of pictures would overflow a buffer | [bursts](bug-burst-of-pictures-overflowed-a-buffer.md) |
 | Waits | An apply is `pending` until half of the nodes have saved it, unless the rest are said to be off | [applies that most nodes missed](bug-apply-that-most-nodes-missed.md) |
 | | A refusal, and an overwritten request, are `pending` while their receiver is away | [refusals](bug-K9-refused-then-takes-effect.md) |
 | | After a start, edits wait 150 ms for the nodes, and longer for those that they concern | [old names](bug-P7-old-file-name-patches-wrong-stream.md) |
@@ -27,6 +31,10 @@ The larger costs. Each bug's page has its own, in full.
 | | One failing disk keeps every apply `pending` | [full disks](bug-apply-acknowledged-on-a-full-disk.md) |
 | | `box replace` is answered only once the spare plays on both networks | [spares](bug-replacement-acknowledged-on-one-network.md) |
 | | An NMOS activation for a receiver that is away gets 500 | [NMOS](bug-nmos-confirms-what-is-not-saved.md) |
+| | The removal of a receiver that may be playing is `pending` until it is silent, or is said to be off | [removals](bug-removal-acknowledged-while-it-plays.md) |
+| | The refusal of a reused id is 503 while one of its receivers is away | [reused ids](bug-reused-id-is-refused-too-soon.md) |
+| | An apply that moves a node's place by a `box` line is `unavailable` for up to 3.2 s | [box lines](bug-ignored-box-line-undoes-a-replacement.md) |
+| | A large NMOS salvo can no longer be cancelled from 2 ms for each entry before its time | [salvos](bug-nmos-big-salvo-splits.md) |
 | Formats | RTP packets carry contributing sources: with keys, and for 3 s after a sender first hears a controller, or while it hears none | [tags](bug-streams-without-tags.md), [fingerprints](bug-reused-name-between-two-files.md) |
 | | PTP's TLVs have changed. A port that hears an older clock [speaks its layout](bug-rolling-upgrade-loses-time.md) | [venues](bug-T5-old-venue-accepts-a-bad-cable.md), [seats](bug-two-boxes-cast-one-vote.md) |
 | | Devices join 224.0.0.200. Stock elections also use UDP port 5321 | [scenes](bug-K8-scene-splits-when-leader-dies.md), [votes](bug-islands-behind-stock-switches.md) |
@@ -35,3 +43,6 @@ The larger costs. Each bug's page has its own, in full.
 | | A busy receiver's table grows by up to 1 KiB, and its archive from 40 to 70 KiB | [receipts](bug-receipt-keeps-too-few-bits.md) |
 | | A sender without show time adds up to 8 bytes to each packet | [late echo](bug-late-output-behind-a-delay.md) |
 | | A stream may have the key `card_inputs`, which exports write | [card inputs](bug-card-inputs-after-a-restart.md) |
+| | Streams come from a UDP port of 61000 or more, and not from 5004 | [late legs](bug-late-leg-was-refused.md) |
+| | The API has the keys `offset`, `latency` and `sap`, which an older controller refuses | [relative times](bug-other-offset-passes-for-a-retry.md) |
+| | Stored shows, ledgers, key updates, directives and reports have new fields, which earlier builds skip | [lost stores](bug-twice-lost-store-drops-an-apply.md), [keys](bug-recording-revives-a-retired-key.md) |
