@@ -13,9 +13,14 @@ removal and plays nothing, or when an apply names it with `--switched-off`. Unti
 
 The first version went by the receiver's status, which does not count once its key is retired. The swarm found that in 2 nights of 450.
 
-**Cost.** Removing a dead receiver that has routes takes `--switched-off NAME`. Without that the apply is in force but `pending`, and its reason says so. An apply that removes a receiver and
+That left the removal of a killed node `pending` for good, and the case of an older bug, in which a stolen box is sent new keys, could no longer be run. Silence cannot tell dead from cut off, but a machine
+that has outlived its node can: its kernel refuses datagrams to the node's ports. `native::Knocker` asks on both networks. It asks at two ports, since a firewall may reject control traffic, and compares
+the MAC addresses with those that the box reported, since another machine may have taken its addresses. It cannot see through a firewall that rejects both ports on both networks.
+
+**Cost.** Two fields in a native box's report, and two empty datagrams a second while a removed receiver is not heard. Removing a receiver that has routes, and whose machine is off, takes `--switched-off NAME`. Without that the apply is in force but `pending`, and its reason says so. An apply that removes a receiver and
 gives its room to another stream is refused, as any exchange on a full link is. One field in the stored show, which earlier builds skip.
 After a lost store, the room that is kept is that of the routes which the controller knew.
 
 **Tests.** `ShowEdits.TheRemovalOfAReceiverThatCannotBeHeardIsNotAcknowledgedWhileItPlays`, `ARemovalWaitsForItsReceiverThroughARestartOrALossOfTheStore`,
 `TheRemovalOfADeadReceiverHoldsUpNoOtherApplyAndEndsWhenTheCrewSaysThatItIsOff`, and `TightTrunk.ARemovedReceiverKeepsItsRoomUntilItHasFallenSilent`.
+On real interfaces, `test_a_removal_ends_for_a_receiver_whose_machine_shows_that_it_has_stopped_and_for_no_other`.

@@ -45,6 +45,7 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
   if (platform.link_disk) platform_.link_disk = &link_disk_.emplace(*platform.link_disk).settings;
   disk_.settings.mount(kDiskPrefix);
   client_.set_controllers(addresses_.peers());
+  client_.set_cards(network.cards());
   if (!has_fixed_addresses_ || !is_grandmaster_) outlet_.join_beacons();
   if (client_.take_news()) follow(*client_.settings());
 }

@@ -28,6 +28,12 @@ class RouteOutlet final : public routing::Outlet {
   void send(Leg leg, Uid to, Bytes datagram) override { send_marked(leg, to, datagram, network_.marks().control); }
   void send_bulk(Leg leg, Uid to, Bytes datagram) override { send_marked(leg, to, datagram, network_.marks().video); }
 
+  bool has_stopped(Uid node, PerLeg<std::uint64_t> cards) override {
+    const std::optional<wire::Ipv4> red = peers_.find(node, Leg::red);
+    const std::optional<wire::Ipv4> blue = peers_.find(node, Leg::blue);
+    return red && blue && network_.has_stopped({*red, *blue}, cards);
+  }
+
   void commit(Transaction transaction) override {
     disk_.commit(std::move(transaction), clock_.now());
     poll_due_ = disk_.next_poll(clock_.now());

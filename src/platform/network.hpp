@@ -30,6 +30,13 @@ class Network {
   /// Asks for the datagrams sent to this host's own addresses on a UDP port.
   virtual void listen(std::uint16_t udp_port) = 0;
 
+  /// The MAC addresses of real interfaces. Zero where there is none.
+  virtual PerLeg<std::uint64_t> cards() const { return {}; }
+
+  /// Whether the machine with those cards has itself shown, on both legs, that no node is running at those addresses.
+  /// That takes some seconds of asking in every turn. Only a real machine can outlive its node.
+  virtual bool has_stopped(PerLeg<wire::Ipv4> /*addresses*/, PerLeg<std::uint64_t> /*cards*/) { return false; }
+
   /// What every part of the host marks its datagrams with. They are the show's, once the host has its settings.
   const wire::Marks& marks() const { return marks_; }
   void set_marks(const wire::Marks& marks) { marks_ = marks; }

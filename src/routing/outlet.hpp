@@ -25,6 +25,9 @@ class Outlet {
   /// The same, but it is to wait behind audio in every queue.
   virtual void send_bulk(Leg leg, Uid to, Bytes datagram) { send(leg, to, datagram); }
 
+  /// Whether the machine with those cards has shown that the node no longer runs on it. To be asked in every turn.
+  virtual bool has_stopped(Uid /*node*/, PerLeg<std::uint64_t> /*cards*/) { return false; }
+
   /// One at a time. The answer comes in a later call, never within this one.
   virtual void commit(Transaction transaction) = 0;
 

@@ -34,6 +34,10 @@ class ShowClient {
   Holder address() const { return holder_of(report().box); }
 
   void set_controllers(std::vector<Uid> controllers);
+  void set_cards(PerLeg<std::uint64_t> cards) {
+    report().red_card = cards.red;
+    report().blue_card = cards.blue;
+  }
   /// Has it report soon, for a controller that has just started.
   void prompt(LocalTime now);
 

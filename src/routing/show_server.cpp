@@ -234,6 +234,15 @@ bool ShowServer::has_saved(Uid node, ShowVersion version) const {
   });
 }
 
+PerLeg<std::uint64_t> ShowServer::cards_of(Uid node) const {
+  const Box* last = nullptr;
+  for (const std::string& name : by_uid_.at(node)->names) {
+    const auto box = boxes_.find(holder_of(name));
+    if (box != boxes_.end() && (!last || box->second.heard > last->heard)) last = &box->second;
+  }
+  return last ? PerLeg<std::uint64_t>{last->report.red_card, last->report.blue_card} : PerLeg<std::uint64_t>{};
+}
+
 std::optional<ShowServer::Displaced> ShowServer::displaced_by(const CompiledShow& next, LocalTime now) const {
   for (const auto& [holder, box] : boxes_) {
     if (!box.member || box.member->removed || !is_reachable(box, now)) continue;

@@ -153,6 +153,9 @@ class ShowServer {
   /// Whether a box of that node has saved its settings of this version, or of a later one.
   bool has_saved(Uid node, ShowVersion version) const;
 
+  /// Of the box of that node that was heard last. Zeros if none was.
+  PerLeg<std::uint64_t> cards_of(Uid node) const;
+
   struct Displaced {
     std::string box;
     LocalTime heard;

@@ -868,8 +868,11 @@ void Term::attend_removals(LocalTime now) {
     const Session& session = stations_[device].session;
     // A device falls silent by its settings alone, and sends no status that counts once its key is retired.
     if (show_server_.has_saved(removal.receiver, removal.version) &&
-        (!session.reachable(now) || session.status()->playing.empty()))
+        (!session.reachable(now) || session.status()->playing.empty())) {
       silent.push_back(device);
+    } else if (!session.reachable(now) && !show_server_.is_in_reach(removal.receiver, now)) {
+      if (outlet_.has_stopped(removal.receiver, show_server_.cards_of(removal.receiver))) silent.push_back(device);
+    }
   }
   for (const std::size_t device : silent) end_removal(device, Outcome::acknowledged, {}, now);
 }

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 
 import numpy as np
 import pytest
@@ -15,15 +16,15 @@ MUSIC = '{ name = "music", from = "box", wav = "music.wav" }'
 
 
 class EditedPlant:
-    def __init__(self, hall, streams, routes):
+    def __init__(self, hall, streams, routes, gear=GEAR):
         self.hall, self.folder = hall, hall.folder
         self.noise = write_noise(hall.folder / "music.wav")
-        self.show = self.write("show.toml", streams, routes)
+        self.show = self.write("show.toml", streams, routes, gear)
         self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
         self.machines["gm"].start_node("grandmaster", self.show)
 
-    def write(self, name, streams, routes):
-        gear = self.hall.pace.show(GEAR.replace('"stage-box",', '"stage-box", outputs = 2,'))
+    def write(self, name, streams, routes, gear=GEAR):
+        gear = self.hall.pace.show(gear.replace('"stage-box",', '"stage-box", outputs = 2,'))
         return as_file(f"{gear}stream = [{streams}]\nroute = [{routes}]\n", self.folder / name)
 
     def start_controller(self, show=None):
@@ -232,3 +233,44 @@ def test_real_gear_plays_the_routes_of_a_rehearsals_store_at_the_shows_own_laten
     plant.controller.await_that(lambda: "1 acknowledged" in plant.ask("route", "list").stdout)
     edited = as_file(text.replace("1999ms", "1998ms"), hall.folder / "edited.toml")
     assert "latency from 1.999s to 1.998s" in plant.ask("show", "diff", edited, "--wait", 300).stdout
+
+
+def test_a_removal_ends_for_a_receiver_whose_machine_shows_that_it_has_stopped_and_for_no_other(hall):
+    playing = ["paused", "cut", "walled", "red-walled", "ousted"]
+    names = ["killed", *playing]
+    amps = "".join(f'{{ name = "{name}", kind = "amplifier", switch = "core", outputs = 2, voter = false }},' for name in names)
+    gear = GEAR.replace("\n]\n", f"\n{amps}]\n")
+    plant = EditedPlant(hall, MUSIC, ", ".join(f'{{ stream = "music", to = "{name}" }}' for name in names), gear)
+    without = plant.write("without.toml", MUSIC, "")
+    machines = plant.machines
+    machines |= {name: hall.add_machine(name, number) for number, name in enumerate([*names, "guest"], 20)}
+    plant.start_controller()
+    nodes = {name: plant.start_device(name) for name in ["box", "amp", *names]}
+    plant.controller.await_that(lambda: f"{len(names)} acknowledged" in plant.ask("route", "list").stdout)
+
+    def wall(name, *rules):
+        inward = "".join(f"{rule}; " for rule in rules)
+        chains = f"chain i {{ type filter hook input priority 0; {inward} }}; "
+        chains += "chain o { type filter hook output priority 0; udp dport 5320 drop; };"
+        machines[name].run("/usr/sbin/nft", "-f", "-", input=f"table ip wall {{ {chains} }}\n", check=True)
+
+    nodes["paused"].process.send_signal(signal.SIGSTOP)
+    hall.ip("link set dev cut-red down", "link set dev cut-blue down")
+    wall("walled", "udp dport 5320 reject")
+    wall("red-walled", 'iifname "red" meta l4proto udp reject', "udp dport 5320 drop")
+    hall.ip("link set dev ousted-red down", "link set dev ousted-blue down")
+    machines["guest"].ip(*(f"address add {address}/16 dev {leg}" for leg, address in machines["ousted"].addresses.items()))
+    machines["control"].ip("neighbour flush all")
+    nodes["killed"].process.kill()
+
+    def outcomes():
+        return {part["receiver"]: part["outcome"] for part in plant.get("requests/less").get("receivers", [])}
+
+    def remove():
+        plant.ask("show", "apply", without, "--remove-routes", "--id", "less", "--wait", 1)
+        return outcomes()
+
+    plant.controller.await_that(remove)
+    plant.controller.await_that(lambda: outcomes()["killed"] == "acknowledged")
+    hall.pace.sleep(5)
+    assert {name: outcomes()[name] for name in playing} == dict.fromkeys(playing, "pending")

@@ -14,6 +14,7 @@
 #include "worlds/native/box_serial.hpp"
 #include "worlds/native/jack_ports.hpp"
 #include "worlds/native/kernel_leg.hpp"
+#include "worlds/native/knocker.hpp"
 #include "worlds/native/logbook.hpp"
 #include "worlds/native/own_show.hpp"
 #include "worlds/native/pacer.hpp"
@@ -89,6 +90,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         office_(office),
         jack_(jack),
         addresses_(options.interfaces, {legs.red.interface().address(), legs.blue.interface().address()}, fixed),
+        knocker_(options.interfaces),
         pacer_(show.latency),
         records_(logbook, options.probe),
         witness_(records_, machine_now()),
@@ -103,8 +105,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         keys_(mount_keys(options)),
         platform_{clock_, with_files_, testimony_, office ? office->store() : *disk_,
                   *keys_, entropy(),   &panel_,    link_disk_.get()} {
-    platform_.serial = box_serial(routing::holder_of(boot.name),
-                                  {legs.red.interface().hardware_address(), legs.blue.interface().hardware_address()},
+    platform_.serial = box_serial(routing::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
     boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
       with_files_.follow(settings);
@@ -232,6 +233,12 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   void listen(std::uint16_t udp_port) override {
     for (const Leg leg : kLegs) legs_[leg].listen(udp_port);
   }
+  PerLeg<std::uint64_t> cards() const override {
+    return {legs_.red.interface().hardware_address(), legs_.blue.interface().hardware_address()};
+  }
+  bool has_stopped(PerLeg<wire::Ipv4> addresses, PerLeg<std::uint64_t> cards) override {
+    return knocker_.has_stopped(addresses, cards, clock_.now());
+  }
 
   void count_discard(PortId port, platform::Discard why) override {
     evidence::PortCounters& counters = legs_[leg_of(port)].counters();
@@ -242,6 +249,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   worlds::Office* office_;  ///< a controller's
   JackPorts* jack_;
   AddressWatch addresses_;
+  Knocker knocker_;
   Pacer pacer_;
   routing::Desk* desk_ = nullptr;
   Records records_;
