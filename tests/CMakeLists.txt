@@ -114,3 +114,5 @@ add_test(NAME TheSwarmFound.TwoTimesMeetPromptlyAfterBadStamps COMMAND swarm --h
 add_test(NAME TheSwarmFound.ARouteThatASceneBeginsReportsItsWaitAtOnce COMMAND swarm --first 5301772 --seeds 1)
 add_test(NAME TheSwarmFound.ABoxThatIsAddedAgainUnderAnUnforeseenUidHasItsRoutesRecorded
          COMMAND swarm --edits --keys --first 81120223 --seeds 1)
+add_test(NAME TheSwarmFound.AnOldStoreDoesNotGiveUpAnApplyThatTheDevicesKnowAsAcknowledged
+         COMMAND swarm --edits --stores --names --copies --first 310000065 --seeds 1)

@@ -35,7 +35,6 @@ constexpr std::ptrdiff_t kMostMarks = 64;
 
 constexpr char kOvertaken[] = "a later change overtook it";
 constexpr char kRemoved[] = "it has been removed from the show";
-constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
 std::string store_key(Uid device) { return fmt::format("{}{:08x}", Ledger::kPrefix, device); }
 

@@ -19,6 +19,8 @@ namespace corvane::routing {
 /// Counts a ledger's changes, within one spell of leadership.
 using Revision = std::uint64_t;
 
+inline constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
+
 /// An operation that has left the queue, until its outcome is known.
 struct Awaited {
   Ticket ticket;

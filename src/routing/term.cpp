@@ -520,7 +520,7 @@ void Term::attend(std::size_t device, LocalTime now) {
   if (station.note_proofs(now)) save_now({device}, now);
   station.ledger.retire([&](const Awaited& awaited) {
     Progress progress = station.judge(awaited, now);
-    if (progress.outcome == Outcome::pending) return false;
+    if (progress.outcome == Outcome::pending || may_have_been_acknowledged(awaited)) return false;
     if (awaited.ticket.parts > 0) station.ledger.note(awaited.ticket.receipt(progress.outcome));
     const bool last = complete(awaited.ticket, std::move(progress), now);
     unsaved_.insert(device);

@@ -126,6 +126,7 @@ class Term {
   Reply answer_without_receivers(const Request& request, std::uint64_t digest, bool is_cut_short, LocalTime now);
   bool complete(const Ticket& ticket, Progress progress, LocalTime now);
   std::optional<Outcome> outcome_of_apply(RequestKey apply) const;
+  bool may_have_been_acknowledged(const Awaited& part) const;
   bool add_witnesses(Refusing& refusing, LocalTime now);
   void choose_keepers(const Request& request, Refusing& refusing, LocalTime now);
   void choose_keepers(const ApplyShow& apply, Refusing& refusing, LocalTime now);

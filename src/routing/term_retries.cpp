@@ -568,6 +568,13 @@ std::optional<Outcome> Term::outcome_of_apply(RequestKey apply) const {
   return std::ranges::all_of(stations_, is_heard) ? std::optional(Outcome::superseded) : std::nullopt;
 }
 
+/// An old store gives up the parts that it still had of an apply, but only the devices know how that apply ended.
+bool Term::may_have_been_acknowledged(const Awaited& part) const {
+  const RequestKey apply = part.ticket.request;
+  return part.verdict == Outcome::superseded && part.reason == kOutOfDate &&
+         std::ranges::count(show_server_.stored()->recent, apply) > 0 && !outcome_of_apply(apply);
+}
+
 /// False if there are no more.
 bool Term::add_witnesses(Refusing& refusing, LocalTime now) {
   const std::size_t before = refusing.keepers.size();
