@@ -116,3 +116,5 @@ add_test(NAME TheSwarmFound.ABoxThatIsAddedAgainUnderAnUnforeseenUidHasItsRoutes
          COMMAND swarm --edits --keys --first 81120223 --seeds 1)
 add_test(NAME TheSwarmFound.AnOldStoreDoesNotGiveUpAnApplyThatTheDevicesKnowAsAcknowledged
          COMMAND swarm --edits --stores --names --copies --first 310000065 --seeds 1)
+add_test(NAME TheSwarmFound.ARouteThatIsFrozenBeforeItsFirstPacketReportsItsSilenceAtTheThaw
+         COMMAND swarm --edits --stores --names --latency --keys --first 51100149 --seeds 1)

@@ -14,6 +14,8 @@ namespace {
 /// Every audio stream begins a packet on a whole millisecond, so no packet lies in two pieces.
 constexpr std::int64_t kGrid = media::samples_in(1ms);
 
+constexpr char kUnreported[] = "fell silent with no route to report the gap";
+
 }  // namespace
 
 PatchJudge::PatchJudge(Ledger::Books& books, Rack& rack, std::size_t life)
@@ -35,6 +37,9 @@ void PatchJudge::start(TrueTime at, const evidence::RouteStarted& started) {
     if (overlaps) complain(feed, at, "began before the route that it replaced had ended");
   }
   stop(at, started.output, started.from);
+  for (auto& [silent, owed] : owed_at_thaw_) {
+    if (feed.feeds(silent.first)) owed.second -= Span{started.from.n, kForever};
+  }
   first_stamps_.try_emplace(feed.first, started.from.n);
   spells_.push_back(&rack_.spells.emplace_back(Spell{feed, life_, started.from.n, kForever, at}));
   spells_.back()->latency = spells_.back()->next_latency = latency_;
@@ -165,11 +170,24 @@ void PatchJudge::judge_silence(const Piece& piece) {
       holes &= uncovered(any, feed.first, piece.stamps);
       if (intersects(holes, awaited)) holes -= awaited - sent_once_ready(any, piece);
     }
+    if (const Spans waiting = holes & just_before_a_freeze(piece); !waiting.empty()) {
+      owed_at_thaw_.try_emplace(feed, start_of(piece.time), Spans{}).first->second.second += waiting;
+      holes -= waiting;
+    }
     if (holes.empty()) continue;
     const bool is_overdue = is_before_first_route(feed, last(holes));
     if (std::exchange(is_overdue ? began_late_ : unreported_, true)) continue;
-    blame(Promise::gaps, feed, start_of(piece.time), "fell silent with no route to report the gap", is_overdue);
+    blame(Promise::gaps, feed, start_of(piece.time), kUnreported, is_overdue);
   }
+}
+
+/// A route whose patience had not ended when its node froze is begun at the thaw, long after these stamps are judged.
+Spans PatchJudge::just_before_a_freeze(const Piece& piece) const {
+  const Spans frozen = hearing_.history.node(rack_.node).frozen &
+                       between(start_of(piece.time), end_of(piece.time) + media::kRoutePatience);
+  return mapped(frozen, [&](Span span) {
+    return Span{stamp_at(start_of(span) - media::kRoutePatience), stamp_at(start_of(span))};
+  });
 }
 
 /// The stamps that the feed's sender captured while this device had show time and a table, and had had time to join.
@@ -242,6 +260,10 @@ void PatchJudge::complain(const Feed& feed, TrueTime at, std::string_view what, 
 }
 
 void PatchJudge::close() {
+  for (const auto& [feed, owed] : owed_at_thaw_) {
+    const auto& [at, stamps] = owed;
+    if (!stamps.empty()) blame(Promise::gaps, feed, at, kUnreported, is_before_first_route(feed, last(stamps)));
+  }
   for (const auto& [kind, complaint] : complaints_) {
     const auto& [feed, what] = kind;
     const std::string text =

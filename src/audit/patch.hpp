@@ -51,6 +51,7 @@ class PatchJudge {
   bool judge_running(const Piece& piece);
   bool judge_missing(const Piece& piece);
   void judge_silence(const Piece& piece);
+  Spans just_before_a_freeze(const Piece& piece) const;
   Spans sent_once_ready(const Feed& feed, const Piece& piece) const;
   Spans uncovered(const Feed& feed, std::int64_t output, Span stamps) const;
   Spans unexcused(const Feed& feed, const Spans& stamps, const Piece& piece);
@@ -80,10 +81,11 @@ class PatchJudge {
   Spans joining_;  ///< after each new table
   TrueTime has_time_ = TrueTime::never();
   TrueTime has_table_ = TrueTime::never();
-  bool unreported_ = false;                            ///< it has been blamed for a silence
-  bool began_late_ = false;                            ///< likewise, for one before an output's first route
-  std::map<std::int64_t, std::int64_t> first_stamps_;  ///< of each output's first route in this life
-  const Patchwork* calm_ = nullptr;                    ///< the stage that the spells are known to satisfy for good
+  bool unreported_ = false;                                  ///< it has been blamed for a silence
+  bool began_late_ = false;                                  ///< likewise, for one before an output's first route
+  std::map<std::int64_t, std::int64_t> first_stamps_;        ///< of each output's first route in this life
+  std::map<Feed, std::pair<TrueTime, Spans>> owed_at_thaw_;  ///< silent stamps that a route may yet be begun for
+  const Patchwork* calm_ = nullptr;  ///< the stage that the spells are known to satisfy for good
   std::map<std::pair<Feed, std::string_view>, Complaint> complaints_;
 };
 

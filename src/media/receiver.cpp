@@ -22,8 +22,6 @@ constexpr Duration kFurthestLatencyChange = 1s;
 constexpr Duration kLongestFrame = 100ms;
 /// A place is taken up again only if it will still be kept when the stream has had this long to arrive.
 constexpr Duration kLongestJoin = 50ms;
-/// A turn that is later than this was frozen.
-constexpr Duration kLongestStall = 80ms;
 /// A sender may say its fingerprints in turn, so this is longer than a picture, and shorter than any sender takes to
 /// restart.
 constexpr Duration kFingerprintLasts = 100ms;
@@ -434,7 +432,7 @@ void Receiver::sweep() {
 
 /// Its silence so far, up to `until`, becomes a gap. Only after a freeze can there be more of that than its patience.
 void Receiver::stop_waiting(Playout& playout, ShowTime until) const {
-  playout.begin(whole_millisecond(sample_at(now_ - kRoutePatience - kLongestStall)));
+  playout.begin(playout.earliest());
   playout.settle(std::min(now_ - kSettleAfter, until));
 }
 

@@ -188,6 +188,16 @@ TEST_F(Patch, AStreamThatNeverComesBecomesAGap) {
   EXPECT_GT(bench.missed().front().packets, (kRoutePatience + 850ms) / 1ms);
 }
 
+TEST_F(Patch, ARouteThatIsFrozenWhileItWaitsReportsAllOfItsSilence) {
+  bench.receiver.patch({&spare, 1}, at(0));
+  bench.run_until(bench.sent(100));
+  bench.turn(bench.sent(3000));
+  bench.run_until(bench.sent(3300));
+  EXPECT_EQ(bench.started[0], at(0));
+  ASSERT_THAT(bench.missed(), testing::SizeIs(1));
+  EXPECT_GT(bench.missed().front().packets, 3000);
+}
+
 TEST_F(Patch, ARouteThatIsRemovedWhileItWaitsReportsItsSilenceAtOnce) {
   bench.receiver.patch({&beside, 1}, at(0));
   bench.run_until(bench.sent(150));
