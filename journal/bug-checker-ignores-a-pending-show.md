@@ -8,7 +8,9 @@
 The checker allowed for that only if the apply had been acknowledged, and this one was pending.
 
 **Fix.** `store_without_pending_show`: the same 1 s is allowed if an apply was pending at the loss, while a node that was in touch at the apply, and running at the loss, cannot be reached.
+A tester of this fix found it too wide, so it now ends once any node is heard that had been in touch for 0.5 s between the apply and the loss.
 
 **Test.** `ShowEdits.AReceiverMayWaitForItsTableWhileTheStoreWaitsForAPendingApplyButNotOtherwise`. With the apply refused in the evidence, the same silence breaks `play`.
+So it does with one node in touch, in `AReceiverMayNotWaitForAPendingApplyThatANodeInReachCanGiveBack`.
 
 **Cost.** On such a night the checker misses a receiver that starts up to 1 s late for another reason.

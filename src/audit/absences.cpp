@@ -282,13 +282,20 @@ Spans store_without_pending_show(const Hearing& hearing) {
       if (apply->is_acknowledged() && apply->accepted > loss) overruled = std::min(overruled, apply->closed);
     }
     if (!latest || latest->closed <= loss) continue;
+    TrueTime all_heard = loss;
+    TrueTime given_back = TrueTime::never();
     for (const auto& [node, member] : hearing.versions.at(latest->head.scene).nodes) {
       if (!hearing.is_device(node) && !hearing.is_grandmaster(node)) continue;
+      const NodeHistory& history = hearing.history.node(node);
       const Spans apart = out_of_touch(hearing, node);
-      if (contains(apart, latest->accepted.ns) || !hearing.history.node(node).life_at(loss)) continue;
-      const TrueTime until = std::min(overruled, first_clear(apart, loss, kCatchingUp));
-      if (until > loss + kCatchingUp + kStartUp) times += between(loss, until);
+      const TrueTime heard = first_clear(apart, loss, kCatchingUp);
+      if (!contains(apart, latest->accepted.ns) && history.life_at(loss)) all_heard = std::max(all_heard, heard);
+      const auto meanwhile = [&](TrueTime at) { return latest->accepted <= at && at <= heard; };
+      if (first_clear(apart, latest->accepted, kStartUp) <= loss && std::ranges::none_of(history.lost_disks, meanwhile))
+        given_back = std::min(given_back, heard);
     }
+    const TrueTime until = std::min({overruled, all_heard, given_back});
+    if (until > loss + kCatchingUp + kStartUp) times += between(loss, until);
   }
   return times;
 }

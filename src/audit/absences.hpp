@@ -19,6 +19,7 @@ std::vector<const Request*> applies_during(const Hearing& hearing, const Request
 Spans store_without_show(const Hearing& hearing);
 
 /// The same for an apply that was still pending: a node that had it may tell of it, and go before it is fetched.
+/// It ends once a node is heard that had had time to save it.
 Spans store_without_pending_show(const Hearing& hearing);
 
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver);

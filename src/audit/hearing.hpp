@@ -90,6 +90,7 @@ struct Hearing {
   std::vector<FirstFile> first_files;
   std::map<NodeId, VersionTimes> running;  ///< of all but controllers. Empty if the run has one show
   std::map<NodeId, Spans> uninformed;  ///< when each of those may go by a file or an old disk, and not by a controller
+  std::map<NodeId, Spans> confirmed;   ///< the rest of each life in which a controller has confirmed the device's table
   std::map<StreamId, Spans> not_in_show;       ///< when a stream's sender may be running a show that does not have it
   std::map<const Request*, Spans> apply_lost;  ///< when the store may be without each apply's version
   std::vector<ClockTrack> clocks;

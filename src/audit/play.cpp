@@ -38,6 +38,8 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
     flow->on ? times += between(at, end_of(life)) : times -= between(at + 1ns, end_of(life));
   } else if (const auto* table = testimony.as<routing::TableStatus>()) {
     with_patch([&](PatchJudge& it) { it.hear(testimony.at, *table); });
+    const Span life = hearing_.history.node(testimony.node).lives[testimony.life];
+    if (table->confirmed) hearing_.confirmed[testimony.node] += between(testimony.at, end_of(life));
   } else if (testimony.as<evidence::ClockReading>() || testimony.as<evidence::SampleClockReading>()) {
     with_patch([&](PatchJudge& it) { it.hear_clock_reading(testimony.at); });
   }

@@ -63,10 +63,11 @@ Spans misread_file(const Hearing& hearing, StreamId stream, NodeId receiver) {
         if (made.streams == file.streams && made.names == file.names) borne_out += since;
         if (names_in(versions, original).size() > 1) borne_out -= since;
       }
-      times += running & borne_out;
+      if (hearing.confirmed.contains(end)) borne_out -= hearing.confirmed.at(end);
+      times += running & borne_out & hearing.uninformed.at(end);
     }
   }
-  return times & (hearing.uninformed.at(hearing.show.streams[stream].sender) + hearing.uninformed.at(receiver));
+  return times;
 }
 
 Spans doubtful_name(const Hearing& hearing, StreamId stream, NodeId receiver) {

@@ -2031,6 +2031,19 @@ TEST_F(ShowEdits, AReceiverMayWaitForItsTableWhileTheStoreWaitsForAPendingApplyB
   EXPECT_EQ(with_planted(run, "control", accepted, refused).verdict(Promise::play), audit::Verdict::broken);
 }
 
+TEST_F(ShowEdits, AReceiverMayNotWaitForAPendingApplyThatANodeInReachCanGiveBack) {
+  write("click.toml", kClickFirst);
+  const Rehearsal run = play(R"({ at = "1.5s", for = "4.5s", do = "power-off", node = "amp", disk = "empty" },
+    { at = "1.5s", for = "1.8s", do = "cut", node = ["desk", "wedge"], traffic = "control", direction = "down" },
+    { at = "2s", do = "apply-show", file = "click.toml" },
+    { at = "3s", for = "500ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "3.6s", for = "6s", do = "cut", node = "gm", traffic = "control" })");
+  ASSERT_TRUE(run.holds({Promise::play}));
+  // By this evidence, one of the wedge's cables carried control traffic throughout.
+  EXPECT_EQ(with_planted(run, "../conductor", " down 2 cut", " down 16 cut").verdict(Promise::play),
+            audit::Verdict::broken);
+}
+
 TEST_F(ShowEdits, AFileMeansWhatItMeantWhenItWasAppliedThoughAnEarlierOneWasRefused) {
   write("less.toml", kNoTalkback);
   write("same.toml", {});
@@ -2046,6 +2059,23 @@ TEST_F(ShowEdits, AFileMeansWhatItMeantWhenItWasAppliedThoughAnEarlierOneWasRefu
   ASSERT_FALSE(run.facts<evidence::ShowMistake>("").empty());
   EXPECT_TRUE(run.holds({Promise::play}));
   EXPECT_EQ(with_planted(run, "wedge", " intact ", " wrong ").verdict(Promise::play), audit::Verdict::broken);
+}
+
+TEST_F(ShowEdits, AFileThatTheLaboratoryMisreadsExcusesNoWrongContentOnceItsNodeIsConfirmed) {
+  write("less.toml", kNoTalkback);
+  write("same.toml", {});
+  write("reused.toml", {{R"({ name = "talkback", from = "desk" })",
+                         R"({ name = "old", was = "talkback", from = "desk" }, { name = "talkback", from = "desk" })"},
+                        {"route = [", R"(route = [{ stream = "talkback", to = "wedge", output = 3 }, )"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
+    { at = "2.5s", do = "apply-show", file = "less.toml" },
+    { at = "3s", do = "apply-show", file = "same.toml" },
+    { at = "3.5s", do = "apply-show", file = "reused.toml" },
+    { at = "4s", for = "3s", do = "cut", node = "desk", traffic = "control" },
+    { at = "4s", for = "100ms", do = "power-off", node = "desk", disk = "empty", show = "reused.toml" })");
+  ASSERT_TRUE(run.holds({Promise::play}));
+  // By this evidence, the desk was confirmed as soon as it began to go by its file.
+  EXPECT_EQ(with_planted(run, "desk", " table 0 0", " table 0 1").verdict(Promise::play), audit::Verdict::broken);
 }
 
 TEST_F(ShowEdits, AScenarioThatMovesACableIsRefusedWithTheReason) {
