@@ -519,6 +519,11 @@ void Receiver::set_namings(std::vector<Naming> namings, bool has_controller, std
 
 void Receiver::name(Subscription& subscription) const {
   const Naming naming = naming_of(subscription.stream.uid, namings_);
+  // What the packets have shown of a file's word still stands.
+  if (const Naming& old = subscription.meaning.naming; naming.is_from_file() && naming.name == old.name &&
+                                                       naming.siblings == old.siblings &&
+                                                       naming.fingerprints == old.fingerprints)
+    return;
   if (subscription.meaning.naming.is_from_file() && !naming.is_from_file())
     subscription.files_meaning = subscription.meaning;
   subscription.meaning = {naming, mean_the_same(naming, naming_in({}, subscription.stream.uid, has_controller_))};

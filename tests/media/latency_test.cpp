@@ -142,6 +142,25 @@ TEST(WhatASenderSays, HasTheTagsOfEveryGenerationOfKeysInEveryPacketThatHasRoom)
   EXPECT_THAT(tags, testing::UnorderedElementsAre(2, 4, 6));
 }
 
+TEST(WhatASenderSays, AgainstAFilesWordStandsWhenTheReceiverIsGivenThatFileAgain) {
+  ReceiverBench bench;
+  const Stream& stream = bench.route.stream;
+  const Naming from_file{stream.uid, stream.uid, false, NameFilter{}, {44}};
+  bench.receiver.set_namings({from_file}, true, {});
+  Sender sender(stream, kLatency);
+  sender.set_latency(kLatency, {}, true);
+  for (std::int64_t n = 0; n < 20; ++n) {
+    sender.set_fingerprints(n < 5 ? Fingerprints{.all = {40}, .count = 1} : Fingerprints{});
+    std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
+    const Bytes packet = sender.packetiser().begin(bench.origin + n, buffer, {}, sender.info()).packet;
+    bench.deliver(bench.sent(n) + kTransit, Leg::red, stream, {packet.begin(), packet.end()});
+  }
+  bench.run_until(bench.sent(10));
+  bench.receiver.set_namings({from_file}, true, {});
+  bench.run_until(bench.sent(30));
+  EXPECT_THAT(bench.played(), testing::IsEmpty());
+}
+
 TEST(WhatASenderSays, HasEachLegsTagInEveryOtherPacketAtLeastHoweverFull) {
   for (const Format& format : {Format{AudioFormat{10, 48}}, Format{AudioFormat{2}}, Format{VideoFormat{186, 6}}}) {
     for (const Uid name : {7, 8}) {
