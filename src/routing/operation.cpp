@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t kMostShares = 256;
 constexpr std::size_t kMostCues = 256;
 
+/// Holds the place of a route whose stream an apply has removed, since a later step of that cue may swap it.
+constexpr StreamId kGone = ~StreamId{};
+
 /// A route that a later apply has narrowed or removed still replaces whatever fed its outputs.
 Change add_what_fits(const Feed& feed, const Plant::Device& device, const Plant& plant) {
   const std::optional<Feed> part = plant.part_that_fits(feed, plant.stream(feed.stream).source.stream.format, device);
@@ -24,6 +27,11 @@ Result<Change> resolve_step(const Step& step, const Feeds& feeds, const Plant::D
   const auto there = std::ranges::find_if(feeds, [&](const Feed& feed) {
     return feed.outputs.overlaps({asked.first, 1});
   });
+  if (step.verb == Verb::remove && step.cut && (asked.count > 0 || there != feeds.end())) {
+    Feed place = asked.count > 0 ? step.feed : *there;
+    place.stream = kGone;
+    return Change{{place.outputs}, {place}};
+  }
   if (step.verb == Verb::remove) {
     if (asked.count > 0) return Change{{asked}};
     return Change{{there == feeds.end() ? Span{asked.first, 1} : there->outputs}};
@@ -39,6 +47,7 @@ Result<Change> resolve_step(const Step& step, const Feeds& feeds, const Plant::D
     feed.first_channel = step.feed.first_channel;
   }
   if (step.verb == Verb::delay) feed.delay_samples = step.feed.delay_samples;
+  if (feed.stream == kGone) return Change{{feed.outputs}, {feed}};
   if (step.cut) return add_what_fits(feed, device, plant);
   return check_fit(feed, device, plant).map([&] { return Change{{feed.outputs}, {feed}}; });
 }
@@ -61,6 +70,7 @@ std::pair<Change, bool> resolve_what_can_be(const std::vector<Step>& steps, Feed
     if (change) take_step(*change, feeds, whole);
     in_full &= change && !step.cut;
   }
+  std::erase_if(whole.added, [](const Feed& it) { return it.stream == kGone; });
   return {whole, in_full};
 }
 

@@ -24,7 +24,7 @@ void refit_step(Step& step, const media::Format& old, std::optional<StreamId> su
   const Plant::Stream* present = successor ? &plant.stream(*successor) : nullptr;
   if (!present || present->removed || present->source.stream.format.index() != old.index()) {
     const Span outputs = step.verb == Verb::add ? step.feed.outputs : Span{step.feed.outputs.first, 0};
-    step = {.verb = Verb::remove, .feed = {outputs}, .cut = true};
+    step = {.verb = Verb::remove, .feed = {.outputs = outputs, .delay_samples = step.feed.delay_samples}, .cut = true};
     return;
   }
   step.feed.stream = *successor;

@@ -37,6 +37,19 @@ TEST_F(AReceiversQueue, ACueDoesNotSwitchBeforeOneThatWasArmedEarlier) {
   EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 2)));
 }
 
+TEST_F(AReceiversQueue, ACueThatAddsARouteAndSwapsItOutlivesTheFirstStream) {
+  Feed delayed = stereo(2, 1);
+  delayed.delay_samples = 7;
+  const Steps steps{{{Verb::add, delayed}, {Verb::swap, {{2, 0}, 2}}, {Verb::add, stereo(0, 1)}}};
+  ledger.enqueue({steps, {.request = 1, .at = media::sample_at(after(200ms))}, true});
+  issue(0ms);
+  plant.streams[1].removed = true;
+  ledger.follow_plant(true);
+  issue(300ms);
+  delayed.stream = 2;
+  EXPECT_THAT(ledger.table().feeds, ElementsAre(delayed));
+}
+
 TEST_F(AReceiversQueue, AnApplyDropsARouteOnlyAfterTheCuesThatCouldPlayIt) {
   enqueue({Verb::add, stereo(0, 1)}, {.request = 1, .at = media::sample_at(after(200ms))});
   enqueue({Verb::remove, stereo(0, 0), true}, {.request = 2, .show = 1});
