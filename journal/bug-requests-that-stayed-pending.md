@@ -32,3 +32,5 @@ The case is `request-stays-pending`.
 - In 7710013 the sim's crew replaces a node before the apply that adds it has been taken. Its file then changes nothing and is acknowledged, where `box replace` would be refused, so it does not ask again.
 - In 7710037 two changes are armed for a time. A blackout then takes show time back by minutes, and they wait for that time. `withdraw` ends them.
 - In 7710125 about 25 recalls have waited for unheard receivers. They switch in turn, 207 ms apart, and the night ends before the last three.
+
+51100120 and 51100150 are like 7710013. The crew asks to replace a node seconds before any controller takes the apply that adds it. The night ends with the spare listed as a stranger, and the node waiting for its first box.
