@@ -11,3 +11,6 @@
 **Test.** `ForeignRestart.IsFollowedByItsAnnouncementToAnOffsetUnderASecondAway`.
 
 **Cost.** None.
+
+**Open** (`near-offset-needs-an-announcement`). With no announcement it is still not followed: it is silent, or plays late if it now seems under 250 ms early. Its packets are just those of a sender that has kept
+its offset and has become slow or early. Estimating the offset, as for a far one, would play such a sender out of step with the show for good.

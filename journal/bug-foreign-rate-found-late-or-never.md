@@ -15,7 +15,7 @@
 **Test.** `AtAnotherRate.ASenderIsSilentOnceItsPaceTellsAndStaysSo`. Two more show that honest senders play on: `ForeignSenders.OneThatIsFirstHeardWhileItCatchesUpIsNotTakenForAnotherRate` and
 `ForeignSenders.OneThatMakesUpALongStallAtThePaceOfAUsualRateIsNotTakenForIt`.
 
-**Cost.** A sender that is first heard while it catches up is silenced until it has, once it has gained 5 s at up to 7%, or 250 ms at more.
+**Cost.** A sender that is first heard while it catches up is silenced until it has, once it has gained 5 s at up to 7%, or 250 ms at more. [At just the pace of 50 kHz](bug-catching-up-at-4-percent-is-silenced.md) it is 80 ms.
 
 **Open** (`wrong-rate-sounds-until-it-is-timed`). The first 0.4 s still sound, or as much of them as fits in the latency. A packet does not say its rate, and an honest sender on a busy machine drifts by
 several per cent for a few tenths of a second too. Holding every new sender back for that long would take the first 0.4 s from each honest one, and tests require those.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "media/renumbering.hpp"
+
 namespace corvane::media {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr Duration kSilence = 1s;
 /// A packet from a sender on show time that is further than this from its time has another offset, and is not just
 /// late.
 constexpr Duration kOtherOffset = 1s;
+/// One sender does not get earlier by this much from one packet to the next, unless it has another offset.
+constexpr Duration kLeap = 20ms;
 
 /// The RTP timestamp of the nearest sample to `time`.
 std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
@@ -37,7 +41,8 @@ bool ForeignClock::hear(const wire::RtpHeader& header, ShowTime arrival) {
   const bool slipped = described_ ? follow_show_time(header, arrival) : follow_own_clock(header.timestamp, arrival);
   if (slipped) {
     rate_.note_slip();
-    last_in_step_ = last_fit_ = arrival;
+    last_in_step_ = last_held_ = arrival;
+    has_slipped_ = true;
     adrift_since_.reset();
   }
   return slipped;
@@ -67,11 +72,11 @@ bool ForeignClock::follow_show_time(const wire::RtpHeader& header, ShowTime arri
   last_in_step_ = arrival;
   adrift_since_.reset();
   ssrc_ = header.ssrc;
-  // This near, only an announcement tells another offset from a delay.
-  if (fits(age)) {
-    last_fit_ = arrival;
-  } else if (announced_ && arrival - last_fit_ >= kPatience && fits(age_by(*announced_, header.timestamp, arrival))) {
-    offset_ = announced_;
+  // This near, only an offset that has been given can be told from a delay.
+  if (fits(age) || is_just_early(age, header.ssrc)) {
+    last_held_ = arrival;
+    held_ = {header.ssrc, held_ ? std::min(held_->least_age, age) : age};
+  } else if (arrival - last_held_ >= kPatience && take_exact_offset(header.timestamp, arrival)) {
     return true;
   }
   if (offset_ != described_ && offset_ != announced_) return take_exact_offset(header.timestamp, arrival);
@@ -80,6 +85,12 @@ bool ForeignClock::follow_show_time(const wire::RtpHeader& header, ShowTime arri
 }
 
 bool ForeignClock::fits(Duration age) const { return age >= 0ns && age <= cadence_.deadline(0, latency_) - ShowTime{}; }
+
+// Such a packet is kept and played, so its offset has not failed. An offset that was chosen for its fit has.
+bool ForeignClock::is_just_early(Duration age, std::uint32_t ssrc) const {
+  if (has_slipped_ || age >= 0ns || age < -kMostEarly) return false;
+  return !held_ || age >= held_->least_age - (ssrc == held_->ssrc ? kLeap : 0ns);
+}
 
 bool ForeignClock::take_exact_offset(std::uint32_t timestamp, ShowTime arrival) {
   for (const std::optional<std::uint32_t> offset : {described_, announced_}) {

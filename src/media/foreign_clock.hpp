@@ -38,6 +38,7 @@ class ForeignClock {
   bool follow_own_clock(std::uint32_t timestamp, ShowTime arrival);
   bool follow_show_time(const wire::RtpHeader& header, ShowTime arrival);
   bool fits(Duration age) const;
+  bool is_just_early(Duration age, std::uint32_t ssrc) const;
   bool take_exact_offset(std::uint32_t timestamp, ShowTime arrival);
   bool estimate_offset(const wire::RtpHeader& header, ShowTime arrival);
   void note_age(Duration age, ShowTime arrival);
@@ -53,7 +54,6 @@ class ForeignClock {
   std::optional<std::uint32_t> announced_;
   std::optional<std::uint32_t> offset_;
   ShowTime last_in_step_;
-  ShowTime last_fit_;  ///< of a sender on show time: a packet came between its stamp and its deadline
   std::optional<ShowTime> adrift_since_;
 
   std::uint32_t ssrc_ = 0;             ///< of the last packet that was in step
@@ -61,6 +61,15 @@ class ForeignClock {
   Duration least_age_ = Duration::max();
   std::optional<ShowTime> window_began_;
   std::uint32_t estimate_ = 0;  ///< of a restarted sender's offset, while adrift
+
+  /// Of the packets that have borne out the offset of a sender on show time.
+  struct Held {
+    std::uint32_t ssrc = 0;  ///< of the last
+    Duration least_age{};
+  };
+  std::optional<Held> held_;
+  ShowTime last_held_;
+  bool has_slipped_ = false;
 
   RateWatch rate_;
 };

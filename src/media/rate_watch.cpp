@@ -68,11 +68,12 @@ void RateWatch::look_for_usual_rate(Step step) {
   }
   run_ = {run_.time + step.time, run_.drift + step.drift};
   steps_in_run_ = std::min(steps_in_run_ + 1, kStepsOfAWrongRate);
-  // 50 kHz is close to the pace of catching up, and is timed for longer.
+  // 50 kHz is close to the pace of catching up, and is timed for longer and more closely.
   if (steps_in_run_ < kStepsOfAWrongRate || (run_.drift < kMostDrift && run_.drift > -4 * kMostDrift)) return;
   for (const int rate : kUsualRates) {
     const double slope = 1 - static_cast<double>(rate) / kSampleRate;
-    if (is_near(run_.slope(), slope, 1.0 / 12)) usual_slope_ = slope;
+    const bool is_gentle = slope < 0 && slope > kGentleSlope;
+    if (is_near(run_.slope(), slope, is_gentle ? 1.0 / 100 : 1.0 / 12)) usual_slope_ = slope;
   }
 }
 

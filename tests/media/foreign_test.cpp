@@ -195,6 +195,45 @@ TEST_F(ForeignRestart, IsFollowedByItsAnnouncementToAnOffsetUnderASecondAway) {
   }
 }
 
+TEST_F(ForeignRestart, GoesBackToTheOffsetOfItsRouteWithNoAnnouncement) {
+  send_span(0, 500, kOffset);
+  announce(kOffset + 24'000);
+  send_span(600, 1500, kOffset + 24'000);
+  EXPECT_EQ(lateness_at(1400), 0);
+  send_span(1600, 2500, kOffset);
+  EXPECT_EQ(lateness_at(2400), 0);
+}
+
+TEST_F(ForeignRestart, AnAnnouncementDoesNotMoveASenderThatIsAlwaysEarly) {
+  send_span(100, 500, kOffset, -50ms);
+  announce(kOffset + 2400);
+  send_span(560, 1500, kOffset, -50ms);
+  EXPECT_EQ(lateness_at(1400), 0);
+}
+
+TEST_F(ForeignRestart, IsFollowedByALateAnnouncementThoughItsNewOffsetOnlyMakesItEarly) {
+  send_span(0, 500, kOffset);
+  send_span(600, 1500, kOffset + 480);
+  announce(kOffset + 480);
+  send_span(1502, 2000, kOffset + 480);
+  EXPECT_EQ(lateness_at(1900), 0);
+}
+
+TEST_F(ForeignRestart, AForgedAnnouncementThatFitsALongDelayLastsNoLongerThanTheDelay) {
+  send_span(0, 500, kOffset);
+  announce(kOffset - 480);
+  send_span(500, 1000, kOffset, 10ms);
+  send_span(1012, 1500, kOffset);
+  EXPECT_EQ(lateness_at(1400), 0);
+}
+
+// An open bug: tests/bugs/near-offset-needs-an-announcement.
+TEST_F(ForeignRestart, DISABLED_IsFollowedToAnOffsetUnderASecondAwayWithNoAnnouncement) {
+  send_span(0, 1000, kOffset);
+  send_span(1500, 3000, kOffset - 24'000);
+  EXPECT_EQ(lateness_at(2900), 0);
+}
+
 TEST_F(ForeignRestart, ADelayThatFitsAnAnnouncementForUnder200MsMovesNothing) {
   send_span(0, 500, kOffset);
   announce(kOffset - 480);
@@ -436,6 +475,18 @@ TEST_F(ForeignSenders, OneThatIsFirstHeardWhileItCatchesUpIsNotTakenForAnotherRa
   bench.run_until(at(22'000));
   EXPECT_EQ(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 0);
 }
+
+class CatchingUp : public ForeignSenders, public testing::WithParamInterface<double> {};
+
+TEST_P(CatchingUp, ASenderThatIsFirstHeardAtNearlyThePaceOf50KilohertzIsNotTakenForIt) {
+  play({96, 24});
+  const auto at = [](int n) { return kNoon + std::max<Duration>(from_seconds(n / 1e3 / GetParam()), n * 1ms - 300ms); };
+  for (int n = 0; n < 10'000; ++n) send_from(7, Leg::red, n, at(n));
+  bench.run_until(at(10'000));
+  EXPECT_EQ(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pace, CatchingUp, testing::Values(1.04, 1.043, 1.045));
 
 TEST_F(ForeignSenders, OneThatMakesUpALongStallAtThePaceOfAUsualRateIsNotTakenForIt) {
   play({96, 24});
