@@ -10,4 +10,4 @@
 
 **Test.** `test_the_retry_of_a_route_by_sap_needs_no_announcement_and_such_a_route_is_never_the_shows_own`.
 
-**Cost.** An id that was refused because the stream was not announced yet stays refused, like any other.
+**Cost.** An id that was refused because the stream was not announced yet stays refused, like any other. A controller of an earlier build does not know `sap`, and refuses this command's `--sap`: upgrade the controllers first, or use `--sdp`.

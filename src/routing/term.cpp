@@ -159,14 +159,29 @@ std::uint64_t digest_of_request(Request request) {
 
 /// The same, or the digest of the request's `first_try` if that was this very request, as an earlier build sent or read
 /// it.
-std::uint64_t digest_of_retry(const Request& request, const History::Entry* first_try, const ShowCompiler& compiler) {
+std::uint64_t digest_of_retry(const Request& request, const History::Entry* first_try, const ShowCompiler& compiler,
+                              const Plant& plant) {
   const std::uint64_t digest = digest_of_request(request);
   if (!first_try || first_try->digest == digest) return digest;
   Request earlier = request;
   earlier.offset.reset();
   if (auto* apply = std::get_if<ApplyShow>(&earlier.action); apply && compiler.as_earlier_builds_read)
     apply->file = compiler.as_earlier_builds_read(apply->file).value_or(apply->file);
-  return digest_of_request(std::move(earlier)) == first_try->digest ? first_try->digest : digest;
+  const auto is_first_try = [&] { return digest_of_request(earlier) == first_try->digest; };
+  if (is_first_try()) return first_try->digest;
+  // It sent a route by SAP as the SDP of that moment, which may not be announced now.
+  auto* patch = std::get_if<Patch>(&earlier.action);
+  if (!patch || patch->edits.size() != 1 || !patch->edits.front().announced) return digest;
+  Edit& edit = patch->edits.front();
+  edit.announced = false;
+  if (edit.foreign && is_first_try()) return first_try->digest;
+  for (const auto& [id, known] : plant.foreign) {
+    if (known.source.name != edit.stream) continue;
+    edit.foreign = known.source.stream;
+    edit.foreign->id = 0;
+    if (is_first_try()) return first_try->digest;
+  }
+  return digest;
 }
 
 }  // namespace
@@ -379,7 +394,7 @@ Duration Term::scene_lead() const { return kSceneLead + 2 * commit_took_; }
 
 Reply Term::submit(const Request& request, LocalTime now) {
   const RequestKey key = key_of(request.id);
-  const std::uint64_t digest = digest_of_retry(request, history_.find(key), compiler_);
+  const std::uint64_t digest = digest_of_retry(request, history_.find(key), compiler_, plant_);
   if (auto answer = earlier_answer(request, digest, now)) return *answer;
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
   if (show_server_.may_be_another_show()) return {request.id, Outcome::unavailable, {}, show_server_.lag()};

@@ -69,6 +69,21 @@ TEST_F(ForeignRoutes, AnAnnouncedNameNeverMeansTheShowsOwnStream) {
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
+TEST_F(ForeignRoutes, ARetryBySapIsKnownThoughAnEarlierBuildSentOnlyItsSdp) {
+  Request asked = request(guest(2));
+  const Reply first = ask(asked);
+  model.controller().reboot();
+  model.run_for(3s);
+  Edit& edit = std::get<Patch>(asked.action).edits.front();
+  edit.announced = true;
+  EXPECT_EQ(ask(asked).order, first.order);
+  EXPECT_EQ(ask(asked).outcome, Outcome::acknowledged);
+  edit.foreign.reset();
+  EXPECT_EQ(ask(asked).outcome, Outcome::acknowledged);
+  edit.output = 2;
+  EXPECT_THAT(ask(asked).reason, HasSubstr("another request had that id"));
+}
+
 struct ForeignPictures : AtTheDesk {
   ForeignPictures() : AtTheDesk(one_screen()) {}
 
