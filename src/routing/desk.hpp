@@ -41,12 +41,11 @@ struct ListedRoute {
   std::string reason;
 };
 
-/// The delay that a route of an armed change will have.
-struct ArmedDelay {
+/// What an armed request will do at one receiver.
+struct ListedCue {
   std::string request;
   media::SampleTime at;
-  Span outputs;
-  std::int32_t samples = 0;
+  Change change;
 };
 
 struct ListedDevice {
@@ -68,7 +67,7 @@ struct ListedDevice {
   bool is_in_doubt = false;         ///< it has not been heard, and the store is known to be old
   bool has_pending_routes = false;  ///< `routes` differs from what it plays, by requests that are not through yet
   std::optional<std::vector<ListedRoute>> live{};  ///< what it plays meanwhile, if that is known
-  std::vector<ArmedDelay> armed_delays{};          ///< in the order in which they will switch
+  std::vector<ListedCue> cues{};                   ///< in the order in which they will switch
 };
 
 struct ListedScene {

@@ -361,10 +361,7 @@ ListedDevice Station::list(LocalTime now) const {
   const Table table = ledger.outlook(session.device_time(now));
   const Feeds& outlook = table.feeds;
   for (const Feed& feed : outlook) listed.routes.push_back(list(feed, now));
-  for (const Cue& cue : table.cues) {
-    for (const Feed& feed : cue.change.added)
-      listed.armed_delays.push_back({cue.id, cue.at, feed.outputs, feed.delay_samples});
-  }
+  for (const Cue& cue : table.cues) listed.cues.push_back({cue.id, cue.at, cue.change});
   listed.same_routes_since = ledger.oldest_with_same_routes();
   listed.has_queue = !ledger.queued().empty();
   for (const Leg leg : kLegs) listed.reachable[leg] = session.reachable(leg, now);

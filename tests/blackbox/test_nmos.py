@@ -240,6 +240,98 @@ def test_an_activation_keeps_a_delay_that_is_set_or_that_switches_in_its_last_se
     api.acknowledged(remove("wedge-1", 1), remove("wedge-2", 1))
 
 
+OFF = {"master_enable": False, "activation": NOW}
+
+
+def split_keys(api, client):
+    """Leaves `keys` on the first two outputs of wedge-1, as two routes."""
+    api.acknowledged(add("vocal", "wedge-1", 1), add("vocal", "wedge-1", 2, delay_samples=480))
+    assert outcome_of(api, client.patch("wedge-1:1", client.connection_to("keys"))) == "acknowledged"
+
+
+def wait_until_armed(api, client, receiver="wedge-1:1"):
+    eventually(lambda: any(change["armed"] for change in api.get("/armed")["changes"]) or is_over(client, receiver))
+
+
+def test_the_second_part_of_a_split_route_is_not_the_second_receivers(room):
+    _, api, client = room
+    api.acknowledged(add("vocal", "wedge-1", 1), add("vocal", "wedge-1", 2, delay_samples=480))
+    assert salvo(client, {"wedge-1:1": client.connection_to("keys"), "wedge-1:2": OFF}) == [200, 200]
+    assert delays(api, "wedge-1") == [("keys", 1, 0), ("keys", 2, 480)]
+    assert not client.resource("receivers", "wedge-1:2")["subscription"]["active"]
+    api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
+
+
+@pytest.mark.parametrize("disabled", [True, False])
+def test_a_split_route_that_is_moved_to_its_second_output_has_both_channels(room, disabled):
+    _, api, client = room
+    split_keys(api, client)
+    if disabled:
+        assert outcome_of(api, client.patch("wedge-1:1", OFF)) == "acknowledged"
+    assert outcome_of(api, client.patch("wedge-1:2", client.connection_to("keys"))) == "acknowledged"
+    last = api.get("/routes?receiver=wedge-1")["routes"][-1]
+    assert [last[key] for key in ("output", "first_channel", "channels", "delay_samples")] == [2, 1, 2, 480]
+    api.acknowledged(remove("wedge-1", 1, channels=3))
+
+
+def test_a_delay_in_an_activations_last_second_does_not_put_it_behind_a_later_one(room):
+    _, api, client = room
+    api.acknowledged(add("vocal", "wedge-1", 1))
+    changes = {"wedge-1:1": client.connection_to("keys", after(2)), "wedge-1:2": client.connection_to("vocal", after(2))}
+    assert salvo(client, changes) == [202, 202]
+    wait_until_armed(api, client)
+    api.patch({"action": "delay", "receiver": "wedge-1", "output": 1, "delay_samples": 480})
+    eventually(lambda: is_over(client, "wedge-1:1") and is_over(client, "wedge-1:2") and api.is_settled())
+    assert api.routes("wedge-1") == {("wedge-1", 1, "keys"), ("wedge-1", 2, "vocal")}
+    assert delays(api, "wedge-1")[0] == ("keys", 1, 480)
+    api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
+
+
+def disable_around(api, client, edit):
+    """Makes the edit in the last second of a scheduled disabling. Returns whether it was taken."""
+    split_keys(api, client)
+    assert client.patch("wedge-1:1", {"master_enable": False, "activation": after(2)}).status == 202
+    wait_until_armed(api, client)
+    outcome = api.patch(edit).json["outcome"]
+    eventually(lambda: is_over(client, "wedge-1:1") and api.is_settled())
+    return outcome == "acknowledged"
+
+
+def test_a_scheduled_disabling_spares_what_the_crew_patched_over_a_part_in_its_last_second(room):
+    _, api, client = room
+    assert disable_around(api, client, add("vocal", "wedge-1", 2))
+    assert api.routes("wedge-1") == {("wedge-1", 2, "vocal")}
+    api.acknowledged(remove("wedge-1", 2))
+
+
+def test_a_scheduled_disabling_remembers_the_delays_of_its_last_second(room):
+    _, api, client = room
+    was_in_time = disable_around(api, client, {"action": "delay", "receiver": "wedge-1", "output": 1, "delay_samples": 48})
+    assert api.routes("wedge-1") == set()
+    assert outcome_of(api, client.patch("wedge-1:1", client.connection_to("keys"))) == "acknowledged"
+    first, second = delays(api, "wedge-1")
+    assert second == ("keys", 2, 480) and (first == ("keys", 1, 48) or not was_in_time)
+    api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
+
+
+def test_a_receiver_that_followed_a_moved_stream_can_be_enabled_again(tmp_path):
+    text = show_file(tmp_path).read_text().replace("device = [", 'device = [{ name = "desk", kind = "console", switch = "core" }, ')
+
+    def show(sender):
+        return as_file(text.replace("stream = [", f'stream = [{{ name = "mix", from = "{sender}", channels = 1 }}, '), tmp_path / "edited.toml")
+
+    with running("up", show("box"), "--nmos", "serve") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        client = Client(api)
+        assert client.patch("wedge-1:1", client.connection_to("mix", after(5))).status == 202
+        assert plant.ask("show", "apply", show("desk")).returncode == 0
+        eventually(lambda: is_over(client, "wedge-1:1"), 20)
+        for enable in (False, True):
+            assert client.patch("wedge-1:1", {"master_enable": enable, "activation": NOW}).status == 200
+        assert api.routes("wedge-1") == {("wedge-1", 1, "mix")}
+
+
 def test_somebody_elses_sdp_on_one_of_the_shows_groups_is_refused(room):
     _, api, client = room
     group = next(each for each in api.get("/streams")["streams"] if each["name"] == "vocal")["groups"][0]

@@ -37,6 +37,46 @@ const media::Route* find_route(const routing::ListedDevice* device, std::uint32_
   return nullptr;
 }
 
+/// Whether `next` has the channels that follow those of `feed`, on the outputs that follow.
+bool carries_on(const routing::Feed& feed, const routing::Feed& next) {
+  return next.outputs.first == feed.outputs.end() && next.stream == feed.stream &&
+         next.first_channel == feed.first_channel + feed.outputs.count;
+}
+
+/// Whether another request for that output has been armed behind `request`, for the same sample.
+bool is_overruled(const routing::ListedDevice& device, const std::string& request, media::OutputId output) {
+  const auto own = std::ranges::find(device.cues, request, &routing::ListedCue::request);
+  return std::any_of(own, device.cues.end(), [&](const routing::ListedCue& it) {
+    return it.at == own->at && !it.request.starts_with(request) && it.change.touches(routing::Span{output, 1});
+  });
+}
+
+/// The parts of these additions that nothing armed behind `request` overrules.
+std::vector<routing::Edit> not_overruled(const std::vector<routing::Edit>& edits, const routing::ListedDevice& device,
+                                         const std::string& request) {
+  std::vector<routing::Edit> kept;
+  for (const routing::Edit& edit : edits) {
+    bool goes_on = false;
+    for (int channel = 0; channel < *edit.channels; ++channel) {
+      const auto output = static_cast<media::OutputId>(edit.output + channel);
+      const bool went_on = std::exchange(goes_on, !is_overruled(device, request, output));
+      if (!goes_on) continue;
+      if (!went_on) {
+        routing::Edit& part = kept.emplace_back(edit);
+        part.output = output;
+        part.first_channel = static_cast<std::uint16_t>(edit.first_channel + channel);
+        part.channels = 0;
+      }
+      ++*kept.back().channels;
+    }
+  }
+  return kept;
+}
+
+std::string request_for_part(const std::string& request, media::OutputId output) {
+  return fmt::format("{}-{}", request, output + 1);
+}
+
 std::optional<media::Stream> stream_of(const media::Route* route) {
   return route ? std::optional(route->stream) : std::nullopt;
 }
@@ -77,7 +117,7 @@ bool is_cancellation(const Json& body) {
 }  // namespace
 
 Connections::Connections(Service& service, Catalogue& catalogue) : service_(service), catalogue_(catalogue) {
-  // The crew may set a delay after an activation has been armed with the old one.
+  // The crew may set a delay or patch an output after an activation has been armed.
   service.hatch.subscribe([this](const routing::Event& event) {
     const auto* reply = std::get_if<Reply>(&event);
     if (!reply || reply->id.starts_with(kRequestPrefix)) return;
@@ -102,7 +142,10 @@ void Connections::refresh(std::function<void()> then) {
         std::tie(leadership_, time_, refreshed_, devices, scheduled) = std::move(seen);
         if (leadership_.leading) take(std::move(devices));
         if (std::exchange(diary_epoch_, leadership_.epoch) != leadership_.epoch) inherit(scheduled);
-        if (leadership_.leading) keep_delays();
+        if (leadership_.leading) {
+          keep_delays();
+          keep_crews_patches();
+        }
         count_salvos();
         for (const auto& each : std::exchange(waiting_, {})) each();
       });
@@ -138,18 +181,25 @@ void Connections::take(std::vector<routing::ListedDevice> devices) {
     if (i < before.size() && std::ranges::equal(now.routes, before[i].routes, {}, route, route) &&
         now.plays_instead == before[i].plays_instead)
       continue;
-    for (media::OutputId output = 0; output < service_.show.nodes[now.node].outputs; ++output) {
-      const Terminal& receiver = catalogue_.receiver(now.node, output);
-      const auto notes = notes_.find(receiver.id);
-      if (notes != notes_.end() && notes->second.stream != stream_of(route_of(receiver))) {
-        notes->second.active = {};
-        notes->second.channels = 0;
-        if (!notes->second.under_way && !notes->second.has_staged_since) notes->second.staged = {};
-      }
-      if (notes != notes_.end() && !notes->second.under_way && route_feeding(receiver)) notes->second.disabled.reset();
-      announce(receiver, false);
+    for (media::OutputId output = 0; output < service_.show.nodes[now.node].outputs; ++output)
+      follow_route(catalogue_.receiver(now.node, output));
+  }
+}
+
+void Connections::follow_route(const Terminal& receiver) {
+  if (const auto found = notes_.find(receiver.id); found != notes_.end()) {
+    Notes& notes = found->second;
+    if (notes.stream != stream_of(route_of(receiver))) {
+      notes.active = {};
+      notes.channels = 0;
+      if (!notes.under_way && !notes.has_staged_since) notes.staged = {};
+    }
+    if (!notes.under_way && route_feeding(receiver)) {
+      notes.disabled.reset();
+      notes.delay.reset();
     }
   }
+  announce(receiver, false);
 }
 
 void Connections::announce(const Terminal& terminal, bool activated) {
@@ -169,37 +219,69 @@ const media::Route* Connections::route_feeding(const Terminal& terminal) const {
   return terminal.kind == Kind::receiver ? find_route(device(terminal.node), terminal.index) : nullptr;
 }
 
-/// A route belongs to the receiver of its first output.
+/// A route belongs to the receiver of its first output, unless it is a part of a lower one's.
 const media::Route* Connections::route_of(const Terminal& terminal) const {
-  const media::Route* route = route_feeding(terminal);
-  return route && route->output == terminal.index ? route : nullptr;
+  const std::optional<media::Route> whole = whole_route_feeding(terminal);
+  return whole && whole->output == terminal.index ? route_feeding(terminal) : nullptr;
 }
 
-/// With the parts that its last activation made for the sake of their delays, for as long as they carry on from it.
-std::optional<media::Route> Connections::whole_route_of(const Terminal& terminal) const {
-  const media::Route* first = route_of(terminal);
+int Connections::channels_patched(NodeId node, media::OutputId output) const {
+  const auto notes = notes_.find(catalogue_.receiver(node, output).id);
+  return notes == notes_.end() ? 0 : notes->second.channels;
+}
+
+/// With the other parts that one activation made for the sake of their delays, for as long as they carry on.
+std::optional<media::Route> Connections::whole_route_feeding(const Terminal& terminal) const {
+  const media::Route* first = route_feeding(terminal);
   if (!first) return std::nullopt;
+  const routing::ListedDevice* receiver = device(terminal.node);
+  const int own = first->output;
+  for (const media::Route* part = first; part->output > 0;) {
+    const media::Route* lower = find_route(receiver, part->output - 1U);
+    if (!lower || !carries_on(routing::feed_of(*lower), routing::feed_of(*part))) break;
+    part = lower;
+    if (part->output + channels_patched(terminal.node, part->output) > own) first = part;
+  }
   media::Route whole = *first;
-  const auto notes = notes_.find(terminal.id);
-  while (notes != notes_.end() && whole.channels < notes->second.channels) {
-    const media::Route* next = find_route(device(terminal.node), whole.output + whole.channels);
-    if (!next || next->stream != whole.stream || next->first_channel != whole.first_channel + whole.channels) break;
+  while (whole.channels < channels_patched(terminal.node, whole.output)) {
+    const media::Route* next = find_route(receiver, whole.output + whole.channels);
+    if (!next || !carries_on(routing::feed_of(whole), routing::feed_of(*next))) break;
     whole.channels += next->channels;
   }
   return whole;
 }
 
+/// Where the further parts of its receiver's route will begin, once all that is armed before it has switched.
+std::vector<media::OutputId> Connections::parts_at_its_time(const Activation& activation) const {
+  const Terminal& terminal = *activation.terminal;
+  const media::Route* route = route_of(terminal);
+  if (!route) return {};
+  const routing::ListedDevice& receiver = *device(terminal.node);
+  routing::Feeds feeds;
+  for (const routing::ListedRoute& each : receiver.routes) feeds.push_back(routing::feed_of(each.route));
+  for (const routing::ListedCue& cue : receiver.cues) {
+    if (cue.at > media::sample_at(activation.at) || cue.request.starts_with(activation.request)) break;
+    routing::apply(cue.change, feeds);
+  }
+  const int end = route->output + channels_patched(terminal.node, route->output);
+  std::vector<media::OutputId> parts;
+  const auto first = std::ranges::find(feeds, route->output, [](const auto& it) { return it.outputs.first; });
+  for (auto i = static_cast<std::size_t>(first - feeds.begin()) + 1; i < feeds.size(); ++i) {
+    if (feeds[i].outputs.first >= end || !carries_on(feeds[i - 1], feeds[i])) break;
+    parts.push_back(feeds[i].outputs.first);
+  }
+  return parts;
+}
+
 /// Keeps what a client switches off, for when it is switched on again.
 void Connections::note_disabled(const Activation& activation) {
   const Terminal& terminal = *activation.terminal;
-  const std::optional<media::Route> whole = whole_route_of(terminal);
-  if (!whole) return;
+  if (!route_of(terminal)) return;
+  const std::optional<media::Route> whole = whole_route_feeding(terminal);
   const bool disables = activation.edit && activation.edit->verb == routing::Verb::remove;
   notes_[terminal.id].disabled = disables ? whole : std::nullopt;
-  for (int channel = 1; disables && channel < whole->channels; ++channel) {
-    const Terminal& neighbour = catalogue_.receiver(terminal.node, whole->output + channel);
-    if (const media::Route* part = route_of(neighbour)) notes_[neighbour.id].disabled = *part;
-  }
+  for (media::OutputId output = whole->output; disables && output < whole->output + whole->channels; ++output)
+    notes_[catalogue_.receiver(terminal.node, output).id].delay = delay_before(activation, output);
 }
 
 Json Connections::active(const Terminal& terminal) const {
@@ -241,38 +323,45 @@ std::optional<routing::Edit> Connections::edit_of(const Activation& activation) 
   const Terminal& terminal = *activation.terminal;
   if (!is_listed(terminal)) throw BadRequest{kRemoved};
   if (terminal.kind == Kind::sender) return std::nullopt;
-  const std::optional<media::Route> whole = whole_route_of(terminal);
-  const media::Route* before = whole ? &*whole : route_feeding(terminal);
+  const std::optional<media::Route> whole = whole_route_feeding(terminal);
+  const media::Route* before = whole ? &*whole : nullptr;
   const auto notes = notes_.find(terminal.id);
   if (!before && notes != notes_.end() && notes->second.disabled) before = &*notes->second.disabled;
   const Json parameters = resolved(service_.show, terminal, activation.staged);
   const Uid own = activation.stream ? *activation.stream : own_stream_in(service_.show, parameters);
   routing::Edit edit = edit_for(service_.show, terminal, parameters, own, before);
-  if (edit.verb == routing::Verb::remove && whole && whole->channels > route_of(terminal)->channels)
-    edit.channels = whole->channels;
-  const bool a_neighbours = route_feeding(terminal) != route_of(terminal);
-  return edit.verb == routing::Verb::remove && a_neighbours ? std::nullopt : std::optional(edit);
+  if (edit.verb != routing::Verb::remove || !whole) return edit;
+  if (whole->output != terminal.index) return std::nullopt;  // it is a neighbour's
+  if (whole->channels > route_feeding(terminal)->channels) edit.channels = whole->channels;
+  return edit;
 }
 
-/// The crew's delay of an output, as it will be just before the activation. One that has none goes with the first.
-std::int32_t Connections::delay_for(const Activation& activation, media::OutputId output) const {
-  const Terminal& terminal = *activation.terminal;
-  const show::Node& node = service_.show.nodes[terminal.node];
-  const routing::ListedDevice* receiver = device(terminal.node);
-  const bool is_first = output == terminal.index;
-  std::int32_t delay = is_first ? activation.edit->delay_samples.value_or(node.delay_samples) : node.delay_samples;
+/// The crew's delay of an output, as it will be just before the activation.
+std::optional<std::int32_t> Connections::delay_before(const Activation& activation, media::OutputId output) const {
+  const NodeId node = activation.terminal->node;
+  const routing::ListedDevice* receiver = device(node);
+  std::optional<std::int32_t> delay;
   if (const media::Route* route = find_route(receiver, output)) {
     delay = route->delay_samples;
-  } else if (!is_first && output < node.outputs) {
-    const auto notes = notes_.find(catalogue_.receiver(terminal.node, output).id);
-    if (notes != notes_.end() && notes->second.disabled) delay = notes->second.disabled->delay_samples;
+  } else if (output < service_.show.nodes[node].outputs) {
+    if (const auto notes = notes_.find(catalogue_.receiver(node, output).id); notes != notes_.end())
+      delay = notes->second.delay;
   }
-  for (std::size_t i = 0; receiver && i < receiver->armed_delays.size(); ++i) {
-    const routing::ArmedDelay& armed = receiver->armed_delays[i];
-    if (armed.at > media::sample_at(activation.at) || armed.request.starts_with(activation.request)) break;
-    if (armed.outputs.overlaps({output, 1}) && !armed.request.starts_with(kRequestPrefix)) delay = armed.samples;
+  for (std::size_t i = 0; receiver && i < receiver->cues.size(); ++i) {
+    const routing::ListedCue& cue = receiver->cues[i];
+    if (cue.at > media::sample_at(activation.at) || cue.request.starts_with(activation.request)) break;
+    if (cue.request.starts_with(kRequestPrefix)) continue;
+    for (const routing::Feed& feed : routing::within(cue.change.added, {output, 1})) delay = feed.delay_samples;
   }
-  return is_first || delay != node.delay_samples ? delay : delay_for(activation, activation.edit->output);
+  return delay;
+}
+
+/// An output that has none of the crew's goes with the first.
+std::int32_t Connections::delay_for(const Activation& activation, media::OutputId output) const {
+  const std::int32_t usual = service_.show.nodes[activation.terminal->node].delay_samples;
+  const std::optional<std::int32_t> delay = delay_before(activation, output);
+  if (output == activation.edit->output) return delay.value_or(activation.edit->delay_samples.value_or(usual));
+  return delay && delay != usual ? *delay : delay_for(activation, activation.edit->output);
 }
 
 /// A route has one delay, so an addition is cut wherever its outputs' delays differ.
@@ -299,14 +388,17 @@ bool Connections::has_other_delays_armed(const Activation& activation) const {
   const routing::ListedDevice* receiver = device(activation.terminal->node);
   if (!receiver) return false;
   std::map<media::OutputId, std::int32_t> delays;
-  for (const routing::ArmedDelay& armed : receiver->armed_delays) {
-    if (!armed.request.starts_with(activation.request)) continue;
-    for (media::OutputId output = armed.outputs.first; output < armed.outputs.end(); ++output)
-      delays[output] = armed.samples;
+  for (const routing::ListedCue& cue : receiver->cues) {
+    if (!cue.request.starts_with(activation.request)) continue;
+    for (const routing::Feed& feed : cue.change.added) {
+      for (media::OutputId output = feed.outputs.first; output < feed.outputs.end(); ++output)
+        delays[output] = feed.delay_samples;
+    }
   }
   // A silent output's may be that of a disabled route, which only an earlier leader knew.
   return std::ranges::any_of(delays, [&](const auto& it) {
-    return find_route(receiver, it.first) && it.second != delay_for(activation, it.first);
+    return find_route(receiver, it.first) && it.second != delay_for(activation, it.first) &&
+           !is_overruled(*receiver, activation.request, it.first);
   });
 }
 
@@ -445,7 +537,7 @@ void Connections::hand_over_due(NodeId node) {
 bool Connections::awaits_a_neighbour(const Activation& activation) const {
   const Terminal& terminal = *activation.terminal;
   if (terminal.kind != Kind::receiver || activation.staged["master_enable"] != false) return false;
-  const media::Route* route = route_feeding(terminal);
+  const std::optional<media::Route> route = whole_route_feeding(terminal);
   const std::uint32_t first = route ? route->output : terminal.index;
   for (media::OutputId output = 0; output < terminal.index; ++output) {
     const auto notes = notes_.find(catalogue_.receiver(terminal.node, output).id);
@@ -473,6 +565,7 @@ void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, st
   if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
   const routing::ReceiverOutputs outputs{service_.show.nodes[ticket->terminal->node].uid,
                                          {ticket->edit->output, ticket->edit->channels.value_or(1)}};
+  if (ticket->scheduled && ticket->edit->verb == routing::Verb::remove) ticket->parts = parts_at_its_time(*ticket);
   submissions.push_back({{ticket->request, ticket->who, routing::Patch{edits_with_delays(*ticket)}},
                          outputs,
                          ticket->at,
@@ -480,7 +573,8 @@ void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, st
                          ticket->scheduled,
                          ticket->inherited,
                          ticket->was_overtaken,
-                         ticket->earlier});
+                         ticket->earlier,
+                         ticket->parts});
   tickets.push_back(ticket);
 }
 
@@ -496,8 +590,19 @@ Reply Connections::submit(routing::Desk& desk, Submission it, std::optional<Log>
         is_patched_since(*log, it.outputs, it.at, now, it.earlier, it.inherited))
       return {{}, Outcome::refused, {}, "its outputs have been patched since it fell due"};
   }
-  if (is_ahead) it.request.at = it.at;
-  return desk.submit(it.request);
+  if (!is_ahead) return desk.submit(it.request);
+  it.request.at = it.at;
+  // Each part has a request of its own, which can be withdrawn if the crew patches its output meanwhile.
+  routing::Edit& edit = std::get<routing::Patch>(it.request.action).edits.front();
+  if (edit.verb == routing::Verb::remove) edit.channels.reset();
+  Reply reply = desk.submit(it.request);
+  if (reply.outcome != Outcome::pending) return reply;
+  for (const media::OutputId output : it.parts) {
+    edit.output = output;
+    it.request.id = request_for_part(reply.id, output);
+    desk.submit(it.request);
+  }
+  return reply;
 }
 
 /// In one question, since the controller makes and saves a table after each.
@@ -523,8 +628,17 @@ void Connections::hand_over(const std::vector<Ticket>& due) {
       });
 }
 
-/// An armed request cannot be changed, so another follows it on the same sample.
+/// An armed request cannot be changed, so another follows it on the same sample. That leaves out the outputs of any
+/// that have been armed in between.
 void Connections::keep_delays() {
+  struct FollowUp {
+    std::string first;
+    std::string who;
+    NodeId node;
+    ShowTime at;
+    std::vector<routing::Edit> edits;
+  };
+  std::vector<FollowUp> follow_ups;
   for (const auto& [id, notes] : notes_) {
     const Ticket& ticket = notes.under_way;
     if (!ticket || !ticket->handed_over || !ticket->edit || !is_listed(*ticket->terminal)) continue;
@@ -536,14 +650,43 @@ void Connections::keep_delays() {
     } catch (const BadRequest&) {
       continue;  // an apply has taken its stream away
     }
-    routing::Request request{ticket->request + "-" + fresh_request_id(), ticket->who,
-                             routing::Patch{edits_with_delays(again)}};
-    service_.hatch.ask(
-        [request, at = ticket->at, version = service_.version](routing::Desk& desk) mutable {
-          if (at > desk.show_time()) request.at = at;
-          return desk.show()->version == version ? desk.submit(request) : Reply{};
-        },
-        [](const Reply&) {});
+    follow_ups.push_back({ticket->request, ticket->who, ticket->terminal->node, ticket->at, edits_with_delays(again)});
+  }
+  if (follow_ups.empty()) return;
+  service_.hatch.ask(
+      [follow_ups, version = service_.version](routing::Desk& desk) {
+        if (desk.show()->version != version) return false;
+        const std::vector<routing::ListedDevice> devices = desk.devices();
+        for (const FollowUp& each : follow_ups) {
+          const auto receiver = std::ranges::find(devices, each.node, &routing::ListedDevice::node);
+          if (receiver == devices.end()) continue;
+          const std::vector<routing::Edit> edits = not_overruled(each.edits, *receiver, each.first);
+          routing::Request request{each.first + "-" + fresh_request_id(), each.who, routing::Patch{edits}};
+          if (each.at > desk.show_time()) request.at = each.at;
+          if (!edits.empty()) desk.submit(request);
+        }
+        return true;
+      },
+      [](bool) {});
+}
+
+/// An armed disabling spares a part that the crew has patched since, and notes the rest as it now is.
+void Connections::keep_crews_patches() {
+  for (const auto& [id, notes] : notes_) {
+    const Ticket& ticket = notes.under_way;
+    if (!ticket || !ticket->handed_over || !ticket->edit || !is_listed(*ticket->terminal)) continue;
+    if (ticket->edit->verb != routing::Verb::remove || until(ticket->at) <= 0s) continue;
+    note_disabled(*ticket);
+    const std::vector<media::OutputId> parts = parts_at_its_time(*ticket);
+    for (const media::OutputId output : std::exchange(ticket->parts, {})) {
+      if (std::ranges::count(parts, output) > 0) {
+        ticket->parts.push_back(output);
+        continue;
+      }
+      const std::string armed = request_for_part(ticket->request, output);
+      const routing::Request request{armed + "-withdrawn", ticket->who, routing::Withdraw{armed}};
+      service_.hatch.ask([request](routing::Desk& desk) { return desk.submit(request); }, [](const Reply&) {});
+    }
   }
 }
 
@@ -613,14 +756,24 @@ void Connections::conclude(const Ticket& ticket, const Reply& reply) {
   const Terminal& terminal = *ticket->terminal;
   const media::Route* route = route_of(terminal);
   Notes& notes = notes_[terminal.id];
-  notes = {ticket->staged, resolved(service_.show, terminal, ticket->staged), stream_of(route), nullptr,
-           route ? std::nullopt : notes.disabled};
+  notes = {.staged = ticket->staged,
+           .active = resolved(service_.show, terminal, ticket->staged),
+           .stream = stream_of(route),
+           .disabled = route ? std::nullopt : notes.disabled,
+           .delay = route ? std::nullopt : notes.delay};
   notes.staged["activation"] = no_activation();
   if (route && ticket->edit) notes.channels = ticket->edit->channels.value_or(0);
+  const bool has_moved = route && ticket->stream && own_stream_in(service_.show, notes.active) != *ticket->stream;
   // One of the show's own streams is taken on both legs, however few were asked for.
   if (route)
     notes.active["transport_params"] = parameters_of(service_.show, catalogue_, terminal, route)["transport_params"];
+  if (has_moved) notes.staged["transport_params"] = notes.active["transport_params"];
   announce(terminal, true);
+  // Only now is it known whose its further parts are.
+  const int end =
+      std::min<int>(static_cast<int>(terminal.index) + notes.channels, service_.show.nodes[terminal.node].outputs);
+  for (int output = static_cast<int>(terminal.index) + 1; output < end; ++output)
+    follow_route(catalogue_.receiver(terminal.node, output));
   if (ticket->scheduled) diary_.write(terminal.id, nullptr);
   if (ticket->done) ticket->done({200, ticket->staged, reply});
 }

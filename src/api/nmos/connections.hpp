@@ -46,6 +46,7 @@ class Connections {
     std::optional<routing::Edit> edit;
     std::vector<std::string>
         earlier;  ///< the requests of activations that are due no later, and so are no later patches
+    std::vector<media::OutputId> parts;  ///< where the further routes begin whose removal it has armed
     Done done;
   };
   using Ticket = std::shared_ptr<Activation>;
@@ -60,6 +61,7 @@ class Connections {
     bool inherited = false;
     bool overtaken = false;
     std::vector<std::string> earlier;
+    std::vector<media::OutputId> parts;
   };
 
   /// What the routes do not hold. It is in memory only.
@@ -71,13 +73,17 @@ class Connections {
     std::optional<media::Route> disabled;  ///< what a client switched off, whose delay and channels come back with it
     bool has_staged_since = false;         ///< the last activation. If not, `staged` follows the crew's patches
     std::uint16_t channels = 0;            ///< that the last activation patched
+    std::optional<std::int32_t> delay{};   ///< that its output had when a client switched off the route there
   };
 
   const routing::ListedDevice* device(NodeId node) const;
   const media::Route* route_feeding(const Terminal& terminal) const;
   const media::Route* route_of(const Terminal& terminal) const;
-  std::optional<media::Route> whole_route_of(const Terminal& terminal) const;
+  int channels_patched(NodeId node, media::OutputId output) const;
+  std::optional<media::Route> whole_route_feeding(const Terminal& terminal) const;
+  std::vector<media::OutputId> parts_at_its_time(const Activation& activation) const;
   std::optional<routing::Edit> edit_of(const Activation& activation) const;
+  std::optional<std::int32_t> delay_before(const Activation& activation, media::OutputId output) const;
   std::int32_t delay_for(const Activation& activation, media::OutputId output) const;
   std::vector<routing::Edit> edits_with_delays(const Activation& activation) const;
   bool has_other_delays_armed(const Activation& activation) const;
@@ -92,6 +98,7 @@ class Connections {
   Duration until_hand_over(const Activation& activation) const;
 
   void take(std::vector<routing::ListedDevice> devices);
+  void follow_route(const Terminal& receiver);
   void announce(const Terminal& terminal, bool activated);
   void inherit(const Diary::Entries& entries);
   bool is_under_way(const Ticket& ticket);
@@ -104,6 +111,7 @@ class Connections {
   static routing::Reply submit(routing::Desk& desk, Submission it, std::optional<std::vector<routing::LogEntry>>& log);
   void note_disabled(const Activation& activation);
   void keep_delays();
+  void keep_crews_patches();
   void count_salvos();
   void follow(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
   void ask_again(const Ticket& ticket, const routing::Reply& reply, Duration deadline, Duration pause);
