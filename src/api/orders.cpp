@@ -139,8 +139,6 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
     return call.refuse(422, fmt::format("{} is no grandmaster, so it cannot take over", request.node));
   if (!service.launcher && service.show.nodes[*node].role == show::Role::network_switch)
     return call.refuse(422, "a real switch takes no orders from here; name a grandmaster or a device");
-  if (request.button == platform::Button::take_over && service.show.nodes[*node].role != show::Role::grandmaster)
-    return call.refuse(422, fmt::format("{} is not a grandmaster, and only one of those can take over", request.node));
   if (request.port >= service.show.nodes[*node].ports.size())
     return call.refuse(422, fmt::format("{} has no port {}", request.node, request.port));
   give(service, {call, std::move(request), {*node}});

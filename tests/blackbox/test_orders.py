@@ -43,7 +43,7 @@ def test_a_take_over_is_not_acknowledged_by_a_clock_that_cannot_obey_it(hall):
         return control.run(CORVANE, "order", *words, "--wait", str(wait), "--controller", API)
 
     assert order("accept-reference", "gm").returncode == 0
-    assert "not a grandmaster" in order("take-over", "amp").stderr
+    assert "no grandmaster" in order("take-over", "amp").stderr
     assert order("take-over", "gm", "--id", "once", wait=3).returncode == 1  # no time is founded until a device comes
     machines["amp"].start_node("device", show).await_line("provisional-time")
     assert order("take-over", "gm", "--id", "once").returncode == 0
