@@ -3,17 +3,19 @@
 **Seen.** Each scene for 40 amplifiers behind a 100M trunk cost untouched routes 1 to 4 ms. So did 56 tables that were handed over to an empty store through a 1G trunk,
 and the statuses with which 60 amplifiers answered a scene.
 
-**Found by.** A tester of the clients. The statuses showed in a trial of the fix for the tables.
+**Found by.** A tester of the core. The statuses showed in a trial of the fix for the tables.
 
 **Cause.** Control outranked audio, and was paced for each node and not for the links that nodes share.
 
-**Fix.** Tables and messages of several datagrams have video's mark, and so wait behind audio. Statuses have it where the controller says that a trunk is crowded.
-A pace for each link would not do: devices cannot share one, and the controller does not know how long an answer will be.
-Audio that overfills a link would now keep out the table that removes it, so the table of a device that has answered nothing for 0.5 s goes ahead.
+**Fix.** The controller paces short messages by the slowest trunk above each device. Devices cannot share a pace, so a handover has video's mark, and waits behind audio.
+So does a prompted status, where the controller says that a trunk is crowded.
 
-**Cost.** A new field in the directive. While audio overfills both networks a change takes over half a second, and an apply may wait for the end of it.
-Devices behind an overfilled link in a crowded plant are not heard. Another maker's switch queues these messages with video, so there a flood of video holds them up too.
-Pictures get no better protection than they had.
+**Tried first.** Every table waited behind audio, and so did every status in a crowded plant. A tester of that found that a flood then split scenes, and hid whole zones from the controller.
 
-**Test.** `SharedLinks.TheTablesOfScenesWaitBehindAudioOnASlowTrunk`, `TablesThatAreHandedOverWaitBehindAudio` and `TheStatusesThatASceneBringsWaitBehindAudioOnACrowdedTrunk`.
-`ATableGetsPastAudioThatOverfillsBothNetworks` guards the way round.
+**Cost.** A new field in the directive. Under a flood upwards, a crowded plant acknowledges a change only at the next regular report, and a lost store may wait for the flood's end.
+Another maker's switch queues those messages with video.
+
+**Open.** Tables of over eight datagrams are still paced only for each device and for 200 Mb/s in all, so many at once can hold up audio on a 100M trunk. That is by reading.
+
+**Test.** `SharedLinks.TheTablesOfScenesLeaveRoomForAudioOnASlowTrunk`, `TablesThatAreHandedOverWaitBehindAudio` and `TheStatusesThatASceneBringsWaitBehindAudioOnACrowdedTrunk`.
+The floods are in `ASceneKeepsItsSampleThoughAudioOverfillsTheTrunk` and `DevicesBehindACrowdedTrunkAreHeardThroughAFloodOfAudio`.

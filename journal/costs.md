@@ -7,7 +7,7 @@ The larger costs. Each bug's page has its own, in full.
 | Speed | Three of the club's bad nights in the sim, with their checks, take 17.1 s (16.1 to 19.9) at `aca13d1`, and 14.0 s (13.8 to 14.8) at `49927d3`: five runs each on an idle machine. The earlier fixes, and a native node alone, have not been measured | [hardening](bug-no-hardening.md), [comparing copies](bug-forged-copy-raised-no-alarm.md), [earlier gap reports](bug-K16-last-110ms-unreported.md) and [a stricter checker](easings.md), not told apart |
 | | An edit is acknowledged in 20 ms in the sim, from 11. It sounds as soon as before | [a receipt on the receiver's disk](bug-acknowledged-before-its-receipt.md) |
 | | A table of 1 MB takes 0.1 s on 1G, and a scene's lead grows with it | [pacing](bug-R7-big-table-silences-its-receiver.md) |
-| | While audio overfills both networks, a change takes about 1.2 s, from 20 ms | [control traffic](bug-control-traffic-starved-a-trunk.md) |
+| | While audio overfills both networks upwards, a plant of Stenholt's size acknowledges a change only at the next regular report, from 20 ms | [control traffic](bug-control-traffic-starved-a-trunk.md) |
 | Time locked | About 60 m of cable that the show leaves out costs the lock, until it is stated or accepted | [small delays](bug-small-delays-hide-in-default-cables.md) |
 | | A lasting delay on every path gives `holdover` after 25 s, until it is accepted | [a delay that changes direction](bug-T10-delay-changes-direction.md) |
 | | A part that has only files, and cannot show that they are the plant's, says `holdover` | [an island with only a file](bug-island-with-only-a-file.md) |

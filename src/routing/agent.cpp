@@ -364,7 +364,10 @@ LocalTime Agent::report(LocalTime now, const std::optional<Timeline>& clock) {
     logbook_.describe(status());
     tell_gaps_at_ = LocalTime::never();
   }
-  if (now >= *next_health_) next_health_ = now + kHealthInterval;
+  // What many devices send at one instant waits behind audio. Their regular reports do not, so a flood hides none.
+  const bool is_regular = now >= *next_health_;
+  place_ = is_crowded_ && !is_regular ? Courier::Place::behind : Courier::Place::ahead;
+  if (is_regular) next_health_ = now + kHealthInterval;
   for (const auto& [controller, challenge] : std::exchange(strangers_, {})) send_status(controller, challenge);
   if (std::exchange(owes_status_, false)) {
     last_report_ = now;
@@ -382,13 +385,14 @@ void Agent::tell_controllers() {
   }
   if (std::exchange(owes_table_, false)) {
     courier_.send(leader_node_,
-                  Handover{status().leader.life, status().device, table_, archive_.pages(owes_pages_, archive_.end())});
+                  Handover{status().leader.life, status().device, table_, archive_.pages(owes_pages_, archive_.end())},
+                  Courier::Place::behind);
   }
 }
 
 void Agent::send_status(Uid controller, Challenge echo) {
   status().echo = echo;
-  courier_.send(controller, status_, is_crowded_ ? Courier::Place::behind : Courier::Place::ahead);
+  courier_.send(controller, status_, place_);
 }
 
 }  // namespace corvane::routing

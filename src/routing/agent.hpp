@@ -137,7 +137,8 @@ class Agent {
   bool owes_status_ = false;
   bool owes_table_ = false;
   bool is_crowded_ = false;
-  PageNumber owes_pages_ = 0;  ///< with it, from this one on
+  Courier::Place place_ = Courier::Place::ahead;  ///< of the report that is being sent
+  PageNumber owes_pages_ = 0;                     ///< with it, from this one on
   std::optional<LocalTime> next_health_;
   LocalTime last_report_;
 

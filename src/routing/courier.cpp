@@ -37,11 +37,6 @@ Duration piece_time(double bits_per_second) {
   return std::max(kLeastPieceTime, from_seconds(8 * wire::kMaxDatagramPayload / share));
 }
 
-bool has_table(const Message& message) {
-  const auto* directive = std::get_if<Directive>(&message);
-  return std::holds_alternative<Handover>(message) || (directive && (directive->table || !directive->pages.empty()));
-}
-
 /// Keyed BLAKE2b.
 void write_tag(Bytes bytes, const Key& key, std::uint8_t* tag) {
   crypto_generichash(tag, kTagSize, bytes.data(), bytes.size(), key.data(), key.size());
@@ -110,7 +105,7 @@ std::size_t Courier::send(Uid to, const Message& message, Signer signer, std::op
   Header header{self_, to, show_, signer, digest_of(encoded_), 0, static_cast<std::uint16_t>(count)};
   const std::optional<Key> key = key_for(header);
   if (!key) return 0;
-  const bool is_bulk = place == Place::by_content ? count > 1 || has_table(message) : place == Place::behind;
+  const bool is_bulk = place == Place::behind;
   if (paces_ && count > kLongestBurst) {
     enqueue({header, *key, only, message.index(), encoded_, is_bulk});
     return 0;

@@ -37,17 +37,16 @@ class Courier {
     Generation generation = 0;
   };
 
-  /// Of a message in every queue, beside audio. By their content, tables and messages of several datagrams go behind:
-  /// no pace could allow for every link that many nodes share.
-  enum class Place : std::uint8_t { by_content, ahead, behind };
+  /// Of a message in every queue, beside audio.
+  enum class Place : std::uint8_t { ahead, behind };
 
   /// On both legs, or `only` on one. Returns the bytes sent on each. It allocates only for a message larger than any
   /// before. Nothing is sent with a key that this node lacks.
   std::size_t send(Uid to, const Message& message, Signer signer, std::optional<Leg> only = {},
-                   Place place = Place::by_content);
+                   Place place = Place::ahead);
 
   /// From a box, with its newest key.
-  std::size_t send(Uid to, const Message& message, Place place = Place::by_content);
+  std::size_t send(Uid to, const Message& message, Place place = Place::ahead);
 
   /// A burst would overflow a slow link. From now on a long message only joins a queue for its recipient,
   /// and counts as no bytes sent. A repeat of one in that queue is dropped, and a later one of its kind replaces any

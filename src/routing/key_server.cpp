@@ -90,7 +90,7 @@ void KeyServer::update(Uid node, const Peer& peer, const Offer& offer) {
                 {peer.signer.holder, offer.signed_with}, peer.leg);
 }
 
-std::size_t KeyServer::send(Uid to, const Message& message, Courier::Place place) {
+std::size_t KeyServer::send(Uid to, const Message& message) {
   if (to != Courier::kEveryone) {
     // A node that only a lost version of the show had is nobody now.
     const auto peer = peers_.find(to);
@@ -98,7 +98,7 @@ std::size_t KeyServer::send(Uid to, const Message& message, Courier::Place place
     // A node's new key may have been lost on the way, so the one that it last used serves until that is retired.
     const auto [holder, last] = peer->second.signer;
     const bool keeps_last = peer->second.heard && last >= oldest_accepted_ && keys_.ring().find(last);
-    return courier_.send(to, message, {holder, keeps_last ? last : in_use_}, {}, place);
+    return courier_.send(to, message, {holder, keeps_last ? last : in_use_});
   }
   // A box from the shelf must find the controllers before it can be given a newer key.
   std::size_t sent = 0;

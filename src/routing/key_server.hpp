@@ -46,7 +46,7 @@ class KeyServer {
   Standing hear(Leg leg, const Courier::Delivery& delivery, bool is_stale, LocalTime now);
 
   /// To a member, with the key of the box that last spoke for it; or to everyone. Returns the bytes sent on each leg.
-  std::size_t send(Uid to, const Message& message, Courier::Place place = Courier::Place::by_content);
+  std::size_t send(Uid to, const Message& message);
 
   void run(LocalTime now);
   KeyProgress progress() const;

@@ -47,7 +47,7 @@ struct Directive {
   std::vector<Page> pages{};   ///< of the archive, from the first that the device lacks
   PageNumber wants_pages = 0;  ///< with the table, from this one on
   std::uint64_t batch = 0;     ///< unless this is zero, `table` is to be held aside until that batch is released
-  bool is_crowded = false;     ///< a trunk is, so statuses are to wait behind audio
+  bool is_crowded = false;     ///< a trunk is, so prompted statuses are to wait behind audio
 };
 
 /// From a controller to everyone: take the tables that are held aside. A forged one only makes them take effect sooner.

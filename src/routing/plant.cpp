@@ -50,6 +50,15 @@ double Plant::slowest_link_to(const Device& device) const {
   return slowest;
 }
 
+double Plant::slowest_trunk_to(const Device& device) const {
+  double slowest = std::numeric_limits<double>::infinity();
+  for (const Leg leg : kLegs) {
+    for (std::size_t hop = 1; hop < device.to_root[leg].size(); ++hop)
+      slowest = std::min(slowest, links[device.to_root[leg][hop]].bits_per_second);
+  }
+  return slowest;
+}
+
 // Any trunk may lie on the way to a controller.
 bool Plant::has_crowded_trunk() const {
   constexpr double kStatusBytes = 320;
@@ -60,10 +69,7 @@ bool Plant::has_crowded_trunk() const {
   for (const Device& device : devices) {
     if (device.removed) continue;
     bytes += kStatusBytes + kBytesOfRoute * device.outputs;
-    for (const Leg leg : kLegs) {
-      for (std::size_t hop = 1; hop < device.to_root[leg].size(); ++hop)
-        slowest = std::min(slowest, links[device.to_root[leg][hop]].bits_per_second);
-    }
+    slowest = std::min(slowest, slowest_trunk_to(device));
   }
   return 8 * bytes / slowest > seconds(kLongestHoldUp);
 }

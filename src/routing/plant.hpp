@@ -55,6 +55,9 @@ struct Plant {
   /// In bits each second.
   double slowest_link_to(const Device& device) const;
 
+  /// The same, of the links between switches that it shares with others. Infinite if there is none.
+  double slowest_trunk_to(const Device& device) const;
+
   /// Whether the statuses of all the devices, which a scene brings at one instant, could hold up audio on a trunk.
   bool has_crowded_trunk() const;
 

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kFirstRepeat = 20ms;
 constexpr Duration kSlowestRepeat = 400ms;
-constexpr Duration kOverdue = 500ms;
 /// Three reports missed.
 constexpr Duration kSilence = 3500ms;
 /// As many as a device's disk can bring back.
@@ -36,7 +35,6 @@ Session::News Session::hear(Leg leg, Status&& status, LocalTime arrived, LocalTi
   if (status_ && status.sequence <= status_->sequence) return News::old;
 
   prompted_ |= !status.incidents.empty();
-  if (status_ && status.echo != status_->echo) unheard_since_.reset();
   status_ = std::move(status);
   status_at_ = arrived;
   status_read_at_ = now;
@@ -75,10 +73,6 @@ std::optional<LocalTime> Session::take_answered() {
   return std::exchange(unanswered_since_, std::nullopt);
 }
 
-bool Session::is_overdue(LocalTime now) const {
-  return unheard_since_ && now - *unheard_since_ >= kOverdue && reachable(now);
-}
-
 std::vector<Incident> Session::take_incidents() {
   std::vector<Incident> taken;
   std::uint64_t number = status_->first_incident;
@@ -111,7 +105,6 @@ Directive Session::direct(const Wish& wish, LocalTime now) {
     ++count_;
     unanswered_since_ = now;
   }
-  if (!unheard_since_ && status_ && status_->echo != Challenge{controller_, count_}) unheard_since_ = now;
   backoff_ = repeat ? std::min(2 * backoff_, kSlowestRepeat) : kFirstRepeat;
   wished_ = wish;
   sent_at_ = now;

@@ -57,9 +57,6 @@ class Session {
   /// When the last directive was first sent, if the latest status is the first to answer it.
   std::optional<LocalTime> take_answered();
 
-  /// Whether the device is heard, but has long answered no directive.
-  bool is_overdue(LocalTime now) const;
-
   /// The incidents of the latest status that no earlier call has given.
   std::vector<Incident> take_incidents();
 
@@ -106,7 +103,6 @@ class Session {
   std::uint64_t count_at_binding_ = 0;  ///< only a later life than the one believed can echo more than this
   std::optional<Wish> wished_;          ///< in the last directive, unless the next must differ anyway
   std::optional<LocalTime> unanswered_since_;
-  std::optional<LocalTime> unheard_since_;  ///< the first directive that was sent after the device last answered one
   bool prompted_ = false;
   bool lacks_pieces_ = false;
   LocalTime sent_at_;

@@ -34,8 +34,8 @@ constexpr std::size_t kCrowded = kMostWaiting * 9 / 10;
 /// A scene's tables leave at 200 Mb/s, and not in one burst that no buffer would hold.
 constexpr Duration kByteTime = 40ns;
 constexpr Duration kLongestBurst = 1ms;
-/// Audio that overfills a link must not keep out the table that would remove it, so now and then one goes ahead of it.
-constexpr Duration kBetweenOverdue = 100ms;
+/// And no faster than this share of a trunk, where they go ahead of audio.
+constexpr double kShareOfTrunk = 0.25;
 
 /// The streams of the show that a patch has named, in the sense that the store gave to their names.
 std::vector<StreamId> named_streams(const Operation& operation) {
@@ -766,11 +766,10 @@ LocalTime Term::send(LocalTime now) {
     const bool has_it = directive.batch > 0 && station.session.status()->held_aside == wish.offered->version;
     if (wish.offered && !has_it) directive.table = station.ledger.saved_table();
     if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);
-    const bool is_overdue = now >= next_overdue_ && station.session.is_overdue(now);
-    if (is_overdue) next_overdue_ = now + kBetweenOverdue;
-    const std::size_t bytes = sender_.send(plant_.devices[device].uid, std::move(directive),
-                                           is_overdue ? Courier::Place::ahead : Courier::Place::by_content);
-    line_free_ += kByteTime * static_cast<std::int64_t>(bytes);
+    const std::size_t bytes = sender_.send(plant_.devices[device].uid, std::move(directive));
+    const double bits_per_second = kShareOfTrunk * plant_.slowest_trunk_to(plant_.devices[device]);
+    line_free_ += std::max(kByteTime * static_cast<std::int64_t>(bytes),
+                           from_seconds(8.0 * static_cast<double>(bytes) / bits_per_second));
     if (wish.offered) batch_.note_sent(device, bytes == 0, now);
     in_outbox_[device] = false;
     schedule(device, std::min(scheduled_[device], station.session.due(wish, now)));

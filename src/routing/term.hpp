@@ -233,7 +233,6 @@ class Term {
   std::deque<std::size_t> outbox_;
   std::vector<bool> in_outbox_;
   LocalTime line_free_;
-  LocalTime next_overdue_;
   bool has_crowded_trunk_ = false;
 
   struct Commit {

@@ -48,7 +48,7 @@ constexpr std::optional<Datagram> peek_udp(Bytes frame) {
   return datagram_in(frame);
 }
 
-/// Whether a frame of control traffic has video's mark, as tables and long messages do, and so waits behind audio.
+/// Whether a frame of control traffic has video's mark, as a device's handover does, and so waits behind audio.
 constexpr bool is_bulk(Bytes control_frame, const Marks& marks) {
   const std::optional<Datagram> datagram = peek_udp(control_frame);
   return datagram && datagram->dscp != marks.control && traffic_of(datagram->dscp, 0, marks) == Traffic::video;

@@ -29,7 +29,7 @@ const std::string kConcourse = with_trunk("100M", R"(
   stream = [{ name = ["a", "b"], from = "desk" }]
   route = [{ stream = "a", to = ["amp-*", "pa"] }])");
 
-TEST(SharedLinks, TheTablesOfScenesWaitBehindAudioOnASlowTrunk) {
+TEST(SharedLinks, TheTablesOfScenesLeaveRoomForAudioOnASlowTrunk) {
   const Rehearsal run(load_show(kConcourse, 4ms), R"(
     duration = "11s"
     event = [{ at = "2.5s", every = "150ms", times = 45, do = "save-scene", scene = "x", node = "amp-*" },
@@ -84,6 +84,27 @@ TEST(SharedLinks, ATableGetsPastAudioThatOverfillsBothNetworks) {
     duration = "7s"
     event = [{ at = "3s", do = "flood", role = "uplink", traffic = "audio", load = 1.5 },
              { at = "4s", do = "remove-route", node = "pa", output = 1 }])");
+  const auto answers = run.facts<evidence::Replied>("ctl");
+  ASSERT_THAT(answers, testing::Not(IsEmpty()));
+  EXPECT_EQ(answers.back().outcome, routing::Outcome::acknowledged);
+}
+
+TEST(SharedLinks, ASceneKeepsItsSampleThoughAudioOverfillsTheTrunk) {
+  const Rehearsal run(load_show(kConcourse, 4ms), R"(
+    duration = "6s"
+    event = [{ at = "2.5s", do = "save-scene", scene = "x", node = "amp-*" },
+             { at = "3s", do = "remove-route", node = "amp-*", output = 1 },
+             { at = "4s", do = "flood", role = "uplink", traffic = "audio", direction = "down", load = 1.2 },
+             { at = "4.5s", do = "recall-scene", scene = "x" }])");
+  for (const auto& settled : run.facts<evidence::Settled>("ctl")) ASSERT_FALSE(settled.late);
+  EXPECT_THAT(run.facts<evidence::RouteStarted>("amp-40"), testing::SizeIs(2));
+}
+
+TEST(SharedLinks, DevicesBehindACrowdedTrunkAreHeardThroughAFloodOfAudio) {
+  const Rehearsal run(load_show(kConcourse, 4ms), R"(
+    duration = "8s"
+    event = [{ at = "3s", do = "flood", role = "uplink", traffic = "audio", direction = "up", load = 1.2 },
+             { at = "4s", do = "swap-route", node = "pa", output = 1, stream = "b" }])");
   const auto answers = run.facts<evidence::Replied>("ctl");
   ASSERT_THAT(answers, testing::Not(IsEmpty()));
   EXPECT_EQ(answers.back().outcome, routing::Outcome::acknowledged);
