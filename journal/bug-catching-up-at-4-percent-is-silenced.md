@@ -6,8 +6,8 @@
 
 **Cause.** Any pace from 3.8% to 4.5% fast was taken for 50 kHz.
 
-**Fix.** That rate is timed for 2 s, so it can be timed closely: only 4.12% to 4.21% counts now.
+**Fix.** That part of the earlier fix is undone: 50 kHz is no usual rate. Counting only 4.12% to 4.21% was tried first. It held on a fake clock, but on a busy machine the sender at 4% still lost nearly 5 s in one run of two.
 
-**Test.** `CatchingUp.ASenderThatIsFirstHeardAtNearlyThePaceOf50KilohertzIsNotTakenForIt`.
+**Test.** `CatchingUp.ASenderThatIsFirstHeardAtThePaceOf50KilohertzIsNotTakenForIt`.
 
-**Cost.** A 50 kHz sender with much jitter is found later. One that is first heard while it catches up at just that pace sends the very same packets, and is still silenced until it has.
+**Cost, and open** (`fifty-kilohertz-sounds-for-two-minutes`). A sender at 50 kHz sounds flat until it has gained 5 s, where that was 2 s of sound. Until then it sends the very packets of one that is catching up, and hardly any gear has that rate.

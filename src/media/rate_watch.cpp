@@ -14,8 +14,9 @@ constexpr Duration kShortWindow = 100ms;
 constexpr Duration kLongWindow = 500ms;
 constexpr int kStepsOfAWrongRate = 3;
 
-constexpr std::array kUsualRates{8'000,  11'025, 12'000, 16'000, 22'050, 24'000,  32'000,
-                                 44'100, 50'000, 64'000, 88'200, 96'000, 176'400, 192'000};
+/// Not 50 kHz, which has the pace of a sender that is catching up.
+constexpr std::array kUsualRates{8'000,  11'025, 12'000, 16'000, 22'050,  24'000, 32'000,
+                                 44'100, 64'000, 88'200, 96'000, 176'400, 192'000};
 
 /// In a long window, 44.1 kHz drifts by 41 ms, and no crystal by 1 ms.
 constexpr Duration kMostDrift = 20ms;
@@ -68,12 +69,10 @@ void RateWatch::look_for_usual_rate(Step step) {
   }
   run_ = {run_.time + step.time, run_.drift + step.drift};
   steps_in_run_ = std::min(steps_in_run_ + 1, kStepsOfAWrongRate);
-  // 50 kHz is close to the pace of catching up, and is timed for longer and more closely.
   if (steps_in_run_ < kStepsOfAWrongRate || (run_.drift < kMostDrift && run_.drift > -4 * kMostDrift)) return;
   for (const int rate : kUsualRates) {
     const double slope = 1 - static_cast<double>(rate) / kSampleRate;
-    const bool is_gentle = slope < 0 && slope > kGentleSlope;
-    if (is_near(run_.slope(), slope, is_gentle ? 1.0 / 100 : 1.0 / 12)) usual_slope_ = slope;
+    if (is_near(run_.slope(), slope, 1.0 / 12)) usual_slope_ = slope;
   }
 }
 
