@@ -72,7 +72,7 @@ CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(Prelude, apply, last_ended, open, cues);
 CORVANE_FIELDS(AppliedPart, receiver, operation, prelude);
 CORVANE_FIELDS(Quorum, nodes, needed);
-CORVANE_FIELDS(Removal, receiver, request, version, streams);
+CORVANE_FIELDS(Removal, receiver, request, version, streams, boxes);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on, ancestors, quorums, altered,
                spares, earlier_parts, refused, removals);
 CORVANE_FIELDS(media::NameFilter, low, high);

@@ -49,7 +49,11 @@ struct Removal {
   Uid receiver = 0;
   RequestKey request = 0;
   ShowVersion version = 0;
-  std::vector<StreamId> streams{};  ///< that it may be taking
+  std::vector<StreamId> streams{};   ///< that it may be taking
+  std::vector<std::string> boxes{};  ///< the names of those that may have been filling its place
+
+  /// The same for all of one apply, and another if that is made again in another history of the show.
+  RequestKey batch() const { return request ^ version; }
 };
 
 struct StoredShow {

@@ -211,35 +211,59 @@ std::optional<Uid> ShowServer::place_of(const ShowReport& report) const {
   return member->uid;
 }
 
-const ShowReport* ShowServer::spare_of(Uid node) const {
-  const auto member = by_uid_.find(node);
-  if (member == by_uid_.end() || member->second->replaced.empty()) return nullptr;
-  const auto box = boxes_.find(holder_of(member->second->names.front()));
-  return box == boxes_.end() ? nullptr : &box->second.report;
+/// Of those that fill the node, the one that was heard last.
+const ShowServer::Box* ShowServer::box_of(Uid node) const {
+  const Member* member = by_uid_.at(node);
+  const Box* last = nullptr;
+  for (const std::string& name : member->names) {
+    const auto box = boxes_.find(holder_of(name));
+    if (box == boxes_.end() || box->second.member != member) continue;
+    if (!last || box->second.heard > last->heard) last = &box->second;
+  }
+  return last;
+}
+
+const ShowReport* ShowServer::report_of(Uid node) const {
+  const Box* box = box_of(node);
+  return box ? &box->report : nullptr;
 }
 
 bool ShowServer::is_in_reach(Uid node, LocalTime now) const {
-  return std::ranges::any_of(by_uid_.at(node)->names, [&](const std::string& name) {
-    const auto box = boxes_.find(holder_of(name));
-    return box != boxes_.end() && is_reachable(box->second, now);
-  });
+  const Box* box = box_of(node);
+  return box && is_reachable(*box, now);
 }
 
-bool ShowServer::has_saved(Uid node, ShowVersion version) const {
-  return std::ranges::any_of(by_uid_.at(node)->names, [&](const std::string& name) {
+bool ShowServer::is_absent(Uid node, Uid witness, LocalTime now) const {
+  const Box* box = box_of(witness);
+  return box && now - box->heard < kListening && box->heard - box->steady_since >= kListening &&
+         !is_in_reach(node, now);
+}
+
+std::vector<std::string> ShowServer::boxes_of(Uid node) const {
+  std::vector<std::string> names = by_uid_.at(node)->names;
+  std::erase_if(names, [&](const std::string& name) {
+    const auto box = boxes_.find(holder_of(name));
+    if (box != boxes_.end()) return box->second.member != by_uid_.at(node);
+    return std::ranges::any_of(show_.members, [&](const Member& other) {
+      return other.uid != node && !other.removed && std::ranges::count(other.names, name) > 0;
+    });
+  });
+  return names;
+}
+
+bool ShowServer::has_saved(const Removal& removal) const {
+  return std::ranges::any_of(by_uid_.at(removal.receiver)->names, [&](const std::string& name) {
     const auto box = boxes_.find(holder_of(name));
     if (box == boxes_.end()) return false;
     const ShowReport& report = box->second.report;
-    return report.show.uid == id_.uid && report.show.version >= version && !report.owes_save();
+    // Its box may have taken another place since.
+    if (report.uid != removal.receiver && std::ranges::count(removal.boxes, name) == 0) return false;
+    return report.show.uid == id_.uid && report.show.version >= removal.version && !report.owes_save();
   });
 }
 
 PerLeg<std::uint64_t> ShowServer::cards_of(Uid node) const {
-  const Box* last = nullptr;
-  for (const std::string& name : by_uid_.at(node)->names) {
-    const auto box = boxes_.find(holder_of(name));
-    if (box != boxes_.end() && (!last || box->second.heard > last->heard)) last = &box->second;
-  }
+  const Box* last = box_of(node);
   return last ? PerLeg<std::uint64_t>{last->report.red_card, last->report.blue_card} : PerLeg<std::uint64_t>{};
 }
 
@@ -409,6 +433,7 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
   if (is_new) box.brought = report.show;
   box.report = std::move(report);
   box.signer = signer;
+  if (is_new || now - box.heard >= kListening) box.steady_since = now;
   box.heard = now;
   box.member = member;
   if (box.backoff == 0ns || box.due == LocalTime::never()) schedule(signer.holder, box, now);

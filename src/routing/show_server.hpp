@@ -146,12 +146,21 @@ class ShowServer {
   /// The node that a box fills. Empty if there is none, or if the show may be the wrong one.
   std::optional<Uid> place_of(const ShowReport& report) const;
 
-  /// The last report of the spare that fills that node. Null if the node has its first box.
-  const ShowReport* spare_of(Uid node) const;
+  bool has_spare(Uid node) const { return by_uid_.contains(node) && !by_uid_.at(node)->replaced.empty(); }
+
+  /// The last report of the box that fills that node. Null if none has been heard.
+  const ShowReport* report_of(Uid node) const;
   bool is_in_reach(Uid node, LocalTime now) const;
 
-  /// Whether a box of that node has saved its settings of this version, or of a later one.
-  bool has_saved(Uid node, ShowVersion version) const;
+  /// Whether that node is out of reach, though the controller has been hearing `witness` for long enough to hear it
+  /// too.
+  bool is_absent(Uid node, Uid witness, LocalTime now) const;
+
+  /// The names of the boxes that may be filling that node. A box keeps its name when the node's goes to another.
+  std::vector<std::string> boxes_of(Uid node) const;
+
+  /// Whether the receiver's box has saved its settings of that version, or of a later one.
+  bool has_saved(const Removal& removal) const;
 
   /// Of the box of that node that was heard last. Zeros if none was.
   PerLeg<std::uint64_t> cards_of(Uid node) const;
@@ -201,6 +210,7 @@ class ShowServer {
     std::uint64_t fetched = 0;  ///< the digest of the last copy that it gave
     LocalTime due = LocalTime::never();
     Duration backoff{};
+    LocalTime steady_since{};  ///< it has missed no report since then
   };
 
   struct Saved {
@@ -212,6 +222,7 @@ class ShowServer {
   };
 
   static bool is_reachable(const Box& box, LocalTime now);
+  const Box* box_of(Uid node) const;
   bool offers_newer_copy(const Box& box) const;
   bool may_claim(Courier::Signer signer) const;
   bool has_heard_all() const;

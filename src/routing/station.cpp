@@ -15,6 +15,9 @@ constexpr char kWrongStream[] =
 constexpr char kWithdrawnLate[] = "the withdrawal reached it too late, so it may have switched, and then switched back";
 constexpr char kSwitching[] = "it is switching";
 
+/// For a stream that is being sent to reach a receiver that has joined it, and for every other receiver to be heard.
+constexpr Duration kLongestJoin = 3s;
+
 std::string_view missing_legs(PerLeg<bool> arriving) {
   return arriving.red == arriving.blue ? "red and blue" : name(arriving.red ? Leg::blue : Leg::red);
 }
@@ -39,7 +42,9 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived, LocalTi
     confirming_ = ledger.touch();
     fetched_.clear();
     plays_confirmed_ = false;
+    missing_.clear();
   }
+  note_missing(arrived);
 
   const Status& latest = *session.status();
   if (!first_confirmed_under_) first_confirmed_under_ = latest.confirmed_under;
@@ -142,7 +147,7 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
 
   progress.reason = reconciled() ? lacks(awaited, progress) : kCatchingUp;
   if (progress.reason.empty() && awaited.ticket.show > 0 && awaited.change.cleared.empty())
-    progress.reason = spare_lacks(now);
+    progress.reason = spare_lacks(awaited.ticket, now);
   if (progress.reason.empty()) {
     const Source* one_legged = one_legged_in(awaited.change.added);
     if (one_legged) progress.reason = one_legged->name + kHasOneLeg;
@@ -249,19 +254,44 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
 }
 
 /// A replacement changes no route, so nothing can overtake it. The spare proves whatever routes the node has by then.
-std::string Station::spare_lacks(LocalTime now) const {
-  const ShowReport* spare = show_.spare_of(ledger.device().uid);
-  if (!spare) return {};
+std::string Station::spare_lacks(const Ticket& ticket, LocalTime now) const {
+  if (!show_.has_spare(ledger.device().uid)) return {};
+  const ShowReport* spare = show_.report_of(ledger.device().uid);
+  if (!spare || spare->show.version < ticket.show) return "it has not reported on its new settings yet";
   const std::vector<Playing>& playing = session.status()->playing;
   for (const Feed& feed : ledger.table().feeds) {
     const Plant::Stream& stream = plant_.stream(feed.stream);
-    if (stream.sender && !show_.is_in_reach(plant_.devices[*stream.sender].uid, now)) continue;
+    const bool has_one_leg = one_legged_in({feed}) != nullptr;
     const auto it = std::ranges::find(playing, feed, &Playing::feed);
-    if (it != playing.end() && (one_legged_in({feed}) ? it->proved_on_one : it->proved_on_both) > 0) continue;
+    if (it != playing.end() && (ticket.emergency || has_one_leg ? it->proved_on_one : it->proved_on_both) > 0) continue;
+    if (is_off(stream, now)) continue;
+    if (has_one_leg) return fmt::format("waiting for {} to arrive", stream.source.name);
     return fmt::format("waiting for {} to arrive on {}", stream.source.name,
                        missing_legs(it == playing.end() ? PerLeg<bool>{} : it->arriving));
   }
   return spare->input_trouble;
+}
+
+/// Whether its sender is out of reach. A foreign sender does not report, so it is when no receiver gets its stream.
+bool Station::is_off(const Plant::Stream& stream, LocalTime now) const {
+  if (stream.sender) return show_.is_absent(plant_.devices[*stream.sender].uid, ledger.device().uid, now);
+  const StreamId id = stream.source.stream.id;
+  const auto missing = missing_.find(id);
+  if (missing == missing_.end() || missing->second.until - missing->second.since < kLongestJoin) return false;
+  const auto arrives = [&](const Playing& it) { return it.feed.stream == id && (it.arriving.red || it.arriving.blue); };
+  return std::ranges::none_of(all_, [&](const Station& it) {
+    return it.session.status() && it.session.reachable(now) &&
+           std::ranges::any_of(it.session.status()->playing, arrives);
+  });
+}
+
+void Station::note_missing(LocalTime arrived) {
+  const std::map<StreamId, Missing> before = std::exchange(missing_, {});
+  for (const Playing& it : session.status()->playing) {
+    if (!media::is_foreign(it.feed.stream) || it.arriving.red || it.arriving.blue || it.wrong_stream) continue;
+    const auto earlier = before.find(it.feed.stream);
+    missing_[it.feed.stream] = {earlier == before.end() ? arrived : earlier->second.since, arrived};
+  }
 }
 
 std::string Station::lacks_switch(const Awaited& awaited) const {

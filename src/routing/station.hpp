@@ -1,6 +1,7 @@
 // One device as the leading controller sees it: reconciles the two copies of its table, and judges its requests.
 #pragma once
 
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -14,8 +15,9 @@ namespace corvane::routing {
 
 class Station {
  public:
-  Station(const Plant& plant, const Plant::Device& device, const ShowServer& show, Life controller)
-      : ledger(plant, device), session(controller), plant_(plant), show_(show), controller_(controller) {}
+  Station(const Plant& plant, const Plant::Device& device, const ShowServer& show, const std::vector<Station>& all,
+          Life controller)
+      : ledger(plant, device), session(controller), plant_(plant), show_(show), all_(all), controller_(controller) {}
 
   Ledger ledger;
   Session session;
@@ -70,6 +72,11 @@ class Station {
   ListedDevice list(LocalTime now) const;
 
  private:
+  struct Missing {
+    LocalTime since;
+    LocalTime until;
+  };
+
   bool has_unknown_table() const { return !ledger.descends_from(session.status()->table); }
   PageNumber next_page() const { return fetched_.empty() ? 0 : fetched_.back().number + 1; }
   /// Its table may name streams that the store has not heard of, so nothing is done with that until the show is
@@ -86,7 +93,9 @@ class Station {
   const char* queue_waits_for(LocalTime now) const;
   const Source* one_legged_in(const Feeds& feeds) const;
   std::string lacks(const Awaited& awaited, Progress& progress) const;
-  std::string spare_lacks(LocalTime now) const;
+  std::string spare_lacks(const Ticket& ticket, LocalTime now) const;
+  bool is_off(const Plant::Stream& stream, LocalTime now) const;
+  void note_missing(LocalTime arrived);
   std::string lacks_switch(const Awaited& awaited) const;
   std::string lacks_proof(const Awaited& awaited, const Switch& made) const;
   ListedRoute list(const Feed& feed, LocalTime now) const;
@@ -94,6 +103,7 @@ class Station {
 
   const Plant& plant_;
   const ShowServer& show_;
+  const std::vector<Station>& all_;
   Life controller_;
   std::optional<Life> first_confirmed_under_;
   bool news_ = true;
@@ -101,7 +111,8 @@ class Station {
   TableId last_table_;
   bool plays_confirmed_ = false;  ///< in this life, its outputs have reached a table that was confirmed
   std::vector<Page> fetched_;     ///< of the device's archive. All are, since the store's may be of another history
-  Revision confirming_ = 0;       ///< its commit shows that this controller still led after the device powered up
+  std::map<StreamId, Missing> missing_;  ///< the foreign streams that it has joined, and gets on neither network
+  Revision confirming_ = 0;  ///< its commit shows that this controller still led after the device powered up
 };
 
 /// The positions of those for which Station::is_in_doubt() holds.

@@ -222,7 +222,7 @@ Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin,
 void Term::add_stations() {
   stations_.reserve(plant_.devices.size());
   for (std::size_t device = stations_.size(); device < plant_.devices.size(); ++device) {
-    stations_.emplace_back(plant_, plant_.devices[device], show_server_, leader_.life);
+    stations_.emplace_back(plant_, plant_.devices[device], show_server_, stations_, leader_.life);
   }
   scheduled_.resize(stations_.size(), LocalTime::never());
   in_outbox_.resize(stations_.size());
@@ -350,6 +350,9 @@ void Term::hear(std::size_t device, Handover&& handover, LocalTime now) {
   note_misfit(stations_[device]);
   note_fork(stations_[device]);
   compare_receipts(device, now);
+  std::set<RequestKey> removing;
+  for (const std::size_t leaver : leaving_) removing.insert(stations_[leaver].removal->batch());
+  read_removal_marks(stations_[device], removing);
   stirred_.insert(device);
   unsaved_.insert(device);
   save_at_ = retry_at_;
@@ -469,8 +472,9 @@ void Term::explain_wait(Reply& reply, LocalTime now) const {
     if (progress.outcome != Outcome::pending) continue;
     if (progress.receiver == Progress::kTheShow) progress.reason = acknowledgement_waits_for(now);
     if (is_removal(reply, &progress - reply.receivers.data())) {
-      progress.reason = "it may play on until it is reached; if it is off, apply the show again with --switched-off " +
-                        progress.receiver;
+      progress.reason = fmt::format(
+          "it may play on until it is reached; if it is off, run `corvane show apply FILE --switched-off {}`",
+          progress.receiver);
     } else if (const auto device = intake_.device_named(progress.receiver)) {
       progress = stations_[*device].judge(request, now).value_or(progress);
     }
@@ -688,6 +692,7 @@ LocalTime Term::save(LocalTime now) {
   if (const auto time = show_time(now)) save_now(pencil_.postpone(*time, scene_lead()), now);
   issue_all(now);
   if (now < save_at_) return save_at_;
+  renew_removal_marks(now);
 
   commit_ = {std::exchange(unsaved_, {}), epoch_wanted_, now};
   save_at_ = LocalTime::never();

@@ -184,6 +184,10 @@ class Term {
   void follow_removals(LocalTime now);
   void attend_removals(LocalTime now);
   void end_removal(std::size_t device, Outcome outcome, std::string reason, LocalTime now);
+  void mark_removals_ended(const Removal& last, LocalTime now);
+  void read_removal_marks(const Station& station, const std::set<RequestKey>& batches);
+  bool may_hear_removal_mark(LocalTime now) const;
+  void renew_removal_marks(LocalTime now);
   bool is_removal(const Reply& reply, std::size_t part) const;
   LocalTime attend_apply(LocalTime now);
   void end_apply(Ticket ticket, Outcome outcome, std::string reason, LocalTime now);
@@ -199,8 +203,9 @@ class Term {
   SwitchServer switch_server_{show_, sender_};
   std::vector<Ticket> applying_;  ///< the applies that wait for the show to be stored and handed out
   LocalTime apply_due_;
-  std::set<std::size_t> leaving_;      ///< the stations that have a removal
-  std::optional<StoredShow> fetched_;  ///< a node's copy of another history, until it is known which of the two wins
+  std::set<std::size_t> leaving_;        ///< the stations that have a removal
+  std::set<RequestKey> ended_removals_;  ///< the batches that the show still lists, though they have ended
+  std::optional<StoredShow> fetched_;    ///< a node's copy of another history, until it is known which of the two wins
   struct OwnVersion {
     bool has_time = false;      ///< its number is a show time
     bool acknowledged = false;  ///< it, or an earlier one of this leader's

@@ -115,6 +115,9 @@ Receipt cut_short_mark(RequestKey request) { return {mark_of(~request).request, 
 /// Says that an apply ended as `unprotected`.
 Receipt unprotected_mark(RequestKey apply) { return mark_of(apply ^ key_of("unprotected\n")); }
 
+/// Says that all the receivers which an apply removed have fallen silent.
+Receipt removed_mark(RequestKey batch) { return mark_of(batch ^ key_of("removed\n")); }
+
 bool any_has(const Receipt& mark, const std::vector<Station>& stations) {
   return std::ranges::any_of(stations, [&](const Station& it) { return it.ledger.receipt(mark.request).has_value(); });
 }
@@ -401,6 +404,8 @@ Reply Term::answer_without_receivers(const Request& request, std::uint64_t diges
 /// A refusal is said only once the devices hold it too, so that no late copy takes effect after the store is lost.
 Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection& rejection, LocalTime now) {
   if (rejection.refusal == Refusal::none) return {request.id, Outcome::unavailable, {}, rejection.reason};
+  if (rejection.refusal == Refusal::overload && may_hear_removal_mark(now))
+    return {request.id, Outcome::unavailable, {}, rejection.reason + ", unless the controller's store is old"};
   Reply refusal{request.id, Outcome::refused, rejection.refusal, rejection.reason};
   refusal.losses = rejection.losses;
   if (rejection.for_ever) return refusal;
@@ -557,6 +562,46 @@ bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
   }
   hold_word(std::move(marking));
   return true;
+}
+
+/// The show lists a removal until the next apply, and a store that is lost must not wait again for a box that has gone.
+void Term::mark_removals_ended(const Removal& last, LocalTime now) {
+  if (!ended_removals_.insert(last.batch()).second) return;
+  save_at_ = std::min(save_at_, now);
+  const History::Entry* entry = history_.find(last.request);
+  if (!entry || entry->reply.outcome != Outcome::pending) return;
+  Refusing marking{
+      {{entry->reply.id}, 0, removed_mark(last.batch())}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
+  for (const std::size_t device : keepers_of(plant_)) {
+    if (has_heard_most() || !follows_file(stations_[device])) add_keeper(marking, device, now);
+  }
+  hold_word(std::move(marking));
+}
+
+void Term::read_removal_marks(const Station& station, const std::set<RequestKey>& batches) {
+  for (const RequestKey batch : batches) {
+    if (station.ledger.receipt(removed_mark(batch).request)) ended_removals_.insert(batch);
+  }
+}
+
+/// Whether a keeper that is about to be heard may show that a removed receiver needs no room any more.
+bool Term::may_hear_removal_mark(LocalTime now) const {
+  return !leaving_.empty() && std::ranges::any_of(keepers_of(plant_), [&](std::size_t device) {
+    const Station& keeper = stations_[device];
+    return !keeper.reconciled() && (keeper.session.reachable(now) || show_server_.has_just_opened(now));
+  });
+}
+
+/// A keeper may have been away, and its archive forgets the oldest marks.
+void Term::renew_removal_marks(LocalTime now) {
+  if (ended_removals_.empty()) return;
+  for (const std::size_t device : keepers_of(plant_)) {
+    const Station& station = stations_[device];
+    if (!station.reconciled() || (follows_file(station) && !has_heard_most())) continue;
+    for (const RequestKey batch : ended_removals_) {
+      if (!station.ledger.receipt(removed_mark(batch).request)) note(device, removed_mark(batch), now);
+    }
+  }
 }
 
 /// Of an apply that another has followed, and that the log has lost. Empty while an unheard device may have its mark.

@@ -831,7 +831,8 @@ std::vector<Removal> Term::plan_removals(const CompiledShow& next, const Request
     if (station.removal) {
       removals.push_back(*station.removal);
     } else if (!streams.empty() || station.is_in_doubt()) {
-      removals.push_back({device.uid, key_of(request.id), 0, {streams.begin(), streams.end()}});
+      removals.push_back(
+          {device.uid, key_of(request.id), 0, {streams.begin(), streams.end()}, show_server_.boxes_of(device.uid)});
     }
   }
   return removals;
@@ -840,7 +841,12 @@ std::vector<Removal> Term::plan_removals(const CompiledShow& next, const Request
 /// Gives the stations the removals of the present version, and ends those that it no longer has.
 void Term::follow_removals(LocalTime now) {
   const StoredShow& stored = *show_server_.stored();
+  std::erase_if(ended_removals_,
+                [&](RequestKey it) { return std::ranges::count(stored.removals, it, &Removal::batch) == 0; });
   if (stored.removals.empty() && leaving_.empty()) return;
+  std::set<RequestKey> listed;
+  for (const Removal& removal : stored.removals) listed.insert(removal.batch());
+  for (const Station& station : stations_) read_removal_marks(station, listed);
   for (std::size_t device = 0; device < stations_.size(); ++device) {
     Station& station = stations_[device];
     const auto removal = std::ranges::find(stored.removals, plant_.devices[device].uid, &Removal::receiver);
@@ -853,8 +859,13 @@ void Term::follow_removals(LocalTime now) {
       }
     }
     if (!is_listed || !plant_.devices[device].removed) continue;
+    if (!station.removal && ended_removals_.contains(removal->batch())) continue;
+    // The log of a retry may have no part for it.
     const History::Entry* entry = history_.find(removal->request);
-    if (entry && !part_named(entry->reply, plant_.devices[device].name)) continue;
+    const std::string& name = plant_.devices[device].name;
+    if (entry && std::ranges::count(entry->reply.receivers, name, &Progress::receiver) > 0 &&
+        !part_named(entry->reply, name))
+      continue;
     station.removal = *removal;
     leaving_.insert(device);
     admission_.claim(device, station.streams(now));
@@ -865,10 +876,13 @@ void Term::attend_removals(LocalTime now) {
   std::vector<std::size_t> silent;
   for (const std::size_t device : leaving_) {
     const Removal& removal = *stations_[device].removal;
+    if (ended_removals_.contains(removal.batch())) {
+      silent.push_back(device);
+      continue;
+    }
     const Session& session = stations_[device].session;
     // A device falls silent by its settings alone, and sends no status that counts once its key is retired.
-    if (show_server_.has_saved(removal.receiver, removal.version) &&
-        (!session.reachable(now) || session.status()->playing.empty())) {
+    if (show_server_.has_saved(removal) && (!session.reachable(now) || session.status()->playing.empty())) {
       silent.push_back(device);
     } else if (!session.reachable(now) && !show_server_.is_in_reach(removal.receiver, now)) {
       if (outlet_.has_stopped(removal.receiver, show_server_.cards_of(removal.receiver))) silent.push_back(device);
@@ -878,10 +892,14 @@ void Term::attend_removals(LocalTime now) {
 }
 
 void Term::end_removal(std::size_t device, Outcome outcome, std::string reason, LocalTime now) {
-  const RequestKey request = std::exchange(stations_[device].removal, std::nullopt)->request;
+  const Removal removal = *std::exchange(stations_[device].removal, std::nullopt);
+  const RequestKey request = removal.request;
   leaving_.erase(device);
   admission_.claim(device, stations_[device].streams(now));
   const std::string& name = plant_.devices[device].name;
+  const auto is_its = [&](std::size_t it) { return stations_[it].removal->request == request; };
+  const bool is_listed = std::ranges::count(show_server_.stored()->removals, removal.batch(), &Removal::batch) > 0;
+  if (is_listed && std::ranges::none_of(leaving_, is_its)) mark_removals_ended(removal, now);
   const History::Entry* entry = history_.find(request);
   if (const auto part = entry ? part_named(entry->reply, name) : std::nullopt) {
     complete({request, *part}, {name, outcome, std::move(reason)}, now);

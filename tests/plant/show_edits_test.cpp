@@ -161,6 +161,37 @@ TEST_F(TightTrunk, ARemovedReceiverKeepsItsRoomUntilItHasFallenSilent) {
   }
 }
 
+TEST_F(TightTrunk, ARemovalThatHasEndedTakesNoRoomAgainWhenTheStoreIsLost) {
+  Replacements less = with_routes("");
+  less.emplace_back(R"(["amp", "wedge"])", R"("wedge")");
+  write("less.toml", less);
+  for (const char* disk : {"empty", "older"}) {
+    for (const char* when : {"6.5s", "9s"}) {
+      const Rehearsal run =
+          play(fmt::format(R"({{ at = "3s", do = "apply-show", file = "less.toml", remove_routes = true }},
+        {{ at = "5s", do = "power-off", node = "amp" }},
+        {{ at = "6s", for = "1s", do = "power-off", node = "control", disk = "{}" }},
+        {{ at = "{}", do = "add-route", node = "wedge", stream = "talkback", output = 1 }})",
+                           disk, when));
+      EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged)) << disk << when;
+      EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"}) << disk << when;
+    }
+  }
+}
+
+TEST_F(TightTrunk, ARetryAfterALostStoreDoesNotEndARemovalThatIsPending) {
+  Replacements less = with_routes("");
+  less.emplace_back(R"(["amp", "wedge"])", R"("wedge")");
+  write("less.toml", less);
+  const Rehearsal run = play(R"({ at = "2s", do = "cut", node = "amp", traffic = "control" },
+    { at = "2.5s", do = "apply-show", file = "less.toml", remove_routes = true },
+    { at = "3s", do = "apply-show", file = "less.toml" },
+    { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "8.5s", for = "100ms", do = "power-off", node = "control" },
+    { at = "10s", do = "add-route", node = "wedge", stream = "talkback", output = 1 })");
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, routing::Outcome::superseded, routing::Outcome::refused}));
+}
+
 TEST_F(TightTrunk, AfterALostStoreAnApplyWaitsForAReceiverThatMayFillIt) {
   start_with("none.toml", with_routes(""));
   const Rehearsal run = play(R"({ at = "3s", do = "add-route", node = "amp", stream = "mix", output = 1 },
@@ -1732,6 +1763,48 @@ TEST_F(ShowEdits, AReplacementDoesNotWaitForASenderThatIsOff) {
   EXPECT_FALSE(run.report().any_broken());
 }
 
+TEST_F(ShowEdits, AReplacementWaitsForASenderThatTheControllerHasHadNoTimeToHear) {
+  for (const char* fault : {R"({ at = "6s", for = "100ms", do = "power-off", node = "control" },
+                               { at = "6s", for = "600ms", do = "cut", node = "desk", traffic = "control" })",
+                            R"({ at = "5.5s", for = "3.3s", do = "cut", node = "control" },
+                               { at = "8s", for = "1s", do = "cut", node = "desk", traffic = "control" })"}) {
+    for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+      const Rehearsal run = play(std::string(R"({ at = "2s", for = "9s", do = "cut", link = "desk.blue" },
+        { at = "2s", for = "1s", do = "power-off", node = "amp", spare = "spare" },
+        { at = "4s", do = "replace", node = "amp" },)") +
+                                     fault,
+                                 {.seed = seed});
+      ASSERT_EQ(outcomes(run), std::vector{kAcknowledged}) << fault << seed;
+      EXPECT_GT(run.facts<evidence::Told>("").back().when, TrueTime{} + 11s) << fault << seed;
+    }
+  }
+}
+
+TEST_F(ShowEdits, AnEmergencyReplacementMakesDoWithOneNetwork) {
+  const Rehearsal run = play(R"({ at = "2s", do = "cut", link = "desk.blue" },
+    { at = "4s", for = "1s", do = "power-off", node = "amp", spare = "spare" },
+    { at = "7s", do = "replace", node = "amp", emergency = true })");
+  EXPECT_EQ(outcomes(run), std::vector{routing::Outcome::unprotected});
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AReplacementDoesNotWaitForAForeignSenderThatNobodyHears) {
+  start_with("foreign.toml", {{"route = [", R"(route = [{ stream = "dj", to = "amp", sdp = """v=0
+o=- 1 1 IN IP4 10.9.9.9
+s=dj
+t=0 0
+m=audio 5004 RTP/AVP 96
+c=IN IP4 239.69.1.1/32
+a=rtpmap:96 L24/48000/2
+a=ptime:1
+a=mediaclk:direct=0
+""" }, )"}});
+  const Rehearsal run = play(R"({ at = "3s", for = "1s", do = "power-off", node = "amp", spare = "spare" },
+    { at = "5s", do = "replace", node = "amp" })");
+  ASSERT_EQ(outcomes(run), std::vector{kAcknowledged});
+  EXPECT_GT(run.facts<evidence::Told>("").back().when, TrueTime{} + 8s) << "the stream is given time to arrive";
+}
+
 TEST_F(ShowEdits, APatchOfARouteThatASpareHasYetToProveDoesNotSupersedeTheReplacement) {
   for (const char* edit : {R"(do = "add-route", stream = "talkback")", R"(do = "remove-route")"}) {
     const Rehearsal run = play(fmt::format(R"({{ at = "3s", for = "7s", do = "cut", link = "desk.blue" }},
@@ -1843,6 +1916,23 @@ TEST_F(ShowEdits, ARemovalEndsWhenItsReceiverReturnsWithARetiredKey) {
     { at = "3s", for = "7s", do = "power-off", node = "wedge" },
     { at = "4s", do = "apply-show", file = "less.toml", remove_routes = true }, { at = "5s", do = "change-keys" })");
   EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+}
+
+TEST_F(ShowEdits, ABoxThatHasTheNameOfARemovedReceiverDoesNotAnswerForIt) {
+  const std::string_view both = R"(name = ["amp", "wedge"])";
+  write(
+      "renamed.toml",
+      {{both,
+        R"(name = "wedge", was = "amp", kind = "amplifier", switch = "stage", outputs = 4 }, { name = "left", was = "wedge")"},
+       {R"(to = "amp")", R"(to = "wedge")"}});
+  write("less.toml", {{both, R"(name = "left", was = "wedge")"}, {R"({ stream = "mix", to = "amp" })", ""}});
+  for (const char* restart : {"", R"({ at = "4s", for = "100ms", do = "power-off", node = "control" },)"}) {
+    const Rehearsal run = play(std::string(restart) + R"({ at = "2s", do = "apply-show", file = "renamed.toml" },
+      { at = "3s", for = "7s", do = "cut", node = "amp", traffic = "control" },
+      { at = "7s", do = "apply-show", file = "less.toml", remove_routes = true })");
+    ASSERT_EQ(outcomes(run), std::vector(2, kAcknowledged)) << restart;
+    EXPECT_GT(run.facts<evidence::Told>("").back().when, TrueTime{} + 10s) << restart;
+  }
 }
 
 TEST_F(ShowEdits, TheRemovalOfADeadReceiverThatHasNoRoutesWaitsForNothing) {
