@@ -108,6 +108,23 @@ def test_the_console_lists_new_boxes_and_replaces_and_adopts(tmp_path):
         page.shows("#devices", "guest")
 
 
+def test_the_console_says_what_to_do_when_a_removal_waits_for_a_dead_receiver_and_that_works(tmp_path):
+    show = show_file(tmp_path)
+    less = tmp_path / "less.toml"
+    less.write_text(show.read_text().replace("wedge-{1..3}", "wedge-{1..2}"))
+    with patchable(tmp_path, "--also", show) as (plant, api), chromium() as page:
+        api.acknowledged(add("keys", "wedge-3"))
+        plant.fault("power-off", "node=wedge-3")
+        page.open(api.address.geturl())
+        page.go("show")
+        page.find("[type=file]").send_keys(str(less))
+        page.find("[type=checkbox]").click()
+        page.press("Apply now")
+        page.shows("#news", "if it is off, run `corvane show apply FILE --switched-off wedge-3`")
+        assert plant.ask("show", "apply", less, "--switched-off", "wedge-3").returncode == 0
+        page.shows("#news", "Apply less.toml: acknowledged")
+
+
 def test_a_spare_is_still_in_its_place_tomorrow_by_the_same_disks_or_by_an_export(tmp_path):
     with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api):
         api.acknowledged(add("keys", "wedge-1"))
