@@ -284,6 +284,8 @@ std::optional<ShowServer::Displaced> ShowServer::displaced_by(const CompiledShow
 
 bool ShowServer::is_forgotten_spare(const ShowReport& report, LocalTime now) const {
   if (member_for(report) || is_in_doubt() || unacknowledged_ || !has_listened(now)) return false;
+  // Only an apply can have overruled a replacement, so until there is one the spare is from an earlier plant.
+  if (stored_->recent.empty()) return false;
   const auto place = by_uid_.find(report.uid);
   if (place == by_uid_.end() || place->second->removed || !place->second->replaced.empty()) return false;
   return report.is_grandmaster == (place->second->role == Member::Role::grandmaster) && stored_->lacks(report.show) &&

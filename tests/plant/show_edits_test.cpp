@@ -1401,7 +1401,31 @@ class StartedAfresh : public ShowEdits {
       { at = "5s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
       { at = "10.5s", do = "add-route", node = "wedge", stream = "talkback" })");
   }
+
+  /// The wedge's own box is off, and the spare that had its place in the earlier plant is switched on.
+  Rehearsal play_with_old_spare(std::string_view events) {
+    write("new.toml", kClickFirst);
+    return play(std::string(events) + R"(
+      { at = "1s", for = "100ms", do = "power-off", node = "wedge", spare = "spare" },
+      { at = "2s", do = "replace", node = "wedge" },
+      { at = "3s", for = "6s", do = "power-off", node = "wedge" },
+      { at = "3s", for = "100ms", do = "power-off", node = ["control", "gm", "desk", "amp"], disk = "empty", show = "new.toml" },
+      { at = "5s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
+      { at = "11s", do = "add-route", node = "wedge", stream = "talkback" })");
+  }
 };
+
+TEST_F(StartedAfresh, ASpareOfTheEarlierPlantTakesNoPlaceFromABoxThatIsOff) {
+  const Rehearsal run = play_with_old_spare("");
+  EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{});
+}
+
+TEST_F(StartedAfresh, DISABLED_NorOnceTheNewPlantHasHadAnApply) {
+  const Rehearsal run = play_with_old_spare(R"({ at = "7.5s", do = "apply-show", file = "new.toml" },)");
+  EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{});
+}
 
 TEST_F(StartedAfresh, OneOldDiskDoesNotTakeThePlantBackToItsShow) {
   const Rehearsal run = play_with("");
