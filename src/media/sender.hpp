@@ -35,8 +35,9 @@ class Sender {
     info_.plant_id = plant_id;
   }
 
-  /// Of all the audio that its device sends, which falls behind together. That catches up no faster than a full link
-  /// has room for, after a head start that a port's buffer holds. Until this is called there is no such limit.
+  /// Of all the audio that its device sends, which falls behind together. After a skip, that catches up no faster than
+  /// a full link has room for, after a head start that a port's buffer holds. Until this is called there is no such
+  /// limit.
   void set_audio_rate(double bits_per_second) {
     head_start_ = std::max(kLeastHeadStart, from_seconds(kHeadStartBits / bits_per_second));
     speed_ = 1 + std::max(kSpareShare, kSpareBitsPerSecond / bits_per_second);
@@ -112,7 +113,10 @@ class Sender {
     // On a starved host turns may stay further apart than a burst is long, and the backlog would then only grow.
     const bool was_behind = burst_ends_ < last_burst;
     Duration length = std::max(kLongestBurst, was_behind ? 2 * gap : 0ns);
-    if (head_start_) {
+    // A backlog that is whole must go soon, or a second short pause would cost some of it.
+    has_skipped_ &= next_time_ + kLeastHeadStart < now;
+    if (!has_skipped_) spent_ = 0ns;
+    if (head_start_ && has_skipped_) {
       const bool is_starved = was_behind && gap > *head_start_ && gap < latency_;
       spent_ = gap > *head_start_ ? 0ns : std::max(0ns, spent_ - from_seconds(speed_ * seconds(gap)));
       if (!is_starved) length = std::min(length, *head_start_ - spent_);
@@ -122,6 +126,7 @@ class Sender {
   }
 
   void skip_to(ShowTime now) {
+    has_skipped_ = true;
     const Cadence& cadence = packetiser_.cadence();
     move_to(cadence.first_from(sample_at(now + lead_) - cadence.playout_offset(latency_) + 1));
   }
@@ -143,8 +148,9 @@ class Sender {
   ShowTime next_burst_;
   Duration lead_{};  ///< the time in hand of the first packet after a skip
   std::optional<Duration> head_start_;
-  double speed_ = 1;  ///< at which it catches up after that
-  Duration spent_{};  ///< of the head start
+  double speed_ = 1;          ///< at which it catches up after that
+  bool has_skipped_ = false;  ///< and has not caught up since
+  Duration spent_{};          ///< of the head start
 };
 
 }  // namespace corvane::media

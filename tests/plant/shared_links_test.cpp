@@ -128,6 +128,24 @@ TEST(SharedLinks, AThawedSenderCatchesUpWithoutOverflowingAPort) {
   for (const auto& port : run.facts<evidence::PortCounters>("core-red")) ASSERT_EQ(port.overflowed, 0);
 }
 
+TEST(SharedLinks, ASenderHasCaughtUpOnAShortPauseBeforeTheNext) {
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    device = [{ name = ["desk", "recorder"], kind = "console", switch = "core" }]
+    stream = [{ name = "stem", count = 30, from = "desk", channels = 8 }]
+    route = [{ stream = "stem-1", to = "recorder" }])",
+                                1s),
+                      R"(
+    duration = "8s"
+    event = [{ at = "3s", every = "1.6s", times = 2, do = "freeze", node = "desk", for = "600ms" }])");
+  EXPECT_TRUE(run.holds({audit::Promise::play}));
+  // The desk's own port still overflows a little.
+  std::uint64_t lost = 0;
+  for (const auto& gap : run.facts<media::Gap>("recorder")) lost += gap.packets;
+  EXPECT_LT(lost, 400);
+}
+
 /// Twelve of its mixes fill 88% of the trunk, and 106% once they tell of a change of latency.
 const std::string kInEars = with_trunk("100M", R"(
     device = [{ name = "desk", kind = "console", switch = "core" },
