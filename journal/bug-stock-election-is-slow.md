@@ -22,12 +22,10 @@ with a good link, which is after the plant must have settled.
 That costs one more flag in a claim. A leader whose noise pauses in its first 3 s is replaced up to 2 s later.
 
 **A third time.** A grandmaster with bad stamps of its own followed a switch, and never succeeded it. **Found by.** The swarm. Under the show's election it sets its clock in the end, and then leads.
-In a stock election no clock is set by a switch, nor anywhere by a provisional time, so its copy stayed a guess. It now succeeds after a second if it is within 150 µs:
-`TheSwarmFound.AGrandmasterWithBadStampsSucceedsASwitchInAStockElection` and `...AfterARestart`.
+In a stock election no clock is set by a switch, nor anywhere by a provisional time, so its copy stayed a guess.
 
-The plant then plays by those stamps, as it does under the show's election. In 1,600 nights with `--stock --voters --sick-leaders` that mended about 13, and two others had outputs 21 and 22 µs apart.
-
-**Open** (`stock-election-is-slow`) One that is further out still does not lead. With a limit of 1 ms, seven more nights in 1,000 kept `election`, but two more broke `align`, one by 122 µs, and bounds fell short in three more.
-A switch that keeps good time does less harm than that. The checker counts such a grandmaster as a candidate, and was not eased.
+**Open** (`stock-election-is-slow`). We let it succeed after a second if it was within 150 µs. In 1,600 nights with `--stock --voters --sick-leaders` that mended about 13.
+But the plant then played by those stamps, which [put outputs up to 160 µs apart](bug-guessing-grandmaster-parts-outputs.md), so that is undone. A limit of 1 ms was worse still.
+A switch that keeps good time does less harm. The checker counts such a grandmaster as a candidate, and was not eased.
 
 Also seen, with no case: behind transparent switches, with every timing message replayed a second later, a backup takes 2.4 s to lead.

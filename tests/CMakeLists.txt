@@ -89,10 +89,6 @@ add_test(NAME TheSwarmFound.AGrandmasterSucceedsASwitchWhoseOwnTimeIsAGuess
          COMMAND swarm --stock --voters --sick-leaders --first 77400014 --seeds 1)
 add_test(NAME TheSwarmFound.AGrandmasterThatDropsAGuessListensBrieflyToSwitchesOfOurs
          COMMAND swarm --stock --voters --sick-leaders --first 77400073 --seeds 1)
-add_test(NAME TheSwarmFound.AGrandmasterWithBadStampsSucceedsASwitchInAStockElection
-         COMMAND swarm --stock --voters --sick-leaders --first 77400109 --seeds 1)
-add_test(NAME TheSwarmFound.AGrandmasterWithBadStampsSucceedsASwitchAfterARestart
-         COMMAND swarm --stock --voters --sick-leaders --first 77400165 --seeds 1)
 add_test(NAME TheSwarmFound.TheBestGrandmasterTakesOverBeforeThePlantLocksAndNotJustAfter
          COMMAND swarm --stock --first 55200015 --seeds 1)
 add_test(NAME TheSwarmFound.AVoterThatWasAQuorumByItselfDoesNotDeposeAGrandmaster

@@ -67,9 +67,6 @@ constexpr double kWorthKeepingNs = 50;
 /// A plant that followed a leader this far out would slew for seconds, and lose sound if it were much more.
 constexpr double kGuessNs = 1e6;
 
-/// From further out than this, a grandmaster that has only a guess costs more sound by leading than by staying back.
-constexpr double kNearGuessNs = 150'000;
-
 /// One exchange gives no rate. A plant that followed such a leader would drift apart by a sample in a second or two.
 constexpr double kGuessPpb = 2'000;
 
@@ -212,8 +209,7 @@ bool Election::is_fit_to_take_over(LocalTime now) const {
 }
 
 bool Election::should_succeed(LocalTime now) const {
-  if (settings_.role != ClockRole::candidate || !estimate_) return false;
-  if (only_guesses()) return has_waited_in_vain(now);
+  if (settings_.role != ClockRole::candidate || !estimate_ || only_guesses()) return false;
   // Handovers in quick succession would pile up what each inherits, and keep the plant out of lock. Devices also stay
   // pledged to the leader for a while, and cannot say locked under another. Under a large error there is no lock to
   // lose.
@@ -243,14 +239,6 @@ bool Election::stays_back(bool is_clearing, LocalTime now) const {
   if (estimate_->uncertainty.inherited > kLockedNs) return links_good_since_ > now;  // nobody is locked yet
   if (is_clearing || !is_fit_to_take_over(now)) return true;
   return estimate_->uncertainty.distance(1s) > kLockedNs && links_good_since_ > now - 2 * kFailing;
-}
-
-/// A grandmaster with bad stamps sets its clock in the end, and then succeeds an acting leader. But no clock is set by
-/// such a leader in a stock election, nor by a provisional time, so there it succeeds once its guess is near.
-bool Election::has_waited_in_vain(LocalTime now) const {
-  return claim_.reign.office == Office::acting && !led_by_default() && (is_stock() || provisional()) &&
-         tenure(now) >= kLongestApprenticeship &&
-         estimate_->uncertainty.distance() + estimate_->uncertainty.surprise <= kNearGuessNs;
 }
 
 /// A backup must have reason to think that it would do better. Under noise on every link, its own may merely recover

@@ -127,7 +127,6 @@ class Election {
   bool only_guesses() const;
   bool has_a_guess() const;
   bool stays_back(bool is_clearing, LocalTime now) const;
-  bool has_waited_in_vain(LocalTime now) const;
   std::optional<Duration> patience() const;
   void succeed(LocalTime now);
   void follow(const Source& source, LocalTime now);

@@ -695,6 +695,32 @@ TEST(AStockElection, DoesNotGiveTheLeadToTheBestGrandmasterWhileItsStampsAreBad)
   EXPECT_EQ(status_at(run, "west-1", 29s).grandmaster, identity(run, "gm-main"));
 }
 
+TEST(AStockElection, KeepsOutputsTogetherWhenAGrandmasterComesBackOnNoisyCables) {
+  const show::Show show = load_show(R"(
+    election = "stock"
+    defaults.switch.ptp = "transparent"
+    switch = [{ name = "core" }, { name = "edge", uplink = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    device = [{ name = "desk", kind = "console", switch = "core" },
+              { name = "amp-{1..2}", kind = "amplifier", switch = "core" },
+              { name = "far", kind = "amplifier", switch = "edge" }]
+    stream = [{ name = "mix", from = "desk", channels = 1 }]
+    route = [{ stream = "mix", to = ["amp-*", "far"] }])",
+                                    4ms, show::Voters::few);
+  for (const char* by : {"20us", "60us"}) {
+    for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+      const Rehearsal run(show,
+                          fmt::format(R"(
+        duration = "17s"
+        event = [{{ at = "8s", for = "2s", do = "power-off", node = "gm" }},
+                 {{ at = "8s", do = "jitter", traffic = "timing", node = "gm", by = "{}" }}])",
+                                      by),
+                          {.seed = seed});
+      EXPECT_TRUE(run.holds({align})) << by << " in seed " << seed;
+    }
+  }
+}
+
 TEST(AStockElection, LetsOnlyOneSideOfASplitLock) {
   const Rehearsal run(plant(kStock), R"(
     duration = "30s"
