@@ -11,4 +11,4 @@ One for a node that is no grandmaster is refused.
 
 **Test.** `Takeover.OrderedOfAGrandmasterThatHasJustStartedWaitsUntilThatHasTheTime` and `test_a_take_over_is_not_acknowledged_by_a_clock_that_cannot_obey_it`.
 
-**Cost.** In the rig and the sim the order is a press of the panel, which cannot be declined. There it may be obeyed up to 11 s late, and lapses if the grandmaster has no good time within 10 s.
+**Cost.** In the rig and the sim the order is a press of the panel, which cannot be declined. There it may be obeyed up to 11 s late, and lapses if the grandmaster has no good time within 10 s, or [meets a handover](bug-older-take-over-undoes-a-later-one.md).

@@ -203,8 +203,8 @@ void Receiver::compare_times(const Renumbering& sender, std::uint16_t sequence, 
   const std::uint32_t own = renumbering().time_name;
   if (own == 0 || sender.age) return;
   if (!sender.is_adrift) {
-    // The sender's time has a quorum now. This device left its old one for a time that had a quorum more recently.
-    copy.shares_founding = !is_backed_;
+    // The sender's time has a quorum now. It is taken for this device's, if that had one later than the old one.
+    copy.shares_founding = has_latest_time_unbacked_;
     return;
   }
   const std::uint32_t differences = (sender.time_name ^ own) & told_bits(sequence);

@@ -88,10 +88,11 @@ class Receiver {
     has_the_only_time_ = is_known && is_only_one;
   }
 
-  /// Which time that clock is on (see Renumbering), and whether a quorum answers its leader.
-  void note_time_name(std::uint32_t name, bool is_backed) {
+  /// Which time that clock is on (see Renumbering), and whether it has no quorum now, but had one later than any
+  /// time that the clock has left.
+  void note_time_name(std::uint32_t name, bool is_latest_unbacked) {
     renumbering_.note_time_name(name, local_now_);
-    is_backed_ = is_backed;
+    has_latest_time_unbacked_ = is_latest_unbacked;
   }
 
   /// How far the estimate that the clock follows may be from its leader's time.
@@ -192,7 +193,7 @@ class Receiver {
   std::optional<Timeline> clock_;
   RenumberingTracker renumbering_;
   bool has_the_only_time_ = false;
-  bool is_backed_ = false;
+  bool has_latest_time_unbacked_ = false;
   Duration clock_error_{};
   LocalTime local_now_;
   ShowTime now_;

@@ -291,7 +291,7 @@ LocalTime Device::keep_time() {
   if (!samples.count()) return time_due_;
   receiver_.set_clock(*samples.count(), *time_kept_, samples.renumbering());
   receiver_.note_whether_time_is_known(timekeeper_.knows_show_time(), !timekeeper_.follows_stock_clock());
-  receiver_.note_time_name(timekeeper_.time_name(), timekeeper_.is_backed());
+  receiver_.note_time_name(timekeeper_.time_name(), timekeeper_.has_latest_time_unbacked());
   receiver_.note_clock_error(timekeeper_.estimate_error());
   const bool muted = mute_when_unlocked_ && timekeeper_.status().state == timing::LockState::unlocked;
   if (std::exchange(muted_, muted) != muted) {

@@ -69,7 +69,7 @@ class Timekeeper : private timing::Transmitter {
   Duration estimate_error() const { return protocol_.estimate_error(); }
   bool knows_show_time() const { return protocol_.knows_show_time(); }
   std::uint32_t time_name() const { return protocol_.time_name(); }
-  bool is_backed() const { return protocol_.is_backed(); }
+  bool has_latest_time_unbacked() const { return protocol_.has_latest_time_unbacked(); }
   bool follows_stock_clock() const { return protocol_.follows_stock_clock(); }
 
   timing::ReferenceStatus reference_status() const { return protocol_.reference_status(); }

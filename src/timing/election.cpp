@@ -161,12 +161,18 @@ bool Election::accepts(const Source& source) const {
   if (leading_) return outranks(offered, claim_.reign, settings_.profile.election);
   if (is_stock() || provisional()) return true;
   // A stale leader is refused. If no better one comes, this clock will lead, and the stale one will learn from it.
-  if (!estimate_ || offered.backed || offered.id == last_reign_.id || !patience()) return true;
+  return !patience() || !is_stale(source);
+}
+
+/// A quorum answered this clock's own time more recently than the one that is offered.
+bool Election::is_stale(const Source& source) const {
+  const Reign& offered = source.neighbour->claim().reign;
+  if (!estimate_ || offered.backed || offered.id == last_reign_.id) return false;
   const Reign own{.office = Office::acting,
                   .seniority = seniority_,
                   .pulsed_at = estimate_->timeline.show_time(source.estimate.heard_at)};
   const int younger = compare_ages(offered, own);
-  return younger != 0 ? younger > 0 : offered.seniority + kSenioritySlack >= seniority_;
+  return younger != 0 ? younger < 0 : offered.seniority + kSenioritySlack < seniority_;
 }
 
 /// A switch that leads by default may be holding show time over, and then a grandmaster must adopt that. It is taken
@@ -183,9 +189,9 @@ bool Election::would_demote(const Reign& offered) const {
   return offered.provisional && estimate_ && !provisional() && offered.id != last_reign_.id;
 }
 
-bool Election::takeover_is_ordered(LocalTime now) const {
-  return now - takeover_waits_since_ < kPatientTakeover + 2 * settings_.profile.grace;
-}
+Duration Election::takeover_patience() const { return kPatientTakeover + 2 * settings_.profile.grace; }
+
+bool Election::takeover_is_ordered(LocalTime now) const { return now - takeover_waits_since_ < takeover_patience(); }
 
 void Election::order_takeover(LocalTime now) {
   if (leads_with_time()) return;
@@ -317,6 +323,11 @@ void Election::follow(const Source& source, LocalTime now) {
   }
   // A grandmaster that gives up a time of its own must learn the running one, as it does at power-up.
   if (provisional() && !same_time && !upstream.reign.provisional) qualified_ = false;
+  if (upstream.reign.backed) took_stale_time_ = false;
+  if ((upstream.reign.id & kFoundingBits) != founding_ && is_stale(source)) took_stale_time_ = true;
+  // That handover may have been ordered after an order that has waited here for long.
+  if (!same_time && upstream.reign.predecessor != 0 && now - takeover_ordered_at_ >= takeover_patience())
+    takeover_waits_since_ = now - kLongAgo;
   enter(upstream.reign, now);
   leading_ = false;
   mandate_.reset();

@@ -77,6 +77,9 @@ class Election {
   /// The kFoundingBits of estimate()'s time. Zero if that is not known.
   ReignId founding() const { return estimate_ ? founding_ : 0; }
 
+  /// No quorum answers its leader now, but one answered its time later than any time that this clock has left.
+  bool has_latest_time_unbacked() const { return !claim_.reign.backed && !took_stale_time_; }
+
   /// Whether it was a grandmaster's, and not an acting leader's.
   bool had_grandmaster() const { return last_reign_.office == Office::grandmaster; }
 
@@ -115,8 +118,10 @@ class Election {
  private:
   Duration graced(Duration limit) const { return limit + settings_.profile.grace; }
   bool accepts(const Source& source) const;
+  bool is_stale(const Source& source) const;
   bool is_implausible(const Source& source) const;
   bool would_demote(const Reign& offered) const;
+  Duration takeover_patience() const;
   bool takeover_is_ordered(LocalTime now) const;
   void review_takeover(LocalTime now);
   bool should_succeed(LocalTime now) const;
@@ -177,6 +182,7 @@ class Election {
   ShowTime seniority_;              ///< of the time that this clock holds
   Reign last_reign_;                ///< that this clock followed or led
   ReignId founding_ = 0;
+  bool took_stale_time_ = false;  ///< as a stock election may, and no quorum has answered that time since
   Deposed deposed_;
   LocalTime since_;
   LocalTime apprentice_since_;  ///< in a stock election: it has been learning the present time

@@ -61,7 +61,7 @@ class PtpClock {
   /// Which time it is on, whether or not a quorum vouches for that: 16 bits of the founding, and 16 of the reign.
   /// Zero unless its estimate is near a leader of ours.
   std::uint32_t time_name() const;
-  bool is_backed() const { return election_.claim().reign.backed; }
+  bool has_latest_time_unbacked() const { return election_.has_latest_time_unbacked(); }
 
   /// Then no quorum rules out a second time.
   bool follows_stock_clock() const { return election_.claim().reign.is_stock(); }

@@ -170,6 +170,30 @@ TEST(ALateOutput, PlaysOnIfItsSenderIsStillOnTheOldTimeAndTheNewOneHasLostItsGra
   for (const auto& gap : run.facts<media::Gap>("far-amp-1")) EXPECT_LT(gap.when, TrueTime{} + 12s);
 }
 
+TEST(ALateOutput, PlaysOnIfAStockElectionGaveItAnIslandsTimeAndItsSenderKeptTheQuorums) {
+  const show::Show show = load_show(R"(
+    election = "stock"
+    switch = [{ name = "core" }, { name = "near", uplink = "core" }, { name = "far", uplink = "core" }]
+    grandmaster = [{ name = "gm-main", switch = "core", priority1 = 100, error_ppm = 0 },
+                   { name = "gm-near", switch = "near", priority1 = 105 },
+                   { name = "gm-far", switch = "far", priority1 = 110, error_ppm = 0 }]
+    device = [{ name = "desk", kind = "console", switch = "near" }, { name = "near-amp", kind = "amplifier", switch = "near" },
+              { name = "far-amp", kind = "amplifier", switch = "far" }, { name = "far-box", kind = "stage-box", switch = "far" }]
+    stream = [{ name = "main", from = "desk", channels = 1 }]
+    route = [{ stream = "main", to = "*-amp" }])",
+                                    4ms, show::Voters::few);
+  const Rehearsal run(show, R"(
+    duration = "22s"
+    event = [
+      { at = "6s", do = "cut", link = "far-*.up", traffic = "timing" },
+      { at = "6s", for = "10s", do = "cut", node = "far-amp", traffic = "timing" },
+      { at = "7s", for = "1s", do = "power-off", node = ["gm-far", "far-red", "far-blue", "far-box"], clock_error = "50ms" },
+      { at = "12s", do = "found", node = "gm-far" },
+    ])");
+  EXPECT_TRUE(run.holds({play}));
+  EXPECT_GT(run.facts<evidence::Played>("far-amp").back().when, TrueTime{} + 21s);
+}
+
 TEST(ALateOutput, PlaysOnIfItsSenderIsStillOnTheOldTime) {
   const Rehearsal run = with_a_late_output(R"(
     { at = "4s", do = "cut", node = "desk", traffic = "timing" },

@@ -128,6 +128,22 @@ TEST(Takeover, OrderedOfAGrandmasterThatHasJustStartedWaitsUntilThatHasTheTime) 
   }
 }
 
+TEST(Takeover, ThatWaitsForTheTimeDoesNotUndoALaterOne) {
+  const Rehearsal run(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm-{1..3}", switch = "core", priority1 = [100, 110, 120] }]
+    device = [{ name = "amp-{1..3}", kind = "amplifier", switch = "core" }])",
+                      R"(
+    duration = "20s"
+    event = [
+      { at = "6s", for = "1s", do = "power-off", node = "gm-2" },
+      { at = "6s", for = "8s", do = "cut", node = "gm-2" },
+      { at = "8s", do = "take-over", node = "gm-2" },
+      { at = "10.5s", do = "take-over", node = "gm-3" },
+    ])");
+  EXPECT_THAT(leaders(run, "amp-1", 12s, 20s), ElementsAre(identity(run, "gm-3")));
+}
+
 /// Says of its stamps what a native node says of the kernel's.
 class CoarseClock final : public platform::Clock {
  public:
