@@ -156,6 +156,8 @@ void Agent::on_opened(const Contents& contents) {
 }
 
 void Agent::on_committed() {
+  // In an outage many devices save gaps a hundred times a second, and a status for each save would fill a trunk.
+  changed_ |= !saving_gaps_ || status().synced != *saving_ || !status().disk_trouble.empty();
   status().synced = *std::exchange(saving_, std::nullopt);
   saved_leader_ = saving_leader_;
   saved_fired_ = saving_fired_;
@@ -164,7 +166,7 @@ void Agent::on_committed() {
   archive_.end_save();
   saving_gaps_ = false;
   status().disk_trouble.clear();
-  stirred_ = changed_ = true;
+  stirred_ = true;
 }
 
 void Agent::on_failed(std::string why) {

@@ -120,6 +120,17 @@ TEST_F(Telemetry, AnOutageWithNoEndIsSavedOnlyAFewTimesASecond) {
   EXPECT_LE(model.node(0).disk.past.size() - saves, 55);
 }
 
+TEST_F(Telemetry, TheSavesOfAnOutageSendNoStatuses) {
+  model.controller().power_off();
+  for (media::PacketNumber first = 0; first < 3000; first += 10) {
+    if (first == 1000) model.wiretap.clear();
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  // For 2 s on both legs: its five reminders a second, and each device's regular report.
+  EXPECT_LE(model.wiretap.size(), 2 * 2 * (5 + 4));
+}
+
 TEST_F(Telemetry, GapsThatAControllerTakesAreNeverSaved) {
   const std::size_t saves = model.node(0).disk.past.size();
   for (media::PacketNumber first = 0; first < 2000; first += 10) {
