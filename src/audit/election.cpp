@@ -14,12 +14,9 @@ void ElectionJudge::judge(const Moment& moment) {
     if (!electing || moment.reach.was_ordered()) since_ = moment.from;
     note_electorates(moment);
     won_ = handed_back_ = false;
+    heir_.reset();
   }
-  // In a stock election the best dataset takes the lead back while the plant settles. That is a handover, once.
-  const bool is_stock = hearing_.show.timing.election == timing::ElectionKind::stock;
-  if (is_stock && after_failure_ && dispute && dispute->two_lead && !disputed_ && moment.from < since_ + kSettling &&
-      !std::exchange(handed_back_, true))
-    since_ = moment.from;
+  judge_hand_back(moment, dispute);
   // Each burst of a half-failing link is a fault of its own, at a time that no record gives.
   if (dispute && !disputed_) began_ = moment.from;
   was_led_ = false;
@@ -27,6 +24,7 @@ void ElectionJudge::judge(const Moment& moment) {
     const bool candidate = is_candidate(moment, node);
     if (candidate && !was_candidate_[node] && dispute) since_ = moment.from;
     was_candidate_[node] = candidate;
+    was_leader_[node] = moment.leads(node);
     was_led_ |= candidate && moment.leads(node);
   }
   disputed_ = dispute.has_value();
@@ -48,6 +46,32 @@ void ElectionJudge::judge(const Moment& moment) {
                  fmt::format("{}, {} after {}", dispute->what, in_words(at - since),
                              after_failure_ ? "the grandmaster failed" : "the last fault")});
   }
+}
+
+/// In a stock election the best dataset takes the lead back while the plant settles. That is a handover, once, if the
+/// newcomer is a grandmaster and keeps the lead.
+void ElectionJudge::judge_hand_back(const Moment& moment, const std::optional<Dispute>& dispute) {
+  const bool two_lead = dispute && dispute->beside;
+  if (heir_ && !two_lead) {
+    const Heir heir = *std::exchange(heir_, std::nullopt);
+    if (moment.leads(heir.node)) return;
+    since_ = heir.since;
+    const TrueTime since = std::max(since_, electorates_[heir.node].since);
+    if (moment.reach.is_fitful() || moment.from <= since + kElectionLimit) return;
+    const TrueTime at = std::max(since + kElectionLimit, began_);
+    hearing_.report[Promise::election].add({at, hearing_.name(heir.node),
+                                            fmt::format("led as well as {}, {} after the grandmaster failed",
+                                                        hearing_.name(heir.incumbent), in_words(at - since))});
+  }
+  const bool is_stock = hearing_.show.timing.election == timing::ElectionKind::stock;
+  if (!is_stock || !after_failure_ || !two_lead || disputed_ || handed_back_ || moment.from >= since_ + kSettling)
+    return;
+  Heir heir{dispute->node, *dispute->beside, since_};
+  if (was_leader_[heir.node]) std::swap(heir.node, heir.incumbent);
+  if (!hearing_.is_grandmaster(heir.node)) return;
+  heir_ = heir;
+  handed_back_ = true;
+  since_ = moment.from;
 }
 
 void ElectionJudge::note_electorates(const Moment& moment) {
@@ -96,7 +120,8 @@ std::optional<ElectionJudge::Dispute> ElectionJudge::find_dispute(const Moment& 
     bool alone = true;
     for (const NodeId rival : leaders) {
       if (rival == leader) continue;
-      if (sound[rival] == sound[leader]) return Dispute{rival, "led as well as " + hearing_.name(leader), false, true};
+      if (sound[rival] == sound[leader])
+        return Dispute{rival, "led as well as " + hearing_.name(leader), false, leader};
       alone &= possible[rival] != possible[leader];
     }
     // An election is over when its result is known everywhere.

@@ -11,7 +11,10 @@ namespace corvane::audit {
 class ElectionJudge {
  public:
   explicit ElectionJudge(Hearing& hearing)
-      : hearing_(hearing), was_candidate_(hearing.node_count()), electorates_(hearing.node_count()) {}
+      : hearing_(hearing),
+        was_candidate_(hearing.node_count()),
+        was_leader_(hearing.node_count()),
+        electorates_(hearing.node_count()) {}
 
   void judge(const Moment& moment);
 
@@ -20,7 +23,14 @@ class ElectionJudge {
     NodeId node = 0;
     std::string what;
     bool leaderless = false;
-    bool two_lead = false;
+    std::optional<NodeId> beside{};  ///< the other, if two lead
+  };
+
+  /// A grandmaster that has begun to lead beside another, and may be taking the lead back.
+  struct Heir {
+    NodeId node = 0;
+    NodeId incumbent = 0;
+    TrueTime since;  ///< as it was before
   };
 
   /// The grandmasters that a node may be joined to, and whether most voters are; then the same for sound paths.
@@ -33,15 +43,18 @@ class ElectionJudge {
     TrueTime since;
   };
 
+  void judge_hand_back(const Moment& moment, const std::optional<Dispute>& dispute);
   void note_electorates(const Moment& moment);
   bool is_candidate(const Moment& moment, NodeId node) const;
   std::optional<Dispute> find_dispute(const Moment& moment) const;
 
   Hearing& hearing_;
   std::vector<bool> was_candidate_;
+  std::vector<bool> was_leader_;
   std::vector<Electorate> electorates_;  ///< by node
   TrueTime since_;  ///< the failure, or else the last fault; or a later handover or arrival of a candidate
   TrueTime began_;  ///< the present dispute
+  std::optional<Heir> heir_;
   bool after_failure_ = false;
   bool won_ = false;          ///< amid half-failing links, whose later disputes are not part of the election
   bool handed_back_ = false;  ///< since the last fault

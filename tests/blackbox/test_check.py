@@ -318,24 +318,33 @@ device = [{ name = ["amp", "wedge", "fill"], kind = "amplifier", switch = "core"
 
 
 @pytest.mark.parametrize(
-    "election, spans, holds",
+    "election, spans, then, holds",
     [
-        ("stock", [(12, 13)], True),
-        ("show", [(12, 13)], False),
-        ("stock", [(12, 15.5)], False),
-        ("stock", [(12, 13), (16, 17)], False),
-        ("stock", [(19, 20)], False),
+        ("stock", [(12, 13)], "takes over", True),
+        ("show", [(12, 13)], "takes over", False),
+        ("stock", [(12, 15.5)], "takes over", False),
+        ("stock", [(12, 13), (16, 17)], "takes over", False),
+        ("stock", [(19, 20)], "takes over", False),
+        ("stock", [(12, 13)], "gives up", False),
+        ("stock", [(12, 13)], "is an amplifier", False),
     ],
 )
-def test_two_may_lead_after_an_election_only_in_a_stock_elections_one_handover(tmp_path, election, spans, holds):
+def test_two_may_lead_after_an_election_only_in_a_stock_elections_one_handover(tmp_path, election, spans, then, holds):
     show = f'election = "{election}"\n' + PAIR % ', { name = ["second", "third"], switch = "core", priority1 = [20, 30] }'
     run = rehearse(tmp_path, show, 'duration = "23s"\nevent = [{ at = "8s", do = "power-off", node = "gm" }]', "--sim")
     run.assert_holds("election")
     forged = Forgery(run, tmp_path)
-    follower = next(each for each in ("second", "third") if forged.find(each, "status")[-1][5] != forged.identity(each))
+    follower, leader = sorted(("second", "third"), key=lambda it: forged.find(it, "status")[-1][5] == forged.identity(it))
+    newcomer = "amp" if then == "is an amplifier" else follower
     for start, end in spans:
-        forged.say(follower, start, end, "locked", forged.identity(follower))
-    assert ("led as well as" not in forged.check().stdout) == holds
+        forged.say(newcomer, start, end, "locked", forged.identity(newcomer))
+        if then == "gives up":
+            continue
+        for node in "second", "third", "core-red", "core-blue", "amp", "wedge", "fill":
+            forged.say(node, end, 23, "locked", forged.identity(newcomer))
+        leader, newcomer = newcomer, leader
+    said = forged.check().stdout
+    assert ("led as well as" not in said, "did not follow" in said) == (holds, False)
 
 
 def test_a_grandmaster_that_an_apply_added_again_is_known_by_the_identity_that_it_leads_under(tmp_path):
