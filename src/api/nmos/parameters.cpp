@@ -27,9 +27,11 @@ std::optional<wire::Ipv4> address_in(const Json& value) {
 Json fixed_on(const show::Show& show, const Terminal& terminal, Leg leg) {
   if (terminal.kind == Kind::receiver) return {{"interface_ip", dotted(show::address_in(show, terminal.node, leg))}};
   const media::Flow& flow = show.streams[terminal.index].media.flows[leg];
+  // Such a sender's port follows from its addresses, which are not known here. Zero says so, as 0.0.0.0 does of them.
+  const bool has_any_address = show.streams[terminal.index].media.flows.red.source == wire::Ipv4{};
   return {{"source_ip", dotted(flow.source)},
           {"destination_ip", dotted(flow.group.address)},
-          {"source_port", flow.group.port},
+          {"source_port", has_any_address ? 0 : flow.group.port},
           {"destination_port", flow.group.port},
           {"rtp_enabled", true}};
 }
