@@ -141,8 +141,15 @@ bool replaces_first_box(const Hearing& hearing, const ShowVersion& version, Node
 bool names_no_box(const Hearing& hearing, const ShowVersion& version, NodeId node) {
   const auto& first = hearing.versions.at(evidence::kFirstShow).nodes;
   const NameKey box = version.nodes.at(node).name;
+  // Another node's first box exists if no spare has followed it, and is free if `version` fills its place otherwise.
+  const auto is_spare = [](const auto& boot) { return boot.second.kind == BootKind::spare; };
+  const auto gives_it_up = [&](const auto& it) {
+    return it.second.name == box && version.nodes.contains(it.first) &&
+           replaces_first_box(hearing, version, it.first) &&
+           std::ranges::none_of(hearing.versions.boots_of(it.first), is_spare);
+  };
   return first.contains(node) && box != version.node_names.at(node) && box != first.at(node).name &&
-         !replaces_first_box(hearing, version, node);
+         std::ranges::none_of(first, gives_it_up) && !replaces_first_box(hearing, version, node);
 }
 
 /// A spare is in the show only while the show names it as the node's box, and the first box only while it names none.

@@ -2094,6 +2094,17 @@ TEST_F(ShowEdits, TheCheckerExcusesNoSilenceOfABoxOrASpareThatWasAwayAndLostItsP
   }
 }
 
+TEST_F(ShowEdits, TheCheckerLetsASpareChangePlacesWithAnotherNodesFirstBox) {
+  write("swapped.toml", {{R"({ name = ["amp", "wedge"],)",
+                          R"({ name = "amp", box = "spare", kind = "amplifier", switch = "stage", outputs = 4 },
+                             { name = "wedge", box = "amp",)"}});
+  const Rehearsal run = play(R"({ at = "3s", do = "add-route", node = "wedge", stream = "mix", output = 1 },
+    { at = "4s", for = "0.2s", do = "power-off", node = "wedge", spare = "spare" },
+    { at = "5s", do = "replace", node = "wedge" }, { at = "8s", do = "apply-show", file = "swapped.toml" })");
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+}
+
 TEST_F(ShowEdits, TheCheckerExcusesNoSilenceForABoxThatDoesNotExist) {
   write("boxed.toml", {with_wedge_as("name = 'wedge', box = 'nobody'")});
   const Rehearsal run = play(std::string(kPatchAndSave) + R"({ at = "5s", do = "apply-show", file = "boxed.toml" })");
