@@ -87,6 +87,24 @@ Result<> Admission::admit(const std::map<std::size_t, Streams>& more) const {
   return check(loads_with(more)).and_then([&] { return check_bursts(more); });
 }
 
+/// The slowest link that a sender's packets cross before `lane`, which is on their way to `receiver`. Of equals it is
+/// the last, which most senders share.
+LinkId Admission::slowest_before(Lane lane, std::size_t sender, std::size_t receiver) const {
+  const auto& from = plant_.devices[sender].to_root;
+  const auto& to = plant_.devices[receiver].to_root;
+  const Leg leg =
+      std::ranges::count(from.red, lane / 2) + std::ranges::count(to.red, lane / 2) > 0 ? Leg::red : Leg::blue;
+  const auto [rising, falling] = std::mismatch(from[leg].rbegin(), from[leg].rend(), to[leg].rbegin(), to[leg].rend());
+  std::vector<LinkId> way(from[leg].begin(), rising.base());
+  way.insert(way.end(), falling, to[leg].rend());
+  LinkId slowest = from[leg].front();
+  for (const LinkId link : way) {
+    if (link == lane / 2) break;
+    if (plant_.links[link].bits_per_second <= plant_.links[slowest].bits_per_second) slowest = link;
+  }
+  return slowest;
+}
+
 /// Pictures that are sent at once begin on the same instant, and a buffer must hold what its link cannot carry
 /// meanwhile. A lone stream can spoil only itself.
 Result<> Admission::check_bursts(const std::map<std::size_t, Streams>& more) const {
@@ -94,11 +112,13 @@ Result<> Admission::check_bursts(const std::map<std::size_t, Streams>& more) con
     return std::holds_alternative<media::VideoFormat>(plant_.stream(id).source.stream.format);
   };
   std::map<Lane, Streams> pictures;
+  std::map<Lane, std::size_t> receivers;  // any one beyond each
   for (const auto& [device, streams] : more) {
     for (const StreamId stream : streams) {
       if (!is_video(stream)) continue;
       for (const Lane lane : path(stream, device)) {
         if (!takers_.contains(crossing(lane, stream))) pictures[lane].insert(stream);
+        receivers[lane] = device;
       }
     }
   }
@@ -108,15 +128,16 @@ Result<> Admission::check_bursts(const std::map<std::size_t, Streams>& more) con
     }
     double bytes = 0;
     double inflow = 0;
-    std::set<std::size_t> senders;
+    std::set<LinkId> narrows;
     for (const StreamId id : streams) {
       const Plant::Stream& stream = plant_.stream(id);
       bytes += stream.burst_bytes;
-      if (stream.burst_bytes > 0 && senders.insert(*stream.sender).second)
-        inflow += plant_.links[plant_.devices[*stream.sender].to_root.red.front()].bits_per_second;
+      if (stream.burst_bytes == 0) continue;
+      const LinkId narrow = slowest_before(lane, *stream.sender, receivers.at(lane));
+      if (narrows.insert(narrow).second) inflow += plant_.links[narrow].bits_per_second;
     }
     const Plant::Link& link = plant_.links[lane / 2];
-    if (streams.size() < 2 || senders.empty()) continue;
+    if (streams.size() < 2 || narrows.empty()) continue;
     const double waiting = bytes * (1 - link.bits_per_second / inflow);
     if (waiting <= link.buffer_bytes) continue;
     return fail(

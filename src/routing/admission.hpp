@@ -44,6 +44,7 @@ class Admission {
   std::map<Lane, double> loads_with(const std::map<std::size_t, Streams>& more) const;
   double most_on(Lane lane, std::size_t sounds, std::size_t pictures) const;
   Result<> check(const std::map<Lane, double>& loads) const;
+  LinkId slowest_before(Lane lane, std::size_t sender, std::size_t receiver) const;
   Result<> check_bursts(const std::map<std::size_t, Streams>& more) const;
   void count(Lane lane, StreamId stream, int step);
 

@@ -184,5 +184,26 @@ TEST(SharedLinks, APictureWhoseBurstWouldOverflowABufferBesideAnotherIsRefused) 
   }
 }
 
+TEST(SharedLinks, BurstsThatASlowTrunkSpreadsOutAreAdmittedIfItsOwnBufferHoldsThem) {
+  for (const bool fits : {true, false}) {
+    const Rehearsal run(load_show(R"(
+      grandmaster = [{ name = "gm", switch = "core" }]
+      controller = [{ name = "ctl", switch = "core" }]
+      stream = [{ name = "v", count = 2, from = "cam-*", picture = "480x270", rate = 25, pacing = "burst" }]
+      route = [{ stream = "v-1", to = "wall" }]
+      device = [{ name = "wall", kind = "led-processor", outputs = 2, displays = 2, switch = "core" },
+                { name = "cam", count = 2, kind = "camera", switch = "far", link = { rate = "10G", buffer = "2MiB" } }]
+      switch = [{ name = "core" }, { name = "far", uplink = "core", link = { rate = "1G", buffer = ")" +
+                                      std::string(fits ? "8MiB" : "512KiB") + "\" } }]",
+                                  20ms),
+                        R"(
+      duration = "4s"
+      event = [{ at = "3s", do = "add-route", node = "wall", output = 2, stream = "v-2" }])");
+    EXPECT_TRUE(run.holds({audit::Promise::play}));
+    EXPECT_EQ(run.facts<evidence::Replied>("ctl").back().refusal,
+              fits ? routing::Refusal::none : routing::Refusal::overload);
+  }
+}
+
 }  // namespace
 }  // namespace corvane::test
