@@ -20,7 +20,9 @@ const Choose = ({ label, options, value, onChoose }: Choice) => (
   <select aria-label={label} value={value} onChange={(event) => onChoose(event.currentTarget.value)}>
     <option value="">{label}…</option>
     {options.map(([each, text]) => (
-      <option value={each}>{text}</option>
+      <option key={each} value={each}>
+        {text}
+      </option>
     ))}
   </select>
 );
