@@ -97,7 +97,7 @@ def test_packets_that_a_stalled_card_lost_after_their_hand_over_are_a_true_gap(c
     before = check(copy).report["gaps_true"]
     file = copy / "amp-2" / f"{1:08}.txt.gz"
     records = read_records(file)
-    played = nth(records, "played", 2)
+    played = max((each for each in records if each[1] == "played"), key=lambda each: each[8])  # a short one may lack a sixth packet
     records.insert(records.index(played), [played[0], "gap", played[2], played[4], played[9] // 48 + 5, 1, "overrun"])
     write_records(file, records)
     run = check(copy)
