@@ -6,9 +6,10 @@
 
 **Cause.** A file's uid follows from its `was`, which no longer gave the show's first name. A store and a node's disk already took a file of the same name for the same show, but an empty store did not.
 
-**Fix.** Each report gives the show's name. A provisional show gives way to one of its name with another uid, and fetches its copy, unless the file has an `id`.
-To refuse such a file at the apply would have been simpler, but a second rename is an ordinary edit, and it would not help a show that has had one.
+**Fix.** An apply is refused if its file would give the show another uid, and the refusal gives the `id` to write.
+The first fix let an empty store take any show of its file's name. That [lost routes](bug-namesake-disk-replaces-the-show.md), and was undone.
 
-**Cost.** Each report is longer by the name. Nodes of earlier builds do not give it, so one upgraded node must be heard first. To start afresh under the same name with the same keys and disks, write an `id`.
+**Cost.** A second rename needs one more line in the file, and so does a file that drops the show's `was` or `id`.
+A show that an earlier build let through such an apply is safe only once its file has that line. `show diff` asks for it, and an export has it.
 
 **Test.** `test_a_show_that_was_renamed_twice_outlives_its_store`.

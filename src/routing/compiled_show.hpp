@@ -39,7 +39,6 @@ struct CompiledShow {
   std::function<SwitchSettings(NodeId)> switch_settings_of{};  ///< but for the version
   /// It was stored in another kind of run than this controller's, such as a rehearsal. See ShowCompiler::settle.
   bool is_from_elsewhere = false;
-  bool has_uid_of_a_name = false;  ///< and not a written `id`
 
   /// The switch of the present show that `member` is, if any. A switch that was removed and added again has a new uid
   /// in the show, and goes on speaking under its first.
@@ -65,7 +64,6 @@ struct CompiledShow {
     latency_change = next.latency_change;
     marks = next.marks;
     is_from_elsewhere = next.is_from_elsewhere;
-    has_uid_of_a_name = next.has_uid_of_a_name;
   }
 };
 

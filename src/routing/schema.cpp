@@ -85,7 +85,7 @@ CORVANE_FIELDS(CopyId, show, digest, size);
 CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
 CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,
                received, chunk, in_service, stands_by, echo, not_understood, disk_trouble, file_show, input_trouble,
-               outdated, sends_tags, added_seats, show_name, red_card, blue_card);
+               outdated, sends_tags, added_seats, red_card, blue_card);
 CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release,
                added_seats);
 CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, hears_earlier_build);

@@ -42,7 +42,6 @@ void ShowClient::hold(NodeSettings settings) {
     added_seats() = {};
   report().uid = settings.uid;
   report().show = settings.show;
-  report().show_name = settings.show_name;
   report().saved = report().outdated = false;
   settings_ = std::move(settings);
   news_ = true;

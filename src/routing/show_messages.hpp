@@ -183,7 +183,6 @@ struct ShowReport {
   /// A node that was given no disk has nothing to save. One whose disk fails has.
   bool owes_save() const { return !saved && (has_disk || !disk_trouble.empty()); }
   timing::AddedSeats added_seats{};
-  std::string show_name{};     ///< of `show`
   std::uint64_t red_card = 0;  ///< its MAC address, on a real interface
   std::uint64_t blue_card = 0;
 };

@@ -309,9 +309,8 @@ bool ShowServer::runs_a_lost_place(const ShowReport& report, LocalTime now) cons
 bool ShowServer::is_reachable(const Box& box, LocalTime now) { return now - box.heard < kSilence; }
 
 bool ShowServer::is_ahead(const ShowId& theirs) const {
+  if (theirs.uid != id_.uid || theirs == id_) return false;
   if (theirs.version == kFirstShowVersion && uncopied_.contains(theirs.digest)) return false;
-  if (theirs.uid != id_.uid) return provisional_ && theirs.version > 0 && namesakes_.contains(theirs.uid);
-  if (theirs == id_) return false;
   const std::vector<ShowId>& line = stored_->builds_on;
   if (theirs == chosen_) return true;
   if (!line.empty() && theirs.version > line.front().version) {
@@ -388,10 +387,7 @@ void ShowServer::weigh_provisional(const Box& box) {
   if (!provisional_ || !box.member) return;
   if (rival_ == box.signer.holder) rival_.reset();
   const ShowReport& report = box.report;
-  if (report.show.uid != id_.uid) {
-    if (show_.has_uid_of_a_name && report.show_name == show_.name) namesakes_.insert(report.show.uid);
-    if (report.answered && report.file_show != id_.uid && !is_ahead(report.show)) rival_ = box.signer.holder;
-  }
+  if (report.answered && report.show.uid != id_.uid && report.file_show != id_.uid) rival_ = box.signer.holder;
   if (box.report.show != id_) return;
   holders_.insert(box.signer.holder);
   if (2 * holders_.size() > by_uid_.size()) confirm_provisional();
@@ -632,7 +628,6 @@ std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box&
   const ShowReport& report = box.report;
   ShowDirective directive{.life = report.life, .show = id_, .sequence = report.sequence};
   if (source_ == holder && !polling_) {
-    if (namesakes_.contains(report.show.uid)) directive.show = {report.show.uid};
     directive.wants_chunk = fetching_ == report.copy ? static_cast<std::uint32_t>(fetched_.size()) : 0;
     return directive;
   }

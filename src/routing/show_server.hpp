@@ -266,9 +266,7 @@ class ShowServer {
   Saved saved_;
   bool provisional_ = false;
   bool unacknowledged_ = false;
-  std::set<Holder> holders_;  ///< of the provisional show
-  /// Other uids that nodes have for a show of its name. A file gives another once it has lost the show's first name.
-  std::set<Uid> namesakes_;
+  std::set<Holder> holders_;     ///< of the provisional show
   std::optional<Holder> rival_;  ///< a node of the provisional show that is in service in another
   /// A node whose version has a lower number than the store's, but did not lead to it, and which most nodes may run.
   std::optional<Holder> contender_;

@@ -368,6 +368,11 @@ Result<> check_lasting_keys(const Show& current, const Show& file, const Positio
     return fail("`start` cannot change in a show that has begun; put back the one that `corvane route export` gives");
   if (file.uid != current.uid && is_written(file.uid, file.name, file.was, 0))
     return fail("the `id` of a show cannot change; write id = {:#010x}", current.uid);
+  // An empty store that started from such a file would found another show.
+  if (file.uid != current.uid) {
+    return fail("this file has lost the show's identity, which a new store would need; write id = {:#010x} at its top",
+                current.uid);
+  }
   return check_ids(current.nodes, file.nodes, nodes, file.uid).and_then([&] {
     return check_ids(current.streams, file.streams, streams, file.uid);
   });

@@ -200,9 +200,7 @@ routing::CompiledShow compile_with(show::Show given, Blob document) {
           [show, source](NodeId node) { return source->of(node); },
           show->latency_change,
           show->marks(),
-          [show](NodeId node) { return switch_settings(*show, node); },
-          false,
-          show->uid == show::uid_from(show->was.empty() ? show->name : show->was, 0)};
+          [show](NodeId node) { return switch_settings(*show, node); }};
 }
 
 /// What a controller's file owes to the kind of run that it was read for.

@@ -162,8 +162,12 @@ def test_a_show_that_was_renamed_twice_outlives_its_store(hall, restarts):
     plant.controller.await_that(lambda: plant.ask("route", "add", "music", "amp", "--id", "once").returncode == 0)
     text = plant.show.read_text()
     first = re.search('^name = (".*")$', text, re.MULTILINE)
-    for name, was in (('"Friday"', first[1]), ('"Saturday"', '"Friday"')):
-        plant.apply(as_file(text.replace(first[0], f"name = {name}\nwas = {was}", 1), plant.show))
+    plant.apply(as_file(text.replace(first[0], f'name = "Friday"\nwas = {first[1]}', 1), plant.show))
+    text = text.replace(first[0], 'name = "Saturday"\nwas = "Friday"', 1)
+    refused = plant.ask("show", "apply", as_file(text, plant.show))
+    assert refused.returncode != 0
+    line = re.search("write (id = 0x[0-9a-f]{8})", refused.stdout + refused.stderr)[1]
+    plant.apply(as_file(f"{line}\n{text}", plant.show))
     for node in [plant.controller] + devices * restarts:
         node.interrupt()
     for file in hall.folder.glob("control.db*"):

@@ -1463,6 +1463,19 @@ TEST_F(ShowEdits, DISABLED_TheRouteUnderAPendingSwapOutlivesItsReceiversDisk) {
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
+TEST_F(ShowEdits, OneDiskFromAnotherShowOfTheSameNameDoesNotReplaceTheShowAfterALostStore) {
+  start_with("earlier.toml", {{R"(name = "Gig")", "name = 'Gig'\nid = 0x12345678"}});
+  write("tonight.toml", {});
+  const Rehearsal run = play(R"({ at = "1.5s", for = "4s", do = "power-off", node = "wedge", show = "tonight.toml" },
+    { at = "1.5s", for = "100ms", do = "power-off", node = ["control", "gm", "desk", "amp"], disk = "empty", show = "tonight.toml" },
+    { at = "4s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
+    { at = "5s", for = "500ms", do = "power-off", node = "control", disk = "empty", show = "tonight.toml" },
+    { at = "5s", for = "3s", do = "power-off", node = ["gm", "desk", "amp"], show = "tonight.toml" },
+    { at = "10.5s", do = "remove-route", node = "amp", output = 1 })");
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"talkback-2"});  // the checker's name for tonight's stream
+}
+
 TEST_F(ShowEdits, ABoxThatOnlyAnotherHistoryHadAPlaceForFallsSilent) {
   write("guest.toml", kGuest);
   write("new.toml", kClickFirst);
