@@ -84,8 +84,8 @@ struct ShowCompiler {
   /// The version that follows one from elsewhere: the same show, with the addresses and the latency that it has here.
   std::function<Result<CompiledShow>(Bytes current, const media::LatencyChange& when)> settle{};
 
-  /// A file for revise(), without what earlier builds did not derive from its text.
-  std::function<Result<Blob>(Bytes file)> as_earlier_builds_read{};
+  /// A file for revise(), once for each earlier build, without what that did not derive from its text.
+  std::function<std::vector<Blob>(Bytes file)> as_earlier_builds_read{};
 
   bool is_rehearsal = false;  ///< the switches and the converters are stand-ins, which keep to their first file
 };

@@ -165,10 +165,14 @@ std::uint64_t digest_of_retry(const Request& request, const History::Entry* firs
   if (!first_try || first_try->digest == digest) return digest;
   Request earlier = request;
   earlier.offset.reset();
-  if (auto* apply = std::get_if<ApplyShow>(&earlier.action); apply && compiler.as_earlier_builds_read)
-    apply->file = compiler.as_earlier_builds_read(apply->file).value_or(apply->file);
   const auto is_first_try = [&] { return digest_of_request(earlier) == first_try->digest; };
   if (is_first_try()) return first_try->digest;
+  if (auto* apply = std::get_if<ApplyShow>(&earlier.action); apply && compiler.as_earlier_builds_read) {
+    for (Blob& file : compiler.as_earlier_builds_read(apply->file)) {
+      apply->file = std::move(file);
+      if (is_first_try()) return first_try->digest;
+    }
+  }
   // It sent a route by SAP as the SDP of that moment, which may not be announced now.
   auto* patch = std::get_if<Patch>(&earlier.action);
   if (!patch || patch->edits.size() != 1 || !patch->edits.front().announced) return digest;

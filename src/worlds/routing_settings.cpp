@@ -341,14 +341,17 @@ Result<Blob> with_box(Bytes document, Uid uid, const std::string& box) {
   });
 }
 
-Result<Blob> as_earlier_builds_read(Bytes document) {
-  return show::from_document(document).map([](show::Show&& file) {
-    for (show::Stream& stream : file.streams) stream.wav_name.clear();
-    file.is_wall_clock_rehearsal = false;
-    file.written_latency.reset();
-    file.voters_in_file.reset();
-    return show::to_document(file);
-  });
+std::vector<Blob> as_earlier_builds_read(Bytes document) {
+  Result<show::Show> file = show::from_document(document);
+  if (!file) return {};
+  if (file->written_latency == file->latency) file->written_latency.reset();
+  std::vector<Blob> readings{show::to_document(*file)};
+  for (show::Stream& stream : file->streams) stream.wav_name.clear();
+  file->is_wall_clock_rehearsal = false;
+  file->written_latency.reset();
+  file->voters_in_file.reset();
+  readings.push_back(show::to_document(*file));
+  return readings;
 }
 
 PerLeg<wire::Ipv4> addresses_of(NodeId node) {
