@@ -11,7 +11,8 @@ namespace {
 constexpr char kTableKey[] = "table";
 constexpr char kLeaderKey[] = "leader";
 constexpr char kFiredKey[] = "fired";
-/// A Table of the old routes that play until their successors come, and of the requests that were open.
+/// A Table of the old routes that play until their successors come, and of the requests that were open. Each request's
+/// cue clears the outputs that it may be about.
 constexpr char kOutgoingKey[] = "outgoing";
 constexpr char kGapsKey[] = "gaps";
 /// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
@@ -27,6 +28,12 @@ constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
 constexpr Duration kSaveRetry = 500ms;
+
+std::vector<RequestKey> open_requests(const Table& table) {
+  std::vector<RequestKey> requests;
+  for (const Receipt& open : open_receipts(table.recent)) requests.push_back(open.request);
+  return requests;
+}
 
 }  // namespace
 
@@ -69,10 +76,42 @@ void Agent::reconfigure(const AgentSettings& settings) {
 }
 
 void Agent::hold(Table table) {
+  note_reach(table);
   table_ = std::move(table);
   table_followed_ = false;
   status().table = table_.id();
   check_outgoing();
+}
+
+/// A request that opens in the very next table is about what that changes, and about what it takes over from others.
+void Agent::note_reach(const Table& next) {
+  const std::vector<RequestKey> before = open_requests(table_);
+  const std::vector<RequestKey> after = open_requests(next);
+  Change reach;
+  if (next.parent == table_.id() && after != before) {
+    for (const Feed& feed : next.feeds) {
+      if (within(table_.feeds, feed.outputs) != Feeds{feed}) reach.cleared.push_back(feed.outputs);
+    }
+    for (const Feed& feed : table_.feeds) {
+      if (within(next.feeds, feed.outputs) != Feeds{feed}) reach.cleared.push_back(feed.outputs);
+    }
+  }
+  const bool is_known = !reach.cleared.empty();
+  for (const RequestKey request : before) {
+    if (std::ranges::count(after, request) > 0) continue;
+    std::ranges::copy(reach_of(request).cleared, std::back_inserter(reach.cleared));
+    reach_.erase(request);
+  }
+  std::ranges::sort(reach.cleared, {}, [](Span it) { return std::pair(it.first, it.count); });
+  reach.cleared.erase(std::unique(reach.cleared.begin(), reach.cleared.end()), reach.cleared.end());
+  for (const RequestKey request : after) {
+    if (is_known && !next.cue(request) && std::ranges::count(before, request) == 0) reach_[request] = reach;
+  }
+}
+
+Change Agent::reach_of(RequestKey request) const {
+  const auto known = reach_.find(request);
+  return known == reach_.end() ? Change{{kAllOutputs}, {}} : known->second;
 }
 
 void Agent::restore_outgoing(Bytes record) {
@@ -82,31 +121,34 @@ void Agent::restore_outgoing(Bytes record) {
   std::vector<media::Route> routes;
   for (const Feed& feed : old->feeds) routes.push_back(route_of(feed, old->source(feed.stream).stream));
   switcher_.keep(std::move(routes));
-  restored_for_ = old->recent;
+  for (const Cue& cue : old->cues) reach_[cue.request] = cue.change;
+  for (const RequestKey request : old->recent) restored_for_[request] = reach_of(request);
   check_outgoing();
 }
 
 /// The disk may be an old one, and the change that replaces those routes may have been acknowledged since.
 void Agent::check_outgoing() {
   if (restored_for_.empty()) return;
-  if (!table_status_ || stale_until_) {
-    const std::vector<Receipt> open = open_receipts(table_.recent);
-    const auto is_open = [&](RequestKey it) { return std::ranges::count(open, it, &Receipt::request) > 0; };
-    if (std::ranges::all_of(restored_for_, is_open)) return;
-    switcher_.keep({});
+  if (table_status_ && !stale_until_) return restored_for_.clear();
+  const std::vector<RequestKey> open = open_requests(table_);
+  for (const auto& [request, reach] : restored_for_) {
+    if (std::ranges::count(open, request) == 0) switcher_.drop_kept(reach);
   }
-  restored_for_.clear();
 }
 
 void Agent::save_outgoing(Transaction& transaction) {
   const std::vector<media::Route> routes = switcher_.outgoing(table_);
   Table old{.receiver = table_.receiver};
-  for (const Receipt& open : open_receipts(table_.recent)) old.recent.push_back(open.request);
-  for (const media::Route& route : routes) old.feeds.push_back(feed_of(route));
+  old.recent = open_requests(table_);
+  for (const RequestKey request : old.recent) old.cues.push_back({.request = request, .change = reach_of(request)});
+  for (const media::Route& route : routes) {
+    const auto waits = [&](const Cue& cue) { return cue.change.touches(feed_of(route).outputs); };
+    if (std::ranges::any_of(old.cues, waits)) old.feeds.push_back(feed_of(route));
+  }
   old.describe_sources([&](StreamId id) {
     return Source{{}, std::ranges::find(routes, id, [](const media::Route& it) { return it.stream.id; })->stream};
   });
-  saving_outgoing_ = !old.feeds.empty() && !old.recent.empty();
+  saving_outgoing_ = !old.feeds.empty();
   disk_has_outgoing_ |= saving_outgoing_;
   if (disk_has_outgoing_) transaction[kOutgoingKey] = saving_outgoing_ ? std::optional(to_stored(old)) : std::nullopt;
 }

@@ -72,6 +72,8 @@ class Agent {
   void mark_table();
   void watch_gaps(LocalTime now);
   std::vector<RequestKey> fired_cues() const;
+  void note_reach(const Table& next);
+  Change reach_of(RequestKey request) const;
   void restore_outgoing(Bytes record);
   void check_outgoing();
   void save_outgoing(Transaction& transaction);
@@ -112,8 +114,9 @@ class Agent {
   Life saved_leader_ = 0;
   std::vector<RequestKey> saving_fired_;
   std::vector<RequestKey> saved_fired_;
-  std::vector<RequestKey> restored_for_;  ///< the requests that were open when its outgoing routes were saved
-  bool disk_has_outgoing_ = false;        ///< or may have
+  std::map<RequestKey, Change> reach_;  ///< clears the outputs that an open request may be about, where that is known
+  std::map<RequestKey, Change> restored_for_;  ///< the requests that were open when its outgoing routes were saved
+  bool disk_has_outgoing_ = false;             ///< or may have
   bool saving_outgoing_ = false;
   Serial saving_waits_ = 0;  ///< of Switcher::last_change_of_waits()
   Serial saved_waits_ = 0;

@@ -54,6 +54,11 @@ class Switcher {
   /// These were outgoing before the power went, so they play until their successors come. Call it before follow().
   void keep(std::vector<media::Route> routes) { kept_ = std::move(routes); }
 
+  /// Gives up those that `change` touches.
+  void drop_kept(const Change& change) {
+    std::erase_if(kept_, [&](const media::Route& route) { return change.touches(feed_of(route).outputs); });
+  }
+
   /// The last patch that began or ended the wait of some old route.
   Serial last_change_of_waits() const { return waits_changed_; }
 

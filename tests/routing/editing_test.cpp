@@ -164,6 +164,31 @@ TEST_F(Editing, NorDoesARestartOnceItsSuccessorHasSounded) {
   EXPECT_EQ(playing(0), Feeds{stereo(0, 7)});
 }
 
+TEST_F(Editing, OfTwoOldRoutesOnlyTheOneWhoseSwapIsAcknowledgedStaysAway) {
+  ask(add(0, 4, 2));
+  model.silent_streams = {6, 7};
+  ask(swap(0, 0, 7));
+  const Reply other = ask(swap(0, 4, 6));
+  const Contents waiting = model.node(0).disk.contents;
+  model.silent_streams = {7};
+  ASSERT_EQ(outcome_after(100ms, other), Outcome::acknowledged);
+  model.silent_streams = {6, 7};
+  reboot_with(model.node(0), waiting);
+  model.run_for(2s);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 6)}));
+}
+
+TEST_F(Editing, ARemovalOnAnotherOutputDuringARestartLeavesTheOldRoutePlaying) {
+  model.silent_streams = {6, 7};
+  ask(swap(0, 0, 7));
+  ask(add(0, 4, 6));
+  model.node(0).power_off();
+  ask(remove(0, 4));
+  model.node(0).power_on();
+  model.run_for(2s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
 TEST_F(Editing, ARemovalSilencesAnOldRouteThatIsPlayingOn) {
   model.silent_streams = {7};
   ask(swap(0, 0, 7));
