@@ -234,6 +234,14 @@ TEST_F(ForeignRestart, DISABLED_IsFollowedToAnOffsetUnderASecondAwayWithNoAnnoun
   EXPECT_EQ(lateness_at(2900), 0);
 }
 
+// An open bug: tests/bugs/late-receiver-keeps-a-near-offset.
+TEST_F(ForeignRestart, DISABLED_IsFollowedToANearOffsetThoughTheOldWasNeverHeard) {
+  send_span(0, 500, kOffset + 7200);
+  announce(kOffset + 7200);
+  send_span(502, 2000, kOffset + 7200);
+  EXPECT_EQ(lateness_at(1900), 0);
+}
+
 TEST_F(ForeignRestart, ADelayThatFitsAnAnnouncementForUnder200MsMovesNothing) {
   send_span(0, 500, kOffset);
   announce(kOffset - 480);
