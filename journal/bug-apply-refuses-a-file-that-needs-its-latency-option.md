@@ -6,4 +6,8 @@
 
 **Cause.** The command now loads the file without the option, and loading checks the latency.
 
-**Open** (`apply-refuses-a-file-that-needs-its-latency-option`). That fix made it. Nothing is changed by the refusal.
+**Fix.** A file that does not load as it is written is loaded with the option.
+
+**Test.** `test_a_file_that_needs_the_latency_option_can_be_applied_with_it`.
+
+**Cost.** For such a file the option's latency becomes the written one.

@@ -6,4 +6,8 @@
 
 **Cause.** `Term::send` paces directives by the trunk, but settings only at 200 Mb/s, and they go ahead of audio. This night broke before that fix too. It held under the first version, in which long messages waited behind audio.
 
-**Open** (`apply-starves-a-slow-trunk`). No fix has been tried. Settings could be paced as directives are.
+**Fix.** Settings are paced by the plant's slowest trunk.
+
+**Test.** `SharedLinks.TheSettingsOfAnApplyLeaveRoomForAudioOnASlowTrunk`.
+
+**Cost.** With one 100M trunk, the settings of every node leave nine times slower.

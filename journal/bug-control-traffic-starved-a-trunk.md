@@ -15,7 +15,7 @@ So does a prompted status, where the controller says that a trunk is crowded.
 **Cost.** A new field in the directive. Under a flood upwards, a crowded plant acknowledges a change only at the next regular report, and a lost store may wait for the flood's end.
 Another maker's switch queues those messages with video.
 
-**Open.** Tables of over eight datagrams are still paced only for each device and for 200 Mb/s in all, so many at once can [hold up audio on a 100M trunk](bug-long-tables-starve-a-slow-trunk.md).
+**Since.** [Settings](bug-apply-starves-a-slow-trunk.md) and [long tables](bug-long-tables-starve-a-slow-trunk.md) are paced by the trunk too.
 So can [an apply's settings](bug-apply-starves-a-slow-trunk.md), and the pace can [split a scene](bug-paced-tables-split-a-scene.md).
 
 **Test.** `SharedLinks.TheTablesOfScenesLeaveRoomForAudioOnASlowTrunk`, `TablesThatAreHandedOverWaitBehindAudio` and `TheStatusesThatASceneBringsWaitBehindAudioOnACrowdedTrunk`.

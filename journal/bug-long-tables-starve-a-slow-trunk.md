@@ -7,4 +7,8 @@
 **Cause.** A message of over eight datagrams joins the courier's queue, and counts as no bytes sent. That queue is paced for each device and for 200 Mb/s in all, but not for a trunk, and it goes ahead of audio.
 This night was much worse before that fix. It held under the first version, in which tables waited behind audio.
 
-**Open** (`long-tables-starve-a-slow-trunk`). No fix has been tried. The courier's queue could be paced by the trunk, but see [what pacing does to a scene](bug-paced-tables-split-a-scene.md).
+**Fix.** The courier's queue is paced by each recipient's trunk too.
+
+**Test.** `SharedLinks.LongTablesLeaveRoomForAudioOnASlowTrunk`.
+
+**Cost.** Long tables share about 22 Mb/s of a 100M trunk, and other recipients' long messages wait their turn.

@@ -7,4 +7,8 @@
 **Cause.** That fix made it. Tables now leave at a quarter of the trunk's rate, but `lead_for_tables` does not allow for that: it adds time only for a table of over 500 feeds, and by the courier's pace.
 So the scene's sample comes before the last table has left. Before the fix the scene kept its sample, but its tables cost the trunk's audio.
 
-**Open** (`paced-tables-split-a-scene`). No fix has been tried. The lead could grow by the time that all the tables take at their trunks' pace.
+**Fix.** The lead grows by twice the time that all the tables take at their trunks' pace, less 50 ms.
+
+**Test.** `SharedLinks.AScenesLeadAllowsForThePaceOfASlowTrunk`.
+
+**Cost.** Such a scene switches later.

@@ -147,3 +147,8 @@ A breach that a limit admits is a breach. *Held* means on these nights and these
 | D94 | Held, in part, by the project's own bench: four takeovers behind ptp4l took 1.27 s at worst, with bit-exact sound |
 | D96 | Held |
 | D97 | **Broken** by 5. Held for packet size and time, timestamps, payload type, marks and SDP. The other points were not tried |
+
+## After the fixes
+
+The check's own program was run again at `cc1c9b7`, by one who wrote some of the fixes: ten nights with fresh seeds (63001 to 63010), 2,699 requests and 154 faults, on SQLite and etcd.
+Its judge found no breach beyond the limits (L3, L4, L7, L10, L14 and L21). A few fixes came later still.

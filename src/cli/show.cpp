@@ -24,7 +24,10 @@ struct Arguments {
     // Only the controller knows whether the option is to replace `latency` or `rehearsal_latency`.
     show::LoadOptions as_written = reading;
     as_written.latency.reset();
-    return show::load_show(file, as_written).map([&](show::Show show) {
+    Result<show::Show> loaded = show::load_show(file, as_written);
+    // A file that needs the option has no latency of its own to keep.
+    if (!loaded && reading.latency) loaded = show::load_show(file, reading);
+    return std::move(loaded).map([&](show::Show show) {
       const std::filesystem::path path = std::filesystem::absolute(file);
       Json body{{"file", path.filename().string()}};
       for (show::Stream& stream : show.streams) {

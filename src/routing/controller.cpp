@@ -59,7 +59,7 @@ void Controller::index_show() {
   positions_.clear();
   for (std::size_t i = 0; i < show_.plant.devices.size(); ++i) positions_[show_.plant.devices[i].uid] = i;
   for (const Plant::Device& device : show_.plant.devices)
-    courier_.set_link_rate(device.uid, show_.plant.slowest_link_to(device));
+    courier_.set_link_rate(device.uid, show_.plant.slowest_link_to(device), show_.plant.byte_time_to(device));
 
   nodes_.clear();
   boxes_.clear();

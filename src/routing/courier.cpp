@@ -144,7 +144,10 @@ void Courier::enqueue(Outgoing&& message) {
   queue.messages.push_back(std::move(message));
 }
 
-void Courier::set_link_rate(Uid to, double bits_per_second) { queues_[to].piece_time = piece_time(bits_per_second); }
+void Courier::set_link_rate(Uid to, double bits_per_second, Duration byte_time) {
+  queues_[to].piece_time = piece_time(bits_per_second);
+  queues_[to].shared_time = byte_time * static_cast<std::int64_t>(kPieceSize);
+}
 
 Duration Courier::time_on_link(std::size_t bytes, double bits_per_second) {
   return piece_time(bits_per_second) * static_cast<std::int64_t>(bytes / kPieceSize);
@@ -169,7 +172,8 @@ LocalTime Courier::run(LocalTime now) {
     for (int sent = 0; sent < pieces; ++sent, ++header.index)
       send_piece(header, message.encoded, message.key, message.only, message.is_bulk);
     queue.due = now + pieces * queue.piece_time;
-    line_free_ = std::max(line_free_, now - kLongestBurst * kLeastPieceTime) + pieces * kPieceTimeForAll;
+    line_free_ = std::max(line_free_, now - kLongestBurst * kLeastPieceTime) +
+                 pieces * std::max(kPieceTimeForAll, queue.shared_time);
     if (header.index < header.count) continue;
     queue.last_digest = header.digest;
     queue.messages.erase(queue.messages.begin());

@@ -54,7 +54,7 @@ class Courier {
   void pace_long_messages() { paces_ = true; }
 
   /// Of the slowest link on the way. A recipient that has none is paced for a link of 100 Mb/s.
-  void set_link_rate(Uid to, double bits_per_second);
+  void set_link_rate(Uid to, double bits_per_second, Duration byte_time = {});
 
   /// How long a message of this size takes when it is paced: on a link of that rate, and of the sender's own time.
   static Duration time_on_link(std::size_t bytes, double bits_per_second);
@@ -106,6 +106,7 @@ class Courier {
     std::uint64_t last_digest = 0;  ///< of the last message that was sent to its end
     LocalTime due;
     Duration piece_time = 500us;
+    Duration shared_time{};  ///< for which each piece holds up those of other recipients
   };
 
   struct Assembly {

@@ -30,10 +30,12 @@ Duration lead_for_tables(const Plant& plant, const std::vector<Station>& station
     std::size_t feeds = table.feeds.size();
     for (const Share& share : table.shares) feeds += share.feeds.size();
     for (const Cue& cue : table.cues) feeds += cue.change.added.size() + cue.steps.size();
-    if (feeds <= kMostFeedsInOneBurst) continue;
+    const Duration byte_time = plant.byte_time_to(plant.devices[each.first]);
+    const bool has_slow_trunk = byte_time > Plant::kLeastByteTime;
+    if (feeds <= kMostFeedsInOneBurst && !has_slow_trunk) continue;
     const std::size_t bytes = encode(table).size();
     slowest = std::max(slowest, Courier::time_on_link(bytes, plant.slowest_link_to(plant.devices[each.first])));
-    all += Courier::time_at_sender(bytes);
+    all += has_slow_trunk ? byte_time * static_cast<std::int64_t>(bytes) : Courier::time_at_sender(bytes);
   }
   return Pencil::kLeadForEachReceiver * std::ssize(operations) +
          std::clamp<Duration>(2 * std::max(slowest, all) - kWithinUsualLead, 0ns, kLongestLead / 3);

@@ -59,6 +59,11 @@ double Plant::slowest_trunk_to(const Device& device) const {
   return slowest;
 }
 
+Duration Plant::byte_time_to(const Device& device) const {
+  constexpr double kShareOfTrunk = 0.25;
+  return std::max(kLeastByteTime, from_seconds(8 / (kShareOfTrunk * slowest_trunk_to(device))));
+}
+
 // Any trunk may lie on the way to a controller.
 bool Plant::has_crowded_trunk() const {
   constexpr double kStatusBytes = 320;

@@ -58,6 +58,11 @@ struct Plant {
   /// The same, of the links between switches that it shares with others. Infinite if there is none.
   double slowest_trunk_to(const Device& device) const;
 
+  /// Of the controller's messages to it: 200 Mb/s, or less if that is over a quarter of a trunk, where they go ahead of
+  /// audio.
+  Duration byte_time_to(const Device& device) const;
+  static constexpr Duration kLeastByteTime = 40ns;
+
   /// Whether the statuses of all the devices, which a scene brings at one instant, could hold up audio on a trunk.
   bool has_crowded_trunk() const;
 

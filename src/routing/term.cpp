@@ -31,11 +31,8 @@ constexpr std::size_t kLongestList = 400;
 /// With more requests pending, a receiver that is away would soon hold up the scenes of all the others.
 constexpr std::size_t kCrowded = kMostWaiting * 9 / 10;
 
-/// A scene's tables leave at 200 Mb/s, and not in one burst that no buffer would hold.
-constexpr Duration kByteTime = 40ns;
+/// A scene's tables are paced, and do not leave in one burst that no buffer would hold.
 constexpr Duration kLongestBurst = 1ms;
-/// And no faster than this share of a trunk, where they go ahead of audio.
-constexpr double kShareOfTrunk = 0.25;
 
 /// The streams of the show that a patch has named, in the sense that the store gave to their names.
 std::vector<StreamId> named_streams(const Operation& operation) {
@@ -762,8 +759,14 @@ void Term::on_failed(std::string why, LocalTime now) {
 LocalTime Term::send(LocalTime now) {
   line_free_ = std::max(line_free_, now);
   // Settings go first, so that a sender has them by the time that its receivers look for its new stream.
+  Duration byte_time = Plant::kLeastByteTime;
+  if (show_server_.due() <= now) {
+    for (const Plant::Device& device : plant_.devices) {
+      if (!device.removed) byte_time = std::max(byte_time, plant_.byte_time_to(device));
+    }
+  }
   while (show_server_.due() <= now && line_free_ < now + kLongestBurst) {
-    line_free_ += kByteTime * static_cast<std::int64_t>(show_server_.send_next(now));
+    line_free_ += byte_time * static_cast<std::int64_t>(show_server_.send_next(now));
   }
   for (; !outbox_.empty() && line_free_ < now + kLongestBurst; outbox_.pop_front()) {
     const std::size_t device = outbox_.front();
@@ -776,9 +779,7 @@ LocalTime Term::send(LocalTime now) {
     if (wish.offered && !has_it) directive.table = station.ledger.saved_table();
     if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);
     const std::size_t bytes = sender_.send(plant_.devices[device].uid, std::move(directive));
-    const double bits_per_second = kShareOfTrunk * plant_.slowest_trunk_to(plant_.devices[device]);
-    line_free_ += std::max(kByteTime * static_cast<std::int64_t>(bytes),
-                           from_seconds(8.0 * static_cast<double>(bytes) / bits_per_second));
+    line_free_ += plant_.byte_time_to(plant_.devices[device]) * static_cast<std::int64_t>(bytes);
     if (wish.offered) batch_.note_sent(device, bytes == 0, now);
     in_outbox_[device] = false;
     schedule(device, std::min(scheduled_[device], station.session.due(wish, now)));

@@ -367,3 +367,9 @@ def test_an_apply_with_a_rehearsals_latency_option_leaves_the_written_latency(tm
     with running("up", show, rig=("--latency-ms", "300")) as plant:
         assert plant.ask("show", "apply", show, "--latency-ms", 300, "--wait", 300).returncode == 0
         assert '\nlatency = "6ms"\n' in plant.ask("route", "export", "--wait", 300).stdout
+
+
+def test_a_file_that_needs_the_latency_option_can_be_applied_with_it(tmp_path):
+    show = as_file('skew_window = "20ms"\n' + show_file(tmp_path).read_text(), tmp_path / "wide.toml")
+    with running("up", show, rig=("--lockstep", "--latency-ms", "50")) as plant:
+        assert plant.ask("show", "apply", show, "--latency-ms", 50, "--wait", 300).returncode == 0

@@ -89,6 +89,48 @@ TEST(SharedLinks, ATableGetsPastAudioThatOverfillsBothNetworks) {
   EXPECT_EQ(answers.back().outcome, routing::Outcome::acknowledged);
 }
 
+std::string concourse_of(int amplifiers, const std::string& streams = R"("a", "b")") {
+  return "name = \"show\"\n" + with_trunk("100M", fmt::format(R"(
+    device = [{{ name = "desk", kind = "console", switch = "core" }},
+              {{ name = ["amp-{{1..{}}}", "pa"], kind = "amplifier", switch = "far", outputs = 4 }}]
+    stream = [{{ name = [{}], from = "desk" }}]
+    route = [{{ stream = "a", to = ["amp-*", "pa"] }}])",
+                                                              amplifiers, streams));
+}
+
+constexpr char kLongName[] = "of-the-second-half-with-the-strings-and-the-choir";
+
+std::string saves_of(int scenes, int every_ms, const std::string& more = {}) {
+  std::string events;
+  for (int each = 1; each <= scenes; ++each) {
+    events += fmt::format(R"({{ at = "{}ms", do = "save-scene", node = "amp-*", scene = "song-{}-{}"{} }},)",
+                          2000 + every_ms * each, each, kLongName, more);
+  }
+  return events;
+}
+
+TEST(SharedLinks, TheSettingsOfAnApplyLeaveRoomForAudioOnASlowTrunk) {
+  const evidence::Scratch folder;
+  std::ofstream(folder.path() / "next.toml") << concourse_of(60, R"("a", "b", "c")");
+  const Rehearsal run(load_show(concourse_of(60), 4ms), R"(
+    duration = "5s"
+    event = [{ at = "3s", do = "apply-show", file = ")" + (folder.path() / "next.toml").string() +
+                                                            R"(" }])");
+  EXPECT_TRUE(run.holds({audit::Promise::play}));
+}
+
+TEST(SharedLinks, LongTablesLeaveRoomForAudioOnASlowTrunk) {
+  const Rehearsal run(load_show(concourse_of(30), 4ms), "duration = \"15s\"\nevent = [" + saves_of(150, 80) + "]");
+  EXPECT_TRUE(run.holds({audit::Promise::play}));
+}
+
+TEST(SharedLinks, AScenesLeadAllowsForThePaceOfASlowTrunk) {
+  const Rehearsal run(load_show(concourse_of(110), 4ms),
+                      "duration = \"10s\"\nevent = [" + saves_of(80, 50, ", changes = 1.0") +
+                          fmt::format(R"({{ at = "8.5s", do = "recall-scene", scene = "song-1-{}" }}])", kLongName));
+  EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::ack}));
+}
+
 TEST(SharedLinks, ASceneKeepsItsSampleThoughAudioOverfillsTheTrunk) {
   const Rehearsal run(load_show(kConcourse, 4ms), R"(
     duration = "6s"
