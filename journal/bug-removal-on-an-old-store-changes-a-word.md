@@ -5,6 +5,6 @@ An apply then removed their receiver, which could not be heard, and both were ca
 
 **Found by.** The swarm.
 
-**Cause.** By the evidence and by reading, `Ledger::end_by_receipts` ends a removed receiver's requests by the receipts that the store has. Only the unheard receiver has the later ones.
+**Cause.** By the evidence and by reading, `Ledger::abandon` and `end_by_receipts` end a removed receiver's requests by the receipts that the store has. Only the unheard receiver has the later ones.
 
 **Open.** The case is `removal-on-an-old-store-changes-a-word`. No fix has been tried. Those requests could stay `pending` for as long as the removal itself does, and then be judged by the receiver's receipts.
