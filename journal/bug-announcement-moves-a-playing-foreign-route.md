@@ -6,8 +6,8 @@
 
 **Cause.** An early packet counted as a failure of its offset, though it is kept and played.
 
-**Fix.** It bears the offset out, unless the sender has leapt earlier than it has ever been, or the offset has been changed before.
+**Fix.** It bears out the route's own offset. An exception for a sender that had leapt earlier [parted the receivers](bug-late-receiver-keeps-a-near-offset.md), and is gone.
 
-**Test.** `ForeignRestart.AnAnnouncementDoesNotMoveASenderThatIsAlwaysEarly`, and `IsFollowedByALateAnnouncementThoughItsNewOffsetOnlyMakesItEarly` for the other side.
+**Test.** `ForeignRestart.AnAnnouncementDoesNotMoveASenderThatIsAlwaysEarly`.
 
-**Cost.** A sender is not followed to an announced offset while the old one plays it, if it leapt by under 20 ms and kept its SSRC, or by under 250 ms before it was first heard.
+**Cost.** A sender is not followed to an announced offset while the route's own plays it.

@@ -17,14 +17,15 @@ constexpr Duration kSilence = 1s;
 /// A packet from a sender on show time that is further than this from its time has another offset, and is not just
 /// late.
 constexpr Duration kOtherOffset = 1s;
-/// One sender does not get earlier by this much from one packet to the next, unless it has another offset.
-constexpr Duration kLeap = 20ms;
 
 /// The RTP timestamp of the nearest sample to `time`.
 std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
   const std::int64_t sample = sample_at(time + Duration{1s} / kSampleRate / 2).n;
   return static_cast<std::uint32_t>(cadence.is_video() ? sample * 90 / 48 : sample);
 }
+
+/// Such a packet is kept and played.
+bool is_just_early(Duration age) { return age < 0ns && age >= -kMostEarly; }
 
 }  // namespace
 
@@ -42,7 +43,6 @@ bool ForeignClock::hear(const wire::RtpHeader& header, ShowTime arrival) {
   if (slipped) {
     rate_.note_slip();
     last_in_step_ = last_held_ = arrival;
-    has_slipped_ = true;
     adrift_since_.reset();
   }
   return slipped;
@@ -64,6 +64,11 @@ bool ForeignClock::follow_own_clock(std::uint32_t timestamp, ShowTime arrival) {
 }
 
 bool ForeignClock::follow_show_time(const wire::RtpHeader& header, ShowTime arrival) {
+  if (!is_just_early(age_by(*described_, header.timestamp, arrival))) {
+    early_since_.reset();
+  } else if (!early_since_) {
+    early_since_ = arrival;
+  }
   const Duration age = age_by(*offset_, header.timestamp, arrival);
   if (std::chrono::abs(age) >= kOtherOffset) {
     if (arrival - last_in_step_ < kPatience) return false;
@@ -72,10 +77,10 @@ bool ForeignClock::follow_show_time(const wire::RtpHeader& header, ShowTime arri
   last_in_step_ = arrival;
   adrift_since_.reset();
   ssrc_ = header.ssrc;
-  // This near, only an offset that has been given can be told from a delay.
-  if (fits(age) || is_just_early(age, header.ssrc)) {
+  // This near, only an offset that has been given can be told from a delay. The choice must not rest on what this
+  // receiver heard earlier, or one that came later would play apart from it.
+  if (offset_ == exact_offset(header.timestamp, arrival)) {
     last_held_ = arrival;
-    held_ = {header.ssrc, held_ ? std::min(held_->least_age, age) : age};
   } else if (arrival - last_held_ >= kPatience && take_exact_offset(header.timestamp, arrival)) {
     return true;
   }
@@ -86,19 +91,19 @@ bool ForeignClock::follow_show_time(const wire::RtpHeader& header, ShowTime arri
 
 bool ForeignClock::fits(Duration age) const { return age >= 0ns && age <= cadence_.deadline(0, latency_) - ShowTime{}; }
 
-// Such a packet is kept and played, so its offset has not failed. An offset that was chosen for its fit has.
-bool ForeignClock::is_just_early(Duration age, std::uint32_t ssrc) const {
-  if (has_slipped_ || age >= 0ns || age < -kMostEarly) return false;
-  return !held_ || age >= held_->least_age - (ssrc == held_->ssrc ? kLeap : 0ns);
+// Every receiver begins with its route's own offset, so that one stands for as long as it plays, even if early.
+std::optional<std::uint32_t> ForeignClock::exact_offset(std::uint32_t timestamp, ShowTime arrival) const {
+  const Duration age = age_by(*described_, timestamp, arrival);
+  if (fits(age) || is_just_early(age)) return described_;
+  return announced_ && fits(age_by(*announced_, timestamp, arrival)) ? announced_ : std::nullopt;
 }
 
 bool ForeignClock::take_exact_offset(std::uint32_t timestamp, ShowTime arrival) {
-  for (const std::optional<std::uint32_t> offset : {described_, announced_}) {
-    if (!offset || !fits(age_by(*offset, timestamp, arrival))) continue;
-    offset_ = offset;
-    return true;
-  }
-  return false;
+  const std::optional<std::uint32_t> offset = exact_offset(timestamp, arrival);
+  // The burst after a stall may seem early by the route's own offset for a moment.
+  if (!offset || (early_since_ && arrival - *early_since_ < kPatience)) return false;
+  offset_ = offset;
+  return true;
 }
 
 // The path is the same after a restart, so the quickest packets are as old as the quickest were before. Each receiver

@@ -38,7 +38,7 @@ class ForeignClock {
   bool follow_own_clock(std::uint32_t timestamp, ShowTime arrival);
   bool follow_show_time(const wire::RtpHeader& header, ShowTime arrival);
   bool fits(Duration age) const;
-  bool is_just_early(Duration age, std::uint32_t ssrc) const;
+  std::optional<std::uint32_t> exact_offset(std::uint32_t timestamp, ShowTime arrival) const;
   bool take_exact_offset(std::uint32_t timestamp, ShowTime arrival);
   bool estimate_offset(const wire::RtpHeader& header, ShowTime arrival);
   void note_age(Duration age, ShowTime arrival);
@@ -62,14 +62,8 @@ class ForeignClock {
   std::optional<ShowTime> window_began_;
   std::uint32_t estimate_ = 0;  ///< of a restarted sender's offset, while adrift
 
-  /// Of the packets that have borne out the offset of a sender on show time.
-  struct Held {
-    std::uint32_t ssrc = 0;  ///< of the last
-    Duration least_age{};
-  };
-  std::optional<Held> held_;
-  ShowTime last_held_;
-  bool has_slipped_ = false;
+  ShowTime last_held_;                   ///< when a packet last bore out the offset of a sender on show time
+  std::optional<ShowTime> early_since_;  ///< every packet has been just early by the described offset
 
   RateWatch rate_;
 };
