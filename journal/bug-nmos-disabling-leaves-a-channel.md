@@ -6,4 +6,8 @@
 
 **Cause.** The further parts are found from the first. Once that is gone none is found, so all their removals are withdrawn.
 
-**Open** (`nmos-disabling-leaves-a-channel`). That fix made it. Judging each part by its own output has not been tried.
+**Fix.** Each part's removal stays armed for as long as its own output has the same channel of the same stream.
+
+**Test.** `test_a_scheduled_disabling_removes_the_second_part_though_the_crew_removed_the_first` in `test_nmos.py`.
+
+**Cost.** None.

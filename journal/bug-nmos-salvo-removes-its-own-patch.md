@@ -6,4 +6,8 @@
 
 **Cause.** The disabling removes every output of the split route as it was last listed, which is before the salvo's earlier entries. It waits only for lower receivers.
 
-**Open** (`nmos-salvo-removes-its-own-patch`). It came with the splitting of routes. Waiting for a further part's receiver too has not been tried.
+**Fix.** An immediate disabling of a split route also waits for earlier activations on its further outputs.
+
+**Test.** `test_a_salvo_that_patches_a_second_part_and_then_disables_the_first_does_both` in `test_nmos.py`.
+
+**Cost.** Such a disabling takes effect only once the earlier entry has been answered.

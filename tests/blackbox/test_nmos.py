@@ -304,6 +304,20 @@ def test_a_scheduled_disabling_spares_what_the_crew_patched_over_a_part_in_its_l
     api.acknowledged(remove("wedge-1", 2))
 
 
+def test_a_scheduled_disabling_removes_the_second_part_though_the_crew_removed_the_first(room):
+    _, api, client = room
+    disable_around(api, client, remove("wedge-1", 1))
+    assert api.routes("wedge-1") == set()
+
+
+def test_a_salvo_that_patches_a_second_part_and_then_disables_the_first_does_both(room):
+    _, api, client = room
+    split_keys(api, client)
+    assert salvo(client, {"wedge-1:2": client.connection_to("vocal"), "wedge-1:1": OFF}) == [200, 200]
+    assert api.routes("wedge-1") == {("wedge-1", 2, "vocal")}
+    api.acknowledged(remove("wedge-1", 2))
+
+
 def test_a_scheduled_disabling_remembers_the_delays_of_its_last_second(room):
     _, api, client = room
     was_in_time = disable_around(api, client, {"action": "delay", "receiver": "wedge-1", "output": 1, "delay_samples": 48})

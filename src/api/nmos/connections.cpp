@@ -43,6 +43,12 @@ bool carries_on(const routing::Feed& feed, const routing::Feed& next) {
          next.first_channel == feed.first_channel + feed.outputs.count;
 }
 
+/// Whether `feed` is `part`, or the beginning of it, whatever its delay.
+bool is_same_part(const routing::Feed& feed, const routing::Feed& part) {
+  return feed.outputs.first == part.outputs.first && feed.outputs.count <= part.outputs.count &&
+         feed.stream == part.stream && feed.first_channel == part.first_channel;
+}
+
 /// Whether another request for that output has been armed behind `request`, for the same sample.
 bool is_overruled(const routing::ListedDevice& device, const std::string& request, media::OutputId output) {
   const auto own = std::ranges::find(device.cues, request, &routing::ListedCue::request);
@@ -251,24 +257,31 @@ std::optional<media::Route> Connections::whole_route_feeding(const Terminal& ter
   return whole;
 }
 
-/// Where the further parts of its receiver's route will begin, once all that is armed before it has switched.
-std::vector<media::OutputId> Connections::parts_at_its_time(const Activation& activation) const {
-  const Terminal& terminal = *activation.terminal;
-  const media::Route* route = route_of(terminal);
-  if (!route) return {};
-  const routing::ListedDevice& receiver = *device(terminal.node);
+/// What its device will play, once all that is armed before it has switched.
+routing::Feeds Connections::feeds_at_its_time(const Activation& activation) const {
+  const routing::ListedDevice* receiver = device(activation.terminal->node);
+  if (!receiver) return {};
   routing::Feeds feeds;
-  for (const routing::ListedRoute& each : receiver.routes) feeds.push_back(routing::feed_of(each.route));
-  for (const routing::ListedCue& cue : receiver.cues) {
+  for (const routing::ListedRoute& each : receiver->routes) feeds.push_back(routing::feed_of(each.route));
+  for (const routing::ListedCue& cue : receiver->cues) {
     if (cue.at > media::sample_at(activation.at) || cue.request.starts_with(activation.request)) break;
     routing::apply(cue.change, feeds);
   }
+  return feeds;
+}
+
+/// The further parts of its receiver's route, as they will be then.
+routing::Feeds Connections::parts_at_its_time(const Activation& activation) const {
+  const Terminal& terminal = *activation.terminal;
+  const media::Route* route = route_of(terminal);
+  if (!route) return {};
+  const routing::Feeds feeds = feeds_at_its_time(activation);
   const int end = route->output + channels_patched(terminal.node, route->output);
-  std::vector<media::OutputId> parts;
+  routing::Feeds parts;
   const auto first = std::ranges::find(feeds, route->output, [](const auto& it) { return it.outputs.first; });
   for (auto i = static_cast<std::size_t>(first - feeds.begin()) + 1; i < feeds.size(); ++i) {
     if (feeds[i].outputs.first >= end || !carries_on(feeds[i - 1], feeds[i])) break;
-    parts.push_back(feeds[i].outputs.first);
+    parts.push_back(feeds[i]);
   }
   return parts;
 }
@@ -533,13 +546,18 @@ void Connections::hand_over_due(NodeId node) {
   hand_over(due);
 }
 
-/// Whether a lower receiver's change, which has been asked for no later, may alter whose route feeds its output.
+/// Whether another receiver's change, which has been asked for no later, may alter what this disabling removes.
 bool Connections::awaits_a_neighbour(const Activation& activation) const {
   const Terminal& terminal = *activation.terminal;
   if (terminal.kind != Kind::receiver || activation.staged["master_enable"] != false) return false;
   const std::optional<media::Route> route = whole_route_feeding(terminal);
   const std::uint32_t first = route ? route->output : terminal.index;
-  for (media::OutputId output = 0; output < terminal.index; ++output) {
+  // An immediate one removes a split route by its outputs, so a patch of any of them counts too.
+  const bool by_outputs =
+      !activation.scheduled && route && first == terminal.index && route->channels > route_feeding(terminal)->channels;
+  const std::uint32_t end = by_outputs ? first + route->channels : terminal.index;
+  for (media::OutputId output = 0; output < end; ++output) {
+    if (output == terminal.index) continue;
     const auto notes = notes_.find(catalogue_.receiver(terminal.node, output).id);
     const Activation* other = notes == notes_.end() ? nullptr : notes->second.under_way.get();
     if (!other || !other->handed_over || other->at > activation.at || !other->edit) continue;
@@ -597,9 +615,9 @@ Reply Connections::submit(routing::Desk& desk, Submission it, std::optional<Log>
   if (edit.verb == routing::Verb::remove) edit.channels.reset();
   Reply reply = desk.submit(it.request);
   if (reply.outcome != Outcome::pending) return reply;
-  for (const media::OutputId output : it.parts) {
-    edit.output = output;
-    it.request.id = request_for_part(reply.id, output);
+  for (const routing::Feed& part : it.parts) {
+    edit.output = part.outputs.first;
+    it.request.id = request_for_part(reply.id, edit.output);
     desk.submit(it.request);
   }
   return reply;
@@ -677,13 +695,13 @@ void Connections::keep_crews_patches() {
     if (!ticket || !ticket->handed_over || !ticket->edit || !is_listed(*ticket->terminal)) continue;
     if (ticket->edit->verb != routing::Verb::remove || until(ticket->at) <= 0s) continue;
     note_disabled(*ticket);
-    const std::vector<media::OutputId> parts = parts_at_its_time(*ticket);
-    for (const media::OutputId output : std::exchange(ticket->parts, {})) {
-      if (std::ranges::count(parts, output) > 0) {
-        ticket->parts.push_back(output);
+    const routing::Feeds feeds = feeds_at_its_time(*ticket);
+    for (const routing::Feed& part : std::exchange(ticket->parts, {})) {
+      if (std::ranges::any_of(feeds, [&](const routing::Feed& it) { return is_same_part(it, part); })) {
+        ticket->parts.push_back(part);
         continue;
       }
-      const std::string armed = request_for_part(ticket->request, output);
+      const std::string armed = request_for_part(ticket->request, part.outputs.first);
       const routing::Request request{armed + "-withdrawn", ticket->who, routing::Withdraw{armed}};
       service_.hatch.ask([request](routing::Desk& desk) { return desk.submit(request); }, [](const Reply&) {});
     }

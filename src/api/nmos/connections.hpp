@@ -45,8 +45,8 @@ class Connections {
     bool was_overtaken = false;  ///< as it was handed over
     std::optional<routing::Edit> edit;
     std::vector<std::string>
-        earlier;  ///< the requests of activations that are due no later, and so are no later patches
-    std::vector<media::OutputId> parts;  ///< where the further routes begin whose removal it has armed
+        earlier;           ///< the requests of activations that are due no later, and so are no later patches
+    routing::Feeds parts;  ///< the further routes whose removal it has armed
     Done done;
   };
   using Ticket = std::shared_ptr<Activation>;
@@ -61,7 +61,7 @@ class Connections {
     bool inherited = false;
     bool overtaken = false;
     std::vector<std::string> earlier;
-    std::vector<media::OutputId> parts;
+    routing::Feeds parts;
   };
 
   /// What the routes do not hold. It is in memory only.
@@ -81,7 +81,8 @@ class Connections {
   const media::Route* route_of(const Terminal& terminal) const;
   int channels_patched(NodeId node, media::OutputId output) const;
   std::optional<media::Route> whole_route_feeding(const Terminal& terminal) const;
-  std::vector<media::OutputId> parts_at_its_time(const Activation& activation) const;
+  routing::Feeds feeds_at_its_time(const Activation& activation) const;
+  routing::Feeds parts_at_its_time(const Activation& activation) const;
   std::optional<routing::Edit> edit_of(const Activation& activation) const;
   std::optional<std::int32_t> delay_before(const Activation& activation, media::OutputId output) const;
   std::int32_t delay_for(const Activation& activation, media::OutputId output) const;
