@@ -309,7 +309,9 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-check-blames-a-swap-with-a-spare](bug-check-blames-a-swap-with-a-spare.md) | The checker blamed a file that swapped a spare with another node's first box |
 | [bug-check-excuses-a-box-that-leaves](bug-check-excuses-a-box-that-leaves.md) | `check` excused a box that gave up its place unasked |
 | [bug-check-false-alarms](bug-check-false-alarms.md) | `corvane check` broke promises on right nights |
+| [bug-check-forgets-a-second-leader-at-a-fault](bug-check-forgets-a-second-leader-at-a-fault.md) | The checker forgets a second leader if any fault comes while it leads (open) |
 | [bug-check-ignores-the-time-of-a-kept-cue](bug-check-ignores-the-time-of-a-kept-cue.md) | On a second night, `check` demanded nothing of an output with an armed change |
+| [bug-check-owes-swapped-boxes-nothing](bug-check-owes-swapped-boxes-nothing.md) | The checker owes two boxes nothing once they have changed places (open) |
 | [bug-check-passes-a-forced-time](bug-check-passes-a-forced-time.md) | `corvane check` passed a plant that a grandmaster had left unlocked all night |
 | [bug-check-passes-requests-out-of-turn](bug-check-passes-requests-out-of-turn.md) | `corvane check` passed requests that were taken out of turn, taken twice, or read by the wrong names |
 | [bug-check-takes-a-late-apply-for-an-old-show](bug-check-takes-a-late-apply-for-an-old-show.md) | The checker took a late copy of an apply for a return to an old show |
@@ -325,6 +327,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-console-undo-removes-a-later-route](bug-console-undo-removes-a-later-route.md) | The console's Undo removed a colleague's later route |
 | [bug-console-undo-takes-back-earlier-change](bug-console-undo-takes-back-earlier-change.md) | The console's Undo took back the change before the latest |
 | [bug-control-traffic-starved-a-trunk](bug-control-traffic-starved-a-trunk.md) | Control traffic starved the audio on a shared trunk |
+| [bug-controllers-own-trunk-is-not-paced](bug-controllers-own-trunk-is-not-paced.md) | Tables starve the trunk that the controller itself is behind (open) |
 | [bug-course-kept-from-an-earlier-leader](bug-course-kept-from-an-earlier-leader.md) | A device kept to an earlier leader's course, and echoed beside its neighbours |
 | [bug-dead-input-card-is-protected](bug-dead-input-card-is-protected.md) | A sender whose sound server had died sent silence, and the show was protected |
 | [bug-deaf-receiver-is-protected](bug-deaf-receiver-is-protected.md) | A receiver that could not hear the controller was protected while it was silent |
@@ -522,6 +525,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-sap-retry-refused-across-an-upgrade](bug-sap-retry-refused-across-an-upgrade.md) | The retry of `route add --sap` was refused after an upgrade, though its route played |
 | [bug-scene-behind-an-edit-missed-the-release](bug-scene-behind-an-edit-missed-the-release.md) | A scene split when one receiver had it behind an edit |
 | [bug-scene-listed-without-a-receiver](bug-scene-listed-without-a-receiver.md) | A scene was listed without a receiver that was away |
+| [bug-scene-waits-behind-a-slow-trunks-tables](bug-scene-waits-behind-a-slow-trunks-tables.md) | A scene on fast links waits behind the tables for a slow trunk (open) |
 | [bug-second-night-after-an-apply](bug-second-night-after-an-apply.md) | The night after an apply was judged broken |
 | [bug-second-night-is-judged-broken](bug-second-night-is-judged-broken.md) | A second night on the same disks was judged broken |
 | [bug-second-night-with-a-lost-disk](bug-second-night-with-a-lost-disk.md) | A second night was judged broken if a device had lost its disk |
