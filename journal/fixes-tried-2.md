@@ -77,7 +77,7 @@ All on real processes, most in lockstep, except the nights for the checker.
 
 | Commit | Verdict | What was tried |
 |---|---|---|
-| 09206f3, keys | held | Changes of keys with a lost disk, a spare, an absent node, `key retire` and a lost store. A retirement outlived the store and a restart of the boxes; the earlier build forgot it. The old case with a recording passes. On native nodes, two changes and three restarts worked with an earlier controller and with earlier boxes. Stores and disks opened in both directions. The changed helper in `old_keys_test` only reports one more field. |
+| 09206f3, keys | held | Changes of keys with a lost disk, a spare, an absent node, `key retire` and a lost store. A retirement outlived the store and a restart of the boxes; the earlier build forgot it. The old case with a recording passes. On native nodes, two changes and three restarts worked with an earlier controller and with earlier boxes. Stores and disks opened in both directions. The changed function in `old_keys_test` only reports one more field. |
 | 6030a4b, the removal of a receiver | broken | **New:** after a lost or older store, a removal that was acknowledged takes its room on the trunk again for good, and patches are refused. **Missed:** another box that has the node's name answers for it, so the removal is acknowledged while it plays. And after a lost store, a retry makes the next restart give the room away. Held: a cut receiver, a restart, the removal of a switch with its receiver, and removing, adding and removing again. |
 | 5e838a5, `box` lines | held | 17 applies: a box that does not exist, another node's box, a grandmaster, renames, a replacement, and just after a restart on a kept, empty or older store. No running box lost its place. Exports with an ignored line applied. The checker is stricter: a planted loss of a first box's place is caught as before, and that of a spare, which the earlier build passed, is caught now. |
 | 6c2e818, `box replace` | broken | **New:** with `--emergency` and one network down it stays `pending`, where it was `unprotected`. **New:** a restart of the controller can acknowledge a spare whose route has never arrived on blue. **Missed:** it still waits for a foreign sender that is off. Held: a sender out of reach, and a spare with its own blue cable cut stays `pending`. A spare's unreadable input was not tried. The seed that left `request-stays-pending` was not rerun. |
