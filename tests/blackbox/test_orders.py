@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import re
 
 import pytest
 from guests import API, GEAR
@@ -18,14 +19,20 @@ def test_one_command_gives_a_quorum_to_a_plant_whose_other_voters_are_off(hall):
     show = as_file(SHOW, hall.folder / "show.toml")
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
     control = machines["control"]
-    machines["gm"].start_node("grandmaster", show)
+    gm = machines["gm"].start_node("grandmaster", show)
     control.start_node("controller", show, "--store", hall.folder / "control.db", "--api", API)
     amp = machines["amp"].start_node("device", show)
     amp.await_line("provisional-time")
 
+    def has_quorum():
+        """How close the kernel's stamps bring it depends on the host. Without a quorum it gives another reason than these."""
+        return re.search(r"clock (holdover|locked|unlocked \((slewing|bound-too-wide)\))", amp.log.read_text())
+
+    assert not has_quorum() and "clock locked" not in gm.log.read_text()
     done = control.run(CORVANE, "order", "declare-off", "gm", "--wait", "300", "--controller", API, "--json")
     assert done.returncode == 0 and json.loads(done.stdout)["outcome"] == "acknowledged", done.stdout + done.stderr
-    amp.await_line("holdover")  # the best that the kernel's stamps allow, and it needs a quorum too
+    gm.await_line("clock locked")
+    amp.await_that(has_quorum)
 
     assert control.run(CORVANE, "order", "declare-off", "amp", "--wait", "300", "--controller", API).returncode == 0
     assert "gm-truck" in control.run(CORVANE, "order", "take-over", "gm-truk", "--wait", "300", "--controller", API).stderr
