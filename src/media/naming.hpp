@@ -47,8 +47,11 @@ struct Naming {
   /// The names of the sender's other streams. Set only where the uid comes from a file, and not from a controller.
   std::optional<NameFilter> siblings{};
   std::vector<Fingerprint> fingerprints{};  ///< in that file
+  /// That file has no `was` for it. Its uid is not its name's only because another stream's `was` has taken that one.
+  bool is_displaced = false;
 
   constexpr bool is_renamed() const { return name != stream; }
+  constexpr bool has_was() const { return is_renamed() && !is_displaced; }
   constexpr bool is_from_file() const { return siblings.has_value(); }
 };
 

@@ -227,8 +227,8 @@ bool Receiver::is_meant(Meaning& meaning, Subscription& subscription, Bytes pack
   if (!theirs.is_from_file() && theirs.is_renamed()) subscription.senders_name = theirs.name;
   if (!said) return !own.is_from_file() || theirs.is_renamed() || meaning.takes_plain_packets;
   // A file that has a `was` for the stream has not lost that line.
-  const bool is_own_doubtful = own.is_from_file() && !own.is_renamed();
-  if (!is_own_doubtful && !(said->is_from_file && !theirs.is_renamed())) return true;
+  const bool is_own_doubtful = own.is_from_file() && !own.has_was();
+  if (!is_own_doubtful && !(said->is_from_file && !theirs.has_was())) return true;
   for (std::size_t each = 0; const auto fingerprint = fingerprint_in(packet, extension, each); ++each) {
     if (knows(own, subscription, *fingerprint)) meaning.agreed_at = local_now_;
   }

@@ -32,6 +32,7 @@ class Sender {
     info_.elements = said.elements;
     info_.name = said.name;
     info_.reused = said.reused;
+    info_.is_displaced = said.is_displaced;
     info_.plant_id = plant_id;
   }
 

@@ -17,7 +17,8 @@ constexpr wire::RtpElement kAdrift{.id = 7, .size = 1};
 /// wire::kCompact goes on with these flags, and then a name or a fingerprint.
 constexpr std::size_t kCompactFlags = 6;
 constexpr std::uint8_t kReused = 1, kHasName = 2, kHasFingerprint = 4, kIsAdrift = 8;
-constexpr int kTimeNameShift = 4;  // the flags' other bits, which are all that kAdrift holds
+constexpr std::uint8_t kIsDisplaced = 2;  // only in the last byte of kName, beside kReused
+constexpr int kTimeNameShift = 4;         // the flags' other bits, which are all that kAdrift holds
 
 constexpr std::int64_t kLastMillisecond = 24h * 365 * 97 / 1ms;
 
@@ -67,7 +68,7 @@ Additions in_full(const SenderInfo& info, const Renumbering& renumbering, std::u
   if (info.name) {
     const MutableBytes bytes = full.elements.add(kName);
     store_be(bytes.data(), *info.name);
-    bytes[4] = info.reused ? kReused : 0;
+    bytes[4] = (info.reused ? kReused : 0) | (info.is_displaced ? kIsDisplaced : 0);
   }
   if (renumbering.total != 0ns || renumbering.age)
     wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), renumbering.age, full.elements);
@@ -125,11 +126,11 @@ std::uint16_t sequence_offset_for(Duration latency) {
 
 SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, const LatencyClaim& claim,
                        bool has_controller, bool is_full) {
-  SenderInfo info{.sequence_offset = sequence_offset, .reused = naming.reused};
+  SenderInfo info{.sequence_offset = sequence_offset, .reused = naming.reused, .is_displaced = naming.is_displaced};
   if (naming.is_renamed()) info.name = naming.name;
   if (naming.is_from_file()) {
     if (!has_controller && !naming.is_renamed()) return info;
-    if (is_full) return {.name = info.name, .reused = info.reused};
+    if (is_full) return {.name = info.name, .reused = info.reused, .is_displaced = info.is_displaced};
     const MutableBytes bytes = info.elements.add(kSiblings);
     store_be(bytes.data(), naming.siblings->high);
     store_be(&bytes[8], naming.siblings->low);
@@ -180,6 +181,7 @@ Naming naming_in(Bytes extension, Uid stream, bool has_controller) {
   if (const Bytes bytes = wire::find_element(extension, kName); !bytes.empty()) {
     naming.name = load_be<Uid>(bytes.data());
     naming.reused = (bytes[4] & kReused) != 0;
+    naming.is_displaced = (bytes[4] & kIsDisplaced) != 0;
   }
   if (const Bytes bytes = wire::find_element(extension, wire::kCompact);
       !bytes.empty() && bytes[kCompactFlags] & kHasName) {

@@ -55,6 +55,7 @@ struct SenderInfo {
   wire::RtpElements elements;  ///< all but the name and the renumbering
   std::optional<Uid> name{};   ///< if the stream has been renamed
   bool reused = false;
+  bool is_displaced = false;
   std::uint32_t plant_id = 0;  ///< the bits that are flipped in the SSRC
   bool is_first = false;       ///< nothing has been sent before it
   SourceTags tags{};

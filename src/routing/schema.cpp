@@ -76,7 +76,7 @@ CORVANE_FIELDS(Removal, receiver, request, version, streams, boxes);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on, ancestors, quorums, altered,
                spares, earlier_parts, refused, removals);
 CORVANE_FIELDS(media::NameFilter, low, high);
-CORVANE_FIELDS(media::Naming, stream, name, reused, siblings, fingerprints);
+CORVANE_FIELDS(media::Naming, stream, name, reused, siblings, fingerprints, is_displaced);
 CORVANE_FIELDS(Input, source, wav, wav_name, fingerprints, card_inputs);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
                inputs, first_table, retired, latency_change, namings, dscp, start, fingerprints);

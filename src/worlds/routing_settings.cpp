@@ -142,6 +142,9 @@ class SettingsSource {
     for (const StreamId stream : streams) {
       media::NameFilter& siblings = settings.namings.emplace_back(namings_[stream]).siblings.emplace();
       settings.namings.back().fingerprints = fingerprints_[stream];
+      settings.namings.back().is_displaced =
+          show_.streams[stream].was.empty() &&
+          std::ranges::count(show_.streams, show_.streams[stream].name, &show::Stream::was) > 0;
       for (const StreamId sibling : sent_[show_.streams[stream].sender]) {
         if (sibling != stream) siblings.add(namings_[sibling].name);
       }
