@@ -95,7 +95,8 @@ void ShowServer::replace(StoredShow stored) {
 }
 
 void ShowServer::count_nodes_again() {
-  has_heard_most_ = has_final_members_ = false;
+  has_heard_most_ = has_final_members_ = has_heard_rest_ = false;
+  heard_most_at_.reset();
   weigh_heard();
   weigh_fork();
 }
@@ -142,6 +143,9 @@ std::optional<ShowId> ShowServer::first_version_in_service(const ShowId& other) 
   if (provisional_ && ours == 0) return other;
   if (is_run_by_most()) return id_;
   if (!has_heard_most_) return std::nullopt;
+  // The nodes that report first are a matter of chance, so the rest get their turn if they could tip the count.
+  const std::size_t unheard = expected_ - count_nodes([](const Box&) { return true; });
+  if (!has_heard_rest_ && theirs <= ours && theirs + unheard > ours) return std::nullopt;
   return theirs > ours ? other : id_;
 }
 
@@ -403,6 +407,9 @@ void ShowServer::confirm_provisional() {
 
 bool ShowServer::run(LocalTime now) {
   polling_ = polling_ && now < poll_ends_ && !has_heard_all();
+  if (has_heard_most_ && !heard_most_at_) heard_most_at_ = now;
+  if (heard_most_at_ && now - *heard_most_at_ >= kListening && !std::exchange(has_heard_rest_, true) && contender_)
+    weigh_fork();
   if (rival_ && !(provisional_ && is_reachable(boxes_.at(*rival_), now))) rival_.reset();
   if (std::exchange(must_count_, false) && !has_quorum_) has_quorum_ = quorum_waits_for().empty();
   const std::tuple state(polling_, newest_ || rival_ || contender_, provisional_, has_heard_most_, has_quorum_,

@@ -252,6 +252,8 @@ class ShowServer {
   bool store_was_empty_;
   bool is_new_store_;
   bool has_heard_most_ = false;
+  std::optional<LocalTime> heard_most_at_;
+  bool has_heard_rest_ = false;  ///< every other node in reach has had time to report since then
   bool has_final_members_ = false;
   bool has_quorum_ = false;
   bool overrules_ = false;

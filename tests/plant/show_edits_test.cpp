@@ -418,6 +418,28 @@ TEST_F(ShowEdits, NorDoesItWithAnEndThatHasNeverHeardOfTheRename) {
   }
 }
 
+// A stream that is added again has a second uid, and a file gives that to a new stream whose name is another's `was`.
+TEST_F(ShowEdits, NorDoesAFileThatKeepsItsWasIfTheStreamHasBeenRemovedAndAddedAgain) {
+  write("less.toml", {{R"({ name = "mix", from = "desk" }, )", ""}, {R"({ stream = "mix", to = "amp" })", ""}});
+  write("applied.toml", {});
+  write("reused.toml", kReused);
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "less.toml", remove_routes = true },)" +
+                             (kApplied + boots_alone("desk", "reused.toml")));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+  EXPECT_EQ(run.facts<media::Gap>("amp").back().cause, media::GapCause::wrong_stream);
+}
+
+TEST_F(ShowEdits, ButTheNewStreamOfAnAppliedFileThatKeepsItsWasPlays) {
+  write("applied.toml", {kReused[0]});
+  for (const char* node : {"desk", "amp"}) {
+    const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "applied.toml", remove_routes = true },)" +
+                               boots_alone(node, "applied.toml"));
+    EXPECT_TRUE(run.holds({Promise::play})) << node;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{"mix-2"}) << node;
+  }
+}
+
 TEST_F(ShowEdits, NorDoesItIfNoControllerHadTheRenameAndTheRoutesHaveGoneWithIt) {
   write("tidied.toml", {kTidied[0], kRenamed[1]});
   const Rehearsal run = play(boots_alone("desk", "tidied.toml"));
@@ -1386,6 +1408,20 @@ TEST_F(ShowEdits, ADraftThatOneNodeWithAnEmptyDiskTookDoesNotReplaceTheShowThatT
     EXPECT_TRUE(played_throughout(run, "amp")) << file;
     EXPECT_EQ(ends_playing(run, "wedge"), Names{}) << file;
   }
+}
+
+TEST_F(ShowEdits, NorDoesADraftThatFewerNodesTookIfTheyAreTheFirstToReport) {
+  const std::pair<std::string_view, std::string_view> more{R"(["amp", "wedge"])", R"(["amp", "wedge", "fill-{1..3}"])"};
+  start_with("big.toml", {more});
+  write("other.toml", {more, {R"(to = "amp")", R"(to = "wedge")"}});
+  const Rehearsal run = play(R"(
+    { at = "2s", for = "5s", do = "cut", node = ["amp", "desk"], traffic = "control" },
+    { at = "2s", for = "5.6s", do = "cut", node = ["gm", "fill-3"], traffic = "control" },
+    { at = "2s", for = "100ms", do = "power-off", node = ["wedge", "fill-1", "fill-2"], disk = "empty" },
+    { at = "2s", for = "100ms", do = "power-off", node = "control", disk = "empty", show = "other.toml" },
+    { at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
+  EXPECT_TRUE(played_throughout(run, "amp"));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{});
 }
 
 /// The show has had an apply. Then all but the wedge, which is off until 7 s, start afresh from a newer file.
