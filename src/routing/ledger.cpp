@@ -633,8 +633,10 @@ void Ledger::enqueue(Operation operation) {
   touch();
 }
 
-void Ledger::date_queue(ShowTime time) {
-  for (Operation& operation : record_.queued) operation.accepted = operation.accepted.value_or(time);
+void Ledger::date_queue(const std::function<ShowTime(const Operation&)>& time_of) {
+  for (Operation& operation : record_.queued) {
+    if (!operation.accepted) operation.accepted = time_of(operation);
+  }
 }
 
 void Ledger::make_room() {

@@ -190,8 +190,8 @@ class Ledger {
 
   void enqueue(Operation operation);
 
-  /// Gives `time` to the operations that were accepted before the controller knew the time.
-  void date_queue(ShowTime time);
+  /// Dates the operations that were accepted before the controller knew the time.
+  void date_queue(const std::function<ShowTime(const Operation&)>& time_of);
 
   /// Lets one request end without waiting for the receiver: one that has failed, or else one that a later one repeats.
   void make_room();

@@ -202,6 +202,7 @@ Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin,
       intake_(plant_, stations_, admission_),
       leader_{1, life},
       asked_time_(now),
+      opened_(now),
       line_free_(now),
       save_at_(now),
       retry_at_(now) {
@@ -443,11 +444,19 @@ Reply Term::submit(const Request& request, LocalTime now) {
 void Term::enqueue(std::size_t device, Operation operation, LocalTime now) {
   Ledger& ledger = stations_[device].ledger;
   operation.accepted = time_.time_despite_slow_reports(now);
+  if (!operation.accepted) undated_.try_emplace(operation.ticket.request, now);
   ledger.enqueue(std::move(operation));
   if (ledger.queued().size() + ledger.awaited().size() > kCrowded) ledger.make_room();
   admission_.claim(device, stations_[device].streams(now));
   stirred_.insert(device);
   unsaved_.insert(device);
+}
+
+/// Counts back to when it was accepted. Of one that was found in the store, only that it was before this term is known.
+ShowTime Term::date_of(const Operation& undated, LocalTime now) const {
+  const auto found = undated_.find(undated.ticket.request);
+  const LocalTime accepted = found != undated_.end() ? found->second : undated.inherited ? opened_ : now;
+  return std::max(*show_time(accepted), ShowTime{});
 }
 
 std::optional<Reply> Term::reply(RequestKey request, LocalTime now) const {
@@ -548,7 +557,7 @@ void Term::attend(std::size_t device, LocalTime now) {
     return true;
   });
   if (station.ledger.has_orphans() && station.has_proved_table()) station.ledger.acknowledge_orphans();
-  if (const auto time = show_time(now)) station.ledger.date_queue(*time);
+  if (show_time(now)) station.ledger.date_queue([&](const Operation& it) { return date_of(it, now); });
   if (station.give_up_overtaken(now)) save_now({device}, now);
   if (station.take_news()) admission_.claim(device, station.streams(now));
 

@@ -78,6 +78,7 @@ class Term {
   void add_stations();
   void load(const Contents& store);
   void enqueue(std::size_t device, Operation operation, LocalTime now);
+  ShowTime date_of(const Operation& undated, LocalTime now) const;
   void abandon_orphans();
   void note_earlier_leader(Life life, LocalTime now);
   Ledger::LastLeader last_leader() const;
@@ -231,6 +232,8 @@ class Term {
   bool knows_store_is_old_ = false;
   TimeTeller time_;
   LocalTime asked_time_;  ///< when a device last answered, or was last asked to for the time's sake
+  LocalTime opened_;
+  std::map<RequestKey, LocalTime> undated_;  ///< when each request came that was accepted before the time was known
 
   std::set<std::size_t> stirred_;
   std::set<std::pair<LocalTime, std::size_t>> agenda_;

@@ -99,6 +99,21 @@ TEST_F(Words, ARackThatWasAwayTakesEachEditOnTheSameSideOfAnArmedChangeAsItsTwin
   EXPECT_EQ(playing(1), playing(0));
 }
 
+TEST_F(Words, AnEditThatALeaderTookBeforeItKnewTheTimeStillComesBeforeALaterArmedChange) {
+  for (const bool restarts_again : {false, true}) {
+    ask(timed(10s, {add(0, 0, 1)}));
+    model.controller().cut = {true, true};
+    model.controller().reboot();
+    model.run_for(2s);
+    ASSERT_EQ(ask(add(0, 0, 2)).outcome, Outcome::pending);
+    if (restarts_again) model.controller().reboot();
+    model.run_for(10s);
+    model.controller().cut = {};
+    model.run_for(3s);
+    EXPECT_EQ(playing(0), Feeds{stereo(0, 1)}) << restarts_again;
+  }
+}
+
 TEST_F(Words, ANewLeaderMovesNoScenePastAnArmedChangeForARackThatWasAway) {
   cut(1);
   model.controller().reboot();
