@@ -23,7 +23,7 @@ Seeds 405100293, 930500197 and 930600125 were the laboratory's fault. After a sw
 - Both ends miss the rename because only their control traffic is lost, or no controller ever takes it. The file gives the new stream all the old one's routes. Each end then sees just what it
   sees when the controller dies and a stream is added to the file. D5 asks for silence in the first night, and D46 for sound in the second.
 
-In both, silence would be the answer on every ordinary night of that kind too, so the sound plays. To choose silence in the second, let `fingerprints_of` give none for routes.
+Seed 88200038 of `swarm --edits --names --keys` is the second night. In both, silence would be the answer on every ordinary night of that kind too, so the sound plays. To choose silence in the second, let `fingerprints_of` give none for routes.
 
 **Test.** `ShowEdits.NorDoesItWithAnEndThatHasNeverHeardOfTheRename` and the three after it. For what is left, `tests/bugs/reused-name-plays-the-wrong-stream`.
 
