@@ -11,3 +11,15 @@
 **Test.** `Patch.ARouteThatIsFrozenWhileItWaitsReportsAllOfItsSilence`, and the seed in `TheSwarmFound`.
 
 **Cost.** None.
+
+## So it did if a packet came first at the thaw
+
+**Seen.** `swarm --stock --voters --sick-leaders --replay 99210107` broke `gaps`: 1.6 s of silence went unreported. **Found by.** The swarm.
+
+**Cause.** Packets that had queued during the freeze were taken before the sweep that ends a route's patience. The route began with the first of them.
+
+**Fix.** A first packet that is later than the route's patience begins it where it was first owed, as that sweep would have.
+
+**Test.** `Patch.ARouteThatIsFrozenWhileItWaitsReportsItsSilenceThoughAPacketComesFirstAtTheThaw`, and the seed in `TheSwarmFound`.
+
+**Cost.** None.

@@ -170,7 +170,8 @@ SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
   const bool has_own_clock = route_.stream.dialect && !route_.stream.dialect->clock_offset;
   const Duration usual_wait = std::max(kJoinTime, has_own_clock ? latency_ / 2 : 0ns);
   const bool has_lost = has_joined_ && !begun_ && copy.follows_others && waited > samples_in(usual_wait);
-  if (has_lost && waited <= samples_in(kRoutePatience)) return earliest_;
+  // After a freeze, a packet may come before the sweep that would have ended its patience.
+  if (has_lost || (!begun_ && waited > samples_in(kRoutePatience))) return earliest_;
   // A picture from a sender that is ahead must not leave its display without a route until then.
   return cadence_.is_video() ? std::min(copy.stamp, sample_at(now)) : copy.stamp;
 }

@@ -198,6 +198,15 @@ TEST_F(Patch, ARouteThatIsFrozenWhileItWaitsReportsAllOfItsSilence) {
   EXPECT_GT(bench.missed().front().packets, 3000);
 }
 
+TEST_F(Patch, ARouteThatIsFrozenWhileItWaitsReportsItsSilenceThoughAPacketComesFirstAtTheThaw) {
+  bench.receiver.patch({&beside, 1}, at(0));
+  bench.run_until(bench.sent(100));
+  bench.deliver(bench.sent(3000), Leg::red, beside.stream, ReceiverBench::bytes_of(beside.stream, bench.origin + 3000));
+  bench.turn(bench.sent(3000));
+  bench.run_until(bench.sent(3300));
+  EXPECT_EQ(bench.started[beside.output], at(0));
+}
+
 TEST_F(Patch, ARouteThatIsRemovedWhileItWaitsReportsItsSilenceAtOnce) {
   bench.receiver.patch({&beside, 1}, at(0));
   bench.run_until(bench.sent(150));
