@@ -1,6 +1,7 @@
 #include "routing/term.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "routing/stored.hpp"
 
@@ -567,6 +568,7 @@ void Term::attend(std::size_t device, LocalTime now) {
   } else if (next <= now) {
     if (!in_outbox_[device]) outbox_.push_back(device);
     in_outbox_[device] = true;
+    is_outbox_sorted_ &= !unsent_cues_.contains(device);
     next = LocalTime::never();
   }
   schedule(device, next);
@@ -730,7 +732,11 @@ void Term::on_committed(LocalTime now) {
     Ledger& ledger = stations_[device].ledger;
     const TableId before = ledger.saved_id();
     const auto at = first_near_cue(ledger.saved_table(), ledger.saving_table(), show_time(now).value_or(ShowTime{}));
-    if (at) cued[device] = *at;
+    if (at) {
+      cued[device] = *at;
+      media::SampleTime& first = unsent_cues_.try_emplace(device, *at).first->second;
+      first = std::min(first, *at);
+    }
     ledger.end_save();
     if (ledger.saved_id() != before && !ledger.device().removed)
       events_.emplace_back(TableChanged{ledger.device().node, ledger.saved_id().version});
@@ -765,7 +771,16 @@ void Term::on_failed(std::string why, LocalTime now) {
   save_at_ = retry_at_ = now + kSaveRetry;
 }
 
+/// A scene's lead allows only for its own tables. So those with the soonest cue leave first, and those with none last.
+void Term::sort_outbox() {
+  std::ranges::stable_sort(outbox_, {}, [this](std::size_t device) {
+    const auto cue = unsent_cues_.find(device);
+    return cue == unsent_cues_.end() ? std::numeric_limits<std::int64_t>::max() : cue->second.n;
+  });
+}
+
 LocalTime Term::send(LocalTime now) {
+  if (!std::exchange(is_outbox_sorted_, true)) sort_outbox();
   line_free_ = std::max(line_free_, now);
   // Settings go first, so that a sender has them by the time that its receivers look for its new stream.
   Duration byte_time = Plant::kLeastByteTime;
@@ -791,6 +806,7 @@ LocalTime Term::send(LocalTime now) {
     line_free_ += plant_.byte_time_to(plant_.devices[device]) * static_cast<std::int64_t>(bytes);
     if (wish.offered) batch_.note_sent(device, bytes == 0, now);
     in_outbox_[device] = false;
+    unsent_cues_.erase(device);
     schedule(device, std::min(scheduled_[device], station.session.due(wish, now)));
   }
   if (batch_.due() <= now) sender_.send(Courier::kEveryone, Release{leader_.life, batch_.release()});

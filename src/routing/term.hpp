@@ -99,6 +99,7 @@ class Term {
   void issue_all(LocalTime now);
   void issue(std::size_t device, const std::set<RequestKey>& held, LocalTime now);
   LocalTime save(LocalTime now);
+  void sort_outbox();
   void add_to_batch(const std::map<std::size_t, media::SampleTime>& cued, LocalTime now);
   LocalTime send(LocalTime now);
 
@@ -240,6 +241,8 @@ class Term {
   std::vector<LocalTime> scheduled_;
   std::deque<std::size_t> outbox_;
   std::vector<bool> in_outbox_;
+  std::map<std::size_t, media::SampleTime> unsent_cues_;  ///< by device: the first near one in its new table
+  bool is_outbox_sorted_ = true;
   LocalTime line_free_;
   bool has_crowded_trunk_ = false;
 

@@ -131,6 +131,25 @@ TEST(SharedLinks, AScenesLeadAllowsForThePaceOfASlowTrunk) {
   EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::ack}));
 }
 
+TEST(SharedLinks, ASceneOnFastLinksDoesNotWaitBehindTheTablesForASlowTrunk) {
+  const show::Show show = load_show(with_trunk("100M", R"(
+    device = [{ name = "desk", kind = "console", switch = "core" },
+              { name = "amp-{1..110}", kind = "amplifier", switch = "far", outputs = 4 },
+              { name = "near-{1..2}", kind = "amplifier", switch = "core", outputs = 4 }]
+    stream = [{ name = ["a", "b"], from = "desk" }]
+    route = [{ stream = "a", to = "amp-*" }])"),
+                                    4ms);
+  for (const std::string& before : {std::string(R"(do = "save-scene", node = "amp-*", scene = "interval")"),
+                                    fmt::format(R"(do = "recall-scene", scene = "song-1-{}")", kLongName)}) {
+    const Rehearsal run(show, fmt::format(R"(
+      duration = "9s"
+      event = [{{ at = "1.8s", do = "save-scene", node = "near-*", changes = 1.0, scene = "stage" }}, {}
+               {{ at = "7.5s", {} }}, {{ at = "7.55s", do = "recall-scene", scene = "stage" }}])",
+                                          saves_of(80, 50), before));
+    EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::ack})) << before;
+  }
+}
+
 TEST(SharedLinks, ASceneKeepsItsSampleThoughAudioOverfillsTheTrunk) {
   const Rehearsal run(load_show(kConcourse, 4ms), R"(
     duration = "6s"
