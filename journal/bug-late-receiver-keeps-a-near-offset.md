@@ -12,5 +12,9 @@
 
 **Cost.** The bug below is back. Receivers with different paths can still choose differently if the packets are, to within that difference, just 250 ms early or just at their deadline.
 
-**Open** (`early-offset-is-not-followed`). All receivers play such a sender late, together. One that comes late cannot tell it from an early sender with a wrong announcement. Believing the announcement
-[let anyone move a playing route](bug-announcement-moves-a-playing-foreign-route.md), and believing it only after a leap parted the receivers. Keeping the followed offset in the route has not been tried.
+**Open** (`early-offset-is-not-followed`). All receivers play such a sender late, together. Two fixes were built and undone. Believing the announcement
+[let anyone move a playing route](bug-announcement-moves-a-playing-foreign-route.md), and believing it only after a leap parted the receivers.
+
+No fix is possible that plays both of these nights rightly. In one, the sender restarted with an offset 150 ms on before any node listened, and announces it. In the other it has its route's offset,
+sends 150 ms early, and somebody else announces the same, as SAP is not signed. Every packet and announcement is the same in both, and comes at the same time. The right place for a sample differs by 150 ms.
+Keeping a followed offset in the route would not help, as no node has heard a change to follow. So the offset that the crew routed stands.

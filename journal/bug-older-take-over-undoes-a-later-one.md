@@ -10,5 +10,15 @@
 
 **Test.** `Takeover.ThatWaitsForTheTimeDoesNotUndoALaterOne`.
 
-**Cost, and open** (`take-over-lapses-after-a-handover`). A reign does not say when it began, so a grandmaster that has restarted also drops its order if that handover came first.
-That much of the older bug is back, at the panel and in the rig. A native node leaves such an order `pending`. Adding a reign's age to the messages has not been tried.
+## The order then lapsed after any earlier handover
+
+**Seen.** A grandmaster that had restarted dropped its order even if the handover had come first. **Found by.** The author of the fix above.
+
+**Cause.** A reign did not say when it began.
+
+**Fix.** The id of a reign that begins with a handover holds that show time, in 20 bits and to 67 ms. The order is dropped only if that reign may be younger than the order.
+
+**Test.** `Takeover.ThatWaitsForTheTimeIsObeyedThoughTheLeadWasHandedOverBeforeIt`.
+
+**Cost.** No message is longer. Such an id has 27 random bits, and had 47. An order still lapses if it is given within 0.2 s after a handover that its grandmaster cannot hear, or a multiple of 19.5 hours after it.
+A leader of an earlier build gives no date, so an older order can undo its handover.

@@ -91,6 +91,10 @@ add_test(NAME TheSwarmFound.AGrandmasterThatDropsAGuessListensBrieflyToSwitchesO
          COMMAND swarm --stock --voters --sick-leaders --first 77400073 --seeds 1)
 add_test(NAME TheSwarmFound.TheBestGrandmasterTakesOverBeforeThePlantLocksAndNotJustAfter
          COMMAND swarm --stock --first 55200015 --seeds 1)
+add_test(NAME TheSwarmFound.AThirdHandoverInTwoSecondsCostsNoLock
+         COMMAND swarm --stock --voters --sick-leaders --first 77120008 --seeds 1)
+add_test(NAME TheSwarmFound.APacketThatComesFirstAtAThawDoesNotHideTheWait
+         COMMAND swarm --stock --voters --sick-leaders --first 99210107 --seeds 1)
 add_test(NAME TheSwarmFound.AVoterThatWasAQuorumByItselfDoesNotDeposeAGrandmaster
          COMMAND swarm --voters --first 99310049 --seeds 1)
 add_test(NAME TheSwarmFound.AStockElectionsHandBackIsJudgedAsAHandover

@@ -143,9 +143,7 @@ void Election::succeed(LocalTime now) {
   // Just senior enough that the present leader gives way.
   seniority_ = claim_.reign.seniority + (claim_.reign.backed ? kSenioritySlack : 1ns);
   const bool handed_over = claim_.reign.failing || (claim_.reign.held && (takeover_is_ordered(now) || is_stock()));
-  const ReignId predecessor = handed_over ? claim_.reign.id : 0;
-  lead(now);
-  claim_.reign.predecessor = predecessor;
+  lead(now, handed_over ? claim_.reign.id : 0);
 }
 
 bool Election::accepts(const Source& source) const {
@@ -326,7 +324,9 @@ void Election::follow(const Source& source, LocalTime now) {
   if (upstream.reign.backed) took_stale_time_ = false;
   if ((upstream.reign.id & kFoundingBits) != founding_ && is_stale(source)) took_stale_time_ = true;
   // That handover may have been ordered after an order that has waited here for long.
-  if (!same_time && upstream.reign.predecessor != 0 && now - takeover_ordered_at_ >= takeover_patience())
+  const Duration waited = now - takeover_ordered_at_;
+  if (!same_time && upstream.reign.predecessor != 0 && waited >= takeover_patience() &&
+      may_have_begun_within(upstream.reign.id, waited, source.estimate.timeline.show_time(now)))
     takeover_waits_since_ = now - kLongAgo;
   enter(upstream.reign, now);
   leading_ = false;
@@ -423,7 +423,7 @@ void Election::stand_by() {
   path_.append(settings_.identity);
 }
 
-void Election::lead(LocalTime now) {
+void Election::lead(LocalTime now, ReignId predecessor) {
   stand_by();
   leading_ = true;
   proposal_held_since_.reset();
@@ -432,7 +432,9 @@ void Election::lead(LocalTime now) {
                   .office = Office::proposed,
                   .voter_list = settings_.voter_list,
                   .pledger_list = settings_.pledgers.list,
-                  .leader = own_dataset()};
+                  .leader = own_dataset(),
+                  .predecessor = predecessor};
+  if (predecessor != 0) claim_.reign.id = dated(claim_.reign.id, estimate_->timeline.show_time(now));
   if (founding() != 0) claim_.reign.id = founding() | (claim_.reign.id & ~kFoundingBits);
   if (estimate_) {
     // The whole plant will follow, so it leads with the course that its clock has kept, not with a poor path's guess.

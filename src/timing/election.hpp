@@ -140,7 +140,7 @@ class Election {
   void enter(const Reign& reign, LocalTime now);
   void keep_former(LocalTime now);
   void stand_by();
-  void lead(LocalTime now);
+  void lead(LocalTime now, ReignId predecessor = 0);
   void found(LocalTime now);
   void note_proposals_quorum(const Poll::Result& votes, LocalTime now);
   void confirm(LocalTime sent, LocalTime now);

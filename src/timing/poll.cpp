@@ -57,7 +57,10 @@ void Poll::vote(const Claim& claim, LocalTime now) {
   const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list &&
                        has_same_voters && (inherited > 0 || has_only_a_file_) &&
                        (claim.reign.id == pledged_to_ || now >= pledged_until_);
-  if (claim.reign.released) lease_.release(claim.reign.predecessor, now);
+  if (claim.reign.released) {
+    lease_.release(claim.reign.predecessor, now);
+    if (std::exchange(released_, claim.reign.id) != claim.reign.id) release_heard_at_ = now;
+  }
   // A device that has nothing to say takes the lease too, so that it is as slow as the voters to leave a leader.
   const bool free = lease_.vote(claim.reign.id, claim.pulse, now);
   waiting_ = !free && (votes || pledges);
@@ -67,9 +70,10 @@ void Poll::vote(const Claim& claim, LocalTime now) {
   if (!pledges) return;
   ballot_.voters.insert(static_cast<std::uint16_t>(8 * pledges_at(settings_.voters) + *settings_.pledgers.own));
   pledged_to_ = claim.reign.id;
-  // The predecessor of a released reign may have had a quorum a moment ago, so the first pledge lasts a whole warrant.
-  const bool first = claim.reign.released && std::exchange(pledged_for_warrant_, claim.reign.id) != claim.reign.id;
-  pledged_until_ = std::max(pledged_until_, lease_.free_at() + (first ? kLockWarrant - kLease : 0s));
+  pledged_until_ = std::max(pledged_until_, lease_.free_at());
+  // The predecessor may have had a quorum until the release, so the pledge lasts for a whole warrant from then.
+  if (claim.reign.released)
+    pledged_until_ = std::max(pledged_until_, release_heard_at_ + lease_.length() + kLockWarrant - kLease);
   if (inherited > kAdoptedNs) no_holdover_until_ = lease_.free_at() + kHoldoverWarrant - kLease;
 }
 
@@ -78,6 +82,11 @@ void Poll::vote(const Claim& claim, LocalTime now) {
 /// not answer, or the failure of one would cost the lock. It would pass on any leader that it heard through that one.
 void Poll::name_switches(const Claim& claim, std::span<const Port> ports, LocalTime now) {
   if (!has_only_a_file_ || now < names_switches_from_ || claim.reign.pledger_list != settings_.pledgers.list) return;
+  // No cable need lead straight to it from another clock, if its uplink is a switch that forwards PTP.
+  if (const std::optional<std::uint16_t> own = settings_.pledgers.own_switch) {
+    ballot_.voters.insert(place_of_switch(settings_, *own));
+    ballot_.pulse = claim.pulse;
+  }
   const auto is_on_this_side = [&](const auto& it) {
     return it->answers(now) && it->claim().reign.id == claim.reign.id;
   };

@@ -70,7 +70,8 @@ class Poll {
   Lease lease_;
   ReignId last_led_ = 0;
   ReignId pledged_to_ = 0;
-  ReignId pledged_for_warrant_ = 0;
+  ReignId released_ = 0;  ///< the last reign whose predecessor it has heard to have stood down
+  LocalTime release_heard_at_;
   LocalTime pledged_until_;
   LocalTime no_lock_until_;  ///< for the longest pledge that it may have given before it lost power
   LocalTime no_holdover_until_;

@@ -13,7 +13,23 @@ constexpr Duration kAgeMargin = kLeaderTimeout + kLongestGrace + kInterval;
 /// The seniority of a time that no quorum ever answered stays near zero.
 bool was_answered(const Reign& reign) { return abs(reign.seniority - ShowTime{}) > 2s; }
 
+constexpr Duration kDateStep{1 << 26};
+constexpr int kFirstDateBit = 16;
+constexpr ReignId kDateMask = 0xf'ffff;
+
+ReignId date_of(ShowTime time) { return static_cast<ReignId>(time.ns / kDateStep.count()) & kDateMask; }
+
 }  // namespace
+
+ReignId dated(ReignId id, ShowTime began) {
+  return (id & ~(kDateMask << kFirstDateBit)) | date_of(began) << kFirstDateBit;
+}
+
+bool may_have_begun_within(ReignId dated_id, Duration span, ShowTime now) {
+  // The asker's copy of show time may be a little behind.
+  const ReignId steps = (date_of(now + kDateStep) - (dated_id >> kFirstDateBit)) & kDateMask;
+  return kDateStep * (static_cast<std::int64_t>(steps) - 2) <= span;
+}
 
 int compare_ages(const Reign& one, const Reign& other) {
   if (!one.has_time() || !other.has_time() || !was_answered(one) || !was_answered(other)) return 0;

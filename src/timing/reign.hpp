@@ -17,6 +17,12 @@ using ReignId = std::uint64_t;
 /// A reign that continues a time keeps these bits of the id under which that time was founded.
 inline constexpr ReignId kFoundingBits = ReignId{0xffff} << 48;
 
+/// A reign that begins with a handover tells in its id when that was, to 67 ms and modulo 19 hours.
+ReignId dated(ReignId id, ShowTime began);
+
+/// Whether it may have begun in the `span` before `now`.
+bool may_have_begun_within(ReignId dated_id, Duration span, ShowTime now);
+
 enum class Office : std::uint8_t {
   vacant,       ///< no leader is heard
   proposed,     ///< a grandmaster without show time listens for one, before it founds its own

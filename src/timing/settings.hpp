@@ -137,6 +137,7 @@ struct Pledgers {
   std::uint16_t count = 0;           ///< zero if a ballot has no room for them
   std::uint32_t list = 0;            ///< a digest of who has which place
   std::uint16_t switches = 0;        ///< that have devices. Their places follow the pledges. Zero if there is no room
+  std::optional<std::uint16_t> own_switch;  ///< this clock's place among those
 };
 
 struct Settings {

@@ -76,6 +76,7 @@ class Lease {
   void release(ReignId reign, LocalTime now);
 
   LocalTime free_at() const { return free_at_; }
+  Duration length() const { return held_; }
 
  private:
   /// The leader measures the lease on another oscillator.

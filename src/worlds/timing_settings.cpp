@@ -123,6 +123,8 @@ void place_switches(const show::Show& show, NodeId node, timing::Settings& setti
   const int places = 2 * settings.voters + settings.pledgers.count + 8 + static_cast<int>(switches.size());
   if (settings.pledgers.count == 0 || places > 2 * timing::kMostVotersToDeclare) return;
   settings.pledgers.switches = static_cast<std::uint16_t>(switches.size());
+  if (const auto own = switches.find(settings.identity); own != switches.end())
+    settings.pledgers.own_switch = static_cast<std::uint16_t>(std::distance(switches.begin(), own));
   for (std::size_t port = 0; port < settings.ports.size(); ++port) {
     const show::Node& far = show.nodes[far_end(show.links[show.nodes[node].ports[port]], node)];
     // A network that the show does not describe may be split within.

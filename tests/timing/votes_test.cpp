@@ -102,6 +102,21 @@ TEST(Pledge, BindsAVoterFromPowerUpAndAfterAVoteForALeaderThatInherits) {
   EXPECT_FALSE(poll.is_pledged_against(1, at(2600ms)));
 }
 
+TEST(Pledge, ThatComesLateEndsAWarrantAfterTheReleaseWasHeard) {
+  const Settings settings{.voters = 1, .pledgers = {.own = 0, .count = 1}};
+  Poll poll(settings, at(0s));
+  const auto hear = [&](Reign reign, Duration when) {
+    Claim claim{.reign = reign, .pulse = Pulse{} + when};
+    claim.estimate.uncertainty.inherited = 100;
+    poll.gather(claim, {}, at(when));
+  };
+  hear({.id = 1, .office = Office::grandmaster}, 5s);
+  for (const Duration when : {5100ms, 5400ms, 5600ms})
+    hear({.id = 2, .office = Office::grandmaster, .predecessor = 1, .released = true}, when);
+  EXPECT_TRUE(poll.is_pledged_against(3, at(5600ms + kLease)));
+  EXPECT_FALSE(poll.is_pledged_against(3, at(5610ms + kLease)));
+}
+
 TEST(Mandate, WaitsAWholeWarrantAfterAReleaseUnlessEveryDevicePledgesSince) {
   Mandate mandate({.uncertainty = {.doubt = 100, .as_of = at(0s)}, .confirmed_at = at(0s)}, 500);
   mandate.release(at(10ms));

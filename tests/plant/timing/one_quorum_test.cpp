@@ -244,6 +244,23 @@ TEST(AFirstNight, WithNoControllerLocksThoughADeviceAndASwitchAreOff) {
   }
 }
 
+TEST(AFirstNight, WithNoControllerLocksThoughTheOnlyDeviceOfASwitchBehindATransparentOneIsOff) {
+  const std::string text = R"(
+    switch = [{ name = "core", ptp = "transparent" }, { name = "bar", uplink = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    device = [{ name = ["amp", "sub"], kind = "amplifier", switch = "core" }, { name = "tap", kind = "amplifier", switch = "bar" }])";
+  const std::string off = "{ at = '0s', do = 'power-off', node = 'tap' }";
+  const Rehearsal run = first_night(text, off);
+  EXPECT_TRUE(stayed(run, "amp", LockState::locked, 5s, 22s));
+  EXPECT_TRUE(run.holds({time, status}));
+  for (const char* direction : {"up", "down"}) {
+    const std::string cut =
+        fmt::format(", {{ at = '8s', do = 'cut', link = 'bar-*.up', direction = '{}' }}", direction);
+    EXPECT_TRUE(never_locked(first_night(text, off + cut), "amp", 8750ms, 22s)) << direction;
+  }
+}
+
 TEST(AFirstNight, WithNoControllerAndADeviceOffKeepsItsLockAsASwitchAndThenTheLeaderFail) {
   const Rehearsal run = first_night(kEastAndWest, R"({ at = "0s", do = "power-off", node = "west-2" },
     { at = "8s", do = "power-off", node = "west-red" }, { at = "14s", do = "power-off", node = "gm-main" })");

@@ -144,6 +144,22 @@ TEST(Takeover, ThatWaitsForTheTimeDoesNotUndoALaterOne) {
   EXPECT_THAT(leaders(run, "amp-1", 12s, 20s), ElementsAre(identity(run, "gm-3")));
 }
 
+TEST(Takeover, ThatWaitsForTheTimeIsObeyedThoughTheLeadWasHandedOverBeforeIt) {
+  const Rehearsal run(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm-{1..3}", switch = "core", priority1 = [100, 110, 120] }]
+    device = [{ name = "amp", kind = "amplifier", switch = "core" }])",
+                      R"(
+    duration = "18s"
+    event = [
+      { at = "5s", do = "take-over", node = "gm-3" },
+      { at = "7s", for = "1s", do = "power-off", node = "gm-2" },
+      { at = "7s", for = "5s", do = "cut", node = "gm-2" },
+      { at = "9s", do = "take-over", node = "gm-2" },
+    ])");
+  EXPECT_THAT(leaders(run, "amp", 15s, 18s), ElementsAre(identity(run, "gm-2")));
+}
+
 /// Says of its stamps what a native node says of the kernel's.
 class CoarseClock final : public platform::Clock {
  public:
