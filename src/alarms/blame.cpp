@@ -31,7 +31,7 @@ std::vector<Suspects> blame(const show::Show& show, std::span<const Trace> trace
   std::vector<int> scores(2 * show.links.size());
   std::vector<std::span<const show::Hop>> sick;
   for (const Trace& trace : traces) {
-    if (trace.unseen || trace.excused[leg]) continue;
+    if (trace.unseen || trace.is_foreign || trace.excused[leg]) continue;
     const bool accuses = is_sick(trace);
     if (accuses) sick.emplace_back(trace.path[leg]);
     for (const show::Hop& hop : trace.path[leg]) scores[index_of(hop)] += accuses ? kAccuses : -kClears;

@@ -21,7 +21,7 @@ RouteCensus census_of(std::span<const Trace> traces) {
       ++census.failing;
     } else if (trace.is_unprotected()) {
       ++census.unprotected;
-    } else {
+    } else if (!trace.is_outgoing) {
       ++(trace.standing == routing::Standing::acknowledged ? census.protected_ : census.pending);
     }
   }

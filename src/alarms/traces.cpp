@@ -25,6 +25,24 @@ const media::RouteStats* stats_of(const routing::ListedDevice& device, const med
   return nullptr;
 }
 
+bool is_listed(const routing::ListedDevice& device, const media::Route& route) {
+  return std::ranges::any_of(device.routes, [&](const routing::ListedRoute& it) {
+    return it.route.output == route.output && it.route.stream.id == route.stream.id;
+  });
+}
+
+/// With those that play on while a request is pending.
+std::vector<const routing::ListedRoute*> routes_of(const routing::ListedDevice& device) {
+  std::vector<const routing::ListedRoute*> routes;
+  routes.reserve(device.routes.size());
+  for (const routing::ListedRoute& listed : device.routes) routes.push_back(&listed);
+  if (!device.live) return routes;
+  for (const routing::ListedRoute& playing : *device.live) {
+    if (!is_listed(device, playing.route)) routes.push_back(&playing);
+  }
+  return routes;
+}
+
 }  // namespace
 
 bool Trace::has_gaps() const {
@@ -53,16 +71,19 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
   std::vector<Trace> traces;
   for (const routing::ListedDevice& device : survey.devices) {
     beats_[device.node] = {};
-    for (const routing::ListedRoute& listed : device.routes) {
-      // Nobody knows which cables a foreign stream crosses, so its symptoms are its receiver's and accuse none.
+    for (const routing::ListedRoute* each : routes_of(device)) {
+      const routing::ListedRoute& listed = *each;
       const bool foreign = media::is_foreign(listed.route.stream.id);
       const NodeId sender = foreign ? device.node : show_.streams[listed.route.stream.id].sender;
       const std::tuple key{device.node, listed.route.output, listed.route.stream.id};
       if (auto known = earlier.extract(key)) memories_.insert(std::move(known));
       Memory& memory = memories_[key];
       for (const Leg leg : kLegs) {
-        if (!foreign && memory.path[leg].empty())
-          memory.path[leg] = show::path_between(show_, sender, device.node, leg);
+        if (!memory.path[leg].empty() || (foreign && !listed.route.stream.has_two_legs())) continue;
+        memory.path[leg] = show::path_between(show_, sender, device.node, leg);
+        // Of the cables that a foreign stream crosses, only its receiver's own is known.
+        if (foreign)
+          std::erase_if(memory.path[leg], [](show::Hop hop) { return hop.direction == show::Direction::up; });
       }
       if (const media::RouteStats* stats = stats_of(device, listed.route)) remember(memory, listed.route, *stats, now);
       // A leg that a stream does not have has lost nothing.
@@ -70,6 +91,8 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
       if (now - memory.seconds[0].reported < kSymptomLasts) fold(memory.seconds[0].beat, beats_[device.node]);
 
       Trace& trace = traces.emplace_back(Trace{device.node, listed.route.output, sender, memory.path, listed.standing});
+      trace.is_foreign = foreign;
+      trace.is_outgoing = device.live && !is_listed(device, listed.route);
       const bool is_deaf = !hearsay.is_silent(device.node) && !device.reachable.red && !device.reachable.blue;
       memory.deaf_since = is_deaf ? std::optional(memory.deaf_since.value_or(now)) : std::nullopt;
       trace.unseen = hearsay.is_silent(device.node) || now - memory.deaf_since.value_or(now) > kLongestHandshake;

@@ -18,6 +18,8 @@ struct Trace {
   NodeId sender = 0;
   PerLeg<std::vector<show::Hop>> path;
   routing::Standing standing = routing::Standing::unconfirmed;
+  bool is_foreign = false;   ///< most of its path is unknown, so its symptoms accuse no cable
+  bool is_outgoing = false;  ///< it plays only until a pending request is through
 
   PerLeg<double> loss;  ///< the share of packets that this leg missed, at the worst
   std::uint64_t gaps = 0;

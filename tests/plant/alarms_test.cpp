@@ -87,8 +87,8 @@ class Watched final : public platform::Node {
 
 /// Each of `events` is the inside of a TOML table, and happens at kFault.
 Night watch(const std::vector<std::string>& events, Duration lasting = 5s,
-            show::Show show = load_show("shows/club.toml")) {
-  std::string scenario = fmt::format("duration = '{}s'\nevent = [", (kFault + lasting) / 1s);
+            show::Show show = load_show("shows/club.toml"), const std::string& earlier = {}) {
+  std::string scenario = fmt::format("duration = '{}s'\nevent = [{}", (kFault + lasting) / 1s, earlier);
   for (const std::string& event : events) scenario += fmt::format("{{ at = '{}s', {} }},", kFault / 1s, event);
   Night night;
   worlds::RunOptions options;
@@ -357,6 +357,36 @@ TEST(Alarms, GapsInARoutesFirstSecondFailTheShow) {
   };
   EXPECT_EQ(gaps_at_first_sight(0), 100);
   EXPECT_EQ(gaps_at_first_sight(1'000'000), 0) << "a controller that has just started cannot tell when those were";
+}
+
+TEST(Alarms, TheRouteThatPlaysUnderAPendingSwapStillCounts) {
+  const show::Show hall = load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    device = [{ name = ["desk", "guest"], kind = "console", switch = "core", voter = false },
+              { name = "amp", kind = "amplifier", switch = "core", outputs = 2 }]
+    stream = [{ name = "mix", from = "desk" }, { name = "solo", from = "guest" }]
+    route = [{ stream = "mix", to = "amp" }])");
+  const std::string swap = R"({ at = "4s", do = "power-off", node = "guest" },
+    { at = "4s", do = "swap-route", node = "amp", stream = "solo" },)";
+  const auto gaps_are_named = [&](const std::vector<std::string>& events) {
+    return std::ranges::any_of(watch(events, 5s, hall, swap).after(4s).alarms,
+                               [](const alarms::Alarm& alarm) { return alarm.cause == alarms::Cause::gaps; });
+  };
+  EXPECT_FALSE(gaps_are_named({}));
+  EXPECT_TRUE(gaps_are_named({"do = 'loss', node = 'desk', traffic = 'audio', share = 0.6"}));
+}
+
+TEST(Alarms, AForeignRouteDependsOnItsReceiversOwnCables) {
+  const show::Show show = load_show("shows/club.toml");
+  const NodeId receiver = show.routes.front().receiver;
+  media::Route route = show.routes.front().media;
+  route.stream.id = media::kForeignBit;
+  const alarms::Survey survey{.devices = {{.node = receiver, .routes = {{.route = route}}}}};
+  const alarms::Trace trace = alarms::Tracer(show).trace(survey, alarms::Hearsay(survey, show.nodes.size()), 1s).at(0);
+  for (const Leg leg : kLegs)
+    EXPECT_THAT(trace.path[leg], ElementsAre(show::Hop{*uplink_of(show, receiver, leg), show::Direction::down}));
 }
 
 TEST(Alarms, SlowPicturesThatComeInBurstsAreProtected) {
