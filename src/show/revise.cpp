@@ -196,6 +196,9 @@ void revise_streams(const Show& file, const Positions& positions, const Position
       next.media.uid = old.media.uid;
       next.media.flows = old.media.flows;
       next.was = old.name == next.name ? old.was : old.name;
+      next.earlier_names = old.earlier_names;
+      if (next.was != old.was && !old.was.empty() && std::ranges::count(next.earlier_names, old.was) == 0)
+        next.earlier_names.push_back(old.was);
       old = std::move(next);
       continue;
     }
@@ -343,6 +346,56 @@ Result<> check_ids(const std::vector<Thing>& current, const std::vector<Thing>& 
   return {};
 }
 
+/// An old file's `was` has been used once. If that name has gone to another thing since, the line may mean either.
+template <class Thing>
+Result<> check_renames(const std::vector<Thing>& current, const std::vector<Thing>& file, const Positions& positions) {
+  for (std::size_t each = 0; each < file.size(); ++each) {
+    const Thing& thing = file[each];
+    if (positions[each] >= current.size()) continue;
+    const Thing& taken = current[positions[each]];
+    if (taken.name != thing.was || taken.name == thing.name || uid_of(taken) == uid_of(thing)) continue;
+    const auto first = std::ranges::find(current, uid_of(thing), [](const Thing& it) { return uid_of(it); });
+    if (first == current.end() ||
+        std::ranges::count(positions, static_cast<std::uint32_t>(first - current.begin())) > 0)
+      continue;
+    if (first->name != thing.name && first->was != thing.name &&
+        std::ranges::count(first->earlier_names, thing.name) == 0)
+      continue;
+    const std::string to_go_back =
+        first->removed ? "leave its `was` out" : fmt::format("write was = \"{}\"", first->name);
+    return fail(
+        "\"{0}\" was made from an earlier \"{1}\", and this file would rename the present one; if you mean that, write "
+        "id = {2:#010x} for \"{0}\", or else {3}",
+        thing.name, thing.was, uid_of(taken), to_go_back);
+  }
+  return {};
+}
+
+/// A file from before two nodes passed a name between them reads like one that has lost its `was` lines.
+Result<> check_passed_names(const Show& current, const Show& file, const Positions& positions) {
+  const auto live_with = [&](Uid uid) {
+    return std::ranges::find_if(current.nodes, [&](const Node& it) { return !it.removed && it.uid == uid; });
+  };
+  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
+    const Node& node = file.nodes[each];
+    if (!node.was.empty() || positions[each] >= current.nodes.size()) continue;
+    const Node& taken = current.nodes[positions[each]];
+    const auto first = live_with(node.uid);
+    if (taken.uid == node.uid || first == current.nodes.end()) continue;
+    // A file that has the other under a name of its own knows of the rename.
+    const auto kept = std::ranges::find(positions, static_cast<std::uint32_t>(first - current.nodes.begin()));
+    if (kept != positions.end()) {
+      const Uid its = file.nodes[static_cast<std::size_t>(kept - positions.begin())].uid;
+      if (its == first->uid || live_with(its) == current.nodes.end()) continue;
+    }
+    return fail(
+        "this file may be from before \"{0}\" was renamed \"{1}\"; if it means today's \"{0}\", write id = {2:#010x} "
+        "for that, or else first give that a name which is not in use",
+        node.name, first->name, taken.uid);
+  }
+  return {};
+}
+
 /// Other makers' receivers go by a stream's `group`, so the stream must have the one that the file says.
 Result<> check_groups(const Show& file, const Positions& positions, const Show& next) {
   const auto group_of = [](const Stream& stream) { return stream.media.flows.red.group.address; };
@@ -419,6 +472,9 @@ Result<Show> revise(const Show& current, const Show& file) {
   remember_fingerprints(current, file, streams, next);
   keep_card_inputs(current, next);
   return check_lasting_keys(current, file, nodes, streams)
+      .and_then([&] { return check_renames(current.nodes, file.nodes, nodes); })
+      .and_then([&] { return check_renames(current.streams, file.streams, streams); })
+      .and_then([&] { return check_passed_names(current, file, nodes); })
       .and_then([&] { return check_card_inputs(next); })
       .and_then([&] { return add_voters(current, file, nodes, next); })
       .and_then([&] { return check_votes(current, file, nodes, next); })

@@ -120,6 +120,7 @@ struct Stream {
   /// Each media::Fingerprint of the files that have been applied, if they are not just those of this show.
   std::vector<std::uint32_t> fingerprints{};
   std::vector<std::uint16_t> card_inputs{};  ///< those that are fixed. See card_inputs_of()
+  std::vector<std::string> earlier_names{};  ///< before `was`
 };
 
 struct Route {

@@ -92,6 +92,61 @@ std::vector<std::string> boxes_after(const std::vector<std::pair<std::string_vie
   return {show.nodes[show.nodes.size() - 2].box, show.nodes.back().box};
 }
 
+/// The show after a file for each of these, which takes the place of the stream "click".
+Result<Show> after_clicks(const std::vector<std::string>& files) {
+  Result<Show> show = parse_show(kShow);
+  for (const std::string& streams : files) {
+    constexpr std::string_view kClick = R"({ name = "click", from = "desk", channels = 1 })";
+    std::string text(kShow);
+    show = revise(show.value(), parse_show(text.replace(text.find(kClick), kClick.size(), streams)).value());
+  }
+  return show;
+}
+
+constexpr auto kClickReused = "{ name = 'old', was = 'click', from = 'desk' }, { name = 'click', from = 'desk' }";
+
+TEST(Revision, DoesNotUseAnOldFilesWasOnTheStreamThatHasThatNameNow) {
+  const auto renamed = [](std::string_view name, std::string_view was) {
+    return fmt::format("{{ name = '{}', was = '{}', from = 'desk' }}, {{ name = 'click', from = 'desk' }}", name, was);
+  };
+  const std::string removed = "{ name = 'click', from = 'desk' }";
+  for (const Result<Show>& back : {after_clicks({kClickReused, renamed("a", "old"), kClickReused}),
+                                   after_clicks({kClickReused, renamed("a", "old"), renamed("b", "a"), kClickReused}),
+                                   after_clicks({kClickReused, removed, kClickReused})}) {
+    ASSERT_FALSE(back);
+    EXPECT_THAT(back.error().message, testing::HasSubstr("\"old\" was made from an earlier \"click\""));
+  }
+}
+
+TEST(Revision, RenamesTheStreamThatHasAReusedNameIfTheFileGivesItsIdOrANewName) {
+  const Uid click = after_clicks({kClickReused})->streams.back().media.uid;
+  const std::string by_id = fmt::format("{{ name = 'old', was = 'click', id = {}, from = 'desk' }}", click);
+  EXPECT_EQ(after_clicks({kClickReused, "{ name = 'click', from = 'desk' }", by_id})->streams.back().name, "old");
+  EXPECT_EQ(after_clicks({kClickReused, "{ name = 'new', was = 'click', from = 'desk' }"})->streams.back().name, "new");
+}
+
+/// The show after a file for each of these, which names two more devices. The first is the one that it began with.
+Result<Show> after_racks(const std::vector<std::string>& files) {
+  const auto with = [](const std::string& names) {
+    std::string text(kShow);
+    text.insert(text.find(R"({ name = "amp")"), "{ " + names + ", kind = 'amplifier', switch = 'core' }, ");
+    return parse_show(text).value();
+  };
+  Result<Show> show = with("name = ['a', 'b']");
+  for (const std::string& names : files) show = revise(show.value(), with(names));
+  return show;
+}
+
+TEST(Revision, IsRefusedIfItMayBeFromBeforeANodeTookAnothersName) {
+  for (const char* renamed : {"name = ['b', 'a'], was = ['a', 'b']", "name = ['b', 'c'], was = ['a', 'b']"}) {
+    const Result<Show> back = after_racks({renamed, "name = ['a', 'b']"});
+    ASSERT_FALSE(back);
+    EXPECT_THAT(back.error().message, testing::HasSubstr("this file may be from before"));
+    EXPECT_TRUE(after_racks({renamed, renamed}));
+  }
+  EXPECT_TRUE(after_racks({"name = ['b', 'c'], was = ['a', 'b']", "name = ['b', 'c']"}));
+}
+
 TEST(Revision, SwapsTwoBoxesBack) {
   EXPECT_THAT(boxes_after({{"a", "b"}, {"b", "a"}, {"a", "b"}}), ElementsAre("a", "b"));
 }
