@@ -179,12 +179,14 @@ void ShowServer::weigh_fork() {
 void ShowServer::index_members() {
   by_uid_.clear();
   by_name_.clear();
+  renamed_.clear();
   expected_ = 0;
   for (const Member& member : show_.members) {
     if (!member.has_settings()) continue;
     by_uid_[member.uid] = &member;
     expected_ += !member.removed;
     if (!member.removed) by_name_[member.names.front()] = &member;
+    if (!member.removed && member.names.size() > 1) renamed_.push_back(&member);
   }
   for (const bool removed : {false, true}) {
     for (const Member& member : show_.members) {
@@ -204,9 +206,24 @@ const Member* ShowServer::member_for(const ShowReport& report) const {
   };
   const auto own = by_uid_.find(report.uid);
   const bool was_given = report.show.uid == id_.uid && report.show.version > 0;
-  if (was_given && own != by_uid_.end() && !own->second->removed && fits(*own->second)) return own->second;
+  const bool has_place = was_given && own != by_uid_.end() && fits(*own->second);
+  if (has_place && !own->second->removed) return own->second;
   const auto named = by_name_.find(report.box);
-  return named != by_name_.end() && fits(*named->second) ? named->second : nullptr;
+  if (named == by_name_.end() || !fits(*named->second)) return nullptr;
+  // A node that was renamed has its box already, so a removed box of that name stays removed.
+  if (has_place && named->second->names.size() > 1) return own->second;
+
+  // Two nodes have had this name, and the box has lost the disk that said which of them it is.
+  const auto weight_of = [&](const Member& member) {
+    const auto is_there = [&](const auto& each) { return each.second.place == member.uid; };
+    const auto is_another = [&](const auto& each) { return is_there(each) && each.second.report.box != report.box; };
+    return std::ranges::any_of(boxes_, is_another) ? -1 : std::ranges::any_of(boxes_, is_there) ? 1 : 0;
+  };
+  const Member* best = named->second;
+  for (const Member* other : renamed_) {
+    if (other != best && fits(*other) && weight_of(*other) > weight_of(*best)) best = other;
+  }
+  return best;
 }
 
 std::optional<Uid> ShowServer::place_of(const ShowReport& report) const {
@@ -441,6 +458,8 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
   if (is_new || now - box.heard >= kListening) box.steady_since = now;
   box.heard = now;
   box.member = member;
+  if (member && member->uid == box.report.uid && box.report.show.uid == id_.uid && box.report.show.version > 0)
+    box.place = member->uid;
   if (box.backoff == 0ns || box.due == LocalTime::never()) schedule(signer.holder, box, now);
 
   if (is_new) weigh_heard();

@@ -210,7 +210,8 @@ class ShowServer {
     std::uint64_t fetched = 0;  ///< the digest of the last copy that it gave
     LocalTime due = LocalTime::never();
     Duration backoff{};
-    LocalTime steady_since{};  ///< it has missed no report since then
+    LocalTime steady_since{};    ///< it has missed no report since then
+    std::optional<Uid> place{};  ///< the last that its disk was heard to have from a controller
   };
 
   struct Saved {
@@ -281,6 +282,7 @@ class ShowServer {
 
   std::unordered_map<Uid, const Member*> by_uid_;
   std::unordered_map<std::string_view, const Member*> by_name_;
+  std::vector<const Member*> renamed_;
   std::map<Holder, Box> boxes_;
   std::size_t strangers_ = 0;
   std::size_t expected_ = 0;  ///< nodes that report, and are not removed

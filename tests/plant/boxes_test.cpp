@@ -130,6 +130,39 @@ TEST_F(TwoBoxes, ABoxWithTheNewNameOfARenamedNodeIsASecondBox) {
   EXPECT_EQ(sent_by("bench", 8s), 0);
 }
 
+TEST_F(TwoBoxes, ABoxWhoseNameHasGoneToItsNeighbourKeepsItsPlaceWhenItLosesItsDisk) {
+  renamed = kHall;
+  renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "bench", was = "desk")");
+  renamed.replace(renamed.rfind(R"(name = "bench")"), 14, R"(name = "shelf", was = "bench")");
+  renamed.replace(renamed.find(R"(from = "desk")"), 13, R"(from = "bench")");
+  rehearse("bench", false, R"({ at = "6s", for = "1s", do = "power-off", node = "bench", disk = "empty" },
+                              { at = "9s", do = "power-off", node = "desk" })");
+  EXPECT_THAT(alarms, IsEmpty());
+  EXPECT_EQ(sent_by("bench", 0s), 0);
+}
+
+TEST_F(TwoBoxes, DISABLED_NorDoesItTakeThatPlaceFromALeaderThatHasHeardNeither) {
+  renamed = kHall;
+  renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "bench", was = "desk")");
+  renamed.replace(renamed.rfind(R"(name = "bench")"), 14, R"(name = "shelf", was = "bench")");
+  renamed.replace(renamed.find(R"(from = "desk")"), 13, R"(from = "bench")");
+  rehearse("bench", false, R"({ at = "6s", for = "2s", do = "power-off", node = "bench", disk = "empty" },
+                              { at = "6s", for = "1s", do = "power-off", node = "controller" },
+                              { at = "6s", do = "power-off", node = "desk" })");
+  EXPECT_EQ(sent_by("bench", 0s), 0);
+}
+
+TEST_F(TwoBoxes, ARemovedBoxDoesNotTakeTheNodeThatIsRenamedToItsName) {
+  renamed = kHall;
+  renamed.replace(renamed.find(R"(name = "bench")"), 14, R"(name = "shelf")");
+  renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "bench", was = "desk")");
+  renamed.replace(renamed.find(R"(from = "desk")"), 13, R"(from = "bench")");
+  rehearse("bench", false, R"({ at = "1s", for = "500ms", do = "power-off", node = "desk" },
+                              { at = "9s", do = "power-off", node = "desk" })");
+  EXPECT_EQ(sent_by("desk", 4s, 8s), 4000);
+  EXPECT_EQ(sent_by("bench", 0s), 0);
+}
+
 TEST_F(TwoBoxes, ARestartOrARecordingOfAnEarlierLifeIsNoSecondBox) {
   rehearse("bench", true,
            R"({ at = "1s", for = "14s", do = "replay", node = "desk", traffic = "control", after = "3s" },

@@ -1,0 +1,13 @@
+# A removed rack took over the rack that was renamed to its name
+
+**Seen.** An apply removed `wedge-1`, which stayed plugged in, and renamed `wedge-2` to `wedge-1`. The live rack went silent, and the removed one played its sound.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A box whose node was removed was looked up by its name, and any name of a renamed node fills it. Of the two boxes, the one that had been answered for longer won.
+
+**Fix.** A removed box stays removed if the node that has its name got it by a rename. A node that is added under that name still takes the box.
+
+**Cost.** To put that very box in the renamed node's place, empty its disk.
+
+**Test.** `TwoBoxes.ARemovedBoxDoesNotTakeTheNodeThatIsRenamedToItsName`.
