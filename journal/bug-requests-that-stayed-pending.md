@@ -34,3 +34,10 @@ The case is `request-stays-pending`.
 - In 7710125 about 25 recalls have waited for unheard receivers. They switch in turn, 207 ms apart, and the night ends before the last three.
 
 51100120 and 51100150 are like 7710013. The crew asks to replace a node seconds before any controller takes the apply that adds it. The night ends with the spare listed as a stranger, and the node waiting for its first box.
+
+**One more cause, mended.** In 77200109 a controller with an empty store had a file with a receiver that the plant never had, and a scene was saved for it. Once the show was fetched, the save waited for the receipts of that
+"removed" receiver, which had no place and so was never heard. The swarm found it. Requests now end at once at a receiver that only the controller's own file had
+(`ShowEdits.ASaveEndsAtAReceiverThatOnlyTheFileOfAControllerWithAnEmptyStoreHad`). 88100008 passes after changes that were not aimed at it, and was not traced.
+
+In each of the nine nights that are left, the reasons that the controller gives at the end were read. Each is true: a node has no box, a stream has no sender, or a cue waits for its sample.
+Any last word there would be false, or would be said before a box that may return has saved it.

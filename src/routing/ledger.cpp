@@ -209,6 +209,7 @@ void Ledger::hold_fitted(const Table& table) {
 bool Ledger::follow_plant(bool kept_their_positions, bool was_removed_earlier) {
   const auto before = std::pair(id_, revision_);
   hold_fitted(Table(record_.table));
+  record_.ends_with_removal &= device_.removed;
   if (device_.removed) {
     abandon(kRemoved, was_removed_earlier);
     if (!was_removed_earlier) end_by_receipts();
@@ -220,6 +221,12 @@ bool Ledger::follow_plant(bool kept_their_positions, bool was_removed_earlier) {
   if (std::pair(id_, revision_) == before) return false;
   touch();
   return true;
+}
+
+void Ledger::remove_unheard() {
+  follow_plant(true, true);
+  record_.ends_with_removal = !record_.may_be_old || !has_served();
+  touch();
 }
 
 /// A scene that was saved before an apply loses only what the apply took away, as it would have in the table.
@@ -481,6 +488,7 @@ bool Ledger::load(Bytes stored) {
   }
   record_.in_service_under = found->in_service_under;
   record_.may_be_old = found->may_be_old;
+  record_.ends_with_removal = found->ends_with_removal;
   record_.fired = std::move(found->fired);
   record_.receipts = std::move(found->receipts);
   if (found->fingerprint != plant_.fingerprint(found->streams)) return true;

@@ -80,6 +80,7 @@ class Ledger {
     std::vector<Prelude> preludes{};  ///< of the applies whose parts have been recovered, while those are queued
     Version listed_since = 0;         ///< `edits` and `folded` have all that later versions set. Zero if they have not
     std::vector<Edited> edits{};
+    bool ends_with_removal = false;  ///< it was removed unheard, and its requests wait only as long as that does
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -135,7 +136,14 @@ class Ledger {
   /// wait for its receipts. Returns whether there is anything to save.
   bool follow_plant(bool kept_their_positions, bool was_removed_earlier = false);
 
-  /// Ends the requests of a removed device as its receipts say. Only when reconciled. True if there were any.
+  /// As follow_plant(), where this leader has just removed a device that it has not reconciled. Its requests may have
+  /// ended in a history that the store lacks, so they wait for its receipts.
+  void remove_unheard();
+
+  /// Whether they stop waiting once it is known to be off. Not so on a store that has proved to be an old copy.
+  bool ends_with_removal() const { return record_.ends_with_removal && !record_.queued.empty(); }
+
+  /// Ends the requests of a removed device as its receipts say. True if there were any.
   bool end_by_receipts();
 
   /// The store's show was not the plant's. If no version has been issued, the table becomes the routes of the plant's

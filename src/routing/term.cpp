@@ -263,6 +263,16 @@ void Term::load(const Contents& store) {
   }
 }
 
+/// Empty if no receiver of that name has a part of the request. One that has been removed may have.
+std::optional<Progress> Term::judge_at(const std::string& receiver, RequestKey request, LocalTime now) const {
+  const auto device = intake_.device_named(receiver);
+  std::optional<Progress> progress = device ? stations_[*device].judge(request, now) : std::nullopt;
+  for (auto it = stations_.begin(); !progress && it != stations_.end(); ++it) {
+    if (it->ledger.device().removed && it->ledger.device().name == receiver) progress = it->judge(request, now);
+  }
+  return progress;
+}
+
 /// A damaged record, or another show file, can leave a request with no operation to complete it.
 void Term::abandon_orphans() {
   for (const auto& [order, entry] : history_.entries()) {
@@ -275,8 +285,8 @@ void Term::abandon_orphans() {
         applying_.push_back({request, part});
         continue;
       }
+      if (judge_at(progress.receiver, request, {})) continue;
       const auto device = intake_.device_named(progress.receiver);
-      if (device && stations_[*device].judge(request, {})) continue;
       if (device && entry.reply.receivers.front().receiver != Progress::kTheShow) {
         const auto parts = static_cast<std::uint32_t>(entry.reply.receivers.size());
         stations_[*device].ledger.enqueue(
@@ -486,8 +496,8 @@ void Term::explain_wait(Reply& reply, LocalTime now) const {
       progress.reason = fmt::format(
           "it may play on until it is reached; if it is off, run `corvane show apply FILE --switched-off {}`",
           progress.receiver);
-    } else if (const auto device = intake_.device_named(progress.receiver)) {
-      progress = stations_[*device].judge(request, now).value_or(progress);
+    } else {
+      progress = judge_at(progress.receiver, request, now).value_or(progress);
     }
     // Only attend() ends a wait, so that what is said here is never taken back.
     progress.outcome = Outcome::pending;
@@ -544,7 +554,10 @@ void Term::schedule(std::size_t device, LocalTime when) {
 
 void Term::attend(std::size_t device, LocalTime now) {
   Station& station = stations_[device];
-  if (station.ledger.device().removed && station.reconciled() && station.ledger.end_by_receipts())
+  const bool may_give_up = station.ledger.ends_with_removal() && !station.removal;
+  const bool is_gone =
+      may_give_up && !station.session.reachable(now) && !show_server_.is_in_reach(station.ledger.device().uid, now);
+  if (station.ledger.device().removed && (station.reconciled() || is_gone) && station.ledger.end_by_receipts())
     save_now({device}, now);
   if (station.reconciled()) station.ledger.set_may_be_old(false);
   if (station.note_proofs(now)) save_now({device}, now);
@@ -571,7 +584,7 @@ void Term::attend(std::size_t device, LocalTime now) {
     is_outbox_sorted_ &= !unsent_cues_.contains(device);
     next = LocalTime::never();
   }
-  schedule(device, next);
+  schedule(device, may_give_up ? std::min(next, now + kQueuePoll) : next);
   if (station.ledger.has_work(station.session.device_time(now))) issuable_.insert(device);
 }
 

@@ -79,6 +79,7 @@ class Term {
   void load(const Contents& store);
   void enqueue(std::size_t device, Operation operation, LocalTime now);
   ShowTime date_of(const Operation& undated, LocalTime now) const;
+  std::optional<Progress> judge_at(const std::string& receiver, RequestKey request, LocalTime now) const;
   void abandon_orphans();
   void note_earlier_leader(Life life, LocalTime now);
   Ledger::LastLeader last_leader() const;

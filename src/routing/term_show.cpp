@@ -735,6 +735,9 @@ void Term::follow(CompiledShow next, StoredShow stored, LocalTime now, bool is_f
   const std::vector<Plant::Device> before(plant_.devices.begin(), plant_.devices.end());
   const std::size_t streams = plant_.streams.size();
   const std::uint64_t fingerprint = plant_.fingerprint(streams);
+  std::vector<bool> was_heard;
+  for (const Station& station : stations_) was_heard.push_back(station.reconciled());
+  const bool was_provisional = show_server_.is_provisional();
 
   show_.follow(std::move(next));
   show_server_.replace(std::move(stored));
@@ -744,8 +747,17 @@ void Term::follow(CompiledShow next, StoredShow stored, LocalTime now, bool is_f
 
   const bool kept_positions = plant_.fingerprint(streams) == fingerprint;
   for (std::size_t device = 0; device < stations_.size(); ++device) {
-    if (stations_[device].ledger.follow_plant(kept_positions, is_from_nodes || before[device].removed))
+    const bool has_left = plant_.devices[device].removed && !before[device].removed;
+    // One that only the controller's own file had has never had a place in the plant, and will not be heard.
+    const bool was_never_there =
+        has_left && was_provisional && std::ranges::count(show_.members, before[device].uid, &Member::uid) == 0;
+    const bool is_earlier = (is_from_nodes && !was_never_there) || before[device].removed;
+    if (has_left && !is_from_nodes && !was_heard[device]) {
+      stations_[device].ledger.remove_unheard();
       unsaved_.insert(device);
+    } else if (stations_[device].ledger.follow_plant(kept_positions, is_earlier)) {
+      unsaved_.insert(device);
+    }
     const std::string& name = plant_.devices[device].name;
     if (before[device].name == name) continue;
     for (const Operation& operation : stations_[device].ledger.queued()) history_.rename(operation.ticket, name);
@@ -895,6 +907,7 @@ void Term::end_removal(std::size_t device, Outcome outcome, std::string reason, 
   const Removal removal = *std::exchange(stations_[device].removal, std::nullopt);
   const RequestKey request = removal.request;
   leaving_.erase(device);
+  if (stations_[device].ledger.ends_with_removal()) schedule(device, now);
   admission_.claim(device, stations_[device].streams(now));
   const std::string& name = plant_.devices[device].name;
   const auto is_its = [&](std::size_t it) { return stations_[it].removal->request == request; };

@@ -299,6 +299,92 @@ TEST_F(ShowEdits, ARequestEndsAtARemovedReceiverWhoseNameIsGivenToAnotherAndChan
   EXPECT_EQ(outcomes(run).size(), 4);
 }
 
+/// A patch for the wedge is pending in most copies of the store, and is acknowledged at about 4.5 s.
+class AnOldStoresPatch : public ShowEdits {
+ protected:
+  AnOldStoresPatch() { write("none.toml", {{R"(["amp", "wedge"])", R"("amp")"}}); }
+
+  void expect_it_to_keep_its_word(const std::string& later) {
+    std::size_t repeats = 0;
+    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+      const Rehearsal run = play(R"({ at = "1.5s", for = "2.5s", do = "cut", node = "wedge", traffic = "control" },
+        { at = "1.6s", do = "add-route", node = "wedge", stream = "talkback", output = 3 },
+        { at = "1.7s", do = "delay-route", node = "amp", output = 1, every = "50ms", times = 40 },)" +
+                                     later,
+                                 {.seed = seed});
+      const evidence::NameKey patch = run.facts<evidence::Requested>("control").at(0).request;
+      std::vector<routing::Outcome> words;
+      for (const auto& reply : run.facts<evidence::Replied>("control")) {
+        if (reply.request == patch && reply.outcome != routing::Outcome::pending) words.push_back(reply.outcome);
+      }
+      EXPECT_THAT(words, testing::Each(kAcknowledged)) << seed;
+      EXPECT_EQ(run.report().routes.pending, 0) << seed;
+      repeats += words.size() > 1;
+    }
+    EXPECT_GT(repeats, 0) << "no old store had it pending";
+  }
+};
+
+TEST_F(AnOldStoresPatch, KeepsItsWordThoughThatStoreRemovesItsReceiverUnheard) {
+  for (const char* fault : {R"(do = "cut", traffic = "control")", R"(do = "power-off")"}) {
+    expect_it_to_keep_its_word(fmt::format(R"({{ at = "5.5s", for = "4.5s", node = "wedge", {} }},
+      {{ at = "5.6s", for = "100ms", do = "power-off", node = "control", disk = "older" }},
+      {{ at = "8s", do = "apply-show", file = "none.toml", remove_routes = true }})",
+                                           fault));
+  }
+}
+
+TEST_F(AnOldStoresPatch, KeepsItsWordThoughThatStoreIsToldThatItsReceiverIsOff) {
+  expect_it_to_keep_its_word(R"({ at = "5.5s", for = "4.5s", do = "power-off", node = "wedge" },
+    { at = "5.6s", for = "100ms", do = "power-off", node = "control", disk = "older" },
+    { at = "8s", do = "apply-show", file = "none.toml", remove_routes = true, switched_off = true })");
+}
+
+TEST_F(AnOldStoresPatch, KeepsItsWordThroughARestartWhileItsRemovedReceiverIsAway) {
+  expect_it_to_keep_its_word(R"({ at = "5.5s", do = "apply-show", file = "none.toml", remove_routes = true },
+    { at = "6.4s", for = "3.5s", do = "power-off", node = "wedge" },
+    { at = "6.5s", for = "100ms", do = "power-off", node = "control", disk = "older" },
+    { at = "8.5s", for = "100ms", do = "power-off", node = "control" })");
+}
+
+TEST_F(AnOldStoresPatch, DISABLED_KeepsItsWordThoughNoDeviceShowsThatStoreToBeOld) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    const Rehearsal run = play(R"({ at = "1.5s", for = "2.5s", do = "cut", node = "wedge", traffic = "control" },
+      { at = "1.6s", do = "add-route", node = "wedge", stream = "talkback", output = 3 },
+      { at = "1.7s", do = "delay-route", node = "wedge", output = 3, every = "50ms", times = 40 },
+      { at = "5.5s", do = "power-off", node = "wedge" },
+      { at = "5.6s", for = "100ms", do = "power-off", node = "control", disk = "older" },
+      { at = "8s", do = "apply-show", file = "none.toml", remove_routes = true, switched_off = true })",
+                               {.seed = seed});
+    std::set<evidence::NameKey> acknowledged;
+    for (const auto& reply : run.facts<evidence::Replied>("control")) {
+      if (reply.outcome == kAcknowledged) acknowledged.insert(reply.request);
+      ASSERT_FALSE(reply.outcome == routing::Outcome::superseded && acknowledged.contains(reply.request)) << seed;
+    }
+  }
+}
+
+TEST_F(ShowEdits, APatchForADeadReceiverEndsWithItsRemovalAfterARestartOrALostStore) {
+  write("none.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
+  for (const char* disk : {"kept", "empty"}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "2s", do = "power-off", node = "wedge" }},
+      {{ at = "2.5s", do = "add-route", node = "wedge", stream = "talkback", output = 3 }},
+      {{ at = "3s", for = "100ms", do = "power-off", node = "control", disk = "{}" }},
+      {{ at = "7s", do = "apply-show", file = "none.toml", remove_routes = true, switched_off = true }})",
+                                           disk));
+    EXPECT_THAT(outcomes(run), testing::UnorderedElementsAre(routing::Outcome::superseded, kAcknowledged)) << disk;
+  }
+}
+
+TEST_F(ShowEdits, ASaveEndsAtAReceiverThatOnlyTheFileOfAControllerWithAnEmptyStoreHad) {
+  write("more.toml", {{R"("amp", "wedge")", R"("amp", "wedge", "fill")"}});
+  const Rehearsal run = play(R"(
+    { at = "3s", for = "100ms", do = "power-off", node = "control", disk = "empty", show = "more.toml" },
+    { at = "3s", for = "6s", do = "cut", node = "control", traffic = "control" },
+    { at = "3.2s", do = "save-scene", node = ["amp", "fill"], scene = "one" })");
+  EXPECT_EQ(outcomes(run), std::vector{routing::Outcome::superseded});
+}
+
 TEST_F(ShowEdits, ARecallThatARemovedReceiverNeverTookStaysSupersededThoughTheStoreIsLost) {
   write("none.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
   std::size_t copies = 0;
