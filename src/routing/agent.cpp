@@ -14,6 +14,7 @@ constexpr char kFiredKey[] = "fired";
 /// A Table of the old routes that play until their successors come, and of the requests that were open. Each request's
 /// cue clears the outputs that it may be about.
 constexpr char kOutgoingKey[] = "outgoing";
+constexpr char kEditsKey[] = "edits";
 constexpr char kGapsKey[] = "gaps";
 /// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
 /// log.
@@ -75,8 +76,9 @@ void Agent::reconfigure(const AgentSettings& settings) {
   stirred_ = changed_ = true;
 }
 
-void Agent::hold(Table table) {
+void Agent::hold(Table table, std::optional<EditsMade> edits) {
   note_reach(table);
+  edits_ = std::move(edits);
   table_ = std::move(table);
   table_followed_ = false;
   status().table = table_.id();
@@ -155,7 +157,8 @@ void Agent::save_outgoing(Transaction& transaction) {
 
 void Agent::take_if_released() {
   if (!held_aside_ || held_aside_->batch > released_) return;
-  if (held_aside_->table.version > table_.version || table_.version == 0) hold(std::move(held_aside_->table));
+  if (held_aside_->table.version > table_.version || table_.version == 0)
+    hold(std::move(held_aside_->table), std::move(held_aside_->edits));
   held_aside_.reset();
   changed_ |= std::exchange(status().held_aside, 0) != 0;
   stirred_ = true;
@@ -168,9 +171,11 @@ void Agent::on_opened(const Contents& contents) {
     return on_failed("its disk: " + understood.error().message);
   }
   auto stored = found == contents.end() ? std::nullopt : from_stored<Table>(found->second);
+  const auto edits = contents.find(kEditsKey);
+  disk_has_edits_ = edits != contents.end();
   // A spare's disk may come from another rack.
   if (stored && stored->receiver == table_.receiver && stored->version > table_.version) {
-    hold(std::move(*stored));
+    hold(std::move(*stored), disk_has_edits_ ? from_stored<EditsMade>(edits->second) : std::nullopt);
     status().synced = table_.version;
     // If it has answered with another table, it must be reconciled afresh.
     courier_.set_life(status().device = random_.next() | 1);
@@ -275,7 +280,7 @@ void Agent::obey(Uid controller, Directive&& directive) {
   // Two show files can disagree about version zero, and then the controller's is right.
   if (directive.table && (directive.table->version > table_.version || table_.version == 0)) {
     changed_ |= std::exchange(status().held_aside, directive.table->version) != directive.table->version;
-    held_aside_ = {std::move(*directive.table), directive.batch};
+    held_aside_ = {std::move(*directive.table), directive.batch, std::move(directive.edits)};
     take_if_released();
   }
   if (directive.current == status().table) status().confirmed = true;
@@ -372,7 +377,12 @@ LocalTime Agent::save(LocalTime now) {
   saving_ = table_.version;
   saving_leader_ = status().confirmed_under;
   Transaction transaction;
-  if (status().synced != table_.version) transaction[kTableKey] = to_stored(table_);
+  if (status().synced != table_.version) {
+    transaction[kTableKey] = to_stored(table_);
+    // A list names its table, so one that outlasts a failed write does no harm.
+    if (std::exchange(disk_has_edits_, edits_.has_value()) || edits_)
+      transaction[kEditsKey] = edits_ ? std::optional(to_stored(*edits_)) : std::nullopt;
+  }
   if (lacks_leader) transaction[kLeaderKey] = to_stored(saving_leader_);
   if (saving_fired_ != saved_fired_)
     transaction[kFiredKey] = saving_fired_.empty() ? std::nullopt : std::optional(to_stored(FiredCues{saving_fired_}));
@@ -428,9 +438,10 @@ void Agent::tell_controllers() {
     if (!leads && !status().confirmed) send_status(controller, {});
   }
   if (std::exchange(owes_table_, false)) {
-    courier_.send(leader_node_,
-                  Handover{status().leader.life, status().device, table_, archive_.pages(owes_pages_, archive_.end())},
-                  Courier::Place::behind);
+    courier_.send(
+        leader_node_,
+        Handover{status().leader.life, status().device, table_, archive_.pages(owes_pages_, archive_.end()), edits_},
+        Courier::Place::behind);
   }
 }
 

@@ -66,7 +66,7 @@ class Agent {
   enum class Disk : std::uint8_t { opening, broken, open };
 
   void obey(Uid controller, Directive&& directive);
-  void hold(Table table);
+  void hold(Table table, std::optional<EditsMade> edits = {});
   void take_if_released();
   LocalTime release(LocalTime now, bool has_time);
   void mark_table();
@@ -95,11 +95,13 @@ class Agent {
   struct HeldAside {
     Table table;
     std::uint64_t batch = 0;
+    std::optional<EditsMade> edits;
   };
   std::optional<HeldAside> held_aside_;  ///< from its present leader
   std::uint64_t released_ = 0;           ///< the batch of that leader's last Release
 
   Table table_;
+  std::optional<EditsMade> edits_;  ///< that came with it
   Archive archive_;
   bool has_outputs_ = false;
   bool table_followed_ = false;
@@ -118,7 +120,8 @@ class Agent {
   std::map<RequestKey, Change> restored_for_;  ///< the requests that were open when its outgoing routes were saved
   bool disk_has_outgoing_ = false;             ///< or may have
   bool saving_outgoing_ = false;
-  Serial saving_waits_ = 0;  ///< of Switcher::last_change_of_waits()
+  bool disk_has_edits_ = false;  ///< or may have
+  Serial saving_waits_ = 0;      ///< of Switcher::last_change_of_waits()
   Serial saved_waits_ = 0;
   bool save_failed_ = false;
   std::optional<LocalTime> save_after_;

@@ -27,8 +27,9 @@ constexpr std::size_t kMostReceipts = 1000;
 /// Of the applies in a row that wait for their acknowledgement. The earliest ones matter most.
 constexpr std::size_t kMostUndos = 8;
 
-/// Of the edits, and of the folded cues, that an apply which comes back with the show must leave alone.
-constexpr std::size_t kMostListed = 32;
+/// Of the edits and the folded cues that an apply which comes back with the show must leave alone. A longer one is
+/// thinned.
+constexpr std::size_t kShortList = 32;
 
 /// A receiver keeps marks out of its archive, where they would take the places of its own receipts.
 constexpr std::ptrdiff_t kMostMarks = 64;
@@ -144,6 +145,22 @@ std::vector<RequestKey> last_ended(const Table& table, const Archive& archive, c
     if (std::vector<RequestKey> ended = ended_in(page.front().requests); !ended.empty()) return ended;
   }
   return {0};
+}
+
+/// Drops each entry whose outputs have all been set again since, so that a list has at most one for each output.
+template <class Entry, class Outputs>
+void drop_overwritten(std::vector<Entry>& list, Outputs outputs_of) {
+  std::vector<bool> is_set(kAllOutputs.count);
+  for (auto entry = list.end(); entry != list.begin();) {
+    bool is_last_on_any = false;
+    for (const Span span : outputs_of(*--entry)) {
+      for (int output = span.first; output < std::min(span.end(), kAllOutputs.end()); ++output) {
+        is_last_on_any |= !is_set[output];
+        is_set[output] = true;
+      }
+    }
+    if (!is_last_on_any) entry = list.erase(entry);
+  }
 }
 
 int channels_of(const Source& source) {
@@ -293,9 +310,17 @@ void Ledger::list_edit(const Ticket& ticket, const Change& change, Version versi
     std::erase_if(edits, [&](const Edited& it) { return it.outputs == change.cleared; });
     edits.push_back({version, ticket.request, change.cleared});
   }
-  for (; edits.size() > kMostListed; edits.erase(edits.begin())) since = std::max(since, edits.front().version);
-  for (; folded.size() > kMostListed; folded.erase(folded.begin()))
-    since = std::max(since, version_at(media::time_of(folded.front().at)));
+  if (edits.size() + folded.size() <= kShortList) return;
+  std::ranges::stable_sort(folded, {}, &Cue::at);
+  drop_overwritten(
+      edits, [](const Edited& it) -> const auto& { return it.outputs; });
+  drop_overwritten(
+      folded, [](const Cue& it) -> const auto& { return it.change.cleared; });
+}
+
+std::optional<EditsMade> Ledger::edit_list(TableId table) const {
+  if (record_.listed_since == 0) return std::nullopt;
+  return EditsMade{table, record_.listed_since, record_.edits, record_.folded};
 }
 
 /// The outputs of the edits and the cues that came after the apply, but went into the table before its part came back.
@@ -485,6 +510,7 @@ bool Ledger::load(Bytes stored) {
     record_.folded = std::move(found->folded);
     record_.listed_since = found->listed_since;
     record_.edits = std::move(found->edits);
+    saved_.edits = edit_list(saved_.id);
   }
   record_.in_service_under = found->in_service_under;
   record_.may_be_old = found->may_be_old;
@@ -539,7 +565,7 @@ bool Ledger::counts(RequestKey request) const {
 /// Show time can go back, so the two are ordered by the requests that each has taken in. Their versions decide only
 /// where those cannot.
 bool Ledger::meet(const Table& theirs, const std::vector<Page>& pages, std::uint64_t confirmed_under,
-                  const LastLeader& last_leader) {
+                  const LastLeader& last_leader, const std::optional<EditsMade>& their_edits) {
   Archive their_archive(device_.uid);
   their_archive.merge(pages);
   // An archive forgets, so a table that is very far behind looks like a fork.
@@ -569,7 +595,7 @@ bool Ledger::meet(const Table& theirs, const std::vector<Page>& pages, std::uint
   archive_.merge(pages);
   const Revision met = touch();
   const Version ours = id_.version;
-  if (theirs_wins) adopt(theirs);
+  if (theirs_wins) adopt(theirs, their_edits);
   if (is_fork) chosen_ = met;
   held_ = theirs.id();
   if (theirs_wins && theirs.version < ours) outrank(ours);
@@ -591,7 +617,7 @@ void Ledger::outrank(Version version) {
   }
 }
 
-void Ledger::adopt(const Table& table) {
+void Ledger::adopt(const Table& table, const std::optional<EditsMade>& edits) {
   ancestors_.clear();
   record_.unacknowledged.clear();
   record_.unedited_since = record_.listed_since = 0;
@@ -623,11 +649,19 @@ void Ledger::adopt(const Table& table) {
   }
   // A queue from an old store may have been applied and overwritten so long ago that even the archive has forgotten it.
   std::erase_if(record_.queued, [&](const Operation& operation) {
-    if (lacks_part(operation.ticket, prelude_of(operation.ticket.request))) return false;
-    if (is_unasked(operation)) return true;
+    if (is_unasked(operation) || lacks_part(operation.ticket, prelude_of(operation.ticket.request))) return false;
     if (!operation.inherited || is_withdrawal(operation) || took(operation.ticket.request)) return false;
     turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
     return true;
+  });
+  // Only now, since a part that an old store had queued would not leave the listed outputs alone.
+  if (edits && edits->table == table.id()) {
+    record_.listed_since = edits->since;
+    record_.edits = edits->edits;
+    record_.folded = edits->folded;
+  }
+  std::erase_if(record_.queued, [&](const Operation& it) {
+    return is_unasked(it) && !lacks_part(it.ticket, prelude_of(it.ticket.request));
   });
 }
 
@@ -1103,7 +1137,7 @@ void Ledger::retire(const std::function<bool(const Awaited&)>& done) {
 void Ledger::begin_save(Transaction& transaction, std::uint64_t leader_life) {
   if (in_service_) record_.in_service_under = leader_life;
   if (is_adopted_) record_.in_service_under = 0;
-  saving_ = {record_.table, id_, revision_};
+  saving_ = {record_.table, id_, revision_, edit_list(id_)};
   record_.streams =
       record_.queued.empty() && record_.awaited.empty() && record_.undos.empty() ? 0 : plant_.streams.size();
   record_.fingerprint = plant_.fingerprint(record_.streams);

@@ -55,13 +55,6 @@ class Ledger {
     bool is_open = false;    ///< devices that have not been heard could make one so
   };
 
-  /// The outputs that one of the crew's requests set, whether or not that changed them.
-  struct Edited {
-    Version version = 0;
-    RequestKey request = 0;
-    std::vector<Span> outputs;
-  };
-
   struct Record {
     Table table;
     std::vector<Operation> queued;
@@ -123,7 +116,7 @@ class Ledger {
   /// Decides between the ledger's table and the device's, which comes with the whole of the device's archive.
   /// Returns false, and does nothing, if that must wait for more devices to be heard.
   bool meet(const Table& theirs, const std::vector<Page>& pages, std::uint64_t confirmed_under = 0,
-            const LastLeader& last_leader = {0, false});
+            const LastLeader& last_leader = {0, false}, const std::optional<EditsMade>& their_edits = {});
 
   /// False until the table that meet() chose is in the store. The saved one must not be sent meanwhile.
   bool has_saved_choice() const { return saved(chosen_); }
@@ -250,6 +243,7 @@ class Ledger {
   const Table& saving_table() const { return saving_.table; }
   const Table& saved_table() const { return saved_.table; }
   TableId saved_id() const { return saved_.id; }
+  const std::optional<EditsMade>& saved_edits() const { return saved_.edits; }
   const std::vector<Operation>& queued() const { return record_.queued; }
   const std::vector<Awaited>& awaited() const { return record_.awaited; }
 
@@ -267,12 +261,13 @@ class Ledger {
     Table table;
     TableId id;
     Revision revision = 0;
+    std::optional<EditsMade> edits{};
   };
 
   bool load(Bytes stored);
   bool took(RequestKey request, const Table& table) const { return table.took(request) || archive_.has(request); }
   bool counts(RequestKey request) const;
-  void adopt(const Table& table);
+  void adopt(const Table& table, const std::optional<EditsMade>& edits);
   void outrank(Version version);
   std::optional<Receipt> receipt(RequestKey request, const Table& table) const;
   Likeness likeness(RequestKey request, std::uint64_t digest) const;
@@ -289,6 +284,7 @@ class Ledger {
   bool has_taken_nothing_after(const Prelude& prelude) const;
   bool lacks_part(const Ticket& ticket, const Prelude* prelude) const;
   void list_edit(const Ticket& ticket, const Change& change, Version version);
+  std::optional<EditsMade> edit_list(TableId table) const;
   std::vector<Span> set_after(const Operation& part, const Table& next) const;
   void enact_recovered(const Operation& part, const Change& change, Table& next);
   void hold(Table table);

@@ -24,6 +24,8 @@ CORVANE_FIELDS(Share, scene, feeds);
 CORVANE_FIELDS(TableId, version, hash);
 CORVANE_FIELDS(Table, receiver, version, parent, feeds, cues, shares, sources, recent, withdrawn);
 CORVANE_FIELDS(Page, number, requests);
+CORVANE_FIELDS(Edited, version, request, outputs);
+CORVANE_FIELDS(EditsMade, table, since, edits, folded);
 
 // ---- Telemetry
 
@@ -97,14 +99,14 @@ CORVANE_FIELDS(ShowClient::Copy, id, bytes);
 CORVANE_FIELDS(Leader, epoch, life);
 CORVANE_FIELDS(Challenge, life, count);
 CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, incidents_taken, pages, wants_pages,
-               batch, is_crowded);
+               batch, is_crowded, edits);
 CORVANE_FIELDS(Release, leader, batch);
 CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
                playing, health, first_incident, incidents, show, saved_show, not_understood, confirmed_under,
                held_aside, fired, differing_copies);
-CORVANE_FIELDS(Handover, controller, device, table, pages);
+CORVANE_FIELDS(Handover, controller, device, table, pages, edits);
 CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
@@ -137,7 +139,6 @@ CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, dele
 CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id, accepted);
 CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline, proved);
 CORVANE_FIELDS(Ledger::Undo, apply, show, table);
-CORVANE_FIELDS(Ledger::Edited, version, request, outputs);
 CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts, in_service_under,
                undos, taken, may_be_old, unedited_since, folded, fired, preludes, listed_since, edits,
                ends_with_removal);
@@ -157,6 +158,7 @@ inline constexpr bool mapping::kMustUnderstand<Operation> = true;
 CORVANE_CODEC(Message, proto::Message);
 CORVANE_CODEC(Table, proto::Table);
 CORVANE_CODEC(FiredCues, proto::FiredCues);
+CORVANE_CODEC(EditsMade, proto::EditsMade);
 CORVANE_CODEC(Page, proto::Page);
 CORVANE_CODEC(SavedGaps, proto::SavedGaps);
 CORVANE_CODEC(Source, proto::Source);

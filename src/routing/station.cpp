@@ -69,7 +69,7 @@ bool Station::hear(Handover&& handover, const Ledger::LastLeader& last_leader) {
   }
   if (!handover.pages.empty() && next_page() < status->pages) return true;
   if (has_unknown_table()) {
-    if (!ledger.meet(handover.table, fetched_, status->confirmed_under, last_leader)) return false;
+    if (!ledger.meet(handover.table, fetched_, status->confirmed_under, last_leader, handover.edits)) return false;
     fetched_.clear();
   } else {
     ledger.adopt(std::exchange(fetched_, {}));

@@ -131,6 +131,22 @@ struct Table {
   void describe_sources(const SourceOf& source_of, const Feeds& outgoing = {});
 };
 
+/// The outputs that one of the crew's requests set, whether or not that changed them.
+struct Edited {
+  Version version = 0;
+  RequestKey request = 0;
+  std::vector<Span> outputs;
+};
+
+/// What has been set in a table under a store that may lack an apply. It is kept beside the table, so that any later
+/// store can make that apply on the other outputs.
+struct EditsMade {
+  TableId table;
+  Version since = 0;  ///< the lists have all that later versions set
+  std::vector<Edited> edits;
+  std::vector<Cue> folded;
+};
+
 /// Version zero: what the show file says.
 Table first_table(Uid receiver, const Feeds& feeds, const SourceOf& source_of);
 

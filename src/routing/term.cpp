@@ -814,6 +814,8 @@ LocalTime Term::send(LocalTime now) {
     if (wish.offered) directive.batch = batch_.number_for(device);
     const bool has_it = directive.batch > 0 && station.session.status()->held_aside == wish.offered->version;
     if (wish.offered && !has_it) directive.table = station.ledger.saved_table();
+    if (directive.table && (show_server_.may_have_missed_an_apply() || show_server_.is_in_doubt()))
+      directive.edits = station.ledger.saved_edits();
     if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);
     const std::size_t bytes = sender_.send(plant_.devices[device].uid, std::move(directive));
     line_free_ += plant_.byte_time_to(plant_.devices[device]) * static_cast<std::int64_t>(bytes);

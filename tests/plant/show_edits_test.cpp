@@ -1812,12 +1812,22 @@ TEST_F(ShowEdits, AnApplyReachesTheReceiverThatWasAwayThoughAnEmptyStoreHasTaken
   }
 }
 
-TEST_F(ShowEdits, DISABLED_AnApplyReachesTheReceiverThatWasAwayThoughTheStoreThatEditedAnotherOutputIsLostToo) {
+TEST_F(ShowEdits, AnApplyReachesTheReceiverThatWasAwayThoughTheStoreThatEditedAnotherOutputIsLostToo) {
   write("more.toml", kMore);
   write("click.toml", {kMore[0], kClickFirst[0]});
   const Rehearsal run = play(kWedgeIsHeardFirst + std::string(R"(
     { at = "9.8s", do = "remove-route", node = "wedge", output = 2 },
     { at = "10.3s", for = "100ms", do = "power-off", node = "control", disk = "empty" })"));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
+TEST_F(ShowEdits, SuchAnEditIsKnownAfterTheReceiverHasRestartedToo) {
+  write("more.toml", kMore);
+  write("click.toml", {kMore[0], kClickFirst[0]});
+  const Rehearsal run = play(kWedgeIsHeardFirst + std::string(R"(
+    { at = "9.8s", do = "remove-route", node = "wedge", output = 2 },
+    { at = "10.1s", for = "100ms", do = "power-off", node = "wedge" },
+    { at = "10.1s", for = "100ms", do = "power-off", node = "control", disk = "empty" })"));
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
 

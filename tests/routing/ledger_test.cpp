@@ -128,6 +128,16 @@ TEST_F(ARecoveredApply, UndoesNoLaterEditThatIsTooOldToBeListed) {
   EXPECT_THAT(within(ledger.table().feeds, {2, 2}), ElementsAre(stereo(2, 1)));
 }
 
+TEST_F(ARecoveredApply, IsTakenBesideAnyNumberOfLaterEdits) {
+  for (media::OutputId output = 2; output < 100; ++output) {
+    enqueue({Verb::remove, {{output, 2}}}, {.request = output + 10U});
+    issue(1100ms + output * 1ms);
+  }
+  EXPECT_TRUE(recover());
+  issue(1500ms);
+  EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 2)));
+}
+
 /// An apply at 1 s puts stream 2 on the first outputs, the crew then puts stream 1 there, and the store is lost.
 class AnOverwrittenApply : public AReceiversQueue {
  protected:
