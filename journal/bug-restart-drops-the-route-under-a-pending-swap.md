@@ -11,9 +11,7 @@ After a restart they play again only while all those requests are still open, so
 A field in the table would have made devices of earlier builds refuse every swap.
 
 **Cost.** One more record on a device's disk during a swap, and two more writes for one that has to wait.
-The old route has only that copy. It is still lost with the disk, or if the swap is replaced while the receiver is off. The same goes for one that only an apply replaces, since an apply leaves no open receipt.
 
 **Test.** `Editing.TheOldRoutePlaysOnThroughRestartsWithOrWithoutAController` and the two after it.
-`Changeover.APlainSwapToADeadStreamKeepsTheOldRouteOrElseReportsItsSilence` had expected the silence. It now expects sound with the disk, and the reported gap without it.
 
-**Open.** `tests/bugs/outgoing-route-has-one-copy`. A second copy needs the store to keep the old route and send it beside the table. That has not been tried.
+The old route then had only that copy, and only under an open request. [The store now has one too](bug-outgoing-route-has-one-copy.md).

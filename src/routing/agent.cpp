@@ -116,13 +116,15 @@ Change Agent::reach_of(RequestKey request) const {
   return known == reach_.end() ? Change{{kAllOutputs}, {}} : known->second;
 }
 
+void Agent::keep(const Table& outgoing) {
+  for (const Feed& feed : outgoing.feeds) switcher_.keep(route_of(feed, outgoing.source(feed.stream).stream));
+}
+
 void Agent::restore_outgoing(Bytes record) {
   disk_has_outgoing_ = true;
   const std::optional<Table> old = from_stored<Table>(record);
   if (!old || old->receiver != table_.receiver || old->recent.empty()) return;
-  std::vector<media::Route> routes;
-  for (const Feed& feed : old->feeds) routes.push_back(route_of(feed, old->source(feed.stream).stream));
-  switcher_.keep(std::move(routes));
+  keep(*old);
   for (const Cue& cue : old->cues) reach_[cue.request] = cue.change;
   for (const RequestKey request : old->recent) restored_for_[request] = reach_of(request);
   check_outgoing();
@@ -283,6 +285,11 @@ void Agent::obey(Uid controller, Directive&& directive) {
     held_aside_ = {std::move(*directive.table), directive.batch, std::move(directive.edits)};
     take_if_released();
   }
+  if (!table_followed_ && directive.has_all_outgoing) {
+    switcher_.drop_kept({{kAllOutputs}, {}});
+    restored_for_.clear();
+  }
+  if (!table_followed_ && directive.outgoing) keep(*directive.outgoing);
   if (directive.current == status().table) status().confirmed = true;
   if (status().confirmed) status().confirmed_under = directive.leader.life;
   logbook_.taken(directive.incidents_taken);

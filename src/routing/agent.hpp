@@ -74,6 +74,7 @@ class Agent {
   std::vector<RequestKey> fired_cues() const;
   void note_reach(const Table& next);
   Change reach_of(RequestKey request) const;
+  void keep(const Table& outgoing);
   void restore_outgoing(Bytes record);
   void check_outgoing();
   void save_outgoing(Transaction& transaction);

@@ -163,6 +163,17 @@ void drop_overwritten(std::vector<Entry>& list, Outputs outputs_of) {
   }
 }
 
+/// The parts of `old` on whose outputs `successors` have another stream.
+Feeds replaced_by(const Feeds& successors, const Feeds& old) {
+  Feeds parts;
+  for (const Feed& successor : successors) {
+    for (const Feed& part : within(old, successor.outputs)) {
+      if (part.stream != successor.stream) parts.push_back(part);
+    }
+  }
+  return parts;
+}
+
 int channels_of(const Source& source) {
   const auto* audio = std::get_if<media::AudioFormat>(&source.stream.format);
   return audio ? audio->channels : 1;
@@ -221,6 +232,7 @@ void Ledger::hold_fitted(const Table& table) {
   }
   has_orphans_ = true;
   hold(fitted.value_or(table));
+  if (auto& old = record_.outgoing) old = plant_.refit(*old, device_).value_or(*old);
 }
 
 bool Ledger::follow_plant(bool kept_their_positions, bool was_removed_earlier) {
@@ -430,6 +442,7 @@ bool Ledger::undo_all_but(const std::vector<RequestKey>& applies) {
   const Table before = plant_.refit(undo->table, device_).value_or(undo->table);
   record_.table.feeds = before.version == 0 ? device_.feeds : before.feeds;
   record_.table.shares = before.shares;
+  record_.outgoing.reset();
   for (Cue& cue : record_.table.cues) {
     const Cue* whole = before.cue(cue.request);
     if (!whole) continue;
@@ -498,10 +511,12 @@ bool Ledger::load(Bytes stored) {
   // Version zero follows the show, unless requests are queued on it: an apply among them must keep its place.
   if (found->table.version > 0 || !found->queued.empty()) {
     const Table first = record_.table;
+    record_.outgoing = std::move(found->outgoing);
     hold_fitted(found->table);
     // The show is stored with its tables, so the store has lost the show that this one fits. The device has both.
     if (take_misfit()) {
       hold(first);
+      record_.outgoing.reset();
       return false;
     }
     saved_ = {found->table, found->table.id()};
@@ -546,6 +561,43 @@ void Ledger::note_held(TableId theirs, Streams playing) {
   taken_.insert(held_streams_.begin(), held_streams_.end());
   if (descends_from(theirs)) held_ = theirs;
   if (theirs == id_) in_service_ = id_.version;
+}
+
+void Ledger::set_outgoing(Feeds feeds) {
+  std::erase_if(feeds, [&](const Feed& it) { return !plant_.knows(it.stream) || !check_fit(it, device_, plant_); });
+  record_.outgoing.reset();
+  if (feeds.empty()) return;
+  record_.outgoing = Table{.receiver = device_.uid, .feeds = std::move(feeds)};
+  record_.outgoing->describe_sources(plant_.source_of());
+}
+
+/// Where a route is outgoing already, the one that `change` replaces has not been seen to play.
+void Ledger::add_outgoing(const Change& change, const Feeds& before) {
+  Feeds feeds = replaced_by(change.added, before);
+  for (const Feed& older : outgoing_feeds()) routing::apply({{older.outputs}, {older}}, feeds);
+  set_outgoing(std::move(feeds));
+}
+
+/// Every acknowledgement follows a status, so no route stays here that an acknowledged request has replaced.
+bool Ledger::note_outgoing(const Feeds& playing, const Switch& made) {
+  has_all_outgoing_ = true;
+  if (!record_.outgoing && made.deferred.empty()) return false;
+  const Feeds before = outgoing_feeds();
+  Feeds feeds = replaced_by(made.deferred, playing);
+  for (const Feed& old : before) {
+    const Change still{{old.outputs}, {old}};
+    if (made.version < id_.version && holds(still, playing)) routing::apply(still, feeds);
+  }
+  set_outgoing(std::move(feeds));
+  return !std::ranges::all_of(outgoing_feeds(), [&](const Feed& it) { return holds({{it.outputs}, {it}}, before); });
+}
+
+std::optional<Table> Ledger::outgoing() const {
+  if (!record_.outgoing) return std::nullopt;
+  Table old{.receiver = device_.uid, .feeds = replaced_by(record_.table.feeds, record_.outgoing->feeds)};
+  if (old.feeds.empty()) return std::nullopt;
+  old.describe_sources(plant_.source_of());
+  return old;
 }
 
 bool Ledger::note_earlier_leader(std::uint64_t life) {
@@ -619,6 +671,8 @@ void Ledger::outrank(Version version) {
 
 void Ledger::adopt(const Table& table, const std::optional<EditsMade>& edits) {
   ancestors_.clear();
+  record_.outgoing.reset();
+  has_all_outgoing_ = false;
   record_.unacknowledged.clear();
   record_.unedited_since = record_.listed_since = 0;
   record_.edits.clear();
@@ -982,12 +1036,15 @@ void Ledger::fold(Table& next, ShowTime device_time, std::optional<ShowTime> acc
     }
   }
   const bool is_listing = record_.unedited_since > 0 || record_.listed_since > 0;
-  const std::vector<Cue> cues = record_.undos.empty() && !is_listing ? std::vector<Cue>{} : next.cues;
+  const std::vector<Cue> cues =
+      record_.undos.empty() && !is_listing && !record_.outgoing ? std::vector<Cue>{} : next.cues;
   next.fold_cues(media::sample_at(device_time), accepted);
   fold_fired(next, device_time, accepted);
   for (const Cue& cue : cues) {
     if (next.cue(cue.request)) continue;
     keep_in_undos({}, cue.change);
+    if (record_.outgoing)
+      std::erase_if(record_.outgoing->feeds, [&](const Feed& it) { return cue.gives_a_source(it.outputs); });
     if (is_listing && cue.scheduled) record_.folded.push_back({cue.at, true, cue.request, {cue.change.cleared, {}}});
   }
   for (const RequestKey request : incomplete) {
@@ -1046,6 +1103,7 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
     enact_recovered(operation, *change, next);
     return true;
   }
+  if (!ticket.at) add_outgoing(*change, next.feeds);
   enact(operation, *change, next);
   if (!ticket.at) keep_in_undos(operation, *change);
   list_edit(ticket, *change, next.version);
@@ -1201,6 +1259,7 @@ Streams Ledger::streams(std::optional<ShowTime> time) const {
   const auto add = [&](const Feeds& feeds) {
     for (const Feed& feed : feeds) streams.insert(feed.stream);
   };
+  if (const std::optional<Table> old = outgoing()) add(old->feeds);
   Table table = record_.table;
   if (time) table.fold_cues(media::sample_at(*time));
   add(table.feeds);

@@ -12,6 +12,7 @@
 #include "base/key_value.hpp"
 #include "routing/admission.hpp"
 #include "routing/archive.hpp"
+#include "routing/messages.hpp"
 #include "routing/operation.hpp"
 
 namespace corvane::routing {
@@ -73,7 +74,8 @@ class Ledger {
     std::vector<Prelude> preludes{};  ///< of the applies whose parts have been recovered, while those are queued
     Version listed_since = 0;         ///< `edits` and `folded` have all that later versions set. Zero if they have not
     std::vector<Edited> edits{};
-    bool ends_with_removal = false;  ///< it was removed unheard, and its requests wait only as long as that does
+    bool ends_with_removal = false;   ///< it was removed unheard, and its requests wait only as long as that does
+    std::optional<Table> outgoing{};  ///< routes that have been replaced, while their successors may not have come
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -89,6 +91,15 @@ class Ledger {
 
   /// The device says that it holds this table, and plays these streams.
   void note_held(TableId theirs, Streams playing = {});
+
+  /// The device says that it plays these routes since that switch. Returns whether the store must hear of it soon.
+  bool note_outgoing(const Feeds& playing, const Switch& made);
+
+  /// The old routes that are to play until their successors come, for a device that has restarted.
+  std::optional<Table> outgoing() const;
+
+  /// Whether those are all. Not so for a table that has just come from the device.
+  bool has_all_outgoing() const { return has_all_outgoing_; }
 
   /// The device says that these cues have switched, though their time may be ahead again.
   void note_fired(const std::vector<RequestKey>& fired);
@@ -279,6 +290,9 @@ class Ledger {
   bool take(const Operation& operation, Table& next, ShowTime device_time, bool patient, const Admit& admit,
             const Feeds& playing);
   void keep_in_undos(const Operation& operation, const Change& change);
+  Feeds outgoing_feeds() const { return record_.outgoing ? record_.outgoing->feeds : Feeds{}; }
+  void set_outgoing(Feeds feeds);
+  void add_outgoing(const Change& change, const Feeds& before);
   void refit_queued_saves();
   const Prelude* prelude_of(RequestKey apply) const;
   bool has_taken_nothing_after(const Prelude& prelude) const;
@@ -311,6 +325,7 @@ class Ledger {
   Streams taken_;                      ///< those, and what it last said it plays
   std::vector<RequestKey> fired_;
   bool was_behind_ = false;
+  bool has_all_outgoing_ = true;
   Revision chosen_ = 0;
   std::optional<Table> set_aside_;  ///< the table that lost the last fork, until it is saved
   std::optional<Table> untold_fork_;

@@ -44,11 +44,13 @@ struct Directive {
   bool wants_table = false;        ///< the device's is newer than the store's
   std::optional<TableId> current;  ///< this table is the newest, and the sender led after the device powered up
   std::uint64_t incidents_taken = 0;
-  std::vector<Page> pages{};        ///< of the archive, from the first that the device lacks
-  PageNumber wants_pages = 0;       ///< with the table, from this one on
-  std::uint64_t batch = 0;          ///< unless this is zero, `table` is to be held aside until that batch is released
-  bool is_crowded = false;          ///< a trunk is, so prompted statuses are to wait behind audio
+  std::vector<Page> pages{};         ///< of the archive, from the first that the device lacks
+  PageNumber wants_pages = 0;        ///< with the table, from this one on
+  std::uint64_t batch = 0;           ///< unless this is zero, `table` is to be held aside until that batch is released
+  bool is_crowded = false;           ///< a trunk is, so prompted statuses are to wait behind audio
   std::optional<EditsMade> edits{};  ///< of `table`, while the store may lack an apply
+  std::optional<Table> outgoing{};   ///< after a restart: old routes that are to play until their successors come
+  bool has_all_outgoing = false;     ///< any others on the device's disk are out of date
 };
 
 /// From a controller to everyone: take the tables that are held aside. A forged one only makes them take effect sooner.

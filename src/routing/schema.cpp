@@ -99,7 +99,7 @@ CORVANE_FIELDS(ShowClient::Copy, id, bytes);
 CORVANE_FIELDS(Leader, epoch, life);
 CORVANE_FIELDS(Challenge, life, count);
 CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, incidents_taken, pages, wants_pages,
-               batch, is_crowded, edits);
+               batch, is_crowded, edits, outgoing, has_all_outgoing);
 CORVANE_FIELDS(Release, leader, batch);
 CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);
@@ -141,7 +141,7 @@ CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, r
 CORVANE_FIELDS(Ledger::Undo, apply, show, table);
 CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts, in_service_under,
                undos, taken, may_be_old, unedited_since, folded, fired, preludes, listed_since, edits,
-               ends_with_removal);
+               ends_with_removal, outgoing);
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest, patched, patched_at);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);

@@ -46,6 +46,17 @@ Feeds idle_swaps(const Cue& cue) {
   return feeds;
 }
 
+/// The old routes that a receiver has said it plays on, because the streams of their successors have not come.
+Feeds sounding_under_swaps(const Station& station) {
+  const std::optional<Table> old = station.ledger.outgoing();
+  const std::optional<Status>& status = station.session.status();
+  Feeds feeds;
+  if (!old || !status || status->switches.empty()) return feeds;
+  for (const Feed& successor : status->switches.back().deferred)
+    std::ranges::copy(within(old->feeds, successor.outputs), std::back_inserter(feeds));
+  return feeds;
+}
+
 /// The nodes whose places `next` gives to other boxes.
 std::set<Uid> with_new_boxes(const CompiledShow& current, const CompiledShow& next) {
   std::set<Uid> nodes;
@@ -73,6 +84,8 @@ class DevicePlan {
     }
     for (Share& share : table.shares) keep_what_fits(share.feeds, {.scene = share.scene});
     if (device_.removed) return std::nullopt;
+    Feeds outgoing = sounding_under_swaps(station);
+    keep_what_fits(outgoing, {});
 
     // The receiver's own table may prove to have other routes of these streams.
     Streams streams = streams_named_in(station.ledger);

@@ -163,6 +163,19 @@ bool Station::has_saved_receipt(const Awaited& awaited) const {
   return reconciled() && awaited.settled > 0 && session.status()->synced >= awaited.settled;
 }
 
+bool Station::note_outgoing() {
+  if (!reconciled() || !session.status()->confirmed || session.status()->switches.empty()) return false;
+  Feeds playing;
+  for (const Playing& each : session.status()->playing) playing.push_back(each.feed);
+  return ledger.note_outgoing(playing, session.status()->switches.back());
+}
+
+void Station::add_outgoing(Directive& directive) const {
+  if (plays_confirmed_ || (!directive.table && !directive.current)) return;
+  directive.outgoing = ledger.outgoing();
+  directive.has_all_outgoing = ledger.has_all_outgoing();
+}
+
 bool Station::note_proofs(LocalTime now) {
   return ledger.note_proofs([&](const Awaited& awaited) {
     Progress progress = judge(awaited, now);

@@ -51,6 +51,12 @@ class Station {
   /// How an operation stands: the one place that says "acknowledged".
   Progress judge(const Awaited& awaited, LocalTime now) const;
 
+  /// Keeps a second copy of the old routes that play until their successors come. True if a commit is needed.
+  bool note_outgoing();
+
+  /// Tells them to a device that has restarted.
+  void add_outgoing(Directive& directive) const;
+
   /// Gives a receipt to each request that has been proved. True if it did, and then a commit is needed.
   bool note_proofs(LocalTime now);
 

@@ -199,7 +199,7 @@ bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
 Feeds Switcher::must_wait(const Feeds& target, media::SampleTime from, LocalTime now) const {
   Feeds waiting;
   for (const Feed& feed : target) {
-    const auto cued = [&](const Cue& cue) { return cue.at <= from && cue.change.touches(feed.outputs); };
+    const auto cued = [&](const Cue& cue) { return cue.at <= from && cue.gives_a_source(feed.outputs); };
     if (!has_come(feed, now) && replaces_any(feed, old_routes()) && std::ranges::none_of(table_->cues, cued))
       waiting.push_back(feed);
   }

@@ -51,8 +51,11 @@ class Switcher {
   /// The old routes that would play on in place of `table`'s, if their successors did not come.
   std::vector<media::Route> outgoing(const Table& table) const;
 
-  /// These were outgoing before the power went, so they play until their successors come. Call it before follow().
-  void keep(std::vector<media::Route> routes) { kept_ = std::move(routes); }
+  /// It was outgoing before the power went, so it plays until its successor comes. Call it before follow().
+  void keep(const media::Route& route) {
+    drop_kept({{feed_of(route).outputs}, {}});
+    kept_.push_back(route);
+  }
 
   /// Gives up those that `change` touches.
   void drop_kept(const Change& change) {

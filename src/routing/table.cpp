@@ -10,6 +10,11 @@ namespace corvane::routing {
 
 RequestKey key_of(std::string_view request_id) { return digest_of(encode(std::string(request_id))); }
 
+bool Cue::gives_a_source(Span outputs) const {
+  const auto is_delay = [](const Step& it) { return it.verb == Verb::delay; };
+  return change.touches(outputs) && (steps.empty() || !std::ranges::all_of(steps, is_delay));
+}
+
 TableId Table::id() const { return {version, digest_of(encode(*this))}; }
 
 bool Table::took(RequestKey request) const { return find_receipt(recent, request) || cue(request); }

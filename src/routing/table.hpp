@@ -52,6 +52,9 @@ struct Cue {
   /// The request's edits, if they turn on what the outputs play at `at`. `change` is what they come to in this table.
   std::vector<Step> steps{};
 
+  /// Whether it says what any of these outputs is to play, and not just with what delay.
+  bool gives_a_source(Span outputs) const;
+
   bool is_due(media::SampleTime now) const {
     return at <= now || (!scheduled && at > now + media::samples_in(kLongestLead));
   }

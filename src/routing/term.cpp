@@ -560,6 +560,7 @@ void Term::attend(std::size_t device, LocalTime now) {
   if (station.ledger.device().removed && (station.reconciled() || is_gone) && station.ledger.end_by_receipts())
     save_now({device}, now);
   if (station.reconciled()) station.ledger.set_may_be_old(false);
+  if (station.note_outgoing()) save_now({device}, now);
   if (station.note_proofs(now)) save_now({device}, now);
   station.ledger.retire([&](const Awaited& awaited) {
     Progress progress = station.judge(awaited, now);
@@ -816,6 +817,7 @@ LocalTime Term::send(LocalTime now) {
     if (wish.offered && !has_it) directive.table = station.ledger.saved_table();
     if (directive.table && (show_server_.may_have_missed_an_apply() || show_server_.is_in_doubt()))
       directive.edits = station.ledger.saved_edits();
+    station.add_outgoing(directive);
     if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);
     const std::size_t bytes = sender_.send(plant_.devices[device].uid, std::move(directive));
     line_free_ += plant_.byte_time_to(plant_.devices[device]) * static_cast<std::int64_t>(bytes);

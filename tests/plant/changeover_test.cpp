@@ -77,7 +77,7 @@ TEST(Changeover, AnOutputThatIsGivenADeadStreamReportsAllOfItsSilence) {
   EXPECT_GT(reported("amp-2"), 4'000);
 }
 
-TEST(Changeover, APlainSwapToADeadStreamKeepsTheOldRouteOrElseReportsItsSilence) {
+TEST(Changeover, APlainSwapToADeadStreamKeepsTheOldRouteWhateverBecomesOfTheDisk) {
   for (const std::string_view disk : {"kept", "empty"}) {
     const Rehearsal run(kShow, fmt::format(R"(
       duration = "12s"
@@ -88,12 +88,12 @@ TEST(Changeover, APlainSwapToADeadStreamKeepsTheOldRouteOrElseReportsItsSilence)
     EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack})) << disk;
     EXPECT_EQ(run.report().routes.acknowledged, 2);
     EXPECT_TRUE(run.facts<media::Gap>("amp-1").empty());
-    EXPECT_EQ(run.facts<media::Gap>("amp-2").empty(), disk == "kept");
+    EXPECT_TRUE(run.facts<media::Gap>("amp-2").empty()) << disk;
     const auto plays_at_9s = [&](const evidence::Played& it) {
       const media::SampleTime then = media::sample_at(run.show().start + 9s);
       return it.stamp <= then && then < it.stamp + it.samples;
     };
-    EXPECT_EQ(std::ranges::any_of(run.facts<evidence::Played>("amp-2"), plays_at_9s), disk == "kept");
+    EXPECT_TRUE(std::ranges::any_of(run.facts<evidence::Played>("amp-2"), plays_at_9s)) << disk;
   }
 }
 

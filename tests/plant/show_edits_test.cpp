@@ -1576,12 +1576,118 @@ TEST_F(ShowEdits, DISABLED_OneOldDiskDoesNotTakeBackAPlantThatWasStartedAfreshFr
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
 }
 
-TEST_F(ShowEdits, DISABLED_TheRouteUnderAPendingSwapOutlivesItsReceiversDisk) {
+TEST_F(ShowEdits, TheRouteUnderAPendingSwapOutlivesItsReceiversDisk) {
   write("guest.toml", kGuest);
   const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "guest.toml" },
     { at = "7s", do = "power-off", node = "guest" },
     { at = "7.5s", do = "swap-route", node = "amp", stream = "dj" },
     { at = "8s", for = "100ms", do = "power-off", node = "amp", disk = "empty" })");
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, TheRouteUnderAPendingSwapOutlivesThatDiskAndTheControllerAndGivesWayWhenTheSenderComes) {
+  write("guest.toml", kGuest);
+  const std::string night = R"({ at = "2s", do = "apply-show", file = "guest.toml" },
+    { at = "6s", do = "power-off", node = "guest" },
+    { at = "6.5s", do = "swap-route", node = "amp", stream = "dj" },
+    { at = "7s", for = "500ms", do = "power-off", node = "amp", disk = "empty" },
+    { at = "7s", for = "100ms", do = "power-off", node = "control" },)";
+  const Rehearsal waits = play(night);
+  EXPECT_TRUE(waits.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(waits, "amp"), Names{"mix"});
+  const Rehearsal ends = play(night + R"({ at = "8.5s", do = "power-on", node = "guest" },
+    { at = "10s", do = "power-off", node = "guest" },
+    { at = "10.1s", for = "100ms", do = "power-off", node = "amp", disk = "empty" })");
+  EXPECT_EQ(outcomes(ends), std::vector(2, kAcknowledged));
+  EXPECT_EQ(ends_playing(ends, "amp"), Names{});
+}
+
+TEST_F(ShowEdits, TheRouteUnderAPendingSwapOutlivesARestartDuringWhichTheSwapIsReplaced) {
+  write("guest.toml", kGuest);
+  const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "guest.toml" },
+    { at = "6s", do = "power-off", node = "guest" },
+    { at = "6.5s", do = "swap-route", node = "amp", stream = "dj" },
+    { at = "7s", for = "1s", do = "power-off", node = "amp" },
+    { at = "7.2s", do = "add-route", node = "amp", output = 1, stream = "dj", delay_samples = 48 })");
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+/// The guest's desk is off from 6 s, so a swap to its stream waits.
+class AWaitingSwap : public ShowEdits {
+ protected:
+  AWaitingSwap() { write("guest.toml", kGuest); }
+
+  Names amp_ends_playing(const std::string& events) const {
+    const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "guest.toml" },
+      { at = "6s", do = "power-off", node = "guest" },)" +
+                               events);
+    EXPECT_TRUE(run.holds({Promise::play}));
+    return ends_playing(run, "amp");
+  }
+};
+
+TEST_F(AWaitingSwap, KeepsTheOldRouteThoughItWasAskedWhileTheReceiverWasOff) {
+  EXPECT_EQ(amp_ends_playing(R"({ at = "6.2s", for = "1s", do = "power-off", node = "amp" },
+    { at = "6.5s", do = "swap-route", node = "amp", stream = "dj" })"),
+            Names{"mix"});
+}
+
+TEST_F(AWaitingSwap, KeepsTheOldRouteThatTheReceiverWasPlayingUnconfirmed) {
+  EXPECT_EQ(amp_ends_playing(R"({ at = "6.2s", for = "100ms", do = "power-off", node = "amp" },
+    { at = "6.2s", for = "3.5s", do = "cut", node = "amp", traffic = "control" },
+    { at = "9s", do = "swap-route", node = "amp", stream = "dj" })"),
+            Names{"mix"});
+}
+
+TEST_F(AWaitingSwap, KeepsTheOldRouteThroughARestartThoughItsOtherOutputWasPatchedAgain) {
+  EXPECT_EQ(amp_ends_playing(R"({ at = "6.5s", do = "swap-route", node = "amp", stream = "dj" },
+    { at = "7s", do = "add-route", node = "amp", stream = "talkback", output = 2 },
+    { at = "8s", for = "100ms", do = "power-off", node = "amp" })"),
+            (Names{"mix", "talkback"}));
+}
+
+TEST_F(AWaitingSwap, KeepsTheOldRouteThroughAnArmedDelay) {
+  EXPECT_EQ(amp_ends_playing(R"({ at = "6.5s", do = "swap-route", node = "amp", stream = "dj" },
+    { at = "7s", in = "1s", do = "delay-route", node = "amp", output = 1, delay_samples = 480 })"),
+            Names{"mix"});
+}
+
+TEST_F(AWaitingSwap, KeepsTheOldRouteFromAnApplyThatHasNoConsentToRemoveIt) {
+  Replacements less = kGuest;
+  less.push_back(kNoTalkback[0]);
+  write("less.toml", less);
+  EXPECT_EQ(amp_ends_playing(R"({ at = "4s", do = "swap-route", node = "amp", stream = "talkback" },
+    { at = "6.5s", do = "swap-route", node = "amp", stream = "dj" },
+    { at = "8s", do = "apply-show", file = "less.toml" })"),
+            Names{"talkback"});
+}
+
+TEST_F(AWaitingSwap, OfAnApplyThatHasBeenAcknowledgedIsNotUndoneByAnOldDisk) {
+  Replacements swapped = kGuest;
+  swapped.emplace_back(R"(stream = "mix", to = "amp")", R"(stream = "dj", to = "amp")");
+  write("swapped.toml", swapped);
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "guest.toml" },
+      { at = "4s", in = "60s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
+      { at = "4.5s", for = "3s", do = "cut", node = "guest", traffic = "media" },
+      { at = "5s", do = "apply-show", file = "swapped.toml", remove_routes = true },
+      { at = "5.3s", do = "save-scene", node = "amp", scene = "one", every = "100ms", times = 15 },
+      { at = "9s", do = "power-off", node = "guest" },
+      { at = "9.5s", for = "100ms", do = "power-off", node = "amp", disk = "older" })",
+                               {.seed = seed});
+    EXPECT_EQ(ends_playing(run, "amp"), Names{}) << seed;
+  }
+}
+
+TEST_F(ShowEdits, TheRouteUnderAnApplysPendingSwapOutlivesARestart) {
+  write("guest.toml", kGuest);
+  Replacements swapped = kGuest;
+  swapped.emplace_back(R"(stream = "mix", to = "amp")", R"(stream = "dj", to = "amp")");
+  write("swapped.toml", swapped);
+  const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "guest.toml" },
+    { at = "6s", do = "power-off", node = "guest" },
+    { at = "6.5s", do = "apply-show", file = "swapped.toml", remove_routes = true },
+    { at = "8s", for = "100ms", do = "power-off", node = "amp" })");
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
