@@ -42,18 +42,26 @@ struct Tries {
   bool reached_all = false;
 };
 
+/// Says that a retry went to only so many receivers, since the others of the first try had merely been unheard.
+Receipt narrowed_mark(RequestKey request, std::uint32_t parts = 0) {
+  return {mark_of(request ^ key_of("narrowed\n")).request, Outcome::refused, 1, parts};
+}
+
 Tries tries_of(RequestKey request, const std::vector<Station>& stations) {
   Tries tries;
   bool is_over = false;
+  std::optional<Receipt> narrowed;
   for (std::size_t device = 0; device < stations.size(); ++device) {
     const Ledger& ledger = stations[device].ledger;
     const std::optional<Receipt> receipt = ledger.receipt(request);
     if (!receipt && !ledger.took(request)) continue;
     tries.devices.push_back(device);
     if (receipt) tries.parts = std::max(tries.parts, receipt->parts);
+    if (!narrowed) narrowed = ledger.receipt(narrowed_mark(request).request);
     // This is the receipt of a newcomer to the scene, which is given only for a request that has ended.
     is_over |= receipt && receipt->is_final() && receipt->parts == 0;
   }
+  if (narrowed) tries.parts = narrowed->parts;
   tries.reached_all = is_over || (tries.parts > 0 && tries.devices.size() >= tries.parts);
   return tries;
 }
@@ -743,6 +751,16 @@ void Term::tell_newcomers(const std::string& scene, const Operations& operations
 void Term::mark_scene_request(const Request& request, const Operations& operations, LocalTime now) {
   const std::string* scene = scene_of(request);
   if (!scene) return;
+  const Tries tries = tries_of(key_of(request.id), stations_);
+  const auto has_met_it = [&](const auto& each) {
+    return std::ranges::count(tries.devices, each.first) > 0 && each.second.ticket.parts == operations.size();
+  };
+  const auto is_heard = [](const Station& it) { return it.ledger.device().outputs == 0 || it.reconciled(); };
+  if (tries.parts > 0 && !tries.reached_all && std::ranges::all_of(operations, has_met_it) &&
+      std::ranges::all_of(stations_, is_heard)) {
+    for (const auto& [device, operation] : operations)
+      note(device, narrowed_mark(key_of(request.id), operation.ticket.parts), now);
+  }
   // The request's own receivers have saved their receipts by the time that it has a last word.
   Refusing marking{{.reply = {request.id},
                     .receipt = mark_of(key_of(request.id)),

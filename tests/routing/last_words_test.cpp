@@ -521,6 +521,19 @@ TEST_F(ARecallBeforeItsSceneGrew, ALateCopyOfItsSaveDoesNotTakeTheNewRackOutAgai
   expect_nothing_runs_again();
 }
 
+TEST_F(Words, ASaveWhoseFirstTryWentToAnUnheardRackTooKeepsItsWordOnceItsNamesHaveGone) {
+  const Request save = request(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
+  cut(1);
+  lose_the_store();
+  ASSERT_EQ(ask(save).outcome, Outcome::pending);
+  lose_the_store(0s);
+  mend(1);
+  ASSERT_EQ(ask(save).outcome, Outcome::acknowledged);
+  rename_stream(1, "words");
+  lose_the_store();
+  EXPECT_EQ(ask(save).outcome, Outcome::acknowledged);
+}
+
 TEST_F(Words, ALateRecallDoesNotRunAtTheOnlyRackThatNeverHeardOfIt) {
   ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
   cut(1);
