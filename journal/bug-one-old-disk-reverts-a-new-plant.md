@@ -15,5 +15,9 @@ A plant that is started afresh from the very same first file cannot be told from
 
 **Test.** `StartedAfresh.*` and `ShowEdits.ABoxThatOnlyAnotherHistoryHadAPlaceForFallsSilent`.
 
-**Open.** `tests/bugs/same-first-file-takes-old-applies`. To let most nodes win there too would lose an acknowledged apply that only a few disks still have, so that was not tried.
-A first version would need a mark of its own founding, which every store made from one file now shares on purpose.
+**Open, with no fix possible.** `tests/bugs/same-first-file-takes-old-applies`. An apply removes a stream, and is acknowledged. One rack is switched off, every other disk and the store become empty,
+and those nodes start from the first file. The crew patches that stream, which is acknowledged too, and the rack returns.
+
+The disks may have been emptied for a fresh start, or lost. These are not two nights that look alike, but the very same events, and only the crew's intent differs. A mark of its own founding in each
+first version would not help, since a store that was lost would draw a new one too. After a fresh start the patch must stay. After a loss the apply must, since the rack has its last copy. The two
+contradict each other, so any rule loses one of them on one of the nights. The one that is kept loses only the routes that do not fit the apply, and raises the `store` alarm. The other would lose every apply.
