@@ -328,6 +328,94 @@ def test_a_scheduled_disabling_remembers_the_delays_of_its_last_second(room):
     api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
 
 
+def widths(api, receiver="wedge-1"):
+    routes = api.get(f"/routes?receiver={receiver}")["routes"]
+    return [(route["output"], route["stream"], route["first_channel"], route["channels"]) for route in routes]
+
+
+ON = {"master_enable": True, "activation": NOW}
+
+
+def test_a_receiver_that_is_enabled_after_an_apply_has_the_channels_that_it_had(tmp_path):
+    text = show_file(tmp_path).read_text().replace("device = [", 'device = [{ name = "desk", kind = "console", switch = "core" }, ')
+
+    def show(sender, channels, outputs):
+        edited = text.replace("stream = [", f'stream = [{{ name = "mix", from = "{sender}", channels = {channels} }}, ')
+        amp = f'{{ name = "amp", kind = "amplifier", switch = "core", outputs = {outputs} }}, '
+        return as_file(edited.replace("device = [", "device = [" + amp), tmp_path / "edited.toml")
+
+    with running("up", show("box", 6, 6), "--nmos", "serve") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        client = Client(api)
+        api.acknowledged(add("mix", "wedge-1", 1, first_channel=3, channels=1), add("vocal", "wedge-1", 2), add("mix", "amp"))
+
+        def enable_after(*edit):
+            receivers = ("wedge-1:1", "amp:1")
+            assert [client.patch(each, OFF).status for each in receivers] == [200, 200]
+            eventually(api.is_settled)
+            assert plant.ask("show", "apply", show(*edit), "--wait", 60).returncode == 0
+            return [client.patch(each, ON).status for each in receivers]
+
+        for edit in ("box", 7, 6), ("desk", 7, 4):
+            assert enable_after(*edit) == [200, 200]
+            assert widths(api) == [(1, "mix", 3, 1), (2, "vocal", 1, 1)]
+            assert widths(api, "amp") == [(1, "mix", 1, edit[2])]
+        assert enable_after("desk", 2, 4) == [400, 200]
+        assert widths(api) + widths(api, "amp") == [(2, "vocal", 1, 1), (1, "mix", 1, 2)]
+
+
+@pytest.mark.parametrize("how", ["one by one", "in a salvo", "by the crew"])
+def test_a_route_that_another_activation_cut_short_has_its_width_when_it_is_connected_again(room, how):
+    _, api, client = room
+    keys, vocal = client.connection_to("keys"), client.connection_to("vocal")
+
+    def after_each(*changes):
+        for receiver, body in changes:
+            assert outcome_of(api, client.patch(f"wedge-1:{receiver}", body)) == "acknowledged"
+        return widths(api)
+
+    if how == "in a salvo":
+        assert salvo(client, {"wedge-1:1": keys, "wedge-1:2": vocal}) == [200, 200]
+    else:
+        api.acknowledged(add("keys", "wedge-1")) if how == "by the crew" else after_each((1, keys))
+        after_each((2, vocal))
+    assert after_each((1, OFF), (1, keys)) == [(1, "keys", 1, 1), (2, "vocal", 1, 1)], "an unmute spares the neighbour"
+    assert after_each((2, OFF), (1, keys)) == [(1, "keys", 1, 2)]
+    assert after_each((2, vocal), (1, OFF), (2, OFF), (1, ON)) == [(1, "keys", 1, 2)]
+    assert after_each((2, vocal), (1, keys)) == [(1, "keys", 1, 2)]
+    api.acknowledged(remove("wedge-1", 2, channels=1))
+    assert after_each((1, keys), (1, OFF), (1, ON)) == [(1, "keys", 1, 1)], "the crew's cut stays"
+    api.acknowledged(remove("wedge-1", 1))
+
+
+def test_the_active_sender_is_the_one_that_plays_whatever_was_staged(room):
+    _, api, client = room
+    api.acknowledged(add("main", "wedge-1"))
+    keys = client.connection_to("keys")
+    sender, guest = keys.pop("sender_id"), "11111111-1111-4111-8111-111111111111"
+    foreign = ON | {"transport_file": {"type": "application/sdp", "data": FOREIGN}}
+    for body, named in (keys, sender), (foreign, None), (foreign | {"sender_id": guest}, guest), (keys, sender):
+        assert client.patch("wedge-1:1", body).status == 200
+        assert client.active("wedge-1:1")["sender_id"] == named
+        assert client.resource("receivers", "wedge-1:1")["subscription"]["sender_id"] == named
+    api.acknowledged(remove("wedge-1", 1))
+
+
+def test_the_active_sdp_does_not_describe_another_senders_groups(room):
+    _, api, client = room
+    groups = lambda n: ON | {"transport_params": [{"multicast_ip": f"239.69.{n}.{leg}", "source_ip": None} for leg in (1, 2)]}
+    assert client.patch("wedge-1:1", client.connection_to("drums")).status == 200
+    api.acknowledged(add("keys", "wedge-1", 5))
+    assert client.patch("wedge-1:1", groups(1)).status == 200
+    assert {(1, "239.69.1.1", 1, 1), (5, "keys", 1, 2)} <= set(widths(api))
+
+    assert client.patch("wedge-1:1", {"transport_file": {"type": "application/sdp", "data": FOREIGN}}).status == 200
+    assert client.patch("wedge-1:1", groups(2)).status == 200
+    assert widths(api)[0] == (1, "239.69.2.1", 1, 2), "a file that has just been staged is for these groups"
+    api.acknowledged(remove("wedge-1", 1, channels=8))
+
+
 def test_a_receiver_that_followed_a_moved_stream_can_be_enabled_again(tmp_path):
     text = show_file(tmp_path).read_text().replace("device = [", 'device = [{ name = "desk", kind = "console", switch = "core" }, ')
 

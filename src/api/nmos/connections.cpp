@@ -204,6 +204,10 @@ void Connections::follow_route(const Terminal& receiver) {
       notes.disabled.reset();
       notes.delay.reset();
     }
+    if (notes.cut && !notes.under_way) {
+      const std::optional<media::Route> route = route_before(receiver);
+      if (!route || !notes.cut->has_left(*route)) notes.cut.reset();
+    }
   }
   announce(receiver, false);
 }
@@ -332,17 +336,52 @@ void Connections::count_salvos() {
   }
 }
 
+/// What feeds its output, or else what a client has switched off there.
+std::optional<media::Route> Connections::route_before(const Terminal& terminal) const {
+  const std::optional<media::Route> whole = whole_route_feeding(terminal);
+  const auto notes = notes_.find(terminal.id);
+  return whole || notes == notes_.end() ? whole : notes->second.disabled;
+}
+
+bool Connections::Cut::has_left(const media::Route& route) const {
+  return is_same_part(routing::feed_of(route), left) && route.channels == left.outputs.count;
+}
+
+/// If the route that begins at `output` had more `channels` before an activation.
+void Connections::note_cut(NodeId node, media::OutputId output, std::uint16_t channels) {
+  const Terminal& owner = catalogue_.receiver(node, output);
+  const std::optional<media::Route> left = whole_route_feeding(owner);
+  if (left && left->output == output && left->channels < channels)
+    notes_[owner.id].cut = Cut{routing::feed_of(*left), channels};
+}
+
+std::uint16_t Connections::uncut_channels(NodeId node, const media::Route& route) const {
+  const auto notes = notes_.find(catalogue_.receiver(node, route.output).id);
+  const bool is_cut = notes != notes_.end() && notes->second.cut && notes->second.cut->has_left(route);
+  return is_cut ? notes->second.cut->channels : route.channels;
+}
+
+/// Connected again, a route takes back all that other activations cut off. Switched on, it takes only what is free.
+std::uint16_t Connections::channels_again(const Activation& activation, const media::Route& route) const {
+  const std::uint16_t uncut = uncut_channels(activation.terminal->node, route);
+  if (uncut == route.channels || (activation.names_stream && route_feeding(*activation.terminal))) return uncut;
+  const routing::Feeds feeds = feeds_at_its_time(activation);
+  std::uint16_t channels = route.channels;
+  while (channels < uncut && routing::within(feeds, {static_cast<media::OutputId>(route.output + channels), 1}).empty())
+    ++channels;
+  return channels;
+}
+
 std::optional<routing::Edit> Connections::edit_of(const Activation& activation) const {
   const Terminal& terminal = *activation.terminal;
   if (!is_listed(terminal)) throw BadRequest{kRemoved};
   if (terminal.kind == Kind::sender) return std::nullopt;
   const std::optional<media::Route> whole = whole_route_feeding(terminal);
-  const media::Route* before = whole ? &*whole : nullptr;
-  const auto notes = notes_.find(terminal.id);
-  if (!before && notes != notes_.end() && notes->second.disabled) before = &*notes->second.disabled;
+  std::optional<media::Route> before = route_before(terminal);
+  if (before && before->output == terminal.index) before->channels = channels_again(activation, *before);
   const Json parameters = resolved(service_.show, terminal, activation.staged);
   const Uid own = activation.stream ? *activation.stream : own_stream_in(service_.show, parameters);
-  routing::Edit edit = edit_for(service_.show, terminal, parameters, own, before);
+  routing::Edit edit = edit_for(service_.show, terminal, parameters, own, before ? &*before : nullptr);
   if (edit.verb != routing::Verb::remove || !whole) return edit;
   if (whole->output != terminal.index) return std::nullopt;  // it is a neighbour's
   if (whole->channels > route_feeding(terminal)->channels) edit.channels = whole->channels;
@@ -461,8 +500,13 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
   const auto ticket =
       std::make_shared<Activation>(Activation{{.who = who, .request = kRequestPrefix + fresh_request_id()}, &terminal});
   ticket->done = done;
+  if (notes.disabled && !notes.under_way) follow_move(service_.show, notes.disabled->stream, notes.staged);
   try {
     ticket->staged = patched(service_.show, terminal, staged(terminal), body);
+    const bool has_file = body.contains("transport_file");
+    ticket->names_stream = has_file || body.contains("transport_params");
+    if (terminal.kind == Kind::receiver && ticket->names_stream && !has_file)
+      drop_old_file(active(terminal), ticket->staged);
     if (!ticket->staged["activation"]["mode"].is_null()) return begin(ticket);
   } catch (const BadRequest& bad) {
     return done({400, bad.why});
@@ -579,6 +623,8 @@ void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, st
     return abandon(ticket, {400, bad.why});
   }
   note_disabled(*ticket);
+  ticket->cuts = whole_route_feeding(*ticket->terminal);
+  if (ticket->cuts) ticket->cuts->channels = uncut_channels(ticket->terminal->node, *ticket->cuts);
   const Duration left = std::max<Duration>(until(ticket->at), 0s);
   if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
   const routing::ReceiverOutputs outputs{service_.show.nodes[ticket->terminal->node].uid,
@@ -764,6 +810,13 @@ bool Connections::is_applied(const Activation& activation) const {
                                                       : service_.show.streams[route->stream.id].name == edit.stream);
 }
 
+/// A client need not give `sender_id`, so the staged one may be that of whatever played before.
+void Connections::name_sender(const Terminal& terminal, Json& parameters) const {
+  const Json own = parameters_of(service_.show, catalogue_, terminal, route_of(terminal))["sender_id"];
+  Json& named = parameters["sender_id"];
+  if (!own.is_null() || (named.is_string() && catalogue_.terminal(Kind::sender, named.get<std::string>()))) named = own;
+}
+
 void Connections::conclude(const Ticket& ticket, const Reply& reply) {
   if (!is_under_way(ticket)) return;
   if (ticket->scheduled && !leadership_.leading) return let_go(ticket);
@@ -773,14 +826,21 @@ void Connections::conclude(const Ticket& ticket, const Reply& reply) {
   }
   const Terminal& terminal = *ticket->terminal;
   const media::Route* route = route_of(terminal);
+  if (route) name_sender(terminal, ticket->staged);
   Notes& notes = notes_[terminal.id];
+  const bool is_cut = notes.cut && (!route || notes.cut->has_left(*whole_route_feeding(terminal)));
   notes = {.staged = ticket->staged,
            .active = resolved(service_.show, terminal, ticket->staged),
            .stream = stream_of(route),
            .disabled = route ? std::nullopt : notes.disabled,
-           .delay = route ? std::nullopt : notes.delay};
+           .delay = route ? std::nullopt : notes.delay,
+           .cut = is_cut ? notes.cut : std::nullopt};
   notes.staged["activation"] = no_activation();
   if (route && ticket->edit) notes.channels = ticket->edit->channels.value_or(0);
+  // A neighbour of the same salvo may have cut it already.
+  if (route) note_cut(terminal.node, route->output, notes.channels);
+  if (route && ticket->cuts && ticket->cuts->output < terminal.index)
+    note_cut(terminal.node, ticket->cuts->output, ticket->cuts->channels);
   const bool has_moved = route && ticket->stream && own_stream_in(service_.show, notes.active) != *ticket->stream;
   // One of the show's own streams is taken on both legs, however few were asked for.
   if (route)

@@ -43,7 +43,9 @@ class Connections {
     bool inherited = false;      ///< it was found in the store
     bool handed_over = false;    ///< from then on it cannot be withdrawn
     bool was_overtaken = false;  ///< as it was handed over
+    bool names_stream = false;   ///< and does not only switch on what was staged
     std::optional<routing::Edit> edit;
+    std::optional<media::Route> cuts;  ///< the route that it found on its output, at its full width
     std::vector<std::string>
         earlier;           ///< the requests of activations that are due no later, and so are no later patches
     routing::Feeds parts;  ///< the further routes whose removal it has armed
@@ -64,6 +66,14 @@ class Connections {
     routing::Feeds parts;
   };
 
+  /// A route that the activation of another receiver has cut short, which is no choice of the crew's.
+  struct Cut {
+    routing::Feed left;
+    std::uint16_t channels = 0;  ///< that it had
+
+    bool has_left(const media::Route& route) const;
+  };
+
   /// What the routes do not hold. It is in memory only.
   struct Notes {
     Json staged;
@@ -74,6 +84,7 @@ class Connections {
     bool has_staged_since = false;         ///< the last activation. If not, `staged` follows the crew's patches
     std::uint16_t channels = 0;            ///< that the last activation patched
     std::optional<std::int32_t> delay{};   ///< that its output had when a client switched off the route there
+    std::optional<Cut> cut{};
   };
 
   const routing::ListedDevice* device(NodeId node) const;
@@ -83,6 +94,9 @@ class Connections {
   std::optional<media::Route> whole_route_feeding(const Terminal& terminal) const;
   routing::Feeds feeds_at_its_time(const Activation& activation) const;
   routing::Feeds parts_at_its_time(const Activation& activation) const;
+  std::optional<media::Route> route_before(const Terminal& terminal) const;
+  std::uint16_t uncut_channels(NodeId node, const media::Route& route) const;
+  std::uint16_t channels_again(const Activation& activation, const media::Route& route) const;
   std::optional<routing::Edit> edit_of(const Activation& activation) const;
   std::optional<std::int32_t> delay_before(const Activation& activation, media::OutputId output) const;
   std::int32_t delay_for(const Activation& activation, media::OutputId output) const;
@@ -111,6 +125,8 @@ class Connections {
   void prepare(const Ticket& ticket, std::vector<Ticket>& tickets, std::vector<Submission>& submissions);
   static routing::Reply submit(routing::Desk& desk, Submission it, std::optional<std::vector<routing::LogEntry>>& log);
   void note_disabled(const Activation& activation);
+  void note_cut(NodeId node, media::OutputId output, std::uint16_t channels);
+  void name_sender(const Terminal& terminal, Json& parameters) const;
   void keep_delays();
   void keep_crews_patches();
   void count_salvos();

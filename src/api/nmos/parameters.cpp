@@ -154,6 +154,20 @@ media::Stream choose_stream(const show::Show& show, const show::Node& device, co
   return stream;
 }
 
+/// One of the show's own stays itself, whatever an apply does to its format or its addresses.
+bool is_same_stream(const media::Stream& one, const media::Stream& other) {
+  if (!one.dialect && !other.dialect) return one.uid == other.uid;
+  return one.flows == other.flows && one.format == other.format;
+}
+
+/// Whether an enabled leg of `parameters` has the same `key` as any leg of `other`.
+bool shares(const Json& parameters, const Json& other, const char* key) {
+  return std::ranges::any_of(parameters["transport_params"], [&](const Json& leg) {
+    return leg["rtp_enabled"] == true && !leg[key].is_null() &&
+           std::ranges::any_of(other["transport_params"], [&](const Json& it) { return it[key] == leg[key]; });
+  });
+}
+
 }  // namespace
 
 const char* peer_key(const Terminal& terminal) { return terminal.kind == Kind::sender ? "receiver_id" : "sender_id"; }
@@ -227,6 +241,30 @@ Json patched(const show::Show& show, const Terminal& terminal, Json staged, cons
   return staged;
 }
 
+void drop_old_file(const Json& active, Json& staged) {
+  const Json file = staged["transport_file"];
+  if (file["data"].is_null() || file != active["transport_file"]) return;
+  if (!shares(staged, staged, "multicast_ip")) return;  // it listens for nothing yet
+  Json described = staged;
+  take_file(file, described);
+  for (const char* key : {"multicast_ip", "source_ip"}) {
+    if (shares(staged, active, key) || shares(staged, described, key)) return;
+  }
+  staged["transport_file"] = {{"data", nullptr}, {"type", nullptr}};
+}
+
+void follow_move(const show::Show& show, media::Stream& stream, Json& staged) {
+  if (stream.dialect || stream.id >= show.streams.size() || staged.is_null()) return;
+  const show::Stream& now = show.streams[stream.id];
+  if (now.removed || now.media.uid != stream.uid || now.media.flows == stream.flows) return;
+  for (const Leg leg : kLegs) {
+    Json& values = leg_in(staged, leg);
+    if (values["multicast_ip"] == address_or_null(stream.flows[leg].group.address))
+      listen_for(now.media.flows[leg], values);
+  }
+  stream = now.media;
+}
+
 Json resolved(const show::Show& show, const Terminal& terminal, Json staged) {
   for (const Leg leg : kLegs) {
     Json& values = leg_in(staged, leg);
@@ -272,10 +310,12 @@ routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const J
   if (!feeding) return edit;
   // IS-05 has no words for a delay or a choice of channels, so it must not undo the crew's.
   edit.delay_samples = feeding->delay_samples;
-  if (route && route->stream.flows == stream.flows && route->stream.format == stream.format) {
-    edit.first_channel = route->first_channel;
-    edit.channels = route->channels;
-  }
+  if (!route || !is_same_stream(route->stream, stream)) return edit;
+  const int channels_left = (audio ? audio->channels : 1) - route->first_channel;
+  require(channels_left > 0, "this output was given channel {} of {}, which has lost it; patch the output afresh",
+          route->first_channel + 1, edit.stream);
+  edit.first_channel = route->first_channel;
+  edit.channels = std::min<int>({route->channels, channels_left, end - edit.output});
   return edit;
 }
 

@@ -25,6 +25,12 @@ Json parameters_of(const show::Show& show, const Catalogue& catalogue, const Ter
 /// `staged` after a PATCH. Throws BadRequest.
 Json patched(const show::Show& show, const Terminal& terminal, Json staged, const Json& patch);
 
+/// Takes the SDP of `active` out of `staged`, if that now asks for other groups from another source.
+void drop_old_file(const Json& active, Json& staged);
+
+/// If an apply has moved `stream`, moves it and those legs of `staged` that ask for it.
+void follow_move(const show::Show& show, media::Stream& stream, Json& staged);
+
 /// With a value in place of each "auto".
 Json resolved(const show::Show& show, const Terminal& terminal, Json staged);
 
