@@ -414,6 +414,7 @@ components:
         may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove, in scenes too; or *" }
         switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency or of the clocks' settings, nor save the apply; or *" }
         if_version: { type: integer, minimum: 0, description: It is refused unless this version is running }
+        if_removals: { type: string, description: "A diff's removals_digest. It is refused if it would now remove another list of routes" }
     Adopt:
       type: object
       description: The keys of a [[device]] or [[grandmaster]] block in a show file
@@ -635,6 +636,7 @@ components:
       type: object
       required: [version, changes, removals]
       properties:
+        removals_digest: { type: string, description: "For an apply's if_removals" }
         version: { type: integer, description: Of the running show }
         changes:
           type: array

@@ -251,7 +251,8 @@ routing::Request read_apply(const Call& call, std::string_view body, const show:
     request.action = routing::ApplyShow{.file = to_document(read_show(object, running)),
                                         .base = object.version("if_version").value_or(0),
                                         .may_remove = object.names("may_remove"),
-                                        .switched_off = object.names("switched_off")};
+                                        .switched_off = object.names("switched_off"),
+                                        .if_removals = object.text("if_removals").value_or("")};
   });
 }
 

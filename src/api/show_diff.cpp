@@ -2,6 +2,7 @@
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
+#include "routing/show_change.hpp"
 #include "show/diff.hpp"
 #include "show/document.hpp"
 #include "show/revise.hpp"
@@ -21,7 +22,10 @@ void post_diff(Service& service, const Call& call, std::string_view body) {
         for (const auto& [change, kind, its_name, detail] : differences(service.show, *next)) {
           changes.push_back({{"change", name(change)}, {"kind", kind}, {"name", its_name}, {"detail", detail}});
         }
-        call.answer({{"version", service.version}, {"changes", std::move(changes)}, {"removals", view_of(*losses)}});
+        call.answer({{"version", service.version},
+                     {"changes", std::move(changes)},
+                     {"removals", view_of(*losses)},
+                     {"removals_digest", routing::digest_of(*losses)}});
       },
       call.text("unconfirmed") == "true");
 }

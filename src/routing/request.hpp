@@ -89,6 +89,9 @@ struct ApplyShow {
   std::vector<std::string> switched_off{};
 
   std::string mistake{};  ///< why no `file` could be made for its purpose. It is refused for that, unless it is a retry
+
+  /// Unless it is empty, it may remove routes only if they are the list that has this digest_of().
+  std::string if_removals{};
 };
 
 /// A route that an apply would remove.

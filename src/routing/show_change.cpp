@@ -325,6 +325,16 @@ std::vector<Loss> not_allowed(std::vector<Loss> losses, const std::vector<std::s
   return losses;
 }
 
+std::string digest_of(const std::vector<Loss>& losses) {
+  std::set<std::string> lines;
+  for (const Loss& it : losses)
+    lines.insert(
+        fmt::format("{} {} {} {} {} {}\n", it.receiver, it.output, it.channels, it.stream, it.armed, it.scene));
+  std::string text;
+  for (const std::string& line : lines) text += line;
+  return fmt::format("{:016x}", key_of(text));
+}
+
 std::string describe(const std::vector<Loss>& losses) {
   constexpr std::size_t kMostTold = 3;
   std::string text = "it would remove ";

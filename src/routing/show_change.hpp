@@ -25,6 +25,9 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
 /// Those that `may_remove` does not cover.
 std::vector<Loss> not_allowed(std::vector<Loss> losses, const std::vector<std::string>& may_remove);
 
+/// Of which routes they are, in whatever order.
+std::string digest_of(const std::vector<Loss>& losses);
+
 /// One line for people.
 std::string describe(const std::vector<Loss>& losses);
 

@@ -395,6 +395,11 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
 
   std::vector<Removal> removals = plan_removals(*next, request, now);
   ShowChange change = plan_change(show_, *next, stations_, now, time_.time_despite_slow_reports(now), removals);
+  if (!apply.if_removals.empty() && !change.losses.empty() && digest_of(change.losses) != apply.if_removals) {
+    change.losses.resize(std::min(change.losses.size(), kMostLossesTold));
+    return refused(Refusal::would_remove, "it would now remove other routes than were listed; compare the file again",
+                   std::move(change.losses));
+  }
   if (std::vector<Loss> losses = not_allowed(std::move(change.losses), apply.may_remove); !losses.empty()) {
     std::string reason = describe(losses);
     losses.resize(std::min(losses.size(), kMostLossesTold));
