@@ -263,6 +263,90 @@ def test_a_correction_is_not_given_up_while_the_change_that_it_corrects_goes_on(
     eventually(lambda: wedge(plant) == set())
 
 
+def outcomes_since(api, earlier):
+    return [entry["outcome"] != "pending" for entry in api.get("/log")["entries"][earlier:]]
+
+
+def test_a_recall_keeps_its_place_while_its_scene_is_being_read(plant, page, url):
+    api = Api(url, OPERATOR)
+    api.acknowledged(add("keys", "wedge"))
+    assert api.send("PUT", "/scenes/a-first?wait_ms=10000", {"receivers": ["wedge"]}).status == 200
+    api.acknowledged(add("main", "wedge"))
+    earlier = len(api.get("/log")["entries"])
+    page.choose_crosspoint("main", "wedge")
+    page.shows(".scene", "a-first")
+    page.run(
+        """const real = window.fetch;
+        window.fetch = async (url, options) => {
+          while (url.endsWith("/scenes/a-first") && !window.released) await new Promise((on) => setTimeout(on, 20));
+          return real(url, options);
+        };"""
+    )
+    page.press("Recall")
+    page.press("Recall now")
+    page.press("Unpatch output 1–2")
+    page.shows("#news", "Unpatch")
+    page.run("window.released = true")
+    eventually(lambda: outcomes_since(api, earlier) == [True, True])
+    assert api.routes("wedge") == set()
+    assert api.send("DELETE", "/scenes/a-first?wait_ms=10000", {}).status == 200
+    eventually(lambda: wedge(plant) == set())
+
+
+def test_a_repatch_keeps_a_delay_that_was_still_on_its_way(plant, page, url):
+    api = Api(url, OPERATOR)
+    api.acknowledged(add("main", "wedge"))
+    earlier = len(api.get("/log")["entries"])
+    hold_the_first_change(page, "throw new TypeError('lost on the way');")
+    page.choose_crosspoint("main", "wedge")
+    page.type("[aria-label=Delay]", "100", Keys.ENTER)
+    page.shows("#news", "it will be sent again")
+    patch_output_1(page, "keys")
+    page.run("window.released = true")
+    eventually(lambda: outcomes_since(api, earlier) == [True, True])
+    assert [(r["stream"], r["delay_samples"]) for r in api.get("/routes?receiver=wedge")["routes"]] == [("keys", 4800)]
+    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1})
+    eventually(lambda: wedge(plant) == set())
+
+
+def test_undo_does_not_patch_a_stream_that_has_been_given_the_old_ones_name(plant, page, url):
+    api = Api(url, OPERATOR)
+
+    def apply(streams):
+        text = SHOW.replace("stream = [", "stream = [" + "".join(f'{{ {each}, from = "box" }}, ' for each in streams))
+        assert api.send("PUT", "/show?wait_ms=10000", {"text": text, "may_remove": ["guest"]}).status == 200
+
+    apply(['name = "guest"'])
+    api.acknowledged(add("guest", "wedge", channels=1))
+    page.open(url, OPERATOR)
+    page.find("main > *")
+    page.choose_crosspoint("guest", "wedge")
+    page.press("Unpatch output 1")
+    page.shows("#news", "acknowledged")
+    apply(['name = "host", was = "guest"'])
+    apply(['name = "host", was = "guest"', 'name = "guest"'])
+    page.press("Undo")
+    page.until(lambda: "Undo" in (news := page.texts("#news")[0]) and "pending" not in news)
+    routes = api.routes("wedge")
+    apply([])
+    assert routes == set()
+
+
+def test_a_yes_to_the_listed_removals_covers_no_route_that_was_patched_since(plant, page, url, tmp_path):
+    api = Api(url, OPERATOR)
+    api.acknowledged(add("vocal", "wedge", 1))
+    page.go("show")
+    page.find("[type=file]").send_keys(str(as_file(SHOW.replace('"vocal"', '"choir"'), tmp_path / "tonight.toml")))
+    page.shows(".decision", "Yes, remove that route")
+    api.acknowledged(add("vocal", "wedge", 5))
+    page.find("[type=checkbox]").click()
+    page.press("Apply now")
+    page.shows("#news", "compare the file again")
+    assert wedge(plant) == {(1, "vocal"), (5, "vocal")}
+    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1, "channels": 5})
+    eventually(lambda: wedge(plant) == set())
+
+
 def test_an_armed_patch_is_listed_and_withdrawn(plant, page, url):
     api = Api(url, OPERATOR)
     arm = ("route", "add", "keys", "wedge:1", "--at", "+1h", "--wait", "0", "--token", OPERATOR)

@@ -27,6 +27,7 @@ interface Diff {
   version: number;
   changes: Difference[];
   removals: Removal[];
+  removals_digest: string;
 }
 
 interface Chosen {
@@ -92,9 +93,10 @@ export function ShowFile({ live }: { live: Live }) {
     setAgreed(false);
     setChosen(await compare(file.name, text));
   };
-  const apply = ({ name, text }: Chosen, { version, removals }: Diff) => {
+  const apply = ({ name, text }: Chosen, { version, removals, removals_digest }: Diff) => {
     setChosen(null);
-    const body = { file: name, text, may_remove: [...new Set(removals.map(({ receiver }) => receiver))], if_version: version };
+    const may_remove = [...new Set(removals.map(({ receiver }) => receiver))];
+    const body = { file: name, text, may_remove, if_version: version, if_removals: removals_digest };
     changes.send({ label: `Apply ${name}`, path: "/show", method: "PUT", body });
   };
 

@@ -2,7 +2,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { ask, pause, Refusal } from "../../api";
 import { Tone, toneOfOutcome } from "../../tones";
-import { Feed, Outputs, Reply, Route } from "../../types";
+import { Feed, Health, Outputs, Reply, Route } from "../../types";
 
 export interface Change {
   label: string;
@@ -11,6 +11,10 @@ export interface Change {
   body?: object;
   /** The outputs that it may alter. Without them it cannot be undone. */
   touches?: Outputs[];
+  /** The rest of it, which the controller has been asked for, or why it cannot be sent. It keeps its place meanwhile. */
+  rest?: Promise<Partial<Change> | string>;
+  /** In place of `body`, if that depends on what feeds those outputs when it has its turn. */
+  bodyFor?: (before: Feed[]) => object;
 }
 
 interface Done {
@@ -18,12 +22,17 @@ interface Done {
   touches: Outputs[];
   before: Feed[];
   after?: Feed[];
+  /** In another version of the show, the names in `before` may mean other things. */
+  showVersion?: number;
   /** False until the change has had its first answer, and `before` and `after` are known. */
   isKnown: boolean;
 }
 
+/** For a change whose outputs are not known yet. */
+export const anyOutputs: Outputs = { receiver: "*", output: 1, channels: Infinity };
+
 export const overlap = (one: Outputs, other: Outputs) =>
-  one.receiver === other.receiver &&
+  (one.receiver === other.receiver || one === anyOutputs || other === anyOutputs) &&
   one.output < other.output + other.channels &&
   other.output < one.output + one.channels;
 
@@ -42,6 +51,8 @@ async function feedsOn(touches: Outputs[]): Promise<Feed[]> {
     .filter((route) => touches.some((outputs) => overlap(route, outputs)))
     .map(({ standing: _, reason: __, ...feed }) => feed);
 }
+
+const showVersion = async () => (await ask<Health>("/health")).show_version;
 
 const ownIds = new Set<string>();
 const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part) => part.toString(36)).join("");
@@ -139,29 +150,40 @@ async function isShared(reply: Reply, since: number) {
 }
 
 function send(change: Change) {
-  const { label, touches } = change;
-  const isCorrection = open.some((earlier) => orderMatters(earlier.change, change));
-  if (!touches) return inTurn(change, deliver);
+  const { label } = change;
+  if (!change.touches) return inTurn(change, deliver);
+  const earlier = open.map((it) => it.change);
   // It is listed at once, so that an early Undo does not take back the change before it.
-  const done: Done = { label, touches, before: [], isKnown: false };
+  const done: Done = { label, touches: change.touches, before: [], isKnown: false };
   desk.done.push(done);
+  const mistake = change.rest?.then((rest) => {
+    if (typeof rest === "string") return rest;
+    done.touches = Object.assign(change, rest).touches ?? [];
+    return null;
+  });
   const forget = () => {
     desk.done = desk.done.filter((it) => it !== done || done.isKnown);
     if (!done.isKnown) Object.assign(done, { touches: [], isKnown: true });
     redraw();
   };
   return inTurn(change, async (mine) => {
-    const look = async () => ({ since: await endOfLog(), before: await feedsOn(touches) });
+    const why = await mistake;
+    if (why) return tell(label, "not sent", why);
+    const { touches, bodyFor } = change;
+    if (!touches) return forget(), deliver(mine);
+    const isCorrection = earlier.some((it) => orderMatters(it, change));
+    const look = async () => ({ version: await showVersion(), since: await endOfLog(), before: await feedsOn(touches) });
     let seen = await look().catch(() => null);
     // The earlier change goes on being sent, so its correction must too.
     while (!seen && isCorrection) seen = await pause(500).then(look).catch(() => null);
     if (!seen) return tell(label, "not sent", "the controller is not answering");
-    const { since, before } = seen;
+    const { version, since, before } = seen;
+    if (bodyFor) change.body = bodyFor(before);
     await deliver(mine, async (reply) => {
       // The request or its answer may have been slow. The difference is its own work only if nobody else has patched.
       const after = await feedsOn([...touches, ...before]);
       const isOwn = !(await isShared(reply, since).catch(() => true));
-      Object.assign(done, { before, after: isOwn ? after : undefined, isKnown: true });
+      Object.assign(done, { before, after: isOwn ? after : undefined, showVersion: version, isKnown: true });
     });
   }).finally(forget);
 }
@@ -178,11 +200,15 @@ async function undo() {
   const label = `Undo “${last.label}”`;
   await inTurn({ label, path: "/routes", touches: [...last.touches, ...last.before] }, async (mine) => {
     while (!last.isKnown) await pause(50);
-    const now = await feedsOn([...last.touches, ...last.before]).catch(() => null);
-    if (!now) return desk.done.push(last), tell(label, "not sent", "the controller is not answering");
+    const look = async () => ({ now: await feedsOn([...last.touches, ...last.before]), version: await showVersion() });
+    const seen = await look().catch(() => null);
+    if (!seen) return desk.done.push(last), tell(label, "not sent", "the controller is not answering");
+    const { now, version } = seen;
     const gone = lacking(last.before, now);
     const come = lacking(now, last.before);
     if (gone.length + come.length === 0) return tell(label, "not sent", "there is nothing to take back");
+    if (version !== last.showVersion)
+      return tell(label, "not sent", "a show file has been applied since");
     if (!last.after) return tell(label, "not sent", "another change to that receiver came at the same time");
     if (JSON.stringify(now) !== JSON.stringify(last.after))
       return tell(label, "not sent", "those outputs have been changed since");

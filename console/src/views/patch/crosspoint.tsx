@@ -92,13 +92,13 @@ function firstFree(device: Device, routes: Route[], channels: number) {
 }
 
 /** A delay belongs to the loudspeaker, so each output keeps the one that it has. Outputs that differ get a route each. */
-function keepingDelays(feed: Omit<Feed, "delay_samples">, routes: Route[]) {
+function keepingDelays(feed: Omit<Feed, "delay_samples">, routes: Feed[], usual: number) {
   const parts: (typeof feed & { delay_samples?: number })[] = [];
   for (let i = 0; i < feed.channels; ++i) {
     const part = { ...feed, output: feed.output + i, first_channel: feed.first_channel + i, channels: 1 };
     const delay_samples = routes.find((route) => overlap(route, part))?.delay_samples;
     const last = parts[parts.length - 1];
-    if (last && last.delay_samples === delay_samples) ++last.channels;
+    if (last && (last.delay_samples ?? usual) === (delay_samples ?? usual)) ++last.channels;
     else parts.push({ ...part, delay_samples });
   }
   return parts;
@@ -126,12 +126,19 @@ function NewRoute({
   });
   const feed = { ...draft, receiver: device.name, stream: stream.name };
   const ousted = [...new Set(routes.filter((route) => overlap(route, feed)).map((route) => route.stream))];
-  const patch = async () => {
+  const patch = () => {
     const label = `Patch ${stream.name} to ${device.name} ${range(feed.output, feed.channels)}`;
-    const sdp = stream.kind === "foreign" ? await sdpOf(stream.name).catch(() => null) : undefined;
-    if (sdp === null) return changes.tell(label, "not sent", "no one stream is announced under that name");
-    const edits = keepingDelays(feed, routes).map((part) => ({ action: "add", ...part, sdp, sap: sdp ? true : undefined }));
-    changes.send({ label, path: "/routes", body: { edits }, touches: [feed] });
+    const adding = (source?: object) => ({
+      bodyFor: (before: Feed[]) => ({
+        edits: keepingDelays(feed, before, device.delay_samples).map((part) => ({ action: "add", ...part, ...source })),
+      }),
+    });
+    const announced = () =>
+      sdpOf(stream.name)
+        .then((sdp) => adding({ sdp, sap: true }))
+        .catch(() => "no one stream is announced under that name");
+    const source = stream.kind === "foreign" ? { rest: announced() } : adding();
+    changes.send({ label, path: "/routes", touches: [feed], ...source });
   };
   const field = (key: keyof typeof draft, label: string, most: number) => (
     <label>

@@ -3,7 +3,7 @@ import { useState } from "preact/hooks";
 import { ask, usePoll } from "../../api";
 import { Live } from "../../live";
 import { counted } from "../../words";
-import { Changes } from "./changes";
+import { anyOutputs, Changes } from "./changes";
 
 interface Scene {
   name: string;
@@ -18,14 +18,15 @@ export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
   const [name, setName] = useState("");
   const [armed, setArmed] = useState<[Verb, string] | null>(null);
 
-  const act = async (verb: Verb, scene: string) => {
+  const act = (verb: Verb, scene: string) => {
     setArmed(null);
     const path = `/scenes/${encodeURIComponent(scene)}`;
     const label = `${verb} ${scene}`;
     if (verb !== "Recall") return changes.send({ label, path, method: verb === "Delete" ? "DELETE" : "PUT" });
-    const saved = await ask<{ receivers: string[] }>(path).catch(() => undefined);
-    const touches = saved?.receivers.map((receiver) => ({ receiver, output: 1, channels: Infinity }));
-    changes.send({ label, path: `${path}/recall`, touches });
+    const rest = ask<{ receivers: string[] }>(path)
+      .then(({ receivers }) => ({ touches: receivers.map((receiver) => ({ ...anyOutputs, receiver })) }))
+      .catch(() => ({ touches: undefined }));
+    changes.send({ label, path: `${path}/recall`, touches: [anyOutputs], rest });
   };
   const save = (event: Event) => {
     event.preventDefault();
