@@ -6,7 +6,8 @@
 
 **Cause.** Admission counts rates. Only `plan` works out the budget, for the file's routes, and it only warns.
 
-**Not mended.** No change was tried. Refusing by the budget was weighed and left: it is an upper bound that a show file may exceed, and such a show plays whole while either leg is on time.
-It would refuse every later route there. A fix needs a tighter bound, and a way for the crew to accept a smaller skew window.
+**Tried, and not kept.** Admission added up a millisecond's audio on each link of a new route's path, and refused the route if that took over 1 ms, which is what 4 ms leaves beside a packet and the skew window.
+The case then passed. But `Trunk.ARoomyLinkDoesNotWaitAfterALostStore` failed, as a route on links with room for it was refused. That sum is an upper bound which a show file may exceed, and such routes play whole while either leg is on time.
+So it trades a gap that needs two faults for no sound at all. A fix needs a tighter bound, and a way for the crew to accept a smaller skew window.
 
 **Test.** `tests/bugs/live-routes-outgrow-the-latency-budget`.

@@ -368,6 +368,8 @@ void Link::take_direct(const Sample& sample, double excess) {
   // Among delayed exchanges, one with a bad stamp can look direct. If it moves the model far, the next must confirm it.
   const double alone = detour_ && std::abs(residual(sample)) > kLockedNs ? 2 * std::abs(residual(sample)) : 0;
   if (detour_ && detour_->even) lately_ = 0;
+  // Any change of rate under a delay may have been that delay passing to one direction, and then it has ended too.
+  if (witness_ && witness_->first) estimator_->doubt_rate(std::abs(fit().rate - witness_->first->rate));
   detour_.reset();
   witness_.reset();
   coast_ = {};
@@ -436,10 +438,9 @@ void Link::add_straying(Uncertainty& path) const {
   if (!witness_ || !witness_->first) return;
   const Fit& first = *witness_->first;
   path.strayed += static_cast<float>(witness_->strayed);
-  Fit calm = first;
-  calm.rate_variance = std::min(first.rate_variance, calm_rate_variance());
-  const double hidden = kHiddenStraying * std::sqrt(coasting_variance(calm, fit().at));
-  const double wander = 5 * std::sqrt(coasting_variance(first, fit().at));
+  const double deviation = std::sqrt(coasting_variance(first, fit().at));
+  const double hidden = kHiddenStraying * deviation;
+  const double wander = 5 * deviation;
   const double followed = std::abs(path.strayed - path.unfollowed());
   const bool is_risky =
       path.doubt < kLockedNs && (followed + path.doubt + hidden > kLockedNs || std::abs(path.unfollowed()) > kLockedNs);

@@ -217,6 +217,31 @@ TEST(ADelayBothWays, ThatPassesToOneDirectionUnderASteadyRoundTripCostsTheLock) 
   }
 }
 
+TEST(ADelayBothWays, ThatEndsWhileItPassesToOneDirectionLeavesNoFalseRate) {
+  const show::Show show = load_show(R"(
+    stamp_noise = "60ns"
+    defaults.switch.ptp = "transparent"
+    switch = [{ name = "core" }, { name = "far", uplink = "core", link = { length_m = 1000 } },
+              { name = "further", uplink = "far" }, { name = "furthest", uplink = "further" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    device = [{ name = "near-{1..2}", kind = "amplifier", switch = "core" },
+              { name = "amp-{1..12}", kind = "amplifier", switch = "furthest", voter = false }])",
+                                    4ms, show::Voters::few);
+  for (const int us : {4, 1}) {
+    std::string events;
+    for (int from = 4; from < 180; from += 15) {
+      events += fmt::format(R"(
+        {{ at = "{0}s", for = "2s", do = "delay", link = "far-*.up", by = "{2}us" }},
+        {{ at = "{1}s", for = "10s", do = "delay", link = "far-*.up", direction = "down", from = "{2}us", by = "0us", ramp = "10s" }},
+        {{ at = "{1}s", for = "10s", do = "delay", link = "far-*.up", direction = "up", from = "{2}us", by = "{3}us", ramp = "10s" }},)",
+                            from, from + 2, us, 2 * us);
+    }
+    const Rehearsal run(show, "duration = '190s'\nevent = [" + events + "]");
+    EXPECT_TRUE(run.holds({time})) << us;
+    EXPECT_TRUE(stayed(run, "amp-1", LockState::locked, 186s, 190s)) << us;
+  }
+}
+
 TEST(ADelayBothWays, KeepsTheLockForAWhileAndForGoodOnceItIsAccepted) {
   const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "600s"
