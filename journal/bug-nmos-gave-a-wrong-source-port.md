@@ -6,8 +6,9 @@
 
 **Cause.** Such a sender's port is now a digest of its two addresses, and NMOS still gave the group's.
 
-**Fix.** It gives 0, which no packet comes from, just as it gives 0.0.0.0 for those addresses.
+**Fix.** The first fix gave 0, which a switch's rule cannot use either. The controller knows where it last heard each device, so NMOS now works the port out from that.
+A sender whose port changes gets a new version.
 
-**Cost.** The real port is not told, since the controller keeps no record of such a sender's addresses. A show that fixes them gets the real addresses and port.
+**Cost.** It is still 0 until this controller has heard the device on both networks.
 
-**Test.** `NmosParameters.GiveASendersPortOnlyWhereTheShowFixesItsAddresses`.
+**Test.** `NmosParameters.GiveASendersPortOnlyWhereTheShowFixesItsAddresses`, and `test_nmos_gives_the_port_that_a_senders_packets_come_from_though_its_address_changes`.

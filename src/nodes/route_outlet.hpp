@@ -28,10 +28,16 @@ class RouteOutlet final : public routing::Outlet {
   void send(Leg leg, Uid to, Bytes datagram) override { send_marked(leg, to, datagram, network_.marks().control); }
   void send_bulk(Leg leg, Uid to, Bytes datagram) override { send_marked(leg, to, datagram, network_.marks().video); }
 
-  bool has_stopped(Uid node, PerLeg<std::uint64_t> cards) override {
+  std::optional<PerLeg<wire::Ipv4>> addresses_of(Uid node) const override {
     const std::optional<wire::Ipv4> red = peers_.find(node, Leg::red);
     const std::optional<wire::Ipv4> blue = peers_.find(node, Leg::blue);
-    return red && blue && network_.has_stopped({*red, *blue}, cards);
+    if (!red || !blue) return std::nullopt;
+    return PerLeg<wire::Ipv4>{*red, *blue};
+  }
+
+  bool has_stopped(Uid node, PerLeg<std::uint64_t> cards) override {
+    const std::optional<PerLeg<wire::Ipv4>> addresses = addresses_of(node);
+    return addresses && network_.has_stopped(*addresses, cards);
   }
 
   void commit(Transaction transaction) override {

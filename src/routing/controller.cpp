@@ -366,7 +366,9 @@ std::vector<ListedDevice> Controller::devices() const {
   std::vector<ListedDevice> listed;
   if (!term_) return listed;
   for (const Station& station : term_->stations()) {
-    if (!station.ledger.device().removed) listed.push_back(station.list(now_()));
+    if (station.ledger.device().removed) continue;
+    listed.push_back(station.list(now_()));
+    listed.back().addresses = outlet_.addresses_of(station.ledger.device().uid);
   }
   return listed;
 }

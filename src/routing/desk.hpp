@@ -68,6 +68,7 @@ struct ListedDevice {
   bool has_pending_routes = false;  ///< `routes` differs from what it plays, by requests that are not through yet
   std::optional<std::vector<ListedRoute>> live{};  ///< what it plays meanwhile, if that is known
   std::vector<ListedCue> cues{};                   ///< in the order in which they will switch
+  std::optional<PerLeg<wire::Ipv4>> addresses{};   ///< where it was last heard from
 };
 
 struct ListedScene {

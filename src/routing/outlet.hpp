@@ -28,6 +28,9 @@ class Outlet {
   /// Whether the machine with those cards has shown that the node no longer runs on it. To be asked in every turn.
   virtual bool has_stopped(Uid /*node*/, PerLeg<std::uint64_t> /*cards*/) { return false; }
 
+  /// Where the node was last heard from. Empty until it has been heard on both legs.
+  virtual std::optional<PerLeg<wire::Ipv4>> addresses_of(Uid /*node*/) const { return std::nullopt; }
+
   /// One at a time. The answer comes in a later call, never within this one.
   virtual void commit(Transaction transaction) = 0;
 

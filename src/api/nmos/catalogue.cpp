@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "media/source_filter.hpp"
 #include "show/identity.hpp"
 #include "wire/ethernet.hpp"
 
@@ -190,7 +191,9 @@ void Catalogue::add_stream(const show::Stream& stream, const std::string& url) {
   flow["source_id"] = source["id"];
   const std::string id = id_of(Kind::sender, stream.media.uid);
   const std::string manifest = fmt::format("{}/x-nmos/connection/v1.1/single/senders/{}/transportfile", url, id);
-  add_terminal({Kind::sender, stream.sender, stream.media.id, id}, stream.name,
+  const auto known = terminals_.find(id);
+  const std::uint16_t port = known == terminals_.end() ? 0 : known->second.pairing_port;
+  add_terminal({Kind::sender, stream.sender, stream.media.id, id, port}, stream.name,
                {{"flow_id", flow["id"]},
                 {"manifest_href", manifest},
                 {"subscription", {{"receiver_id", nullptr}, {"active", true}}}});
@@ -240,6 +243,18 @@ void Catalogue::follow_clocks(const std::vector<routing::ListedDevice>& devices)
   if (before[0]["gmid"] == clocks[0]["gmid"]) return;
   // Each SDP names the grandmaster, and a new version is how a client learns to fetch it again.
   for (auto& [id, sender] : resources_[static_cast<int>(Kind::sender)]) publish(Kind::sender, sender);
+}
+
+void Catalogue::follow_addresses(const std::vector<routing::ListedDevice>& devices) {
+  if (!show_.any_address) return;
+  for (auto& [id, resource] : resources_[static_cast<int>(Kind::sender)]) {
+    Terminal& sender = terminals_.at(id);
+    if (show_.streams[sender.index].media.flows.red.source != wire::Ipv4{}) continue;
+    const auto device = std::ranges::find(devices, sender.node, &routing::ListedDevice::node);
+    const std::uint16_t port =
+        device != devices.end() && device->addresses ? media::pairing_port(*device->addresses) : 0;
+    if (std::exchange(sender.pairing_port, port) != port) publish(Kind::sender, resource);
+  }
 }
 
 }  // namespace corvane::api::nmos

@@ -27,6 +27,7 @@ struct Terminal {
   NodeId node = 0;
   std::uint32_t index = 0;  ///< a sender's stream, or a receiver's output
   std::string id;
+  std::uint16_t pairing_port = 0;  ///< of a sender's device. Zero until the controller has heard that on both legs
 };
 
 class Catalogue {
@@ -51,6 +52,9 @@ class Catalogue {
   void subscribe(const Terminal& terminal, const Json& subscription, bool activated);
 
   void follow_clocks(const std::vector<routing::ListedDevice>& devices);
+
+  /// Gives a new version to each sender whose source port has changed.
+  void follow_addresses(const std::vector<routing::ListedDevice>& devices);
 
  private:
   Json& add(Kind kind, const std::string& id, std::string_view label, const Json& body);

@@ -181,6 +181,7 @@ bool Connections::is_under_way(const Ticket& ticket) { return notes_[ticket->ter
 void Connections::take(std::vector<routing::ListedDevice> devices) {
   const std::vector<routing::ListedDevice> before = std::exchange(devices_, std::move(devices));
   catalogue_.follow_clocks(devices_);
+  catalogue_.follow_addresses(devices_);
   for (std::size_t i = 0; i < devices_.size(); ++i) {
     const routing::ListedDevice& now = devices_[i];
     const auto route = &routing::ListedRoute::route;
@@ -303,7 +304,8 @@ void Connections::note_disabled(const Activation& activation) {
 
 Json Connections::active(const Terminal& terminal) const {
   const auto notes = notes_.find(terminal.id);
-  if (notes != notes_.end() && !notes->second.active.is_null()) return notes->second.active;
+  if (notes != notes_.end() && !notes->second.active.is_null())
+    return with_present_port(service_.show, terminal, notes->second.active);
   const routing::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
   if (!receiver || !receiver->plays_instead)
     return parameters_of(service_.show, catalogue_, terminal, route_of(terminal));
@@ -319,7 +321,8 @@ bool Connections::knows_active(const Terminal& terminal) const {
 
 Json Connections::staged(const Terminal& terminal) const {
   const auto notes = notes_.find(terminal.id);
-  return notes == notes_.end() || notes->second.staged.is_null() ? active(terminal) : notes->second.staged;
+  if (notes == notes_.end() || notes->second.staged.is_null()) return active(terminal);
+  return with_present_port(service_.show, terminal, notes->second.staged);
 }
 
 Duration Connections::until(ShowTime time) const { return time_ ? time - *time_ - (Lookout::now() - refreshed_) : 0s; }

@@ -27,11 +27,10 @@ std::optional<wire::Ipv4> address_in(const Json& value) {
 Json fixed_on(const show::Show& show, const Terminal& terminal, Leg leg) {
   if (terminal.kind == Kind::receiver) return {{"interface_ip", dotted(show::address_in(show, terminal.node, leg))}};
   const media::Flow& flow = show.streams[terminal.index].media.flows[leg];
-  // Such a sender's port follows from its addresses, which are not known here. Zero says so, as 0.0.0.0 does of them.
   const bool has_any_address = show.streams[terminal.index].media.flows.red.source == wire::Ipv4{};
   return {{"source_ip", dotted(flow.source)},
           {"destination_ip", dotted(flow.group.address)},
-          {"source_port", has_any_address ? 0 : flow.group.port},
+          {"source_port", has_any_address ? terminal.pairing_port : flow.group.port},
           {"destination_port", flow.group.port},
           {"rtp_enabled", true}};
 }
@@ -272,6 +271,15 @@ Json resolved(const show::Show& show, const Terminal& terminal, Json staged) {
     values.update(fixed_on(show, terminal, leg));
   }
   return staged;
+}
+
+Json with_present_port(const show::Show& show, const Terminal& terminal, Json parameters) {
+  if (terminal.kind != Kind::sender) return parameters;
+  for (const Leg leg : kLegs) {
+    Json& port = leg_in(parameters, leg)["source_port"];
+    if (port != "auto") port = fixed_on(show, terminal, leg)["source_port"];
+  }
+  return parameters;
 }
 
 Uid own_stream_in(const show::Show& show, const Json& parameters) {

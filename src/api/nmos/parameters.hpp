@@ -34,6 +34,9 @@ void follow_move(const show::Show& show, media::Stream& stream, Json& staged);
 /// With a value in place of each "auto".
 Json resolved(const show::Show& show, const Terminal& terminal, Json staged);
 
+/// For parameters that were kept: a sender's source port changes with its device's addresses.
+Json with_present_port(const show::Show& show, const Terminal& terminal, Json parameters);
+
 /// The show's stream that a receiver's resolved parameters ask for, or zero. It may have been removed. Throws
 /// BadRequest.
 Uid own_stream_in(const show::Show& show, const Json& parameters);
