@@ -8,6 +8,6 @@
 
 **Fix.** If it cannot be read, the show in a SQLite store that real gear has run stands in for it, with a warning.
 
-**Cost.** Nothing then checks that the store is of the file's show. On etcd the file names the folder, so the controller still stops with the error, and a standby leads.
+**Cost.** Nothing then checks that the store is of the file's show. [On etcd](bug-typo-stops-a-controller-on-etcd.md) it was mended later.
 
 **Test.** `test_a_controller_whose_file_has_a_typo_goes_by_its_store`.

@@ -18,7 +18,6 @@
 #include "show/traffic.hpp"
 #include "show/tree.hpp"
 #include "show/words.hpp"
-#include "store/sqlite.hpp"
 #include "worlds/key_file.hpp"
 #include "worlds/native/jack_server.hpp"
 #include "worlds/native/native_node.hpp"
@@ -128,9 +127,9 @@ void place_evidence(const Arguments& arguments, const std::filesystem::path& sto
   if (evidence.most_bytes == 0) evidence.folder.clear();
 }
 
-/// The show in a controller's SQLite store, if real gear has run it. It can stand in for the file.
-std::optional<show::Show> show_in_store(const std::filesystem::path& file) {
-  const Contents contents = store::peek(file);
+/// The show in a controller's store, if real gear has run it. It can stand in for the file.
+std::optional<show::Show> show_in_store(const std::string& store, const std::filesystem::path& file) {
+  const Contents contents = peek_at(store, show::identity_in(file));
   const auto record = contents.find(routing::ShowServer::kStoreKey);
   if (record == contents.end() || contents.contains(routing::ShowServer::kProvisionalKey)) return std::nullopt;
   const std::optional<routing::StoredShow> stored = routing::from_stored<routing::StoredShow>(record->second);
@@ -140,7 +139,7 @@ std::optional<show::Show> show_in_store(const std::filesystem::path& file) {
   return std::move(*show);
 }
 
-Result<Exit> run_native(const std::string& name, const std::filesystem::path& store, const Arguments& arguments) {
+Result<Exit> run_native(const std::string& name, const OfficeArguments& office, const Arguments& arguments) {
   const PerLeg<std::string>& interfaces = arguments.options.interfaces;
   if (interfaces.red.empty() || interfaces.blue.empty()) {
     return fail("say where {} is to run: --red INTERFACE --blue INTERFACE, or else `corvane up SHOW`", name);
@@ -155,7 +154,7 @@ Result<Exit> run_native(const std::string& name, const std::filesystem::path& st
   std::string mistake;
   if (!arguments.show.empty()) {
     file = show::load_show(arguments.show, {.any_address = true});
-    if (std::optional<show::Show> stored = !file && controls ? show_in_store(store) : std::nullopt) {
+    if (auto stored = !file && controls ? show_in_store(office.store, arguments.show) : std::nullopt) {
       mistake = file.error().message;
       file = std::move(*stored);
     }
@@ -177,7 +176,7 @@ Result<Exit> run_native(const std::string& name, const std::filesystem::path& st
   if (!keyed) return tl::unexpected(keyed.error());
   const char* state = std::getenv("STATE_DIRECTORY");
   if (state && !controls && !options.disk) options.disk = std::filesystem::path(state) / "disk";
-  place_evidence(arguments, store, options);
+  place_evidence(arguments, office.state_file(name), options);
   return run_until_stopped(boot, options, arguments);
 }
 
@@ -240,9 +239,9 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   // This shows how a lock or a stream was lost; its cost was not measured. Off, because it fills the log. Turn it on
   // while tracing a fault at one node. The journal has no entry on it; the nearest is journal/native-world.md.
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
-  return [arguments](const std::string& name, const std::filesystem::path& store, const std::filesystem::path& config) {
+  return [arguments](const std::string& name, const OfficeArguments& office, const std::filesystem::path& config) {
     arguments->config = config;
-    return run_native(name, store, *arguments);
+    return run_native(name, office, *arguments);
   };
 }
 

@@ -41,7 +41,7 @@ Action declare_node(CLI::App& options) {
     }
     if (name->empty()) return fail("say which node this is: `corvane {} NAME`", options.get_name());
     if (const char* state = std::getenv("STATE_DIRECTORY"); state && *umbilical < 0) office->keep_files_in(state);
-    if (*umbilical < 0 && native) return native(*name, office->state_file(*name), *config);
+    if (*umbilical < 0 && native) return native(*name, *office, *config);
     if (*umbilical < 0) {
       return fail("{} has no plant to join: `corvane up SHOW` and `corvane rehearse` start each node's process", *name);
     }

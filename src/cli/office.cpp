@@ -110,7 +110,8 @@ Result<> check_store(const std::string& store, const show::Show& show) {
 }  // namespace
 
 Contents peek_at(const std::string& store, const show::Show& show) {
-  return is_etcd(store) ? store::peek(etcd_settings(store, show)) : store::peek(std::filesystem::path(store));
+  if (!is_etcd(store)) return store::peek(std::filesystem::path(store));
+  return store::EtcdSettings::parse(store) ? store::peek(etcd_settings(store, show)) : Contents{};
 }
 
 std::string address_for_others(http::Address address) {

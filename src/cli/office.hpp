@@ -51,7 +51,7 @@ struct OfficeArguments {
   Result<std::unique_ptr<worlds::Office>> open(const show::Show& show, NodeId node, worlds::DiskFate fate) const;
 };
 
-/// What a store that has passed OfficeArguments::check() holds, before any controller has opened it.
+/// What a store holds of `show`, before this process has opened it. Empty if it cannot be read.
 Contents peek_at(const std::string& store, const show::Show& show);
 
 /// Its URL, with this machine's name in place of an address that means "any".

@@ -37,6 +37,9 @@ struct LoadOptions {
 
 Result<Show> load_show(const std::filesystem::path& file, const LoadOptions& options = {});
 
+/// For a file with a mistake: a show with only the `name`, `was` and `id` that its first lines still give.
+Show identity_in(const std::filesystem::path& file);
+
 /// `file` names the text in errors, and WAV files are found beside it.
 Result<Show> parse_show(std::string_view text, const std::filesystem::path& file = "show.toml",
                         const LoadOptions& options = {});

@@ -52,7 +52,7 @@ class EtcdKeeper final : public Store::Keeper {
   Result<Contents> peek() {
     Result<Contents> contents =
         lease_.maintain()
-            .and_then([&] { return folder_.empty() ? find_folder() : Result<>(); })
+            .and_then([&] { return folder_.empty() ? find_folder(false) : Result<>(); })
             .and_then([&] {
               return transact({{"success", Json::array({get(EtcdLog::fence_key(folder_))})}});
             })
@@ -84,7 +84,7 @@ class EtcdKeeper final : public Store::Keeper {
   }
 
   /// With no alias in etcd, the folder is whichever of the show's names was written last.
-  Result<> find_folder() {
+  Result<> find_folder(bool claims) {
     Json look = Json::array();
     for (const std::string& alias : settings_.aliases) look.push_back(get(alias_key(alias)));
     for (const std::string& name : settings_.names) look.push_back(get(EtcdLog::fence_key(path_of(name))));
@@ -102,10 +102,13 @@ class EtcdKeeper final : public Store::Keeper {
     for (std::size_t alias = settings_.aliases.size(); alias-- > 0;) {
       if (const Json& found = found_by(*seen, alias); !found.empty()) folder = bytes_in(found[0], "value");
     }
-    // Of two controllers that start at once, the first to claim decides.
-    folder = claim_alias(settings_.aliases.front(), *folder);
-    if (!folder) return tl::unexpected(folder.error());
-    if (const auto other = claim_alias(settings_.aliases.back(), *folder); !other) return tl::unexpected(other.error());
+    if (claims) {
+      // Of two controllers that start at once, the first to claim decides.
+      folder = claim_alias(settings_.aliases.front(), *folder);
+      if (!folder) return tl::unexpected(folder.error());
+      if (const auto other = claim_alias(settings_.aliases.back(), *folder); !other)
+        return tl::unexpected(other.error());
+    }
     settings_.folder = *folder;
     folder_ = path_of(*folder);
     return {};
@@ -114,7 +117,7 @@ class EtcdKeeper final : public Store::Keeper {
   /// Leads if nobody else does, and returns when that is over.
   Result<> campaign(Store& store, const std::stop_token& stop) {
     if (!lease_.holds()) return {};
-    if (Result<> found = folder_.empty() ? find_folder() : Result<>(); !found) return found;
+    if (Result<> found = folder_.empty() ? find_folder(true) : Result<>(); !found) return found;
     Json look = Json::array({get(leader_key())});
     if (enrolled_ != lease_.id())
       look.push_back(put(standby_key(settings_.controller), settings_.address, lease_.id()));

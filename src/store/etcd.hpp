@@ -28,7 +28,7 @@ struct EtcdSettings {
 
 std::unique_ptr<Store> open_etcd(EtcdSettings settings);
 
-/// For the rig, before it is opened: its contents, if they can be read.
+/// Its contents, if they can be read. This writes nothing.
 Contents peek(const EtcdSettings& settings);
 
 }  // namespace corvane::store

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import signal
+import sys
 
 import numpy as np
 import pytest
@@ -13,6 +14,13 @@ from product import CORVANE, as_file, corvane
 from sound import RATE, read_so_far, write_noise
 
 MUSIC = '{ name = "music", from = "box", wav = "music.wav" }'
+SOURCE_PORT_OF_MEDIA = """
+import socket, sys
+tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3))
+while (packet := tap.recv(2048))[12:16] != socket.inet_aton(sys.argv[1]) or packet[22:24] != (5004).to_bytes(2, "big"):
+    pass
+print(int.from_bytes(packet[20:22], "big"))
+"""
 
 
 class EditedPlant:
@@ -27,8 +35,8 @@ class EditedPlant:
         gear = self.hall.pace.show(gear.replace('"stage-box",', '"stage-box", outputs = 2,'))
         return as_file(f"{gear}stream = [{streams}]\nroute = [{routes}]\n", self.folder / name)
 
-    def start_controller(self, show=None):
-        options = ("--store", self.folder / "control.db", "--api", API)
+    def start_controller(self, show=None, *more, store=None):
+        options = ("--store", store or self.folder / "control.db", "--api", API, *more)
         self.controller = self.machines["control"].start_node("controller", show or self.show, *options)
         self.controller.await_that(lambda: self.ask("route", "list").returncode == 0)
 
@@ -190,6 +198,49 @@ def test_a_controller_whose_file_has_a_typo_goes_by_its_store(hall):
     plant.start_controller(typo)
     plant.controller.await_line("latancy")
     plant.controller.await_that(lambda: "1 acknowledged" in plant.ask("route", "list").stdout)
+
+
+@pytest.mark.parametrize("mistake", ["latancy = 1", 'venue = "no end'])
+def test_a_controller_on_etcd_whose_file_has_a_mistake_goes_by_its_store(hall, mistake):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.machines["control"].start("etcd", "--data-dir", hall.folder / "etcd")
+    log, store = ("--show-log", hall.folder / "log.jsonl"), "etcd://localhost:2379"
+    plant.start_controller(None, *log, store=store)
+    plant.start_device("box"), plant.start_device("amp")
+    plant.controller.await_that(lambda: plant.ask("route", "add", "music", "amp", "--id", "once").returncode == 0)
+    plant.controller.interrupt()
+
+    stranger = as_file(f'{mistake}\nname = "Another show"', hall.folder / "stranger.toml")
+    assert plant.machines["control"].start_node("controller", stranger, "--store", store, *log).wait() == 2
+    plant.start_controller(as_file(f"{mistake}\n{plant.show.read_text()}", hall.folder / "typo.toml"), *log, store=store)
+    plant.controller.await_line("it goes by its store")
+    plant.controller.await_that(lambda: "1 acknowledged" in plant.ask("route", "list").stdout)
+
+
+def test_nmos_gives_the_port_that_a_senders_packets_come_from_though_its_address_changes(hall):
+    plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
+    plant.start_controller(None, "--nmos", "serve")
+    plant.start_device("amp")
+
+    def nmos(path, *options):
+        return json.loads(plant.machines["control"].run("curl", "-s", *options, f"http://{API}/x-nmos/{path}").stdout)
+
+    resource = lambda: nmos("node/v1.3/senders")[0]
+    sender = "connection/v1.1/single/senders/" + resource()["id"]
+    ports = lambda: {leg["source_port"] for end in ("active", "staged") for leg in nmos(f"{sender}/{end}")["transport_params"]}
+    assert ports() == {0}
+
+    seen = set()
+    for address in "10.1.0.77", "10.1.0.78":
+        plant.machines["box"].ip("address flush dev red", f"address add {address}/24 dev red")
+        box = plant.start_device("box")
+        sent_from = int(plant.machines["box"].run(sys.executable, "-c", SOURCE_PORT_OF_MEDIA, address).stdout)
+        box.await_that(lambda: ports() == {sent_from})
+        seen |= {sent_from, resource()["version"]}
+        activation = json.dumps({"activation": {"mode": "activate_immediate"}})
+        assert "error" not in nmos(f"{sender}/staged", "-X", "PATCH", "-H", "content-type: application/json", "-d", activation)
+        box.interrupt()
+    assert len(seen) == 4
 
 
 def test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs(hall):
