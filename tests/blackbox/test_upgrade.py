@@ -78,3 +78,13 @@ def test_upgrading_every_node_in_turn_costs_only_the_routes_of_the_device_that_i
             ends = node["name"], show["nodes"][show["streams"][gap[3]]["sender"]]["name"]
             during = lambda name: all(-0.05 < at - restarted_at[name] < APART_S for at in span_of(gap, show))
             assert any(map(during, ends)), (ends, gap)
+
+
+def test_a_program_that_cannot_run_in_this_rig_is_refused_before_any_node_has_power(tmp_path):
+    program = as_file("#!/bin/sh\nexit 2\n", tmp_path / "other-build")
+    program.chmod(0o755)
+    night = as_file(scenario({"controller": 1}, FIRST_S + LAST_S + 1), tmp_path / "upgrade.toml")
+    options = "--out", tmp_path / "out", "--disks", tmp_path / "disks", "--upgrade-to", program
+    done = corvane("rehearse", CLUB, night, "--lockstep", *options)
+    assert done.returncode == 2 and "cannot run in this build's rig" in done.stderr, done.stdout + done.stderr
+    assert not list((tmp_path / "disks").glob("*.disk"))

@@ -54,7 +54,9 @@ Result<> run_probed_node(Descriptor inherited, const worlds::Boot& boot, native:
   const NodeChannel::Header& header = channel->header();
   const Result<rig::SharedMemory> snapshot = rig::SharedMemory::map(Descriptor(header.shows));
   if (!snapshot) return tl::unexpected(snapshot.error());
-  ChannelProbe probe(*channel, rig::restore<rig::SharedShows>(snapshot->bytes()));
+  Result<rig::SharedShows> shows = rig::restore<rig::SharedShows>(snapshot->bytes());
+  if (!shows) return tl::unexpected(shows.error());
+  ChannelProbe probe(*channel, std::move(*shows));
   options.probe = &probe;
 
   // The API's and the store's threads start first, and so stay on the machine's loopback, as on a management network.

@@ -383,9 +383,11 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   prctl(PR_SET_NAME, "corvane");
   const Result<Umbilical> umbilical = Umbilical::attach(std::move(inherited));
   if (!umbilical) return tl::unexpected(umbilical.error());
-  move_heap_to_huge_pages(umbilical->briefing().frames < kFramesOfABusyNode ? 1 : 2);
-  const Briefing briefing = umbilical->briefing();
-  Result<SharedShows> shows = SharedMemory::map(Descriptor(briefing.show)).map([](const SharedMemory& memory) {
+  const Result<std::size_t> frames = umbilical->briefing().map([](const Briefing& it) { return it.frames; });
+  if (!frames) return tl::unexpected(frames.error());
+  move_heap_to_huge_pages(*frames < kFramesOfABusyNode ? 1 : 2);
+  const Briefing briefing = *umbilical->briefing();
+  Result<SharedShows> shows = SharedMemory::map(Descriptor(briefing.show)).and_then([](const SharedMemory& memory) {
     return restore<SharedShows>(memory.bytes());
   });
   if (!shows) return tl::unexpected(shows.error());

@@ -94,6 +94,9 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
     inherited.insert(inherited.end(), {briefing.show, briefing.commons, umbilical->descriptor()});
     plant->here_.push_back(id);
     plant->nodes_.emplace(id, Node{std::move(*umbilical), std::move(inherited)});
+    if (plant->here_.size() == 1 && !settings.upgrade.empty()) {
+      if (const Result<> tried = plant->try_program(id, settings.upgrade); !tried) return tl::unexpected(tried.error());
+    }
     if (const Result<> started = plant->start(id); !started) return tl::unexpected(started.error());
   }
   plant->upgrade_ = settings.upgrade;
@@ -126,6 +129,18 @@ Result<> ProcessPlant::start(NodeId id) {
   return Child::start(arguments, node.inherited, layout_of(show_.nodes[id].role), program).map([&](Child&& child) {
     node.child.emplace(std::move(child));
   });
+}
+
+// A process that only stands by has opened no disk and sent nothing.
+Result<> ProcessPlant::try_program(NodeId id, const std::string& program) {
+  upgrade_ = program;
+  const Result<> tried = start(id).and_then([&] { return await_standby(); });
+  upgrade_.clear();
+  nodes_.at(id).child.reset();
+  nodes_.at(id).umbilical.vitals().standing_by = false;
+  if (tried) return {};
+  return fail("--upgrade-to {}: it cannot run in this build's rig ({}); try that upgrade on native nodes", program,
+              tried.error().message);
 }
 
 Result<> ProcessPlant::await_standby() {

@@ -93,6 +93,8 @@ class ProcessPlant final : public worlds::Plant {
       : show_(show), snapshot_(std::move(snapshot)), commons_(std::move(commons)), panel_(std::move(panel)) {}
 
   Result<> start(NodeId node);
+  /// Starts the only node so far from another build, and ends it again once it stands by.
+  Result<> try_program(NodeId id, const std::string& program);
   Result<> await_standby();
   void make_foreign_disks();
   void mount_foreign_disk(NodeId node);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/result.hpp"
 #include "worlds/rig/ring.hpp"
 
 namespace corvane::rig {
@@ -44,23 +45,30 @@ void put(const T& value, std::vector<std::uint8_t>& to) {
   }
 }
 
+/// False if the bytes run out.
 template <class T>
-void get(T& value, Bytes& from) {
+bool get(T& value, Bytes& from) {
+  bool fits = true;
   if constexpr (std::is_trivially_copyable_v<T>) {
-    value = take_value<T>(from);
+    fits = from.size() >= sizeof(T);
+    if (fits) value = take_value<T>(from);
   } else if constexpr (std::is_same_v<T, std::filesystem::path>) {
     std::string text;
-    get(text, from);
+    fits = get(text, from);
     value = text;
   } else if constexpr (List<T>) {
-    value.resize(take_value<std::size_t>(from));
-    for (auto& each : value) get(each, from);
+    std::size_t size = 0;
+    if (!get(size, from) || size > from.size()) return false;
+    value.resize(size);
+    for (auto& each : value) fits = fits && get(each, from);
   } else if constexpr (Optional<T>) {
+    std::uint8_t has_value = 0;
     value.reset();
-    if (take_value<bool>(from)) get(value.emplace(), from);
+    fits = get(has_value, from) && (has_value == 0 || (has_value == 1 && get(value.emplace(), from)));
   } else if constexpr (!Callback<T>) {
-    boost::pfr::for_each_field(value, [&](auto& field) { get(field, from); });
+    boost::pfr::for_each_field(value, [&](auto& field) { fits = fits && get(field, from); });
   }
+  return fits;
 }
 
 }  // namespace snapshot
@@ -72,11 +80,12 @@ std::vector<std::uint8_t> snapshot_of(const T& value) {
   return bytes;
 }
 
-/// Only for what snapshot_of() made in the same build: nothing is checked.
+/// For what snapshot_of() made. Only lengths are checked, which shows most changes that another build has made to T.
 template <class T>
-T restore(Bytes bytes) {
+Result<T> restore(Bytes bytes) {
   T value{};
-  snapshot::get(value, bytes);
+  if (!snapshot::get(value, bytes) || !bytes.empty())
+    return fail("this build and its launcher's have different shared memory, so they cannot run in one rig");
   return value;
 }
 

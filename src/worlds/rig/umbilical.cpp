@@ -38,6 +38,6 @@ Result<Umbilical> Umbilical::attach(Descriptor inherited) {
   });
 }
 
-Briefing Umbilical::briefing() const { return restore<Briefing>(region(head().briefing)); }
+Result<Briefing> Umbilical::briefing() const { return restore<Briefing>(region(head().briefing)); }
 
 }  // namespace corvane::rig

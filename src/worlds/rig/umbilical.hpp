@@ -58,7 +58,7 @@ class Umbilical {
   /// Each side calls this once before real time begins.
   void touch() const { memory_.touch(0, memory_.bytes().size() - head().reserve); }
 
-  Briefing briefing() const;
+  Result<Briefing> briefing() const;
   Vitals& vitals() const { return head().vitals; }
   Ring cues() const { return Ring(region(head().cues)); }
   Ring evidence() const { return Ring(region(head().evidence)); }
