@@ -2,7 +2,7 @@
 
 import pytest
 from browser import Keys, chromium
-from live import eventually, now, rig_module, running, sleep
+from live import WALL_CLOCK, eventually, now, rig_module, running, sleep
 from patching import Api, add, playing
 from product import as_file, corvane
 
@@ -435,7 +435,8 @@ def test_a_device_named_with_html_does_no_harm(page, url, tmp_path):
     page.shows(".title", MARKUP)
 
 
-def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, page):
+def test_a_cut_blue_uplink_is_one_alarm_that_names_it(plant, page):
+    """Lockstep does not wait for the browser, so test_console_deadlines.py judges how soon."""
     page.go("alarms")
     page.shows("#verdict", "Protected")
     began = now()
@@ -443,7 +444,7 @@ def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, 
     page.shows(".alarm h3", "Cable field-blue.up is cut")
     took = now() - began
     print(f"named after {took:.2f} s")
-    assert took < 2
+    assert took < 2 or not WALL_CLOCK
     page.shows(".alarm", "Only red now carries 4 routes")
     # The time is read after the page, so that whatever was seen was seen during the cut.
     while (seen := (len(page.texts(".alarm")), page.texts("#verdict"))) and now() < began + 5:
