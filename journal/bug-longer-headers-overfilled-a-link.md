@@ -11,5 +11,6 @@ and so do `rehearse` and `up` on unused disks. Reading a show does not ask it, s
 
 **Cost.** Short packets may fill less of a link: stereo in 6 samples 73%, or 53% on real interfaces, and stereo in 1 ms 89% or 78%. Eight channels keep 90%.
 A show that is already fuller takes no apply until it is relieved, but for spares. It still runs its risk, and so does a native plant that is started from such a file: its nodes only warn.
+That is `native-plant-has-no-room-for-headers`. A node with an empty disk or store cannot tell a new plant from one that is playing, so a refusal would keep a spare or a controller out of a show.
 
 **Test.** `SharedLinks.AChangeOfLatencyIsRefusedOnALinkThatAnEarlierBuildFilled`, and `test_a_link_that_longer_headers_would_overfill_is_refused_but_kept_disks_still_start`.

@@ -6,6 +6,7 @@ behaviour was seen, and 2 if it could not be set up. When a bug is mended, its t
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -67,3 +68,11 @@ def test_the_readme_names_every_open_bug():
     known_issues = (REPOSITORY / "README.md").read_text().partition("\n## Known issues")[2].partition("\n## ")[0]
     assert [case for case in CASES if f"`{case}`" not in known_issues] == []
     assert ON_THE_WALL_CLOCK <= set(CASES)
+
+
+def test_a_case_runs_every_disabled_test():
+    """A case's filter must have a part of the test's name."""
+    scripts = "".join((HERE / case / "run").read_text() for case in CASES)
+    parts = re.findall(r"\w{12,}", " ".join(re.findall(r"--gtest_filter=(\S+)", scripts)))
+    sources = "".join(path.read_text() for path in HERE.parent.rglob("*.cpp"))
+    assert [name for name in re.findall(r"DISABLED_\w+", sources) if not any(part in name for part in parts)] == []

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "plant/rehearsal.hpp"
+#include "show/identity.hpp"
 
 namespace corvane::test {
 namespace {
@@ -171,6 +172,16 @@ TEST(SharedLinks, DevicesBehindACrowdedTrunkAreHeardThroughAFloodOfAudio) {
   EXPECT_EQ(answers.back().outcome, routing::Outcome::acknowledged);
 }
 
+/// Of one sender's streams, from 2 s on.
+std::uint64_t packets_lost(const Rehearsal& run, const std::string& receiver, const std::string& sender) {
+  std::uint64_t lost = 0;
+  for (const auto& gap : run.facts<media::Gap>(receiver)) {
+    if (gap.when >= TrueTime{} + 2s && run.show().nodes[run.show().streams[gap.stream].sender].name == sender)
+      lost += gap.packets;
+  }
+  return lost;
+}
+
 TEST(SharedLinks, AThawedSenderCatchesUpWithoutOverflowingAPort) {
   const Rehearsal run(load_show(R"(
     switch = [{ name = "core" }]
@@ -187,6 +198,40 @@ TEST(SharedLinks, AThawedSenderCatchesUpWithoutOverflowingAPort) {
     event = [{ at = "2s", every = "611.3ms", times = 4, do = "freeze", node = "desk", for = "200ms" }])");
   EXPECT_TRUE(run.holds({audit::Promise::play}));
   for (const auto& port : run.facts<evidence::PortCounters>("core-red")) ASSERT_EQ(port.overflowed, 0);
+}
+
+// An open bug: tests/bugs/woken-sender-overflows-a-shared-port.
+TEST(SharedLinks, DISABLED_NoPortOverflowsAfterAPauseThatIsShorterThanTheLatency) {
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "ctl", switch = "core" }]
+    device = [{ name = ["recorder", "desk", "box"], kind = "console", switch = "core" }]
+    stream = [{ name = "vocal", count = 30, from = "box", channels = 8 },
+              { name = "stem", count = 30, from = "desk", channels = 8 }]
+    route = [{ stream = ["vocal-*", "stem-*"], to = "recorder" }])",
+                                100ms),
+                      R"(
+    duration = "5s"
+    event = [{ at = "2s", every = "611.3ms", times = 4, do = "freeze", node = "desk", for = "80ms" }])");
+  EXPECT_EQ(packets_lost(run, "recorder", "box"), 0);
+}
+
+// An open bug: tests/bugs/woken-sender-overflows-a-shared-port.
+TEST(SharedLinks, DISABLED_NoPortOverflowsAfterAPauseOfACamera) {
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "ctl", switch = "core" }]
+    device = [{ name = "wall", kind = "led-processor", outputs = 2, displays = 2, switch = "core" },
+              { name = "cam", count = 2, kind = "camera", switch = "core", link = { rate = "10G" } }]
+    stream = [{ name = "v", count = 2, from = "cam-*", picture = "960x540", rate = [25, 30] }]
+    route = [{ stream = "v-*", to = "wall" }])",
+                                100ms),
+                      R"(
+    duration = "4s"
+    event = [{ at = "2s", every = "611.3ms", times = 2, do = "freeze", node = "cam-1", for = "200ms" }])");
+  EXPECT_EQ(packets_lost(run, "wall", "cam-2"), 0);
 }
 
 TEST(SharedLinks, ASenderHasCaughtUpOnAShortPauseBeforeTheNext) {
@@ -225,6 +270,17 @@ TEST(SharedLinks, AChangeOfLatencyIsRefusedOnALinkThatAnEarlierBuildFilled) {
   ASSERT_THAT(replies, testing::Not(IsEmpty()));
   EXPECT_EQ(replies.back().refusal, routing::Refusal::overload);
   for (const auto& gap : run.facts<media::Gap>("rack")) ASSERT_LT(gap.when, TrueTime{} + 4s);
+}
+
+// An open bug: tests/bugs/native-plant-has-no-room-for-headers.
+TEST(SharedLinks, DISABLED_ANativePlantThatFillsATrunkPlaysWithoutItsController) {
+  show::Show show = load_show(kInEars, 4ms);
+  show.any_address = true;
+  show::assign_identities(show);
+  const Rehearsal run(show, R"(
+    duration = "5s"
+    event = [{ at = "0s", do = "power-off", node = "ctl" }])");
+  EXPECT_EQ(packets_lost(run, "rack", "desk"), 0);
 }
 
 TEST(SharedLinks, APictureWhoseBurstWouldOverflowABufferBesideAnotherIsRefused) {
