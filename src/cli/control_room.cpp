@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "cli/disk_names.hpp"
+
 namespace corvane::cli {
 namespace {
 
@@ -18,6 +20,7 @@ Result<std::unique_ptr<ControlRoom>> ControlRoom::open(const PlantArguments& arg
                                                        worlds::RunOptions& options, rig::Settings& settings) {
   auto room = std::make_unique<ControlRoom>();
   return room->claim_disks(arguments, options)
+      .and_then([&] { return arguments.disks.empty() ? Result<>() : follow_renames(options.disks, show); })
       .and_then([&] { return room->seat_controllers(arguments.office, show, options.disks, settings); })
       .map([&] {
         if (!settings.controllers.empty() && !(room->etcd_ && arguments.disks.empty()))

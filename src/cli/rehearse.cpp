@@ -58,7 +58,7 @@ Result<Exit> rehearse(const Arguments& arguments) {
     const Result<> ready = netns::check_scenario(*scenario, arguments.bridges).and_then(netns::prepare_for_namespaces);
     if (!ready) return tl::unexpected(ready.error());
   }
-  const Result<FolderClaim> claim = claim_run_folder(options->out);
+  const Result<FolderClaim> claim = claim_run_folder(options->out, {arguments.disks, arguments.office.store});
   if (!claim) return tl::unexpected(claim.error());
 
   const Result<worlds::RunOutcome> outcome = play(arguments, *show, *scenario, *options, *settings);

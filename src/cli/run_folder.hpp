@@ -4,6 +4,8 @@
 #include <cstdio>
 #include <filesystem>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "base/result.hpp"
 
@@ -13,6 +15,7 @@ namespace corvane::cli {
 using FolderClaim = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 /// Makes the folder, and clears away what an older run left in it. Refuses to clear away anything else.
-Result<FolderClaim> claim_run_folder(const std::filesystem::path& folder);
+/// `kept` are the paths of --disks and --store, which outlive the run even if they lie in the folder.
+Result<FolderClaim> claim_run_folder(const std::filesystem::path& folder, const std::vector<std::string>& kept);
 
 }  // namespace corvane::cli

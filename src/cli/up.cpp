@@ -92,7 +92,7 @@ Result<Exit> up(const Arguments& arguments) {
       return outcome.failures.empty() ? Exit::ok : Exit::failed;
     });
   }
-  const Result<FolderClaim> claim = claim_run_folder(options->out);
+  const Result<FolderClaim> claim = claim_run_folder(options->out, {arguments.disks, arguments.office.store});
   if (!claim) return tl::unexpected(claim.error());
   return run(arguments, *show, *scenario, *options, *settings).and_then([&](const worlds::RunOutcome& outcome) {
     return settings->berth ? hand_over(*settings->berth, options->out, outcome.failures) : judge({options->out});

@@ -1,0 +1,56 @@
+"""The same `--disks` bring tonight's patch back tomorrow, wherever they lie and whatever the nodes are called by then."""
+
+import pytest
+from live import PATIENCE_S, eventually, running
+from patching import Api, playing, show_file
+from product import as_file, corvane
+
+pytestmark = pytest.mark.rig
+
+
+def night(show, options, *commands):
+    """Returns what plays at its end, and the log."""
+    with running("up", show, *options) as plant:
+        eventually(Api(plant.status()["controllers"][0]["api"]).is_settled)
+        for command in commands:
+            done = plant.ask(*command, "--wait", PATIENCE_S)
+            assert done.returncode == 0, done.stdout + done.stderr
+        kept = playing(plant), plant.ask("log").stdout
+        plant.interrupt()
+        return kept
+
+
+def test_disks_that_lie_in_the_runs_folder_are_not_cleared_away_with_it(tmp_path):
+    show, out = show_file(tmp_path), ("--out", tmp_path / "gig")
+    options = *out, "--disks", tmp_path / "gig" / "disks"
+    night(show, options, ("route", "add", "keys", "wedge-1"))
+    forgetful = corvane("rehearse", show, as_file('duration = "1s"', tmp_path / "night.toml"), "--sim", *out)
+    routes, _ = night(show, options)
+    assert ("wedge-1", 1, "keys") in routes
+    assert forgetful.returncode == 2 and "were kept by --disks" in forgetful.stderr
+
+
+def test_renamed_nodes_keep_their_disks_under_the_new_file_and_under_the_old(tmp_path):
+    old, options = show_file(tmp_path), ("--disks", tmp_path / "disks")
+    text = old.read_text().replace('["control"]', '"desk", was = "control"').replace('"thin"', '"slim", was = "thin"')
+    new = as_file(text, tmp_path / "new.toml")
+    night(old, options, ("show", "apply", new), ("route", "add", "vocal", "slim", "--who", "anna"))
+    (tmp_path / "disks" / ".nodes").unlink(missing_ok=True)  # as an earlier build leaves them
+    for show, name in (new, "slim"), (old, "thin"):
+        routes, log = night(show, options)
+        assert (name, 1, "vocal") in routes and "anna" in log
+
+
+def test_nodes_that_swap_their_names_keep_their_own_disks(tmp_path):
+    show, disks = show_file(tmp_path), tmp_path / "disks"
+    text = show.read_text().replace('["array", "wedge-{1..3}"]', '["array", "a", "b"]')
+    pair = '{ name = "a", was = "b", kind = "amplifier", switch = "core" }, { name = "b", was = "a", kind = "amplifier", switch = "core" },'
+    swapped = text.replace('["array", "a", "b"]', '"array"').replace("device = [", "device = [" + pair)
+    brief = as_file('duration = "10ms"', tmp_path / "night.toml")
+    run = lambda text: corvane("rehearse", as_file(text, show), brief, "--lockstep", "--out", tmp_path / "out", "--disks", disks)
+    run(text)
+    for name in "ab":
+        as_file(name, disks / f"{name}.note")
+    for _ in range(2):
+        assert run(swapped).returncode != 2
+        assert [(disks / f"{name}.note").read_text().strip() for name in "ab"] == ["b", "a"]
