@@ -21,6 +21,7 @@
 #include "worlds/key_file.hpp"
 #include "worlds/native/jack_server.hpp"
 #include "worlds/native/native_node.hpp"
+#include "worlds/native/own_show.hpp"
 #include "worlds/netns/probed_node.hpp"
 
 namespace corvane::cli {
@@ -150,17 +151,21 @@ Result<Exit> run_native(const std::string& name, const OfficeArguments& office, 
   worlds::Boot boot{name, controls ? show::Role::controller : show::Role::device};
   if (arguments.command == "grandmaster") boot.role = show::Role::grandmaster;
 
+  native::Options options = arguments.options;
+  const char* state = std::getenv("STATE_DIRECTORY");
+  if (state && !controls && !options.disk) options.disk = std::filesystem::path(state) / "disk";
+
   Result<show::Show> file;
   std::string mistake;
   if (!arguments.show.empty()) {
-    file = show::load_show(arguments.show, {.any_address = true});
-    if (auto stored = !file && controls ? show_in_store(office.store, arguments.show) : std::nullopt) {
-      mistake = file.error().message;
+    file = show::load_show(arguments.show, {.any_address = true, .wavs_may_be_missing = !controls});
+    if (!file) mistake = file.error().message;
+    if (auto stored = !file && controls ? show_in_store(office.store, arguments.show) : std::nullopt)
       file = std::move(*stored);
-    }
+    const bool disk_will_do = !file && !controls && native::starting_settings(boot, options.disk);
     const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });
-    if (!node) return tl::unexpected(node.error());
-    boot.file = &*file;
+    if (!node && !disk_will_do) return tl::unexpected(node.error());
+    if (file) boot.file = &*file;
     boot.folder = std::filesystem::absolute(arguments.show).parent_path();
   }
 
@@ -170,12 +175,10 @@ Result<Exit> run_native(const std::string& name, const OfficeArguments& office, 
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
   if (const Result<> room = boot.file ? check_room_for_headers(*boot.file) : Result<>(); !room)
     spdlog::warn("{}: {}", arguments.show.string(), room.error().message);
-  if (!mistake.empty()) spdlog::warn("it goes by its store, as its file cannot be read: {}", mistake);
-  native::Options options = arguments.options;
+  if (!mistake.empty())
+    spdlog::warn("it goes by its {}, as its file cannot be read: {}", controls ? "store" : "disk", mistake);
   const Result<> keyed = load_keys(name, arguments, options);
   if (!keyed) return tl::unexpected(keyed.error());
-  const char* state = std::getenv("STATE_DIRECTORY");
-  if (state && !controls && !options.disk) options.disk = std::filesystem::path(state) / "disk";
   place_evidence(arguments, office.state_file(name), options);
   return run_until_stopped(boot, options, arguments);
 }

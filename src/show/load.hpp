@@ -29,6 +29,7 @@ struct LoadOptions {
   bool any_address = false;           ///< for real interfaces: see Show::any_address
   std::optional<Voters> voters;       ///< from --voters
   bool wall_clock_rehearsal = false;  ///< the show's `rehearsal_latency` then replaces its `latency`
+  bool wavs_may_be_missing = false;   ///< if their streams give `channels`. For a box, which needs only its own
 
   /// The running show, if the text has come to its controller from a client. No file that the text names is opened.
   const Show* sent_to = nullptr;

@@ -243,6 +243,32 @@ def test_nmos_gives_the_port_that_a_senders_packets_come_from_though_its_address
     assert len(seen) == 4
 
 
+def test_nodes_with_a_show_file_start_though_a_wav_has_gone_and_the_sender_plays_it_once_it_is_back(hall):
+    plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
+    plant.start_controller()
+    box = plant.start_device("box")
+    box.await_that(lambda: plant.ask("route", "add", "music", "box", "--id", "once").returncode == 0)
+    box.interrupt()
+    gone = (hall.folder / "music.wav").rename(hall.folder / "gone.wav")
+
+    plant.start_device("box").await_line("its stream is not sent")
+    with_channels = plant.write("export.toml", MUSIC.replace("}", ", channels = 2 }"), '{ stream = "music", to = "amp" }')
+    amp = plant.machines["amp"].start_node("device", with_channels, "--listen", hall.folder)
+    amp.await_line("grandmaster gm")
+    gone.rename(hall.folder / "music.wav")
+    plant.await_noise(amp, "amp", plant.noise)
+
+
+def test_an_order_for_a_node_that_is_off_is_pending_and_is_logged_once(hall):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.start_controller()
+    order = lambda: plant.ask("order", "accept-cable", "box", "--id", "once", "--wait", 0)
+    plant.controller.await_that(lambda: "pending: box has not confirmed" in order().stdout)
+    plant.start_device("box").await_that(lambda: order().returncode == 0)
+    plant.controller.interrupt()
+    assert (hall.folder / "control.jsonl").read_text().count('"title":"accept-cable"') == 1
+
+
 def test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs(hall):
     plant = EditedPlant(hall, MUSIC, "")
     plant.start_controller()

@@ -15,7 +15,8 @@ namespace corvane::show::file {
 struct Draft {
   Show show;
   const Show* sent_to = nullptr;  ///< see LoadOptions
-  std::filesystem::path folder;   ///< of the show file, from which WAV files are named
+  bool wavs_may_be_missing = false;
+  std::filesystem::path folder;  ///< of the show file, from which WAV files are named
   Directory devices{"device"};
   Directory streams{"stream"};
   std::unordered_set<Uid> node_uids;  ///< that the file gives

@@ -155,6 +155,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
 
   draft.sent_to = options.sent_to;
+  draft.wavs_may_be_missing = options.wavs_may_be_missing;
   draft.folder =
       options.sent_to ? options.sent_from : std::filesystem::absolute(top.file).parent_path().lexically_normal();
   if (options.sent_to && !site_blocks.empty()) {

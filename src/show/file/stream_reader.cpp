@@ -71,6 +71,8 @@ void read_wav(Table& block, const Draft& draft, Stream& stream, media::AudioForm
   // A site's file may lie in another folder than the show's.
   if (std::filesystem::path(stream.wav_name).is_relative())
     stream.wav_name = stream.wav.lexically_relative(draft.folder);
+  std::error_code unreadable;
+  if (draft.wavs_may_be_missing && block.find("channels") && !is_regular_file(stream.wav, unreadable)) return;
   const int channels = check_wav(*wav, stream.wav);
   if (const auto given = block.find("channels"); given && channels != format.channels) {
     given->reject("{} has {} channels, not {}; leave `channels` out", wav->text(), channels, format.channels);

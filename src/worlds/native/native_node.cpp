@@ -285,14 +285,10 @@ std::size_t ring_frames(const show::Node& node, const Options& options) {
   return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
 }
 
-/// If a file that a controller named cannot be read, the node's own files are taken out of `show` and left to
-/// AddedFiles.
-Result<physics::Sources> load_sources(show::Show& show, NodeId node, bool is_told) {
-  Result<physics::Sources> sources = physics::Sources::load(show);
-  if (sources || !is_told) return sources;
-  for (show::Stream& stream : show.streams) {
-    if (stream.sender == node) stream.wav.clear();
-  }
+/// If any file cannot be read, all are taken out of `show`, and the node's own are left to AddedFiles.
+Result<physics::Sources> load_sources(show::Show& show) {
+  if (Result<physics::Sources> sources = physics::Sources::load(show)) return sources;
+  for (show::Stream& stream : show.streams) stream.wav.clear();
   return physics::Sources::load(show);
 }
 
@@ -344,7 +340,7 @@ Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& opt
   const std::size_t frames = ring_frames(show.nodes[node], options);
   PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red), frames), KernelLeg(Leg::blue, std::move(*blue), frames)};
   show::Show loaded = show;
-  const Result<physics::Sources> sources = load_sources(loaded, node, own.is_told());
+  const Result<physics::Sources> sources = load_sources(loaded);
   if (!sources) return tl::unexpected(sources.error());
 
   for (const Leg leg : kLegs) {
