@@ -16,6 +16,37 @@ constexpr std::size_t kFileBytes = 8 << 20;
 constexpr std::size_t kOlderFiles = 7;
 constexpr std::size_t kWaitingLines = 8192;
 
+/// A rotating sink that fails as it turns over is left without a file, and must not be used again. So after any failure
+/// this opens a new one.
+class ReopeningSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit ReopeningSink(std::filesystem::path path) : path_(std::move(path)), file_(open()) {}
+
+ private:
+  using File = std::unique_ptr<spdlog::sinks::rotating_file_sink_st>;
+
+  File open() const {
+    File file = std::make_unique<spdlog::sinks::rotating_file_sink_st>(path_, kFileBytes, kOlderFiles);
+    file->set_pattern("%v");
+    // Half a line must not spoil the next.
+    std::ifstream earlier(path_);
+    if (earlier.seekg(-1, std::ios::end) && earlier.get() != '\n') file->log({"", spdlog::level::info, ""});
+    return file;
+  }
+
+  void sink_it_(const spdlog::details::log_msg& line) override {
+    File file = file_ ? std::move(file_) : open();
+    file->log(line);
+    file->flush();
+    file_ = std::move(file);
+  }
+
+  void flush_() override {}
+
+  std::filesystem::path path_;
+  File file_;
+};
+
 Json entry_of(std::string_view kind, const Json& details) {
   Json entry{{"kind", kind}};
   entry.update(details);
@@ -65,25 +96,17 @@ Json entry_of(const Service& service, const alarms::Change& change) {
 
 Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
   ShowLog log;
-  bool torn = false;
   std::ifstream earlier(file);
-  for (std::string line; std::getline(earlier, line);) {
-    torn = earlier.eof();
-    log.remember(std::move(line));
-  }
+  for (std::string line; std::getline(earlier, line);) log.remember(std::move(line));
   std::erase_if(log.recent_, [](const std::string& line) { return !Json::accept(line); });
   for (const std::string& line : log.recent_) log.note_if_new(Json::parse(line));
   try {
     log.writer_ = std::make_shared<spdlog::details::thread_pool>(kWaitingLines, 1);
-    log.file_ = std::make_shared<spdlog::async_logger>(
-        "show log", std::make_shared<spdlog::sinks::rotating_file_sink_st>(file, kFileBytes, kOlderFiles), log.writer_,
-        spdlog::async_overflow_policy::overrun_oldest);
+    log.file_ = std::make_shared<spdlog::async_logger>("show log", std::make_shared<ReopeningSink>(file), log.writer_,
+                                                       spdlog::async_overflow_policy::overrun_oldest);
   } catch (const spdlog::spdlog_ex& error) {
     return fail("cannot keep the show log: {}", error.what());
   }
-  log.file_->set_pattern("%v");
-  log.file_->flush_on(spdlog::level::info);
-  if (torn) log.file_->info("");  // A power cut left half a line, which must not spoil the next.
   return log;
 }
 

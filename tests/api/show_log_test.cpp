@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <future>
 #include <optional>
 #include <thread>
@@ -43,6 +44,28 @@ TEST(ShowLog, ADiskThatStallsHoldsUpNoEntry) {
   draining.join();
   close(reader);
   EXPECT_NE(written.find("\"n\":19999"), std::string::npos);
+}
+
+TEST(ShowLog, GoesOnAfterItsDiskCouldTakeNoNewFileAsItTurnedOver) {
+  const evidence::Scratch scratch;
+  const std::filesystem::path folder = scratch.path() / "logs";
+  for (const bool recovers : {false, true}) {
+    std::filesystem::remove_all(folder);
+    std::filesystem::create_directory(folder);
+    std::ofstream(folder / "log") << std::string((8 << 20) - 100, ' ') << '\n';
+    std::optional<ShowLog> log = ShowLog::open(folder / "log").value();
+    std::filesystem::remove_all(folder);
+    std::ofstream(folder) << "no folder";
+    log->add({{"title", std::string(200, 'x')}});
+    log->add({{"title", "short"}});
+    if (!recovers) continue;
+
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));  // mostly enough for those two to have failed
+    std::filesystem::remove(folder);
+    log->add({{"title", "last"}});
+    log.reset();
+    EXPECT_EQ(ShowLog::open(folder / "log")->recent().back(), R"({"title":"last"})");
+  }
 }
 
 TEST(ShowLog, AGapThatADeviceTellsARestartedControllerAgainIsLoggedOnce) {
