@@ -286,6 +286,7 @@ paths:
     post:
       summary: Gives one clock an order, as `corvane order` does, and writes it in the show log
       x-needs: operator
+      parameters: *wait
       requestBody:
         required: true
         content:
@@ -301,7 +302,7 @@ paths:
                 who: { type: string }
       responses:
         "200": { description: The clock took the order, content: &order { application/json: { schema: { $ref: "#/components/schemas/Order" } } } }
-        "202": { description: The clock did not confirm it within 2 s. Send it again, content: *order }
+        "202": { description: The clock did not confirm it within the wait or 2 s. Send it again, content: *order }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/faults:
     post:

@@ -97,14 +97,26 @@ void deliver_in_rig(Service& service, const Delivery& delivery) {
                        [&service, delivery](const Json& reply) { finish(service, delivery, reply["targets"] != 0); });
 }
 
-void give(Service& service, const Delivery& delivery) {
-  const OrderRequest& request = delivery.request;
+/// A client sends a pending order again and again, which is worth one line.
+void log_once(Service& service, const OrderRequest& request) {
+  std::deque<std::uint64_t>& logged = service.logged_orders;
+  if (std::ranges::count(logged, mark_of(request)) > 0) return;
+  if (logged.size() >= kMostKept) logged.pop_front();
+  logged.push_back(mark_of(request));
   service.add_to_show_log({{"kind", "order"},
                            {"id", request.id},
                            {"who", request.who},
                            {"title", name(request.button)},
                            {"name", request.node}});
-  service.launcher ? deliver_in_rig(service, delivery) : deliver(service, delivery, kTries);
+}
+
+void give(Service& service, const Delivery& delivery) {
+  log_once(service, delivery.request);
+  if (service.launcher) return deliver_in_rig(service, delivery);
+  deliver(service, delivery, kTries);
+  // The delivery goes on after a shorter wait. Only the first answer to a call is sent.
+  if (const Duration wait = delivery.request.wait; wait < kTries * kBetweenTries)
+    service.server->after(wait, [delivery] { answer(delivery.call, delivery.request, false); });
 }
 
 /// After a blackout there may be hundreds. The rig's switches keep time too, and no alarm lists them.
@@ -162,7 +174,8 @@ void post_order_once(Service& service, const Call& call, const OrderRequest& ask
 void serve_orders(Service& service) {
   service.router.add({"POST", "/api/v1/orders", Role::operator_, [&service](const Call& call, std::string_view body) {
                         using enum platform::Button;
-                        const OrderRequest request = read_order(call, body);
+                        OrderRequest request = read_order(call, body);
+                        request.wait = static_cast<std::int64_t>(call.number("wait_ms", 2000, 60'000)) * 1ms;
                         const bool needs_node =
                             request.button != declare_off && request.button != found && request.button != set_clock;
                         if (request.node.empty() && needs_node) throw BadRequest{"`node` in the body is missing"};

@@ -30,6 +30,7 @@ struct OrderRequest {
   std::string node;  ///< empty for the grandmaster that leads
   PortId port = 0;
   std::uint64_t digest = 0;  ///< of the three above, as they were asked
+  Duration wait{};           ///< for the node, before the answer is `pending`
 };
 OrderRequest read_order(const Call& call, std::string_view body);
 

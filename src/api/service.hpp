@@ -96,7 +96,8 @@ class Service {
   Hatch hatch;
   Router router;
   Lookout lookout;
-  std::optional<pid_t> launcher;  ///< the rig's, which can inject faults. Set it before start()
+  std::deque<std::uint64_t> logged_orders;  ///< the marks of the last orders in the show log
+  std::optional<pid_t> launcher;            ///< the rig's, which can inject faults. Set it before start()
 
  private:
   void follow(const routing::StoredShow& stored);
