@@ -110,7 +110,7 @@ Result<http::Response> ControllerClient::persist(http::Request request) {
   const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
   Result<http::Response> best = fail("no controller leads");
   Duration patience = kFirstPatience;
-  for (std::size_t tries = 0, next = 0; tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
+  for (std::size_t tries = 0, next = 0, in_turn = 0; tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
     const Clock::time_point sent = Clock::now();
     Result<http::Response> response = controllers_[next].send(request, patience);
     const int status = response ? response->status : 0;
@@ -130,7 +130,10 @@ Result<http::Response> ControllerClient::persist(http::Request request) {
     } else if (status != 202) {
       if (is_as_safe && !best)
         best = fail("the leader is said to be at {}; to send your token there, add it to --controller", leader->url());
-      next = (next + 1) % controllers_.size();
+      // A redirection does not move the turn, or a leader's address that is out of reach would hide the rest.
+      in_turn = (in_turn + 1) % controllers_.size();
+      if (in_turn == next) in_turn = (in_turn + 1) % controllers_.size();
+      next = in_turn;
     }
     if (status != 202 && tries > 0) std::this_thread::sleep_for(kBetweenTries);
   }

@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 
 import pytest
+from etcd_cluster import held_port, url_of
 from live import eventually, running
 from namespaces import LEGS, open_hall
 from patching import show_file
@@ -138,3 +139,12 @@ def test_a_token_follows_a_redirection_only_to_a_controller_that_the_crew_named(
     wait = 0 if named_by == "nobody" else 120
     corvane("scene", "list", "--json", "--controller", named, "--token", "secret-0123456789", "--wait", wait)
     assert set(tokens) == (set() if named_by == "nobody" else {"Bearer secret-0123456789"})
+
+
+def test_a_command_asks_every_controller_that_it_was_given_though_a_redirection_leads_nowhere():
+    asked = []
+    with held_port() as nowhere:
+        standby = serve(lambda request: (307, {"location": url_of(nowhere) + request.path}, {}))
+        leader = serve(lambda request: asked.append(request.path) or (200, {}, {}))
+        corvane("scene", "list", "--json", "--controller", f"{standby},{leader}", "--wait", 20)
+    assert asked
