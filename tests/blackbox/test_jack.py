@@ -209,6 +209,26 @@ def test_a_route_to_an_output_whose_port_cannot_be_made_is_failing(hall):
     amp.await_that(lambda: "0 routes protected, 0 unprotected, 1 failing" in machines["control"].run(CORVANE, "status").stdout)
 
 
+def test_a_route_to_an_output_that_the_card_lacks_has_gaps_until_that_port_is_joined(hall, jackd):
+    text = hall.pace.show(SHOW).replace("outputs = 2", "outputs = 4").replace('stream = "tone"', 'stream = "tone", output = 3')
+    show = as_file(text, hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["box"].start_node("device", show)
+    amp = machines["amp"].start_node("device", show, "--jack", "--connect")
+    gap = "packets of tone were not played"
+    amp.await_line(gap, times=5)
+
+    def has_no_gap_for_a_while():
+        before = amp.log.read_text().count(gap)
+        hall.pace.sleep(2)
+        return amp.log.read_text().count(gap) == before
+
+    for output in 3, 4:
+        assert hall.run("jack_connect", f"amp:output_{output}", f"system:playback_{output - 2}").returncode == 0
+    amp.await_that(has_no_gap_for_a_while)
+
+
 def test_a_stream_that_is_called_output_takes_no_output_ports_name(hall, jackd):
     text = hall.pace.show(SHOW).replace('from = "box" }', 'from = "box" }, { name = "output", from = "amp" }')
     amp = hall.add_machine("amp", HOSTS["amp"]).start_node("device", as_file(text, hall.folder / "show.toml"), "--jack")

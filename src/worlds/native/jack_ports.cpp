@@ -101,7 +101,9 @@ void JackPorts::connect_to_card(const Wanted& wanted, std::size_t first_output) 
   for (; joined < std::min(outputs_.size(), playbacks.size()); ++joined) {
     if (jack_connect(client_.get(), jack_port_name(outputs_[joined]), playbacks[joined].c_str()) != 0) break;
   }
-  if (joined < outputs_.size()) spdlog::warn("the sound card takes only {} of its {} outputs", joined, outputs_.size());
+  if (joined >= outputs_.size()) return;
+  card_outputs_ = std::min(card_outputs_, joined);
+  spdlog::warn("the sound card takes only {} of its {} outputs", joined, outputs_.size());
 }
 
 // A port that is joined to nothing keeps its last delay, so that pulling it out drops no samples from its stream.
@@ -154,6 +156,9 @@ void JackPorts::make_later_ports(const std::stop_token& stop) {
       if (inputs == inputs_.size() && outputs == outputs_.size()) return;
       spdlog::info("JACK now has {} inputs and {} outputs", inputs_.size(), outputs_.size());
     });
+    // Somebody may join such an output to another card or program.
+    for (std::size_t output = card_outputs_; output < outputs_.size(); ++output)
+      goes_nowhere_[output] = jack_port_connected(outputs_[output]) == 0;
   }
 }
 
@@ -266,7 +271,8 @@ bool JackPorts::play(const media::Block& block) {
       at += format->channels * kSampleBytes;
     }
   }
-  return true;
+  // The route's other channels still sound.
+  return std::ranges::none_of(std::span(goes_nowhere_).subspan(route.output, channels), [](bool it) { return it; });
 }
 
 void JackPorts::report_delays() {

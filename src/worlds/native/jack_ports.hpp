@@ -109,7 +109,9 @@ class JackPorts {
   bool is_from_file_ = true;
   std::map<Uid, std::vector<std::size_t>> feeds_;  ///< the inputs of each stream's channels
   std::set<Uid> files_;
-  std::map<std::size_t, std::size_t> joined_;  ///< the card's input that each port was last joined to
+  std::map<std::size_t, std::size_t> joined_;             ///< the card's input that each port was last joined to
+  std::size_t card_outputs_ = CardBridge::kMostChannels;  ///< the first output that could not be joined to the card
+  std::array<std::atomic<bool>, CardBridge::kMostChannels> goes_nowhere_{};  ///< of those, the ones that are unjoined
   PortList inputs_;
   PortList outputs_;
   std::array<const float*, CardBridge::kMostChannels> input_buffers_{};
