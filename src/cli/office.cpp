@@ -8,6 +8,9 @@
 #include "api/service.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "routing/show_server.hpp"
+#include "routing/stored.hpp"
+#include "show/document.hpp"
 #include "show/identity.hpp"
 #include "store/etcd.hpp"
 #include "store/sqlite.hpp"
@@ -99,11 +102,26 @@ std::filesystem::path show_log_of(const OfficeArguments& arguments, const std::s
   return beside.parent_path() / (controller + ".jsonl");
 }
 
-Result<> check_store(const std::string& store, const show::Show& show) {
+/// An apply may have added other controllers to a SQLite store's show. The store stays with the one that came first.
+bool owns(const show::Node& controller, const std::filesystem::path& store) {
+  const Contents contents = store::peek(store);
+  const auto record = contents.find(routing::ShowServer::kStoreKey);
+  const auto stored =
+      record == contents.end() ? std::nullopt : routing::from_stored<routing::StoredShow>(record->second);
+  if (!stored) return false;
+  const Result<show::Show> kept = show::from_document(stored->document);
+  if (!kept) return false;
+  const auto first = std::ranges::find_if(
+      kept->nodes, [](const show::Node& node) { return node.role == show::Role::controller && !node.removed; });
+  return first != kept->nodes.end() && (first->uid == controller.uid || first->name == controller.name);
+}
+
+Result<> check_store(const std::string& store, const show::Show& show, std::optional<NodeId> node) {
   if (is_etcd(store)) return store::EtcdSettings::parse(store).map([](const auto&) {});
   if (store.empty()) return fail("say where the routes are to be kept: a SQLite file, or etcd://HOST:PORT,...");
   if (store.find("://") != store.npos) return fail("it is neither a file nor etcd://HOST:PORT,...");
-  if (controllers_of(show).size() > 1) return fail("{} has several controllers, which must share an etcd", show.name);
+  if (controllers_of(show).size() > 1 && !(node && owns(show.nodes[*node], store)))
+    return fail("{} has several controllers, which must share an etcd", show.name);
   return {};
 }
 
@@ -152,8 +170,8 @@ void OfficeArguments::declare(CLI::App& options, bool one_controller) {
   certificate->needs(add("--tls-key", tls_key, "FILE", "Its private key")->needs(certificate));
 }
 
-Result<http::Address> OfficeArguments::check(const show::Show& show) const {
-  if (const Result<> sound = check_store(store, show); !sound) return fail("--store: {}", sound.error().message);
+Result<http::Address> OfficeArguments::check(const show::Show& show, std::optional<NodeId> node) const {
+  if (const Result<> sound = check_store(store, show, node); !sound) return fail("--store: {}", sound.error().message);
   Result<http::Address> address = http::Address::parse(api.empty() ? kUsualApi : api);
   if (!address) return fail("--api: {}", address.error().message);
   if (!address->is_loopback() && tokens.empty()) {
@@ -188,7 +206,8 @@ std::vector<std::string> OfficeArguments::words() const {
 
 Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& show, NodeId node,
                                                               worlds::DiskFate fate) const {
-  auto server = check(show).and_then([&](const auto& at) { return http::Server::open(at, certificate_of(*this)); });
+  auto server =
+      check(show, node).and_then([&](const auto& at) { return http::Server::open(at, certificate_of(*this)); });
   if (!server) return tl::unexpected(server.error());
   const Result<api::Access> access = access_of(*this);
   if (!access) return tl::unexpected(access.error());

@@ -40,7 +40,7 @@ struct OfficeArguments {
   }
 
   /// Finds what would stop a controller of `show` from starting, or make it unsafe. Returns where it would listen.
-  Result<http::Address> check(const show::Show& show) const;
+  Result<http::Address> check(const show::Show& show, std::optional<NodeId> node = std::nullopt) const;
 
   /// Its SQLite file, or with etcd a name beside its show log. Empty if it has no store.
   std::filesystem::path state_file(const std::string& controller) const;

@@ -269,6 +269,18 @@ def test_an_order_for_a_node_that_is_off_is_pending_and_is_logged_once(hall):
     assert (hall.folder / "control.jsonl").read_text().count('"title":"accept-cable"') == 1
 
 
+def test_a_controller_on_sqlite_starts_again_after_an_apply_has_added_another_which_may_not_use_that_store(hall):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.start_controller()
+    plant.start_device("box"), plant.start_device("amp")
+    two = plant.write("two.toml", MUSIC, "", GEAR.replace('name = "control"', 'name = ["second", "control"]'))
+    plant.apply(two)
+    plant.controller.interrupt()
+    second = hall.add_machine("second", 9).start_node("controller", two, "--store", hall.folder / "control.db")
+    assert second.wait() == 2 and "must share an etcd" in second.log.read_text()
+    plant.start_controller(two)
+
+
 def test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs(hall):
     plant = EditedPlant(hall, MUSIC, "")
     plant.start_controller()
