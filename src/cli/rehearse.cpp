@@ -9,6 +9,7 @@
 #include "cli/run_folder.hpp"
 #include "show/load.hpp"
 #include "show/words.hpp"
+#include "worlds/kept_tables.hpp"
 #include "worlds/netns/namespaces.hpp"
 #include "worlds/netns/run_native.hpp"
 #include "worlds/rig/run_rig.hpp"
@@ -25,7 +26,7 @@ struct Arguments : PlantArguments {
   netns::Settings bridges;
 };
 
-Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& show, const show::Scenario& scenario,
+Result<worlds::RunOutcome> play(const Arguments& arguments, show::Show show, show::Scenario scenario,
                                 worlds::RunOptions options, rig::Settings settings) {
   ProgressLine line(show, scenario.duration);
   options.on_progress = [&line](const worlds::Progress& progress) { return line.update(progress); };
@@ -34,6 +35,7 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& sh
   if (arguments.sim) return worlds::simulate(show, scenario, options);
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
+  if (!arguments.native) worlds::allow_for_moved_nodes(show, scenario, options.kept_store());
   for (const auto& [node, post] : settings.controllers) print_log("Watch it at {}\n", post.api);
   options = worlds::with_keys_for(scenario, options);
   if (!arguments.native) return worlds::run_rig(show, scenario, options, settings);

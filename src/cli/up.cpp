@@ -10,6 +10,7 @@
 #include "cli/progress_line.hpp"
 #include "cli/remote.hpp"
 #include "cli/run_folder.hpp"
+#include "worlds/kept_tables.hpp"
 #include "worlds/rig/plant_status.hpp"
 #include "worlds/rig/run_rig.hpp"
 
@@ -64,11 +65,12 @@ void announce(const Arguments& arguments, const show::Show& show, const rig::Set
   write_log(STDOUT_FILENO, std::move(text));
 }
 
-Result<worlds::RunOutcome> run(const Arguments& arguments, const show::Show& show, const show::Scenario& scenario,
+Result<worlds::RunOutcome> run(const Arguments& arguments, show::Show show, show::Scenario scenario,
                                worlds::RunOptions options, rig::Settings settings) {
   settings.rehearsal = false;
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
+  worlds::allow_for_moved_nodes(show, scenario, options.kept_store());
   ProgressLine line(show, std::nullopt);
   options.on_progress = [&, announced = false](const worlds::Progress& progress) mutable {
     if (!progress.waiting && !std::exchange(announced, true)) announce(arguments, show, settings);

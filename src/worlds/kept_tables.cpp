@@ -11,6 +11,7 @@
 #include "routing/ledger.hpp"
 #include "routing/show_server.hpp"
 #include "routing/stored.hpp"
+#include "show/document.hpp"
 #include "worlds/routing_settings.hpp"
 #include "worlds/show_records.hpp"
 
@@ -87,6 +88,22 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
     if (own) write_table(id, *own, fired, false, numbers, evidence);
     if (stored && (!own || is_later(*stored, *own))) write_table(id, *stored, fired, true, numbers, evidence);
   }
+}
+
+void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const Contents& store) {
+  const std::optional<routing::StoredShow> stored = show_in_store(store, hardware.uid);
+  if (!stored || hardware.any_address) return;
+  const Result<show::Show> kept = show::from_document(stored->document);
+  if (!kept) return;
+  bool has_moved = false;
+  for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
+    const auto same = std::ranges::find(kept->nodes, hardware.nodes[id].uid, &show::Node::uid);
+    has_moved |= same != kept->nodes.end() && same - kept->nodes.begin() != id;
+  }
+  if (!has_moved) return;
+  const show::InventoryBuilder builder(hardware);
+  scenario.inventory = builder.inventory();
+  scenario.hardware = hardware = builder.hardware();
 }
 
 void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const std::filesystem::path& disks,

@@ -6,6 +6,7 @@
 #include "base/key_value.hpp"
 #include "evidence/records.hpp"
 #include "show/inventory.hpp"
+#include "show/scenario.hpp"
 #include "show/show.hpp"
 
 namespace corvane::worlds {
@@ -13,6 +14,9 @@ namespace corvane::worlds {
 /// For a disk that is missing, damaged, of another show or out of date, it adds the table that the `store` has.
 void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
                        evidence::Sink& evidence);
+
+/// A rig's addresses follow from its file's order. If the show in `store` has a node elsewhere, this leaves them open.
+void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const Contents& store);
 
 /// Nothing, unless `store` has a version of this show that was applied, or it or the disks have another latency.
 void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const std::filesystem::path& disks,

@@ -3,7 +3,7 @@
 import pytest
 from live import PATIENCE_S, eventually, running
 from patching import Api, playing, show_file
-from product import as_file, corvane
+from product import Run, as_file, corvane
 
 pytestmark = pytest.mark.rig
 
@@ -54,3 +54,19 @@ def test_nodes_that_swap_their_names_keep_their_own_disks(tmp_path):
     for _ in range(2):
         assert run(swapped).returncode != 2
         assert [(disks / f"{name}.note").read_text().strip() for name in "ab"] == ["b", "a"]
+
+
+@pytest.mark.parametrize("edit", ["drop", "reorder"])
+def test_tonights_file_plays_tomorrow_though_its_nodes_are_in_other_positions(tmp_path, edit):
+    show, disks = show_file(tmp_path), ("--disks", tmp_path / "disks")
+    text, rack = show.read_text(), '{ name = "rack", kind = "amplifier", switch = "core" },'
+    first = as_file(text.replace("device = [", "device = [" + rack), tmp_path / "first.toml")
+    as_file(text if edit == "drop" else text.replace('"10M" } },', '"10M" } },' + rack), show)
+    night(first, disks, ("show", "apply", show), ("route", "add", "keys", "wedge-1"))
+    for _ in range(2):
+        with running("up", show, *disks, "--out", tmp_path / "out") as plant:
+            eventually(plant.is_playing)
+            assert ("wedge-1", 1, "keys") in playing(plant)
+            eventually(lambda: plant.status()["running_s"] > 6)
+            eventually(lambda: "PROTECTED: 2 routes protected" in (said := plant.ask("status").stdout) and " is cut" not in said)
+            Run(tmp_path / "out", *plant.interrupt(), "").assert_holds("play")
