@@ -1,4 +1,4 @@
-# A box with only an edited file takes its card's inputs in that file's order (open)
+# A box with only an edited file takes its card's inputs in that file's order (partly open)
 
 **Seen.** `tone` has inputs 1-2 and `vocal` input 3. An apply widens `tone`, which gets input 4. The box loses its disk and starts from the edited file, with no controller running. It sends input 4 as `vocal`.
 
@@ -6,10 +6,18 @@
 
 **Cause.** That file reads exactly like the first file of a plant whose inputs are in its order, and the box has nothing else.
 
-**Considered, and not built.**
+**Fix, for a file that has been applied.** At each apply the show notes a fingerprint of any inputs that the file alone would give a stream wrongly, and of those that the stream has just left (`note_wrong_inputs`).
+Receivers get that list with their settings. A sender that joins its ports to a card, and has only a file, says the fingerprint of the inputs that it takes. A receiver that finds it in the list is silent, and reports a `wrong-stream` gap.
+The list names only what is known to be wrong. So it is empty in most plants, and silences no first night, no export, and no sender that is wired by name or plays files.
 
-- The box could send nothing from its card until a controller answers. That silences every honest first night, and every restart from a file, while the controller is away.
-- A receiver that a controller has told could refuse the fingerprint of a file whose inputs differ from the show's. But it cannot tell a sender with a card from one whose ports are wired by name, or that plays files,
-  and would silence those too. A sender would have to say in its packets that it has a card, which is a change of format. That is the fix that is left to try.
+**Cost.** A field in the stored show and in a receiver's settings, with up to eight fingerprints for a stream. Such a sender's packets are up to 8 bytes longer until a controller answers. Earlier builds pass over both.
 
-**Open.** `test_a_box_with_only_an_edited_file_sends_no_channel_from_another_card_input` is expected to fail. An export has `card_inputs`, and is safe.
+**Tests.** `test_no_receiver_plays_a_stream_that_an_applied_file_alone_takes_from_another_card_input`, and `CardInputs.TheShowKnowsWhichInputsAnAppliedFileAloneWouldGetWrong`.
+
+**Open.** The box itself still takes the wrong input, and `test_a_box_with_only_an_edited_file_sends_no_channel_from_another_card_input` is expected to fail.
+No rule at the box can mend that: it has the same file, disk and packets as on an honest first night. To send nothing until a controller answers would silence every such night.
+An export has `card_inputs`, and is safe. The wrong microphone is still heard:
+
+- from a file that was never applied. Its author may have moved the cables to match it, so refusing every order but the show's would silence an honest edit;
+- at a receiver that missed the apply, or has only a file. It knows no more than the box does;
+- from a stream whose packets have no room for a fingerprint, and for the few milliseconds that the box takes to join its ports again once it is told.

@@ -216,7 +216,16 @@ bool Receiver::is_named_alike(Subscription& subscription, Bytes packet, Bytes ex
   bool alike = is_meant(subscription.meaning, subscription, packet, extension);
   if (subscription.files_meaning) alike &= is_meant(*subscription.files_meaning, subscription, packet, extension);
   subscription.takes_plain_packets = takes_plain_packets(subscription);
-  return alike;
+  return alike && (wrong_inputs_.empty() || !has_wrong_inputs(subscription, packet, extension));
+}
+
+bool Receiver::has_wrong_inputs(Subscription& subscription, Bytes packet, Bytes extension) const {
+  const std::optional<SaidFingerprint> last = fingerprint_in(packet, extension);
+  if (!last || !last->is_from_file) return false;
+  for (std::size_t each = 0; const auto said = fingerprint_in(packet, extension, each); ++each) {
+    if (std::ranges::binary_search(wrong_inputs_, said->value)) subscription.miswired_at = local_now_;
+  }
+  return subscription.miswired_at > local_now_ - kFingerprintLasts;
 }
 
 bool Receiver::is_meant(Meaning& meaning, Subscription& subscription, Bytes packet, Bytes extension) const {

@@ -47,6 +47,9 @@ class Receiver {
   /// A controller also gives the `fingerprints` of every stream, in order.
   void set_namings(std::vector<Naming> namings, bool has_controller, std::vector<Fingerprint> fingerprints = {});
 
+  /// A sender that has only a file, and says one of these, takes the stream from other inputs of its card. In order.
+  void set_wrong_inputs(std::vector<Fingerprint> fingerprints) { wrong_inputs_ = std::move(fingerprints); }
+
   /// No route that came from the device's file is left. Until then a stream must have the file's meaning too.
   void forget_file();
 
@@ -151,6 +154,7 @@ class Receiver {
   void compare_times(const Renumbering& sender, std::uint16_t sequence, Copy& copy) const;
   bool is_named_alike(Subscription& subscription, Bytes packet, Bytes extension) const;
   bool is_meant(Meaning& meaning, Subscription& subscription, Bytes packet, Bytes extension) const;
+  bool has_wrong_inputs(Subscription& subscription, Bytes packet, Bytes extension) const;
   bool knows(const Naming& own, const Subscription& subscription, const SaidFingerprint& said) const;
   Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
   void note_dispute(const LatencyClaim& theirs);
@@ -202,6 +206,7 @@ class Receiver {
   std::vector<std::unique_ptr<Subscription>> subscriptions_;
   std::vector<Naming> namings_;
   std::vector<Fingerprint> fingerprints_;
+  std::vector<Fingerprint> wrong_inputs_;
   std::vector<SampleTime> silent_from_;    ///< for each output: when the routes that it has lost stop firing
   std::map<OutputId, Place> places_left_;  ///< by the last route that each output has lost
   std::vector<Playout> sounding_out_;      ///< retired, but their delayed samples have yet to fire

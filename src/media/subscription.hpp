@@ -48,6 +48,7 @@ struct Subscription {
   Meaning meaning;
   std::optional<Meaning> files_meaning;  ///< too, if a controller has told the device but a file's routes still play
   std::optional<Uid> senders_name;       ///< the last that a sender has had on a controller's word, if renamed
+  std::optional<LocalTime> miswired_at;  ///< when the sender last said a fingerprint of the wrong card inputs
 };
 
 }  // namespace corvane::media

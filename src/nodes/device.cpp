@@ -73,6 +73,7 @@ void Device::reconfigure(const DeviceConfig& config) {
   mute_when_unlocked_ = config.mute_when_unlocked;
   timekeeper_.reconfigure(config.timing);
   receiver_.set_namings(config.namings, has_controller_, config.known_fingerprints);
+  receiver_.set_wrong_inputs(config.wrong_inputs);
   receiver_.set_latency(config.latency, config.latency_change, config.show_version);
   set_senders(config);
   if (!config.keeper) {

@@ -30,6 +30,7 @@ struct DeviceConfig {
   std::vector<media::Naming> namings{};
   std::vector<std::vector<media::Fingerprint>> sent_fingerprints{};  ///< for each of `streams`
   std::vector<media::Fingerprint> known_fingerprints{};
+  std::vector<media::Fingerprint> wrong_inputs{};
 };
 
 /// Sends and plays nothing until it has show time.

@@ -137,6 +137,7 @@ DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) c
   config.latency_change = settings.latency_change;
   config.namings = settings.namings;
   config.known_fingerprints = settings.fingerprints;
+  config.wrong_inputs = settings.wrong_inputs;
   for (const routing::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
     config.sent_fingerprints.push_back(input.fingerprints);

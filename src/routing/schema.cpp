@@ -81,7 +81,7 @@ CORVANE_FIELDS(media::NameFilter, low, high);
 CORVANE_FIELDS(media::Naming, stream, name, reused, siblings, fingerprints, is_displaced);
 CORVANE_FIELDS(Input, source, wav, wav_name, fingerprints, card_inputs);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
-               inputs, first_table, retired, latency_change, namings, dscp, start, fingerprints);
+               inputs, first_table, retired, latency_change, namings, dscp, start, fingerprints, wrong_inputs);
 CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency);
 CORVANE_FIELDS(CopyId, show, digest, size);
 CORVANE_FIELDS(CopyChunk, copy, offset, bytes);

@@ -123,6 +123,7 @@ struct NodeSettings {
   /// From a controller, every stream that has been renamed. From a file, every stream that the device sends or plays.
   std::vector<media::Naming> namings{};
   std::vector<media::Fingerprint> fingerprints{};  ///< from a controller: those of every stream, in order
+  std::vector<media::Fingerprint> wrong_inputs{};  ///< likewise, those of card inputs that are not the show's
 
   ShowTime start{};  ///< of the show. WAV files loop from here. Zero if the node has none
 };

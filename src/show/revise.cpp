@@ -471,6 +471,7 @@ Result<Show> revise(const Show& current, const Show& file) {
   move_routes(nodes, streams, next);
   remember_fingerprints(current, file, streams, next);
   keep_card_inputs(current, next);
+  note_wrong_inputs(current, file, streams, next);
   return check_lasting_keys(current, file, nodes, streams)
       .and_then([&] { return check_renames(current.nodes, file.nodes, nodes); })
       .and_then([&] { return check_renames(current.streams, file.streams, streams); })

@@ -13,8 +13,8 @@ CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, p
 CORVANE_FIELDS(show::LinkEnd, node, port);
 CORVANE_FIELDS(show::Link, name, network, upper, lower, length_m, bits_per_second, buffer_bytes, asymmetry, calibration,
                tunnelled, removed);
-CORVANE_FIELDS(show::Stream, name, sender, media, wav, was, removed, wav_name, fingerprints, card_inputs,
-               earlier_names);
+CORVANE_FIELDS(show::Stream, name, sender, media, wav, was, removed, wav_name, fingerprints, card_inputs, earlier_names,
+               wrong_inputs);
 CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samples);
 CORVANE_FIELDS(show::Route, receiver, media);
 CORVANE_FIELDS(show::ForeignRoute, name, route);

@@ -121,6 +121,8 @@ struct Stream {
   std::vector<std::uint32_t> fingerprints{};
   std::vector<std::uint16_t> card_inputs{};  ///< those that are fixed. See card_inputs_of()
   std::vector<std::string> earlier_names{};  ///< before `was`
+  /// Each fingerprint_of() other card inputs than its own, which a file that has been applied would give it.
+  std::vector<std::uint32_t> wrong_inputs{};
 };
 
 struct Route {

@@ -7,6 +7,7 @@
 #include "nodes/managed_host.hpp"
 #include "nodes/switch.hpp"
 #include "show/addresses.hpp"
+#include "show/card_inputs.hpp"
 #include "show/tree.hpp"
 #include "worlds/routing_settings.hpp"
 #include "worlds/timing_settings.hpp"
@@ -66,6 +67,16 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
           show.marks()};
 }
 
+/// The file's order may not be the show's. A receiver that a controller has told may know that it is not.
+void add_fingerprints_of_inputs(const show::Show& file, routing::NodeSettings& settings) {
+  const std::vector<show::CardInputs> inputs = show::card_inputs_of(file);
+  for (routing::Input& input : settings.inputs) {
+    const StreamId stream = input.source.stream.id;
+    if (input.fingerprints.empty() || inputs[stream].empty()) continue;
+    input.fingerprints.push_back(show::fingerprint_of(file.streams[stream], inputs[stream]));
+  }
+}
+
 }  // namespace
 
 routing::ShowClientSettings client_settings(const Boot& boot) {
@@ -73,6 +84,7 @@ routing::ShowClientSettings client_settings(const Boot& boot) {
   if (!boot.file) return settings;
   const std::optional<NodeId> node = show::find_box(*boot.file, boot.place.empty() ? boot.name : boot.place);
   if (node && boot.file->nodes[*node].role == boot.role) settings.from_file = node_settings(*boot.file, *node);
+  if (settings.from_file && boot.has_card) add_fingerprints_of_inputs(*boot.file, *settings.from_file);
   return settings;
 }
 

@@ -100,6 +100,9 @@ class SettingsSource {
     fingerprints_.resize(show.streams.size());
     if (show.any_address && has_controller_) fingerprints_ = show::fingerprints_of(show);
     for (const auto& each : fingerprints_) all_fingerprints_.insert(each.begin(), each.end());
+    for (const show::Stream& stream : show.streams) {
+      if (!stream.removed) wrong_inputs_.insert(stream.wrong_inputs.begin(), stream.wrong_inputs.end());
+    }
     for (const show::Route& route : show.routes) feeds_[route.receiver].push_back(routing::feed_of(route.media));
     for (const auto& [name, route] : show.foreign_routes)
       feeds_[route.receiver].push_back(routing::feed_of(route.media));
@@ -127,6 +130,7 @@ class SettingsSource {
     settings.latency_change = show_.latency_change;
     if (node.role == show::Role::device) settings.namings = renamed_;
     if (settings.outputs > 0) settings.fingerprints.assign(all_fingerprints_.begin(), all_fingerprints_.end());
+    if (settings.outputs > 0) settings.wrong_inputs.assign(wrong_inputs_.begin(), wrong_inputs_.end());
     return settings;
   }
 
@@ -165,6 +169,7 @@ class SettingsSource {
   std::vector<std::vector<media::Fingerprint>> fingerprints_;  ///< by StreamId
   std::vector<show::CardInputs> card_inputs_ = show::unusual_card_inputs(show_);
   std::set<media::Fingerprint> all_fingerprints_;
+  std::set<media::Fingerprint> wrong_inputs_;
   std::vector<media::Naming> namings_;  ///< by StreamId
   std::vector<media::Naming> renamed_;
   std::vector<std::vector<StreamId>> sent_;

@@ -93,5 +93,15 @@ TEST(CardInputs, AFileCanMoveAChannelButNotOntoAnInputThatIsInUse) {
   EXPECT_FALSE(file_of({{"drums", 2, "card_inputs = '0-1'"}}));
 }
 
+TEST(CardInputs, TheShowKnowsWhichInputsAnAppliedFileAloneWouldGetWrong) {
+  const Show wider = applied(first(), {{"drums", 3}, {"vocal"}});
+  EXPECT_THAT(wider.streams[0].wrong_inputs, ElementsAre(fingerprint_of(wider.streams[0], {0, 1, 2})));
+  EXPECT_THAT(wider.streams[1].wrong_inputs, ElementsAre(fingerprint_of(wider.streams[1], {3})));
+  const Show moved = applied(wider, {{"drums", 3, "card_inputs = '1-3'"}, {"vocal", 1, "card_inputs = '4'"}});
+  EXPECT_THAT(moved.streams[1].wrong_inputs, ElementsAre(fingerprint_of(moved.streams[1], {2})));
+  for (const Stream& stream : applied(first(), {{"drums", 2}, {"vocal"}, {"bass"}}).streams)
+    EXPECT_THAT(stream.wrong_inputs, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace corvane::show

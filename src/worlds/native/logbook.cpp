@@ -128,7 +128,7 @@ void Logbook::tell_gaps() {
   for (const auto& [gap, packets] : std::exchange(gap_packets_, {})) {
     spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(show_, gap.first),
                  gap.second ? ", because its group carries another stream, sender or format, or one end's show file "
-                              "gives the name to another stream"
+                              "gives the name to another stream, or other card inputs to this one"
                             : "");
   }
 }

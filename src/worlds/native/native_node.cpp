@@ -115,6 +115,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
       }
       if (tell) tell(settings);
     };
+    boot.has_card = options.card.connect;
     host_ = worlds::assemble_host(boot, platform_, *this, worlds::Guests::possible, &desk_);
     if (desk_ && !options.evidence.folder.empty()) requests_.emplace(*desk_, logbook);
     if (desk_ && options.probe) desk_ = &options.probe->watch(*desk_, witness_);
