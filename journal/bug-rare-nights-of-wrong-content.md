@@ -19,3 +19,6 @@ The last three are false alarms. They are left, since each remedy would excuse m
 - **77100112.** `Excuses::captured` moves a whole run of captured packets by the two ends' renumbering at the run's end. Here both were renumbered within the sender's first run, by 3 ms in all.
   So the checker has that run begin two packets before the sender's first, and finds no route for those.
 - **93100076.** `has_cause` takes a missing route as a cause, and a change that comes after the armed one. It does not take a route that an earlier change has made too wide.
+
+**Fresh seeds.** Of 200 under `--edits --stores --names --splits`, four fail, just as they did before these fixes. 64100111 leaves a request pending. In 64100067 and 64100133 a file with no `was` gives the old name
+and all its routes to another stream, which is the reused name again. In 64100059 the laboratory gives a meaning to only one of two like files, since the other was booted before the swap of names.
