@@ -92,7 +92,8 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
                         "The show plays on, but changes may not be acknowledged.", trouble});
   }
 
-  const bool grave = std::ranges::count(findings, Severity::failing, &Alarm::severity) > 0;
+  const auto worst = std::ranges::find(findings, Severity::failing, &Alarm::severity);
+  const std::optional<Alarm> grave = worst == findings.end() ? std::nullopt : std::optional(*worst);
   assessment_.alarms = board_.post(std::move(findings), now, changes);
   assessment_.routes = census_of(traces_);
   assessment_.grandmaster = scene.grandmaster;
@@ -112,6 +113,12 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   if (waking && present != Verdict::protected_) return Verdict::unknown;
   const Verdict verdict = steadied(present, now);
   if (verdict == Verdict::failing) name_recent_failure(now);
+  // A clock can fail the show while no route has a symptom.
+  if (grave && last_failure_.routes == 0) {
+    last_failure_.routes = grave->routes;
+    last_failure_.receivers = grave->receivers;
+    last_failure_.effect = fmt::format("{}. {}", grave->title, grave->effect);
+  }
   return verdict;
 }
 
@@ -128,8 +135,9 @@ void Monitor::name_recent_failure(Duration now) {
   std::vector<Alarm>& alarms = assessment_.alarms;
   if (last_failure_.routes == 0 || (!alarms.empty() && alarms.front().severity > Severity::warning)) return;
   last_failure_.title = "Routes were failing a moment ago";
-  last_failure_.effect =
-      fmt::format("Sound was missing or out of place on {}.", victims_in_words(show_, last_failure_));
+  if (last_failure_.effect.empty())
+    last_failure_.effect =
+        fmt::format("Sound was missing or out of place on {}.", victims_in_words(show_, last_failure_));
   last_failure_.advice = "All is well now. The show log says what happened.";
   alarms.insert(alarms.begin(), last_failure_);
 }

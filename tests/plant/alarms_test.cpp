@@ -410,6 +410,24 @@ TEST(Alarms, AVerdictOfFailingAlwaysHasAFailingRouteOrAnAlarm) {
   }
 }
 
+TEST(Alarms, NorIsATakeoverBehindSwitchesWithoutPtpAFailureWithNoReason) {
+  const Night night = watch({"do = 'cut', node = 'gm'"}, 12s, load_show(R"(
+    latency = "8ms"
+    switch = [{ name = "core", ptp = "unaware" }]
+    grandmaster = [{ name = "gm", switch = "core", priority1 = 100 }, { name = "backup", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    device = [{ name = ["desk", "box"], kind = "console", switch = "core" },
+              { name = "amp-{1..2}", kind = "amplifier", switch = "core", outputs = 2 }]
+    stream = [{ name = "mix", from = "desk" }]
+    route = [{ stream = "mix", to = "amp-*" }])"));
+  const auto is_unexplained = [](const alarms::Assessment& it) {
+    return it.at > kFault && it.verdict == Verdict::failing && it.routes.failing == 0 &&
+           (it.alarms.empty() || it.alarms.front().severity != alarms::Severity::failing);
+  };
+  // An alarm takes up to a second to be sure.
+  EXPECT_LE(std::ranges::count_if(night.surveys, is_unexplained) * alarms::kSurveyInterval, 1s);
+}
+
 TEST(Alarms, AControllerThatHearsNothingDoesNotCallTheShowSafeOrBlameItsDevices) {
   const Night night = watch({"do = 'cut', node = 'controller'"});
   EXPECT_THAT(night.keys(), ElementsAre("node-lost controller"));
