@@ -14,6 +14,7 @@ MIXES = {
               "tidied_file", "tidied_file", "store_twice"],
     "slow": ["slow_and_store", "slow_and_store", "slow_and_devices", "slow_and_request", "slow_and_request", "one_leg_and_store",
              "store_in_a_row", "cue_and_store", "cue_and_blackout"],
+    "waits": ["waiting_swaps", "waiting_swaps", "waiting_and_store", "waiting_and_blackout", "flapping_controller", "crash_loop"],
     "calm": ["network"],
 }
 
@@ -322,6 +323,38 @@ class Faults:
     def cue_and_blackout(self):
         self.await_cue()
         self.blackout_and_store()
+
+    def sender_away(self):
+        """Swaps to its streams pile up, and the old routes play on."""
+        self.fault(self.rng.choice(["power-off", "cut", "freeze"]), self.lasts() + 5, node=self.rng.choice(DEVICES[:2]))
+        self.night.sleep(self.rng.uniform(1, 2.5))
+
+    def waiting_swaps(self):
+        self.sender_away()
+        for device in self.rng.sample(DEVICES[2:], 3):
+            disk = self.rng.choice(["kept", "kept", "older"])
+            self.fault("power-off", self.rng.uniform(0.2, 1), node=device, disk=disk)
+            self.episode["lost"] += [device] * (disk != "kept")
+
+    def waiting_and_store(self):
+        self.sender_away()
+        self.fault("power-off", self.lasts(), node=self.rng.choice(DEVICES[2:]))
+        self.lose_store()
+
+    def waiting_and_blackout(self):
+        self.sender_away()
+        self.fault("power-off", 0.5, node="{amp-*,wedge-*,control*}")
+
+    def flapping_controller(self):
+        for _ in range(6):
+            self.fault(self.rng.choice(["power-off", "freeze"]), self.rng.uniform(0.05, 0.4), node=self.rng.choice(self.night.shows.controllers))
+            self.wait(self.rng.uniform(0.05, 0.6))
+
+    def crash_loop(self):
+        device = self.rng.choice(DEVICES)
+        for _ in range(4):
+            self.fault("power-off", self.rng.uniform(0.05, 0.3), node=device)
+            self.wait(self.rng.uniform(0.05, 1.5))
 
     def reconciled(self):
         status = self.crew.http("GET", "/status")[1]

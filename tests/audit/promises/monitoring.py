@@ -29,12 +29,9 @@ class Monitoring:
         self.control_away = truth.control_away("amp-1")
 
     def judge_ages(self, read):
-        """A report that was slow on its way is as much older than its age."""
-        slow = any(each["kind"].startswith("slow") and each["begin"] < read["got"] and read["sent"] < each["settled"]
-                   for each in self.truth.episodes)
         for device in read["reply"]["devices"]:
             away, age = self.away[first_name(device["name"])][span(read["sent"], read["got"])].min(), device["heard_ms_ago"]
-            if age is not None and age < away - 150 - 1200 * slow:
+            if age is not None and age < away - 150:
                 return f"at {read['got']:.2f} {device['name']} has been away for {away} ms, and was heard {age} ms ago"
         return None
 

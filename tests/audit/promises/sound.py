@@ -135,6 +135,12 @@ class Sound:
                     self.truth.breaks("B10", f"{receiver}:{output} skips {advance - 1:.0f} samples at {t:.4f}")
             last[mark] = b - 1
 
+    def switches_back(self, receiver, output, old, t):
+        """Whether this output is leaving the stream of a change that was withdrawn too late for its receiver."""
+        fired = {each.request["id"] for each in self.registers.writes[receiver, output, "source"] if old in each.values}
+        return any(each.get("withdraws") in fired and at_receiver(each, receiver).get("late")
+                   and each["asked"] < t < each["answered"] + 0.1 for each in self.truth.requests)
+
     def judge_switch(self, receiver, output, recording, a, mark):
         """A change that names its sample, and does not call this receiver late, switches on that sample."""
         truth, t = self.truth, recording.time_of(a)
@@ -145,9 +151,10 @@ class Sound:
             return
         request = writes[0].request
         named = request.get("outcome") == "acknowledged" and request["last"].get("at_sample")
-        switches_back = any("withdraws" in each and at_receiver(each, receiver).get("late") and each["asked"] < t < each["answered"] + 0.1
-                            for each in truth.requests)
-        if not named or t > request["answered"] + 0.1 or switches_back:
+        if not named or t > request["answered"] + 0.1:
+            return
+        if self.switches_back(receiver, output, recording.sound[a - 1, output - 1] // LOOP, t):
+            truth.figures["switches_back"] += 1
             return
         if not at_receiver(request, receiver).get("late") and recording.sound[a - 1, output - 1] // LOOP != mark:
             fired = truth.show[receiver][truth.at(t)] + (t * 1000 - truth.at(t)) * 48 + truth.run.show["start"] * 48 // MS
