@@ -11,10 +11,12 @@ void ElectionJudge::judge(const Moment& moment) {
   if (moment.reach_changed) {
     const bool electing = after_failure_ && disputed_ && !won_;
     after_failure_ = dispute && ((dispute->leaderless && was_led_) || electing);
-    if (!electing || moment.reach.was_ordered()) since_ = moment.from;
+    const bool is_afresh = !electing || moment.reach.was_ordered();
+    if (is_afresh) since_ = moment.from;
     note_electorates(moment);
     won_ = handed_back_ = false;
-    heir_.reset();
+    // A newcomer must still keep the lead, unless this fault has changed its choice.
+    if (heir_ && (is_afresh || electorates_[heir_->node].since == moment.from)) heir_.reset();
   }
   judge_hand_back(moment, dispute);
   // Each burst of a half-failing link is a fault of its own, at a time that no record gives.
