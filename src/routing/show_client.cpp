@@ -72,6 +72,10 @@ std::optional<std::pair<Uid, std::string>> ShowClient::stored_box(const Contents
   return record ? std::optional(std::pair(record->settings.uid, record->box)) : std::nullopt;
 }
 
+Blob ShowClient::stored_copy(const Contents& disk, const std::string& prefix) {
+  return read<Copy>(disk, prefix + kCopyKey).value_or(Copy{}).bytes;
+}
+
 void ShowClient::on_opened(const Contents& contents) {
   if (auto stored = stored_settings({report().box, report().is_grandmaster, settings_}, contents)) {
     hold(std::move(*stored));

@@ -30,6 +30,9 @@ class ShowClient {
   /// The place and the name of the box that wrote such a disk.
   static std::optional<std::pair<Uid, std::string>> stored_box(const Contents& disk, const std::string& prefix);
 
+  /// The copy of the show on such a disk, still encrypted. Empty if it keeps none.
+  static Blob stored_copy(const Contents& disk, const std::string& prefix);
+
   /// It is addressed by its box's name, since it may have no uid yet.
   Holder address() const { return holder_of(report().box); }
 

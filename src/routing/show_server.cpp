@@ -44,14 +44,14 @@ std::optional<Key> copy_key(const KeyStore& keys, Generation generation) {
   return key ? std::optional(derive_key(*key, "show copy")) : std::nullopt;
 }
 
+}  // namespace
+
 std::optional<StoredShow> decrypt_copy(Bytes copy, const KeyStore& keys) {
   for (const KeyGeneration& generation : keys.ring().generations) {
     if (const auto plain = decrypt(copy, *copy_key(keys, generation.number))) return decode<StoredShow>(*plain);
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 ShowId StoredShow::id() const { return {uid, version, digest_of(document)}; }
 

@@ -17,6 +17,9 @@
 
 namespace corvane::routing {
 
+/// The show in a copy that a node keeps, if one of these keys opens it.
+std::optional<StoredShow> decrypt_copy(Bytes copy, const KeyStore& keys);
+
 /// Nothing of a version reaches a node before the store has it.
 class ShowServer {
  public:

@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <iterator>
+#include <map>
 #include <set>
 
 #include "evidence/stream_numbers.hpp"
@@ -31,6 +32,50 @@ std::optional<routing::StoredShow> show_in_store(const Contents& store, Uid show
   if (found == store.end()) return std::nullopt;
   auto stored = routing::from_stored<routing::StoredShow>(found->second);
   return stored && stored->uid == show ? stored : std::nullopt;
+}
+
+bool has_settings(const show::Node& node) {
+  return node.role == show::Role::device || node.role == show::Role::grandmaster;
+}
+
+/// The versions of a show that earlier runs have left in the store and on the disks.
+struct KeptShows {
+  std::vector<routing::ShowId> ids;                    ///< the latest first, and the store's before its equals
+  std::map<std::uint64_t, routing::StoredShow> whole;  ///< by digest, where a copy survives
+  std::map<NodeId, routing::NodeSettings> settings;
+
+  /// The latest, unless most of the `nodes` run one that did not lead to it.
+  std::optional<routing::ShowId> winner(std::ptrdiff_t nodes) const {
+    if (ids.empty()) return std::nullopt;
+    std::map<std::uint64_t, std::ptrdiff_t> runs;
+    for (const auto& [node, own] : settings) ++runs[own.show.digest];
+    const auto usual = std::ranges::find_if(ids, [&](const auto& id) { return 2 * runs[id.digest] > nodes; });
+    return *std::ranges::find_if(ids, [&](const routing::ShowId& id) {
+      return usual == ids.end() || !whole.contains(id.digest) || !whole.at(id.digest).lacks(*usual);
+    });
+  }
+};
+
+KeptShows find_kept_shows(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
+                          const routing::KeyStore& keys) {
+  KeptShows found;
+  if (const std::optional<routing::StoredShow> stored = show_in_store(store, hardware.uid))
+    found.whole[found.ids.emplace_back(stored->id()).digest] = *stored;
+  for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
+    const show::Node& node = hardware.nodes[id];
+    if (!has_settings(node)) continue;
+    const Contents disk = contents_of(disks / (node.name + ".disk"));
+    const std::string prefix = nodes::ManagedHost::kDiskPrefix;
+    const auto copy = routing::decrypt_copy(routing::ShowClient::stored_copy(disk, prefix), keys);
+    if (copy && copy->uid == hardware.uid) found.whole.try_emplace(copy->id().digest, *copy);
+    const auto settings = routing::ShowClient::stored_settings({.box = node.name}, disk, prefix);
+    if (!settings || settings->show.uid != hardware.uid || settings->show.version < routing::kFirstShowVersion)
+      continue;
+    found.ids.push_back(settings->show);
+    found.settings[id] = *settings;
+  }
+  std::ranges::stable_sort(found.ids, std::greater{}, &routing::ShowId::version);
+  return found;
 }
 
 /// Show time can go back, so a later table must also have a request that the other lacks.
@@ -107,23 +152,29 @@ void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const
 }
 
 void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const std::filesystem::path& disks,
-                     const Contents& store, evidence::Sink& evidence) {
-  const std::optional<routing::StoredShow> stored = show_in_store(store, hardware.uid);
-  Result<show::Show> kept = stored ? settled_for(hardware, stored->document) : hardware;
+                     const Contents& store, const routing::Keyring& keys, evidence::Sink& evidence) {
+  const KeptShows found = find_kept_shows(hardware, disks, store, routing::KeyStore(keys));
+  const show::Show& file = inventory.files.empty() ? hardware : inventory.files.front().show;
+  const std::optional<routing::ShowId> winner = found.winner(std::ranges::count_if(file.nodes, has_settings));
+  if (!winner) return;
+  const auto whole = found.whole.find(winner->digest);
+  Result<show::Show> kept = whole == found.whole.end() ? file : settled_for(hardware, whole->second.document);
   if (!kept) return;
-  const bool is_applied = stored && stored->version > routing::kFirstShowVersion;
-  // The nodes' copies of a later show are encrypted, but their settings have its latency.
-  routing::ShowVersion latest = stored ? stored->version : routing::kFirstShowVersion;
-  for (const show::Node& node : hardware.nodes) {
-    if (node.role != show::Role::device) continue;
-    const Contents disk = contents_of(disks / (node.name + ".disk"));
-    const auto settings =
-        routing::ShowClient::stored_settings({.box = node.name}, disk, nodes::ManagedHost::kDiskPrefix);
-    if (!settings || settings->show.uid != hardware.uid || settings->show.version <= latest) continue;
-    latest = settings->show.version;
-    kept->latency = settings->latency;
+  for (const auto& [node, settings] : found.settings) {
+    if (whole == found.whole.end() && settings.show == winner && hardware.nodes[node].role == show::Role::device)
+      kept->latency = settings.latency;
   }
-  if (is_applied || kept->latency != hardware.latency) ShowRecords(hardware, inventory, evidence).write_kept(*kept);
+  ShowRecords records(hardware, inventory, evidence);
+  const bool is_applied = whole != found.whole.end() && winner->version > routing::kFirstShowVersion;
+  if (is_applied || kept->latency != hardware.latency) records.write_kept(*kept);
+
+  // A device goes by its own disk's latency until a controller has told it better, as it would by another file's.
+  const Duration latency = kept->latency;
+  for (const auto& [node, settings] : found.settings) {
+    if (hardware.nodes[node].role != show::Role::device || settings.latency == latency) continue;
+    kept->latency = settings.latency;
+    evidence.write({{}, evidence::BootsWith{node, evidence::BootKind::file, records.write(*kept, {})}});
+  }
 }
 
 }  // namespace corvane::worlds

@@ -5,6 +5,7 @@
 
 #include "base/key_value.hpp"
 #include "evidence/records.hpp"
+#include "routing/keyring.hpp"
 #include "show/inventory.hpp"
 #include "show/scenario.hpp"
 #include "show/show.hpp"
@@ -18,8 +19,9 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
 /// A rig's addresses follow from its file's order. If the show in `store` has a node elsewhere, this leaves them open.
 void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const Contents& store);
 
-/// Nothing, unless `store` has a version of this show that was applied, or it or the disks have another latency.
+/// The version of this show that the store and the disks will settle on, if it was applied or has another latency.
+/// Also each device whose own disk has another latency than that. `keys` open the nodes' copies.
 void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const std::filesystem::path& disks,
-                     const Contents& store, evidence::Sink& evidence);
+                     const Contents& store, const routing::Keyring& keys, evidence::Sink& evidence);
 
 }  // namespace corvane::worlds

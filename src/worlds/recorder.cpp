@@ -26,7 +26,7 @@ Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const s
   if (options.has_leased_store) recorder->conductor().write({{}, evidence::LeasedStore{}});
   if (!options.disks.empty()) {
     const Contents store = options.kept_store();
-    write_kept_show(show, scenario.inventory, options.disks, store, recorder->conductor());
+    write_kept_show(show, scenario.inventory, options.disks, store, options.keys, recorder->conductor());
     write_kept_tables(show, options.disks, store, recorder->conductor());
   }
 

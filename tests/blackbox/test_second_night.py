@@ -1,17 +1,19 @@
 """A night that starts on the disks of an earlier one is judged by the patch and the scenes that those hold."""
 
+import shutil
+
 import pytest
 from forgery import Forgery
-from live import PATIENCE_S, eventually, running
+from live import PATIENCE_S, RIG, eventually, running
 from patching import show_file
-from product import Run, as_file, key_file
+from product import Run, as_file, key_file, rehearse
 
 pytestmark = [pytest.mark.rig, pytest.mark.xdist_group("second-night")]
 
 
-def night(folder, name, *commands, store="sqlite"):
+def night(folder, name, *commands, store="sqlite", show=None, rig=RIG):
     options = "--key", key_file(folder), "--disks", folder / "disks", "--out", folder / name, "--store", store
-    with running("up", show_file(folder), *options) as plant:
+    with running("up", show or show_file(folder), *options, rig=rig) as plant:
         eventually(lambda: plant.status()["running_s"] > 5)
         for command in commands:
             assert plant.ask(*command.split(), "--wait", PATIENCE_S).returncode == 0
@@ -124,3 +126,35 @@ def test_a_night_is_judged_by_the_show_that_was_applied_the_night_before(tmp_pat
     evidence = Forgery(saturday, tmp_path)
     evidence.find("conductor", "show-latency")[0][3] += 10**6
     assert "took a latency that no show has" in evidence.check().stdout
+
+
+@pytest.mark.parametrize("store", ["kept", "lost"])
+def test_a_night_is_not_judged_by_the_latency_on_one_disk_from_an_earlier_plant(tmp_path, store):
+    first = show_file(tmp_path).read_text()
+    night(tmp_path, "thursday", f"""show apply {as_file('latency = "8ms"' + first, tmp_path / "slower.toml")}""")
+    old = (disk := tmp_path / "disks" / "array.disk").read_bytes()
+    shutil.rmtree(tmp_path / "disks")
+    newer = as_file(first.replace("stream = [", 'stream = [{ name = "new", from = "box", channels = 1 }, '), tmp_path / "newer.toml")
+    night(tmp_path, "friday", "route add vocal wedge-1", show=newer)
+    disk.write_bytes(old)
+    for file in (tmp_path / "disks").glob("control.db*") if store == "lost" else ():
+        file.unlink()
+    saturday = night(tmp_path, "saturday", "route add vocal wedge-2", show=newer)
+    assert saturday.code == 0, saturday.stdout
+
+    # A device that took that latency, and kept it.
+    evidence = Forgery(saturday, tmp_path)
+    evidence.add("wedge-1", evidence.find("wedge-1", "boot")[0][0] + 1, "latency", 8 * 10**6, 0, 0)
+    for played in evidence.find("wedge-1", "played"):
+        played[10] += 4 * 48
+    assert "at a latency of 8.00 ms, when the show's was 4.00 ms" in evidence.check().stdout
+
+
+@pytest.mark.parametrize("store", ["kept", "lost"])
+def test_a_night_in_lockstep_is_not_judged_by_the_latency_of_a_rehearsal_on_the_wall_clock(tmp_path, store):
+    wider = as_file(show_file(tmp_path).read_text().replace("channels = [2, 1,", "channels = [2, 2,"), tmp_path / "wider.toml")
+    night(tmp_path, "friday", f"show apply {wider} --latency-ms 300", rig=("--latency-ms", "300"))
+    for file in (tmp_path / "disks").glob("control.db*") if store == "lost" else ():
+        file.unlink()
+    saturday = night(tmp_path, "saturday", "route add keys wedge-1", rig=("--lockstep",))
+    assert saturday.code == 0, saturday.stdout
