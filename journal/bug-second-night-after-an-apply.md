@@ -10,6 +10,6 @@
 
 **Test.** `test_a_night_is_judged_by_the_show_that_was_applied_the_night_before`.
 
-**Cost.** None. The report's heading and `corvane status` still give the file's latency.
+**Cost.** None. The report's heading still gives the file's latency.
 
 **Checked.** A tester of this fix found the same false verdict after a lost store. The launcher now takes the latency from the devices' disks too, if their show is later.

@@ -17,6 +17,8 @@ class Door final : public routing::Desk {
   Door(const show::Show& hardware, const show::Inventory& inventory, routing::Desk& desk, evidence::Sink& evidence,
        std::function<TrueTime()> now);
 
+  const show::Show& hardware() const { return show_records_.hardware(); }
+
   routing::Reply submit(const routing::Request& request) override;
   std::optional<routing::Reply> reply(std::string_view id) const override;
 

@@ -19,6 +19,8 @@ class ShowRecords {
   ShowRecords(const show::Show& hardware, const show::Inventory& inventory, evidence::Sink& evidence)
       : hardware_(hardware), inventory_(inventory), evidence_(evidence), streams_(hardware) {}
 
+  const show::Show& hardware() const { return hardware_; }
+
   /// Nothing for a node of `version` that the run has no hardware for.
   std::optional<NodeId> box_of(const show::Node& node, const show::Show& version) const;
   StreamId number_of(const media::Stream& stream) const { return streams_.of(stream); }

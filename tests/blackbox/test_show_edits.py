@@ -353,13 +353,22 @@ def test_the_export_loads_after_a_run_at_more_than_the_rehearsal_latency(tmp_pat
     assert subprocess.run([CORVANE, "plan", exported], capture_output=True).returncode == 0
 
 
-@pytest.mark.xfail(reason="an open bug: see journal/bug-rig-status-names-the-wrong-stream.md", strict=True)
 def test_a_rigs_status_calls_streams_by_their_present_names(tmp_path):
     with patchable(tmp_path) as (plant, _):
         exported = plant.ask("route", "export", "--wait", 300).stdout
         renamed = exported.replace('name = "main"', 'name = "house"\nwas = "main"').replace('stream = "main"', 'stream = "house"')
         assert plant.ask("show", "apply", as_file(renamed, tmp_path / "renamed.toml"), "--wait", 300).returncode == 0
         eventually(lambda: plant.route_to("array")["stream"] == "house", 2)
+
+
+def test_a_rigs_status_has_an_added_stream_and_the_applied_latency_even_once_the_controller_is_off(tmp_path):
+    with patchable(tmp_path) as (plant, _):
+        text = show_file(tmp_path).read_text().replace("stream = [", 'stream = [{ name = "dj", from = "box" }, ')
+        text = 'latency = "8ms"\n' + text.replace("route = [", 'route = [{ stream = "dj", to = "wedge-1" }, ')
+        assert plant.ask("show", "apply", as_file(text, tmp_path / "later.toml"), "--wait", 300).returncode == 0
+        plant.fault("power-off", "node=control")
+        eventually(lambda: (plant.route_to("wedge-1") or {}).get("stream") == "dj" and plant.status()["latency_ms"] == 8, 2)
+        assert plant.route_to("array")["stream"] == "main"
 
 
 def test_an_apply_with_a_rehearsals_latency_option_leaves_the_written_latency(tmp_path):

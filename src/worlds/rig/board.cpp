@@ -5,6 +5,7 @@ namespace {
 
 void update(Latest& latest, TrueTime at, const evidence::Boot&) { latest = {.booted = at}; }
 void update(Latest& latest, TrueTime, const timing::ClockStatus& status) { latest.clock = status; }
+void update(Latest& latest, TrueTime, const evidence::LatencyChanged& change) { latest.latency = change.latency; }
 void update(Latest& latest, TrueTime, const evidence::RouteStarted& route) { latest.routes[route.output] = {route}; }
 void update(Latest& latest, TrueTime, const evidence::RouteStopped& route) { latest.routes.erase(route.output); }
 
@@ -35,6 +36,16 @@ void Board::note(NodeId node, const evidence::Record& record) {
 Latest Board::latest(NodeId node) const {
   const std::scoped_lock lock(mutex_);
   return latest_[node];
+}
+
+void Board::note(StreamNames names) {
+  const std::scoped_lock lock(mutex_);
+  stream_names_ = std::move(names);
+}
+
+StreamNames Board::stream_names() const {
+  const std::scoped_lock lock(mutex_);
+  return stream_names_;
 }
 
 std::vector<std::pair<NodeId, timing::ClockStatus>> Board::take_clock_news() {

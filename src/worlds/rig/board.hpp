@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "evidence/records.hpp"
+#include "worlds/rig/stream_names.hpp"
 
 namespace corvane::rig {
 
@@ -22,6 +23,7 @@ struct Latest {
 
   TrueTime booted;
   timing::ClockStatus clock;
+  std::optional<Duration> latency;  ///< unless it is still the first file's
   std::map<media::OutputId, Route> routes;
 };
 
@@ -33,12 +35,16 @@ class Board {
   void note(NodeId node, const evidence::Record& record);
   Latest latest(NodeId node) const;
 
+  void note(StreamNames names);
+  StreamNames stream_names() const;
+
   /// The ClockStatus records since the last call.
   std::vector<std::pair<NodeId, timing::ClockStatus>> take_clock_news();
 
  private:
   mutable std::mutex mutex_;
   std::vector<Latest> latest_;
+  StreamNames stream_names_;
   std::vector<std::pair<NodeId, timing::ClockStatus>> clock_news_;
 };
 

@@ -15,6 +15,7 @@
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
 #include "platform/disk_log.hpp"
+#include "show/document.hpp"
 #include "show/tree.hpp"
 #include "worlds/assemble.hpp"
 #include "worlds/door.hpp"
@@ -29,6 +30,7 @@
 #include "worlds/rig/sieve.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/split_cables.hpp"
+#include "worlds/rig/stream_names.hpp"
 #include "worlds/rig/umbilical.hpp"
 #include "worlds/rig/witnessed_store.hpp"
 #include "worlds/timing_settings.hpp"
@@ -144,6 +146,7 @@ class Life final : physics::Surroundings, FrameSink {
         witnessed_(office && briefing.witnessed ? std::make_unique<WitnessedStore>(office->store(), vitals_) : nullptr),
         cues_(umbilical.cues()),
         taps_(umbilical.taps()),
+        names_(umbilical.names()),
         evidence_(umbilical.evidence()),
         cables_(kit.cables ? std::move(kit.cables) : plug_in(briefing, HostClocks::of(clock_))),
         freight_(kit.freight),
@@ -237,6 +240,7 @@ class Life final : physics::Surroundings, FrameSink {
     if (office_) {
       office_->attend(*door_);
       wanted = chassis_.turn(now_, next);
+      tell_names();
     }
     if (witnessed_) witnessed_->ask_for_sync();
     cables_->flush(next);
@@ -250,6 +254,12 @@ class Life final : physics::Surroundings, FrameSink {
       clock_.sleep_until(next);
       forecast.fetch();
     });
+  }
+
+  void tell_names() {
+    if (door_->show() == named_ || door_->may_have_old_show()) return;
+    named_ = door_->show();
+    names_.write(pack_stream_names(door_->hardware(), show::from_document(named_->document).value()));
   }
 
   void await_step(TrueTime wanted) {
@@ -356,6 +366,8 @@ class Life final : physics::Surroundings, FrameSink {
   std::unique_ptr<WitnessedStore> witnessed_;
   Ring cues_;
   Ring taps_;
+  Ring names_;
+  std::shared_ptr<const routing::StoredShow> named_;  ///< the show whose names the launcher was last told
   RecordWriter evidence_;
   std::unique_ptr<Cables> cables_;
   std::optional<Freight>& freight_;

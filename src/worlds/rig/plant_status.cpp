@@ -1,5 +1,7 @@
 #include "worlds/rig/plant_status.hpp"
 
+#include <algorithm>
+
 #include "physics/testimony.hpp"
 #include "worlds/status_json.hpp"
 
@@ -16,11 +18,13 @@ Json last_gap_of(const Latest::Route& route) {
           {"cause", word(route.last_gap->cause)}};
 }
 
-Json route_of(const show::Show& show, NodeId receiver, const Latest::Route& route) {
+/// Which stream plays is the device's word. Only what that stream is now called is a controller's.
+Json route_of(const show::Show& show, const StreamNames& names, NodeId receiver, const Latest::Route& route) {
+  const auto named = names.find(route.started.stream);
   Json json{{"receiver", show.nodes[receiver].name},
             {"output", route.started.output + 1},
             {"channels", route.started.channels},
-            {"stream", show.name_of(route.started.stream)}};
+            {"stream", named == names.end() ? show.name_of(route.started.stream) : named->second}};
   json.update(worlds::counters_json(route.stats));
   json["last_gap"] = last_gap_of(route);
   return json;
@@ -46,6 +50,8 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
                   const Board& board, const evidence::Measurements& so_far) {
   Json nodes = Json::array();
   Json routes = Json::array();
+  const StreamNames names = board.stream_names();
+  std::map<Duration, int> devices_by_latency{{show.latency, 0}};
   for (const NodeId node : plant.nodes()) {
     const std::string_view power = power_of(node, conductor, plant);
     const bool alive = power == "on" || power == "frozen";
@@ -63,14 +69,16 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
                      {"real_time", alive && vitals.real_time},
                      {"udp_ports", plant.udp_ports_of(node)},
                      {"junk_datagrams", vitals.junk.load()}});
-    for (const auto& [output, route] : latest.routes) routes.push_back(route_of(show, node, route));
+    if (!latest.routes.empty() || latest.latency) ++devices_by_latency[latest.latency.value_or(show.latency)];
+    for (const auto& [output, route] : latest.routes) routes.push_back(route_of(show, names, node, route));
   }
   const std::optional<NodeId> grandmaster = conductor.progress(TrueTime{} + so_far.duration).grandmaster;
+  const Duration latency = std::ranges::max_element(devices_by_latency, {}, [](auto& it) { return it.second; })->first;
   return {{"show", show.name},
           {"plant", getpid()},
           {"lockstep", plant.lockstep().has_value()},
           {"running_s", seconds(so_far.duration)},
-          {"latency_ms", milliseconds(show.latency)},
+          {"latency_ms", milliseconds(latency)},
           {"grandmaster", grandmaster ? Json(show.nodes[*grandmaster].name) : Json()},
           {"host_stall_ms", milliseconds(so_far.host_stall.value_or(0ns))},
           {"failures", so_far.failures},

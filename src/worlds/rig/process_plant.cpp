@@ -28,10 +28,14 @@ constexpr std::size_t kTendedAtOnce = 16;
 /// Some seconds of a busy cable, or of all that a wide receiver plays.
 constexpr std::size_t kRecordingBytes = 64 << 20;
 
+/// Tens of thousands of streams that were added or renamed.
+constexpr std::size_t kNameBytes = 1 << 20;
+
 Result<Umbilical> umbilical_for(const show::Show& show, const Briefing& briefing, const Demand& demand) {
   const physics::ChassisSpec spec = worlds::chassis_spec(show, briefing.options, briefing.node, {});
   return Umbilical::create(briefing, demand.evidence_bytes + (spec.listen ? kRecordingBytes : 0),
-                           demand.evidence_reserve, spec.pcap_ports.empty() ? 0 : kRecordingBytes);
+                           demand.evidence_reserve, spec.pcap_ports.empty() ? 0 : kRecordingBytes,
+                           show.nodes[briefing.node].role == show::Role::controller ? kNameBytes : 0);
 }
 
 /// Those that can be reached from beyond this machine keep their random addresses.

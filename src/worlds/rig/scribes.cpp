@@ -85,6 +85,8 @@ void Scribes::attend_controller(NodeId node) {
 
 void Scribes::copy_evidence(NodeId node) {
   Tee tee(node, board_, recorder_ != nullptr ? &recorder_->node(node) : nullptr);
+  if (show_.nodes[node].role == show::Role::controller)
+    plant_.umbilical(node).names().read([&](Bytes message) { board_.note(unpack_stream_names(message)); });
   read_records(plant_.umbilical(node).evidence(), tee);
 }
 

@@ -13,18 +13,19 @@ constexpr std::size_t kCueBytes = 32 * 1024;
 }  // namespace
 
 Result<Umbilical> Umbilical::create(const Briefing& briefing, std::size_t evidence_bytes, std::size_t evidence_reserve,
-                                    std::size_t tap_bytes) {
+                                    std::size_t tap_bytes, std::size_t name_bytes) {
   const std::vector<std::uint8_t> snapshot = snapshot_of(briefing);
   std::size_t end = sizeof(Head);
   const auto next = [&end](std::size_t size) { return Region{std::exchange(end, end + size), size}; };
   const Region cues = next(Ring::footprint(kCueBytes));
   const Region taps = next(Ring::footprint(tap_bytes));
+  const Region names = next(Ring::footprint(name_bytes));
   const Region briefed = next(snapshot.size());
   end += alignof(Head) - end % alignof(Head);
   const Region evidence = next(Ring::footprint(evidence_bytes + evidence_reserve));
 
   return SharedMemory::create(end).map([&](SharedMemory&& memory) {
-    new (memory.bytes().data()) Head{kMark, cues, evidence, taps, briefed, evidence_reserve};
+    new (memory.bytes().data()) Head{kMark, cues, evidence, taps, names, briefed, evidence_reserve};
     std::ranges::copy(snapshot, &memory.bytes()[briefed.offset]);
     return Umbilical(std::move(memory));
   });

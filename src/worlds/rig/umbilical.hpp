@@ -50,7 +50,7 @@ struct Vitals {
 class Umbilical {
  public:
   static Result<Umbilical> create(const Briefing& briefing, std::size_t evidence_bytes, std::size_t evidence_reserve,
-                                  std::size_t tap_bytes);
+                                  std::size_t tap_bytes, std::size_t name_bytes);
   static Result<Umbilical> attach(Descriptor inherited);
 
   int descriptor() const { return memory_.descriptor(); }
@@ -63,6 +63,7 @@ class Umbilical {
   Ring cues() const { return Ring(region(head().cues)); }
   Ring evidence() const { return Ring(region(head().evidence)); }
   Ring taps() const { return Ring(region(head().taps)); }
+  Ring names() const { return Ring(region(head().names)); }  ///< a controller's: see stream_names.hpp
 
  private:
   struct Region {
@@ -71,7 +72,7 @@ class Umbilical {
   };
   struct alignas(64) Head {
     std::uint64_t mark;
-    Region cues, evidence, taps, briefing;
+    Region cues, evidence, taps, names, briefing;
     std::size_t reserve;  ///< at the end of the evidence ring, which comes last. It is not touched beforehand
     Vitals vitals;
   };
