@@ -6,5 +6,8 @@
 
 **Cause.** A rehearsal's evidence has one number for a node's cables and its place in the show. A real show's evidence keeps them apart, and is judged rightly.
 
-**Open.** The expected failure is `test_a_night_with_a_spare_on_another_nodes_cables_breaks_no_promise`. No fix has been tried. Faults must be judged by the cables, and requests by the place,
-so the checker must hand one receiver's table to another at the replacement.
+**Fix.** The checker [follows a box to its place](bug-check-owes-swapped-boxes-nothing.md). Faults are judged by the cables, and requests by the place.
+
+**Cost.** None.
+
+**Test.** `test_a_night_with_a_spare_on_another_nodes_cables_breaks_no_promise`.

@@ -8,6 +8,6 @@
 
 **Fix.** Another node's first box counts too, if no spare has followed it and the same file gives its place to a spare.
 
-**Cost.** None. The checker still knows a box by its cables, so it blames such a swap if the two nodes have different routes, and any swap of two first boxes.
+**Cost.** None. The checker then knew a box by its cables. It now [follows it to its place](bug-check-owes-swapped-boxes-nothing.md).
 
 **Test.** `ShowEdits.TheCheckerLetsASpareChangePlacesWithAnotherNodesFirstBox`.

@@ -6,12 +6,16 @@
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
 #include "audit/passage.hpp"
+#include "audit/places.hpp"
 
 namespace corvane::audit {
 namespace {
 
 using evidence::BootKind;
 using evidence::NameKey;
+
+/// A receiver waits this long before it takes a stream from a box that was sending it beside the last.
+constexpr Duration kRivalWait = 2100ms;
 
 NameKey version_before(const Hearing& hearing, const Request& apply) {
   NameKey before = evidence::kFirstShow;
@@ -75,6 +79,22 @@ std::set<NameKey> versions_after_a_loss(const Hearing& hearing, const Request& a
   return versions;
 }
 
+bool took_effect(const Request& apply) {
+  return apply.is_acknowledged() || apply.reply.outcome == routing::Outcome::unprotected;
+}
+
+TrueTime surely_told(const Request& apply, const Spans& apart) {
+  return std::clamp(first_clear(apart, apply.accepted, kCatchingUp), apply.closed, TrueTime::never());
+}
+
+/// As surely_applied(), but for the box on the node's cables, whatever place it has.
+TrueTime surely_applied_on(const Hearing& hearing, const Request& apply, NodeId cables) {
+  const std::optional<NodeId> place =
+      other_place_of(hearing, hearing.versions.at(apply.head.scene), cables, apply.accepted);
+  if (!place || !took_effect(apply)) return surely_applied(hearing, apply, cables);
+  return apply.settled.contains(*place) ? apply.closed + 1ms : surely_told(apply, out_of_touch(hearing, cables));
+}
+
 /// A version lasts from its apply until the node surely has a later one.
 VersionTimes times_by_applies(const Hearing& hearing, NodeId node) {
   VersionTimes running;
@@ -82,7 +102,7 @@ VersionTimes times_by_applies(const Hearing& hearing, NodeId node) {
   const std::vector<const Request*>& applies = hearing.requests.applies();
   for (auto apply = applies.rbegin(); apply != applies.rend(); ++apply) {
     running[(*apply)->head.scene] += between((*apply)->accepted, replaced);
-    replaced = std::min(replaced, surely_applied(hearing, **apply, node));
+    replaced = std::min(replaced, surely_applied_on(hearing, **apply, node));
   }
   running[evidence::kFirstShow] += between({}, replaced);
   for (const FirstFile& file : hearing.first_files) {
@@ -171,6 +191,35 @@ Spans absences_of(const Hearing& hearing, NodeId node, const VersionTimes& runni
   return times;
 }
 
+std::vector<Stay> stays_of(const Hearing& hearing, NodeId cables, const VersionTimes& running) {
+  std::map<std::optional<NodeId>, Spans> by_place;
+  for (const Span life : hearing.history.node(cables).lives) {
+    for (const auto& [version, times] : running)
+      by_place[other_place_of(hearing, hearing.versions.at(version), cables, start_of(life))] += times & life;
+  }
+  std::vector<Stay> stays;
+  for (const auto& [place, times] : by_place) {
+    if (!place || times.empty()) continue;
+    Stay& stay = stays.emplace_back(Stay{cables, *place, times, times});
+    for (const auto& [other, others_times] : by_place) {
+      if (other != place) stay.must -= others_times;
+    }
+  }
+  return stays;
+}
+
+/// A box in another's place is absent only while it may be moving. It sends none of its own node's streams there.
+Spans follow_box(Hearing& hearing, NodeId cables, Spans absent) {
+  for (const Stay& stay : stays_of(hearing, cables, hearing.running.at(cables))) {
+    absent = absent + stay.may - stay.must;
+    for (const show::Stream& stream : hearing.show.streams) {
+      if (stream.sender == cables) hearing.not_in_show[stream.media.id] += stay.may;
+    }
+    hearing.stays.push_back(stay);
+  }
+  return absent;
+}
+
 bool has_met_a_controller(const Hearing& hearing, NodeId node, TrueTime at) {
   const auto confirmed = [&](const Request& it) {
     return it.is_acknowledged() && it.closed < at && it.settled.contains(node);
@@ -229,10 +278,12 @@ bool may_be_forgotten(const Hearing& hearing, NodeId node, const Request& apply)
 }  // namespace
 
 TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId node) {
-  if (!apply.is_acknowledged() && apply.reply.outcome != routing::Outcome::unprotected) return TrueTime::never();
+  if (!took_effect(apply)) return TrueTime::never();
   if (apply.settled.contains(node)) return apply.closed + 1ms;
-  const TrueTime told = std::clamp(first_clear(out_of_touch(hearing, node), apply.accepted, kCatchingUp), apply.closed,
-                                   TrueTime::never());
+  Spans apart = out_of_touch(hearing, node);
+  const NodeId cables = cables_of(hearing, hearing.versions.at(apply.head.scene), node, apply.accepted);
+  if (cables != node) apart += out_of_touch(hearing, cables);
+  const TrueTime told = surely_told(apply, apart);
   // A spare is told nothing of a version that does not have its name, as when the store has lost its replacement.
   const NodeHistory& history = hearing.history.node(node);
   const std::optional<std::size_t> life = history.life_at(told);
@@ -332,6 +383,16 @@ bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node)
          hearing.versions.at(apply.head.scene).nodes.contains(node);
 }
 
+Spans times_not_sent(const Hearing& hearing, StreamId stream, NodeId cables) {
+  for (const Stay& stay : hearing.stays) {
+    if (stay.cables != cables || stay.place != hearing.show.streams[stream].sender) continue;
+    const auto has_it = [&](const ShowVersion& version) { return hearing.versions.has(version, stream); };
+    return Spans(between({}, TrueTime::never())) - stay.must + prolonged(stay.may - stay.must, kRivalWait) +
+           times_without(hearing, hearing.running.at(cables), has_it);
+  }
+  return hearing.not_in_show.contains(stream) ? hearing.not_in_show.at(stream) : Spans{};
+}
+
 void work_out_absences(Hearing& hearing) {
   note_lost_keys(hearing);
   for (const Request* apply : hearing.requests.applies()) hearing.apply_lost[apply] = times_lost(hearing, *apply);
@@ -350,7 +411,7 @@ void work_out_absences(Hearing& hearing) {
     hearing.not_in_show[stream.media.id] = times_without(hearing, running[stream.sender], has_it);
   }
   for (const auto& [node, times] : running) {
-    const Spans absent = absences_of(hearing, node, times);
+    const Spans absent = follow_box(hearing, node, absences_of(hearing, node, times));
     // A switch that the show lacks forwards all the same, but it is given no new key.
     if (hearing.show.nodes[node].role == show::Role::network_switch) {
       hearing.history.note_without_keys(node, absent & with_new_keys(hearing));

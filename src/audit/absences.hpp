@@ -31,6 +31,9 @@ std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Requ
 
 bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node);
 
+/// When the box on `cables` may be running a show in which it does not send `stream`.
+Spans times_not_sent(const Hearing& hearing, StreamId stream, NodeId cables);
+
 /// Fills in `running`, and `not_in_show` for nodes and for streams, once the requests and the versions have been heard.
 void work_out_absences(Hearing& hearing);
 

@@ -6,6 +6,7 @@
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
 #include "audit/passage.hpp"
+#include "audit/places.hpp"
 #include "audit/turns.hpp"
 #include "audit/words.hpp"
 
@@ -18,14 +19,14 @@ using Step = Intent::Step;
 /// One acknowledged request, at one of its receivers.
 class Claim {
  public:
-  Claim(Hearing& hearing, const Rack& rack, const Step& step)
-      : hearing_(hearing), rack_(rack), step_(step), request_(*step.request) {}
+  Claim(Hearing& hearing, const Rack& rack, const Rack& box, const Step& step)
+      : hearing_(hearing), rack_(rack), box_(box), step_(step), request_(*step.request) {}
 
   void judge() const {
     // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
     const auto loses_table = [&](const Step& other) { return !other.request && contains(wait(), other.may.ns); };
     if (std::ranges::any_of(rack_.intent.steps(), loses_table)) return;
-    const bool witnessed = !intersects(hearing_.history.node(rack_.node).unwitnessed, wait());
+    const bool witnessed = !intersects(hearing_.history.node(box_.node).unwitnessed, wait());
 
     bool adds = false;
     for (Feed feed : step_.after.feeds) {
@@ -112,8 +113,8 @@ class Claim {
 
   bool ran(const Feed& feed) const {
     Spans outputs;
-    for (const Spell& spell : rack_.spells) {
-      const TrueTime ended = std::min(spell.stopped, end_of(hearing_.history.node(rack_.node).lives[spell.life]));
+    for (const Spell& spell : box_.spells) {
+      const TrueTime ended = std::min(spell.stopped, end_of(hearing_.history.node(box_.node).lives[spell.life]));
       if (spell.feed.sounds_like(feed) && intersects(between(spell.started, ended + kLongestFrame), wait())) {
         outputs += spell.feed.outputs();
       }
@@ -128,17 +129,19 @@ class Claim {
     for (const Leg leg : kLegs) {
       const std::vector<show::Hop> path =
           media::is_foreign(id)
-              ? std::vector<show::Hop>{{hearing_.show.nodes[rack_.node].ports[port_of(leg)], show::Direction::down}}
-              : show::path_between(hearing_.show, hearing_.show.streams[id].sender, rack_.node, leg);
+              ? std::vector<show::Hop>{{hearing_.show.nodes[box_.node].ports[port_of(leg)], show::Direction::down}}
+              : show::path_between(hearing_.show,
+                                   cables_of(hearing_, hearing_.show.streams[id].sender, request_.closed), box_.node,
+                                   leg);
       whole -= blocked(hearing_, path, video ? wire::Traffic::video : wire::Traffic::audio);
     }
     return !whole.empty();
   }
 
   bool arrived(StreamId stream) const {
-    return rack_.arriving.empty() || media::is_foreign(stream) || std::ranges::all_of(kLegs, [&](Leg leg) {
-             const auto times = rack_.arriving.find({port_of(leg), stream});
-             return times != rack_.arriving.end() && intersects(times->second, wait());
+    return box_.arriving.empty() || media::is_foreign(stream) || std::ranges::all_of(kLegs, [&](Leg leg) {
+             const auto times = box_.arriving.find({port_of(leg), stream});
+             return times != box_.arriving.end() && intersects(times->second, wait());
            });
   }
 
@@ -150,19 +153,19 @@ class Claim {
              std::ranges::any_of(other.edits.at(rack_.node), has_it);
     };
     return !media::is_foreign(feed.stream) && std::ranges::none_of(hearing_.requests.all(), asks_for_it) &&
-           std::ranges::none_of(rack_.intent.stale_at(request_.first_asked - 1ns).feeds, has_it);
+           std::ranges::none_of(box_.intent.stale_at(request_.first_asked - 1ns).feeds, has_it);
   }
 
   /// A switch sends a stream only to a port that has asked for it.
   bool could_join() const {
-    return std::ranges::none_of(hearing_.show.nodes[rack_.node].ports, [&](LinkId cable) {
+    return std::ranges::none_of(hearing_.show.nodes[box_.node].ports, [&](LinkId cable) {
       return contains(blocked(hearing_, {{cable, show::Direction::up}}, wire::Traffic::control), wait());
     });
   }
 
   bool could_leave() const {
     Spans whole(wait());
-    for (const LinkId cable : hearing_.show.nodes[rack_.node].ports) {
+    for (const LinkId cable : hearing_.show.nodes[box_.node].ports) {
       whole -= blocked(hearing_, {{cable, show::Direction::up}}, wire::Traffic::control);
     }
     return !whole.empty();
@@ -175,42 +178,42 @@ class Claim {
       return &other != &step_ && other.request &&
              intersects(between(other.may, std::min(other.request->closed, other.may + 1h) + 1ns), around);
     };
-    return request_.first_asked == request_.accepted && !intersects(outages_of(hearing_, rack_.node), around) &&
-           !intersects(rack_.intent.behind(), around) && std::ranges::none_of(rack_.intent.steps(), meddles);
+    return request_.first_asked == request_.accepted && !intersects(outages_of(hearing_, box_.node), around) &&
+           !intersects(box_.intent.behind(), around) && std::ranges::none_of(rack_.intent.steps(), meddles);
   }
 
   /// For a change that was acknowledged before true time had come to it, which only a jump of show time explains.
   void judge_early_switch() const {
     const auto reached = [&](const Spell& spell, TrueTime at, std::int64_t stamp) {
-      const Duration renumbering = hearing_.sample_clocks[rack_.node].renumbering_at(at);
+      const Duration renumbering = hearing_.sample_clocks[box_.node].renumbering_at(at);
       return spell.until > spell.from && at >= request_.accepted && at <= request_.closed &&
              stamp + media::samples_in(renumbering) >= request_.reply.stamp.value_or(kForever);
     };
     const auto in_time = [&](const Spell& spell) {
       return reached(spell, spell.started, spell.from) || reached(spell, spell.stopped, spell.until);
     };
-    if (!step_.touched.empty() && std::ranges::none_of(rack_.spells, in_time)) complain("its time had not come");
+    if (!step_.touched.empty() && std::ranges::none_of(box_.spells, in_time)) complain("its time had not come");
   }
 
   /// A scene's sample is in show time, which means nothing while two times meet.
   void judge_switch(std::int64_t show_stamp) const {
-    const SampleTrack& clock = hearing_.sample_clocks[rack_.node];
+    const SampleTrack& clock = hearing_.sample_clocks[box_.node];
     const std::int64_t stamp = show_stamp - media::samples_in(clock.renumbering_at(request_.closed));
     const Span around = between(request_.accepted - kMeeting, request_.closed);
     const auto renumbered = [&](const SampleTrack& each) { return intersects(each.renumbered(), around); };
     if (std::ranges::any_of(hearing_.sample_clocks, renumbered)) return;
     if (request_.settled.at(rack_.node).late) {
-      const bool knew_no_time = contains(rack_.without_time, (step_.may + kStartUp).ns);
+      const bool knew_no_time = contains(box_.without_time, (step_.may + kStartUp).ns);
       const bool store_failed = intersects(hearing_.history.store_outages(), wait());
       const bool on_another_time = hearing_.on_another_time.contains({&request_, rack_.node});
       if (!knew_no_time && !store_failed && !on_another_time &&
-          !intersects(out_of_reach(hearing_, rack_.node), between(request_.accepted - kSettled, request_.closed))) {
+          !intersects(out_of_reach(hearing_, box_.node), between(request_.accepted - kSettled, request_.closed))) {
         complain("it missed the scene's sample, though nothing kept the controller from it");
       }
       return;
     }
     const Span waiting = between(step_.may, request_.closed);
-    for (const Spell& spell : rack_.spells) {
+    for (const Spell& spell : box_.spells) {
       const bool is_new =
           !contains(step_.before.allowing(hearing_.versions.original_of(spell.feed)), spell.feed.outputs());
       const bool stops_off = contains(waiting, spell.stopped.ns) && spell.until > spell.from && spell.until != stamp;
@@ -229,6 +232,7 @@ class Claim {
 
   Hearing& hearing_;
   const Rack& rack_;
+  const Rack& box_;  ///< the same, unless the box in that place is on another node's cables
   const Step& step_;
   const Request& request_;
 };
@@ -252,8 +256,10 @@ void note_receivers_on_another_time(Hearing& hearing, Span accepted) {
   auto request = std::ranges::lower_bound(requests, start_of(accepted), {}, &Request::accepted);
   for (; request != requests.end() && request->accepted < end_of(accepted); ++request) {
     for (const auto& [receiver, settled] : request->settled) {
-      const auto offset = hearing.sample_clocks[receiver].show_offset_at(request->accepted);
-      if (!settled.late || !request->reply.stamp || !offset) continue;
+      if (!settled.late || !request->reply.stamp) continue;
+      const NodeId cables = cables_of(hearing, receiver, request->accepted);
+      const auto offset = hearing.sample_clocks[cables].show_offset_at(request->accepted);
+      if (!offset) continue;
       const ShowTime now = ShowTime{request->accepted.ns} + *offset;
       const Duration ahead = std::max(request->head.ahead.value_or(0ns), 0ns);
       const bool too_near = *request->reply.stamp < media::sample_at(now + kShortestNotice).n;
@@ -274,14 +280,15 @@ bool had_to_be_kept(const Hearing& hearing, NodeId receiver, TrueTime since, Tru
   return std::ranges::any_of(holders, restarted) || std::ranges::any_of(hearing.requests.applies(), came_between);
 }
 
-void judge_acknowledgements(Hearing& hearing, const Rack& rack) {
+void judge_acknowledgements(Hearing& hearing, const std::map<NodeId, Rack>& racks, NodeId place) {
+  const Rack& rack = racks.at(place);
   for (const Step& step : rack.intent.steps()) {
     hearing.report[Promise::ack].exercised |= step.withdrawn;
     if (step.touched.empty() || !step.request->is_acknowledged()) continue;
     hearing.report[Promise::ack].exercised = true;
     // An apply does not wait for a device that it adds or removes.
     if (!step.request->is_apply() || is_in_both_shows(hearing, *step.request, rack.node))
-      Claim(hearing, rack, step).judge();
+      Claim(hearing, rack, racks.at(cables_of(hearing, place, step.request->closed)), step).judge();
     const bool outlives = had_to_be_kept(hearing, rack.node, step.must, hearing.history.end());
     hearing.report[Promise::keep].exercised |= outlives;
     hearing.report.routes.outlived += outlives;

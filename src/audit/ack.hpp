@@ -13,7 +13,7 @@ bool had_to_be_kept(const Hearing& hearing, NodeId receiver, TrueTime since, Tru
 void note_receivers_on_another_time(Hearing& hearing, Span accepted);
 
 /// Once all has been heard. It also notes whether `ack` and `keep` were exercised. PatchJudge sees to the time after.
-void judge_acknowledgements(Hearing& hearing, const Rack& rack);
+void judge_acknowledgements(Hearing& hearing, const std::map<NodeId, Rack>& racks, NodeId place);
 
 /// That the crew was told what the controller said, and how long that took.
 void judge_answers(Hearing& hearing);

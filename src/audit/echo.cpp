@@ -23,7 +23,7 @@ void EchoJudge::judge(const SoundLog& log, TrueTime until) {
       if (!intersects(sound.time, time)) continue;
       std::optional<std::size_t> life;
       if (!media::is_foreign(sound.stream))
-        life = hearing_.history.node(hearing_.show.streams[sound.stream].sender).life_at(began - hearing_.show.latency);
+        life = hearing_.history.node(hearing_.sender_at(sound.stream, began)).life_at(began - hearing_.show.latency);
       sources[{sound.stream, life}].push_back({output, &sound});
     }
   }
@@ -106,7 +106,7 @@ bool EchoJudge::may_yet_move(const Position& position, TrueTime at) const {
   const Sound& sound = *position.sound;
   const NodeId node = position.output.first;
   const bool foreign = media::is_foreign(sound.stream);
-  const NodeId sender = foreign ? node : hearing_.show.streams[sound.stream].sender;
+  const NodeId sender = foreign ? node : hearing_.sender_at(sound.stream, at);
   const Duration distance = foreign ? behind(position, at) : sound.shift - hearing_.right_shift(sound.stream, node, at);
   const TrueTime displaced =
       std::max(hearing_.sample_clocks[sender].last_renumbered(at), hearing_.sample_clocks[node].last_renumbered(at));

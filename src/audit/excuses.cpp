@@ -2,6 +2,7 @@
 
 #include <boost/icl/interval_map.hpp>
 
+#include "audit/absences.hpp"
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
 #include "audit/passage.hpp"
@@ -62,12 +63,22 @@ void Excuses::forget_before(TrueTime limit) {
 }
 
 void Excuses::forget_paths_to(NodeId receiver) {
-  std::erase_if(paths_, [&](const auto& entry) { return entry.first.second == receiver; });
+  std::erase_if(paths_, [&](const auto& entry) { return std::get<1>(entry.first) == receiver; });
 }
 
 Spans Excuses::excused(const Delivery& delivery) {
   if (media::is_foreign(delivery.stream)) return Spans(delivery.packets);
-  const Paths& paths = paths_of(delivery);
+  // A packet is owed if any box that has been in its sender's place owes it.
+  const NodeId place = hearing_.show.streams[delivery.stream].sender;
+  Spans packets = excused(delivery, place);
+  for (const Stay& stay : hearing_.stays) {
+    if (stay.place == place) packets &= excused(delivery, stay.cables);
+  }
+  return packets;
+}
+
+Spans Excuses::excused(const Delivery& delivery, NodeId sender) {
+  const Paths& paths = paths_of(delivery, sender);
   const Duration in_flight =
       media::time_of({delivery.cadence.playout_offset(hearing_.longest_latency()) + 1}) - ShowTime{};
   // On the wall clock a stalled process may hold a packet for the whole latency, and a picture is sent over a frame.
@@ -79,7 +90,6 @@ Spans Excuses::excused(const Delivery& delivery) {
     taken[leg] = delivery.stamped_in(paths.legs[leg].outages, crossing) + harmed_on(paths.legs[leg], delivery) +
                  delivery.stamped_in(paths.legs[leg].blocked);
   }
-  const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const Spans unsendable = delivery.stamped_in(hearing_.without_time[sender]) - captured(delivery);
   const Spans muted = delivery.stamped_in(hearing_.may_mute[delivery.receiver], in_flight);
   Spans all = (taken.red & taken.blue) + delivery.stamped_in(paths.end_outages, in_flight) + unsendable + muted;
@@ -91,7 +101,7 @@ Spans Excuses::excused(const Delivery& delivery) {
 
 Spans Excuses::between_two_times(const Delivery& delivery) const {
   if (media::is_foreign(delivery.stream)) return {};
-  const NodeId sender = hearing_.show.streams[delivery.stream].sender;
+  const NodeId sender = hearing_.sender_at(delivery.stream, start_of(delivery.time) + 1s);
   const SampleTrack& from = hearing_.sample_clocks[sender];
   const SampleTrack& to = hearing_.sample_clocks[delivery.receiver];
   const Span time = between(start_of(delivery.time) - kRealigning, end_of(delivery.time));
@@ -115,13 +125,13 @@ Spans Excuses::between_two_times(const Delivery& delivery) const {
 }
 
 bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
-  const NodeId sender = hearing_.show.streams[delivery.stream].sender;
+  const NodeId sender = hearing_.sender_at(delivery.stream, at);
   const Span lately = between(at - kMeeting, at + kLongestPause);
   if (!intersects(hearing_.sample_clocks[sender].renumbered(), lately) &&
       !intersects(hearing_.sample_clocks[delivery.receiver].renumbered(), lately)) {
     return false;
   }
-  const Paths& paths = paths_of(delivery);
+  const Paths& paths = paths_of(delivery, sender);
   return std::ranges::any_of(kLegs, [&](Leg leg) {
     const auto harms = [&](const show::Hop& hop) {
       const show::LinkEnd& from = hearing_.show.links[hop.link].from(hop.direction);
@@ -134,13 +144,14 @@ bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
 Spans Excuses::captured(const Delivery& delivery) const {
   Spans packets;
   if (const auto log = captured_.find(delivery.stream); log != captured_.end()) {
-    const NodeHistory& sender = hearing_.history.node(hearing_.show.streams[delivery.stream].sender);
     // A run is dated at its end, and by then the receiver may be in another life, with another count.
     const NodeHistory& receiver = hearing_.history.node(delivery.receiver);
     const std::optional<std::size_t> judged = receiver.life_at(start_of(delivery.time) + 1s);
     const TrueTime last = judged ? end_of(receiver.lives[*judged]) - 1ns : TrueTime::never();
     for (const auto& [at, run] : log->second) {
-      const Duration shift = hearing_.sample_clocks[hearing_.show.streams[delivery.stream].sender].renumbering_at(at) -
+      const NodeId cables = hearing_.sender_at(delivery.stream, at - 1ns);
+      const NodeHistory& sender = hearing_.history.node(cables);
+      const Duration shift = hearing_.sample_clocks[cables].renumbering_at(at) -
                              hearing_.sample_clocks[delivery.receiver].renumbering_at(std::min(at, last));
       const std::int64_t first = run.first + delivery.cadence.packets_in(shift);
       // Another life may count the same packets, by another time.
@@ -152,11 +163,10 @@ Spans Excuses::captured(const Delivery& delivery) const {
   return packets;
 }
 
-const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
-  const auto [entry, fresh] = paths_.try_emplace({delivery.stream, delivery.receiver});
+const Excuses::Paths& Excuses::paths_of(const Delivery& delivery, NodeId sender) {
+  const auto [entry, fresh] = paths_.try_emplace({delivery.stream, delivery.receiver, sender});
   Paths& paths = entry->second;
   if (!fresh) return paths;
-  const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const wire::Traffic traffic = delivery.cadence.is_video() ? wire::Traffic::video : wire::Traffic::audio;
   std::vector<Join> joins = hearing_.joins_of_all[delivery.receiver];
   const auto own = hearing_.joins.find({hearing_.versions.original_of(delivery.stream), delivery.receiver});
@@ -169,7 +179,7 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
       paths.legs[leg].blocked = blocked(hearing_, paths.legs[leg].hops, traffic);
   }
   paths.end_outages = hearing_.history.node(sender).not_in_show + outages_of(hearing_, delivery.receiver);
-  if (hearing_.not_in_show.contains(delivery.stream)) paths.end_outages += hearing_.not_in_show.at(delivery.stream);
+  paths.end_outages += times_not_sent(hearing_, delivery.stream, sender);
   paths.end_outages += doubtful_name(hearing_, delivery.stream, delivery.receiver);
   return paths;
 }
@@ -177,7 +187,7 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
 /// A timestamp is show time. Where an end is renumbered within the delivery, it may be under the old stamps or the new.
 Spans Excuses::packets_named(const evidence::Harmed& harmed, const Delivery& delivery) const {
   const media::Cadence& cadence = delivery.cadence;
-  const SampleTrack& sender = hearing_.sample_clocks[hearing_.show.streams[delivery.stream].sender];
+  const SampleTrack& sender = hearing_.sample_clocks[hearing_.sender_at(delivery.stream, start_of(delivery.time) + 1s)];
   Spans packets;
   for (const TrueTime at : {start_of(delivery.time), start_of(delivery.time) + 1500ms, end_of(delivery.time)}) {
     const Duration shift = hearing_.right_shift(delivery.stream, delivery.receiver, at);

@@ -63,14 +63,16 @@ class Excuses {
     Spans end_outages;  ///< which also take the packets that the receiver has in hand
   };
 
-  const Paths& paths_of(const Delivery& delivery);
+  /// `sender` names the cables of a box that has been in the sender's place.
+  Spans excused(const Delivery& delivery, NodeId sender);
+  const Paths& paths_of(const Delivery& delivery, NodeId sender);
   Spans packets_named(const evidence::Harmed& harmed, const Delivery& delivery) const;
   Spans harmed_on(const Path& path, const Delivery& delivery) const;
 
   const Hearing& hearing_;
   std::map<std::tuple<NodeId, PortId, StreamId>, Log<evidence::Harmed>> harmed_;
   std::map<StreamId, Log<evidence::Captured>> captured_;
-  std::map<std::pair<StreamId, NodeId>, Paths> paths_;
+  std::map<std::tuple<StreamId, NodeId, NodeId>, Paths> paths_;  ///< by receiver, then sender
 };
 
 }  // namespace corvane::audit

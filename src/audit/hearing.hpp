@@ -46,6 +46,14 @@ struct FirstFile {
   bool is_of_another_show = false;
 };
 
+/// The box on one device's cables, in the place of another.
+struct Stay {
+  NodeId cables = 0;
+  NodeId place = 0;
+  Spans may;   ///< when it may be running a version that puts it there
+  Spans must;  ///< when it can be running no other
+};
+
 /// Evidence is heard some seconds ahead of the time being judged, since a run of packets is dated at its end.
 struct Hearing {
   Hearing(Report& its_report, History its_history)
@@ -69,9 +77,18 @@ struct Hearing {
     return foreign.contains(stream) ? foreign.at(stream) : media::Format{};
   }
 
+  /// Whose cables the box is on that sends one of the show's streams.
+  NodeId sender_at(StreamId stream, TrueTime at) const {
+    const NodeId place = show.streams[stream].sender;
+    for (const Stay& stay : stays) {
+      if (stay.place == place && contains(stay.must, at.ns)) return stay.cables;
+    }
+    return place;
+  }
+
   /// What makes the receiver's count of the count of the stream's sender, if the two are to agree on show time.
   Duration right_shift(StreamId stream, NodeId receiver, TrueTime at) const {
-    return sample_clocks[show.streams[stream].sender].renumbering_at(at) - sample_clocks[receiver].renumbering_at(at);
+    return sample_clocks[sender_at(stream, at)].renumbering_at(at) - sample_clocks[receiver].renumbering_at(at);
   }
 
   /// For margins, where the latency changes during the run.
@@ -88,6 +105,7 @@ struct Hearing {
   bool has_leased_store = false;
   ShowTimes show_times;
   std::vector<FirstFile> first_files;
+  std::vector<Stay> stays;
   std::map<NodeId, VersionTimes> running;  ///< of all but controllers. Empty if the run has one show
   std::map<NodeId, Spans> uninformed;  ///< when each of those may go by a file or an old disk, and not by a controller
   std::map<NodeId, Spans> confirmed;   ///< the rest of each life in which a controller has confirmed the device's table

@@ -5,6 +5,7 @@
 #include "audit/absences.hpp"
 #include "audit/limits.hpp"
 #include "audit/passage.hpp"
+#include "audit/places.hpp"
 #include "audit/turns.hpp"
 
 namespace corvane::audit {
@@ -111,18 +112,23 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   allow_either_order();
   list_kept_cues();
   work_out_stages(std::move(table));
+  last_enacted_.clear();
   std::erase_if(steps_, [](const Step& step) { return step.kept_cue != nullptr; });
   fit_stages();
-  add_outdated_routes();
 }
 
-/// As if they had been asked for in the run's first instant, so that only a stale table may have them.
-void Intent::add_outdated_routes() {
-  const auto kept = hearing_.kept_tables.find(receiver_);
-  if (kept == hearing_.kept_tables.end() || kept->second.outdated.empty()) return;
-  auto& [from, first] = *stages_.begin();
-  stages_.try_emplace(from + 1ns, first);
-  first.feeds.insert(kept->second.outdated.begin(), kept->second.outdated.end());
+void Intent::follow(const Stay& stay, const Stages& stages) {
+  std::set<TrueTime> turns;
+  for (const auto& [from, stage] : stages) turns.insert(from);
+  for (const Spans& times : {stay.may, stay.must}) {
+    for (const Span span : times) turns.insert({start_of(span), end_of(span)});
+  }
+  turns.erase(TrueTime::never());
+  for (const TrueTime turn : turns) stages_.try_emplace(turn, std::prev(stages_.upper_bound(turn))->second);
+  for (auto& [from, stage] : stages_) {
+    const Patchwork& there = std::prev(stages.upper_bound(from))->second;
+    if (contains(stay.may, from.ns)) contains(stay.must, from.ns) ? stage = there : stage += there;
+  }
 }
 
 Patchwork Intent::in_original_forms(const Feeds& feeds) const {
@@ -270,6 +276,13 @@ void Intent::list_losses() {
   const std::vector<Span>& lives = hearing_.history.node(receiver_).lives;
   if (kept != hearing_.kept_tables.end() && kept->second.from_store && !lives.empty())
     losses.push_back(start_of(lives.front()));
+  // A box that comes to a place from other cables has no table of it, and may lose the one that it is given.
+  for (const Stay& stay : hearing_.stays) {
+    if (stay.place == receiver_ || stay.cables == receiver_) losses.push_back(TrueTime{first(stay.may)});
+    if (stay.place != receiver_) continue;
+    std::ranges::copy_if(hearing_.history.node(stay.cables).lost_disks, std::back_inserter(losses),
+                         [&](TrueTime at) { return contains(stay.may, at.ns); });
+  }
   behind_ = catching_up(losses);
   for (const Span span : behind_) hearing_.joins_of_all[receiver_].push_back({span});
 
@@ -720,12 +733,17 @@ Patchwork Intent::during(TrueTime from, TrueTime until) const { return union_of(
 
 Patchwork Intent::stale_at(TrueTime at) const {
   Patchwork all = during({}, at);
-  if (hearing_.kept_tables.contains(receiver_)) all += file_;
+  if (const auto kept = hearing_.kept_tables.find(receiver_); kept != hearing_.kept_tables.end()) {
+    all += file_;
+    all += Patchwork{kept->second.outdated, {}};
+  }
   all += fitted(union_of(asked_, {}, at), between(at, at + 1ns));
   if (withdrawn_) all += fitted(*withdrawn_, between({}, at + 1ns));
   // A device that has saved its settings and no table plays the routes of that version's file.
   for (const ShowVersion* version : versions_during(hearing_, receiver_, between({}, at + 1ns))) {
     if (!hearing_.versions.empty()) all += version->patch_of(receiver_);
+    if (const std::optional<NodeId> place = other_place_of(hearing_, *version, receiver_, at))
+      all += version->patch_of(*place);
   }
   for (const auto& [when, boot] : hearing_.versions.boots_of(receiver_)) {
     if (when <= at && boot.kind != evidence::BootKind::spare) all += hearing_.versions.at(boot.key).patch_of(receiver_);

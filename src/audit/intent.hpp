@@ -56,6 +56,9 @@ class Intent {
   /// The same, or the controller could not get its show back.
   const Spans& unconfirmable() const { return unconfirmable_; }
 
+  /// Has this receiver's box answer for `stages` during its stay in another's place.
+  void follow(const Stay& stay, const Stages& stages);
+
   /// For one that has had good reason to wait longer than usual for show time. True if that makes its joins later.
   bool put_off_joins();
 
@@ -75,7 +78,6 @@ class Intent {
   Patchwork in_original_forms(const Feeds& feeds) const;
   Table first_table() const;
   void list_kept_cues();
-  void add_outdated_routes();
   void list_requests();
   TrueTime earliest_turn(const Request& armed) const;
   void list_losses();

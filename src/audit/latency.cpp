@@ -74,7 +74,7 @@ void LatencyJudge::hear(const Testimony& testimony, const evidence::Played& play
   const Span captured{first, first + played.samples};
   std::optional<std::size_t> life;
   if (!is_foreign)
-    life = hearing_.history.node(hearing_.show.streams[played.stream].sender).life_at(testimony.at - played.ready);
+    life = hearing_.history.node(hearing_.sender_at(played.stream, testimony.at)).life_at(testimony.at - played.ready);
   std::map<std::int64_t, Sounded>& by_latency = sounded_[{played.stream, life}];
   Sounded& own = by_latency[media::samples_in(latency)];
   own.all += captured;
@@ -110,7 +110,7 @@ void LatencyJudge::judge(const Run& run) {
     // A device that the controller could not tell must learn it from the first packets of a sender that was told.
     const bool had_time = count - run.stamps.lower() > media::samples_in(hearing_.longest_latency() + kSwitching);
     if (!known && had_time && !media::is_foreign(run.stream)) {
-      known = known_to(hearing_.show.streams[run.stream].sender, at, stamp);
+      known = known_to(hearing_.sender_at(run.stream, at), at, stamp);
       if (known && known->is_about_to_change) continue;
     }
     if (!known || !wrong_[run.receiver](differ(known->latency, run.latency))) continue;

@@ -89,7 +89,7 @@ void OutputJudge::forget_before(TrueTime limit) {
 /// The converter compared the content with the source, but took the receiver's word for the sender's count.
 void OutputJudge::judge_place(const OutputKey& key, const Sound& sound, Duration tolerance) {
   if (media::is_foreign(sound.stream)) return;
-  const NodeId sender = hearing_.show.streams[sound.stream].sender;
+  const NodeId sender = hearing_.sender_at(sound.stream, start_of(sound.time));
   const TrueTime captured = start_of(sound.time) - hearing_.show.latency;
   const TrueTime margins[] = {captured - kLongestPause, captured, start_of(sound.time),
                               start_of(sound.time) + kLongestPause};
@@ -108,7 +108,7 @@ void OutputJudge::judge_place(const OutputKey& key, const Sound& sound, Duration
 }
 
 bool OutputJudge::may_keep_its_place(NodeId receiver, const Sound& sound) const {
-  const NodeId sender = hearing_.show.streams[sound.stream].sender;
+  const NodeId sender = hearing_.sender_at(sound.stream, start_of(sound.time));
   const TrueTime at = start_of(sound.time);
   const Span lately = between(at - kSettling, at + kLongestPause);
   return !hearing_.meetings.agreed(sender, receiver, at - kMeeting) ||
@@ -143,7 +143,7 @@ void OutputJudge::judge_sequel(const OutputKey& key, const Sound& last, const So
 /// A sender that restarts begins a new count.
 std::optional<std::size_t> OutputJudge::senders_life(const Sound& sound) const {
   if (media::is_foreign(sound.stream)) return std::nullopt;
-  return hearing_.history.node(hearing_.show.streams[sound.stream].sender)
+  return hearing_.history.node(hearing_.sender_at(sound.stream, start_of(sound.time)))
       .life_at(start_of(sound.time) - hearing_.show.latency);
 }
 

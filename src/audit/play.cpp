@@ -14,6 +14,32 @@ PlayJudge::PlayJudge(Hearing& hearing, AlignJudge& align, RejoinJudge& rejoin)
   for (NodeId node = 0; node < hearing.node_count(); ++node) {
     if (hearing.is_device(node)) racks_.emplace(node, Rack{node, Intent(hearing, node)});
   }
+  follow_boxes();
+}
+
+void PlayJudge::follow_boxes() {
+  // Two boxes may change places, so each is given what the other's was asked, and not what its box answers for.
+  std::map<NodeId, Intent::Stages> asked;
+  for (const Stay& stay : hearing_.stays) asked.try_emplace(stay.place, racks_.at(stay.place).intent.stages());
+  // The box that had the place plays on as it was, until it is told.
+  for (const Stay& stay : hearing_.stays) {
+    Intent& own = racks_.at(stay.place).intent;
+    const TrueTime from{first(stay.may)};
+    const Span untold = between(from, first_clear(own.out_of_touch(), from, kCatchingUp));
+    own.follow({stay.place, stay.place, Spans(untold)}, {{TrueTime{-kForever}, own.during(from, from)}});
+  }
+  for (const Stay& stay : hearing_.stays) {
+    racks_.at(stay.cables).intent.follow(stay, asked.at(stay.place));
+    for (const Span moving : stay.may - stay.must) {
+      const TrueTime served = first_clear(racks_.at(stay.cables).intent.out_of_touch(), end_of(moving), kCatchingUp);
+      hearing_.joins_of_all[stay.cables].push_back({between(start_of(moving), served)});
+    }
+    for (StreamId stream = 0; stream < hearing_.show.streams.size(); ++stream) {
+      const auto joins = hearing_.joins.find({stream, stay.place});
+      if (joins != hearing_.joins.end())
+        std::ranges::copy(joins->second, std::back_inserter(hearing_.joins[{stream, stay.cables}]));
+    }
+  }
 }
 
 void PlayJudge::hear_patch(const Testimony& testimony) {
@@ -209,7 +235,7 @@ void PlayJudge::finish() {
   for (auto& [key, patch] : patches_) patch.close();
   judge_silent_routes();
   for (const auto& [node, rack] : racks_) {
-    judge_acknowledgements(hearing_, rack);
+    judge_acknowledgements(hearing_, racks_, node);
     judge_supersessions(hearing_, rack);
   }
   judge_changes_of_mind(hearing_);

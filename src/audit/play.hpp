@@ -33,6 +33,7 @@ class PlayJudge {
 
   Ledger* ledger_of(const Testimony& testimony, media::OutputId output, StreamId stream);
   void learn(const evidence::Described& described);
+  void follow_boxes();
   void hear_patch(const Testimony& testimony);
   void stop(const Testimony& testimony, media::OutputId output, media::SampleTime from);
   Ledger* ledger_before_move(const Testimony& testimony, const media::Gap& gap);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "audit/absences.hpp"
+#include "audit/places.hpp"
 
 namespace corvane::audit {
 namespace {
@@ -80,7 +81,7 @@ void Seating::follow_box(Seat& seat, TrueTime now) const {
     const auto& first = hearing_.versions.at(evidence::kFirstShow).nodes;
     const bool names_a_spare =
         box != version.node_names.at(seat.node) && first.contains(seat.node) && box != first.at(seat.node).name;
-    seat.is_replaced = names_a_spare && spare == 0;
+    seat.is_replaced = (names_a_spare && spare == 0) || other_place_of(hearing_, version, seat.node, now);
   }
   if (std::exchange(seat.box, spare) == spare && !seat.is_replaced) return;
   seat.is_held = false;

@@ -160,7 +160,6 @@ def test_a_spare_on_another_nodes_cables_takes_its_own_orders_and_is_in_its_plac
         assert order("wedge-1") == 200
 
 
-@pytest.mark.xfail(reason="an open bug: see journal/bug-check-blames-a-spare-on-other-cables.md", strict=True)
 def test_a_night_with_a_spare_on_another_nodes_cables_breaks_no_promise(tmp_path):
     with patchable(tmp_path, "--also", show_file(tmp_path), "--out", tmp_path / "night") as (plant, api):
         api.acknowledged(add("keys", "wedge-1"))

@@ -8,7 +8,7 @@ import sys
 
 import pytest
 from forgery import SECOND, Forgery, stamp_at
-from product import CLUB, PLANT_PROMISES, REPOSITORY, corvane, rehearse
+from product import CLUB, PLANT_PROMISES, REPOSITORY, as_file, corvane, rehearse
 
 SCENARIO = """
 duration = "45s"
@@ -345,6 +345,81 @@ def test_two_may_lead_after_an_election_only_in_a_stock_elections_one_handover(t
         leader, newcomer = newcomer, leader
     said = forged.check().stdout
     assert ("led as well as" not in said, "did not follow" in said) == (holds, False)
+
+
+@pytest.mark.parametrize("then", ["takes over", "gives up"])
+def test_a_fault_elsewhere_does_not_excuse_a_second_leader_that_gives_up(tmp_path, then):
+    show = 'election = "stock"\n' + PAIR % ', { name = ["second", "third"], switch = "core", priority1 = [20, 30] }'
+    night = 'duration = "23s"\nevent = [{ at = "8s", do = "power-off", node = "gm" }, { at = "13.2s", do = "power-off", node = "fill" }]'
+    forged = Forgery(rehearse(tmp_path, show, night, "--sim"), tmp_path)
+    follower = next(each for each in ("second", "third") if forged.find(each, "status")[-1][5] != forged.identity(each))
+    forged.say(follower, 12, 13, "locked", forged.identity(follower))
+    for node in ("second", "third", "core-red", "core-blue", "amp", "wedge") if then == "takes over" else ():
+        forged.say(node, 13, 23, "locked", forged.identity(follower))
+    assert ("led as well as" in forged.check().stdout) == (then == "gives up")
+
+
+BOXES = """name = "Gig"
+latency = "4ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", count = 2, switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = "desk", kind = "console", switch = "core" },
+          { name = "amp", %s kind = "amplifier", switch = "core", outputs = 4 },
+          { name = "wedge", %s kind = "amplifier", switch = "core", outputs = 4 }]
+stream = [{ name = ["mix", "vocal"], from = "desk" }]
+route = [{ stream = "mix", to = "amp" }, { stream = "vocal", to = "wedge" }]
+"""
+CHANGE_OF_PLACES = """duration = "18s"
+event = [{ at = "4s", for = "0.2s", do = "power-off", node = "wedge", spare = "spare" }, { at = "5s", do = "replace", node = "wedge" },
+         { at = "8s", do = "apply-show", file = "%s" }, { at = "13s", do = "add-route", node = "amp", stream = "vocal", output = 3 }]"""
+
+
+@pytest.fixture(scope="module")
+def changed_places(tmp_path_factory):
+    """The spare on the wedge's cables becomes `amp`, and the box on the amplifier's becomes `wedge`."""
+    folder = tmp_path_factory.mktemp("places")
+    swapped = as_file(BOXES % ('box = "spare",', 'box = "amp",'), folder / "swapped.toml")
+    return rehearse(folder, BOXES % ("", ""), CHANGE_OF_PLACES % swapped, "--sim")
+
+
+def test_boxes_that_have_changed_places_play_each_others_routes_and_break_no_promise(changed_places):
+    assert changed_places.code == 0, changed_places.stdout
+    changed_places.assert_holds("play", "gaps", "ack")
+
+
+@pytest.mark.parametrize("cables", ["amp", "wedge"])
+def test_a_box_in_anothers_place_is_owed_its_sound(changed_places, tmp_path, cables):
+    forged = Forgery(changed_places, tmp_path)
+    forged.records(cables).remove(forged.find(cables, "played")[-1])
+    assert "owed, but not played" in forged.check().stdout
+
+
+@pytest.mark.parametrize("cables", ["amp", "wedge"])
+def test_a_box_in_anothers_place_may_not_play_the_route_of_its_cables(changed_places, tmp_path, cables):
+    forged = Forgery(changed_places, tmp_path)
+    next(each for each in forged.find(cables, "started", 8) if each[2] == 0)[4] = forged.find(cables, "started")[0][4]
+    assert "nobody asked for" in forged.check().stdout
+
+
+def test_a_stream_is_owed_from_the_box_that_is_in_its_senders_place(tmp_path):
+    show = BOXES.replace('"console"', '"amplifier"').replace('"mix", "vocal"], from = "desk"', '"mix", "vocal"], from = "amp"')
+    show = show.replace('{ stream = "mix", to = "amp" }, { stream = "vocal", to = "wedge" }', '{ stream = "mix", to = "desk" }')
+    swapped = as_file(show % ('box = "wedge",', 'box = "amp",'), tmp_path / "swapped.toml")
+    night = f"""duration = "18s"
+    event = [{{ at = "4s", do = "apply-show", file = "{swapped}" }}, {{ at = "10s", for = "1s", do = "cut", node = "wedge" }},
+             {{ at = "15s", do = "power-off", node = "amp" }}]"""
+    run = rehearse(tmp_path, show % ("", ""), night, "--sim")
+    assert run.code == 0, run.stdout
+    forged = Forgery(run, tmp_path)
+    forged.lose("desk", 16)
+    assert "1 packet owed, but not played" in forged.check().stdout
+
+
+def test_an_acknowledgement_is_held_against_the_box_that_is_in_that_place(changed_places, tmp_path):
+    forged = Forgery(changed_places, tmp_path)
+    forged.remove("wedge", forged.find("wedge", "started", 13))
+    assert "vocal had not begun on output 3" in forged.check().stdout
 
 
 def test_a_grandmaster_that_an_apply_added_again_is_known_by_the_identity_that_it_leads_under(tmp_path):

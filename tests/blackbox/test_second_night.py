@@ -114,6 +114,20 @@ def test_a_device_whose_disk_is_older_than_the_store_breaks_no_promise(tmp_path)
     assert "nobody asked for" in evidence.check().stdout
 
 
+def test_an_older_disks_routes_may_play_until_a_controller_is_heard_and_no_others(tmp_path):
+    night(tmp_path, "thursday", "route add drums:1 wedge-2")
+    old = (disk := tmp_path / "disks" / "wedge-2.disk").read_bytes()
+    night(tmp_path, "friday", "route swap vocal wedge-2:1")
+    disk.write_bytes(old)
+    late = 'duration = "14s"\nevent = [{ at = "0s", for = "9s", do = "cut", node = "wedge-2", traffic = "control" }]'
+    saturday = rehearse(tmp_path, show_file(tmp_path), late, "--lockstep", "--key", key_file(tmp_path), "--disks", tmp_path / "disks")
+    assert saturday.code == 0, saturday.stdout
+
+    evidence = Forgery(saturday, tmp_path)
+    evidence.find("wedge-2", "started", 0, 9)[0][6] += 48
+    assert "nobody asked for" in evidence.check().stdout
+
+
 @pytest.mark.parametrize("store", ["kept", "lost"])
 def test_a_night_is_judged_by_the_show_that_was_applied_the_night_before(tmp_path, store):
     slower = as_file('latency = "8ms"\n' + show_file(tmp_path).read_text(), tmp_path / "slower.toml")

@@ -240,6 +240,19 @@ def test_a_box_that_gives_up_its_place_beside_a_hole_in_the_controllers_records_
 
 
 @shares_a_night
+@pytest.mark.parametrize("plant, hole_s", [(start_another_channel, 0), (leave_the_place_unasked, 4)])
+def test_a_hole_in_the_controllers_records_excuses_neither_a_wrong_route_nor_an_earlier_leaving(copy, plant, hole_s):
+    plant(records := read_records(file := copy / "amp-1" / f"{1:08}.txt.gz"))
+    write_records(file, records)
+    hole = next(each[0] for each in records if each[1] == "started" and each[2] == 2) + round(hole_s * 10**9)
+    records = read_records(file := copy / "control" / f"{1:08}.txt.gz")
+    at = next(at for at, each in enumerate(records) if each[0] > hole and each[1] != "header")
+    records.insert(at, [hole, "lost", 1])
+    write_records(file, records)
+    assert "ack" in check(copy).report["violations"]
+
+
+@shares_a_night
 def test_a_restart_does_not_excuse_a_box_that_gives_up_its_place_unasked(copy):
     records = read_records(file := copy / "amp-1" / f"{2:08}.txt.gz")
     at = next(at for at, each in enumerate(records) if each[1] == "played")
