@@ -1,6 +1,7 @@
 #include "audit/intent.hpp"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "audit/absences.hpp"
 #include "audit/limits.hpp"
@@ -519,7 +520,9 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
     hearing_.report[Promise::keep].add({now, hearing_.name(receiver_), "is in a saved scene, whose recall found none"});
     return;
   }
-  Table changed = table;
+  // Most requests leave the scenes alone, and those are slow to copy.
+  const bool is_patch = step.request->head.deed == Deed::patch;
+  Table changed = is_patch ? Table{table.patch} : table;
   const Spans touched = enact(*step.request, changed, now);
   if (may_recall_older_scene(step)) changed.patch += scenes_met_.at(step.request);
   allow_other_orders(*step.request, table, now, changed.patch);
@@ -531,7 +534,8 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
   }
   if (now == step.may) note_joins(step, table.patch, changed.patch);
   if (now < step.must) {
-    table += changed;
+    if (is_patch) table.patch += changed.patch;
+    if (!is_patch) table += changed;
     return;
   }
   if (step.withdrawn) {
@@ -545,6 +549,7 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
     std::tie(step.touched, step.before, step.after) = std::tie(touched, table.patch, changed.patch);
     if (step.request->head.deed == Deed::apply) judge_removals(*step.request, table);
   }
+  if (is_patch) changed.scenes = std::move(table.scenes);
   table = std::move(changed);
 }
 
@@ -583,9 +588,15 @@ Patchwork Intent::basis_of(const Request& request, std::int64_t output, const Pa
   basis.keep_only([&](const Feed& feed) { return feed.feeds(output); });
   // An armed change is listed ahead of the edits that come shortly before its time, and may meet a route of theirs.
   const TrueTime listed = request.head.ahead ? earliest_turn(request) : TrueTime::never();
-  for (const Step& step : steps_) {
-    const Request* later = step.request;
-    if (!later || later == &request || step.may < listed || step.may > request.closed) continue;
+  // A request may have hundreds of steps. Another adds nothing, unless the basis has grown since the last.
+  boost::unordered_flat_map<std::pair<const Request*, bool>, std::size_t> tried_on;
+  for (auto step = std::ranges::lower_bound(steps_, listed, {}, &Step::may); step != steps_.end(); ++step) {
+    const Request* later = step->request;
+    if (step->may > request.closed) break;
+    if (!later || later == &request) continue;
+    const bool is_near = step->may - listed <= 2 * kCueDoubt;
+    const std::size_t size = is_near ? basis.feeds.size() + 1 : 1;
+    if (std::exchange(tried_on[{later, is_near}], size) == size) continue;
     if (later->head.deed != Deed::patch || !later->edits.contains(receiver_)) continue;
     for (const evidence::Edited& each : later->edits.at(receiver_)) {
       if (is_relative(each)) continue;
@@ -593,7 +604,7 @@ Patchwork Intent::basis_of(const Request& request, std::int64_t output, const Pa
       std::vector<Feed> met;
       if (each.verb == routing::Verb::add && feed.feeds(output)) met.push_back(feed);
       // It may instead have cut short the route that was there.
-      if (!feed.feeds(output) && step.may - listed <= 2 * kCueDoubt) {
+      if (!feed.feeds(output) && is_near) {
         for (Feed rest : basis.feeds) {
           if (feed.first > output) rest.end = std::min(rest.end, feed.first);
           if (feed.first < output) rest.first = std::max(rest.first, feed.end);
@@ -615,31 +626,43 @@ Patchwork Intent::basis_of(const Request& request, std::int64_t output, const Pa
   return basis;
 }
 
+Spans Intent::enact_patch(const Request& request, Patchwork& patch, TrueTime now) const {
+  Spans touched = edit(request, patch, now);
+  if (!request.head.ahead) return touched;
+  // Its own routes have waited through the applies since it was accepted. The rest of the patch may be from a later
+  // one, and so may a route that it only delays.
+  const auto is_own = [&](const Feed& feed) {
+    const auto names_it = [&](const evidence::Edited& each) {
+      const bool has_stream = each.verb == routing::Verb::add || each.verb == routing::Verb::swap;
+      return has_stream && hearing_.versions.original_of(each.stream) == feed.stream;
+    };
+    return intersects(touched, feed.outputs()) && std::ranges::any_of(request.edits.at(receiver_), names_it);
+  };
+  Patchwork own{patch.feeds, {}};
+  own.keep_only(is_own);
+  patch.keep_only(std::not_fn(is_own));
+  for (const Request* apply : hearing_.requests.applies()) {
+    const TrueTime due = request.accepted + *request.head.ahead;
+    if (apply->accepted <= request.accepted || apply->accepted >= due) continue;
+    const Patchwork unfitted = own;
+    changes_.at(apply).refit(own);
+    if (surely_applied(hearing_, *apply, receiver_) >= due - kCueDoubt) own += unfitted;
+  }
+  patch += own;
+  return touched;
+}
+
 Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
   const evidence::Requested& head = request.head;
   if (head.deed == Deed::patch) {
-    Spans touched = edit(request, table.patch, now);
-    if (!head.ahead) return touched;
-    // Its own routes have waited through the applies since it was accepted. The rest of the patch may be from a later
-    // one, and so may a route that it only delays.
-    const auto is_own = [&](const Feed& feed) {
-      const auto names_it = [&](const evidence::Edited& each) {
-        const bool has_stream = each.verb == routing::Verb::add || each.verb == routing::Verb::swap;
-        return has_stream && hearing_.versions.original_of(each.stream) == feed.stream;
-      };
-      return intersects(touched, feed.outputs()) && std::ranges::any_of(request.edits.at(receiver_), names_it);
-    };
-    Patchwork own{table.patch.feeds, {}};
-    own.keep_only(is_own);
-    table.patch.keep_only(std::not_fn(is_own));
-    for (const Request* apply : hearing_.requests.applies()) {
-      const TrueTime due = request.accepted + *head.ahead;
-      if (apply->accepted <= request.accepted || apply->accepted >= due) continue;
-      const Patchwork unfitted = own;
-      changes_.at(apply).refit(own);
-      if (surely_applied(hearing_, *apply, receiver_) >= due - kCueDoubt) own += unfitted;
+    // A request in doubt is taken again after each of the others, and mostly meets the same patch as the last time.
+    const auto [last, is_first] = last_enacted_.try_emplace(&request);
+    auto& [before, after, touched] = last->second;
+    if (is_first || before.feeds != table.patch.feeds || before.silent != table.patch.silent) {
+      before = after = table.patch;
+      touched = enact_patch(request, after, now);
     }
-    table.patch += own;
+    table.patch = after;
     return touched;
   }
   if (request.is_apply()) return apply_show(request, table);

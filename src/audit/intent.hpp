@@ -75,6 +75,12 @@ class Intent {
     Table& operator+=(const Table& other);
   };
 
+  struct Enacted {
+    Patchwork before;
+    Patchwork after;
+    Spans touched;
+  };
+
   Patchwork in_original_forms(const Feeds& feeds) const;
   Table first_table() const;
   void list_kept_cues();
@@ -91,6 +97,7 @@ class Intent {
   Patchwork fitted(const Patchwork& patch, Span time) const;
   void take(Step& step, Table& table, TrueTime now);
   void allow_other_orders(const Request& request, const Table& table, TrueTime now, Patchwork& allowed) const;
+  Spans enact_patch(const Request& request, Patchwork& patch, TrueTime now) const;
   Spans enact(const Request& request, Table& table, TrueTime now) const;
   Spans edit(const Request& request, Patchwork& patch, TrueTime now, TrueTime since = TrueTime::never()) const;
   Patchwork basis_of(const Request& request, std::int64_t output, const Patchwork& patch, TrueTime since,
@@ -117,7 +124,8 @@ class Intent {
   std::multimap<const Request*, std::pair<const Request*, TrueTime>> edits_near_;  ///< an armed change, and its start
   std::multimap<const Request*, const Request*> armed_earlier_;  ///< by an edit that was still waiting at its time
   std::map<const Request*, Patchwork> scenes_met_;  ///< by a recall: its scene's forms, from its first try to its time
-  Table ever_;                                      ///< all that it has been up to now
+  mutable std::map<const Request*, Enacted> last_enacted_;
+  Table ever_;  ///< all that it has been up to now
 };
 
 }  // namespace corvane::audit
