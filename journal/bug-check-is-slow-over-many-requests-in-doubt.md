@@ -8,7 +8,7 @@
 and all are replayed whenever one comes into force.
 
 **Tried.** Three changes that alter no verdict are in. A patch that meets the same routes as last time is not worked out again, `Intent::basis_of` looks at a request again only if the basis has grown,
-and a patch no longer copies the scenes. The check now ends after 170 s of CPU, where it had not after 9 minutes of it. What is left is spread evenly over copying and merging.
+and a patch no longer copies the scenes. The check now ends after 170 s of CPU, where it took 580 s, with the same report. So it is on 400 other nights. What is left is spread evenly over copying and merging.
 
 Replaying only from the first step that has changed was not built, as it could alter verdicts: retried saves, recalls and edits near an armed change all read what has been allowed up to the present turn.
 
