@@ -8,6 +8,6 @@
 
 **Fix.** If the stored show has any node in another position, the rig leaves addresses open, as it does under `--also`.
 
-**Cost.** The stored show keeps open addresses from then on.
+**Cost.** The stored show keeps open addresses from then on. The switches' ports are still numbered by the file, so an alarm can name a second cable. That is a known issue.
 
 **Test.** `test_tonights_file_plays_tomorrow_though_its_nodes_are_in_other_positions`.

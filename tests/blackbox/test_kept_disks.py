@@ -1,7 +1,7 @@
 """The same `--disks` bring tonight's patch back tomorrow, wherever they lie and whatever the nodes are called by then."""
 
 import pytest
-from live import PATIENCE_S, eventually, running
+from live import PATIENCE_S, eventually, running, sleep
 from patching import Api, playing, show_file
 from product import Run, as_file, corvane
 
@@ -70,3 +70,17 @@ def test_tonights_file_plays_tomorrow_though_its_nodes_are_in_other_positions(tm
             eventually(lambda: plant.status()["running_s"] > 6)
             eventually(lambda: "PROTECTED: 2 routes protected" in (said := plant.ask("status").stdout) and " is cut" not in said)
             Run(tmp_path / "out", *plant.interrupt(), "").assert_holds("play")
+
+
+@pytest.mark.xfail(reason="an open bug: the switches' ports are numbered by the file, and not by the stored show", strict=True)
+def test_only_the_cable_that_is_cut_is_named_tomorrow_though_a_rack_has_been_dropped(tmp_path):
+    show, disks = show_file(tmp_path), ("--disks", tmp_path / "disks")
+    text = show.read_text().replace("device = [", 'device = [{ name = "rack", kind = "amplifier", switch = "core" },')
+    night(as_file(text, tmp_path / "first.toml"), disks, ("show", "apply", show))
+    with running("up", show, *disks) as plant:
+        eventually(plant.is_playing)
+        sleep(3)
+        plant.fault("cut", "link=array.red")
+        eventually(lambda: "Cable array.red is cut" in plant.ask("status").stdout)
+        sleep(3)
+        assert plant.ask("status").stdout.count(" is cut") == 1
