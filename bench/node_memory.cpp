@@ -24,7 +24,7 @@ int main() {
     const auto snapshot = rig::snapshot_of(show::load_show("shows/ten-sites.toml", {.sites = sites}).value());
     const double before = heap_mib();
     const auto began = std::chrono::steady_clock::now();
-    auto show = rig::restore<show::Show>(snapshot);
+    auto show = rig::restore<show::Show>(snapshot).value();
     const double one_copy = heap_mib() - before;
     const auto sources = physics::Sources::load(show);
     const double took_ms = seconds(std::chrono::steady_clock::now() - began) * 1000;
