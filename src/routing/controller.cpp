@@ -10,6 +10,8 @@ namespace corvane::routing {
 namespace {
 
 constexpr Duration kLongestDoubt = 10s;
+/// A report that seems to have been on its way for longer is dated in another show time.
+constexpr Duration kLongestJourney = 30s;
 constexpr char kRetirementMemo[] = "keys";
 
 /// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
@@ -365,10 +367,23 @@ std::vector<Stranger> Controller::strangers() const {
 std::vector<ListedDevice> Controller::devices() const {
   std::vector<ListedDevice> listed;
   if (!term_) return listed;
+  const LocalTime now = now_();
+  std::optional<ShowTime> time = term_->time_despite_slow_reports(now);
+  // That estimate may rest on a slow report for a moment, though quicker ones are at hand.
+  for (const Station& station : term_->stations()) {
+    const std::optional<Status>& status = station.session.status();
+    if (status && status->health.clock.state == timing::LockState::locked && station.session.reachable(now))
+      time = std::max(time, station.session.device_time(now));
+  }
   for (const Station& station : term_->stations()) {
     if (station.ledger.device().removed) continue;
-    listed.push_back(station.list(now_()));
-    listed.back().addresses = outlet_.addresses_of(station.ledger.device().uid);
+    ListedDevice& device = listed.emplace_back(station.list(now));
+    device.addresses = outlet_.addresses_of(station.ledger.device().uid);
+    const std::optional<Status>& status = station.session.status();
+    if (!time || !status || !status->time) continue;
+    // A report is as old as its own date says, which counts its journey too.
+    const Duration journey = *time - *status->time - device.health_age;
+    if (journey > 0ns && journey < kLongestJourney) device.health_age += journey;
   }
   return listed;
 }

@@ -73,6 +73,9 @@ class Term {
   void expect_addresses_by(LocalTime time) { roll_call_.count_from(time); }
 
   std::optional<ShowTime> show_time(LocalTime now) const { return time_.show_time(now); }
+  std::optional<ShowTime> time_despite_slow_reports(LocalTime now) const {
+    return time_.time_despite_slow_reports(now);
+  }
 
  private:
   void add_stations();

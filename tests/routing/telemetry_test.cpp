@@ -30,6 +30,40 @@ TEST_F(Telemetry, HealthReachesTheListWithinASecond) {
   EXPECT_EQ(health.routes.at(0).skew, 2ms);
 }
 
+/// What the first few racks send takes 3 s, and everything else no time.
+class SlowReports : public Telemetry, public testing::WithParamInterface<NodeId> {
+ protected:
+  SlowReports() {
+    for (NodeId node = 0; node < 3; ++node)
+      model.node(node).agent->logbook().note_clock({.state = timing::LockState::locked});
+    model.run_for(1s);
+    model.wiretap.clear();
+    model.loss = 1;
+    model.on_tick = [this] {
+      for (Model::Datagram& each : std::exchange(model.wiretap, {}))
+        held_.emplace(model.show_time() + (each.from < GetParam() ? 3s : 0s), std::move(each));
+      while (!held_.empty() && held_.begin()->first <= model.show_time())
+        model.inject(held_.extract(held_.begin()).mapped());
+    };
+  }
+
+ private:
+  std::multimap<ShowTime, Model::Datagram> held_;
+};
+
+TEST_P(SlowReports, AreAsOldAsWhatTheySay) {
+  model.run_for(8s);
+  for (int look = 0; look < 10; ++look) {
+    model.run_for(300ms);
+    for (const ListedDevice& device : desk().devices()) {
+      const double journey = device.node < GetParam() ? 3 : 0;
+      EXPECT_NEAR(seconds(device.health_age), journey + 0.5, 0.52) << device.name;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FromNoRackOneOrAll, SlowReports, testing::Values(0, 1, 3));
+
 TEST_F(Telemetry, GapsWaitForAControllerAndArriveOnceAndInOrder) {
   model.controller().power_off();
   for (media::PacketNumber i = 0; i < 300; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
