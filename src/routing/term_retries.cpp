@@ -367,10 +367,17 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
   if (is_short && unheard != stations_.end() && !(operations && can_go_to_anyone(request, *operations, time)))
     return tl::unexpected(until_heard(*unheard));
 
+  // An older build did not count a request's receivers, so one that has not met it may have come since.
+  const auto is_untouched = [&](const auto& each) { return std::ranges::count(tries.devices, each.first) == 0; };
+  const auto is_armed = [&](std::size_t device) { return stations_[device].ledger.table().cue(key) != nullptr; };
+  if (scene_of(request) && !tries.reached_all && tries.parts == 0 && operations &&
+      std::ranges::any_of(*operations, is_untouched) && std::ranges::none_of(tries.devices, is_armed)) {
+    if (unheard != stations_.end()) return tl::unexpected(until_heard(*unheard));
+    return Plan{{}, true};
+  }
+
   Plan plan{operations.value_or(Operations{}), is_short && !operations};
-  if (tries.reached_all)
-    std::erase_if(plan.operations,
-                  [&](const auto& each) { return std::ranges::count(tries.devices, each.first) == 0; });
+  if (tries.reached_all) std::erase_if(plan.operations, is_untouched);
   std::erase_if(plan.operations, [&](const auto& each) { return plant_.devices[each.first].removed; });
   for (const std::size_t device : tries.devices) {
     if (plant_.devices[device].removed) continue;
@@ -399,13 +406,16 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
   return plan;
 }
 
-/// Every receiver that took the first try has since been removed from the show.
+/// Every receiver that took the first try has since been removed from the show, or nobody knows which it was meant for.
 Reply Term::answer_without_receivers(const Request& request, std::uint64_t digest, bool is_cut_short, LocalTime now) {
   const RequestKey key = key_of(request.id);
   Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
   history_.add({std::move(told), show_time(now), request.who, describe(request), digest});
-  end_apply({key}, is_cut_short ? Outcome::superseded : Outcome::acknowledged,
-            is_cut_short ? "its receivers have been removed from the show" : "", now);
+  const auto has_left = [&](std::size_t device) { return plant_.devices[device].removed; };
+  const char* why = std::ranges::all_of(tries_of(key, stations_).devices, has_left)
+                        ? "its receivers have been removed from the show"
+                        : "some receivers have taken it, and it is not known whether it was meant for the others";
+  end_apply({key}, is_cut_short ? Outcome::superseded : Outcome::acknowledged, is_cut_short ? why : "", now);
   return std::get<Reply>(events_.emplace_back(*reply(key, now)));
 }
 

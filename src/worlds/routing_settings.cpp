@@ -359,6 +359,11 @@ std::vector<Blob> as_earlier_builds_read(Bytes document) {
   file->written_latency.reset();
   file->voters_in_file.reset();
   readings.push_back(show::to_document(*file));
+  // The command line used to write out who votes.
+  for (show::Node& node : file->nodes) {
+    if (show::keeps_time(node.role)) node.voter_in_file = node.voter;
+  }
+  readings.push_back(show::to_document(*file));
   return readings;
 }
 

@@ -198,6 +198,20 @@ TEST_F(AnUpgrade, LeavesTheRetryOfAnApplyItsWordThoughTheFileIsReadMoreFully) {
   EXPECT_THAT(outcomes, ElementsAre(pending, acknowledged, testing::Ne(acknowledged)));
 }
 
+TEST_F(AnUpgrade, LeavesItToTheRetryOfAFileWhoseVotersWereWrittenOut) {
+  std::vector<routing::Outcome> outcomes;
+  each_turn = [&](const show::Show& show, routing::Desk& desk) {
+    if (outcomes.size() == 2 || desk.show_time() < show.start + 4s + 2s * std::ssize(outcomes)) return;
+    show::Show file = show;
+    for (show::Node& node : file.nodes) {
+      if (outcomes.empty() && show::keeps_time(node.role)) node.voter_in_file = node.voter;
+    }
+    outcomes.push_back(desk.submit({"once", "", routing::ApplyShow{to_document(file)}}).outcome);
+  };
+  rehearse("bench", true, "");
+  EXPECT_THAT(outcomes, ElementsAre(routing::Outcome::pending, routing::Outcome::acknowledged));
+}
+
 TEST_F(AnUpgrade, LeavesItToTheRetryOfAFileWithEqualLatenciesToo) {
   std::vector<routing::Outcome> outcomes;
   each_turn = [&](const show::Show& show, routing::Desk& desk) {

@@ -1,5 +1,6 @@
 // Scenes: saved in two places, and switched on one sample.
 #include "routing/desk_fixture.hpp"
+#include "routing/stored.hpp"
 
 namespace corvane::routing::test {
 namespace {
@@ -34,6 +35,25 @@ TEST_F(Scenes, AStoreThatStallsPastTheSampleMovesItForAll) {
     const Reply reply = model.outcome_of(first.id);
     EXPECT_EQ(reply.reason, "");
     for (NodeId node = 0; node < 3; ++node) EXPECT_EQ(model.node(node).last_switch, reply.at);
+  }
+}
+
+TEST_F(Scenes, ARetryOfASaveThatAnOlderBuildDidNotCountGoesToNoOtherRack) {
+  ASSERT_EQ(ask(SaveScene{"one", {rack(0), rack(1)}}).outcome, Outcome::acknowledged);
+  const Request retry = request(SaveScene{"one"});
+  model.controller().power_off();
+  for (const NodeId node : {0, 1}) {
+    Contents disk = model.node(node).disk.contents;
+    Table table = Agent::stored_table(disk, "").value();
+    table.recent.push_back(key_of(retry.id));  // as that build noted a request
+    disk["table"] = to_stored(table);
+    reboot_with(model.node(node), disk);
+  }
+  for (int lost = 0; lost < 2; ++lost) {
+    reboot_with(model.controller(), {});
+    model.run_for(8s);
+    EXPECT_EQ(ask(retry).outcome, Outcome::superseded);
+    EXPECT_FALSE(Agent::stored_table(model.node(2).disk.contents, "").value().share("one"));
   }
 }
 
