@@ -24,6 +24,9 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   if (clock) logbook().note_time(clock->show_time(now));
   logbook().note_clock(status);
   outlet_.poll_disk(agent_);
+  if (const routing::Table* table = agent_.take_new_table()) {
+    for (const routing::Source& source : table->sources) reporter_.stream_named(source.stream, source.name);
+  }
   const LocalTime due = agent_.run(now, clock);
   if (!agent_.plays_its_file()) receiver_.forget_file();
   if (agent_.table_status() != reported_) reporter_.table_status(*(reported_ = agent_.table_status()));

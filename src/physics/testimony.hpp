@@ -1,6 +1,7 @@
 // Writes down what a node says about itself, dated in true time, for the checker to hold it to.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -56,6 +57,9 @@ class Testimony final : public platform::Reporter {
     witness_.write(
         evidence::RouteStarted{route.output, route.channels, stream, route.first_channel, route.delay_samples, from});
   }
+  void stream_named(const media::Stream& stream, std::string_view name) override {
+    if (on_name) on_name(streams_.of(stream), stream.dialect.has_value(), name);
+  }
   void route_stopped(media::OutputId output, media::SampleTime from) override {
     witness_.write(evidence::RouteStopped{output, from});
   }
@@ -73,6 +77,9 @@ class Testimony final : public platform::Reporter {
   void gap(const media::Gap& gap) override { witness_.write(routes_.numbered(gap)); }
   void route_stats(const media::RouteStats& stats) override { witness_.write(routes_.numbered(stats)); }
   void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }
+
+  /// The records have only numbers, so names go this way to whoever wants them.
+  std::function<void(StreamId number, bool is_foreign, std::string_view name)> on_name;
 
  private:
   timing::ClockIdentity number_of(timing::ClockIdentity clock) const {

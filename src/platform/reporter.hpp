@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "media/route.hpp"
 #include "platform/panel.hpp"
@@ -25,6 +26,9 @@ class Reporter {
 
   /// `route` plays the samples stamped `from` and later. Said again, with an earlier stamp, if older ones come in time.
   virtual void route_started(const media::Route& route, media::SampleTime from) = 0;
+
+  /// What its route table calls a stream. Said for each new table, before any of that table's routes starts.
+  virtual void stream_named(const media::Stream&, std::string_view /*name*/) {}
 
   /// The route on `output` plays nothing stamped `from` or later.
   virtual void route_stopped(media::OutputId output, media::SampleTime from) = 0;

@@ -80,6 +80,7 @@ void Agent::hold(Table table, std::optional<EditsMade> edits) {
   note_reach(table);
   edits_ = std::move(edits);
   table_ = std::move(table);
+  table_is_new_ = true;
   table_followed_ = false;
   status().table = table_.id();
   check_outgoing();

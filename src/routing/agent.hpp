@@ -52,6 +52,9 @@ class Agent {
 
   Logbook& logbook() { return logbook_; }
 
+  /// The table that it holds, if that is new since the last call.
+  const Table* take_new_table() { return std::exchange(table_is_new_, false) ? &table_ : nullptr; }
+
   /// True from when it follows its file's routes until the outputs have a controller's.
   bool plays_its_file() const { return plays_its_file_; }
 
@@ -105,6 +108,7 @@ class Agent {
   std::optional<EditsMade> edits_;  ///< that came with it
   Archive archive_;
   bool has_outputs_ = false;
+  bool table_is_new_ = true;
   bool table_followed_ = false;
   bool plays_its_file_ = false;
   std::optional<TableStatus> table_status_;

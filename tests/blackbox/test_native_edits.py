@@ -90,6 +90,18 @@ def test_a_sender_that_lacks_a_file_starts_raises_an_alarm_and_sends_the_file_on
     plant.await_noise(amp, "amp", jingle, slice(2, 4))
 
 
+def test_a_rack_with_no_file_logs_its_streams_by_name(hall):
+    plant = EditedPlant(hall, MUSIC + ', { name = "talk", from = "box" }', '{ stream = "music", to = "amp" }')
+    plant.start_controller()
+    box = plant.start_device("box")
+    amp = plant.machines["amp"].start(CORVANE, "device", "amp", "--red", "red", "--blue", "blue", "--disk", hall.folder / "amp.disk")
+    amp.await_line("output 1 plays music")
+    plant.ask("route", "add", "talk", "amp:3")
+    amp.await_line("output 3 plays talk")
+    box.interrupt()
+    amp.await_line("packets of talk were not played")
+
+
 def test_the_replacement_of_a_sender_is_pending_until_the_spare_can_read_its_file(hall):
     plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
     plant.start_controller()

@@ -32,10 +32,6 @@ std::string grandmaster_name(const show::Show& show, timing::ClockIdentity ident
   return identity == 0 ? "none" : fmt::format("{:016x}", identity);
 }
 
-std::string stream_name(const show::Show& show, StreamId stream) {
-  return stream < show.streams.size() ? show.streams[stream].name : "a foreign stream (or a new one)";
-}
-
 void tell_latency(const evidence::LatencyChanged& change) {
   const double ms = seconds(change.latency) * 1e3;
   if (!change.by_sender) return spdlog::info("the latency is now {:g} ms", ms);
@@ -64,6 +60,18 @@ void Logbook::write(const evidence::Record& record) {
   if (lost_ > 0 || !queue_.push(record)) ++lost_;
 }
 
+void Logbook::name_stream(StreamId number, bool is_foreign, std::string_view name) {
+  if (name.empty()) return;
+  const std::scoped_lock lock(names_mutex_);
+  names_[number] = is_foreign ? fmt::format("a foreign stream ({})", name) : std::string(name);
+}
+
+std::string Logbook::stream_name(StreamId stream) {
+  const std::scoped_lock lock(names_mutex_);
+  if (const auto named = names_.find(stream); named != names_.end()) return named->second;
+  return stream < show_.streams.size() ? show_.streams[stream].name : "a stream of an earlier table";
+}
+
 void Logbook::drain() {
   queue_.consume_all([this](const evidence::Record& record) {
     for (const auto& sink : sinks_) sink->write(record);
@@ -80,7 +88,7 @@ void Logbook::tell(const evidence::Record& record) {
           },
           [&](const evidence::PortCounters& counters) { tell_port(counters); },
           [&](const evidence::RouteStarted& route) {
-            spdlog::info("output {} plays {}", route.output + 1, stream_name(show_, route.stream));
+            spdlog::info("output {} plays {}", route.output + 1, stream_name(route.stream));
           },
           [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
           [](const evidence::LatencyChanged& change) { tell_latency(change); },
@@ -126,7 +134,7 @@ void Logbook::tell_gaps() {
                   fired_.wrong, fired_.skipped, machine_now().ns);
   }
   for (const auto& [gap, packets] : std::exchange(gap_packets_, {})) {
-    spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(show_, gap.first),
+    spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(gap.first),
                  gap.second ? ", because its group carries another stream, sender or format, or one end's show file "
                               "gives the name to another stream, or other card inputs to this one"
                             : "");

@@ -4,7 +4,9 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
+#include <string>
 #include <thread>
 #include <vector>
 
@@ -22,7 +24,11 @@ class Logbook final : public evidence::Sink {
   /// Safe in real time. Records that find no room are counted, and a Lost record takes their place.
   void write(const evidence::Record& record) override;
 
+  /// For a stream that the node's show lacks, or calls something else. It holds up the node for one look-up at most.
+  void name_stream(StreamId number, bool is_foreign, std::string_view name);
+
  private:
+  std::string stream_name(StreamId stream);
   void drain();
   void tell(const evidence::Record& record);
   void tell_clock(const timing::ClockStatus& status);
@@ -38,6 +44,8 @@ class Logbook final : public evidence::Sink {
   /// Since they were last told, by stream and by whether a wrong one came in its place.
   std::map<std::pair<StreamId, bool>, std::uint64_t> gap_packets_;
   FiredTally fired_;
+  std::mutex names_mutex_;
+  std::map<StreamId, std::string> names_;
   std::jthread thread_;
 };
 

@@ -107,6 +107,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
                   *keys_, entropy(),   &panel_,    link_disk_.get()} {
     platform_.serial = box_serial(routing::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
+    testimony_.on_name = std::bind_front(&Logbook::name_stream, &logbook);
     boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
       with_files_.follow(settings);
       if (jack_) jack_->follow(settings);
