@@ -39,7 +39,8 @@ class Listed {
     Keys keys;
     for (const auto& [key, value] : table) {
       if (value.is_array_of_tables() || key == "name" || key == "was" || key == "id" || key == "key") continue;
-      if (key == "card_inputs") continue;  // an export leaves out those that are in order
+      if (key == "earlier_names") continue;  // they follow from the renames
+      if (key == "card_inputs") continue;    // an export leaves out those that are in order
       std::ostringstream text;
       value.is_string() ? text << *value.value<std::string>() : text << toml::node_view(value);
       keys[std::string(key)] = text.str();
@@ -185,9 +186,11 @@ class Comparison {
     for (const Route& route : show.all_routes()) {
       if (others.contains(key_of(route))) continue;
       const media::Route& it = route.media;
-      std::string detail = fmt::format("{} {} on {}", show.name_of(it.stream.id),
-                                       span_in_words("channel", it.first_channel, it.channels),
-                                       span_in_words("output", it.output, it.channels));
+      const auto foreign = std::ranges::find(show.foreign_routes, it.stream.id,
+                                             [](const ForeignRoute& each) { return each.route.media.stream.id; });
+      std::string detail = fmt::format(
+          "{} {} on {}", foreign == show.foreign_routes.end() ? show.name_of(it.stream.id) : foreign->name,
+          span_in_words("channel", it.first_channel, it.channels), span_in_words("output", it.output, it.channels));
       if (it.delay_samples != 0) detail += fmt::format(", delayed by {} samples", it.delay_samples);
       found_.push_back({change, "route", show.nodes[route.receiver].name, detail});
     }

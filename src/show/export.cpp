@@ -1,6 +1,7 @@
 #include "show/export.hpp"
 
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -47,6 +48,11 @@ class Listing {
     if (uid != uid_from(was.empty() ? name : was, scope)) text_ << fmt::format("id = {:#010x}\n", uid);
   }
 
+  /// A name has only plain characters.
+  void put_names(std::string_view key, const std::vector<std::string>& names) {
+    text_ << fmt::format("{} = [\"{}\"]\n", key, fmt::join(names, "\", \""));
+  }
+
   void put_marks(const wire::Marks& marks) {
     text_ << fmt::format("dscp = {{ timing = {}, control = {}, audio = {}, video = {} }}\n", marks.timing,
                          marks.control, marks.audio, marks.video);
@@ -80,6 +86,8 @@ void list_node(Listing& out, const Show& show, NodeId id, bool fixes_voters) {
   out.block(word_for(node.role, kRoleWords));
   out.put_identity(node.name, node.was, node.uid, show.uid);
   if (!node.box.empty()) out.put("box", node.box);
+  const bool is_box = node.role != Role::network_switch && node.role != Role::wall_socket;
+  if (is_box && node.box.empty() && !node.earlier_names.empty()) out.put_names("earlier_names", node.earlier_names);
   if (node.role == Role::device) out.put("kind", word_for(node.kind, kKindWords));
   if (!node.zone.empty()) out.put("zone", node.zone);
   list_cabling(out, show, id);

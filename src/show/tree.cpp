@@ -78,8 +78,12 @@ std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg netw
 std::optional<NodeId> find_node(const Show& show, std::string_view name) { return position_of(show.nodes, name); }
 std::optional<NodeId> find_box(const Show& show, std::string_view name) {
   if (const std::optional<NodeId> named = find_node(show, name)) return named;
-  const auto found =
-      std::ranges::find_if(show.nodes, [&](const Node& node) { return node.was == name && !node.removed; });
+  auto found = std::ranges::find_if(show.nodes, [&](const Node& node) { return node.was == name && !node.removed; });
+  if (found == show.nodes.end()) {
+    found = std::ranges::find_if(show.nodes, [&](const Node& node) {
+      return !node.removed && node.box.empty() && std::ranges::count(node.earlier_names, name) > 0;
+    });
+  }
   if (found == show.nodes.end()) return std::nullopt;
   return static_cast<NodeId>(found - show.nodes.begin());
 }

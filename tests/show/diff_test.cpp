@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "show/export.hpp"
 #include "show/load.hpp"
 #include "show/revise.hpp"
+#include "show/tree.hpp"
 
 namespace corvane::show {
 namespace {
@@ -53,6 +55,19 @@ TEST(Diff, ARenameShowsOnceThoughOtherBlocksNameIt) {
                                {R"(from = "desk")", R"(from = "foh")"},
                                {R"(from = "desk")", R"(from = "foh")"}}),
               ElementsAre("rename device foh: was desk"));
+}
+
+TEST(Diff, AForeignRouteGoesByItsLabel) {
+  const std::string_view routes = R"(to = "amp" }, { stream = "dj", to = "amp", output = 3, sdp = """
+v=0
+o=- 1 0 IN IP4 10.1.0.99
+s=guest
+t=0 0
+m=audio 5004 RTP/AVP 96
+c=IN IP4 239.69.0.1/32
+a=rtpmap:96 L24/48000/2
+""" })";
+  EXPECT_THAT(after_replacing({{R"(to = "amp" })", routes}}), ElementsAre(testing::StartsWith("add route amp: dj ")));
 }
 
 TEST(Diff, TheRemovalOfAVoterIsWarnedOf) {
@@ -145,6 +160,22 @@ TEST(Revision, IsRefusedIfItMayBeFromBeforeANodeTookAnothersName) {
     EXPECT_TRUE(after_racks({renamed, renamed}));
   }
   EXPECT_TRUE(after_racks({"name = ['b', 'c'], was = ['a', 'b']", "name = ['b', 'c']"}));
+}
+
+TEST(Revision, IsExportedWithEveryNameThatABoxMayHave) {
+  Show show = parse_show(kShow).value();
+  for (const auto& [was, name] : Replacements{{"amp", "mon"}, {"mon", "side"}, {"side", "fill"}}) {
+    std::string text(kShow);
+    text.replace(text.find(R"("amp")"), 5, fmt::format("'{}', was = '{}'", name, was));
+    text.replace(text.find(R"("amp")"), 5, fmt::format("'{}'", name));
+    const Show next = revise(show, parse_show(text).value()).value();
+    EXPECT_EQ(differences(show, next).size(), 1);
+    show = next;
+  }
+  const Show exported = parse_show(to_toml(show)).value();
+  for (const char* box : {"amp", "mon", "side", "fill"})
+    EXPECT_EQ(find_box(exported, box), show.nodes.size() - 1) << box;
+  EXPECT_EQ(to_toml(revise(show, exported).value()), to_toml(show));
 }
 
 TEST(Revision, SwapsTwoBoxesBack) {
