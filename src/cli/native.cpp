@@ -157,15 +157,18 @@ Result<Exit> run_native(const std::string& name, const OfficeArguments& office, 
 
   Result<show::Show> file;
   std::string mistake;
+  bool is_unnamed = false;  // a file has only two of a node's names
   if (!arguments.show.empty()) {
     file = show::load_show(arguments.show, {.any_address = true, .wavs_may_be_missing = !controls});
     if (!file) mistake = file.error().message;
     if (auto stored = !file && controls ? show_in_store(office.store, arguments.show) : std::nullopt)
       file = std::move(*stored);
-    const bool disk_will_do = !file && !controls && native::starting_settings(boot, options.disk);
+    const auto on_disk = controls ? std::nullopt : native::starting_settings(boot, options.disk);
+    const bool disk_will_do = on_disk && (!file || on_disk->show.uid == file->uid);
     const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });
     if (!node && !disk_will_do) return tl::unexpected(node.error());
-    if (file) boot.file = &*file;
+    if (node) boot.file = &*file;
+    is_unnamed = file && !node;
     boot.folder = std::filesystem::absolute(arguments.show).parent_path();
   }
 
@@ -177,6 +180,7 @@ Result<Exit> run_native(const std::string& name, const OfficeArguments& office, 
     spdlog::warn("{}: {}", arguments.show.string(), room.error().message);
   if (!mistake.empty())
     spdlog::warn("it goes by its {}, as its file cannot be read: {}", controls ? "store" : "disk", mistake);
+  if (is_unnamed) spdlog::warn("it goes by its disk, as {} has no such box", arguments.show.string());
   const Result<> keyed = load_keys(name, arguments, options);
   if (!keyed) return tl::unexpected(keyed.error());
   place_evidence(arguments, office.state_file(name), options);

@@ -90,6 +90,21 @@ def test_a_sender_that_lacks_a_file_starts_raises_an_alarm_and_sends_the_file_on
     plant.await_noise(amp, "amp", jingle, slice(2, 4))
 
 
+def test_a_box_that_its_file_no_longer_names_goes_by_its_disk(hall):
+    plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
+    plant.start_controller()
+    plant.start_device("box")
+    amp = plant.start_device("amp")
+    for was, name in ("amp", "mon"), ("mon", "side"):
+        gear = GEAR.replace('name = "amp"', f'name = "{name}", was = "{was}"')
+        plant.show = plant.write(f"{name}.toml", MUSIC, f'{{ stream = "music", to = "{name}" }}', gear)
+        plant.apply(plant.show)
+    amp.interrupt()
+    amp = plant.start_device("amp")
+    amp.await_line("it goes by its disk")
+    amp.await_line("output 1 plays music")
+
+
 def test_a_rack_with_no_file_logs_its_streams_by_name(hall):
     plant = EditedPlant(hall, MUSIC + ', { name = "talk", from = "box" }', '{ stream = "music", to = "amp" }')
     plant.start_controller()
