@@ -320,6 +320,7 @@ std::vector<Change> changes() {
       {"node.kind", {{R"("console")", R"("stage-box")"}}},
       {"node.outputs", {{"outputs = 8", "outputs = 6"}}},
       beside(wedge, "node.zone", "'pit'"),
+      beside(wedge, "node.earlier_names", "['mon']"),
       beside(wedge, "node.delay_samples", "96"),
       beside(wedge, "node.mute_when_unlocked", "true"),
       {"node.displays", {{wedge, wedge + ", displays = 1, first_display = 8"}}},
