@@ -6,7 +6,7 @@
 
 **Cause.** Any route's width was taken for the crew's choice, even where an activation had cut it.
 
-**Fix.** An activation notes the width of a route that it cuts, for as long as that stays as it was left. Connected again, the route has that width. If it was disabled, or is only switched on, it takes back only the outputs that are free, so that an unmute replaces no neighbour.
+**Fix.** An activation notes the width of a route that it cuts, for as long as that stays as it was left. Connected again, the route takes back those outputs, [as far as they are free](bug-nmos-reconnection-replaced-the-crews-patch.md).
 
 **Test.** `test_a_route_that_another_activation_cut_short_has_its_width_when_it_is_connected_again`.
 

@@ -383,10 +383,42 @@ def test_a_route_that_another_activation_cut_short_has_its_width_when_it_is_conn
     assert after_each((1, OFF), (1, keys)) == [(1, "keys", 1, 1), (2, "vocal", 1, 1)], "an unmute spares the neighbour"
     assert after_each((2, OFF), (1, keys)) == [(1, "keys", 1, 2)]
     assert after_each((2, vocal), (1, OFF), (2, OFF), (1, ON)) == [(1, "keys", 1, 2)]
-    assert after_each((2, vocal), (1, keys)) == [(1, "keys", 1, 2)]
+    assert after_each((2, vocal), (1, keys)) == [(1, "keys", 1, 1), (2, "vocal", 1, 1)], "so does a refresh"
+    assert after_each((2, OFF), (1, keys)) == [(1, "keys", 1, 2)]
     api.acknowledged(remove("wedge-1", 2, channels=1))
     assert after_each((1, keys), (1, OFF), (1, ON)) == [(1, "keys", 1, 1)], "the crew's cut stays"
     api.acknowledged(remove("wedge-1", 1))
+
+
+def test_a_route_that_is_connected_again_spares_what_the_crew_has_patched_since_it_was_cut(room):
+    _, api, client = room
+    keys = client.connection_to("keys")
+    assert client.patch("wedge-1:1", keys).status == 200
+    assert client.patch("wedge-1:2", client.connection_to("vocal")).status == 200
+    api.acknowledged(add("main", "wedge-1", 2, channels=1))
+    assert outcome_of(api, client.patch("wedge-1:1", keys)) == "acknowledged"
+    assert widths(api) == [(1, "keys", 1, 1), (2, "main", 1, 1)]
+    api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
+
+
+def test_a_route_that_had_all_of_its_stream_grows_with_it_onto_free_outputs_when_it_is_connected_again(tmp_path):
+    show = show_file(tmp_path)
+    with running("up", show, "--nmos", "serve") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        client = Client(api)
+        wedges = ("wedge-1", "wedge-2", "wedge-3")
+        api.acknowledged(add("main", "wedge-2", 2, channels=1))
+        for wedge in wedges:
+            assert [client.patch(f"{wedge}:1", body).status for body in (client.connection_to("vocal"), OFF)] == [200, 200]
+        eventually(api.is_settled)
+        wider = as_file(show.read_text().replace("[2, 1, 2, 8]", "[2, 2, 2, 8]"), tmp_path / "edited.toml")
+        assert plant.ask("show", "apply", wider, "--wait", 60).returncode == 0
+        stereo = eventually(lambda: "L24/48000/2" in (it := client.connection_to("vocal"))["transport_file"]["data"] and it)
+        assert client.patch("wedge-3:1", {"transport_file": stereo["transport_file"]}).status == 200
+        assert [client.patch(f"{wedge}:1", body).status for wedge, body in zip(wedges, (stereo, stereo, ON))] == [200] * 3
+        assert widths(api) == widths(api, "wedge-3") == [(1, "vocal", 1, 2)]
+        assert widths(api, "wedge-2") == [(1, "vocal", 1, 1), (2, "main", 1, 1)]
 
 
 def test_the_active_sender_is_the_one_that_plays_whatever_was_staged(room):

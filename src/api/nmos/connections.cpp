@@ -364,13 +364,16 @@ std::uint16_t Connections::uncut_channels(NodeId node, const media::Route& route
   return is_cut ? notes->second.cut->channels : route.channels;
 }
 
-/// Connected again, a route takes back all that other activations cut off. Switched on, it takes only what is free.
+/// A route takes back what other activations cut off, but only outputs that are free. One that had all of its stream is
+/// no choice of channels, so it grows with a stream that is named again.
 std::uint16_t Connections::channels_again(const Activation& activation, const media::Route& route) const {
-  const std::uint16_t uncut = uncut_channels(activation.terminal->node, route);
-  if (uncut == route.channels || (activation.names_stream && route_feeding(*activation.terminal))) return uncut;
+  int most = uncut_channels(activation.terminal->node, route);
+  const auto* had = std::get_if<media::AudioFormat>(&route.stream.format);
+  if (activation.names_stream && had && route.first_channel == 0 && most >= had->channels)
+    most = service_.show.nodes[activation.terminal->node].outputs - route.output;
   const routing::Feeds feeds = feeds_at_its_time(activation);
   std::uint16_t channels = route.channels;
-  while (channels < uncut && routing::within(feeds, {static_cast<media::OutputId>(route.output + channels), 1}).empty())
+  while (channels < most && routing::within(feeds, {static_cast<media::OutputId>(route.output + channels), 1}).empty())
     ++channels;
   return channels;
 }
@@ -510,6 +513,7 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
     ticket->names_stream = has_file || body.contains("transport_params");
     if (terminal.kind == Kind::receiver && ticket->names_stream && !has_file)
       drop_old_file(active(terminal), ticket->staged);
+    ticket->names_stream |= notes.has_staged_since;
     if (!ticket->staged["activation"]["mode"].is_null()) return begin(ticket);
   } catch (const BadRequest& bad) {
     return done({400, bad.why});

@@ -261,7 +261,7 @@ void follow_move(const show::Show& show, media::Stream& stream, Json& staged) {
     if (values["multicast_ip"] == address_or_null(stream.flows[leg].group.address))
       listen_for(now.media.flows[leg], values);
   }
-  stream = now.media;
+  stream.flows = now.media.flows;
 }
 
 Json resolved(const show::Show& show, const Terminal& terminal, Json staged) {
