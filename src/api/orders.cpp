@@ -97,12 +97,13 @@ void deliver_in_rig(Service& service, const Delivery& delivery) {
                        [&service, delivery](const Json& reply) { finish(service, delivery, reply["targets"] != 0); });
 }
 
-/// A client sends a pending order again and again, which is worth one line.
+/// A client sends a pending order again and again, which is worth one line for each node that it goes to.
 void log_once(Service& service, const OrderRequest& request) {
   std::deque<std::uint64_t>& logged = service.logged_orders;
-  if (std::ranges::count(logged, mark_of(request)) > 0) return;
+  const std::uint64_t mark = mark_of(request) ^ routing::key_of(request.node);
+  if (std::ranges::count(logged, mark) > 0) return;
   if (logged.size() >= kMostKept) logged.pop_front();
-  logged.push_back(mark_of(request));
+  logged.push_back(mark);
   service.add_to_show_log({{"kind", "order"},
                            {"id", request.id},
                            {"who", request.who},

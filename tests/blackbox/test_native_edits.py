@@ -1,5 +1,6 @@
 """Edits of the show on native nodes, which do not share the controller's or the crew's files."""
 
+import itertools
 import json
 import re
 import shutil
@@ -29,7 +30,7 @@ class EditedPlant:
         self.noise = write_noise(hall.folder / "music.wav")
         self.show = self.write("show.toml", streams, routes, gear)
         self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
-        self.machines["gm"].start_node("grandmaster", self.show)
+        self.grandmaster = self.machines["gm"].start_node("grandmaster", self.show)
 
     def write(self, name, streams, routes, gear=GEAR):
         gear = self.hall.pace.show(gear.replace('"stage-box",', '"stage-box", outputs = 2,'))
@@ -294,6 +295,22 @@ def test_an_order_for_a_node_that_is_off_is_pending_and_is_logged_once(hall):
     plant.start_device("box").await_that(lambda: order().returncode == 0)
     plant.controller.interrupt()
     assert (hall.folder / "control.jsonl").read_text().count('"title":"accept-cable"') == 1
+
+
+def test_an_order_that_goes_to_the_next_grandmaster_is_logged_with_that_one_too(hall):
+    two = '{ name = "gm", switch = "core", priority1 = 100 }, { name = "backup", switch = "core" }'
+    plant = EditedPlant(hall, MUSIC, "", GEAR.replace('{ name = "gm", switch = "core" }', two))
+    hall.add_machine("backup", 9).start_node("grandmaster", plant.show)
+    plant.start_controller()
+    plant.start_device("box"), plant.start_device("amp")
+    order = lambda id: plant.ask("order", "declare-off", "--id", id, "--wait", 0).stdout
+    probes = itertools.count()
+    plant.controller.await_that(lambda: "gm took the order" in order(f"probe-{next(probes)}"))
+    plant.grandmaster.process.kill()
+    plant.controller.await_that(lambda: "backup took the order" in order("once"))
+    plant.controller.interrupt()
+    lines = map(json.loads, (hall.folder / "control.jsonl").read_text().splitlines())
+    assert [line["name"] for line in lines if line["kind"] == "order" and line["id"] == "once"].count("backup") == 1
 
 
 def test_a_controller_on_sqlite_starts_again_after_an_apply_has_added_another_which_may_not_use_that_store(hall):
