@@ -110,6 +110,7 @@ Result<http::Response> ControllerClient::persist(http::Request request) {
   const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
   Result<http::Response> best = fail("no controller leads");
   Duration patience = kFirstPatience;
+  bool was_redirected = false;
   for (std::size_t tries = 0, next = 0, in_turn = 0; tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
     const Clock::time_point sent = Clock::now();
     Result<http::Response> response = controllers_[next].send(request, patience);
@@ -125,10 +126,14 @@ Result<http::Response> ControllerClient::persist(http::Request request) {
     const auto leader = http::Address::parse(status == 307 ? http::field(response->headers, "location") : "");
     // A token that was sent over TLS must not follow a redirection out of it.
     const bool is_as_safe = leader && leader->tls >= controllers_[next].address().tls;
-    if (is_as_safe && may_ask(*leader, controllers_[next], patience)) {
-      next = position_of(*leader);
+    const bool may_follow = is_as_safe && may_ask(*leader, controllers_[next], patience);
+    const std::size_t named = may_follow ? position_of(*leader) : next;
+    // Redirections may go round in a circle, so the second in a row only adds its address to those that take turns.
+    was_redirected = may_follow && !was_redirected;
+    if (was_redirected) {
+      next = named;
     } else if (status != 202) {
-      if (is_as_safe && !best)
+      if (is_as_safe && !may_follow && !best)
         best = fail("the leader is said to be at {}; to send your token there, add it to --controller", leader->url());
       // A redirection does not move the turn, or a leader's address that is out of reach would hide the rest.
       in_turn = (in_turn + 1) % controllers_.size();

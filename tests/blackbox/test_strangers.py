@@ -148,3 +148,22 @@ def test_a_command_asks_every_controller_that_it_was_given_though_a_redirection_
         leader = serve(lambda request: asked.append(request.path) or (200, {}, {}))
         corvane("scene", "list", "--json", "--controller", f"{standby},{leader}", "--wait", 20)
     assert asked
+
+
+@pytest.mark.parametrize("circle", [1, 2])
+def test_a_command_asks_every_controller_that_it_was_given_though_redirections_go_round_in_a_circle(circle):
+    asked, standbys = [], []
+    for n in range(circle):
+        standbys.append(serve(lambda request, n=n: (307, {"location": standbys[(n + 1) % circle] + request.path}, {})))
+    leader = serve(lambda request: asked.append(request.path) or (200, {}, {}))
+    corvane("scene", "list", "--json", "--controller", f"{standbys[0]},{leader}", "--wait", 20)
+    assert asked
+
+
+def test_a_command_reaches_a_leader_by_two_redirections():
+    asked = []
+    leader = serve(lambda request: asked.append(request.path) or (200, {}, {}))
+    former = serve(lambda request: (307, {"location": leader + request.path}, {}))
+    standby = serve(lambda request: (307, {"location": former + request.path}, {}))
+    corvane("scene", "list", "--json", "--controller", standby, "--wait", 0)
+    assert asked
