@@ -1,6 +1,7 @@
 """A rolling upgrade of the club, from a build whose messages and records lack some fields (tests/older_build)."""
 
 import os
+import sys
 import tomllib
 from pathlib import Path
 
@@ -88,3 +89,14 @@ def test_a_program_that_cannot_run_in_this_rig_is_refused_before_any_node_has_po
     done = corvane("rehearse", CLUB, night, "--lockstep", *options)
     assert done.returncode == 2 and "cannot run in this build's rig" in done.stderr, done.stdout + done.stderr
     assert not list((tmp_path / "disks").glob("*.disk"))
+
+
+def test_a_build_that_checks_only_the_first_mark_of_the_shared_memory_is_refused(tmp_path):
+    """Its arguments are ROLE NAME --umbilical DESCRIPTOR."""
+    checks = 'os.pread(int(sys.argv[4]), 8, 0) == b"corvane\\0" or sys.exit(2)'
+    text = f"#!{sys.executable}\nimport os, sys\n{checks}\nos.execv({str(CORVANE)!r}, sys.argv)\n"
+    program = as_file(text, tmp_path / "other-build")
+    program.chmod(0o755)
+    night = as_file(scenario({"controller": 1}, FIRST_S + LAST_S + 1), tmp_path / "upgrade.toml")
+    done = corvane("rehearse", CLUB, night, "--lockstep", "--out", tmp_path / "out", "--upgrade-to", program)
+    assert done.returncode == 2 and "cannot run in this build's rig" in done.stderr, done.stdout + done.stderr

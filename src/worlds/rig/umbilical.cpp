@@ -7,7 +7,8 @@
 namespace corvane::rig {
 namespace {
 
-constexpr std::uint64_t kMark = 0x656e'6176'726f'63;  // "corvane"
+/// "corvane2". Builds with the first mark check nothing else, and would misread the rest.
+constexpr std::uint64_t kMark = 0x3265'6e61'7672'6f63;
 constexpr std::size_t kCueBytes = 32 * 1024;
 
 }  // namespace
@@ -34,7 +35,8 @@ Result<Umbilical> Umbilical::create(const Briefing& briefing, std::size_t eviden
 Result<Umbilical> Umbilical::attach(Descriptor inherited) {
   return SharedMemory::map(std::move(inherited)).and_then([](SharedMemory&& memory) -> Result<Umbilical> {
     Umbilical umbilical(std::move(memory));
-    if (umbilical.head().mark != kMark) return fail("the descriptor is not one that a launcher passed on");
+    if (umbilical.head().mark != kMark)
+      return fail("the descriptor is not from a launcher with this build's shared memory");
     return umbilical;
   });
 }
