@@ -8,6 +8,8 @@
 
 **Fix.** One with two legs has its receiver's own cables as its path. Its losses still accuse no cable, since the rest of its path is unknown.
 
+**Still open.** A stream with one leg, as a reviewer of the fix showed: `one-legged-foreign-route-needs-no-cable`. Its route does not say which network brings it.
+
 **Cost.** None.
 
 **Test.** `Alarms.AForeignRouteDependsOnItsReceiversOwnCables`.

@@ -6,11 +6,12 @@
 
 **Cause.** Only the box's own disk said which of the two nodes with that name it filled. Without it, the present name won.
 
-**Fix.** The leader remembers the place that each box was heard in. Where two nodes have had a box's name, it gets the one that it had, or that no other box has.
+**Fix.** The leader remembers the place that each box was heard in. Where two nodes have had a box's name, it gets the one that it had, or that no other box in reach has.
+The first fix knew a box by its name alone. A reviewer of it gave two boxes their new names, and each played the other's sound. So a box is known by its network cards.
 
 **Still open.** A leader that has heard neither box in its place goes by the present name: `renumbered-box-before-its-neighbour-is-heard`. To record the box in the show at the apply was weighed and not built. A rig that is started
 from the new file gives its boxes the new names, and each would then get its neighbour's place.
 
-**Cost.** A crew that gives such boxes their new names must keep their disks, or restart the controller.
+**Cost.** None known.
 
-**Test.** `TwoBoxes.ABoxWhoseNameHasGoneToItsNeighbourKeepsItsPlaceWhenItLosesItsDisk`.
+**Test.** `TwoBoxes.ABoxWhoseNameHasGoneToItsNeighbourKeepsItsPlaceWhenItLosesItsDisk`, and `ABoxThatIsGivenItsNodesNewNameKeepsItsPlace`.

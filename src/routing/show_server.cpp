@@ -44,6 +44,14 @@ std::optional<Key> copy_key(const KeyStore& keys, Generation generation) {
   return key ? std::optional(derive_key(*key, "show copy")) : std::nullopt;
 }
 
+/// By their network cards, where those are known.
+bool is_one_machine(const ShowReport& one, const ShowReport& other) {
+  const bool has_red = one.red_card != 0 && other.red_card != 0;
+  const bool has_blue = one.blue_card != 0 && other.blue_card != 0;
+  if (!has_red && !has_blue) return one.box == other.box;
+  return (has_red && one.red_card == other.red_card) || (has_blue && one.blue_card == other.blue_card);
+}
+
 }  // namespace
 
 std::optional<StoredShow> decrypt_copy(Bytes copy, const KeyStore& keys) {
@@ -211,13 +219,24 @@ const Member* ShowServer::member_for(const ShowReport& report) const {
   const auto named = by_name_.find(report.box);
   if (named == by_name_.end() || !fits(*named->second)) return nullptr;
   // A node that was renamed has its box already, so a removed box of that name stays removed.
-  if (has_place && named->second->names.size() > 1) return own->second;
+  const auto was_another = [&](const std::string& name) { return std::ranges::count(own->second->names, name) == 0; };
+  const std::vector<std::string>& names = named->second->names;
+  if (has_place && names.size() > 1 && std::ranges::any_of(names, was_another)) return own->second;
 
-  // Two nodes have had this name, and the box has lost the disk that said which of them it is.
+  // Two nodes have had this name, and the box has lost the disk that said which it is, or has been given that name.
   const auto weight_of = [&](const Member& member) {
-    const auto is_there = [&](const auto& each) { return each.second.place == member.uid; };
-    const auto is_another = [&](const auto& each) { return is_there(each) && each.second.report.box != report.box; };
-    return std::ranges::any_of(boxes_, is_another) ? -1 : std::ranges::any_of(boxes_, is_there) ? 1 : 0;
+    LocalTime latest{};
+    for (const auto& [holder, box] : boxes_) latest = std::max(latest, box.heard);
+    int weight = 0;
+    for (const auto& [holder, box] : boxes_) {
+      if (box.place != member.uid) continue;
+      if (is_one_machine(box.report, report)) {
+        weight = std::max(weight, 1);
+      } else if (box.report.box != report.box && is_reachable(box, latest)) {
+        return -1;
+      }
+    }
+    return weight;
   };
   const Member* best = named->second;
   for (const Member* other : renamed_) {
@@ -453,6 +472,7 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
   const bool has_changed = is_new || report.show != box.report.show;
   must_count_ |= has_changed || report.owes_save() != box.report.owes_save();
   if (is_new) box.brought = report.show;
+  if (!is_one_machine(box.report, report)) box.place.reset();
   box.report = std::move(report);
   box.signer = signer;
   if (is_new || now - box.heard >= kListening) box.steady_since = now;

@@ -56,6 +56,20 @@ def test_nodes_that_swap_their_names_keep_their_own_disks(tmp_path):
         assert [(disks / f"{name}.note").read_text().strip() for name in "ab"] == ["b", "a"]
 
 
+@pytest.mark.xfail(reason="an open bug: it starts on the removed rack's disk, and so stays removed", strict=True)
+def test_a_rack_that_was_renamed_twice_to_a_removed_racks_name_plays_tomorrow(tmp_path):
+    show, disks = show_file(tmp_path), ("--disks", tmp_path / "disks")
+    rack = lambda names: show.read_text().replace("device = [", f'device = [{{ {names}, kind = "amplifier", switch = "core", outputs = 2 }},')
+    first = as_file(rack('name = ["side", "gone"]'), tmp_path / "first.toml")
+    second = as_file(rack('name = "fill", was = "side"'), tmp_path / "second.toml")
+    third = as_file(rack('name = "gone", was = "fill"'), tmp_path / "third.toml")
+    night(first, disks, ("route", "add", "keys", "side"), ("show", "apply", second), ("show", "apply", third))
+    with running("up", third, *disks) as plant:
+        eventually(plant.is_playing)
+        sleep(6)
+        assert "unconfirmed" not in plant.ask("route", "list").stdout
+
+
 @pytest.mark.parametrize("edit", ["drop", "reorder"])
 def test_tonights_file_plays_tomorrow_though_its_nodes_are_in_other_positions(tmp_path, edit):
     show, disks = show_file(tmp_path), ("--disks", tmp_path / "disks")

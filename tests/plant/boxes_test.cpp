@@ -1,8 +1,12 @@
 // Two boxes that claim one place: a copy with the same name and key, and a replaced box that comes back.
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "alarms/findings.hpp"
+#include "nodes/host_stack.hpp"
 #include "plant/rehearsal.hpp"
+#include "show/addresses.hpp"
 #include "show/boxes.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
@@ -42,6 +46,23 @@ class Attended final : public platform::Node {
   std::function<void()> each_turn_;
 };
 
+/// A network with cards of its own, as real interfaces have.
+class Machine final : public platform::Network {
+ public:
+  Machine(platform::Network& network, std::uint64_t number) : network_(network), number_(number) {}
+
+  wire::Ipv4 address(Leg leg) const override { return network_.address(leg); }
+  void send(Leg leg, const wire::Datagram& it, platform::StampTag tag) override { network_.send(leg, it, tag); }
+  void join(Leg leg, wire::Endpoint group, wire::Ipv4 source) override { network_.join(leg, group, source); }
+  void leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) override { network_.leave(leg, group, source); }
+  void listen(std::uint16_t udp_port) override { network_.listen(udp_port); }
+  PerLeg<std::uint64_t> cards() const override { return {2 * number_ + 1, 2 * number_ + 2}; }
+
+ private:
+  platform::Network& network_;
+  std::uint64_t number_;
+};
+
 /// The box on the cables of "bench" has another name. The checker knows nothing of that, so the records are read here.
 class TwoBoxes : public testing::Test {
  protected:
@@ -52,6 +73,18 @@ class TwoBoxes : public testing::Test {
     worlds::RunOptions options;
     options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports,
                            routing::Desk** desk) -> std::unique_ptr<platform::Node> {
+      if (const std::string& place = show.nodes[node].name;
+          !desk_returns_as.empty() && (place == "desk" || place == "bench")) {
+        const std::string name = place == "desk" && desk_lives++ > 0 ? desk_returns_as : place;
+        routing::KeyStore& keys = place == "desk" ? desk_keys : bench_keys;
+        keys.replace(routing::Keyring::none().for_box(name));
+        const platform::Platform platform{real.clock, real.converters, real.reporter, real.disk, keys, real.entropy};
+        auto stack = std::make_unique<nodes::HostStack>(
+            PerLeg{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)}, platform, ports);
+        stack->attach(worlds::assemble_host({name, show::Role::device, nullptr}, platform,
+                                            machines.emplace_back(*stack, node), worlds::Guests::none, desk));
+        return stack;
+      }
       if (show.nodes[node].name == "bench") {
         bench_keys.replace(routing::Keyring::none().for_box(name_on_the_bench));
         const platform::Platform platform{real.clock, real.converters, real.reporter,
@@ -98,6 +131,10 @@ class TwoBoxes : public testing::Test {
   std::string renamed;  ///< a show to apply at 3 s
   std::function<void(const show::Show&, routing::Desk&)> each_turn;
   routing::KeyStore bench_keys;
+  std::string desk_returns_as;
+  int desk_lives = 0;
+  routing::KeyStore desk_keys;
+  std::list<Machine> machines;
   std::vector<std::string> strangers;
   std::set<std::string> alarms;
   std::optional<Rehearsal> run;
@@ -150,6 +187,17 @@ TEST_F(TwoBoxes, DISABLED_NorDoesItTakeThatPlaceFromALeaderThatHasHeardNeither) 
                               { at = "6s", for = "1s", do = "power-off", node = "controller" },
                               { at = "6s", do = "power-off", node = "desk" })");
   EXPECT_EQ(sent_by("bench", 0s), 0);
+}
+
+TEST_F(TwoBoxes, ABoxThatIsGivenItsNodesNewNameKeepsItsPlace) {
+  renamed = kHall;
+  renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "bench", was = "desk")");
+  renamed.replace(renamed.rfind(R"(name = "bench")"), 14, R"(name = "shelf", was = "bench")");
+  renamed.replace(renamed.find(R"(from = "desk")"), 13, R"(from = "bench")");
+  desk_returns_as = "bench";
+  rehearse("bench", false, R"({ at = "6s", for = "1s", do = "power-off", node = "desk" },
+                              { at = "6s", do = "power-off", node = "bench" })");
+  EXPECT_EQ(sent_by("desk", 12s, 15s), 3000);
 }
 
 TEST_F(TwoBoxes, ARemovedBoxDoesNotTakeTheNodeThatIsRenamedToItsName) {

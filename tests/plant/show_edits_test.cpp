@@ -1374,6 +1374,22 @@ TEST_F(ShowEdits, TwoControllersThatHearOnlySparesStillGiveThemTheirPlaces) {
   EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
 }
 
+TEST_F(ShowEdits, ARenamedRackThatIsRemovedAndPutBackPlaysAgain) {
+  start_with("first.toml",
+             {{"device = [",
+               R"(device = [{ name = "rack", kind = "amplifier", switch = "core", outputs = 2, voter = false }, )"}});
+  write("renamed.toml",
+        {{"device = [",
+          R"(device = [{ name = "fill", was = "rack", kind = "amplifier", switch = "core", outputs = 2 }, )"},
+         {R"(to = "amp")", R"(to = ["amp", "fill"])"}});
+  write("less.toml", {});
+  const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "renamed.toml" },
+    { at = "4s", do = "apply-show", file = "less.toml", remove_routes = true },
+    { at = "5s", do = "apply-show", file = "renamed.toml" })");
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "rack"), Names{"mix"});
+}
+
 TEST_F(ShowEdits, AFileFromBeforeARenameGivesNodesTheirNamesBack) {
   write("first.toml", {});
   write("renamed.toml", {{R"(name = "gm")", R"(name = "clock", was = "gm")"},
