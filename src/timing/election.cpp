@@ -424,6 +424,7 @@ void Election::stand_by() {
 }
 
 void Election::lead(LocalTime now, ReignId predecessor) {
+  const bool is_ordered = source_ && takeover_is_ordered(now);
   stand_by();
   leading_ = true;
   proposal_held_since_.reset();
@@ -440,7 +441,8 @@ void Election::lead(LocalTime now, ReignId predecessor) {
     // The whole plant will follow, so it leads with the course that its clock has kept, not with a poor path's guess.
     const LocalTime confirmed_at = estimate_->confirmed_at;
     estimate_ = holdover_.to_lead_with(*estimate_, now);
-    if (last_reign_.failing) estimate_->confirmed_at = std::max(estimate_->confirmed_at, confirmed_at);
+    // That course may have had its last quorum long ago. A leader that is still heard would then win the lead back.
+    if (last_reign_.failing || is_ordered) estimate_->confirmed_at = std::max(estimate_->confirmed_at, confirmed_at);
     // A leader that has just been given the show's voters had its quorum from others, which rules out no rival.
     if (settings_.role != ClockRole::boundary && !last_reign_.is_stock() &&
         last_reign_.voter_list != settings_.voter_list)

@@ -197,6 +197,30 @@ TEST(Takeover, CanBeOrderedWithSoftwareStamps) {
   EXPECT_THAT(run.facts<media::Gap>("near-2"), testing::IsEmpty());
 }
 
+TEST(Takeover, CanHandTheLeadStraightBackWithSoftwareStamps) {
+  for (const int back_ms : {10300, 10500, 10700, 10900, 11100, 11400}) {
+    std::list<CoarseClock> clocks;
+    std::list<platform::Platform> platforms;
+    worlds::RunOptions options{.threads = 1};
+    options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, auto&&... rest) {
+      platforms.push_back({clocks.emplace_back(real.clock), real.converters, real.reporter, real.disk, real.keys,
+                           real.entropy, real.panel, real.link_disk, real.serial});
+      return worlds::assemble_node(show, node, platforms.back(), rest...);
+    };
+    const Rehearsal run(load_show(R"(
+      switch = [{ name = "core", ptp = "transparent" }]
+      grandmaster = [{ name = "gm-{1..2}", switch = "core", priority1 = [100, 110] }]
+      device = [{ name = "amp", count = 2, kind = "amplifier", switch = "core" }])"),
+                        fmt::format(R"(
+      duration = "15s"
+      event = [{{ at = "10s", do = "take-over", node = "gm-2" }}, {{ at = "{}ms", do = "take-over", node = "gm-1" }}])",
+                                    back_ms),
+                        options);
+    EXPECT_THAT(leaders(run, "amp-1", 13s, 15s), ElementsAre(identity(run, "gm-1"))) << back_ms;
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << back_ms;
+  }
+}
+
 TEST(Takeover, IsNotTriedForTheSakeOfSoftwareStampsOnVirtualCables) {
   std::list<CoarseClock> clocks;
   std::list<platform::Platform> platforms;
