@@ -14,6 +14,8 @@ constexpr char kFiredKey[] = "fired";
 /// A Table of the old routes that play until their successors come, and of the requests that were open. Each request's
 /// cue clears the outputs that it may be about.
 constexpr char kOutgoingKey[] = "outgoing";
+/// A Table of all such old routes, whether or not a request is open. They are not played from here.
+constexpr char kWaitsKey[] = "waits";
 constexpr char kEditsKey[] = "edits";
 constexpr char kGapsKey[] = "gaps";
 /// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
@@ -34,6 +36,22 @@ std::vector<RequestKey> open_requests(const Table& table) {
   std::vector<RequestKey> requests;
   for (const Receipt& open : open_receipts(table.recent)) requests.push_back(open.request);
   return requests;
+}
+
+/// The parts of `feeds` on whose outputs `others` have the same stream.
+Feeds still_in(const Feeds& others, const Feeds& feeds) {
+  Feeds parts;
+  for (const Feed& other : others) {
+    for (const Feed& part : within(feeds, other.outputs)) {
+      if (part.stream == other.stream) parts.push_back(part);
+    }
+  }
+  return parts;
+}
+
+Feeds without_outputs_of(const Feeds& others, Feeds feeds) {
+  for (const Feed& other : others) apply({{other.outputs}, {}}, feeds);
+  return feeds;
 }
 
 }  // namespace
@@ -117,12 +135,13 @@ Change Agent::reach_of(RequestKey request) const {
   return known == reach_.end() ? Change{{kAllOutputs}, {}} : known->second;
 }
 
+/// The store may not have heard that a route has given way.
 void Agent::keep(const Table& outgoing) {
-  for (const Feed& feed : outgoing.feeds) switcher_.keep(route_of(feed, outgoing.source(feed.stream).stream));
+  for (const Feed& feed : without_outputs_of(taken_over_, outgoing.feeds))
+    switcher_.keep(route_of(feed, outgoing.source(feed.stream).stream));
 }
 
 void Agent::restore_outgoing(Bytes record) {
-  disk_has_outgoing_ = true;
   const std::optional<Table> old = from_stored<Table>(record);
   if (!old || old->receiver != table_.receiver || old->recent.empty()) return;
   keep(*old);
@@ -146,16 +165,22 @@ void Agent::save_outgoing(Transaction& transaction) {
   Table old{.receiver = table_.receiver};
   old.recent = open_requests(table_);
   for (const RequestKey request : old.recent) old.cues.push_back({.request = request, .change = reach_of(request)});
+  Table all{.receiver = table_.receiver};
   for (const media::Route& route : routes) {
+    all.feeds.push_back(feed_of(route));
     const auto waits = [&](const Cue& cue) { return cue.change.touches(feed_of(route).outputs); };
     if (std::ranges::any_of(old.cues, waits)) old.feeds.push_back(feed_of(route));
   }
-  old.describe_sources([&](StreamId id) {
+  const auto source_of = [&](StreamId id) {
     return Source{{}, std::ranges::find(routes, id, [](const media::Route& it) { return it.stream.id; })->stream};
-  });
-  saving_outgoing_ = !old.feeds.empty();
+  };
+  old.describe_sources(source_of);
+  all.describe_sources(source_of);
+  saving_outgoing_ = !all.feeds.empty();
   disk_has_outgoing_ |= saving_outgoing_;
-  if (disk_has_outgoing_) transaction[kOutgoingKey] = saving_outgoing_ ? std::optional(to_stored(old)) : std::nullopt;
+  if (!disk_has_outgoing_) return;
+  transaction[kOutgoingKey] = old.feeds.empty() ? std::nullopt : std::optional(to_stored(old));
+  transaction[kWaitsKey] = all.feeds.empty() ? std::nullopt : std::optional(to_stored(all));
 }
 
 void Agent::take_if_released() {
@@ -180,6 +205,7 @@ void Agent::on_opened(const Contents& contents) {
   if (stored && stored->receiver == table_.receiver && stored->version > table_.version) {
     hold(std::move(*stored), disk_has_edits_ ? from_stored<EditsMade>(edits->second) : std::nullopt);
     status().synced = table_.version;
+    taken_over_ = table_.feeds;
     // If it has answered with another table, it must be reconciled afresh.
     courier_.set_life(status().device = random_.next() | 1);
     status().confirmed = false;
@@ -189,6 +215,12 @@ void Agent::on_opened(const Contents& contents) {
     for (const RequestKey request : saved_fired_) {
       if (table_.cue(request)) switcher_.note_applied(request);
     }
+  }
+  for (const char* key : {kOutgoingKey, kWaitsKey}) {
+    const auto waits = contents.find(key);
+    if (waits == contents.end()) continue;
+    disk_has_outgoing_ = true;
+    taken_over_ = without_outputs_of(from_stored<Table>(waits->second).value_or(table_).feeds, taken_over_);
   }
   if (const auto old = contents.find(kOutgoingKey); old != contents.end()) restore_outgoing(old->second);
   if (const auto leader = contents.find(kLeaderKey); leader != contents.end() && !status().confirmed)
@@ -282,6 +314,7 @@ void Agent::obey(Uid controller, Directive&& directive) {
 
   // Two show files can disagree about version zero, and then the controller's is right.
   if (directive.table && (directive.table->version > table_.version || table_.version == 0)) {
+    taken_over_ = still_in(directive.table->feeds, taken_over_);
     changed_ |= std::exchange(status().held_aside, directive.table->version) != directive.table->version;
     held_aside_ = {std::move(*directive.table), directive.batch, std::move(directive.edits)};
     take_if_released();
@@ -376,8 +409,9 @@ std::vector<RequestKey> Agent::fired_cues() const {
 LocalTime Agent::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
   const bool lacks_leader = saved_leader_ != status().confirmed_under;
-  const bool is_saved = status().synced == table_.version && archive_.is_saved() && !lacks_leader &&
-                        (!disk_has_outgoing_ || saved_waits_ == switcher_.last_change_of_waits());
+  const bool lacks_waits =
+      saved_waits_ != switcher_.last_change_of_waits() && (disk_has_outgoing_ || !switcher_.outgoing(table_).empty());
+  const bool is_saved = status().synced == table_.version && archive_.is_saved() && !lacks_leader && !lacks_waits;
   if (disk_ != Disk::open || saving_) return LocalTime::never();
   saving_fired_ = fired_cues();
   if (is_saved && saving_fired_ == saved_fired_ && now < save_gaps_at_) return save_gaps_at_;

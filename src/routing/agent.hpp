@@ -125,6 +125,7 @@ class Agent {
   std::map<RequestKey, Change> restored_for_;  ///< the requests that were open when its outgoing routes were saved
   bool disk_has_outgoing_ = false;             ///< or may have
   bool saving_outgoing_ = false;
+  Feeds taken_over_;  ///< the routes from its disk under which no old route played, while they stay in the table
   bool disk_has_edits_ = false;  ///< or may have
   Serial saving_waits_ = 0;      ///< of Switcher::last_change_of_waits()
   Serial saved_waits_ = 0;

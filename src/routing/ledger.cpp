@@ -589,7 +589,16 @@ bool Ledger::note_outgoing(const Feeds& playing, const Switch& made) {
     if (made.version < id_.version && holds(still, playing)) routing::apply(still, feeds);
   }
   set_outgoing(std::move(feeds));
-  return !std::ranges::all_of(outgoing_feeds(), [&](const Feed& it) { return holds({{it.outputs}, {it}}, before); });
+  const Feeds after = outgoing_feeds();
+  const auto is_new = [&](const Feed& it) { return !holds({{it.outputs}, {it}}, before); };
+  // The proof of an open request is about to be saved anyway.
+  const auto has_left_unasked = [&](const Feed& it) {
+    const auto replaces_it = [&](const Awaited& awaited) {
+      return awaited.verdict == Outcome::pending && awaited.change.touches(it.outputs);
+    };
+    return !holds({{it.outputs}, {it}}, after) && std::ranges::none_of(record_.awaited, replaces_it);
+  };
+  return std::ranges::any_of(after, is_new) || std::ranges::any_of(before, has_left_unasked);
 }
 
 std::optional<Table> Ledger::outgoing() const {

@@ -1678,6 +1678,44 @@ TEST_F(AWaitingSwap, KeepsTheOldRouteFromAnApplyThatHasNoConsentToRemoveIt) {
             Names{"talkback"});
 }
 
+TEST_F(AWaitingSwap, ThatEndedWhileTheControllerWasOffIsNotUndoneByARestart) {
+  EXPECT_EQ(amp_ends_playing(R"({ at = "6.2s", do = "swap-route", node = "amp", stream = "dj" },
+    { at = "6.5s", for = "3s", do = "power-off", node = "control" },
+    { at = "6.6s", do = "power-on", node = "guest" },
+    { at = "9.4s", do = "power-off", node = "guest" },
+    { at = "9.4s", for = "100ms", do = "power-off", node = "amp" })"),
+            Names{});
+}
+
+TEST_F(AWaitingSwap, ThatWasPartlySupersededAndThenEndedIsNotUndoneByAPowerCut) {
+  for (const char* disk : {"kept", "empty"}) {
+    EXPECT_EQ(amp_ends_playing(fmt::format(R"({{ at = "6.2s", do = "swap-route", node = "amp", stream = "dj" }},
+      {{ at = "6.5s", do = "add-route", node = "amp", stream = "talkback", output = 2 }},
+      {{ at = "7s", do = "power-on", node = "guest" }},
+      {{ at = "9.4s", do = "power-off", node = "guest" }},
+      {{ at = "9.4s", for = "100ms", do = "power-off", node = "control" }},
+      {{ at = "9.4s", for = "100ms", do = "power-off", node = "amp", disk = "{}" }})",
+                                           disk)),
+              Names{"talkback"})
+        << disk;
+  }
+}
+
+TEST_F(AWaitingSwap, OfAnApplyKeepsTheOldRouteThroughTwoRestarts) {
+  Replacements swapped = kGuest;
+  swapped.emplace_back(R"(stream = "mix", to = "amp")", R"(stream = "dj", to = "amp")");
+  write("swapped.toml", swapped);
+  for (const char* disk : {"kept", "empty"}) {
+    EXPECT_EQ(amp_ends_playing(
+                  fmt::format(R"({{ at = "6.2s", do = "apply-show", file = "swapped.toml", remove_routes = true }},
+      {{ at = "7s", for = "100ms", do = "power-off", node = "amp", disk = "{}" }},
+      {{ at = "9.5s", for = "100ms", do = "power-off", node = "amp" }})",
+                              disk)),
+              Names{"mix"})
+        << disk;
+  }
+}
+
 TEST_F(AWaitingSwap, OfAnApplyThatHasBeenAcknowledgedIsNotUndoneByAnOldDisk) {
   Replacements swapped = kGuest;
   swapped.emplace_back(R"(stream = "mix", to = "amp")", R"(stream = "dj", to = "amp")");
