@@ -227,6 +227,9 @@ bool may_be_late_copy(const Request& request, const Plant& plant, const std::vec
          (any_has(joined_mark(*scene), stations) && !has_heard_keepers(plant, stations));
 }
 
+/// Only a device that was no receiver of a try has its mark. That holds though a lost disk has left the receipts short.
+bool was_left_out(const Station& station, RequestKey request) { return station.ledger.took(mark_of(request).request); }
+
 /// Whether a retry does no harm at a receiver that its first try was not meant for. After its time, a withdrawal is
 /// refused by one that had nothing to switch.
 bool can_go_to_anyone(const Request& request, const Operations& operations, std::optional<ShowTime> time) {
@@ -377,7 +380,8 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
   }
 
   Plan plan{operations.value_or(Operations{}), is_short && !operations};
-  if (tries.reached_all) std::erase_if(plan.operations, is_untouched);
+  const auto is_left_out = [&](const auto& it) { return tries.reached_all || was_left_out(stations_[it.first], key); };
+  std::erase_if(plan.operations, [&](const auto& each) { return is_untouched(each) && is_left_out(each); });
   std::erase_if(plan.operations, [&](const auto& each) { return plant_.devices[each.first].removed; });
   for (const std::size_t device : tries.devices) {
     if (plant_.devices[device].removed) continue;

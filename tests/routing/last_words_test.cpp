@@ -534,6 +534,53 @@ TEST_F(Words, ASaveWhoseFirstTryWentToAnUnheardRackTooKeepsItsWordOnceItsNamesHa
   EXPECT_EQ(ask(save).outcome, Outcome::acknowledged);
 }
 
+/// Rack 1 takes the recall, and loses its disk as the store is lost. So one of the two receipts is gone. Racks 2 and 3
+/// have the recall's mark, and racks 4 and 5 keep no marks.
+class ARecallThatARackHasForgotten : public Words {
+ protected:
+  ARecallThatARackHasForgotten() : Words(small_plant(6)) {
+    ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}});
+    EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
+    reboot_with(model.node(1), {});
+    lose_the_store();
+  }
+  void expect_no_switch_once_it_has_joined(int newcomer) {
+    const SaveScene grown{"act", {}, std::vector{add(0, 0, 2), add(newcomer, 0, 2)}};
+    ASSERT_EQ(ask(grown).outcome, Outcome::acknowledged);
+    EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
+    EXPECT_EQ(playing(0), Feeds{stereo(0, 1)});
+    EXPECT_EQ(playing(newcomer), Feeds{stereo(0, 0)});
+    EXPECT_EQ(ask(RecallScene{"act"}).outcome, Outcome::acknowledged);
+    EXPECT_EQ(playing(newcomer), Feeds{stereo(0, 2)});
+  }
+  const Request recall = request(RecallScene{"act"});
+};
+
+TEST_F(ARecallThatARackHasForgotten, DoesNotRunAtANewRackAfterARetryAndASecondLostStore) {
+  ASSERT_EQ(ask(recall).outcome, Outcome::acknowledged);
+  lose_the_store();
+  expect_no_switch_once_it_has_joined(5);
+}
+
+TEST_F(ARecallThatARackHasForgotten, DoesNotRunAtANewRackThatHasItsMark) { expect_no_switch_once_it_has_joined(2); }
+
+// This is known to fail: see journal/bug-forgotten-recall-runs-at-a-new-rack.md.
+TEST_F(ARecallThatARackHasForgotten, DISABLED_DoesNotRunAtANewRackThatKeepsNoMarks) {
+  expect_no_switch_once_it_has_joined(5);
+}
+
+TEST_F(Words, ARetryOfARecallReachesARackThatHadJoinedItsSceneAndMissedTheFirstTry) {
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}});
+  cut(1);
+  const Request recall = request(RecallScene{"act"});
+  ASSERT_EQ(ask(recall, 2s).outcome, Outcome::pending);
+  lose_the_store(0s);
+  mend(1);
+  EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
+}
+
 TEST_F(Words, ALateRecallDoesNotRunAtTheOnlyRackThatNeverHeardOfIt) {
   ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
   cut(1);
