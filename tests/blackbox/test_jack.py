@@ -229,6 +229,19 @@ def test_a_route_to_an_output_that_the_card_lacks_has_gaps_until_that_port_is_jo
     amp.await_that(has_no_gap_for_a_while)
 
 
+def test_a_route_that_is_wider_than_the_card_has_meters(hall, jackd):
+    text = hall.pace.show(SHOW).replace("outputs = 2", "outputs = 4").replace('from = "box"', 'from = "box", channels = 4')
+    show = as_file(text + 'controller = [{ name = "control", switch = "core" }]\n', hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    machines["box"].start_node("device", show, "--disk", hall.folder / "box")
+    amp = machines["amp"].start_node("device", show, "--jack", "--connect", "--disk", hall.folder / "amp")
+    amp.await_line("packets of tone were not played", times=5)
+    meters = lambda: machines["control"].run("curl", "-s", "127.0.0.1:8480/api/v1/devices/amp/meters").stdout
+    amp.await_that(lambda: re.search(r'"peaks_dbfs":\[-?\d', meters()))
+
+
 def test_a_stream_that_is_called_output_takes_no_output_ports_name(hall, jackd):
     text = hall.pace.show(SHOW).replace('from = "box" }', 'from = "box" }, { name = "output", from = "amp" }')
     amp = hall.add_machine("amp", HOSTS["amp"]).start_node("device", as_file(text, hall.folder / "show.toml"), "--jack")
