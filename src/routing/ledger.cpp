@@ -207,6 +207,7 @@ Feeds playing_through_an_apply(const std::vector<Awaited>& awaited, Feeds playin
 Ledger::Ledger(const Plant& plant, const Plant::Device& device) : plant_(plant), device_(device), archive_(device.uid) {
   hold(first_table(device.uid, device.feeds, plant.source_of()));
   saved_ = {record_.table, id_};
+  record_.has_all_outgoing = true;
 }
 
 void Ledger::hold(Table table) {
@@ -529,6 +530,7 @@ bool Ledger::load(Bytes stored) {
   }
   record_.in_service_under = found->in_service_under;
   record_.may_be_old = found->may_be_old;
+  record_.has_all_outgoing = found->has_all_outgoing;
   record_.ends_with_removal = found->ends_with_removal;
   record_.fired = std::move(found->fired);
   record_.receipts = std::move(found->receipts);
@@ -580,7 +582,7 @@ void Ledger::add_outgoing(const Change& change, const Feeds& before) {
 
 /// Every acknowledgement follows a status, so no route stays here that an acknowledged request has replaced.
 bool Ledger::note_outgoing(const Feeds& playing, const Switch& made) {
-  has_all_outgoing_ = true;
+  record_.has_all_outgoing = true;
   if (!record_.outgoing && made.deferred.empty()) return false;
   const Feeds before = outgoing_feeds();
   Feeds feeds = replaced_by(made.deferred, playing);
@@ -681,7 +683,7 @@ void Ledger::outrank(Version version) {
 void Ledger::adopt(const Table& table, const std::optional<EditsMade>& edits) {
   ancestors_.clear();
   record_.outgoing.reset();
-  has_all_outgoing_ = false;
+  record_.has_all_outgoing = false;
   record_.unacknowledged.clear();
   record_.unedited_since = record_.listed_since = 0;
   record_.edits.clear();

@@ -76,6 +76,7 @@ class Ledger {
     std::vector<Edited> edits{};
     bool ends_with_removal = false;   ///< it was removed unheard, and its requests wait only as long as that does
     std::optional<Table> outgoing{};  ///< routes that have been replaced, while their successors may not have come
+    bool has_all_outgoing = false;    ///< not if an earlier build wrote this, or the table has just been adopted
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -99,7 +100,7 @@ class Ledger {
   std::optional<Table> outgoing() const;
 
   /// Whether those are all. Not so for a table that has just come from the device.
-  bool has_all_outgoing() const { return has_all_outgoing_; }
+  bool has_all_outgoing() const { return record_.has_all_outgoing; }
 
   /// The device says that these cues have switched, though their time may be ahead again.
   void note_fired(const std::vector<RequestKey>& fired);
@@ -325,7 +326,6 @@ class Ledger {
   Streams taken_;                      ///< those, and what it last said it plays
   std::vector<RequestKey> fired_;
   bool was_behind_ = false;
-  bool has_all_outgoing_ = true;
   Revision chosen_ = 0;
   std::optional<Table> set_aside_;  ///< the table that lost the last fork, until it is saved
   std::optional<Table> untold_fork_;

@@ -141,7 +141,7 @@ CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, r
 CORVANE_FIELDS(Ledger::Undo, apply, show, table);
 CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts, in_service_under,
                undos, taken, may_be_old, unedited_since, folded, fired, preludes, listed_since, edits,
-               ends_with_removal, outgoing);
+               ends_with_removal, outgoing, has_all_outgoing);
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest, patched, patched_at);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);

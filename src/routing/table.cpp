@@ -11,8 +11,16 @@ namespace corvane::routing {
 RequestKey key_of(std::string_view request_id) { return digest_of(encode(std::string(request_id))); }
 
 bool Cue::gives_a_source(Span outputs) const {
-  const auto is_delay = [](const Step& it) { return it.verb == Verb::delay; };
-  return change.touches(outputs) && (steps.empty() || !std::ranges::all_of(steps, is_delay));
+  const auto sets_them = [&](const Step& step) {
+    const Span asked = step.feed.outputs;
+    if (step.verb == Verb::delay) return false;
+    if (step.verb != Verb::swap && asked.count > 0) return asked.overlaps(outputs);
+    // It names a whole route by one of its outputs.
+    return std::ranges::any_of(change.cleared, [&](Span route) {
+      return route.overlaps({asked.first, 1}) && route.overlaps(outputs);
+    });
+  };
+  return change.touches(outputs) && (steps.empty() || std::ranges::any_of(steps, sets_them));
 }
 
 TableId Table::id() const { return {version, digest_of(encode(*this))}; }

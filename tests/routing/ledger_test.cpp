@@ -2,6 +2,7 @@
 #include "routing/ledger.hpp"
 
 #include "routing/desk_fixture.hpp"
+#include "routing/stored.hpp"
 
 namespace corvane::routing::test {
 namespace {
@@ -35,6 +36,37 @@ TEST_F(AReceiversQueue, ACueDoesNotSwitchBeforeOneThatWasArmedEarlier) {
   issue(0ms);
   issue(500ms);
   EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 2)));
+}
+
+TEST_F(AReceiversQueue, ACueGivesNoSourceToOutputsThatItOnlyDelays) {
+  enqueue({Verb::add, stereo(0, 1)}, {.request = 1});
+  enqueue({Verb::add, stereo(2, 1)}, {.request = 2});
+  issue(0ms);
+  Feed delay{{0, 0}};
+  delay.delay_samples = 48;
+  for (const Step& other :
+       {Step{Verb::add, stereo(2, 2)}, Step{Verb::swap, {{2, 0}, 2}}, Step{Verb::remove, {{2, 0}}}}) {
+    Ledger copy = ledger;
+    copy.enqueue({Steps{{{Verb::delay, delay}, other}}, {.request = 3, .at = media::sample_at(after(10s))}, true});
+    copy.issue(after(5s), false, [](const Operation&, const Change&) { return Result<>(); });
+    ASSERT_EQ(copy.table().cues.size(), 1);
+    const Cue& cue = copy.table().cues.front();
+    EXPECT_FALSE(cue.gives_a_source({0, 2}));
+    EXPECT_TRUE(cue.gives_a_source({2, 1}));
+    EXPECT_TRUE(cue.gives_a_source({3, 1}));
+  }
+}
+
+TEST_F(AReceiversQueue, FromAnEarlierBuildDoesNotOverruleTheOldRoutesOnTheReceiversDisk) {
+  const std::string key = fmt::format("{}{:08x}", Ledger::kPrefix, plant.devices[0].uid);
+  ASSERT_EQ(ledger.load(Contents{{key, to_stored(Ledger::Record{.table = ledger.table()})}}), 0);
+  EXPECT_FALSE(ledger.has_all_outgoing());
+  ledger.note_outgoing({}, {});
+  Transaction saved;
+  ledger.begin_save(saved, 1);
+  Ledger next{plant, plant.devices[0]};
+  ASSERT_EQ(next.load(Contents{{key, *saved.at(key)}}), 0);
+  EXPECT_TRUE(next.has_all_outgoing());
 }
 
 TEST_F(AReceiversQueue, ACueThatAddsARouteAndSwapsItOutlivesTheFirstStream) {
