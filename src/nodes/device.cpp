@@ -349,10 +349,10 @@ media::HandOver Device::play(media::Block block) {
   const bool unlocked = timekeeper_.status().state == timing::LockState::unlocked;
   if (muted_ == true) return media::HandOver::muted;
   block.unlocked |= unlocked || timekeeper_.samples().is_off_course(platform_.clock.now());
-  const bool is_played = platform_.converters.play(block);
   // A block that a sound card refuses may still sound on the outputs that the card has.
   if (metered_until_) meter_.measure(block);
-  return is_played ? media::HandOver::played : media::HandOver::too_late;
+  if (!platform_.converters.play(block)) return media::HandOver::too_late;
+  return media::HandOver::played;
 }
 
 void Device::route_started(const media::Route& route, media::SampleTime from) {
