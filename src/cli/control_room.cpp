@@ -19,8 +19,11 @@ std::string peers_of(const std::map<NodeId, http::Address>& seats) {
 Result<std::unique_ptr<ControlRoom>> ControlRoom::open(const PlantArguments& arguments, const show::Show& show,
                                                        worlds::RunOptions& options, rig::Settings& settings) {
   auto room = std::make_unique<ControlRoom>();
+  // A store that the crew names stays where it is.
+  const bool names_stores = arguments.office.store.empty() || arguments.office.store == "sqlite";
   return room->claim_disks(arguments, options)
-      .and_then([&] { return arguments.disks.empty() ? Result<>() : follow_renames(options.disks, show); })
+      .and_then(
+          [&] { return arguments.disks.empty() ? Result<>() : follow_renames(options.disks, show, names_stores); })
       .and_then([&] { return room->seat_controllers(arguments.office, show, options.disks, settings); })
       .map([&] {
         if (!settings.controllers.empty() && !(room->etcd_ && arguments.disks.empty()))

@@ -12,9 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A line for each node that has run there: its uid and its name.
-constexpr char kIndex[] = ".nodes";
-
 /// Whose the files of one name are.
 struct Owner {
   Uid uid = 0;
@@ -22,23 +19,28 @@ struct Owner {
 };
 using Owners = std::map<std::string, Owner>;
 
-/// The node's name and the rest, for each file.
-std::vector<std::pair<std::string, std::string>> files_in(const fs::path& disks) {
+bool is_a_nodes(std::string_view ending, bool with_stores) {
+  return ending.starts_with(".disk") || ending.starts_with(".links") || ending.starts_with(".keys") ||
+         ending.ends_with(".jsonl") || (with_stores && ending.starts_with(".db"));
+}
+
+/// The node's name and the rest, for each file of a kind that a rig writes.
+std::vector<std::pair<std::string, std::string>> files_in(const fs::path& disks, bool with_stores) {
   std::vector<std::pair<std::string, std::string>> files;
   std::error_code unreadable;
   for (const fs::directory_entry& entry : fs::directory_iterator(disks, unreadable)) {
     const std::string file = entry.path().filename();
     const std::size_t dot = file.find('.');
-    if (dot != 0 && dot != file.npos && entry.is_regular_file(unreadable))
+    if (dot != 0 && dot != file.npos && is_a_nodes(file.substr(dot), with_stores) && entry.is_regular_file(unreadable))
       files.emplace_back(file.substr(0, dot), file.substr(dot));
   }
   return files;
 }
 
-Owners owners_in(const fs::path& disks, Uid show) {
+Owners owners_in(const fs::path& disks, Uid show, bool with_stores) {
   Owners owners;
-  for (const auto& [name, rest] : files_in(disks)) owners[name] = {show::uid_from(name, show), true};
-  std::ifstream index(disks / kIndex);
+  for (const auto& [name, rest] : files_in(disks, with_stores)) owners[name] = {show::uid_from(name, show), true};
+  std::ifstream index(disks / kDiskIndex);
   Uid uid = 0;
   for (std::string name; index >> uid >> name;) {
     if (owners.contains(name)) owners[name] = {uid};
@@ -61,10 +63,10 @@ std::optional<std::string> former_name(const show::Node& node, const show::Show&
 }
 
 /// Two nodes may have swapped names, so the files that are in the way take the other name.
-Result<> exchange(const fs::path& disks, const std::string& one, const std::string& other) {
+Result<> exchange(const fs::path& disks, const std::string& one, const std::string& other, bool with_stores) {
   const std::string aside = one + " and " + other;
   for (const auto& [from, to] : {std::pair{other, aside}, {one, other}, {aside, one}}) {
-    for (const auto& [name, rest] : files_in(disks)) {
+    for (const auto& [name, rest] : files_in(disks, with_stores)) {
       std::error_code error;
       if (name == from) fs::rename(disks / (from + rest), disks / (to + rest), error);
       if (error) return fail("--disks: cannot rename {}: {}", (disks / (from + rest)).string(), error.message());
@@ -75,12 +77,12 @@ Result<> exchange(const fs::path& disks, const std::string& one, const std::stri
 
 }  // namespace
 
-Result<> follow_renames(const fs::path& disks, const show::Show& show) {
-  Owners owners = owners_in(disks, show.uid);
+Result<> follow_renames(const fs::path& disks, const show::Show& show, bool with_stores) {
+  Owners owners = owners_in(disks, show.uid, with_stores);
   for (const show::Node& node : show.nodes) {
     const std::optional<std::string> former = former_name(node, show, owners);
     if (!former) continue;
-    if (Result<> moved = exchange(disks, *former, node.name); !moved) return moved;
+    if (Result<> moved = exchange(disks, *former, node.name, with_stores); !moved) return moved;
     const auto displaced = owners.extract(node.name);
     owners[node.name] = {node.uid};
     owners.erase(*former);
@@ -88,7 +90,7 @@ Result<> follow_renames(const fs::path& disks, const show::Show& show) {
   }
   for (const show::Node& node : show.nodes) owners[node.name] = {node.uid};
   // If the index is lost, the names are guessed from again.
-  std::ofstream index(disks / kIndex);
+  std::ofstream index(disks / kDiskIndex);
   for (const auto& [name, owner] : owners) {
     if (!owner.is_guess) index << owner.uid << ' ' << name << '\n';
   }

@@ -161,8 +161,10 @@ Result<Exit> run_native(const std::string& name, const OfficeArguments& office, 
   if (!arguments.show.empty()) {
     file = show::load_show(arguments.show, {.any_address = true, .wavs_may_be_missing = !controls});
     if (!file) mistake = file.error().message;
-    if (auto stored = !file && controls ? show_in_store(office.store, arguments.show) : std::nullopt)
-      file = std::move(*stored);
+    if (controls && !(file && show::find_box(*file, name))) {
+      std::optional<show::Show> stored = show_in_store(office.store, arguments.show);
+      if (stored && (!file || stored->uid == file->uid)) file = std::move(*stored);
+    }
     const auto on_disk = controls ? std::nullopt : native::starting_settings(boot, options.disk);
     const bool disk_will_do = on_disk && (!file || on_disk->show.uid == file->uid);
     const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });

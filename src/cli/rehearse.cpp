@@ -35,7 +35,8 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, show::Show show, sho
   if (arguments.sim) return worlds::simulate(show, scenario, options);
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
-  if (!arguments.native) worlds::allow_for_moved_nodes(show, scenario, options.kept_store());
+  if (!arguments.native)
+    worlds::allow_for_moved_nodes(show, scenario, options.disks, options.kept_store(), options.keys);
   for (const auto& [node, post] : settings.controllers) print_log("Watch it at {}\n", post.api);
   options = worlds::with_keys_for(scenario, options);
   if (!arguments.native) return worlds::run_rig(show, scenario, options, settings);

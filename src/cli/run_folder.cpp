@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "cli/disk_names.hpp"
 #include "evidence/layout.hpp"
 
 namespace corvane::cli {
@@ -48,7 +49,8 @@ Result<FolderClaim> claim_run_folder(const std::filesystem::path& folder, const 
                   name);
     }
   }
-  if (!keeps_disks && std::filesystem::exists(folder / "disks" / kKeptMark, error)) {
+  const auto has = [&](const char* mark) { return std::filesystem::exists(folder / "disks" / mark, error); };
+  if (!keeps_disks && (has(kKeptMark) || has(kDiskIndex))) {
     return fail(
         "--out {}: its \"disks\" were kept by --disks or --store; give that again, move them away, or name another "
         "folder",

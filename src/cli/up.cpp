@@ -70,7 +70,7 @@ Result<worlds::RunOutcome> run(const Arguments& arguments, show::Show show, show
   settings.rehearsal = false;
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
-  worlds::allow_for_moved_nodes(show, scenario, options.kept_store());
+  worlds::allow_for_moved_nodes(show, scenario, options.disks, options.kept_store(), options.keys);
   ProgressLine line(show, std::nullopt);
   options.on_progress = [&, announced = false](const worlds::Progress& progress) mutable {
     if (!progress.waiting && !std::exchange(announced, true)) announce(arguments, show, settings);

@@ -135,17 +135,20 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
   }
 }
 
-void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const Contents& store) {
-  const std::optional<routing::StoredShow> stored = show_in_store(store, hardware.uid);
-  if (!stored || hardware.any_address) return;
-  const Result<show::Show> kept = show::from_document(stored->document);
-  if (!kept) return;
-  bool has_moved = false;
-  for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
-    const auto same = std::ranges::find(kept->nodes, hardware.nodes[id].uid, &show::Node::uid);
-    has_moved |= same != kept->nodes.end() && same - kept->nodes.begin() != id;
-  }
-  if (!has_moved) return;
+void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const std::filesystem::path& disks,
+                           const Contents& store, const routing::Keyring& keys) {
+  if (hardware.any_address) return;
+  const KeptShows found = find_kept_shows(hardware, disks, store, routing::KeyStore(keys));
+  const auto differs = [&](const auto& each) {
+    const Result<show::Show> kept = show::from_document(each.second.document);
+    if (!kept) return false;
+    for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
+      const auto same = std::ranges::find(kept->nodes, hardware.nodes[id].uid, &show::Node::uid);
+      if (same != kept->nodes.end() && same - kept->nodes.begin() != id) return true;
+    }
+    return kept->any_address;
+  };
+  if (std::ranges::none_of(found.whole, differs)) return;
   const show::InventoryBuilder builder(hardware);
   scenario.inventory = builder.inventory();
   scenario.hardware = hardware = builder.hardware();

@@ -16,8 +16,10 @@ namespace corvane::worlds {
 void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
                        evidence::Sink& evidence);
 
-/// A rig's addresses follow from its file's order. If the show in `store` has a node elsewhere, this leaves them open.
-void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const Contents& store);
+/// A rig's addresses follow from its file's order. This leaves them open if a show in `store` or on the disks has a
+/// node elsewhere, or left them open itself.
+void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const std::filesystem::path& disks,
+                           const Contents& store, const routing::Keyring& keys);
 
 /// The version of this show that the store and the disks will settle on, if it was applied or has another latency.
 /// Also each device whose own disk has another latency than that. `keys` open the nodes' copies.

@@ -30,6 +30,48 @@ def test_disks_that_lie_in_the_runs_folder_are_not_cleared_away_with_it(tmp_path
     assert forgetful.returncode == 2 and "were kept by --disks" in forgetful.stderr
 
 
+def test_nor_are_disks_that_a_run_with_no_folder_kept_there(tmp_path):
+    show, brief = show_file(tmp_path), as_file('duration = "1s"', tmp_path / "night.toml")
+    rehearse = lambda: corvane("rehearse", show, brief, "--sim", "--out", tmp_path / "gig")
+    rehearse()
+    night(show, ("--disks", tmp_path / "gig" / "disks"))
+    assert rehearse().returncode == 2 and (tmp_path / "gig" / "disks" / "control.db").exists()
+
+
+def test_a_rename_moves_neither_the_crews_files_nor_the_store_that_it_names(tmp_path):
+    old, disks = show_file(tmp_path), tmp_path / "disks"
+    options = "--disks", disks, "--store", disks / "control.db"
+    new = as_file(old.read_text().replace('["control"]', '"desk", was = "control"'), tmp_path / "new.toml")
+    disks.mkdir()
+    night(old, options, ("show", "apply", new, "--who", "anna"))
+    notes = as_file("notes", disks / "control.txt")
+    _, log = night(new, options)
+    assert "anna" in log and notes.exists()
+
+
+def test_tonights_file_plays_tomorrow_though_it_has_added_a_standby(tmp_path):
+    old, disks = show_file(tmp_path), ("--disks", tmp_path / "disks")
+    new = as_file(old.read_text().replace('["control"]', '["control", "standby"]'), tmp_path / "new.toml")
+    night(old, disks, ("show", "apply", new), ("route", "add", "keys", "wedge-1"))
+    with running("up", new, *disks) as plant:
+        eventually(lambda: "2 acknowledged" in plant.ask("route", "list").stdout)
+
+
+def test_a_box_with_no_disk_plays_its_file_after_a_night_that_named_another(tmp_path):
+    show, out, disks = show_file(tmp_path), tmp_path / "out", tmp_path / "disks"
+    as_file(show.read_text(), tmp_path / "later.toml")
+
+    def rehearse(event):
+        scenario = as_file(f'duration = "6s"\nevent = [{{ {event} }}]', tmp_path / "night.toml")
+        corvane("rehearse", show, scenario, "--lockstep", "--out", out, "--disks", disks)
+        return (out / "evidence" / "nodes" / "array.txt").read_text()
+
+    rehearse('at = "3s", do = "apply-show", file = "later.toml"')
+    (disks / "array.disk").unlink()
+    said = rehearse('at = "0s", do = "power-off", node = "control"')
+    assert " played " in said and "wrong-stream" not in said
+
+
 def test_renamed_nodes_keep_their_disks_under_the_new_file_and_under_the_old(tmp_path):
     old, options = show_file(tmp_path), ("--disks", tmp_path / "disks")
     text = old.read_text().replace('["control"]', '"desk", was = "control"').replace('"thin"', '"slim", was = "thin"')
@@ -50,10 +92,10 @@ def test_nodes_that_swap_their_names_keep_their_own_disks(tmp_path):
     run = lambda text: corvane("rehearse", as_file(text, show), brief, "--lockstep", "--out", tmp_path / "out", "--disks", disks)
     run(text)
     for name in "ab":
-        as_file(name, disks / f"{name}.note")
+        as_file(name, disks / f"{name}.disk.note")
     for _ in range(2):
         assert run(swapped).returncode != 2
-        assert [(disks / f"{name}.note").read_text().strip() for name in "ab"] == ["b", "a"]
+        assert [(disks / f"{name}.disk.note").read_text().strip() for name in "ab"] == ["b", "a"]
 
 
 @pytest.mark.xfail(reason="an open bug: it starts on the removed rack's disk, and so stays removed", strict=True)

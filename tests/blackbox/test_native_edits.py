@@ -245,6 +245,19 @@ def test_a_controller_on_etcd_whose_file_has_a_mistake_goes_by_its_store(hall, m
     plant.controller.await_that(lambda: "1 acknowledged" in plant.ask("route", "list").stdout)
 
 
+def test_a_controller_that_was_renamed_twice_starts_with_the_file_that_was_applied(hall):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.start_controller()
+    plant.start_device("box"), plant.start_device("amp")
+    for names in '"main", was = "control"', '"foh", was = "main"':
+        renamed = as_file(plant.show.read_text().replace('name = "control"', f"name = {names}"), hall.folder / "renamed.toml")
+        assert "foh" in renamed.read_text() or "main" in renamed.read_text()
+        plant.controller.await_that(lambda: plant.ask("show", "apply", renamed, "--id", names[1:4]).returncode == 0)
+    plant.controller.interrupt()
+    plant.start_controller(renamed)
+    plant.controller.await_that(lambda: plant.ask("route", "list").returncode == 0)
+
+
 def test_nmos_gives_the_port_that_a_senders_packets_come_from_though_its_address_changes(hall):
     plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
     plant.start_controller(None, "--nmos", "serve")
