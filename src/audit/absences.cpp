@@ -17,6 +17,9 @@ using evidence::NameKey;
 /// A receiver waits this long before it takes a stream from a box that was sending it beside the last.
 constexpr Duration kRivalWait = 2100ms;
 
+/// A box that is in touch has moved by then, even if the apply still waits for another node.
+constexpr Duration kMoving = 3s;
+
 NameKey version_before(const Hearing& hearing, const Request& apply) {
   NameKey before = evidence::kFirstShow;
   for (const Request* earlier : hearing.requests.applies()) {
@@ -87,12 +90,24 @@ TrueTime surely_told(const Request& apply, const Spans& apart) {
   return std::clamp(first_clear(apart, apply.accepted, kCatchingUp), apply.closed, TrueTime::never());
 }
 
+/// Never, if the apply may not have been saved, or may be lost with the store.
+TrueTime surely_moved(const Hearing& hearing, const Request& pending, NodeId cables) {
+  const TrueTime moved = pending.accepted + kMoving;
+  const auto is_later = [&](TrueTime loss) { return loss >= pending.accepted; };
+  const bool in_doubt = pending.closed <= moved || std::ranges::any_of(store_losses(hearing), is_later) ||
+                        intersects(hearing.cut_off.at(cables), between(pending.accepted, moved));
+  return in_doubt ? TrueTime::never() : moved;
+}
+
 /// As surely_applied(), but for the box on the node's cables, whatever place it has.
 TrueTime surely_applied_on(const Hearing& hearing, const Request& apply, NodeId cables) {
   const std::optional<NodeId> place =
       other_place_of(hearing, hearing.versions.at(apply.head.scene), cables, apply.accepted);
-  if (!place || !took_effect(apply)) return surely_applied(hearing, apply, cables);
-  return apply.settled.contains(*place) ? apply.closed + 1ms : surely_told(apply, out_of_touch(hearing, cables));
+  if (!place) return surely_applied(hearing, apply, cables);
+  const TrueTime moved = surely_moved(hearing, apply, cables);
+  if (!took_effect(apply)) return moved;
+  return std::min(
+      moved, apply.settled.contains(*place) ? apply.closed + 1ms : surely_told(apply, out_of_touch(hearing, cables)));
 }
 
 /// A version lasts from its apply until the node surely has a later one.
@@ -209,7 +224,12 @@ std::vector<Stay> stays_of(const Hearing& hearing, NodeId cables, const VersionT
 }
 
 /// A box in another's place is absent only while it may be moving. It sends none of its own node's streams there.
+/// One whose place has gone to a box on other cables is absent unless it has another.
 Spans follow_box(Hearing& hearing, NodeId cables, Spans absent) {
+  for (const auto& [version, times] : hearing.running.at(cables)) {
+    if (!times.empty() && cables_of(hearing, hearing.versions.at(version), cables, TrueTime{first(times)}) != cables)
+      absent += times;
+  }
   for (const Stay& stay : stays_of(hearing, cables, hearing.running.at(cables))) {
     absent = absent + stay.may - stay.must;
     for (const show::Stream& stream : hearing.show.streams) {
@@ -399,6 +419,9 @@ void work_out_absences(Hearing& hearing) {
   work_out_first_files(hearing);
   if (hearing.versions.empty()) return;
   const Spans store_is_behind = store_behind(hearing);
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    if (hearing.is_device(node)) hearing.cut_off[node] = out_of_touch(hearing, node);
+  }
   for (NodeId node = 0; node < hearing.node_count(); ++node) note_boots_without_a_table(hearing, node, store_is_behind);
   std::map<NodeId, VersionTimes>& running = hearing.running;
   for (NodeId node = 0; node < hearing.node_count(); ++node) {

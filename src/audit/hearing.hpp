@@ -106,6 +106,7 @@ struct Hearing {
   ShowTimes show_times;
   std::vector<FirstFile> first_files;
   std::vector<Stay> stays;
+  std::map<NodeId, Spans> cut_off;  ///< when faults kept each device out of touch, whether or not the show had it
   std::map<NodeId, VersionTimes> running;  ///< of all but controllers. Empty if the run has one show
   std::map<NodeId, Spans> uninformed;  ///< when each of those may go by a file or an old disk, and not by a controller
   std::map<NodeId, Spans> confirmed;   ///< the rest of each life in which a controller has confirmed the device's table

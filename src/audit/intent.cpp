@@ -263,10 +263,8 @@ TrueTime Intent::earliest_turn(const Request& armed) const {
   return std::clamp(reached - kCueDoubt, armed.accepted, expected);
 }
 
-Spans Intent::catching_up(const std::vector<TrueTime>& losses) const {
+static Spans catching_up(const std::vector<TrueTime>& losses, const Spans& apart) {
   Spans times;
-  // A controller gives no table to a device that its show does not have.
-  const Spans apart = out_of_touch_ + hearing_.history.node(receiver_).not_in_show;
   for (const TrueTime at : losses) times += between(at, first_clear(apart, at, kCatchingUp));
   return times;
 }
@@ -284,12 +282,23 @@ void Intent::list_losses() {
     std::ranges::copy_if(hearing_.history.node(stay.cables).lost_disks, std::back_inserter(losses),
                          [&](TrueTime at) { return contains(stay.may, at.ns); });
   }
-  behind_ = catching_up(losses);
+  // A controller gives no table to a device that its show does not have.
+  Spans apart = out_of_touch_ + hearing_.history.node(receiver_).not_in_show;
+  behind_ = catching_up(losses, apart);
   for (const Span span : behind_) hearing_.joins_of_all[receiver_].push_back({span});
 
+  // The place's table is with whichever box is there, and each box that comes to it starts with none.
+  for (const Stay& stay : hearing_.stays) {
+    if (stay.place != receiver_) continue;
+    apart -= stay.must - audit::out_of_touch(hearing_, stay.cables);
+    for (const Request* apply : hearing_.requests.applies()) {
+      const TrueTime at = apply->accepted;
+      if (cables_of(hearing_, receiver_, at) != cables_of(hearing_, receiver_, at - 1ns)) losses.push_back(at);
+    }
+  }
   const std::vector<TrueTime> of_store = store_losses(hearing_);
-  store_behind_ = catching_up(of_store);
-  const Spans no_copy = behind_ & store_behind_;
+  store_behind_ = catching_up(of_store, apart);
+  const Spans no_copy = catching_up(losses, apart) & store_behind_;
   losses.insert(losses.end(), of_store.begin(), of_store.end());
   for (const TrueTime at : losses) {
     if (contains(no_copy, at.ns)) steps_.push_back({.may = at});

@@ -105,7 +105,6 @@ class Intent {
   Spans apply_show(const Request& request, Table& table) const;
   void judge_removals(const Request& request, const Table& table) const;
   void note_joins(const Step& step, const Patchwork& before, const Patchwork& after);
-  Spans catching_up(const std::vector<TrueTime>& losses) const;
 
   Hearing& hearing_;
   NodeId receiver_;

@@ -1,13 +1,31 @@
 #include "audit/play.hpp"
 
+#include "audit/absences.hpp"
 #include "audit/ack.hpp"
+#include "audit/first_files.hpp"
 #include "audit/last_words.hpp"
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
+#include "audit/passage.hpp"
 #include "base/overloaded.hpp"
 #include "routing/sense.hpp"
 
 namespace corvane::audit {
+
+/// When the box that had the place may not know that it has lost it. A store that is lost may give it back.
+static Spans times_untold(const Hearing& hearing, const Stay& stay) {
+  const TrueTime from{first(stay.may)};
+  const Spans apart = hearing.cut_off.at(stay.place) + store_behind(hearing) + store_without_pending_show(hearing);
+  std::vector<TrueTime> starts = store_losses(hearing);
+  for (const Span life : hearing.history.node(stay.place).lives) starts.push_back(start_of(life));
+  for (const Span moving : stay.may - stay.must) starts.push_back(start_of(moving));
+  starts.push_back(from);
+  Spans times;
+  for (const TrueTime at : starts) {
+    if (at >= from) times += between(at, first_clear(apart, at, kCatchingUp));
+  }
+  return times;
+}
 
 PlayJudge::PlayJudge(Hearing& hearing, AlignJudge& align, RejoinJudge& rejoin)
     : hearing_(hearing), align_(align), books_{hearing, rejoin, Excuses(hearing)} {
@@ -21,12 +39,14 @@ void PlayJudge::follow_boxes() {
   // Two boxes may change places, so each is given what the other's was asked, and not what its box answers for.
   std::map<NodeId, Intent::Stages> asked;
   for (const Stay& stay : hearing_.stays) asked.try_emplace(stay.place, racks_.at(stay.place).intent.stages());
-  // The box that had the place plays on as it was, until it is told.
+  // The box that had the place plays on as it was, until it is told. Then it plays nothing there.
   for (const Stay& stay : hearing_.stays) {
     Intent& own = racks_.at(stay.place).intent;
     const TrueTime from{first(stay.may)};
-    const Span untold = between(from, first_clear(own.out_of_touch(), from, kCatchingUp));
-    own.follow({stay.place, stay.place, Spans(untold)}, {{TrueTime{-kForever}, own.during(from, from)}});
+    const Spans untold = times_untold(hearing_, stay);
+    own.follow({stay.place, stay.place, untold}, {{TrueTime{-kForever}, own.during(from, from)}});
+    const Spans told = (stay.must & hearing_.history.node(stay.place).not_in_show) - untold;
+    own.follow({stay.place, stay.place, told, told}, {{TrueTime{-kForever}, Patchwork{}}});
   }
   for (const Stay& stay : hearing_.stays) {
     racks_.at(stay.cables).intent.follow(stay, asked.at(stay.place));
