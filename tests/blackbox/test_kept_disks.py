@@ -83,6 +83,31 @@ def test_renamed_nodes_keep_their_disks_under_the_new_file_and_under_the_old(tmp
         assert (name, 1, "vocal") in routes and "anna" in log
 
 
+def renumbered(folder, was):
+    racks = f'{{ name = ["amp-2", "amp-3"], {was} kind = "amplifier", switch = "core", outputs = 2 }},'
+    return as_file(show_file(folder).read_text().replace("device = [", "device = [" + racks), folder / f"{len(was)}.toml")
+
+
+def test_a_file_that_has_lost_its_was_lines_moves_no_disk(tmp_path):
+    whole, tidied = renumbered(tmp_path, 'was = ["amp-1", "amp-2"],'), renumbered(tmp_path, "")
+    brief, disks = as_file('duration = "10ms"', tmp_path / "night.toml"), tmp_path / "disks"
+    run = lambda show: corvane("rehearse", show, brief, "--lockstep", "--out", tmp_path / "out", "--disks", disks)
+    run(whole)
+    notes = [as_file(name, disks / f"{name}.disk.note") for name in ("amp-2", "amp-3")]
+    for show in tidied, whole:
+        assert run(show).returncode != 2
+        assert [note.read_text().strip() for note in notes] == ["amp-2", "amp-3"]
+
+
+def test_racks_that_were_renumbered_play_tomorrow_though_the_file_has_lost_its_was_lines(tmp_path):
+    whole, tidied, disks = renumbered(tmp_path, 'was = ["amp-1", "amp-2"],'), renumbered(tmp_path, ""), ("--disks", tmp_path / "disks")
+    night(whole, disks, ("route", "add", "keys", "amp-2"), ("route", "add", "keys", "amp-3"))
+    with running("up", tidied, *disks) as plant:
+        eventually(plant.is_playing)
+        sleep(6)
+        assert "3 routes, 3 acknowledged" in plant.ask("route", "list").stdout
+
+
 def test_nodes_that_swap_their_names_keep_their_own_disks(tmp_path):
     show, disks = show_file(tmp_path), tmp_path / "disks"
     text = show.read_text().replace('["array", "wedge-{1..3}"]', '["array", "a", "b"]')
