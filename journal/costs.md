@@ -17,12 +17,14 @@ The larger costs. Each bug's page has its own, in full.
 | | Under a lasting even delay, locked clocks spread by up to 290 ns, from 130 | [opposite delays](bug-opposite-delays-pass-as-wander.md) |
 | | In a stock election, a better grandmaster that was noisy at the election does not take the lead back | [noise](bug-noisy-grandmaster-takes-the-lead-back.md) |
 | | In a stock election, the best dataset leads up to a second later | [handovers](bug-stock-handover-costs-the-lock.md) |
+| | A lock may end sooner under a delay both ways, and return a few exchanges later after heat | [a false rate](bug-false-rate-outlasts-a-turning-delay.md) |
 | Sound | A late output that cannot slew into place in 2 s skips the distance, and reports it | [echo](bug-T14-echo-for-minutes.md) |
 | | A file that was never applied can silence a sender's routes until a controller is heard | [reused names](bug-reused-name-between-two-files.md) |
 | | An overrun at a sound card's input silences whole packets, and fails the verdict | [a dead card](bug-dead-input-card-is-protected.md) |
 | | A node's first sound comes about 125 ms later if its estimate is poor | [first sound](bug-first-sound-skips-the-agreement.md) |
 | | Short packets may fill less of a link: stereo in 6 samples 73%, or 53% on real interfaces. A show that is fuller takes no apply until it is relieved | [headers](bug-longer-headers-overfilled-a-link.md) |
 | | A patch is refused if its burst of pictures would overflow a buffer | [bursts](bug-burst-of-pictures-overflowed-a-buffer.md) |
+| | A route that is wider than its sound card is `Failing`, though its first channels sound | [small cards](bug-output-that-the-card-lacks-was-protected.md) |
 | Waits | An apply is `pending` until half of the nodes have saved it, unless the rest are said to be off | [applies that most nodes missed](bug-apply-that-most-nodes-missed.md) |
 | | A refusal, and an overwritten request, are `pending` while their receiver is away | [refusals](bug-K9-refused-then-takes-effect.md) |
 | | After a start, edits wait 150 ms for the nodes, and longer for those that they concern | [old names](bug-P7-old-file-name-patches-wrong-stream.md) |
@@ -35,6 +37,13 @@ The larger costs. Each bug's page has its own, in full.
 | | The refusal of a reused id is 503 while one of its receivers is away | [reused ids](bug-reused-id-is-refused-too-soon.md) |
 | | An apply that moves a node's place by a `box` line is `unavailable` for up to 3.2 s | [box lines](bug-ignored-box-line-undoes-a-replacement.md) |
 | | A large NMOS salvo can no longer be cancelled from 2 ms for each entry before its time | [salvos](bug-nmos-big-salvo-splits.md) |
+| | Where two first versions of a show meet and some nodes are off, settings wait up to 1.2 s more | [drafts](bug-draft-wins-by-reporting-first.md) |
+| | On a store that has proved old, a removed receiver's requests are `pending` until its box is heard | [removals](bug-removal-on-an-old-store-changes-a-word.md) |
+| | Other tables wait for a scene's | [slow trunks](bug-scene-waits-behind-a-slow-trunks-tables.md) |
+| Refusals | A file that uses a rename a second time, or has lost the `was` lines of a swap of names, needs an `id` | [old exports](bug-old-export-renames-another-stream.md), [swapped names](bug-old-export-swaps-two-racks.md) |
+| | An apply that removes the stream under a waiting swap needs consent | [swaps](bug-outgoing-route-has-one-copy.md) |
+| | The console cannot undo a change from before an apply | [namesakes](bug-console-undo-patches-a-namesake.md) |
+| | A rig cannot rehearse an upgrade to or from a build with other shared memory | [upgrades](bug-upgrade-rehearsal-aborts.md) |
 | Formats | RTP packets carry contributing sources: with keys, and for 3 s after a sender first hears a controller, or while it hears none | [tags](bug-streams-without-tags.md), [fingerprints](bug-reused-name-between-two-files.md) |
 | | PTP's TLVs have changed. A port that hears an older clock [speaks its layout](bug-rolling-upgrade-loses-time.md) | [venues](bug-T5-old-venue-accepts-a-bad-cable.md), [seats](bug-two-boxes-cast-one-vote.md) |
 | | Devices join 224.0.0.200. Stock elections also use UDP port 5321 | [scenes](bug-K8-scene-splits-when-leader-dies.md), [votes](bug-islands-behind-stock-switches.md) |
@@ -46,3 +55,6 @@ The larger costs. Each bug's page has its own, in full.
 | | Streams come from a UDP port of 61000 or more, and not from 5004 | [late legs](bug-late-leg-was-refused.md) |
 | | The API has the keys `offset`, `latency` and `sap`, which an older controller refuses | [relative times](bug-other-offset-passes-for-a-retry.md) |
 | | Stored shows, ledgers, key updates, directives and reports have new fields, which earlier builds skip | [lost stores](bug-twice-lost-store-drops-an-apply.md), [keys](bug-recording-revives-a-retired-key.md) |
+| | Ledgers, directives, handovers and disks have more fields, which earlier builds skip. A directive is 1 to 2 KiB longer until most nodes are heard | [swaps](bug-outgoing-route-has-one-copy.md), [lost stores](bug-unrelated-edit-drops-a-recovered-apply.md) |
+| | A show file may have `earlier_names`, and an apply `if_removals`. An older build refuses both | [exports](bug-export-forgot-a-twice-renamed-box.md), [consent](bug-console-consent-covers-unlisted-routes.md) |
+| | A handover's id has 27 random bits, from 47. A sender with a card adds up to 8 bytes to each packet until a controller answers | [take-overs](bug-older-take-over-undoes-a-later-one.md), [card inputs](bug-card-inputs-from-an-edited-file.md) |
