@@ -7,10 +7,11 @@
 **Cause.** A box whose node was removed was looked up by its name, and any name of a renamed node fills it. Of the two boxes, the one that had been answered for longer won.
 
 **Fix.** A removed box stays removed if the node that has its name got it by a rename. A node that is added under that name still takes the box.
-The first fix also shut out a renamed rack that was removed and put back, as a reviewer of it found. So the node must have had a name that the removed one never had.
+The first fix also shut out a renamed rack that was removed and put back, as a reviewer of it found. So the node must have had a name that the removed one never had, or go by another name than the removed one did.
+That last is for a removal after a swap of names, which a second reviewer found. If the other rack is then renamed back, the removed box is still taken for one that was put back (by reading).
 
 **Still open, and made by the fix.** A rig starts a twice-renamed rack on the disk of the removed rack whose name it has, and it is then silent (`test_kept_disks.py`). The wrong sound was worse.
 
 **Cost.** To put that very box in the renamed node's place, empty its disk.
 
-**Test.** `TwoBoxes.ARemovedBoxDoesNotTakeTheNodeThatIsRenamedToItsName`, and `ShowEdits.ARenamedRackThatIsRemovedAndPutBackPlaysAgain`.
+**Test.** `TwoBoxes.ARemovedBoxDoesNotTakeTheNodeThatIsRenamedToItsName`, and `ShowEdits.ARenamedRackThatIsRemovedAndPutBackPlaysAgain` and `ARackThatIsRemovedAfterASwapOfNamesDoesNotTakeTheOthersPlace`.

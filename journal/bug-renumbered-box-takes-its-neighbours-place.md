@@ -12,6 +12,9 @@ The first fix knew a box by its name alone. A reviewer of it gave two boxes thei
 **Still open.** A leader that has heard neither box in its place goes by the present name: `renumbered-box-before-its-neighbour-is-heard`. To record the box in the show at the apply was weighed and not built. A rig that is started
 from the new file gives its boxes the new names, and each would then get its neighbour's place.
 
-**Cost.** None known.
+Nor can it tell a spare under the old name from a spare for the neighbour under its new one, while that neighbour is off: `spare-takes-the-place-of-a-neighbour-that-is-off`.
+The first fix had that night right and the relabelled boxes wrong, and the two nights look the same to the leader.
+
+**Cost.** None.
 
 **Test.** `TwoBoxes.ABoxWhoseNameHasGoneToItsNeighbourKeepsItsPlaceWhenItLosesItsDisk`, and `ABoxThatIsGivenItsNodesNewNameKeepsItsPlace`.

@@ -6,7 +6,10 @@
 
 **Cause.** Without `was`, the file gives a node the uid of the one that had its name first, and the disks followed that uid.
 
-**Fix.** No disk moves between two nodes that are both in the file with no `was`.
+**Fix.** No disk moves between two nodes that are both in the file with no `was`, unless they have swapped names. A second reviewer showed that the first file needs those moved back.
+
+**Still open.** That reviewer also showed that a rack is still lost if it once ran under its first name. The rig gives each node the file's uid, which is not the one on its disk.
+That is not traced further, and has an expected failure in `test_kept_disks.py`.
 
 **Cost.** None.
 

@@ -4,7 +4,7 @@ The larger costs. Each bug's page has its own, in full.
 
 | Kind | Cost | For |
 |---|---|---|
-| Speed | Three of the club's bad nights in the sim, with their checks, take 17.1 s (16.1 to 19.9) at `aca13d1`, and 14.0 s (13.8 to 14.8) at `49927d3`: five runs each on an idle machine. The earlier fixes, and a native node alone, have not been measured | [hardening](bug-no-hardening.md), [comparing copies](bug-forged-copy-raised-no-alarm.md), [earlier gap reports](bug-K16-last-110ms-unreported.md) and [a stricter checker](easings.md), not told apart |
+| Speed | Three of the club's bad nights in the sim, with their checks, take 16.8 s (16.6 to 17.5) at `40cf9a3`, and 12.3 s (11.8 to 13.1) at `1477d47`, before any of the fixes. That is 36% more, in five runs each on an idle machine. A native node alone has not been measured | [hardening](bug-no-hardening.md), [comparing copies](bug-forged-copy-raised-no-alarm.md), [earlier gap reports](bug-K16-last-110ms-unreported.md) and [a stricter checker](easings.md), not told apart |
 | | An edit is acknowledged in 20 ms in the sim, from 11. It sounds as soon as before | [a receipt on the receiver's disk](bug-acknowledged-before-its-receipt.md) |
 | | A table of 1 MB takes 0.1 s on 1G, and a scene's lead grows with it | [pacing](bug-R7-big-table-silences-its-receiver.md) |
 | | While audio overfills both networks upwards, a plant of Stenholt's size acknowledges a change only at the next regular report, from 20 ms | [control traffic](bug-control-traffic-starved-a-trunk.md) |

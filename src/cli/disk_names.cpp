@@ -88,7 +88,7 @@ Result<> follow_renames(const fs::path& disks, const show::Show& show, bool with
     if (node.was.empty() && owners.contains(node.name) &&
         std::ranges::count(show.nodes, *former, &show::Node::name) > 0) {
       const show::Node& other = *std::ranges::find(show.nodes, *former, &show::Node::name);
-      if (other.was.empty()) {
+      if (other.was.empty() && owners.at(node.name).uid != other.uid) {  // A swap is simply undone.
         left.insert({node.name, *former});
         continue;
       }

@@ -221,7 +221,9 @@ const Member* ShowServer::member_for(const ShowReport& report) const {
   // A node that was renamed has its box already, so a removed box of that name stays removed.
   const auto was_another = [&](const std::string& name) { return std::ranges::count(own->second->names, name) == 0; };
   const std::vector<std::string>& names = named->second->names;
-  if (has_place && names.size() > 1 && std::ranges::any_of(names, was_another)) return own->second;
+  if (has_place && names.size() > 1 &&
+      (names.front() != own->second->names.front() || std::ranges::any_of(names, was_another)))
+    return own->second;
 
   // Two nodes have had this name, and the box has lost the disk that said which it is, or has been given that name.
   const auto weight_of = [&](const Member& member) {

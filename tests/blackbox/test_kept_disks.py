@@ -108,6 +108,18 @@ def test_racks_that_were_renumbered_play_tomorrow_though_the_file_has_lost_its_w
         assert "3 routes, 3 acknowledged" in plant.ask("route", "list").stdout
 
 
+@pytest.mark.xfail(reason="an open bug: the rig knows its nodes by the file's uids, and not by the stored show's", strict=True)
+def test_so_do_racks_that_once_ran_under_their_first_names(tmp_path):
+    whole, tidied, disks = renumbered(tmp_path, 'was = ["amp-1", "amp-2"],'), renumbered(tmp_path, ""), ("--disks", tmp_path / "disks")
+    first = as_file(tidied.read_text().replace('["amp-2", "amp-3"]', '["amp-1", "amp-2"]'), tmp_path / "first.toml")
+    night(first, disks, ("route", "add", "keys", "amp-1"), ("route", "add", "keys", "amp-2"), ("show", "apply", whole))
+    night(whole, disks)
+    with running("up", tidied, *disks) as plant:
+        eventually(plant.is_playing)
+        sleep(6)
+        assert "3 routes, 3 acknowledged" in plant.ask("route", "list").stdout
+
+
 def test_nodes_that_swap_their_names_keep_their_own_disks(tmp_path):
     show, disks = show_file(tmp_path), tmp_path / "disks"
     text = show.read_text().replace('["array", "wedge-{1..3}"]', '["array", "a", "b"]')
@@ -121,6 +133,8 @@ def test_nodes_that_swap_their_names_keep_their_own_disks(tmp_path):
     for _ in range(2):
         assert run(swapped).returncode != 2
         assert [(disks / f"{name}.disk.note").read_text().strip() for name in "ab"] == ["b", "a"]
+    assert run(text).returncode != 2
+    assert [(disks / f"{name}.disk.note").read_text().strip() for name in "ab"] == ["a", "b"]
 
 
 @pytest.mark.xfail(reason="an open bug: it starts on the removed rack's disk, and so stays removed", strict=True)

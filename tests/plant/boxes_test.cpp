@@ -76,13 +76,15 @@ class TwoBoxes : public testing::Test {
       if (const std::string& place = show.nodes[node].name;
           !desk_returns_as.empty() && (place == "desk" || place == "bench")) {
         const std::string name = place == "desk" && desk_lives++ > 0 ? desk_returns_as : place;
+        const bool is_spare = place == "bench" && bench_lives++ > 0;
         routing::KeyStore& keys = place == "desk" ? desk_keys : bench_keys;
         keys.replace(routing::Keyring::none().for_box(name));
         const platform::Platform platform{real.clock, real.converters, real.reporter, real.disk, keys, real.entropy};
         auto stack = std::make_unique<nodes::HostStack>(
             PerLeg{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)}, platform, ports);
         stack->attach(worlds::assemble_host({name, show::Role::device, nullptr}, platform,
-                                            machines.emplace_back(*stack, node), worlds::Guests::none, desk));
+                                            machines.emplace_back(*stack, is_spare ? 100 : node), worlds::Guests::none,
+                                            desk));
         return stack;
       }
       if (show.nodes[node].name == "bench") {
@@ -133,6 +135,7 @@ class TwoBoxes : public testing::Test {
   routing::KeyStore bench_keys;
   std::string desk_returns_as;
   int desk_lives = 0;
+  int bench_lives = 0;  ///< with `desk_returns_as`, the later ones are on another machine
   routing::KeyStore desk_keys;
   std::list<Machine> machines;
   std::vector<std::string> strangers;
@@ -198,6 +201,17 @@ TEST_F(TwoBoxes, ABoxThatIsGivenItsNodesNewNameKeepsItsPlace) {
   rehearse("bench", false, R"({ at = "6s", for = "1s", do = "power-off", node = "desk" },
                               { at = "6s", do = "power-off", node = "bench" })");
   EXPECT_EQ(sent_by("desk", 12s, 15s), 3000);
+}
+
+TEST_F(TwoBoxes, DISABLED_ASpareUnderAnOldNameDoesNotTakeThatPlaceWhileItsBoxIsOff) {
+  renamed = kHall;
+  renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "bench", was = "desk")");
+  renamed.replace(renamed.rfind(R"(name = "bench")"), 14, R"(name = "shelf", was = "bench")");
+  renamed.replace(renamed.find(R"(from = "desk")"), 13, R"(from = "bench")");
+  desk_returns_as = "desk";
+  rehearse("bench", false, R"({ at = "5s", do = "power-off", node = "desk" },
+                              { at = "5s", for = "6s", do = "power-off", node = "bench", disk = "empty" })");
+  EXPECT_EQ(sent_by("bench", 0s), 0);
 }
 
 TEST_F(TwoBoxes, ARemovedBoxDoesNotTakeTheNodeThatIsRenamedToItsName) {

@@ -1390,6 +1390,24 @@ TEST_F(ShowEdits, ARenamedRackThatIsRemovedAndPutBackPlaysAgain) {
   EXPECT_EQ(ends_playing(run, "rack"), Names{"mix"});
 }
 
+TEST_F(ShowEdits, ARackThatIsRemovedAfterASwapOfNamesDoesNotTakeTheOthersPlace) {
+  const auto racks = [](const std::string& names) {
+    return "device = [{ " + names + R"(, kind = "amplifier", switch = "core", outputs = 2, voter = false }, )";
+  };
+  const std::string first = racks("name = ['a', 'b']");
+  const std::string swapped = racks("name = ['b', 'a'], was = ['a', 'b']");
+  const std::string less = racks("name = 'a', was = 'b'");
+  start_with("first.toml", {{"device = [", first}, {R"(to = "amp")", R"(to = "b")"}});
+  write("swapped.toml", {{"device = [", swapped}, {R"(to = "amp")", R"(to = "a")"}});
+  write("less.toml", {{"device = [", less}, {R"(to = "amp")", R"(to = "a")"}});
+  const Rehearsal run = play(R"({ at = "1s", for = "500ms", do = "power-off", node = "b" },
+    { at = "4s", do = "apply-show", file = "swapped.toml" },
+    { at = "5s", do = "apply-show", file = "less.toml", remove_routes = true })");
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "b"), Names{"mix"});
+  EXPECT_EQ(ends_playing(run, "a"), Names{});
+}
+
 TEST_F(ShowEdits, AFileFromBeforeARenameGivesNodesTheirNamesBack) {
   write("first.toml", {});
   write("renamed.toml", {{R"(name = "gm")", R"(name = "clock", was = "gm")"},
