@@ -126,11 +126,13 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [easings](easings.md) | The checker's and the swarm's easings, one by one |
 | [fixes-tried](fixes-tried.md) | The fixes of the third check, tried by others |
 | [fixes-tried-2](fixes-tried-2.md) | The fixes of the fourth check, tried by others |
+| [fixes-tried-3](fixes-tried-3.md) | The fixes of the fifth check, tried by others |
 | [outside-audit-records](outside-audit-records.md) | The outside audit: its records, its findings, and the reviews of tests that changed |
 | [promise-check-1](promise-check-1.md) | Promise check 1 |
 | [promise-check-2](promise-check-2.md) | Promise check 2 |
 | [promise-check-3](promise-check-3.md) | Promise check 3 |
 | [promise-check-4](promise-check-4.md) | Promise check 4 |
+| [promise-check-5](promise-check-5.md) | Promise check 5 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
 | [test-changes-3](test-changes-3.md) | Changed tests and checker rules, read by somebody who did not write them |
 | [test-changes-apply](test-changes-apply.md) | The changed test of the apply fixes, reviewed |
@@ -273,12 +275,14 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-a-rehearsal-leaked-into-real-gear](bug-a-rehearsal-leaked-into-real-gear.md) | A rehearsal's addresses and latency reached real gear, by its store and by its export |
 | [bug-accept-cable-for-an-absent-box](bug-accept-cable-for-an-absent-box.md) | `accept-cable` accepted whatever round trip came next |
 | [bug-acknowledged-before-its-receipt](bug-acknowledged-before-its-receipt.md) | An acknowledged patch became superseded |
+| [bug-acknowledged-take-over-is-lost](bug-acknowledged-take-over-is-lost.md) | An order to hand the lead straight back was lost |
 | [bug-added-receiver-not-in-doubt](bug-added-receiver-not-in-doubt.md) | After a lost store, a receiver that an apply had added was taken to hold nothing |
 | [bug-added-voters-ignored](bug-added-voters-ignored.md) | An apply that added voters was acknowledged, and added none |
 | [bug-added-voters-lost-with-the-disks](bug-added-voters-lost-with-the-disks.md) | Added voters lost their votes with the clocks' disks |
 | [bug-aes67-founding-starts-over](bug-aes67-founding-starts-over.md) | Under AES67, one fault at power-up kept the plant silent for 16 s |
 | [bug-aes67-late-grandmaster-held-up-founding](bug-aes67-late-grandmaster-held-up-founding.md) | Under AES67, a main grandmaster that came on late kept the plant silent for 14 s |
 | [bug-aes67-two-late-grandmasters-found-late](bug-aes67-two-late-grandmasters-found-late.md) | Under AES67, two grandmasters that start late found late |
+| [bug-alarm-test-timed-the-host](bug-alarm-test-timed-the-host.md) | The console's test of two seconds timed the host |
 | [bug-announcement-moves-a-playing-foreign-route](bug-announcement-moves-a-playing-foreign-route.md) | One SAP announcement moved a foreign route that was playing well |
 | [bug-another-box-answers-for-a-removal](bug-another-box-answers-for-a-removal.md) | Another box that had its name answered for a removed receiver |
 | [bug-apply-acknowledged-on-a-full-disk](bug-apply-acknowledged-on-a-full-disk.md) | An apply was acknowledged though a node in reach could not save it |
@@ -289,6 +293,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-apply-retried-across-an-upgrade](bug-apply-retried-across-an-upgrade.md) | An apply that was retried across an upgrade was refused |
 | [bug-apply-starves-a-slow-trunk](bug-apply-starves-a-slow-trunk.md) | An apply puts gaps in every route behind a slow trunk |
 | [bug-apply-that-most-nodes-missed](bug-apply-that-most-nodes-missed.md) | An apply that most nodes had missed was acknowledged, and then lost with the store |
+| [bug-armed-delay-beside-another-edit-cuts-the-old-route](bug-armed-delay-beside-another-edit-cuts-the-old-route.md) | An armed delay cut the route under a swap if its request had another edit |
 | [bug-away-for-three-key-changes](bug-away-for-three-key-changes.md) | A box that was away for three changes of keys had no time |
 | [bug-backup-deposed-a-leader-on-software-stamps](bug-backup-deposed-a-leader-on-software-stamps.md) | On software stamps the backup deposed a healthy leader |
 | [bug-better-course-is-refused](bug-better-course-is-refused.md) | A node refused the better course that its neighbours had taken |
@@ -299,19 +304,28 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-bursts-behind-a-slow-trunk-were-refused](bug-bursts-behind-a-slow-trunk-were-refused.md) | Bursts that a slow trunk spreads out were refused |
 | [bug-busy-tap-never-plugged-in](bug-busy-tap-never-plugged-in.md) | A tap that was busy when first seen was never plugged in |
 | [bug-card-inputs-after-a-restart](bug-card-inputs-after-a-restart.md) | After an apply, a restart of a stage box put other microphones on its streams |
-| [bug-card-inputs-from-an-edited-file](bug-card-inputs-from-an-edited-file.md) | A box with only an edited file takes its card's inputs in that file's order (open) |
+| [bug-card-inputs-from-an-edited-file](bug-card-inputs-from-an-edited-file.md) | A box with only an edited file takes its card's inputs in that file's order (partly open) |
 | [bug-catching-up-at-4-percent-is-silenced](bug-catching-up-at-4-percent-is-silenced.md) | An honest foreign sender that made up 300 ms at 4% was silenced |
 | [bug-cautious-slew-outlived-its-cause](bug-cautious-slew-outlived-its-cause.md) | A cautious slew went on after the estimate had become good |
+| [bug-check-blames-a-box-that-another-nodes-box-displaced](bug-check-blames-a-box-that-another-nodes-box-displaced.md) | The checker blamed a box whose place went to another node's box |
 | [bug-check-blames-a-replaced-box](bug-check-blames-a-replaced-box.md) | `check` held a replaced box to its spare's routes |
 | [bug-check-blames-a-spare-on-other-cables](bug-check-blames-a-spare-on-other-cables.md) | The checker blames a spare that is on another node's cables |
 | [bug-check-blames-a-split-before-an-armed-swap](bug-check-blames-a-split-before-an-armed-swap.md) | The checker blamed a route that was split just before an armed swap |
 | [bug-check-blames-a-stock-hand-back](bug-check-blames-a-stock-hand-back.md) | The checker called a stock election's hand-back two leaders |
 | [bug-check-blames-a-swap-with-a-spare](bug-check-blames-a-swap-with-a-spare.md) | The checker blamed a file that swapped a spare with another node's first box |
+| [bug-check-blames-an-older-disks-routes](bug-check-blames-an-older-disks-routes.md) | The checker blamed the routes of an older disk that no controller could reach |
+| [bug-check-blames-an-ordered-native-handover](bug-check-blames-an-ordered-native-handover.md) | The checker blames a handover that was ordered in a native rehearsal |
+| [bug-check-blames-the-night-after-a-swap-of-boxes](bug-check-blames-the-night-after-a-swap-of-boxes.md) | The checker blames the night after two boxes changed places (open) |
 | [bug-check-excuses-a-box-that-leaves](bug-check-excuses-a-box-that-leaves.md) | `check` excused a box that gave up its place unasked |
 | [bug-check-false-alarms](bug-check-false-alarms.md) | `corvane check` broke promises on right nights |
-| [bug-check-forgets-a-second-leader-at-a-fault](bug-check-forgets-a-second-leader-at-a-fault.md) | The checker forgets a second leader if any fault comes while it leads (open) |
+| [bug-check-forgets-a-second-leader-at-a-fault](bug-check-forgets-a-second-leader-at-a-fault.md) | The checker forgets a second leader if any fault comes while it leads |
 | [bug-check-ignores-the-time-of-a-kept-cue](bug-check-ignores-the-time-of-a-kept-cue.md) | On a second night, `check` demanded nothing of an output with an armed change |
-| [bug-check-owes-swapped-boxes-nothing](bug-check-owes-swapped-boxes-nothing.md) | The checker owes two boxes nothing once they have changed places (open) |
+| [bug-check-is-slow-over-many-requests-in-doubt](bug-check-is-slow-over-many-requests-in-doubt.md) | The checker takes minutes over a night with many requests in doubt (open) |
+| [bug-check-lets-a-displaced-box-play-all-night](bug-check-lets-a-displaced-box-play-all-night.md) | The checker let a displaced box play on all night |
+| [bug-check-lets-a-moved-box-forget-with-the-store](bug-check-lets-a-moved-box-forget-with-the-store.md) | The checker let a moved box forget its routes with the store |
+| [bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending](bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending.md) | The checker owed moved boxes nothing while the apply was pending (partly open) |
+| [bug-check-owes-nothing-to-a-spare-that-is-carried-home](bug-check-owes-nothing-to-a-spare-that-is-carried-home.md) | The checker owes nothing to a spare that is carried to its place's own cables (open) |
+| [bug-check-owes-swapped-boxes-nothing](bug-check-owes-swapped-boxes-nothing.md) | The checker owes two boxes nothing once they have changed places |
 | [bug-check-passes-a-forced-time](bug-check-passes-a-forced-time.md) | `corvane check` passed a plant that a grandmaster had left unlocked all night |
 | [bug-check-passes-requests-out-of-turn](bug-check-passes-requests-out-of-turn.md) | `corvane check` passed requests that were taken out of turn, taken twice, or read by the wrong names |
 | [bug-check-takes-a-late-apply-for-an-old-show](bug-check-takes-a-late-apply-for-an-old-show.md) | The checker took a late copy of an apply for a return to an old show |
@@ -320,15 +334,22 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-checker-drops-an-armed-delays-route](bug-checker-drops-an-armed-delays-route.md) | The checker called a route wrong that an armed delay had rightly kept |
 | [bug-checker-gives-a-waiting-recall-a-later-scene](bug-checker-gives-a-waiting-recall-a-later-scene.md) | The checker expected a waiting recall to play a later save of its scene |
 | [bug-checker-ignores-a-pending-show](bug-checker-ignores-a-pending-show.md) | The checker blamed a receiver whose controller was waiting for a pending apply |
+| [bug-command-followed-a-standby-back-to-itself](bug-command-followed-a-standby-back-to-itself.md) | A command followed a standby's redirection back to that standby |
+| [bug-command-never-asked-the-named-leader](bug-command-never-asked-the-named-leader.md) | A command never asked a leader that `--controller` named |
 | [bug-common-course-parts-sound-neighbours](bug-common-course-parts-sound-neighbours.md) | The common course parted neighbours that a sound path joined |
 | [bug-consent-undoes-a-later-version](bug-consent-undoes-a-later-version.md) | An apply made by consent undid an acknowledged version |
+| [bug-console-consent-covers-unlisted-routes](bug-console-consent-covers-unlisted-routes.md) | A yes to one listed route removed others too |
 | [bug-console-earlier-change-lands-last](bug-console-earlier-change-lands-last.md) | A console's earlier change overwrote its later one |
+| [bug-console-recall-overtaken-by-later-patch](bug-console-recall-overtaken-by-later-patch.md) | The console sent a recall after a change that was made later |
+| [bug-console-repatch-undoes-its-own-delay](bug-console-repatch-undoes-its-own-delay.md) | The console's repatch took back a delay that the same tab had just set |
 | [bug-console-replaces-another-node](bug-console-replaces-another-node.md) | The console could choose another node for a spare to replace |
+| [bug-console-undo-patches-a-namesake](bug-console-undo-patches-a-namesake.md) | The console's Undo patched another stream that had been given the name |
 | [bug-console-undo-removes-a-later-route](bug-console-undo-removes-a-later-route.md) | The console's Undo removed a colleague's later route |
 | [bug-console-undo-takes-back-earlier-change](bug-console-undo-takes-back-earlier-change.md) | The console's Undo took back the change before the latest |
 | [bug-control-traffic-starved-a-trunk](bug-control-traffic-starved-a-trunk.md) | Control traffic starved the audio on a shared trunk |
 | [bug-controllers-own-trunk-is-not-paced](bug-controllers-own-trunk-is-not-paced.md) | Tables starve the trunk that the controller itself is behind (open) |
 | [bug-course-kept-from-an-earlier-leader](bug-course-kept-from-an-earlier-leader.md) | A device kept to an earlier leader's course, and echoed beside its neighbours |
+| [bug-cut-cable-has-no-foreign-victims](bug-cut-cable-has-no-foreign-victims.md) | A receiver's cut cable was said to carry no route, though it played a foreign stream |
 | [bug-dead-input-card-is-protected](bug-dead-input-card-is-protected.md) | A sender whose sound server had died sent silence, and the show was protected |
 | [bug-deaf-receiver-is-protected](bug-deaf-receiver-is-protected.md) | A receiver that could not hear the controller was protected while it was silent |
 | [bug-declaration-handed-to-a-restarted-part](bug-declaration-handed-to-a-restarted-part.md) | A box handed an old `declare-off` to a part that had restarted |
@@ -336,6 +357,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-delay-acts-on-a-later-route](bug-delay-acts-on-a-later-route.md) | A delay was given to the route that a later apply put on its output |
 | [bug-delay-hides-under-kernel-stamps](bug-delay-hides-under-kernel-stamps.md) | A delay one way hid in what a quick kernel left of its allowance |
 | [bug-doubt-of-a-file-is-forgotten](bug-doubt-of-a-file-is-forgotten.md) | A receiver forgot that its file's stream was another, and played it |
+| [bug-draft-wins-by-reporting-first](bug-draft-wins-by-reporting-first.md) | A draft replaced the show because its nodes reported first |
 | [bug-dropped-apply-acknowledged-with-a-spare](bug-dropped-apply-acknowledged-with-a-spare.md) | An apply that had been dropped was acknowledged, because a spare's followed it |
 | [bug-edits-of-lasting-keys-are-ignored](bug-edits-of-lasting-keys-are-ignored.md) | Edits of `voter`, `voters`, `id`, `group` and a rehearsal's `wav` were acknowledged and ignored |
 | [bug-emergency-replace-needs-both-networks](bug-emergency-replace-needs-both-networks.md) | `box replace --emergency` never ended while one network was down |
@@ -343,10 +365,12 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-equal-latencies-retry-refused](bug-equal-latencies-retry-refused.md) | The retry of an apply was refused across an upgrade, if the file's two latencies were equal |
 | [bug-etcd-history-fills-its-quota](bug-etcd-history-fills-its-quota.md) | Large scenes filled etcd's quota with history |
 | [bug-export-clashes-with-a-foreign-route](bug-export-clashes-with-a-foreign-route.md) | An export did not load after an apply had taken a foreign stream's name or group |
+| [bug-export-forgot-a-twice-renamed-box](bug-export-forgot-a-twice-renamed-box.md) | An export forgot the box of a node that was renamed twice |
 | [bug-export-has-a-pending-route](bug-export-has-a-pending-route.md) | The export gave a pending route as the live patch |
 | [bug-export-loses-a-routes-leg](bug-export-loses-a-routes-leg.md) | An export with an NMOS route on one leg could not be applied |
 | [bug-export-to-a-full-disk](bug-export-to-a-full-disk.md) | `route export` aborted when its output could not be written |
 | [bug-fake-clock-runs-ahead](bug-fake-clock-runs-ahead.md) | The fake clock could run on while a thread still had work |
+| [bug-false-rate-outlasts-a-turning-delay](bug-false-rate-outlasts-a-turning-delay.md) | A false lock just after a delay that had changed direction |
 | [bug-file-island-echoed-in-holdover](bug-file-island-echoed-in-holdover.md) | An island on a file with other voters echoed the locked half, unmarked |
 | [bug-file-route-plays-between-settings-and-table](bug-file-route-plays-between-settings-and-table.md) | A file's route played the wrong stream between a controller's settings and its table |
 | [bug-finished-removal-comes-back](bug-finished-removal-comes-back.md) | A removal that had ended took its room again after a lost store |
@@ -365,6 +389,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-foreign-sdp-plays-own-stream](bug-foreign-sdp-plays-own-stream.md) | Somebody else's SDP on one of the show's groups played the show's stream |
 | [bug-foreign-sender-at-44k-plays-sharp](bug-foreign-sender-at-44k-plays-sharp.md) | A foreign sender that restarted at 44.1 kHz was played 8.8% sharp |
 | [bug-forged-copy-raised-no-alarm](bug-forged-copy-raised-no-alarm.md) | A forged or replayed packet was played, and nothing said so |
+| [bug-forgotten-recall-runs-at-a-new-rack](bug-forgotten-recall-runs-at-a-new-rack.md) | A recall that one receiver had forgotten ran again at a new one |
 | [bug-fresh-key-file-shut-out-a-returning-box](bug-fresh-key-file-shut-out-a-returning-box.md) | A grandmaster with a fresh key file gave no time to a box that had been away |
 | [bug-frozen-route-hides-its-wait](bug-frozen-route-hides-its-wait.md) | A route that was frozen before its first packet left the freeze unreported |
 | [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
@@ -386,6 +411,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-late-leg-refused-after-a-burst](bug-late-leg-refused-after-a-burst.md) | A leg that came late was refused for 200 ms or more, while the other lost bursts |
 | [bug-late-leg-was-refused](bug-late-leg-was-refused.md) | A leg that came late was refused under loss in turns |
 | [bug-late-output-behind-a-delay](bug-late-output-behind-a-delay.md) | A late output echoed for as long as its packets were slow by just its lateness |
+| [bug-late-pledge-outlasts-a-handover](bug-late-pledge-outlasts-a-handover.md) | A late pledge cost the lock at the next handover |
 | [bug-late-recall-while-its-keepers-are-away](bug-late-recall-while-its-keepers-are-away.md) | A late copy of an acknowledged recall ran again, if most keepers of its mark had been away |
 | [bug-late-receiver-keeps-a-near-offset](bug-late-receiver-keeps-a-near-offset.md) | A receiver that came late played a foreign stream 150 ms behind the others |
 | [bug-latency-change-costs-a-foreign-packet](bug-latency-change-costs-a-foreign-packet.md) | A change of latency cost a foreign stream one packet |
@@ -405,7 +431,9 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-lost-store-overloads-a-trunk](bug-lost-store-overloads-a-trunk.md) | After a lost store, a patch can overload a trunk that an unheard receiver is using |
 | [bug-lucky-filter-behind-a-long-trunk](bug-lucky-filter-behind-a-long-trunk.md) | The `lucky` filter gave no lock behind a long transparent trunk, and a false one under bad stamps |
 | [bug-mean-of-two-paths-widens-the-bound](bug-mean-of-two-paths-widens-the-bound.md) | Averaging two good paths widened the bound, and cost a long chain its lock |
+| [bug-missing-wav-stopped-every-node](bug-missing-wav-stopped-every-node.md) | A missing WAV stopped every node that had the show file |
 | [bug-namesake-disk-replaces-the-show](bug-namesake-disk-replaces-the-show.md) | After a lost store, one disk from another show of the same name replaced the plant's show |
+| [bug-narrowed-save-becomes-superseded](bug-narrowed-save-becomes-superseded.md) | An acknowledged save became superseded after three lost stores |
 | [bug-native-tests-fail-on-a-starved-sender](bug-native-tests-fail-on-a-starved-sender.md) | Two tests of native nodes failed when the host starved their sender |
 | [bug-native-trunk-flap-cost-packets](bug-native-trunk-flap-cost-packets.md) | Native nodes lost packets after a trunk's carrier had returned |
 | [bug-neighbours-echo-behind-transparent-switches](bug-neighbours-echo-behind-transparent-switches.md) | Neighbours on a transparent switch echoed when its trunk was faulty |
@@ -415,12 +443,14 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-new-key-file-revived-a-retired-key](bug-new-key-file-revived-a-retired-key.md) | A new key file gave a box a retired key again |
 | [bug-new-keys-wait-for-an-absent-node](bug-new-keys-wait-for-an-absent-node.md) | A device that had lost its keys was silent for 1.2 s after each start of the controller |
 | [bug-new-receiver-waited-for-a-renumbering](bug-new-receiver-waited-for-a-renumbering.md) | A receiver that was renumbered as it started stayed silent for 675 ms |
+| [bug-new-stream-takes-a-second-uid](bug-new-stream-takes-a-second-uid.md) | A file that kept its `was` sent a new stream in place of one that had been added again |
 | [bug-new-venue-forgets-a-watched-delay](bug-new-venue-forgets-a-watched-delay.md) | A new venue cost the lock under a delay both ways |
 | [bug-nmos-activation-drops-neighbours-delay](bug-nmos-activation-drops-neighbours-delay.md) | An NMOS activation of a stereo stream took the crew's delay off its second output |
 | [bug-nmos-activation-lost-to-earlier-cue](bug-nmos-activation-lost-to-earlier-cue.md) | A scheduled NMOS activation gave way to a cue that had fired before it |
 | [bug-nmos-activation-lost-when-stream-moves](bug-nmos-activation-lost-when-stream-moves.md) | A scheduled NMOS activation was lost when an apply moved its stream |
 | [bug-nmos-activation-lost-with-the-lead](bug-nmos-activation-lost-with-the-lead.md) | Scheduled NMOS activations were lost when etcd paused as they fell due |
 | [bug-nmos-activation-undoes-a-late-delay](bug-nmos-activation-undoes-a-late-delay.md) | A scheduled NMOS activation undid a delay that was set in its last second |
+| [bug-nmos-active-names-the-old-sender](bug-nmos-active-names-the-old-sender.md) | `/active` and IS-04 named the sender that had played before |
 | [bug-nmos-big-salvo-splits](bug-nmos-big-salvo-splits.md) | A big NMOS salvo switched over half a second |
 | [bug-nmos-cancelled-activation-fires](bug-nmos-cancelled-activation-fires.md) | An NMOS activation fired after its cancellation was answered 200 |
 | [bug-nmos-cancelled-after-restart-fires](bug-nmos-cancelled-after-restart-fires.md) | An NMOS cancellation was confirmed after a restart, and the activation fired |
@@ -431,16 +461,23 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-nmos-enable-loses-the-crews-route](bug-nmos-enable-loses-the-crews-route.md) | Disabling and enabling an NMOS receiver lost the crew's delay and channel |
 | [bug-nmos-gave-a-wrong-source-port](bug-nmos-gave-a-wrong-source-port.md) | NMOS gave a native sender's port as 5004, and its packets came from another |
 | [bug-nmos-moved-stream-cannot-be-enabled-again](bug-nmos-moved-stream-cannot-be-enabled-again.md) | A receiver whose activation had followed a moved stream could not be enabled again |
+| [bug-nmos-new-stereo-sdp-played-mono](bug-nmos-new-stereo-sdp-played-mono.md) | A stream that was made stereo while its NMOS receiver was disabled played mono |
+| [bug-nmos-old-sdp-describes-a-new-group](bug-nmos-old-sdp-describes-a-new-group.md) | An old SDP was taken to describe another sender's groups |
 | [bug-nmos-old-staged-after-leading-again](bug-nmos-old-staged-after-leading-again.md) | A controller that led again had its old NMOS `/staged` |
 | [bug-nmos-overdue-activations-out-of-order](bug-nmos-overdue-activations-out-of-order.md) | Overdue NMOS activations were applied in the order of their ids |
+| [bug-nmos-reconnected-stereo-stays-mono](bug-nmos-reconnected-stereo-stays-mono.md) | A stereo stream whose right output had been borrowed through NMOS stayed mono |
+| [bug-nmos-reconnection-replaced-the-crews-patch](bug-nmos-reconnection-replaced-the-crews-patch.md) | An NMOS reconnection replaced a route that the crew had patched since |
 | [bug-nmos-removed-name-patches-new-thing](bug-nmos-removed-name-patches-new-thing.md) | NMOS activations of a removed stream or receiver acted on a new one with its name |
 | [bug-nmos-salvo-removes-its-new-route](bug-nmos-salvo-removes-its-new-route.md) | An NMOS salvo removed the route that it had just made |
 | [bug-nmos-salvo-removes-its-own-patch](bug-nmos-salvo-removes-its-own-patch.md) | An immediate NMOS salvo removed its own patch |
 | [bug-nmos-scheduled-disable-loses-crews-work](bug-nmos-scheduled-disable-loses-crews-work.md) | A scheduled NMOS disabling lost what the crew did in its last second |
 | [bug-nmos-split-stereo-loses-a-channel](bug-nmos-split-stereo-loses-a-channel.md) | A stereo NMOS activation that was split for its delays lost a channel |
 | [bug-nmos-thawed-activation-undoes-cue](bug-nmos-thawed-activation-undoes-cue.md) | An NMOS activation that fell due while the controller was paused undid a later cue |
+| [bug-nmos-unmute-after-an-apply-takes-neighbours](bug-nmos-unmute-after-an-apply-takes-neighbours.md) | An NMOS receiver that was enabled after an apply played the wrong channel, over its neighbours |
 | [bug-no-hardening](bug-no-hardening.md) | The program was built with no protection against overflows |
 | [bug-noisy-grandmaster-takes-the-lead-back](bug-noisy-grandmaster-takes-the-lead-back.md) | A grandmaster took the lead back while its copy of show time was still noisy |
+| [bug-old-export-renames-another-stream](bug-old-export-renames-another-stream.md) | Going back to an export moved a route to another stream |
+| [bug-old-export-swaps-two-racks](bug-old-export-swaps-two-racks.md) | Going back past a swap of two racks' names swapped their sound |
 | [bug-old-file-gives-a-place-to-a-dead-box](bug-old-file-gives-a-place-to-a-dead-box.md) | An old file gave a spare's place to a box that had gone |
 | [bug-old-rehearsal-store-keeps-its-latency](bug-old-rehearsal-store-keeps-its-latency.md) | An earlier build's rehearsal gave real gear its latency |
 | [bug-old-spare-takes-a-fresh-plants-place](bug-old-spare-takes-a-fresh-plants-place.md) | A spare from an earlier plant took the place of a box that was merely off |
@@ -453,17 +490,23 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-one-old-disk-reverts-a-new-plant](bug-one-old-disk-reverts-a-new-plant.md) | One old disk took a new plant back to an old show |
 | [bug-only-voter-founds-a-second-time](bug-only-voter-founds-a-second-time.md) | A grandmaster that was the only voter forced a new time on a playing plant |
 | [bug-opposite-delays-pass-as-wander](bug-opposite-delays-pass-as-wander.md) | Two delays that pass in opposite directions give a false lock |
+| [bug-order-blamed-the-controller](bug-order-blamed-the-controller.md) | An order for a node that was off said that no controller answers |
 | [bug-order-for-a-renamed-node](bug-order-for-a-renamed-node.md) | The rig refused an order for a renamed node |
+| [bug-order-log-named-the-dead-grandmaster](bug-order-log-named-the-dead-grandmaster.md) | The show log named only the dead grandmaster for an order that the backup took |
 | [bug-order-taken-by-a-dead-clock](bug-order-taken-by-a-dead-clock.md) | In the rig, a clock with no power "took the order" |
 | [bug-other-offset-passes-for-a-retry](bug-other-offset-passes-for-a-retry.md) | Another offset under the same id passed for a retry |
 | [bug-other-request-drops-the-route-under-a-swap](bug-other-request-drops-the-route-under-a-swap.md) | A request for another output dropped the route under a pending swap |
+| [bug-out-deleted-the-disks](bug-out-deleted-the-disks.md) | `--out` deleted the disks that `--disks` was to keep |
+| [bug-outgoing-route-has-one-copy](bug-outgoing-route-has-one-copy.md) | The old route under a pending swap was known only to its receiver |
 | [bug-output-on-an-islands-time-is-silenced](bug-output-on-an-islands-time-is-silenced.md) | An output that took an island's time was silenced |
+| [bug-output-that-the-card-lacks-was-protected](bug-output-that-the-card-lacks-was-protected.md) | A route to an output that the sound card lacks was `Protected` |
 | [bug-outputs-unmarked-after-an-xrun](bug-outputs-unmarked-after-an-xrun.md) | A sound card's outputs were out of step after an xrun, and unmarked |
 | [bug-outputs-wait-for-a-sender-that-had-sent-nothing](bug-outputs-wait-for-a-sender-that-had-sent-nothing.md) | Outputs waited for a renumbering that came before the sender's first packet |
 | [bug-overdue-activation-undid-a-patch](bug-overdue-activation-undid-a-patch.md) | An overdue NMOS activation undid a later patch |
 | [bug-overlapped-apply-changed-its-word](bug-overlapped-apply-changed-its-word.md) | An acknowledged apply became superseded |
 | [bug-paced-tables-split-a-scene](bug-paced-tables-split-a-scene.md) | A scene switches late where its tables are paced by a slow trunk |
 | [bug-pending-removal-frees-a-trunk](bug-pending-removal-frees-a-trunk.md) | A pending removal's room on a trunk was given away |
+| [bug-pending-swap-hides-gaps](bug-pending-swap-hides-gaps.md) | While a swap was pending, the verdict ignored the route that was playing |
 | [bug-pi-locks-on-wild-stamps](bug-pi-locks-on-wild-stamps.md) | Under the PI servo, wild stamps from power-up gave a false lock |
 | [bug-pi-servo-coasts-through-bad-stamps](bug-pi-servo-coasts-through-bad-stamps.md) | The PI servo locked a microsecond out when bad stamps ended |
 | [bug-pi-servo-jumps-to-a-bad-stamp](bug-pi-servo-jumps-to-a-bad-stamp.md) | The PI servo jumped to a bad stamp, and said locked |
@@ -473,7 +516,11 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-ptp4l-times-out-on-the-fake-clock](bug-ptp4l-times-out-on-the-fake-clock.md) | ptp4l timed out in real time while the plant kept the fake clock |
 | [bug-queued-late-recall-runs-again](bug-queued-late-recall-runs-again.md) | A late copy of a recall waited in a queue, and then recalled the new scene |
 | [bug-quick-saves-flooded-a-trunk](bug-quick-saves-flooded-a-trunk.md) | Each quick save of a gap sent a status, and those put gaps in an untouched route |
+| [bug-rack-log-called-own-streams-foreign](bug-rack-log-called-own-streams-foreign.md) | A rack's log called the show's own streams foreign |
 | [bug-rare-nights-after-lost-disks](bug-rare-nights-after-lost-disks.md) | Six random nights with lost disks and other files still fail |
+| [bug-rare-nights-of-a-stock-election](bug-rare-nights-of-a-stock-election.md) | Why random nights with a stock election still fail (open) |
+| [bug-rare-nights-of-wrong-content](bug-rare-nights-of-wrong-content.md) | Rare nights of wrong content or unreported silence, traced |
+| [bug-rare-nights-that-the-checker-misjudges](bug-rare-nights-that-the-checker-misjudges.md) | Four more rare nights, traced |
 | [bug-real-stamps-test-fails-on-a-busy-host](bug-real-stamps-test-fails-on-a-busy-host.md) | The test of real stamps between machines failed on a busy host |
 | [bug-recall-names-the-stragglers-sample](bug-recall-names-the-stragglers-sample.md) | After a lost store, a recall's reply gave a late receiver's sample as its own |
 | [bug-receipt-keeps-too-few-bits](bug-receipt-keeps-too-few-bits.md) | After a lost store, another request could pass for a retry |
@@ -486,15 +533,20 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-refused-box-replace-takes-effect](bug-refused-box-replace-takes-effect.md) | A refused `box replace` took effect later |
 | [bug-refused-name-plays](bug-refused-name-plays.md) | A patch that was refused for an unknown receiver played once a receiver had that name |
 | [bug-refused-patch-plays-while-its-keepers-are-away](bug-refused-patch-plays-while-its-keepers-are-away.md) | A refused patch played after a lost store |
+| [bug-rehearsal-deletes-unmarked-disks](bug-rehearsal-deletes-unmarked-disks.md) | `--out` deleted disks that a run with no `--out` had kept |
 | [bug-relative-retry-has-no-outcome](bug-relative-retry-has-no-outcome.md) | The retry of a refused command with a relative time printed no outcome |
 | [bug-relative-retry-refused-while-unheard](bug-relative-retry-refused-while-unheard.md) | A retry for a relative time took a new time, and was then refused though the change fired |
 | [bug-relay-left-too-soon](bug-relay-left-too-soon.md) | A device left its relay before the path to the master could hold a lock |
 | [bug-removal-acknowledged-while-it-plays](bug-removal-acknowledged-while-it-plays.md) | The removal of a receiver that could not be heard was acknowledged while it played |
 | [bug-removal-on-an-old-store-changes-a-word](bug-removal-on-an-old-store-changes-a-word.md) | A removal on an old store changes a last word |
 | [bug-removal-supersedes-an-acknowledged-request](bug-removal-supersedes-an-acknowledged-request.md) | An apply that removed a receiver turned an acknowledged request into a superseded one |
+| [bug-removed-box-takes-a-renamed-node](bug-removed-box-takes-a-renamed-node.md) | A removed rack took over the rack that was renamed to its name |
+| [bug-rename-moves-the-crews-files](bug-rename-moves-the-crews-files.md) | A rig renamed the crew's own files, and the store that `--store` named |
 | [bug-renamed-node-lost-its-box](bug-renamed-node-lost-its-box.md) | A file that gave a renamed node's name as its `box` silenced it |
+| [bug-renamed-nodes-lost-their-disks](bug-renamed-nodes-lost-their-disks.md) | A rig gave renamed nodes empty disks the next day |
 | [bug-renamed-show-is-lost-with-the-store](bug-renamed-show-is-lost-with-the-store.md) | After a show's second rename, a lost store lost every route and scene |
 | [bug-renamed-voter-gives-other-seats](bug-renamed-voter-gives-other-seats.md) | A file that renamed a voter gave no lock beside the file before it |
+| [bug-renumbered-box-takes-its-neighbours-place](bug-renumbered-box-takes-its-neighbours-place.md) | After racks were renumbered, a box that lost its disk took its neighbour's place |
 | [bug-replace-waits-for-a-foreign-sender](bug-replace-waits-for-a-foreign-sender.md) | `box replace` stayed pending while a foreign sender was off |
 | [bug-replaced-box-stays-locked](bug-replaced-box-stays-locked.md) | A replaced box that stayed on its cables broke `election` and `play` |
 | [bug-replacement-acknowledged-on-one-network](bug-replacement-acknowledged-on-one-network.md) | `box replace` was acknowledged before the spare played, and with one cable out |
@@ -504,6 +556,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-restart-acknowledges-a-one-legged-spare](bug-restart-acknowledges-a-one-legged-spare.md) | A restart of the controller acknowledged a spare whose route had never arrived on blue |
 | [bug-restart-drops-the-route-under-a-pending-swap](bug-restart-drops-the-route-under-a-pending-swap.md) | A receiver that restarted during a pending swap lost its acknowledged route |
 | [bug-restarted-controller-splits-a-scene](bug-restarted-controller-splits-a-scene.md) | An overdue scene split when the only controller restarted |
+| [bug-retries-across-the-upgrade-from-1477d47](bug-retries-across-the-upgrade-from-1477d47.md) | After an upgrade from 1477d47, the retry of an apply was refused, and that of a scene's save took effect again |
 | [bug-retries-after-a-lost-store](bug-retries-after-a-lost-store.md) | Two retries got wrong answers after a lost store |
 | [bug-retry-forgets-a-pending-removal](bug-retry-forgets-a-pending-removal.md) | A retry after a lost store made the next restart give a removed receiver's room away |
 | [bug-retry-of-relative-time-is-refused](bug-retry-of-relative-time-is-refused.md) | The retry that the command recommends was refused, and the change fired |
@@ -513,29 +566,35 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-reused-id-is-refused-too-soon](bug-reused-id-is-refused-too-soon.md) | A reused id was refused before any device had saved that |
 | [bug-reused-id-refusal-is-not-kept](bug-reused-id-refusal-is-not-kept.md) | A patch that was refused for a reused id played after a lost store |
 | [bug-reused-name-between-two-files](bug-reused-name-between-two-files.md) | A reused name played the wrong stream where both ends had that name |
+| [bug-rig-box-is-silent-after-a-night-with-other-files](bug-rig-box-is-silent-after-a-night-with-other-files.md) | In a rig, a box with an empty disk was silent after a night that had named another file |
 | [bug-rig-forgot-its-spares](bug-rig-forgot-its-spares.md) | In the rig, a node whose box had been replaced was silent on every later night |
+| [bug-rig-is-silent-after-a-standby-is-added](bug-rig-is-silent-after-a-standby-is-added.md) | Tomorrow's rig was silent after an apply had added a standby controller |
 | [bug-rig-lost-a-spare-on-other-cables](bug-rig-lost-a-spare-on-other-cables.md) | In the rig, a spare on another node's cables took no order, and was forgotten on the next night |
 | [bug-rig-status-names-the-wrong-stream](bug-rig-status-names-the-wrong-stream.md) | A rig's status gives streams their old names |
 | [bug-right-file-follows-a-wrong-latency](bug-right-file-follows-a-wrong-latency.md) | An amplifier gave up its right latency for its sender's wrong one, and echoed unmarked |
 | [bug-roll-call-moves-a-scene-past-an-armed-change](bug-roll-call-moves-a-scene-past-an-armed-change.md) | A new leader moved a scene past an armed change |
 | [bug-rolling-upgrade-loses-time](bug-rolling-upgrade-loses-time.md) | A rolling upgrade from 1477d47 left every device without a grandmaster |
 | [bug-route-begins-between-two-renumberings](bug-route-begins-between-two-renumberings.md) | A route that began between its two ends' renumberings lost its first packets |
+| [bug-route-wider-than-the-card-had-no-meters](bug-route-wider-than-the-card-had-no-meters.md) | A route that was wider than the sound card had no meters |
 | [bug-sap-name-plays-own-stream](bug-sap-name-plays-own-stream.md) | `route add NAME --sap` played the show's own stream of that name |
 | [bug-sap-retry-exits-refused](bug-sap-retry-exits-refused.md) | The retry of an acknowledged `route add --sap` exited as refused |
 | [bug-sap-retry-refused-across-an-upgrade](bug-sap-retry-refused-across-an-upgrade.md) | The retry of `route add --sap` was refused after an upgrade, though its route played |
 | [bug-scene-behind-an-edit-missed-the-release](bug-scene-behind-an-edit-missed-the-release.md) | A scene split when one receiver had it behind an edit |
 | [bug-scene-listed-without-a-receiver](bug-scene-listed-without-a-receiver.md) | A scene was listed without a receiver that was away |
-| [bug-scene-waits-behind-a-slow-trunks-tables](bug-scene-waits-behind-a-slow-trunks-tables.md) | A scene on fast links waits behind the tables for a slow trunk (open) |
+| [bug-scene-waits-behind-a-slow-trunks-tables](bug-scene-waits-behind-a-slow-trunks-tables.md) | A scene on fast links waited behind the tables for a slow trunk |
+| [bug-second-controller-stopped-the-first](bug-second-controller-stopped-the-first.md) | An apply of a second controller stopped one on SQLite from starting again |
 | [bug-second-night-after-an-apply](bug-second-night-after-an-apply.md) | The night after an apply was judged broken |
 | [bug-second-night-is-judged-broken](bug-second-night-is-judged-broken.md) | A second night on the same disks was judged broken |
 | [bug-second-night-with-a-lost-disk](bug-second-night-with-a-lost-disk.md) | A second night was judged broken if a device had lost its disk |
 | [bug-second-scene-splits](bug-second-scene-splits.md) | The second of two scenes split when the leader died |
 | [bug-short-pause-after-a-long-one](bug-short-pause-after-a-long-one.md) | A short pause loses sound if it follows a long one |
+| [bug-show-log-turning-over-crashed](bug-show-log-turning-over-crashed.md) | The controller crashed if its show log could not turn over |
 | [bug-silent-output-repeats-samples-in-a-later-place](bug-silent-output-repeats-samples-in-a-later-place.md) | An output that fell silent played samples again in a later place |
 | [bug-slow-link-after-a-long-wait](bug-slow-link-after-a-long-wait.md) | After a long wait on slow links, an armed change that had switched still overwrote a later patch |
 | [bug-slow-link-lets-a-fired-cue-win](bug-slow-link-lets-a-fired-cue-win.md) | With slow links at the controller, an armed change that had switched overwrote a later patch |
 | [bug-slow-link-lets-an-apply-cut-a-cue](bug-slow-link-lets-an-apply-cut-a-cue.md) | With slow links, an apply removed the route of an armed change that had just switched |
 | [bug-slow-pictures-are-failing](bug-slow-pictures-are-failing.md) | Slow pictures in bursts kept a faultless show failing |
+| [bug-slow-report-looked-fresh](bug-slow-report-looked-fresh.md) | A slow report looked fresh |
 | [bug-small-delays-hide-in-default-cables](bug-small-delays-hide-in-default-cables.md) | Small delays one way hid in the allowances for cables, and added up to a false lock |
 | [bug-stall-across-a-kill-fails-the-real-stamps-test](bug-stall-across-a-kill-fails-the-real-stamps-test.md) | A stall across a scripted power cut failed the test of real stamps |
 | [bug-stalled-show-log](bug-stalled-show-log.md) | A stalled disk under the show log stopped the API |
@@ -544,6 +603,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-stock-election-is-slow](bug-stock-election-is-slow.md) | A stock election is slower than its promise |
 | [bug-stock-handover-costs-the-lock](bug-stock-handover-costs-the-lock.md) | In a stock election, the best grandmaster took over just as the plant locked |
 | [bug-store-file-alone-is-empty](bug-store-file-alone-is-empty.md) | After a clean stop the store's file held nothing |
+| [bug-store-revives-a-route-that-has-given-way](bug-store-revives-a-route-that-has-given-way.md) | The store brought back a route that had given way |
 | [bug-stored-settings-outlive-an-upgrade](bug-stored-settings-outlive-an-upgrade.md) | Settings that an earlier build had stored held no cable to its length |
 | [bug-streams-without-tags](bug-streams-without-tags.md) | Some packets had no tags: a guest was played, or the real sender was not |
 | [bug-superseded-apply-leaves-its-patch](bug-superseded-apply-leaves-its-patch.md) | An apply that had given way still took a route from its receiver |
@@ -559,25 +619,34 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-take-over-lapses-after-a-start](bug-take-over-lapses-after-a-start.md) | A take-over for a grandmaster that had just started was acknowledged, and lapsed |
 | [bug-take-over-spent-on-an-old-estimate](bug-take-over-spent-on-an-old-estimate.md) | An order to take over was lost just after a long cut |
 | [bug-take-over-to-a-device](bug-take-over-to-a-device.md) | A take-over was acknowledged by a device |
+| [bug-takeover-fails-with-no-alarm](bug-takeover-fails-with-no-alarm.md) | A takeover was `failing` for 5 s, with no reason given |
 | [bug-test-relay-reads-the-header-as-sound](bug-test-relay-reads-the-header-as-sound.md) | A test's relay took the RTP header extension for sound |
 | [bug-test-waits-for-the-hosts-stamps](bug-test-waits-for-the-hosts-stamps.md) | A test of orders waited for the host's stamps to be good |
 | [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
 | [bug-thawed-sender-overflowed-a-port](bug-thawed-sender-overflowed-a-port.md) | A thawed sender knocked packets out of another's stream |
+| [bug-tidied-was-swaps-the-disks](bug-tidied-was-swaps-the-disks.md) | Deleting a renumbering's `was` lines gives a rack its neighbour's disk (open) |
+| [bug-tomorrows-rig-was-silent](bug-tomorrows-rig-was-silent.md) | Tomorrow's rig was silent with the file that was applied tonight |
 | [bug-too-many-neighbours-for-linux](bug-too-many-neighbours-for-linux.md) | A big plant has more neighbours than Linux keeps |
 | [bug-transparent-switch-drops-the-masters-answer](bug-transparent-switch-drops-the-masters-answer.md) | A transparent switch dropped the master's answer, and a device had no time |
 | [bug-twice-lost-store-drops-an-apply](bug-twice-lost-store-drops-an-apply.md) | A receiver that was away missed an apply for good, if the store was lost twice |
+| [bug-twice-renamed-controller-does-not-start](bug-twice-renamed-controller-does-not-start.md) | A controller that was renamed twice did not start with the file that was applied |
 | [bug-two-boxes-cast-one-vote](bug-two-boxes-cast-one-vote.md) | Two boxes cast one vote, and a spare that was safe cast none |
 | [bug-two-exchanges-bore-out-a-bad-one](bug-two-exchanges-bore-out-a-bad-one.md) | Two exchanges that came together bore out a bad one |
 | [bug-two-nights-with-edits-and-latencies](bug-two-nights-with-edits-and-latencies.md) | Two nights of `--edits --latency --armed` |
+| [bug-typo-stops-a-controller-on-etcd](bug-typo-stops-a-controller-on-etcd.md) | A typo in the show file stopped a controller on etcd |
 | [bug-typo-stops-a-controller](bug-typo-stops-a-controller.md) | A typo in the show file stopped a controller whose store was good |
 | [bug-unavailable-exits-as-refused](bug-unavailable-exits-as-refused.md) | A change that found no controller exited as refused |
 | [bug-unaware-switches-echo-in-the-rig](bug-unaware-switches-echo-in-the-rig.md) | In the rig, outputs behind unaware switches echoed with no fault |
+| [bug-undated-edit-follows-a-cue](bug-undated-edit-follows-a-cue.md) | An edit that was taken before the controller knew the time came after a later armed change (partly open) |
 | [bug-undescribed-network-hides-a-delay](bug-undescribed-network-hides-a-delay.md) | Behind undescribed transparent clocks, a delay from power-up gave a false lock |
 | [bug-uneven-foreign-packets-lost-in-turns](bug-uneven-foreign-packets-lost-in-turns.md) | A foreign stream of uneven packets lost samples that one network had delivered |
 | [bug-unheard-controller-lists-an-old-show](bug-unheard-controller-lists-an-old-show.md) | A controller that had heard no node listed an old show as the show |
 | [bug-unprotected-apply-is-superseded](bug-unprotected-apply-is-superseded.md) | An emergency apply that was `unprotected` was `superseded` on a retry |
 | [bug-unrelated-edit-drops-a-recovered-apply](bug-unrelated-edit-drops-a-recovered-apply.md) | After a lost store, any request at a receiver dropped the apply that it had missed |
 | [bug-unsigned-sync-taken](bug-unsigned-sync-taken.md) | A Sync with no signature was taken in the name of our own grandmaster |
+| [bug-upgrade-drops-the-route-under-a-swap](bug-upgrade-drops-the-route-under-a-swap.md) | An upgrade dropped the old route under a waiting swap |
+| [bug-upgrade-rehearsal-aborts](bug-upgrade-rehearsal-aborts.md) | A node of another build aborted as it read the rig's shared memory |
+| [bug-upgrade-trial-passed-a-build-that-crashed](bug-upgrade-trial-passed-a-build-that-crashed.md) | The trial of `--upgrade-to` passed a build that then crashed |
 | [bug-voter-loses-its-vote-with-a-card](bug-voter-loses-its-vote-with-a-card.md) | A native voter lost its vote with one network card |
 | [bug-waiting-delay-undoes-a-cue](bug-waiting-delay-undoes-a-cue.md) | A delay that waited for its sample undid an armed patch that had fired meanwhile |
 | [bug-waiting-refusal-has-no-record](bug-waiting-refusal-has-no-record.md) | A refusal that waited through a change of leader was missing from the evidence |

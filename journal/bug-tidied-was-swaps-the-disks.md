@@ -1,16 +1,12 @@
-# Deleting a renumbering's `was` lines gave a rack its neighbour's disk
+# Deleting a renumbering's `was` lines gives a rack its neighbour's disk (open)
 
-**Seen.** The next `up --disks` exchanged two racks' files, and one rack was lost. Putting the lines back did not mend it.
+**Seen.** The next `up --disks` exchanges two racks' files, and one rack is lost. Putting the lines back does not mend it. Only a rig is concerned.
 
-**Found by.** A reviewer of the fix for renamed nodes' disks, which had made the harm last.
+**Found by.** A reviewer of [the fix for renamed nodes' disks](bug-renamed-nodes-lost-their-disks.md). A rack was lost before that fix too, but only while the lines were gone. That fix stays, since it mends a loss of routes after any rename.
 
-**Cause.** Without `was`, the file gives a node the uid of the one that had its name first, and the disks followed that uid.
+**Cause.** Without `was`, the file gives a node the uid of the one that had its name first. The rig and its disks follow that uid, and not the stored show's.
 
-**Fix.** No disk moves between two nodes that are both in the file with no `was`, unless they have swapped names. A second reviewer showed that the first file needs those moved back.
+**Tried, and undone.** No disk moved between two nodes that were both in the file with no `was`. That mended the first case. A second reviewer showed that a rack which had once run under its first name was still lost,
+and that its neighbour now played its sound, which is worse. The rig would have to take its uids from the stored show.
 
-**Still open.** That reviewer also showed that a rack is still lost if it once ran under its first name. The rig gives each node the file's uid, which is not the one on its disk.
-That is not traced further, and has an expected failure in `test_kept_disks.py`.
-
-**Cost.** None.
-
-**Tests.** `test_a_file_that_has_lost_its_was_lines_moves_no_disk`, and the one after it.
+**Tests.** Two expected failures in `test_kept_disks.py`.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "show/identity.hpp"
@@ -80,28 +79,16 @@ Result<> exchange(const fs::path& disks, const std::string& one, const std::stri
 
 Result<> follow_renames(const fs::path& disks, const show::Show& show, bool with_stores) {
   Owners owners = owners_in(disks, show.uid, with_stores);
-  std::set<std::string> left;
   for (const show::Node& node : show.nodes) {
     const std::optional<std::string> former = former_name(node, show, owners);
     if (!former) continue;
-    // A file that has lost its `was` lines gives a node the uid of the one that had its name first.
-    if (node.was.empty() && owners.contains(node.name) &&
-        std::ranges::count(show.nodes, *former, &show::Node::name) > 0) {
-      const show::Node& other = *std::ranges::find(show.nodes, *former, &show::Node::name);
-      if (other.was.empty() && owners.at(node.name).uid != other.uid) {  // A swap is simply undone.
-        left.insert({node.name, *former});
-        continue;
-      }
-    }
     if (Result<> moved = exchange(disks, *former, node.name, with_stores); !moved) return moved;
     const auto displaced = owners.extract(node.name);
     owners[node.name] = {node.uid};
     owners.erase(*former);
     if (displaced) owners[*former] = displaced.mapped();
   }
-  for (const show::Node& node : show.nodes) {
-    if (!left.contains(node.name)) owners[node.name] = {node.uid};
-  }
+  for (const show::Node& node : show.nodes) owners[node.name] = {node.uid};
   // If the index is lost, the names are guessed from again.
   std::ofstream index(disks / kDiskIndex);
   for (const auto& [name, owner] : owners) {
