@@ -134,6 +134,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [promise-check-4](promise-check-4.md) | Promise check 4 |
 | [promise-check-5](promise-check-5.md) | Promise check 5 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
+| [stalled-starts](stalled-starts.md) | Two tests failed while new processes could not start |
 | [test-changes-3](test-changes-3.md) | Changed tests and checker rules, read by somebody who did not write them |
 | [test-changes-apply](test-changes-apply.md) | The changed test of the apply fixes, reviewed |
 | [test-changes-checker](test-changes-checker.md) | Review of the changes to the checker's rules for moving outputs, and of four false verdicts |
@@ -553,6 +554,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-replacement-goes-by-its-routes](bug-replacement-goes-by-its-routes.md) | `box replace` had the wrong word, for reasons that were not the spare's |
 | [bug-replayed-follow-ups-cost-the-lock](bug-replayed-follow-ups-cost-the-lock.md) | Replayed timing cost the lock behind transparent switches |
 | [bug-requests-that-stayed-pending](bug-requests-that-stayed-pending.md) | Requests stayed pending after every fault had ended |
+| [bug-requests-wait-for-a-box-with-a-retired-key](bug-requests-wait-for-a-box-with-a-retired-key.md) | Requests waited for ever for a removed box whose key had been retired |
 | [bug-restart-acknowledges-a-one-legged-spare](bug-restart-acknowledges-a-one-legged-spare.md) | A restart of the controller acknowledged a spare whose route had never arrived on blue |
 | [bug-restart-drops-the-route-under-a-pending-swap](bug-restart-drops-the-route-under-a-pending-swap.md) | A receiver that restarted during a pending swap lost its acknowledged route |
 | [bug-restarted-controller-splits-a-scene](bug-restarted-controller-splits-a-scene.md) | An overdue scene split when the only controller restarted |

@@ -272,7 +272,9 @@ const ShowReport* ShowServer::report_of(Uid node) const {
 
 bool ShowServer::is_in_reach(Uid node, LocalTime now) const {
   const Box* box = box_of(node);
-  return box && is_reachable(*box, now);
+  // A removed box gets no new key, and nothing but its reports is believed under a retired one.
+  const bool is_shut_out = box && box->member->removed && box->signer.generation < oldest_accepted_;
+  return box && is_reachable(*box, now) && !is_shut_out;
 }
 
 bool ShowServer::is_absent(Uid node, Uid witness, LocalTime now) const {

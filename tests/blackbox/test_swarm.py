@@ -57,6 +57,10 @@ def test_every_store_opens_again_after_switches_are_moved_changed_and_removed(fi
     assert_all_hold(first, seeds, "--recabling", voters=())
 
 
+def test_requests_end_at_a_removed_box_whose_key_has_been_retired():
+    assert_all_hold(1_300_500_075, 1, "--edits", "--keys", voters=())
+
+
 def test_an_apply_removes_the_files_route_though_a_pending_edit_seemed_to_have_replaced_it():
     assert_all_hold(694, 1, "--edits", voters=())
 

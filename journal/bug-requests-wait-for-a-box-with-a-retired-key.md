@@ -1,0 +1,15 @@
+# Requests waited for ever for a removed box whose key had been retired
+
+**Seen.** Three of 600 fresh nights with edits and changes of keys ended with requests pending at a removed receiver.
+
+**Found by.** The swarm. [The fix for removals on an old store](bug-removal-on-an-old-store-changes-a-word.md) had made it.
+
+**Cause.** Those requests wait for the box's receipts while it is in reach. Its reports put it in reach, but a removed box gets no new key, so its receipts were never believed.
+
+**Fix.** A removed box with a retired key is not in reach. Nobody else has tried to break this.
+
+**Still open.** On a store that has proved old they wait even so, since any last word might change one that was given. Seed 1300500110 is in `request-stays-pending`.
+
+**Cost.** None.
+
+**Test.** `test_requests_end_at_a_removed_box_whose_key_has_been_retired`.
