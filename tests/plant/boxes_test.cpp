@@ -81,7 +81,7 @@ class TwoBoxes : public testing::Test {
         keys.replace(routing::Keyring::none().for_box(name));
         const platform::Platform platform{real.clock, real.converters, real.reporter, real.disk, keys, real.entropy};
         auto stack = std::make_unique<nodes::HostStack>(
-            PerLeg{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)}, platform, ports);
+            PerLeg<wire::Ipv4>{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)}, platform, ports);
         stack->attach(worlds::assemble_host({name, show::Role::device, nullptr}, platform,
                                             machines.emplace_back(*stack, is_spare ? 100 : node), worlds::Guests::none,
                                             desk));
