@@ -23,7 +23,10 @@ CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 ON_THE_WALL_CLOCK = {
     "check-blames-an-ordered-native-handover",
     "lone-controller-lists-its-file",
+    "old-store-acknowledges-an-old-name",
     "one-legged-foreign-route-needs-no-cable",
+    "restart-drops-a-same-stream-route-under-a-wide-add",
+    "swap-back-after-two-seconds-has-a-gap",
 }
 
 LONGEST_S = 150
