@@ -49,7 +49,11 @@ void put(const T& value, std::vector<std::uint8_t>& to) {
 template <class T>
 bool get(T& value, Bytes& from) {
   bool fits = true;
-  if constexpr (std::is_trivially_copyable_v<T>) {
+  if constexpr (std::is_same_v<T, bool>) {
+    std::uint8_t byte = 0;
+    fits = get(byte, from) && byte <= 1;
+    value = byte == 1;
+  } else if constexpr (std::is_trivially_copyable_v<T>) {
     fits = from.size() >= sizeof(T);
     if (fits) value = take_value<T>(from);
   } else if constexpr (std::is_same_v<T, std::filesystem::path>) {
