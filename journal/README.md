@@ -133,6 +133,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [promise-check-3](promise-check-3.md) | Promise check 3 |
 | [promise-check-4](promise-check-4.md) | Promise check 4 |
 | [promise-check-5](promise-check-5.md) | Promise check 5 |
+| [promise-check-6](promise-check-6.md) | Promise check 6 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
 | [stalled-starts](stalled-starts.md) | Two tests failed while new processes could not start |
 | [test-changes-3](test-changes-3.md) | Changed tests and checker rules, read by somebody who did not write them |
@@ -409,6 +410,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-key-change-waits-for-silent-switches](bug-key-change-waits-for-silent-switches.md) | A change of keys never ended in a show with transparent switches |
 | [bug-keys-withheld-for-good](bug-keys-withheld-for-good.md) | A controller withheld new keys for good, and the plant had no time |
 | [bug-laboratory-misreads-an-applied-file](bug-laboratory-misreads-an-applied-file.md) | The laboratory called right sound wrong, after a refused apply |
+| [bug-late-copy-of-a-save-is-superseded-after-a-restart](bug-late-copy-of-a-save-is-superseded-after-a-restart.md) | A late copy of an acknowledged save is superseded after a restart (open) |
 | [bug-late-leg-refused-after-a-burst](bug-late-leg-refused-after-a-burst.md) | A leg that came late was refused for 200 ms or more, while the other lost bursts |
 | [bug-late-leg-was-refused](bug-late-leg-was-refused.md) | A leg that came late was refused under loss in turns |
 | [bug-late-output-behind-a-delay](bug-late-output-behind-a-delay.md) | A late output echoed for as long as its packets were slow by just its lateness |
@@ -438,6 +440,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-native-tests-fail-on-a-starved-sender](bug-native-tests-fail-on-a-starved-sender.md) | Two tests of native nodes failed when the host starved their sender |
 | [bug-native-trunk-flap-cost-packets](bug-native-trunk-flap-cost-packets.md) | Native nodes lost packets after a trunk's carrier had returned |
 | [bug-neighbours-echo-behind-transparent-switches](bug-neighbours-echo-behind-transparent-switches.md) | Neighbours on a transparent switch echoed when its trunk was faulty |
+| [bug-neighbours-leave-outlasts-a-silent-cut](bug-neighbours-leave-outlasts-a-silent-cut.md) | A neighbour's leave makes a silent cut last longer (open) |
 | [bug-network-test-missed-a-blocked-ptp-port](bug-network-test-missed-a-blocked-ptp-port.md) | `network-test` passed a network that blocked one of PTP's ports |
 | [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
 | [bug-new-election-steps-every-clock](bug-new-election-steps-every-clock.md) | A new `election` stepped every clock, and left a silence that was not reported |
@@ -600,6 +603,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-slow-pictures-are-failing](bug-slow-pictures-are-failing.md) | Slow pictures in bursts kept a faultless show failing |
 | [bug-slow-report-looked-fresh](bug-slow-report-looked-fresh.md) | A slow report looked fresh |
 | [bug-small-delays-hide-in-default-cables](bug-small-delays-hide-in-default-cables.md) | Small delays one way hid in the allowances for cables, and added up to a false lock |
+| [bug-snapshot-reads-a-bad-flag](bug-snapshot-reads-a-bad-flag.md) | A snapshot from another build could put any byte in a flag |
 | [bug-stall-across-a-kill-fails-the-real-stamps-test](bug-stall-across-a-kill-fails-the-real-stamps-test.md) | A stall across a scripted power cut failed the test of real stamps |
 | [bug-stalled-show-log](bug-stalled-show-log.md) | A stalled disk under the show log stopped the API |
 | [bug-standby-answers-for-itself](bug-standby-answers-for-itself.md) | A standby refused orders, and said that nodes do not exist |

@@ -8,7 +8,8 @@
 
 **Fix.** A removed box with a retired key is not in reach. Nobody else has tried to break this.
 
-**Still open.** On a store that has proved old they wait even so, since any last word might change one that was given. Seed 1300500110 is in `request-stays-pending`.
+**Still open.** On a store that has proved old they wait even so, since any last word might change one that was given. So they do for a removed box that is never heard again. Seeds 1300500110, 1401600031 and 555701401 are in `request-stays-pending`.
+All three passed before that fix. It stays, because `pending` is better than a wrong last word.
 
 **Cost.** None.
 
