@@ -131,3 +131,14 @@ A breach that a limit admits is a breach. *Held* means on these nights and these
 | D86 to D91, D93, D96, D97 | Held, as far as the short trials go. They are those of the last check |
 | D92, D95 | Held, in part, in `venue`. D92 is *open* |
 | D53, D77, D78, D79, D94 | Not exercised |
+
+## After the last fixes
+
+The check of the promises was repeated at `8d1e5267`: 18 nights (9 `sqlite`, 9 `etcd`; mixes `known`, `mixed`, `slow` and `waits`; seeds 91001 to 91018), with 5,481 requests and 306 faults. Sixteen stayed within the limits.
+Breaches that a limit admits, in nights: B4 in 18 (L3), 3 (L4) and 3 (L21); D59 in 9 (L7); B8 in 3 (L10); B10 in 2 (L14); D55 in 1 (L37).
+`sqlite waits 91007` broke D58, with an unreported silence: a pending wide add lay over a route of its own stream, whose sender was off. It is probably the known `restart-drops-a-same-stream-route-under-a-wide-add`, though here the restart came just before the add.
+`etcd known 91002` broke D34, which is no known issue: a cut-off receiver switched 12 s late, and a `pending` reply said so, but after both controllers had restarted the `acknowledged` reply left that receiver out. It was seen once, and has no small case.
+`a1fd6165` mends its case on real processes, and makes one wrong answer. On an older store that no device shows to be old, an acknowledged patch ends `superseded` when its removed box returns with a retired key (2 of 2; D27, within L23). It stayed `pending` before, and is right with no change of keys. On a store that has proved old it stays `pending`, as is known.
+`3844d85a` mends its case, also through a restart and a lost store, and makes one silence. A rack that is renamed twice, removed, and put back under its middle name stays removed (3 of 3; right before the fix). Status says that it is lost, and `box replace` or an empty disk mends it. A rack that is put back after a swap and a removal is silent too (once; it had the wrong sound before).
+That fix leaves a wrong sound, which the journal foresaw and the known issues lack. Swap two racks' names, remove one, and rename the other back: the removed rack plays the live one's sound, the live one is silent, and status says `PROTECTED` with a warning (2 of 2, with no fault; B1, D47). It was wrong before the fix too.
+`e7713899` was only read, and no fault was found in it.

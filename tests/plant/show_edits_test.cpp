@@ -1408,6 +1408,44 @@ TEST_F(ShowEdits, ARackThatIsRemovedAfterASwapOfNamesDoesNotTakeTheOthersPlace) 
   EXPECT_EQ(ends_playing(run, "a"), Names{});
 }
 
+TEST_F(ShowEdits, DISABLED_NorDoesItOnceTheOtherIsRenamedBack) {
+  const auto racks = [](const std::string& names) {
+    return "device = [{ " + names + R"(, kind = "amplifier", switch = "core", outputs = 2, voter = false }, )";
+  };
+  const std::string first = racks("name = ['a', 'b']");
+  const std::string swapped = racks("name = ['b', 'a'], was = ['a', 'b']");
+  const std::string less = racks("name = 'a', was = 'b'");
+  const std::string back = racks("name = 'b'");
+  start_with("first.toml", {{"device = [", first}, {R"(to = "amp")", R"(to = "b")"}});
+  write("swapped.toml", {{"device = [", swapped}, {R"(to = "amp")", R"(to = "a")"}});
+  write("less.toml", {{"device = [", less}, {R"(to = "amp")", R"(to = "a")"}});
+  write("back.toml", {{"device = [", back}, {R"(to = "amp")", R"(to = "b")"}});
+  const Rehearsal run = play(R"({ at = "1s", for = "500ms", do = "power-off", node = "b" },
+    { at = "4s", do = "apply-show", file = "swapped.toml" },
+    { at = "5s", do = "apply-show", file = "less.toml", remove_routes = true },
+    { at = "6s", do = "apply-show", file = "back.toml" })");
+  EXPECT_EQ(ends_playing(run, "a"), Names{});
+}
+
+TEST_F(ShowEdits, DISABLED_ARackThatIsPutBackUnderItsMiddleNamePlaysAgain) {
+  const auto rack = [](const std::string& names) {
+    return "device = [{ " + names + R"(, kind = "amplifier", switch = "core", outputs = 2, voter = false }, )";
+  };
+  const std::string first = rack("name = 'rack'");
+  const std::string second = rack("name = 'fill', was = 'rack'");
+  const std::string third = rack("name = 'side', was = 'fill'");
+  start_with("first.toml", {{"device = [", first}});
+  write("second.toml", {{"device = [", second}, {R"(to = "amp")", R"(to = ["amp", "fill"])"}});
+  write("third.toml", {{"device = [", third}});
+  write("less.toml", {});
+  const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "second.toml" },
+    { at = "4s", do = "apply-show", file = "third.toml", remove_routes = true },
+    { at = "5s", do = "apply-show", file = "less.toml", remove_routes = true },
+    { at = "6s", do = "apply-show", file = "second.toml" })");
+  ASSERT_EQ(outcomes(run), std::vector(4, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "rack"), Names{"mix"});
+}
+
 TEST_F(ShowEdits, AFileFromBeforeARenameGivesNodesTheirNamesBack) {
   write("first.toml", {});
   write("renamed.toml", {{R"(name = "gm")", R"(name = "clock", was = "gm")"},
