@@ -9,7 +9,7 @@ PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
 TIDY = chrt --idle 0 cmake --build $(BUILD) -j $(JOBS) --target tidy
 ROOMY = $(shell [ $(JOBS) -ge 8 ] && echo yes)
 BUILT = --no-print-directory --assume-old=everything
-SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
+SOURCES = $(shell find $(wildcard src lab tests bench) -name '*.[ch]pp')
 
 .PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak defects audit promises fuzz sanitize format clean
 ifndef SIDE_BY_SIDE

@@ -6,16 +6,16 @@ add_executable(micro_bench ${sources})
 target_link_libraries(micro_bench PRIVATE corvane_physics benchmark::benchmark_main)
 
 add_executable(switch_rate switch_rate.cpp)
-target_link_libraries(switch_rate PRIVATE corvane_worlds)
+target_link_libraries(switch_rate PRIVATE corvane_rig)
 
 add_executable(node_memory node_memory.cpp)
-target_link_libraries(node_memory PRIVATE corvane_worlds)
+target_link_libraries(node_memory PRIVATE corvane_rig)
 
 add_executable(node_cost node_cost.cpp)
-target_link_libraries(node_cost PRIVATE corvane_worlds)
+target_link_libraries(node_cost PRIVATE corvane_rig)
 
 add_executable(feeder feeder.cpp)
-target_link_libraries(feeder PRIVATE corvane_worlds)
+target_link_libraries(feeder PRIVATE corvane_rig)
 
 add_executable(exit_cost exit_cost.cpp)
-target_link_libraries(exit_cost PRIVATE corvane_worlds)
+target_link_libraries(exit_cost PRIVATE corvane_rig)

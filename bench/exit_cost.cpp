@@ -17,7 +17,7 @@
 #include <future>
 #include <vector>
 
-#include "worlds/rig/scheduling.hpp"
+#include "os/scheduling.hpp"
 
 namespace {
 
@@ -39,8 +39,8 @@ bool leave_the_guest() {
 #endif
 }
 
-Rounds count_rounds(corvane::rig::Core core, bool leaves, Clock::time_point start, std::size_t slices) {
-  corvane::rig::keep_to({&core, 1});
+Rounds count_rounds(corvane::os::Core core, bool leaves, Clock::time_point start, std::size_t slices) {
+  corvane::os::keep_to({&core, 1});
   Rounds rounds(slices);
   for (std::size_t slice = 0; slice < slices; slice = static_cast<std::size_t>((Clock::now() - start) / kSlice)) {
     ++rounds[slice];
@@ -57,7 +57,7 @@ double median(Rounds rounds) {
 }  // namespace
 
 int main(int count, char** arguments) {
-  const std::vector<corvane::rig::Core> cores = corvane::rig::allowed_cores();
+  const std::vector<corvane::os::Core> cores = corvane::os::allowed_cores();
   const long seconds = count == 2 ? std::strtol(arguments[1], nullptr, 10) : 0;
   if (seconds <= 0 || cores.size() < 2 || !leave_the_guest()) {
     fmt::print(stderr, "usage: exit_cost SECONDS, on two idle cores of an x86-64\n");

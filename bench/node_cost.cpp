@@ -6,10 +6,11 @@
 #include <map>
 #include <span>
 
-#include "show/load.hpp"
+#include "assembly/assemble.hpp"
+#include "scenario/load.hpp"
 #include "show/tree.hpp"
-#include "worlds/assemble.hpp"
-#include "worlds/sim/simulate.hpp"
+#include "sim/simulate.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace {
 

@@ -4,10 +4,10 @@
 
 #include <chrono>
 
-#include "physics/sources.hpp"
-#include "show/load.hpp"
-#include "worlds/rig/forget.hpp"
-#include "worlds/rig/snapshot.hpp"
+#include "recording/sources.hpp"
+#include "rig/forget.hpp"
+#include "rig/snapshot.hpp"
+#include "scenario/load.hpp"
 
 namespace {
 
@@ -26,7 +26,7 @@ int main() {
     const auto began = std::chrono::steady_clock::now();
     auto show = rig::restore<show::Show>(snapshot).value();
     const double one_copy = heap_mib() - before;
-    const auto sources = physics::Sources::load(show);
+    const auto sources = recording::Sources::load(show);
     const double took_ms = seconds(std::chrono::steady_clock::now() - began) * 1000;
     const double starting = heap_mib() - before;
     rig::forget_plant(show);

@@ -6,15 +6,16 @@
 #include <map>
 #include <set>
 
+#include "assembly/assemble.hpp"
 #include "media/packetiser.hpp"
 #include "physics/chassis.hpp"
 #include "platform/absent_disk.hpp"
+#include "scenario/load.hpp"
 #include "show/addresses.hpp"
-#include "show/load.hpp"
 #include "show/tree.hpp"
 #include "wire/frame.hpp"
 #include "wire/igmp.hpp"
-#include "worlds/assemble.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane {
 namespace {
@@ -58,7 +59,8 @@ NodeId neighbour(const show::Show& show, NodeId node, PortId port) {
 class Bench final : physics::Surroundings, evidence::Sink {
  public:
   Bench(const show::Show& show, NodeId node, const std::vector<Crossing>& crossings)
-      : sources_(physics::Sources::load(show).value()), chassis_(show, sources_, {.node = node}, *this, *this, pool_) {
+      : sources_(recording::Sources::load(show).value()),
+        chassis_(show, sources_, {.node = node}, *this, *this, pool_) {
     chassis_.seat(worlds::assemble_node(show, node, chassis_.platform(), chassis_.ports()));
     for (PortId port = 0; port < chassis_.ports().count(); ++port) chassis_.obey(physics::SetCarrier{port, true}, now_);
     for (const Crossing& crossing : crossings) add(show, node, crossing);
@@ -131,7 +133,7 @@ class Bench final : physics::Surroundings, evidence::Sink {
   TrueTime now_;
   std::uint64_t sent_ = 0;
   std::vector<Feed> feeds_;
-  physics::Sources sources_;
+  recording::Sources sources_;
   physics::FramePool pool_{4'096};
   physics::Chassis chassis_;
 };

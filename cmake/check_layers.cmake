@@ -1,9 +1,9 @@
-# Fails when a file under SOURCE includes a folder that comes after its own in LAYERS.
+# Fails when a file includes one of LAYERS that its own does not use. Each of RULES is "FOLDER,LAYER,LAYER...".
 cmake_minimum_required(VERSION 3.25)
 
-set(allowed)
-foreach(layer IN LISTS LAYERS)
-  list(APPEND allowed ${layer})
+foreach(rule IN LISTS RULES)
+  string(REPLACE "," ";" allowed ${rule})
+  list(POP_FRONT allowed layer)
   file(GLOB_RECURSE files ${SOURCE}/${layer}/*.cpp ${SOURCE}/${layer}/*.hpp)
   foreach(file IN LISTS files)
     file(STRINGS ${file} includes REGEX "^ *# *include *[\"<][^/\">]+/")

@@ -1,6 +1,6 @@
-# The layers of src/: each is a library that sees only the layers added before it.
+# The layers of src/ and lab/: each is a library that sees only the layers that it uses.
 
-add_custom_target(layering COMMENT "Checking the layering of src/")
+add_custom_target(layering COMMENT "Checking the layering")
 
 # Compiles each .proto file of a layer. src/LAYER/NAME.proto gives the header "LAYER/NAME.pb.h".
 function(add_schemas name)
@@ -17,29 +17,40 @@ function(add_schemas name)
   endforeach()
 endfunction()
 
-function(add_layer name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
-  if(sources)
-    add_library(corvane_${name} STATIC ${sources})
-    add_schemas(${name})
-    set(scope PUBLIC)
-  else()
-    add_library(corvane_${name} INTERFACE)
-    set(scope INTERFACE)
-  endif()
-  target_include_directories(corvane_${name} ${scope} ${PROJECT_SOURCE_DIR}/src)
-  if(LAYERS)
-    list(GET LAYERS -1 previous)
-    target_link_libraries(corvane_${name} ${scope} corvane_${previous})
-  endif()
-  target_link_libraries(corvane_${name} ${scope} ${ARGN})
+# add_layer(ROOT/NAME [USES layers...] [LINKS libraries...])
+function(add_layer folder)
+  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" "USES;LINKS")
+  cmake_path(GET folder FILENAME name)
+  cmake_path(GET folder PARENT_PATH root)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cpp)
+  add_library(corvane_${name} STATIC ${sources})
+  add_schemas(${name})
+  target_include_directories(corvane_${name} PUBLIC ${PROJECT_SOURCE_DIR}/${root})
+  set(visible ${name})
+  foreach(used IN LISTS layer_USES)
+    if(NOT used IN_LIST LAYERS)
+      message(FATAL_ERROR "${folder} uses ${used}, which must be added before it")
+    endif()
+    target_link_libraries(corvane_${name} PUBLIC corvane_${used})
+    get_target_property(further corvane_${used} VISIBLE_LAYERS)
+    list(APPEND visible ${further})
+  endforeach()
+  list(REMOVE_DUPLICATES visible)
+  set_target_properties(corvane_${name} PROPERTIES VISIBLE_LAYERS "${visible}" LAYER_FOLDER ${folder})
+  target_link_libraries(corvane_${name} PUBLIC ${layer_LINKS})
   add_dependencies(corvane_${name} layering)
   set(LAYERS ${LAYERS} ${name} PARENT_SCOPE)
 endfunction()
 
-# Linking alone would let a header reach into a later layer, so every build reads the includes too.
+# Linking alone would let a header reach into any layer, so every build reads the includes too.
 function(enforce_layers)
+  foreach(layer IN LISTS LAYERS)
+    get_target_property(folder corvane_${layer} LAYER_FOLDER)
+    get_target_property(visible corvane_${layer} VISIBLE_LAYERS)
+    string(JOIN "," rule ${folder} ${visible})
+    list(APPEND rules ${rule})
+  endforeach()
   add_custom_command(TARGET layering POST_BUILD VERBATIM
-    COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR}/src "-DLAYERS=${LAYERS}"
+    COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} "-DLAYERS=${LAYERS}" "-DRULES=${rules}"
             -P ${PROJECT_SOURCE_DIR}/cmake/check_layers.cmake)
 endfunction()

@@ -1,9 +1,9 @@
-# The target `tidy`: clang-tidy over src/. A file is read again only when its object was rebuilt, or the checks changed.
+# The target `tidy`: clang-tidy over src/ and lab/. A file is read again only when its object was rebuilt, or the checks changed.
 
 function(add_tidy_target)
   foreach(layer IN LISTS LAYERS)
     get_target_property(sources corvane_${layer} SOURCES)
-    list(FILTER sources INCLUDE REGEX "^${PROJECT_SOURCE_DIR}/src/.*\\.cpp$")
+    list(FILTER sources INCLUDE REGEX "^${PROJECT_SOURCE_DIR}/(src|lab)/.*\\.cpp$")
     foreach(source IN LISTS sources)
       file(RELATIVE_PATH name ${PROJECT_SOURCE_DIR} ${source})
       set(object CMakeFiles/corvane_${layer}.dir/${name}${CMAKE_CXX_OUTPUT_EXTENSION})

@@ -3,7 +3,8 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
-function(add_suite folder library)
+function(add_suite folder)
+  list(TRANSFORM ARGN PREPEND corvane_ OUTPUT_VARIABLE library)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cpp)
   if(sources)
     add_executable(${folder}_test ${sources})
@@ -14,18 +15,26 @@ function(add_suite folder library)
   endif()
 endfunction()
 
+# What a layer's tests use besides the layer itself.
+set(api_also worlds)
+set(native_also worlds)
+set(os_also worlds)
+set(physics_also scenario)
+set(recording_also physics)
+set(store_also rig)
+set(worlds_also alarms)
 foreach(layer IN LISTS LAYERS)
-  add_suite(${layer} corvane_${layer})
+  add_suite(${layer} ${layer} ${${layer}_also})
 endforeach()
 
 # Whole plants in the simulator, judged by the checker.
-add_suite(plant corvane_audit)
+add_suite(plant alarms checker sim)
 
 # Random plants under random faults. blackbox/test_swarm.py runs it.
 file(GLOB swarm_sources CONFIGURE_DEPENDS swarm/*.cpp)
 add_executable(swarm ${swarm_sources})
 target_include_directories(swarm PRIVATE .)
-target_link_libraries(swarm PRIVATE corvane_audit CLI11::CLI11)
+target_link_libraries(swarm PRIVATE corvane_checker corvane_sim CLI11::CLI11)
 set_target_properties(swarm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 # Records what the media threads of real nodes call. blackbox/test_turn_work.py preloads it.
@@ -60,7 +69,7 @@ list(FILTER fuzz_sources EXCLUDE REGEX "(libfuzzer|_test)\\.cpp$")
 add_library(fuzz_targets OBJECT ${fuzz_sources})
 target_include_directories(fuzz_targets PUBLIC .)
 target_compile_definitions(fuzz_targets PRIVATE CORVANE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-target_link_libraries(fuzz_targets PUBLIC corvane_api)
+target_link_libraries(fuzz_targets PUBLIC corvane_checker corvane_rig)
 add_executable(fuzz_test fuzz/replay_test.cpp)
 target_link_libraries(fuzz_test PRIVATE fuzz_targets GTest::gtest_main)
 gtest_discover_tests(fuzz_test TEST_PREFIX fuzz. DISCOVERY_MODE PRE_TEST)

@@ -3,15 +3,15 @@
 
 #include "base/assert.hpp"
 #include "media/receiver.hpp"
-#include "physics/converters.hpp"
+#include "recording/converters.hpp"
 #include "show/addresses.hpp"
 
 namespace corvane::physics {
 namespace {
 
 /// A device with nothing but its receiver and converters, which insists that every packet is played intact.
-struct Rack : media::ReceiverActions, WordClock, evidence::Sink {
-  explicit Rack(const show::Show& show) : sources(Sources::load(show).value()) {}
+struct Rack : media::ReceiverActions, recording::WordClock, evidence::Sink {
+  explicit Rack(const show::Show& show) : sources(recording::Sources::load(show).value()) {}
 
   void join(const media::Stream&) override {}
   void leave(const media::Stream&) override {}
@@ -32,8 +32,8 @@ struct Rack : media::ReceiverActions, WordClock, evidence::Sink {
       intact += shown->outcome == evidence::Outcome::intact;
   }
 
-  Sources sources;
-  Converters converters{sources, *this, *this};
+  recording::Sources sources;
+  recording::Converters converters{sources, *this, *this};
   media::Receiver receiver{4ms, *this};
   ShowTime now;
   std::int64_t intact = 0;

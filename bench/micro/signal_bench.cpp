@@ -3,13 +3,13 @@
 
 #include "base/random.hpp"
 #include "media/packetiser.hpp"
-#include "physics/test_picture.hpp"
-#include "physics/test_signal.hpp"
+#include "recording/test_picture.hpp"
+#include "recording/test_signal.hpp"
 
 namespace corvane::physics {
 namespace {
 
-class HashedSamples final : public Source {
+class HashedSamples final : public recording::Source {
  public:
   explicit HashedSamples(std::uint16_t channels) : channels_(channels) {}
 
@@ -25,7 +25,7 @@ class HashedSamples final : public Source {
   std::uint16_t channels_;
 };
 
-void render_packets(benchmark::State& state, const Source& source, std::size_t bytes) {
+void render_packets(benchmark::State& state, const recording::Source& source, std::size_t bytes) {
   std::vector<std::uint8_t> content(bytes);
   media::PacketNumber packet = 1'800'000'000'000;
   for (auto _ : state) {
@@ -45,10 +45,10 @@ void audio_packet(benchmark::State& state) {
 void video_packet(benchmark::State& state) {
   const media::VideoFormat format{static_cast<std::uint16_t>(state.range(0)),
                                   static_cast<std::uint16_t>(state.range(1))};
-  render_packets(state, TestPicture(format, 0), media::Raster(format).segments(0).pixel_bytes());
+  render_packets(state, recording::TestPicture(format, 0), media::Raster(format).segments(0).pixel_bytes());
 }
 
-BENCHMARK(audio_packet<TestSignal>)->Arg(2)->Arg(8);
+BENCHMARK(audio_packet<recording::TestSignal>)->Arg(2)->Arg(8);
 BENCHMARK(audio_packet<HashedSamples>)->Arg(2)->Arg(8);
 BENCHMARK(video_packet)->Args({128, 72})->Args({1920, 1080});
 

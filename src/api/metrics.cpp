@@ -99,12 +99,12 @@ void add_route(Sheet& sheet, const Labels& route, const media::RouteStats& stats
   }
 }
 
-std::string scrape(const show::Show& show, const Lookout& lookout, bool leading) {
+std::string scrape(const show::Show& show, const StatusPoller& lookout, bool leading) {
   const alarms::Survey& survey = lookout.survey();
   Sheet sheet;
   sheet.gauge("controller_leading", "1 on the controller that leads. Only it has the other metrics.", {}, leading);
   sheet.gauge("survey_age_seconds", "How old the other metrics are.", {},
-              seconds(Lookout::now() - lookout.monitor().assessment().at));
+              seconds(StatusPoller::now() - lookout.monitor().assessment().at));
   if (!leading) return sheet.text();
 
   const alarms::Hearsay hearsay(survey, show.nodes.size());

@@ -2,8 +2,8 @@
 
 #include <sodium.h>
 
+#include "assembly/status_json.hpp"
 #include "show/words.hpp"
-#include "worlds/status_json.hpp"
 
 namespace corvane::api {
 namespace {
@@ -85,7 +85,7 @@ Json view_of_topology(const show::Show& show) {
   return {{"skew_window_ms", milliseconds(show.skew_window)}, {"nodes", std::move(nodes)}, {"links", std::move(links)}};
 }
 
-Json view_of(const show::Show& show, const Lookout& lookout, const alarms::Alarm& alarm) {
+Json view_of(const show::Show& show, const StatusPoller& lookout, const alarms::Alarm& alarm) {
   return {{"key", alarm.key},
           {"cause", name(alarm.cause)},
           {"severity", name(alarm.severity)},
@@ -102,12 +102,12 @@ Json view_of(const show::Show& show, const Lookout& lookout, const alarms::Alarm
           {"clearing", alarm.gone.has_value()}};
 }
 
-Json view_of_health(const show::Show& show, const Lookout& lookout) {
+Json view_of_health(const show::Show& show, const StatusPoller& lookout) {
   const alarms::Assessment& now = lookout.monitor().assessment();
   Json standing = Json::array();
   for (const alarms::Alarm& alarm : now.alarms) standing.push_back(view_of(show, lookout, alarm));
   return {{"time", json_of(lookout.survey().time)},
-          {"age_ms", (Lookout::now() - now.at) / 1ms},
+          {"age_ms", (StatusPoller::now() - now.at) / 1ms},
           {"verdict", name(now.verdict)},
           {"routes",
            {{"protected", now.routes.protected_},
@@ -121,12 +121,12 @@ Json view_of_health(const show::Show& show, const Lookout& lookout) {
           {"patch_digest", fmt::format("{:016x}", lookout.patch_digest())}};
 }
 
-Json view_of_telemetry(const show::Show& show, const Lookout& lookout) {
+Json view_of_telemetry(const show::Show& show, const StatusPoller& lookout) {
   const alarms::Hearsay hearsay(lookout.survey(), show.nodes.size());
   Json clocks = Json::object();
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (const auto* said = hearsay.from(node); said && !show.nodes[node].removed)
-      clocks[show.nodes[node].name] = worlds::clock_json(show, node, said->clock);
+      clocks[show.nodes[node].name] = assembly::clock_json(show, node, said->clock);
   }
   for (const NodeId node : lookout.monitor().assessment().cannot_lock) {
     if (node < show.nodes.size() && clocks.contains(show.nodes[node].name))
@@ -153,8 +153,8 @@ Json view_of_telemetry(const show::Show& show, const Lookout& lookout) {
           {"elections", std::move(elections)}};
 }
 
-Json view_of_history(const Lookout& lookout, std::optional<NodeId> node) {
-  const Duration now = Lookout::now();
+Json view_of_history(const StatusPoller& lookout, std::optional<NodeId> node) {
+  const Duration now = StatusPoller::now();
   Json points = Json::array();
   for (const auto& [when, point] : lookout.history().of(node)) {
     points.push_back(Json::array({rounded(seconds(when - now), 10), rounded(point.bound_ns, 1),

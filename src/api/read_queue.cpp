@@ -37,11 +37,11 @@ void ReadQueue::serve_next() {
   const auto rest = [this, began = processor_time_of_thread()](bool /*answered*/ = true) {
     server_.after(processor_time_of_thread() - began, [this] { serve_next(); });
   };
-  const std::uint64_t asked = hatch_.questions_asked();
+  const std::uint64_t asked = controller_queue_.questions_asked();
   router_.handle(std::move(read.request), std::move(read.responder));
-  if (hatch_.questions_asked() == asked) return rest();
+  if (controller_queue_.questions_asked() == asked) return rest();
   // Answers come in order, so this one comes after the read's own has been used.
-  hatch_.ask([](routing::Desk&) { return true; }, rest);
+  controller_queue_.ask([](routing::Desk&) { return true; }, rest);
 }
 
 }  // namespace corvane::api

@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "api/hatch.hpp"
+#include "api/controller_queue.hpp"
 #include "api/router.hpp"
 
 namespace corvane::api {
@@ -16,7 +16,8 @@ class ReadQueue final : public http::Site {
   /// For each caller. One more is refused with 429.
   static constexpr std::size_t kMostWaiting = 128;
 
-  ReadQueue(Router& router, http::Server& server, Hatch& hatch) : router_(router), server_(server), hatch_(hatch) {}
+  ReadQueue(Router& router, http::Server& server, ControllerQueue& hatch)
+      : router_(router), server_(server), controller_queue_(hatch) {}
 
   std::optional<http::Response> screen(const http::Request& head) override { return router_.screen(head); }
   void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
@@ -32,7 +33,7 @@ class ReadQueue final : public http::Site {
 
   Router& router_;
   http::Server& server_;
-  Hatch& hatch_;
+  ControllerQueue& controller_queue_;
   std::map<std::string, std::deque<Read>> waiting_;  ///< by the caller's name
   std::string last_served_;
   bool serving_ = false;

@@ -2,7 +2,7 @@
 #include <future>
 
 #include "api/service.hpp"
-#include "worlds/rig/control_socket.hpp"
+#include "os/control_socket.hpp"
 
 namespace corvane::api {
 namespace {
@@ -23,8 +23,8 @@ Json read_request(std::string_view body) {
 
 Result<Json> pass_on(pid_t launcher, const Json& request) {
   const Result<std::string> text =
-      rig::choose_plant(rig::running_plants(), std::to_string(launcher)).and_then([&](const auto& plant) {
-        return rig::ask(plant, text_of(request));
+      os::choose_plant(os::running_plants(), std::to_string(launcher)).and_then([&](const auto& plant) {
+        return os::ask(plant, text_of(request));
       });
   if (!text) return tl::unexpected(text.error());
   Json reply = Json::parse(*text, nullptr, false);

@@ -4,13 +4,13 @@
 
 #include <random>
 
+#include "assembly/timing_settings.hpp"
 #include "media/description.hpp"
 #include "routing/table.hpp"
 #include "show/document.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
 #include "show/units.hpp"
-#include "worlds/timing_settings.hpp"
 
 namespace corvane::api {
 namespace {
@@ -177,8 +177,7 @@ show::Show read_show(Object& object, const show::Show& running) {
   }
   Result<show::Show> show = show::parse_show(object.need("text", object.text("text")), file, options);
   if (!show) throw BadRequest{show.error().message};
-  return worlds::allowing_for(running.has_kernel_stamps ? physics::Stamps::kernel : physics::Stamps::phy,
-                              std::move(*show));
+  return running.has_kernel_stamps ? assembly::with_kernel_stamps(std::move(*show)) : std::move(*show);
 }
 
 template <class ReadRest>

@@ -1,6 +1,6 @@
 #include "api/router.hpp"
 
-#include "api/http/dresser.hpp"
+#include "api/http/response_filter.hpp"
 #include "base/text.hpp"
 
 namespace corvane::api {
@@ -115,7 +115,7 @@ std::optional<http::Response> Router::refusal_of(const http::Request& head) cons
 
 void Router::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
   if (access_.is_from_peer(request.headers))
-    responder = std::make_shared<http::Dresser>(std::move(responder), readable_elsewhere);
+    responder = std::make_shared<http::ResponseFilter>(std::move(responder), readable_elsewhere);
   Call call{request.target, {}, access_.identify(request.headers), std::move(responder)};
   const Endpoint& endpoint = **find(request, call.parameters);
   call.parameters.merge(http::query_of(request.target));

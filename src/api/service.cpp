@@ -33,7 +33,7 @@ void serve_index(Service& service) {
 }  // namespace
 
 Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Server> listener, Access access,
-                 ShowLog log, std::function<worlds::StoreNotice()> notice)
+                 ShowLog log, std::function<assembly::StoreNotice()> notice)
     : show(file),
       listed(file),
       server(std::move(listener)),
@@ -99,7 +99,7 @@ routing::Leadership Service::leadership() const {
 }
 
 Json Service::describe(const routing::Leadership& leadership) const {
-  const worlds::StoreNotice notice = notice_();
+  const assembly::StoreNotice notice = notice_();
   return {{"name", name_},
           {"leading", leadership.leading},
           {"epoch", leadership.epoch},

@@ -3,12 +3,12 @@
 
 #include <sys/types.h>
 
-#include "api/hatch.hpp"
-#include "api/lookout.hpp"
+#include "api/controller_queue.hpp"
 #include "api/read_queue.hpp"
 #include "api/router.hpp"
 #include "api/show_log.hpp"
-#include "worlds/office.hpp"
+#include "api/status_poller.hpp"
+#include "assembly/controller_services.hpp"
 
 namespace corvane::api {
 
@@ -16,7 +16,7 @@ class Service {
  public:
   /// `file` is the show until the controller has read its store. `notice` is called on the server's thread.
   Service(const show::Show& file, NodeId node, std::unique_ptr<http::Server> listener, Access access, ShowLog log,
-          std::function<worlds::StoreNotice()> notice);
+          std::function<assembly::StoreNotice()> notice);
   ~Service() { server->stop(); }
 
   /// Once every endpoint has been added.
@@ -34,7 +34,7 @@ class Service {
   /// As at the last survey, unless the lease has run out since.
   routing::Leadership leadership() const;
 
-  /// As Hatch::ask(), but a controller that does not lead sends the caller to the one that does.
+  /// As ControllerQueue::ask(), but a controller that does not lead sends the caller to the one that does.
   template <class Question, class Use>
   void ask_leader(const Call& call, Question question, Use use) {
     using Answer = tl::expected<std::invoke_result_t<Question, routing::Desk&>, routing::Leadership>;
@@ -93,9 +93,9 @@ class Service {
   show::Show listed;  ///< the same without what has been removed, and so with other positions
   routing::ShowVersion version = 0;
   const std::unique_ptr<http::Server> server;
-  Hatch hatch;
+  ControllerQueue hatch;
   Router router;
-  Lookout lookout;
+  StatusPoller lookout;
   std::deque<std::uint64_t> logged_orders;  ///< the marks of the last orders in the show log
   std::optional<pid_t> launcher;            ///< the rig's, which can inject faults. Set it before start()
 
@@ -106,7 +106,7 @@ class Service {
   NodeId home_;
   std::vector<std::function<void()>> show_listeners_;
   std::string name_;
-  std::function<worlds::StoreNotice()> notice_;
+  std::function<assembly::StoreNotice()> notice_;
 };
 
 // The groups of endpoints. To add one, write such a function and call it in the service's constructor.

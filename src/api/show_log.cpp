@@ -141,7 +141,7 @@ void serve_show_log(Service& service, ShowLog opened) {
   const auto log = std::make_shared<ShowLog>(std::move(opened));
   // A device's incident brings its own time, which is earlier if it had to wait for a controller.
   service.add_to_show_log = [&service, log](const Json& details) {
-    Json entry{{"time", json_of(service.lookout.show_time_at(Lookout::now()))}};
+    Json entry{{"time", json_of(service.lookout.show_time_at(StatusPoller::now()))}};
     entry.update(details);
     log->add(entry);
   };

@@ -1,8 +1,8 @@
 #include "api/views.hpp"
 
+#include "assembly/status_json.hpp"
 #include "base/overloaded.hpp"
 #include "show/words.hpp"
-#include "worlds/status_json.hpp"
 
 namespace corvane::api {
 namespace {
@@ -19,7 +19,7 @@ Json view_of(const routing::Progress& progress) {
 Json counters_of(const routing::ListedDevice& device, const media::Route& route) {
   if (!device.health) return nullptr;
   for (const media::RouteStats& stats : device.health->routes) {
-    if (stats.output == route.output && stats.stream == route.stream.id) return worlds::counters_json(stats);
+    if (stats.output == route.output && stats.stream == route.stream.id) return assembly::counters_json(stats);
   }
   return nullptr;
 }
@@ -31,7 +31,7 @@ Json view_of(const show::Show& show, const media::Gap& gap) {
            gap.stream < show.streams.size() || media::is_foreign(gap.stream) ? Json(show.name_of(gap.stream)) : Json()},
           {"first_packet", gap.first},
           {"packets", gap.packets},
-          {"cause", worlds::word(gap.cause)}};
+          {"cause", assembly::word(gap.cause)}};
 }
 
 }  // namespace
@@ -110,7 +110,7 @@ Json view_of(const show::Show& show, const routing::DeviceIncident& incident) {
                    return Json{{"kind", "powered-up"}};
                  },
                  [&](const timing::ClockStatus& clock) {
-                   return Json{{"kind", "clock"}, {"clock", worlds::clock_json(show, incident.node, clock)}};
+                   return Json{{"kind", "clock"}, {"clock", assembly::clock_json(show, incident.node, clock)}};
                  },
                  [](routing::CarrierChanged link) {
                    return Json{{"kind", "carrier"}, {"network", name(link.leg)}, {"up", link.up}};
@@ -136,7 +136,7 @@ Json view_of(const show::Show& show, const routing::ListedDevice& device) {
           {"reachable", view_of(device.reachable)},
           {"heard_ms_ago", health ? Json(device.health_age / 1ms) : Json()},
           {"carrier", health ? view_of(health->carrier) : Json()},
-          {"clock", health ? worlds::clock_json(show, device.node, health->clock) : Json()},
+          {"clock", health ? assembly::clock_json(show, device.node, health->clock) : Json()},
           {"routes", std::move(routes)}};
 }
 

@@ -5,8 +5,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "os/descriptor.hpp"
 #include "show/names.hpp"
-#include "worlds/descriptor.hpp"
 
 namespace corvane::cli {
 namespace {

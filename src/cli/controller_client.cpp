@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "api/request_reader.hpp"
-#include "cli/office.hpp"
+#include "cli/controller_arguments.hpp"
+#include "os/control_socket.hpp"
 #include "routing/table.hpp"
 #include "show/units.hpp"
-#include "worlds/rig/control_socket.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -70,7 +70,7 @@ void ControllerClient::declare_change(CLI::App& options) {
 
 Result<> ControllerClient::find_controllers() {
   if (!controllers_.empty()) return {};
-  if (addresses_.empty() && remote_.plant.empty() && rig::running_plants().empty()) addresses_ = {kUsualApi};
+  if (addresses_.empty() && remote_.plant.empty() && os::running_plants().empty()) addresses_ = {kUsualApi};
   if (addresses_.empty()) {
     const Result<Json> plant = Remote{remote_.plant}.ask({"controllers"});
     if (!plant) return tl::unexpected(plant.error());

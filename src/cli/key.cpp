@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "cli/controller_client.hpp"
-#include "worlds/key_file.hpp"
+#include "os/key_file.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 using routing::Keyring;
 
 Result<Keyring> read_show_keys(const fs::path& file) {
-  Result<Keyring> ring = worlds::read_key_file(file);
+  Result<Keyring> ring = os::read_key_file(file);
   if (ring && !ring->box.empty()) return fail("{} holds the keys of {}; give the show's", file.string(), ring->box);
   return ring;
 }
@@ -27,7 +27,7 @@ std::shared_ptr<fs::path> declare_file(CLI::App& options) {
 }
 
 Result<Exit> save(const fs::path& file, const Keyring& ring, const std::string& message) {
-  return worlds::write_key_file(file, ring).map([&] {
+  return os::write_key_file(file, ring).map([&] {
     fmt::print("{}\n", message);
     return Exit::ok;
   });
@@ -38,8 +38,8 @@ Action declare_new(CLI::App& options) {
     if (std::error_code unknown; fs::exists(*file, unknown)) {
       return fail("{0} exists already; to change its key, use `corvane key change {0}`", file->string());
     }
-    const auto plant_id = load_be<std::uint32_t>(worlds::random_key().data()) | 1;
-    return save(*file, {"", {routing::KeyGeneration::of_show(1, worlds::random_key())}, plant_id},
+    const auto plant_id = load_be<std::uint32_t>(os::random_key().data()) | 1;
+    return save(*file, {"", {routing::KeyGeneration::of_show(1, os::random_key())}, plant_id},
                 fmt::format("Made {}. Give it to the controllers, and `corvane key box` to the rest.", file->string()));
   };
 }
@@ -47,7 +47,7 @@ Action declare_new(CLI::App& options) {
 Action declare_change(CLI::App& options) {
   return [file = declare_file(options)] {
     return read_show_keys(*file).and_then([&](Keyring ring) {
-      ring.generations.push_back(routing::KeyGeneration::of_show(ring.newest().number + 1, worlds::random_key()));
+      ring.generations.push_back(routing::KeyGeneration::of_show(ring.newest().number + 1, os::random_key()));
       return save(*file, ring,
                   fmt::format("Added generation {} to {}. Once every controller has this file, they hand it out.\n"
                               "`corvane key status` says how far that has come.",
@@ -107,8 +107,8 @@ Action declare_box_keys(CLI::App& options) {
       if (std::error_code absent; fs::equivalent(out, *file, absent)) {
         return fail("{} would overwrite the show's keys; choose another folder with --out", out.string());
       }
-      const std::string keys = worlds::text_of(ring->for_box(name));
-      const Result<> saved = worlds::write_secret_file(out, *red ? configuration(name, *settings, keys) : keys);
+      const std::string keys = os::text_of(ring->for_box(name));
+      const Result<> saved = os::write_secret_file(out, *red ? configuration(name, *settings, keys) : keys);
       if (!saved) return tl::unexpected(saved.error());
       fmt::print("Made {}\n", out.string());
     }

@@ -10,6 +10,10 @@
 #include "base/log.hpp"
 #include "cli/json_lines.hpp"
 #include "cli/service_notifier.hpp"
+#include "native/jack_server.hpp"
+#include "native/native_node.hpp"
+#include "native/own_show.hpp"
+#include "os/key_file.hpp"
 #include "routing/show_server.hpp"
 #include "routing/stored.hpp"
 #include "show/document.hpp"
@@ -18,11 +22,6 @@
 #include "show/traffic.hpp"
 #include "show/tree.hpp"
 #include "show/words.hpp"
-#include "worlds/key_file.hpp"
-#include "worlds/native/jack_server.hpp"
-#include "worlds/native/native_node.hpp"
-#include "worlds/native/own_show.hpp"
-#include "worlds/netns/probed_node.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -38,7 +37,7 @@ struct Arguments {
   int period = 128;
   bool verbose = false;
   bool log_json = false;
-  int probe = -1;
+  RunNative run;
 };
 
 volatile std::sig_atomic_t interrupted = 0;
@@ -68,13 +67,13 @@ Result<> load_keys(const std::string& name, const Arguments& arguments, native::
   const bool is_controller = arguments.command == "controller";
   if (!arguments.keys.empty()) {
     if (arguments.config.empty()) return fail("other users could read --keys; put it in a --config file of mode 600");
-    const Result<routing::Keyring> given = worlds::parse_keys(arguments.keys, arguments.config);
+    const Result<routing::Keyring> given = os::parse_keys(arguments.keys, arguments.config);
     if (!given) return fail("keys: {}", given.error().message);
     options.keys = *given;
     options.key_file = arguments.config;
   } else if (options.key_file.empty()) {
     spdlog::warn("it has no --key, so anyone on these networks can patch the show, or set its time");
-  } else if (const Result<routing::Keyring> read = worlds::read_key_file(options.key_file); read) {
+  } else if (const Result<routing::Keyring> read = os::read_key_file(options.key_file); read) {
     options.keys = *read;
   } else {
     return fail("--key: {}", read.error().message);
@@ -93,7 +92,7 @@ Result<> load_keys(const std::string& name, const Arguments& arguments, native::
 }
 
 /// Ends with an error if the device's own JACK server ends, so that its service manager starts both again.
-Result<Exit> run_until_stopped(const worlds::Boot& boot, native::Options options, const Arguments& arguments) {
+Result<Exit> run_until_stopped(const assembly::Boot& boot, native::Options options, const Arguments& arguments) {
   Result<std::unique_ptr<native::JackServer>> server = nullptr;
   if (!arguments.card.empty()) {
     server = native::JackServer::start("corvane-" + boot.name, arguments.card, arguments.period);
@@ -111,8 +110,7 @@ Result<Exit> run_until_stopped(const worlds::Boot& boot, native::Options options
     notifier.note_turn();
     return interrupted != 0;
   };
-  const Result<> ran = arguments.probe < 0 ? native::run_node(boot, options, stop)
-                                           : netns::run_probed_node(Descriptor(arguments.probe), boot, options, stop);
+  const Result<> ran = arguments.run(boot, options, stop);
   if (*server) std::signal(SIGCHLD, SIG_DFL);
   return ran.map([] { return Exit::ok; });
 }
@@ -140,7 +138,7 @@ std::optional<show::Show> show_in_store(const std::string& store, const std::fil
   return std::move(*show);
 }
 
-Result<Exit> run_native(const std::string& name, const OfficeArguments& office, const Arguments& arguments) {
+Result<Exit> run_native(const std::string& name, const ControllerArguments& office, const Arguments& arguments) {
   const PerLeg<std::string>& interfaces = arguments.options.interfaces;
   if (interfaces.red.empty() || interfaces.blue.empty()) {
     return fail("say where {} is to run: --red INTERFACE --blue INTERFACE, or else `corvane up SHOW`", name);
@@ -148,7 +146,7 @@ Result<Exit> run_native(const std::string& name, const OfficeArguments& office, 
   const bool controls = arguments.command == "controller";
   if (controls && arguments.show.empty())
     return fail("a controller needs --show FILE, for a store that has no show yet");
-  worlds::Boot boot{name, controls ? show::Role::controller : show::Role::device};
+  assembly::Boot boot{name, controls ? show::Role::controller : show::Role::device};
   if (arguments.command == "grandmaster") boot.role = show::Role::grandmaster;
 
   native::Options options = arguments.options;
@@ -206,11 +204,12 @@ void declare_sound(CLI::App& options, Arguments& arguments) {
 
 }  // namespace
 
-NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
+NativeAction declare_native(CLI::App& options, assembly::OpenServices open_services, RunNative run) {
   auto arguments = std::make_shared<Arguments>();
+  arguments->run = std::move(run);
   arguments->command = options.get_name();
   native::Options& world = arguments->options;
-  world.open_office = std::move(open_office);
+  world.open_services = std::move(open_services);
   auto* red = options.add_option("--red", world.interfaces.red, "The interface on the red network");
   auto* blue = options.add_option("--blue", world.interfaces.blue, "The interface on the blue network");
   options.add_option("--show", arguments->show, "The show file. What a controller has stored outranks it")
@@ -235,7 +234,6 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
       ->check(CLI::Range(-100.0, 100.0));
   options.add_option("--error-seconds", world.error_seconds, "Set its calendar wrong, when nodes share a machine's")
       ->check(CLI::Range(-1e9, 1e9));
-  options.add_option("--probe", arguments->probe, "The descriptor that joins it to `rehearse --native`")->group("");
   options
       .add_option("--evidence", world.evidence.folder,
                   "A folder for its evidence; else FILE.evidence beside its --disk or --store")
@@ -248,7 +246,7 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   // This shows how a lock or a stream was lost; its cost was not measured. Off, because it fills the log. Turn it on
   // while tracing a fault at one node. The journal has no entry on it; the nearest is journal/native-world.md.
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
-  return [arguments](const std::string& name, const OfficeArguments& office, const std::filesystem::path& config) {
+  return [arguments](const std::string& name, const ControllerArguments& office, const std::filesystem::path& config) {
     arguments->config = config;
     return run_native(name, office, *arguments);
   };

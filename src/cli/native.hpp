@@ -4,17 +4,20 @@
 #include <functional>
 #include <string>
 
+#include "assembly/controller_services.hpp"
 #include "cli/command.hpp"
-#include "cli/office.hpp"
-#include "worlds/office.hpp"
+#include "cli/controller_arguments.hpp"
+#include "native/native_node.hpp"
 
 namespace corvane::cli {
 
 /// Runs the node of that name until Ctrl-C. A controller keeps its evidence beside its office's state. `config` is the
 /// file that its options came from, if any.
-using NativeAction = std::function<Result<Exit>(const std::string& name, const OfficeArguments& office,
+using NativeAction = std::function<Result<Exit>(const std::string& name, const ControllerArguments& office,
                                                 const std::filesystem::path& config)>;
 
-NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office);
+using RunNative = std::function<decltype(native::run_node)>;
+
+NativeAction declare_native(CLI::App& options, assembly::OpenServices open_services, RunNative run);
 
 }  // namespace corvane::cli

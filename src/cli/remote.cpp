@@ -1,6 +1,6 @@
 #include "cli/remote.hpp"
 
-#include "worlds/rig/control_socket.hpp"
+#include "os/control_socket.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -16,8 +16,8 @@ void Remote::declare(CLI::App& options) {
 }
 
 Result<Json> Remote::ask(const std::vector<std::string>& request) const {
-  const Result<std::string> text = rig::choose_plant(rig::running_plants(), plant).and_then([&](const auto& chosen) {
-    return rig::ask(chosen, text_of(request));
+  const Result<std::string> text = os::choose_plant(os::running_plants(), plant).and_then([&](const auto& chosen) {
+    return os::ask(chosen, text_of(request));
   });
   const Json reply = text ? Json::parse(*text, nullptr, false) : Json{{"error", text.error().message}};
   if (!reply.is_object()) return fail("the plant's answer was cut short");

@@ -1,17 +1,18 @@
 #include "cli/run.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <exception>
+#include <filesystem>
 #include <vector>
 
 #include "base/log.hpp"
 #include "cli/armed.hpp"
 #include "cli/box.hpp"
-#include "cli/check.hpp"
 #include "cli/command.hpp"
-#include "cli/fault.hpp"
 #include "cli/help.hpp"
 #include "cli/key.hpp"
 #include "cli/log.hpp"
@@ -19,23 +20,22 @@
 #include "cli/node.hpp"
 #include "cli/order.hpp"
 #include "cli/plan.hpp"
-#include "cli/rehearse.hpp"
 #include "cli/route.hpp"
 #include "cli/scene.hpp"
 #include "cli/show.hpp"
 #include "cli/status.hpp"
 #include "cli/stream.hpp"
-#include "cli/up.hpp"
 
 namespace corvane::cli {
 namespace {
 
+/// Those with nothing to declare them are the laboratory's.
 const std::vector<Command> kCommands = {
-    {"rehearse", "Play a scenario on a show, and judge the evidence", declare_rehearse},
-    {"check", "Judge a rehearsal's or a real show's evidence against the promises", declare_check},
+    {"rehearse", "Play a scenario on a show, and judge the evidence", nullptr},
+    {"check", "Judge a rehearsal's or a real show's evidence against the promises", nullptr},
     {"plan", "Validate a show; print link loads, the latency budget and the machine needed", declare_plan},
     {"network-test", "Test a venue's red and blue networks, and say what to ask of its engineer", declare_network_test},
-    {"up", "Run a plant until Ctrl-C", declare_up},
+    {"up", "Run a plant until Ctrl-C", nullptr},
     {"status", "Show whether a running plant is safe, and its alarms, clocks and routes", declare_status},
     {"route", "Add, remove, swap, delay, list and export routes", declare_route},
     {"stream", "List streams, ours and those announced, and print their SDP", declare_stream},
@@ -46,12 +46,12 @@ const std::vector<Command> kCommands = {
     {"log", "Show who changed what", declare_log},
     {"box", "List new boxes, adopt one, or replace a dead one with a spare", declare_box},
     {"key", "Make and change keys", declare_key},
-    {"fault", "Break something in a running plant", declare_fault},
+    {"fault", "Break something in a running plant", nullptr},
     {"device", "Run one device, on real interfaces", declare_node},
-    {"switch", "Run one switch of a rig", declare_node},
+    {"switch", "Run one switch of a rig", nullptr},
     {"grandmaster", "Run one grandmaster, on real interfaces", declare_node},
     {"controller", "Run one controller, on real interfaces", declare_node},
-    {"wall", "Run one wall socket of a rig", declare_node},
+    {"wall", "Run one wall socket of a rig", nullptr},
 };
 
 /// fmt::print throws when its write fails. The stack is not unwound, since a plant's threads may be running.
@@ -74,12 +74,40 @@ int finish(Result<Exit> result) {
   return static_cast<int>(result.value_or(Exit::bad_input));
 }
 
+/// Becomes the laboratory's program, if that is installed beside this one and has more to offer for the command.
+void hand_over_to_laboratory(char** argv) {
+  const std::string_view name = argv[1];
+  const auto command = std::ranges::find(kCommands, name, &Command::name);
+  if (command == kCommands.end()) return;
+  if (command->declare && name != "plan" && !is_test_signal_asked_for()) return;
+  std::error_code unknown;
+  execv(std::filesystem::read_symlink("/proc/self/exe", unknown).replace_filename("corvane-lab").c_str(), argv);
+}
+
+Action declare_absent(CLI::App& options) {
+  options.allow_extras();
+  return [name = options.get_name()]() -> Result<Exit> {
+    return fail("`corvane {}` is part of the laboratory; install the package corvane-lab", name);
+  };
+}
+
+std::vector<Command> commands_with(const LaboratoryCommands& laboratory) {
+  std::vector<Command> commands = kCommands;
+  for (Command& command : commands) {
+    if (const auto supplied = laboratory.find(command.name); supplied != laboratory.end())
+      command.declare = supplied->second;
+    if (!command.declare) command.declare = declare_absent;
+  }
+  return commands;
+}
+
 }  // namespace
 
-int run(int argc, char** argv) {
+int run(int argc, char** argv, const LaboratoryCommands& laboratory) {
+  if (laboratory.empty() && argc > 1) hand_over_to_laboratory(argv);
   exit_plainly_if_output_fails();
   CLI::App app{"Live audio and video over two networks, in step to the sample.", "corvane"};
-  const Action chosen = declare_commands(app, kCommands);
+  const Action chosen = declare_commands(app, commands_with(laboratory));
   app.set_version_flag("--version", "corvane " CORVANE_VERSION);
   add_examples(app);
   try {

@@ -8,11 +8,11 @@
 #include <thread>
 
 #include "base/time.hpp"
+#include "cli/controller_arguments.hpp"
 #include "cli/controller_client.hpp"
-#include "cli/office.hpp"
 #include "cli/table.hpp"
+#include "os/control_socket.hpp"
 #include "show/names.hpp"
-#include "worlds/rig/control_socket.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -164,7 +164,7 @@ Result<Exit> ask_controller(const ControllerClient& client, const std::vector<st
 Result<Exit> look(const Arguments& arguments) {
   const ControllerClient& client = arguments.client;
   if (!client.named().empty() && client.remote().plant.empty()) return ask_controller(client, client.named());
-  if (client.remote().plant.empty() && rig::running_plants().empty() && client.health({kUsualApi})) {
+  if (client.remote().plant.empty() && os::running_plants().empty() && client.health({kUsualApi})) {
     return ask_controller(client, {kUsualApi});
   }
   return client.remote().ask({"status"}).map([&](const Json& status) {

@@ -8,7 +8,7 @@
 #include "media/copy_check.hpp"
 #include "media/packetiser.hpp"
 #include "media/playout.hpp"
-#include "media/recutter.hpp"
+#include "media/repacketiser.hpp"
 #include "media/source_filter.hpp"
 
 namespace corvane::media {
@@ -22,7 +22,7 @@ struct Meaning {
 
 struct Subscription {
   Subscription(const Stream& joined, Duration latency)
-      : recutter(joined.dialect ? std::make_unique<Recutter>(joined, latency) : nullptr),
+      : recutter(joined.dialect ? std::make_unique<Repacketiser>(joined, latency) : nullptr),
         sources(has_one_sender(joined) ? nullptr : std::make_unique<SourceFilter>(joined, latency)),
         packetiser(joined),
         copies(packetiser.cadence(), latency),
@@ -33,7 +33,7 @@ struct Subscription {
     return !stream.dialect && stream.flows.red.source != wire::Ipv4{} && stream.flows.blue.source != wire::Ipv4{};
   }
 
-  std::unique_ptr<Recutter> recutter;  ///< of a foreign stream
+  std::unique_ptr<Repacketiser> recutter;  ///< of a foreign stream
   std::unique_ptr<SourceFilter> sources;
   Packetiser packetiser;
   CopyCheck copies;

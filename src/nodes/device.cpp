@@ -83,11 +83,12 @@ void Device::reconfigure(const DeviceConfig& config) {
   const routing::AgentSettings& agent = config.keeper->routing;
   if (keeper_) {
     keeper_->reconfigure(*config.keeper);
-    herald_->set_controllers(agent.controllers);
+    status_reporter_->set_controllers(agent.controllers);
     return;
   }
   keeper_.emplace(*config.keeper, platform_, network_, receiver_);
-  herald_.emplace(HeraldConfig{agent.node, agent.show.uid, agent.controllers}, 2, platform_, keeper_->outlet());
+  status_reporter_.emplace(StatusReporterConfig{agent.node, agent.show.uid, agent.controllers}, 2, platform_,
+                           keeper_->outlet());
 }
 
 void Device::set_senders(const DeviceConfig& config) {
@@ -226,11 +227,11 @@ void Device::on_carrier(Leg leg, bool up) {
   at_ease_ = false;
   timekeeper_.on_carrier(port_of(leg), up);
   if (keeper_) keeper_->logbook().note_carrier(leg, up);
-  if (herald_) herald_->on_carrier(port_of(leg), up);
+  if (status_reporter_) status_reporter_->on_carrier(port_of(leg), up);
 }
 
 LocalTime Device::run() {
-  if (const auto order = keeper_ ? keeper_->take_order() : std::nullopt) herald_->obey(*order, timekeeper_);
+  if (const auto order = keeper_ ? keeper_->take_order() : std::nullopt) status_reporter_->obey(*order, timekeeper_);
   LocalTime due = keep_time();
   due = std::min(due, run_media());
   if (announcer_) due = std::min(due, announce());
@@ -241,12 +242,12 @@ LocalTime Device::run() {
 
 LocalTime Device::run_herald() {
   if (keeper_->take_glance()) metered_until_ = platform_.clock.now() + kGlanceLasts;
-  if (!herald_->has_news(timekeeper_)) return herald_->due();
+  if (!status_reporter_->has_news(timekeeper_)) return status_reporter_->due();
   if (metered_until_ < platform_.clock.now()) metered_until_.reset();
-  routing::Bulletin& bulletin = herald_->bulletin();
+  routing::Bulletin& bulletin = status_reporter_->bulletin();
   meter_.take(bulletin.readings, bulletin.sequence % kReadingsToAPicture == 0);
-  herald_->send(metered_until_ ? kMeterInterval : routing::kBulletinInterval);
-  return herald_->due();
+  status_reporter_->send(metered_until_ ? kMeterInterval : routing::kBulletinInterval);
+  return status_reporter_->due();
 }
 
 LocalTime Device::announce() {

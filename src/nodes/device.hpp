@@ -8,11 +8,12 @@
 #include "media/receiver.hpp"
 #include "media/sender.hpp"
 #include "nodes/announcer.hpp"
-#include "nodes/herald.hpp"
 #include "nodes/route_keeper.hpp"
+#include "nodes/status_reporter.hpp"
 #include "nodes/timekeeper.hpp"
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
+#include "timing/settings.hpp"
 
 namespace corvane::nodes {
 
@@ -128,7 +129,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
   std::optional<std::uint32_t> tagged_keys_;  ///< the revision of the keys that the senders' tags were made with
   media::Receiver receiver_;
   std::optional<RouteKeeper> keeper_;
-  std::optional<Herald> herald_;  ///< if it has a keeper
+  std::optional<StatusReporter> status_reporter_;  ///< if it has a keeper
   media::Meter meter_;
   std::optional<LocalTime> metered_until_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran

@@ -199,7 +199,7 @@ void ManagedHost::start(const routing::NodeSettings& settings) {
   disk_.routes.mount(routes_prefix(settings.show.uid, settings.uid));
   if (link_disk_) link_disk_->settings.mount("");
   if (is_grandmaster_) {
-    const HeraldConfig herald{settings.uid, settings.show.uid, addresses_.peers()};
+    const StatusReporterConfig herald{settings.uid, settings.show.uid, addresses_.peers()};
     host_ =
         (grandmaster_ = std::make_unique<Grandmaster>(settings.timing, herald, addresses_, platform_, network_)).get();
   } else {

@@ -5,6 +5,7 @@
 
 #include "base/random.hpp"
 #include "timing/limits.hpp"
+#include "timing/settings.hpp"
 
 namespace corvane::nodes {
 namespace {

@@ -9,6 +9,7 @@
 #include "platform/platform.hpp"
 #include "timing/ptp_clock.hpp"
 #include "timing/sample_clock.hpp"
+#include "timing/settings.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::nodes {

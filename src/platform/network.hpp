@@ -3,14 +3,14 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
-#include "fabric/joins.hpp"
+#include "platform/joins.hpp"
 #include "platform/ports.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::platform {
 
 /// As the source of a join: this host, whatever its address.
-inline constexpr wire::Ipv4 kThisHost = fabric::Joins::kThisHost;
+inline constexpr wire::Ipv4 kThisHost = platform::Joins::kThisHost;
 
 /// The level of a kernel's sockets, so that the same hosts can run on real interfaces.
 class Network {

@@ -7,6 +7,7 @@
 #include "routing/shared_schema.hpp"
 #include "routing/show_client.hpp"
 #include "timing/round_trip.hpp"
+#include "timing/settings.hpp"
 
 namespace corvane::routing {
 
@@ -48,7 +49,7 @@ CORVANE_FIELDS(timing::ReferenceStatus, state, ahead);
 // ---- Round trips
 
 CORVANE_FIELDS(timing::RoundTrip, acceptances, shortest_ns);
-CORVANE_FIELDS(timing::Conviction, error_ns, reach_ns);
+CORVANE_FIELDS(timing::ProvenPathError, error_ns, reach_ns);
 CORVANE_FIELDS(timing::RememberedLink, port, neighbour, round_trip, conviction);
 CORVANE_FIELDS(timing::Seat, generation, holder, settled, away, request, defended, known_to);
 CORVANE_FIELDS(timing::AddedSeats, voter_list, seats);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media/packetiser.hpp"
+#include "timing/settings.hpp"
 
 namespace corvane::routing {
 namespace {

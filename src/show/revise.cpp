@@ -13,6 +13,7 @@
 #include "show/identity.hpp"
 #include "show/tree.hpp"
 #include "show/voters.hpp"
+#include "timing/settings.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::show {

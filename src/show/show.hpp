@@ -12,7 +12,7 @@
 #include "media/latency.hpp"
 #include "media/route.hpp"
 #include "media/stream.hpp"
-#include "timing/settings.hpp"
+#include "timing/profile.hpp"
 
 namespace corvane::show {
 

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sqlite3.h>
 
-#include "worlds/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace corvane::store {
 namespace {
@@ -201,7 +201,7 @@ Contents peek(const fs::path& file) {
   return contents;
 }
 
-void suffer(const fs::path& file, worlds::DiskFate fate) {
+void suffer(const fs::path& file, assembly::DiskFate fate) {
   std::error_code absent;
   if (fate.state == show::DiskState::empty) {
     fs::remove(file, absent);

@@ -17,6 +17,6 @@ void fold_journal(const std::filesystem::path& file);
 Contents peek(const std::filesystem::path& file);
 
 /// For the rig, before it is opened: loses all of the store, or its latest commits.
-void suffer(const std::filesystem::path& file, worlds::DiskFate fate);
+void suffer(const std::filesystem::path& file, assembly::DiskFate fate);
 
 }  // namespace corvane::store

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "worlds/office.hpp"
+#include "assembly/controller_services.hpp"
 
 namespace corvane::store {
 
@@ -23,7 +23,7 @@ class Store final : public platform::Disk {
     virtual bool is_exclusive() const { return true; }
   };
 
-  using Notice = worlds::StoreNotice;
+  using Notice = assembly::StoreNotice;
 
   explicit Store(std::unique_ptr<Keeper> keeper);
 

@@ -12,7 +12,7 @@ namespace corvane::timing {
 
 /// When many stamps are bad, the main model widens its bound, and takes seconds to narrow it again. But bad stamps do
 /// not agree by chance, so three exchanges with one round trip, whose offsets lie on a line, are good ones.
-/// This has no bound that a lock could rest on. It only keeps sample clocks together: see CommonCourse.
+/// This has no bound that a lock could rest on. It only keeps sample clocks together: see SampleClockSync.
 class AgreeingExchanges {
  public:
   struct Point {

@@ -1,4 +1,4 @@
-// How one node's sample clock is running, as told to the nodes that follow it. See CommonCourse.
+// How one node's sample clock is running, as told to the nodes that follow it. See SampleClockSync.
 #pragma once
 
 #include <compare>

@@ -30,8 +30,8 @@ constexpr Duration kStockSettling = 3s;
 constexpr std::uint16_t kVariance = 0x6000;
 
 /// A grandmaster follows an acting leader for this long before it succeeds it; longer over a poor or failing path.
-constexpr Duration kApprenticeship = 2 * kInterval;
-constexpr Duration kLongestApprenticeship = 8 * kInterval;
+constexpr Duration kTakeoverDelay = 2 * kInterval;
+constexpr Duration kLongestTakeoverDelay = 8 * kInterval;
 
 /// When a leader's cables go dark, every path to it is withdrawn within milliseconds. A grandmaster that has had no
 /// path for this long does not wait for the leader's timeout as well.
@@ -82,7 +82,7 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
       listens_until_(boot),
       listening_since_(boot),
       since_(boot),
-      apprentice_since_(boot),
+      learning_since_(boot),
       had_grandmaster_at_(boot),
       leader_heard_at_(boot),
       leaders_heard_since_(boot),
@@ -113,14 +113,14 @@ void Election::note_links(LinkQuality links, bool has_only_our_switches, LocalTi
 
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (leading_ && estimate_) claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
-  if (!estimate_ || only_guesses() || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
+  if (!estimate_ || only_guesses() || claim_.reign.office == LeaderKind::grandmaster) had_grandmaster_at_ = now;
   path_lost_at_ = best ? std::nullopt : std::optional(path_lost_at_.value_or(now));
   proposal_heard_ =
       best && (!best->neighbour->claim().reign.has_time() || would_demote(best->neighbour->claim().reign));
   if (best && accepts(*best)) {
     follow(*best, now);
     if (is_stock() && settings_.role == ClockRole::candidate && estimate_ && !only_guesses() && source_has_settled(now))
-      qualified_ |= led_by_default() ? tenure(now) >= listening() : now - apprentice_since_ >= apprenticeship();
+      qualified_ |= led_by_default() ? tenure(now) >= listening() : now - learning_since_ >= takeover_delay();
     if (should_succeed(now)) succeed(now);
   } else if (!leading_) {
     stand_by();
@@ -136,7 +136,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
     found(now);
   if (leading_ && now - founding_ordered_at_ < kPatientOrder) end_provisional();
   review_takeover(now);
-  qualified_ |= is_stock() && leading_ && claim_.reign.office == Office::grandmaster;
+  qualified_ |= is_stock() && leading_ && claim_.reign.office == LeaderKind::grandmaster;
 }
 
 void Election::succeed(LocalTime now) {
@@ -147,7 +147,7 @@ void Election::succeed(LocalTime now) {
 }
 
 bool Election::accepts(const Source& source) const {
-  const Reign& offered = source.neighbour->claim().reign;
+  const LeaderTerm& offered = source.neighbour->claim().reign;
   if (!offered.has_time()) {
     const bool preferred = offered.leader < own_dataset() && source.cost < kTroubleCost;
     const bool ours_has_quorum = leading_ && claim_.reign.has_quorum(settings_.voters);
@@ -164,11 +164,11 @@ bool Election::accepts(const Source& source) const {
 
 /// A quorum answered this clock's own time more recently than the one that is offered.
 bool Election::is_stale(const Source& source) const {
-  const Reign& offered = source.neighbour->claim().reign;
+  const LeaderTerm& offered = source.neighbour->claim().reign;
   if (!estimate_ || offered.backed || offered.id == last_reign_.id) return false;
-  const Reign own{.office = Office::acting,
-                  .seniority = seniority_,
-                  .pulsed_at = estimate_->timeline.show_time(source.estimate.heard_at)};
+  const LeaderTerm own{.office = LeaderKind::acting,
+                       .seniority = seniority_,
+                       .pulsed_at = estimate_->timeline.show_time(source.estimate.heard_at)};
   const int younger = compare_ages(offered, own);
   return younger != 0 ? younger < 0 : offered.seniority + kSenioritySlack < seniority_;
 }
@@ -183,7 +183,7 @@ bool Election::is_implausible(const Source& source) const {
 }
 
 /// A clock that holds a confirmed time never leaves it for a provisional one.
-bool Election::would_demote(const Reign& offered) const {
+bool Election::would_demote(const LeaderTerm& offered) const {
   return offered.provisional && estimate_ && !provisional() && offered.id != last_reign_.id;
 }
 
@@ -224,20 +224,19 @@ bool Election::should_succeed(LocalTime now) const {
   const bool clearing = inherited > 0 ? inherited <= kAdoptedNs && shedding : pledged;
   if (takeover_is_ordered(now) && is_fit_to_take_over(now) && !clearing) {
     // Just after a measurement, when what it inherits is at its best.
-    if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
-      return true;
+    if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kTakeoverDelay) return true;
   }
   // A successor that was not backed would at once give way again to a leader that is.
   const bool would_win = !claim_.reign.backed || now - estimate_->confirmed_at <= graced(kLease);
   if (would_win && should_replace_failing_leader(now)) return true;
   if (is_stock()) return would_win && qualified_ && own_dataset() < claim_.reign.leader && !stays_back(clearing, now);
-  return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship();
+  return claim_.reign.office == LeaderKind::acting && now - had_grandmaster_at_ >= takeover_delay();
 }
 
 /// In a stock election, the better dataset waits while a change of leader would cost the plant its lock, or move it to
 /// a copy of show time that is still noisy.
 bool Election::stays_back(bool is_clearing, LocalTime now) const {
-  if (claim_.reign.office != Office::grandmaster) return false;
+  if (claim_.reign.office != LeaderKind::grandmaster) return false;
   if (has_failed_ || passed_over_in_ == claim_.reign.id) return true;
   if (claim_.reign.is_stock() || !source_->neighbour->link().could_give_a_lock()) return false;
   if (estimate_->uncertainty.inherited > kLockedNs) return links_good_since_ > now;  // nobody is locked yet
@@ -257,9 +256,9 @@ bool Election::should_replace_failing_leader(LocalTime now) const {
 }
 
 /// A successor's rate must be good too, as the whole plant will take that on.
-Duration Election::apprenticeship() const {
-  if (estimate_->uncertainty.distance(1s) > kLockedNs / 2) return kLongestApprenticeship;
-  return claim_.cost < kTroubleCost ? kApprenticeship : 2 * kApprenticeship;
+Duration Election::takeover_delay() const {
+  if (estimate_->uncertainty.distance(1s) > kLockedNs / 2) return kLongestTakeoverDelay;
+  return claim_.cost < kTroubleCost ? kTakeoverDelay : 2 * kTakeoverDelay;
 }
 
 bool Election::may_set_clock(LocalTime now) const {
@@ -311,7 +310,7 @@ LocalTime Election::next_decision() const {
 }
 
 void Election::follow(const Source& source, LocalTime now) {
-  const Claim& upstream = source.neighbour->claim();
+  const AnnounceData& upstream = source.neighbour->claim();
   const bool same_time = estimate_ && upstream.reign.id == last_reign_.id;
   const bool confirmed = same_time && !provisional();  // a slower path may not know that yet
   if (leading_ && claim_.reign.failing && upstream.reign.predecessor == claim_.reign.id &&
@@ -330,7 +329,7 @@ void Election::follow(const Source& source, LocalTime now) {
     takeover_waits_since_ = now - kLongAgo;
   enter(upstream.reign, now);
   leading_ = false;
-  mandate_.reset();
+  quorum_lease_.reset();
   source_ = source;
   if (now - leader_heard_at_ > graced(kLongestLull)) leaders_heard_since_ = now;
   leader_heard_at_ = std::max(leader_heard_at_, source.estimate.heard_at);
@@ -386,7 +385,7 @@ void Election::keep_course(LocalTime now) {
   source_->agreeing.reset();
 }
 
-void Election::enter(const Reign& reign, LocalTime now) {
+void Election::enter(const LeaderTerm& reign, LocalTime now) {
   if (reign.id != last_reign_.id) keep_former(now);
   const bool lapsed = now - leader_heard_at_ >= graced(kLeaderTimeout);
   // After an early takeover, the old leader's last pulses may still come round by a slow path.
@@ -397,10 +396,10 @@ void Election::enter(const Reign& reign, LocalTime now) {
     since_ = now;
     // Grandmasters that learn an acting leader's time together are ready together. If the best began again under the
     // first to succeed, it would take over just as the plant had locked.
-    const bool goes_on = !lapsed && last_reign_.office == Office::acting && !last_reign_.is_stock() &&
-                         reign.office == Office::grandmaster && !reign.is_stock() &&
+    const bool goes_on = !lapsed && last_reign_.office == LeaderKind::acting && !last_reign_.is_stock() &&
+                         reign.office == LeaderKind::grandmaster && !reign.is_stock() &&
                          reign.provisional == last_reign_.provisional;
-    if (!goes_on) apprentice_since_ = now;
+    if (!goes_on) learning_since_ = now;
   }
   last_reign_ = reign;
   founding_ = reign.is_stock() ? 0 : reign.id & kFoundingBits;
@@ -414,7 +413,7 @@ void Election::keep_former(LocalTime now) {
 
 void Election::stand_by() {
   leading_ = false;
-  mandate_.reset();
+  quorum_lease_.reset();
   source_.reset();
   claim_.reign = {.leader = {.clock_class = 255, .identity = settings_.identity}};
   claim_.steps_removed = 0;
@@ -423,14 +422,14 @@ void Election::stand_by() {
   path_.append(settings_.identity);
 }
 
-void Election::lead(LocalTime now, ReignId predecessor) {
+void Election::lead(LocalTime now, TermId predecessor) {
   const bool is_ordered = source_ && takeover_is_ordered(now);
   stand_by();
   leading_ = true;
   proposal_held_since_.reset();
   claim_.cost = 0;
   claim_.reign = {.id = random_.next() | 1,
-                  .office = Office::proposed,
+                  .office = LeaderKind::proposed,
                   .voter_list = settings_.voter_list,
                   .pledger_list = settings_.pledgers.list,
                   .leader = own_dataset(),
@@ -450,7 +449,7 @@ void Election::lead(LocalTime now, ReignId predecessor) {
     // Any oscillator is nearer to the right rate than what such stamps have told.
     if (last_reign_.failing && estimate_->uncertainty.rate_variance > square(10 * kGuessPpb))
       estimate_->timeline = estimate_->timeline.slewed(now, calendar_.rate);
-    claim_.reign.office = settings_.role == ClockRole::candidate ? Office::grandmaster : Office::acting;
+    claim_.reign.office = settings_.role == ClockRole::candidate ? LeaderKind::grandmaster : LeaderKind::acting;
     claim_.reign.seniority = seniority_;
     claim_.reign.provisional = last_reign_.provisional;
     claim_.reign.has_every_switch = last_reign_.has_every_switch;
@@ -461,7 +460,7 @@ void Election::lead(LocalTime now, ReignId predecessor) {
     if (last_reign_.rivals_end != ShowTime{})
       rivals_end =
           now + std::clamp<Duration>(last_reign_.rivals_end - estimate_->timeline.show_time(now), 0s, kHoldoverWarrant);
-    mandate_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace, rivals_end);
+    quorum_lease_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace, rivals_end);
   }
   enter(claim_.reign, now);
   pulse(now);
@@ -474,10 +473,10 @@ void Election::found(LocalTime now) {
   estimate_ = {.timeline = calendar_.slewed(now, calendar_.rate),
                .uncertainty = {.inherited = kUnknownNs, .as_of = now},
                .confirmed_at = has_no_rival ? claim_.estimate.confirmed_at : now - kLongAgo};
-  claim_.reign.office = Office::grandmaster;
+  claim_.reign.office = LeaderKind::grandmaster;
   claim_.reign.provisional = true;
-  mandate_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace,
-                   has_no_rival ? std::optional(now) : std::nullopt);
+  quorum_lease_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace,
+                        has_no_rival ? std::optional(now) : std::nullopt);
   enter(claim_.reign, now);
   pulse(now);
 }
@@ -486,16 +485,16 @@ void Election::pulse(LocalTime now) {
   claim_.pulse = {now.ns};
   claim_.reign.replaced_seats = settings_.replaced_seats;
   claim_.estimate.heard_at = leader_heard_at_ = now;
-  if (!mandate_) return;
-  estimate_ = mandate_->pulse(now);
+  if (!quorum_lease_) return;
+  estimate_ = quorum_lease_->pulse(now);
   claim_.estimate = *estimate_;
   claim_.reign.pulsed_at = estimate_->timeline.show_time(now);
 
   if (estimate_->uncertainty.inherited == 0) end_provisional();
-  const std::optional<LocalTime> rivals_end = mandate_->rivals_end();
+  const std::optional<LocalTime> rivals_end = quorum_lease_->rivals_end();
   claim_.reign.rivals_end = rivals_end ? estimate_->timeline.show_time(*rivals_end) : ShowTime{};
-  claim_.reign.is_guess = claim_.reign.office == Office::acting && has_a_guess();
-  claim_.reign.held = mandate_->held(now);
+  claim_.reign.is_guess = claim_.reign.office == LeaderKind::acting && has_a_guess();
+  claim_.reign.held = quorum_lease_->held(now);
   claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
   if (!claim_.reign.backed) note_switches(false);
 }
@@ -505,14 +504,14 @@ void Election::pulse(LocalTime now) {
 //
 // The time is confirmed as soon as every voter holds it. A voter that is missing may be alive, with an older time. So a
 // mere quorum confirms it only with the first lock, in pulse(), and until then the older time would win.
-void Election::take_votes(const Poll::Result& votes, LocalTime now) {
+void Election::take_votes(const VoteCollector::Result& votes, LocalTime now) {
   claim_.reign.support = votes.support;
   last_reign_.has_rival = claim_.reign.has_rival = votes.has_rival;
   if (!estimate_ && votes.has_listened) listened_for_ = claim_.reign.id;
   if (!estimate_) note_proposals_quorum(votes, now);
   if (!estimate_ && grandmaster(now) != 0 && (votes.has_device || !settings_.has_devices)) found(now);
-  if (votes.released && mandate_ && !std::exchange(claim_.reign.released, true)) {
-    mandate_->release(now);
+  if (votes.released && quorum_lease_ && !std::exchange(claim_.reign.released, true)) {
+    quorum_lease_->release(now);
     pulse(now);
   }
   // A proposal has no time to confirm, but its quorum keeps a declaration alive until a device comes.
@@ -522,29 +521,29 @@ void Election::take_votes(const Poll::Result& votes, LocalTime now) {
   if (votes.unanimous && *votes.unanimous >= since_) end_provisional();
   confirm(*votes.confirmed, now);
   note_switches(votes.has_every_switch);
-  if (votes.pledged && mandate_->acclaim(*votes.pledged, now)) pulse(now);
+  if (votes.pledged && quorum_lease_->acclaim(*votes.pledged, now)) pulse(now);
 }
 
-void Election::note_proposals_quorum(const Poll::Result& votes, LocalTime now) {
+void Election::note_proposals_quorum(const VoteCollector::Result& votes, LocalTime now) {
   const bool is_held = votes.confirmed && votes.support > 0;
   if (!is_held || now - claim_.estimate.confirmed_at >= graced(kLease)) proposal_held_since_.reset();
   if (is_held && !proposal_held_since_) proposal_held_since_ = now;
 }
 
 void Election::confirm(LocalTime sent, LocalTime now) {
-  const bool held = mandate_->held(now);
-  mandate_->confirm(sent, now);
-  if (!mandate_->held(now)) return;
+  const bool held = quorum_lease_->held(now);
+  quorum_lease_->confirm(sent, now);
+  if (!quorum_lease_->held(now)) return;
   seniority_ = claim_.reign.seniority = std::max(seniority_, estimate_->timeline.show_time(sent));
   if (!held) pulse(now);
 }
 
 void Election::check_invariants() const {
   CORVANE_ASSERT(!leading_ || !source_);
-  CORVANE_ASSERT(mandate_.has_value() == (leading_ && estimate_));
-  CORVANE_ASSERT((claim_.reign.office == Office::vacant) == (!leading_ && !source_));
+  CORVANE_ASSERT(quorum_lease_.has_value() == (leading_ && estimate_));
+  CORVANE_ASSERT((claim_.reign.office == LeaderKind::vacant) == (!leading_ && !source_));
   CORVANE_ASSERT(!claim_.reign.has_time() || estimate_);
-  CORVANE_ASSERT(!leading_ || settings_.role == ClockRole::candidate || claim_.reign.office == Office::acting);
+  CORVANE_ASSERT(!leading_ || settings_.role == ClockRole::candidate || claim_.reign.office == LeaderKind::acting);
   CORVANE_ASSERT(!clock_set_ || (estimate_ && !provisional()));
 }
 
@@ -565,12 +564,12 @@ void Election::listen_again(bool has_only_our_switches, LocalTime now) {
 
 ClockIdentity Election::grandmaster(LocalTime now) const {
   // While one path gives way to another, the leader is still the leader.
-  if (claim_.reign.office == Office::vacant && now - leader_heard_at_ >= graced(kLeaderTimeout)) return 0;
-  const Office office = last_reign_.office;
+  if (claim_.reign.office == LeaderKind::vacant && now - leader_heard_at_ >= graced(kLeaderTimeout)) return 0;
+  const LeaderKind office = last_reign_.office;
   const bool is_spared = proposes_briefly_ || listened_for_ == last_reign_.id;
   const bool has_listened = tenure(now) >= kListening && (is_spared || now - listening_since_ >= listening());
   const bool elected =
-      office == Office::grandmaster || led_by_default() || (office == Office::proposed && has_listened);
+      office == LeaderKind::grandmaster || led_by_default() || (office == LeaderKind::proposed && has_listened);
   return elected ? last_reign_.leader.identity : 0;
 }
 

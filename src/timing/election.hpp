@@ -5,9 +5,9 @@
 
 #include "base/random.hpp"
 #include "timing/holdover.hpp"
-#include "timing/mandate.hpp"
-#include "timing/poll.hpp"
+#include "timing/quorum_lease.hpp"
 #include "timing/selection.hpp"
+#include "timing/vote_collector.hpp"
 
 namespace corvane::timing {
 
@@ -27,11 +27,11 @@ class Election {
 
   /// While leading: sends a pulse, and takes the answers to earlier ones.
   void pulse(LocalTime now);
-  void take_votes(const Poll::Result& votes, LocalTime now);
+  void take_votes(const VoteCollector::Result& votes, LocalTime now);
 
   /// For a grandmaster with a reference: a better time to found show time by, and a new rate while it leads with one.
   void set_calendar(const Timeline& calendar) { calendar_ = calendar; }
-  void steer(const Steer& steer, LocalTime now) { mandate_->steer(steer, now); }
+  void steer(const Steer& steer, LocalTime now) { quorum_lease_->steer(steer, now); }
 
   void note_clock_set() { clock_set_ = true; }
 
@@ -53,7 +53,7 @@ class Election {
   bool is_fit_to_take_over(LocalTime now) const;
 
   Dataset own_dataset() const;
-  const Claim& claim() const { return claim_; }
+  const AnnounceData& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }
   const Deposed& deposed() const { return deposed_; }
   bool leading() const { return leading_; }
@@ -72,16 +72,16 @@ class Election {
   const std::optional<Estimate>& former() const { return former_; }
 
   /// The reign that estimate() came from.
-  ReignId reign() const { return last_reign_.id; }
+  TermId reign() const { return last_reign_.id; }
 
   /// The kFoundingBits of estimate()'s time. Zero if that is not known.
-  ReignId founding() const { return estimate_ ? founding_ : 0; }
+  TermId founding() const { return estimate_ ? founding_ : 0; }
 
   /// No quorum answers its leader now, but one answered its time later than any time that this clock has left.
   bool has_latest_time_unbacked() const { return !claim_.reign.backed && !took_stale_time_; }
 
   /// Whether it was a grandmaster's, and not an acting leader's.
-  bool had_grandmaster() const { return last_reign_.office == Office::grandmaster; }
+  bool had_grandmaster() const { return last_reign_.office == LeaderKind::grandmaster; }
 
   /// True while estimate() is from a stock clock that leads by default. Each network may have one, with its own time.
   bool led_by_default() const { return last_reign_.is_led_by_default(); }
@@ -113,20 +113,20 @@ class Election {
 
   /// When decide() and pulse() are next needed, if nothing is heard.
   LocalTime next_decision() const;
-  LocalTime extra_pulse() const { return mandate_ ? mandate_->clears_at() : LocalTime::never(); }
+  LocalTime extra_pulse() const { return quorum_lease_ ? quorum_lease_->clears_at() : LocalTime::never(); }
 
  private:
   Duration graced(Duration limit) const { return limit + settings_.profile.grace; }
   bool accepts(const Source& source) const;
   bool is_stale(const Source& source) const;
   bool is_implausible(const Source& source) const;
-  bool would_demote(const Reign& offered) const;
+  bool would_demote(const LeaderTerm& offered) const;
   Duration takeover_patience() const;
   bool takeover_is_ordered(LocalTime now) const;
   void review_takeover(LocalTime now);
   bool should_succeed(LocalTime now) const;
   bool should_replace_failing_leader(LocalTime now) const;
-  Duration apprenticeship() const;
+  Duration takeover_delay() const;
   Duration listening() const;
   bool source_has_settled(LocalTime now) const;
   bool only_guesses() const;
@@ -137,12 +137,12 @@ class Election {
   void follow(const Source& source, LocalTime now);
   Estimate better_of(const Estimate& kept, const Estimate& offered, LocalTime now) const;
   void keep_course(LocalTime now);
-  void enter(const Reign& reign, LocalTime now);
+  void enter(const LeaderTerm& reign, LocalTime now);
   void keep_former(LocalTime now);
   void stand_by();
-  void lead(LocalTime now, ReignId predecessor = 0);
+  void lead(LocalTime now, TermId predecessor = 0);
   void found(LocalTime now);
-  void note_proposals_quorum(const Poll::Result& votes, LocalTime now);
+  void note_proposals_quorum(const VoteCollector::Result& votes, LocalTime now);
   void confirm(LocalTime sent, LocalTime now);
   void end_provisional() { last_reign_.provisional = claim_.reign.provisional = false; }
   void note_switches(bool has_all) { last_reign_.has_every_switch = claim_.reign.has_every_switch = has_all; }
@@ -154,7 +154,7 @@ class Election {
   Timeline calendar_;
   Random random_;
 
-  Claim claim_;
+  AnnounceData claim_;
   PathTrace path_;
   std::optional<Source> source_;
   std::optional<Estimate> estimate_;
@@ -166,26 +166,26 @@ class Election {
   bool qualified_ = false;  ///< see candidacy()
   bool has_only_our_switches_ = false;
   bool proposes_briefly_ = false;  ///< it has given up a guess, and its switches would tell it at once of any leader
-  std::optional<ReignId> listened_for_;  ///< its proposal, once a clock that follows that has listened
+  std::optional<TermId> listened_for_;  ///< its proposal, once a clock that follows that has listened
   LocalTime listens_until_;
   LocalTime listening_since_;  ///< for a time. Stock clocks hear nothing of proposals, so those do not interrupt it
   std::optional<LocalTime> proposal_held_since_;  ///< by a quorum, without a break
   LocalTime links_good_since_ = LocalTime::never();
   std::optional<LocalTime> links_poor_since_;
-  bool has_failed_ = false;         ///< it led while failing, and has not recovered since
-  int failures_ = 0;                ///< how often a backup has taken over from it for that
-  bool has_led_failing_ = false;    ///< it led while failing, whether or not a backup took over
-  ReignId recovering_in_ = 0;       ///< the last reign of its own in which a link's noise had stopped
-  ReignId passed_over_in_ = 0;      ///< the last reign that another began while this clock was unlearning noise
-  ReignId well_followed_ = 0;       ///< the last reign from which it had a good estimate
-  std::optional<Mandate> mandate_;  ///< while it leads with show time
-  ShowTime seniority_;              ///< of the time that this clock holds
-  Reign last_reign_;                ///< that this clock followed or led
-  ReignId founding_ = 0;
+  bool has_failed_ = false;       ///< it led while failing, and has not recovered since
+  int failures_ = 0;              ///< how often a backup has taken over from it for that
+  bool has_led_failing_ = false;  ///< it led while failing, whether or not a backup took over
+  TermId recovering_in_ = 0;      ///< the last reign of its own in which a link's noise had stopped
+  TermId passed_over_in_ = 0;     ///< the last reign that another began while this clock was unlearning noise
+  TermId well_followed_ = 0;      ///< the last reign from which it had a good estimate
+  std::optional<QuorumLease> quorum_lease_;  ///< while it leads with show time
+  ShowTime seniority_;                       ///< of the time that this clock holds
+  LeaderTerm last_reign_;                    ///< that this clock followed or led
+  TermId founding_ = 0;
   bool took_stale_time_ = false;  ///< as a stock election may, and no quorum has answered that time since
   Deposed deposed_;
   LocalTime since_;
-  LocalTime apprentice_since_;  ///< in a stock election: it has been learning the present time
+  LocalTime learning_since_;  ///< in a stock election: it has been learning the present time
   LocalTime had_grandmaster_at_;
   LocalTime leader_heard_at_;
   LocalTime leaders_heard_since_;          ///< one or another, with no long lull

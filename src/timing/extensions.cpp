@@ -125,9 +125,9 @@ bool in_range(auto... times) {
 
 bool are_sizes(auto... values) { return ((values >= 0 && values < square(kUnknownNs)) && ...); }
 
-bool is_sane(const Claim& claim) {
+bool is_sane(const AnnounceData& claim) {
   const auto& [timeline, error, heard_at, confirmed_at, pull_ppb] = claim.estimate;
-  return claim.reign.office <= Office::grandmaster && std::abs(timeline.rate) < 0.01 &&
+  return claim.reign.office <= LeaderKind::grandmaster && std::abs(timeline.rate) < 0.01 &&
          std::abs(pull_ppb / 1e9) < 0.01 &&
          in_range(claim.pulse, timeline.anchor, heard_at, confirmed_at, error.as_of, error.linked_at) &&
          in_range(ShowTime{timeline.reading.ns / 2}, ShowTime{claim.reign.seniority.ns / 2},
@@ -268,11 +268,11 @@ void write(ByteWriter& out, const Reading& reading) {
   write_ours(out, Tag::reading, [&] { reading_fields(out, reading); });
 }
 
-void write(ByteWriter& out, const Claim& claim) {
+void write(ByteWriter& out, const AnnounceData& claim) {
   write_ours(out, Tag::claim, [&] { claim_fields(out, claim, Layout::present); });
 }
 
-void write_in_first_layout(ByteWriter& out, Reading reading, const Claim& claim, const Declaration& declaration,
+void write_in_first_layout(ByteWriter& out, Reading reading, const AnnounceData& claim, const Declaration& declaration,
                            LocalTime now) {
   const std::uint16_t venue = std::exchange(reading.venue, 0);
   write(out, reading);

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "timing/claim.hpp"
+#include "timing/announce_data.hpp"
 #include "timing/course.hpp"
 #include "timing/electorate.hpp"
 #include "timing/link.hpp"
@@ -41,7 +41,7 @@ struct Answer {
 };
 
 struct BallotView {
-  ReignId reign = 0;
+  TermId reign = 0;
   Pulse pulse;
   bool has_device = false;
   bool released = false;
@@ -51,7 +51,7 @@ struct BallotView {
   Bytes bits;
 };
 
-/// A vote that travels outside PTP: see StockPoll.
+/// A vote that travels outside PTP: see StockVoteCollector.
 struct StockVote {
   static constexpr std::uint16_t kNoSeat = 0xffff;
 
@@ -66,7 +66,7 @@ struct StockVote {
 struct Extensions {
   Layout layout = Layout::present;
   std::optional<Reading> reading;
-  std::optional<Claim> claim;
+  std::optional<AnnounceData> claim;
   std::optional<Course> course;
   std::optional<Echo> echo;
   std::optional<Answer> answer;
@@ -91,7 +91,7 @@ inline constexpr std::size_t kLongestSeatTable = 16 + 17 * kMostHeldSeats;
 bool parse_extensions(Bytes tlvs, Extensions& into);
 
 void write(ByteWriter& out, const Reading& reading);
-void write(ByteWriter& out, const Claim& claim);
+void write(ByteWriter& out, const AnnounceData& claim);
 void write(ByteWriter& out, const Course& course);
 void write(ByteWriter& out, const Echo& echo);
 void write(ByteWriter& out, const Answer& answer);
@@ -105,7 +105,7 @@ void write(ByteWriter& out, const wire::ptp::TimeProperties& serving);
 
 /// A reading, a claim and a declaration in the first layout. What that has no place for comes at the end of the claim,
 /// where an earlier build does not look.
-void write_in_first_layout(ByteWriter& out, Reading reading, const Claim& claim, const Declaration& declaration,
+void write_in_first_layout(ByteWriter& out, Reading reading, const AnnounceData& claim, const Declaration& declaration,
                            LocalTime now);
 
 /// What a claim leaves out about the lengthened links on its path, if there are any. It follows that claim.

@@ -352,7 +352,7 @@ void Link::start(const Sample& sample, double excess) {
   witness_.reset();
   detour_.reset();
   jump_.reset();
-  passage_ = Passage(sample.round_trip, 0, doubt_);
+  passage_ = PathChangeDetector(sample.round_trip, 0, doubt_);
 }
 
 /// One that is too short is a bad stamp. If it repeats, it may be that the exchanges before it were all delayed.
@@ -518,7 +518,7 @@ void Link::measure(const Sample& sample, double skew, double variance, double do
   doubt_ = doubt;
   update(measurement);
   measured_at_ = sample.at;
-  passage_ = Passage(sample.round_trip, skew, doubt);
+  passage_ = PathChangeDetector(sample.round_trip, skew, doubt);
 }
 
 /// The model follows a jump at once, in case it is heat. It may be noise that has just begun, so the course before it

@@ -12,7 +12,7 @@
 #include "timing/estimate.hpp"
 #include "timing/estimator.hpp"
 #include "timing/noise_meter.hpp"
-#include "timing/passage.hpp"
+#include "timing/path_change_detector.hpp"
 #include "timing/reputation.hpp"
 #include "timing/round_trip.hpp"
 
@@ -74,7 +74,7 @@ class Link {
   DelayFilter& delay() { return delay_; }
   Reputation& reputation() { return reputation_; }
   const Reputation& reputation() const { return reputation_; }
-  Conviction& conviction() { return conviction_; }
+  ProvenPathError& conviction() { return conviction_; }
 
   /// When something last made the round trip. Empty when nothing has, and then there is no model.
   std::optional<LocalTime> last_exchange() const { return started_ ? std::optional(last_.at) : std::nullopt; }
@@ -181,7 +181,7 @@ class Link {
   AgreeingExchanges agreeing_;
   std::uint16_t acceptances_ = 0;
   std::int32_t shortest_elsewhere_ = RoundTrip::kUnknown;
-  Conviction conviction_;
+  ProvenPathError conviction_;
   Reputation reputation_;
 
   bool started_ = false;
@@ -197,7 +197,7 @@ class Link {
   double lasting_ = 0;        ///< a long average of the same, in which noise has cancelled
   double skew_variance_ = 0;  ///< of the skews that even passages have left in the model
   Coast coast_;               ///< through the latest of those
-  Passage passage_;
+  PathChangeDetector passage_;
 
   /// A longer round trip that holds still: what it does to the offset, and how well that is known.
   struct Detour {

@@ -55,10 +55,10 @@ double bound_until(const Election& election, const Timeline& clock, const Profil
 }
 
 Reason reason_for(const Election& election, double off_course_ns, LocalTime until, Duration grace) {
-  const Reign& reign = election.claim().reign;
+  const LeaderTerm& reign = election.claim().reign;
   const Estimate& estimate = *election.estimate();
-  if (reign.office == Office::vacant) return Reason::no_source;
-  if (reign.office == Office::acting) return Reason::no_grandmaster;
+  if (reign.office == LeaderKind::vacant) return Reason::no_source;
+  if (reign.office == LeaderKind::acting) return Reason::no_grandmaster;
   if (estimate.rival_margin(until, grace) > 0) return Reason::no_majority;
   if (estimate.uncertainty.dispute > 0) return Reason::legs_disagree;
   return off_course_ns > kLockedNs / 2 ? Reason::slewing : Reason::bound_too_wide;

@@ -116,7 +116,7 @@ void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) 
 
 void Neighbour::hear_stock(const wire::ptp::Message& announce, Bytes path_trace, LocalTime arrived) {
   const Dataset& leader = announce.grandmaster;
-  const Office office = is_grandmaster(leader) ? Office::grandmaster : Office::acting;
+  const LeaderKind office = is_grandmaster(leader) ? LeaderKind::grandmaster : LeaderKind::acting;
   stock_ = true;
   spoke_at_ = arrived;
   patience_ =
@@ -178,7 +178,8 @@ bool Neighbour::answers(LocalTime now) const {
 }
 
 std::optional<Estimate> Neighbour::offer(LocalTime now) const {
-  if (looped_ || claim_.reign.office == Office::vacant || !answers(now) || !link_.is_credible()) return std::nullopt;
+  if (looped_ || claim_.reign.office == LeaderKind::vacant || !answers(now) || !link_.is_credible())
+    return std::nullopt;
   if (stock_) {
     // It says nothing of its own error or of any vote, so the clocks above it get a fixed allowance each.
     const LocalTime always{PeerTime::never().ns / 2};

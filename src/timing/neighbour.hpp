@@ -95,7 +95,7 @@ class Neighbour {
   bool serves() const { return serves_; }  ///< its latest claim came from a master port
   bool follows_us() const { return looped_; }
   bool has_just_followed_us(LocalTime now) const { return looped_at_ && now - *looped_at_ < kInterval; }
-  const Claim& claim() const { return claim_; }
+  const AnnounceData& claim() const { return claim_; }
   LocalTime claimed_as_of() const { return {written_at_.value_or(PeerTime{}).ns}; }  ///< by its own oscillator
   const PathTrace& path() const { return path_; }
   const Ballot& ballot() const { return ballot_; }
@@ -129,7 +129,7 @@ class Neighbour {
   std::optional<LocalTime> stepped_at_;
   Duration patience_{};  ///< for a stock clock with a slower profile
   Duration sync_interval_ = kInterval;
-  Claim claim_;
+  AnnounceData claim_;
   PathTrace path_;
   bool looped_ = false;
   std::optional<LocalTime> looped_at_;

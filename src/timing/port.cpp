@@ -60,7 +60,7 @@ void recall_from(Neighbour& neighbour, const Extensions& said, const Profile& pr
 
 void recall_into(Link& link, const RememberedLink& remembered) {
   link.recall(remembered.round_trip);
-  if (link.conviction() == Conviction{}) link.conviction() = remembered.conviction;
+  if (link.conviction() == ProvenPathError{}) link.conviction() = remembered.conviction;
 }
 
 bool is_faulty(const Neighbour& neighbour, LocalTime now) {
@@ -68,7 +68,7 @@ bool is_faulty(const Neighbour& neighbour, LocalTime now) {
 }
 
 /// `now` is by the claimant's oscillator.
-bool claims_good_time(const Claim& claim, LocalTime now, const Profile& profile) {
+bool claims_good_time(const AnnounceData& claim, LocalTime now, const Profile& profile) {
   return claim.reign.has_time() && claim.estimate.bound_from_leader(now, profile.drift_ppb) <= kAdoptedNs;
 }
 
@@ -82,7 +82,7 @@ bool lacks_course(const Neighbour& master, LocalTime now) {
 }
 
 /// Leaders with different voters can each have a quorum.
-bool are_rivals(const Reign& other, const Reign& own) {
+bool are_rivals(const LeaderTerm& other, const LeaderTerm& own) {
   return other.voter_list != own.voter_list && other.backed && other.id != own.id && other.has_time() &&
          !other.is_stock();
 }
@@ -91,10 +91,10 @@ RoundTrip round_trip_to(const Neighbour* neighbour) { return neighbour ? neighbo
 
 }  // namespace
 
-Port::Port(const Settings& settings, PortId id, Voice& voice)
+Port::Port(const Settings& settings, PortId id, MessageWriter& voice)
     : settings_(settings),
       id_(id),
-      voice_(voice),
+      writer_(voice),
       master_{Requester(settings.profile.grace)},
       relay_{Requester(settings.profile.grace)} {
   neighbours_.push_back(std::make_unique<Neighbour>(settings, id));
@@ -115,12 +115,12 @@ void Port::reconfigure() {
 News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ipv4 from, LocalTime arrived) {
   if (state_ == PortState::disabled || std::chrono::abs(message.corrected_by()) > kLongestCorrection) return {};
   const bool ours = said.reading && said.claim;
-  if (ours && said.reading->knows_only_first_layout) voice_.note_earlier_build(id_, arrived);
+  if (ours && said.reading->knows_only_first_layout) writer_.note_earlier_build(id_, arrived);
   const bool announce = message.type == ptp::Type::announce;
   const bool stock = announce && !ours && settings_.profile.election == ElectionKind::stock;
 
   // Over a path that works one way no clock can prove itself. A recording of this can only make a part more modest.
-  if (ours && are_rivals(said.claim->reign, voice_.claim().reign)) rival_ = {said.claim->reign.voter_list, arrived};
+  if (ours && are_rivals(said.claim->reign, writer_.claim().reign)) rival_ = {said.claim->reign.voter_list, arrived};
 
   // Followers that share a port hear one another, and have no need to know one another.
   Neighbour* neighbour = find(message.source);
@@ -129,12 +129,12 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
 
   if (message.type == ptp::Type::delay_req) answer(neighbour, believed, message, said, from, arrived);
   if (message.type == ptp::Type::signaling && message.target == own_identity() && said.reading && !said.answer) {
-    voice_.prove(id_, message, *said.reading, arrived);
+    writer_.prove(id_, message, *said.reading, arrived);
   }
   if (!believed) return {};
   if (said.course && said.reading) return {.from = neighbour, .course = true};
   if ((ours || stock) && message.type != ptp::Type::delay_req)
-    neighbour->link().set_stamps(voice_.stamps(id_), said.stamps);
+    neighbour->link().set_stamps(writer_.stamps(id_), said.stamps);
   if (message.type == ptp::Type::sync) neighbour->hear_sync(message);
   if (ours) neighbour->hear(message, said);
   if (stock) neighbour->hear_stock(message, said.path_trace, arrived);
@@ -146,7 +146,7 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
   return neighbour == upstream.neighbour ? measure(upstream, message, said, arrived) : News{};
 }
 
-bool Port::hears_rival_of(const Reign& own, LocalTime now) const {
+bool Port::hears_rival_of(const LeaderTerm& own, LocalTime now) const {
   return rival_ && rival_->voter_list != own.voter_list &&
          now - rival_->heard_at < kHoldoverWarrant + settings_.profile.grace;
 }
@@ -168,7 +168,7 @@ bool Port::believe(Neighbour& from, const ptp::Message& message, const Extension
     } else if (!from.is_proven(life) && std::ranges::any_of(neighbours_, displaced)) {
       // A follower's next Delay_Req will prove it unasked.
       const bool follower = message.type == ptp::Type::delay_req && serving();
-      if (!follower && from.take_challenge(arrived)) voice_.challenge(id_, signals_++, from.identity(), arrived);
+      if (!follower && from.take_challenge(arrived)) writer_.challenge(id_, signals_++, from.identity(), arrived);
       return false;
     }
   }
@@ -179,24 +179,24 @@ bool Port::believe(Neighbour& from, const ptp::Message& message, const Extension
 /// What our oscillator read at the message that `said` repeats, if that was recent.
 std::optional<LocalTime> Port::answers_ours(const Extensions& said, LocalTime arrived) const {
   const std::optional<Answer> answer = said.echo ? Answer{said.echo->master, said.echo->exchange.we_sent} : said.answer;
-  if (!answer || answer->life != voice_.life(id_)) return std::nullopt;
+  if (!answer || answer->life != writer_.life(id_)) return std::nullopt;
   if (arrived - answer->asked_at > kOldestAnswer + 2 * settings_.profile.grace) return std::nullopt;
   return answer->asked_at;
 }
 
 void Port::answer(Neighbour* from, bool believed, const ptp::Message& request, const Extensions& said,
                   wire::Ipv4 address, LocalTime arrived) {
-  if (believed && said.echo && said.echo->master == voice_.life(id_)) {
+  if (believed && said.echo && said.echo->master == writer_.life(id_)) {
     recall_from(*from, said, settings_.profile);
     from->link().add(said.echo->exchange);
   }
-  const bool for_another = state_ == PortState::relaying && said.echo && said.echo->master != voice_.life(id_);
+  const bool for_another = state_ == PortState::relaying && said.echo && said.echo->master != writer_.life(id_);
   if (!serving() || for_another) return;
   if (!said.reading && settings_.profile.election == ElectionKind::stock) {
-    if (!voice_.claim().reign.has_time()) return;  // for the reason given at may_sync()
+    if (!writer_.claim().reign.has_time()) return;  // for the reason given at may_sync()
     if (announced_leader_) stock_request_at_ = arrived;
   }
-  voice_.delay_resp(id_, request, address, arrived, round_trip_to(from), said.reading);
+  writer_.delay_resp(id_, request, address, arrived, round_trip_to(from), said.reading);
 }
 
 News Port::measure(Upstream& upstream, const ptp::Message& message, const Extensions& said, LocalTime arrived) {
@@ -227,7 +227,7 @@ News Port::measure(Upstream& upstream, const ptp::Message& message, const Extens
 
 News Port::departed(Ticket ticket, LocalTime at) {
   const auto sequence = static_cast<std::uint16_t>(ticket);
-  if (ticket == ticket_of(ptp::Type::sync, sequence)) voice_.follow_up(id_, sequence, at);
+  if (ticket == ticket_of(ptp::Type::sync, sequence)) writer_.follow_up(id_, sequence, at);
   if (ticket != ticket_of(ptp::Type::delay_req, sequence)) return {};
   const News relayed = relay_.finish(relay_.requester.request_left(sequence, at));
   return relayed.from ? relayed : master_.finish(master_.requester.request_left(sequence, at));
@@ -298,7 +298,7 @@ bool Port::is_better_relay(const Neighbour& one, const Neighbour& other, LocalTi
 }
 
 /// While the master fails, the best of its followers serves the rest, and one that still has a good time comes first.
-/// Even a poor one gives them an accurate link, which keeps their sample clocks together: see CommonCourse.
+/// Even a poor one gives them an accurate link, which keeps their sample clocks together: see SampleClockSync.
 /// All go on measuring the master too, and so see it recover. True when this port is to serve.
 bool Port::decide_relay(LocalTime now) {
   const bool failing = master_fails(now);
@@ -316,7 +316,7 @@ bool Port::decide_relay(LocalTime now) {
   const bool is_better = best && (has_good_time_ ? good && yields_to(*best) : good || yields_to(*best));
   const bool outranked = is_better && !best->ignores_us() && !is_faulty(*best, now);
   // A clock that could relay measures the one that it yields to, which may not hear this side of the segment either.
-  const bool rival = best && yields_to(*best) && (may_relay_ || best->claim().reign.id != voice_.claim().reign.id);
+  const bool rival = best && yields_to(*best) && (may_relay_ || best->claim().reign.id != writer_.claim().reign.id);
   const bool needed = best && (!has_good_time_ || rival);
   if (Neighbour* relay = needed ? best : nullptr; relay != relay_.neighbour) {
     relay_.follow(relay, now);
@@ -335,13 +335,14 @@ void Port::dispatch(PortEvent event) {
 /// A stock neighbour decides by what this clock announces, so this port must decide by the same.
 bool Port::yields_to(const Neighbour& neighbour) const {
   if (!neighbour.is_stock() || settings_.role == ClockRole::boundary)
-    return precedes(neighbour.claim(), neighbour.identity().clock, voice_.claim(), settings_.identity);
-  const std::optional<AnnouncedLeader> own = voice_.announced_leader();
+    return precedes(neighbour.claim(), neighbour.identity().clock, writer_.claim(), settings_.identity);
+  const std::optional<AnnouncedLeader> own = writer_.announced_leader();
   return !own || neighbour.claim().reign.leader < own->dataset;
 }
 
 /// Figures 27 and 28: by leader first, then by topology.
-bool Port::precedes(const Claim& one, ClockIdentity one_clock, const Claim& other, ClockIdentity other_clock) const {
+bool Port::precedes(const AnnounceData& one, ClockIdentity one_clock, const AnnounceData& other,
+                    ClockIdentity other_clock) const {
   if (one.reign.id != other.reign.id) return outranks(one.reign, other.reign, settings_.profile.election);
   const Tie tie = settings_.ports[id_].tie;
   if (one.cost == other.cost && tie != Tie::by_identity) return tie == Tie::follow;
@@ -351,9 +352,9 @@ bool Port::precedes(const Claim& one, ClockIdentity one_clock, const Claim& othe
 void Port::pulse(LocalTime now) {
   if (serving()) {
     speak(now);
-    if (may_sync(now)) voice_.sync(id_, syncs_++, now);
+    if (may_sync(now)) writer_.sync(id_, syncs_++, now);
     // In a switch that is unaware of PTP a longer Announce would hold up the Sync, so the seats come after it.
-    if (settings_.ports[id_].unaware_between) voice_.announce_privately(id_, signals_++, now);
+    if (settings_.ports[id_].unaware_between) writer_.announce_privately(id_, signals_++, now);
   } else if (!spoke_at_ || now - *spoke_at_ > kInterval * 3 / 2) {
     speak(now);  // no Sync has come to answer, perhaps because the other end thinks that we serve
   }
@@ -364,21 +365,21 @@ void Port::speak(LocalTime now) {
     announce(now);
   } else if (state_ == PortState::slave && may_signal(now)) {
     spoke_at_ = now;
-    voice_.signal(id_, signals_++, now);
+    writer_.signal(id_, signals_++, now);
   }
 }
 
 /// Our own clocks need the claim with every pulse. Stock clocks get it at the profile's rate, if they may hear it.
 void Port::announce(LocalTime now) {
   spoke_at_ = announced_at_ = now;
-  const std::optional<AnnouncedLeader> leader = voice_.announced_leader();
+  const std::optional<AnnouncedLeader> leader = writer_.announced_leader();
   const bool changed = std::exchange(announced_leader_, leader) != leader;
   const Duration interval = settings_.profile.announce_interval();
   const bool due = interval == kInterval || changed || now >= next_announce_;
-  if (!leader || !due) return voice_.announce_privately(id_, signals_++, now);
+  if (!leader || !due) return writer_.announce_privately(id_, signals_++, now);
   next_announce_ = now + interval - kInterval / 2;
   const int count = changed && settings_.profile.election == ElectionKind::stock ? kQualifyingAnnounces : 1;
-  for (int sent = 0; sent < count; ++sent) voice_.announce(id_, announces_++, *leader, now);
+  for (int sent = 0; sent < count; ++sent) writer_.announce(id_, announces_++, *leader, now);
 }
 
 /// A stock clock goes on taking its master's Syncs until the Announces time out. After a quick restart, a grandmaster
@@ -395,7 +396,7 @@ bool Port::is_answered(LocalTime now) const {
 
 /// In a crowd, news waits for the next Delay_Req, unless it is a vote or other clocks may still be following this one.
 bool Port::may_signal(LocalTime now) const {
-  return !crowded_ || voice_.ballot().voters.size_before(pledges_at(settings_.voters)) > 0 ||
+  return !crowded_ || writer_.ballot().voters.size_before(pledges_at(settings_.voters)) > 0 ||
          (announced_at_ && now - *announced_at_ < kLeaderTimeout);
 }
 
@@ -407,7 +408,7 @@ void Port::request_delay(LocalTime now) {
     if (!upstream->requester.request(requests_, now)) continue;
     spoke_at_ = requested_at_ = now;
     upstream->neighbour->note_request();
-    voice_.delay_req(id_, requests_++, now, upstream->echo, round_trip_to(upstream->neighbour));
+    writer_.delay_req(id_, requests_++, now, upstream->echo, round_trip_to(upstream->neighbour));
   }
 }
 
@@ -467,7 +468,7 @@ Neighbour& Port::admit(PortIdentity identity) {
     dispatch(PortEvent::recommend_master);
   }
   place->become(identity, settings_);
-  place->link().set_stamps(voice_.stamps(id_), {});
+  place->link().set_stamps(writer_.stamps(id_), {});
   if (const auto remembered = unheard_.extract(identity.clock)) recall_into(place->link(), remembered.mapped());
   return *place;
 }

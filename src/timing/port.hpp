@@ -9,10 +9,10 @@
 #include <span>
 #include <vector>
 
+#include "timing/message_writer.hpp"
 #include "timing/neighbour.hpp"
 #include "timing/port_state.hpp"
 #include "timing/requester.hpp"
-#include "timing/voice.hpp"
 
 namespace corvane::timing {
 
@@ -27,7 +27,7 @@ struct News {
 
 class Port {
  public:
-  Port(const Settings& settings, PortId id, Voice& voice);
+  Port(const Settings& settings, PortId id, MessageWriter& voice);
 
   /// To be called when the settings have changed.
   void reconfigure();
@@ -68,7 +68,7 @@ class Port {
   /// poor.
   void tell(const Course& course, LocalTime now) {
     const bool sets_it = course.rank.clock == settings_.identity && course.rank.is_poor();
-    if (!crowded_ || serving() || sets_it) voice_.course(id_, signals_++, course, now);
+    if (!crowded_ || serving() || sets_it) writer_.course(id_, signals_++, course, now);
   }
 
   /// For the disk, and from it.
@@ -84,7 +84,7 @@ class Port {
   std::span<const std::unique_ptr<Neighbour>> neighbours() const { return neighbours_; }
 
   /// Whether it has lately heard of a leader with a quorum of other voters, even from a clock that cannot hear it.
-  bool hears_rival_of(const Reign& own, LocalTime now) const;
+  bool hears_rival_of(const LeaderTerm& own, LocalTime now) const;
 
  private:
   /// A neighbour that this port measures, if any.
@@ -102,7 +102,8 @@ class Port {
   Neighbour* find(PortIdentity identity) const;
   Neighbour& admit(PortIdentity identity);
   bool yields_to(const Neighbour& neighbour) const;
-  bool precedes(const Claim& one, ClockIdentity one_clock, const Claim& other, ClockIdentity other_clock) const;
+  bool precedes(const AnnounceData& one, ClockIdentity one_clock, const AnnounceData& other,
+                ClockIdentity other_clock) const;
   PortIdentity own_identity() const { return {settings_.identity, static_cast<std::uint16_t>(id_ + 1)}; }
   bool believe(Neighbour& from, const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
   std::optional<LocalTime> answers_ours(const Extensions& said, LocalTime arrived) const;
@@ -120,7 +121,7 @@ class Port {
 
   const Settings& settings_;
   PortId id_;
-  Voice& voice_;
+  MessageWriter& writer_;
   bool crowded_ = false;  ///< many clocks hear each message that this port sends
   bool may_relay_ = false;
   Duration qualification_{};  ///< how long the port stays in PRE_MASTER

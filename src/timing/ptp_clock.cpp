@@ -89,9 +89,9 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
       electorate_(settings_, boot, Random(entropy).fork(~settings_.identity)),
       poll_(settings_, boot),
       stock_poll_(settings_, boot),
-      voice_(settings_, Random(entropy).next() | 1,
-             {election_.claim(), election_.path(), poll_.ballot(), electorate_.declaration(), &electorate_.seats()},
-             transmitter),
+      writer_(settings_, Random(entropy).next() | 1,
+              {election_.claim(), election_.path(), poll_.ballot(), electorate_.declaration(), &electorate_.seats()},
+              transmitter),
       selection_(settings_),
       management_(settings_, election_, ports_, steering_.timeline(), transmitter),
       pulse_at_(boot),
@@ -101,7 +101,7 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
   if (settings_.has_reference) reference_.emplace(settings_);
   ports_.reserve(settings_.ports.size());
   synced_.reserve(settings_.ports.size());
-  for (PortId id = 0; id < settings_.ports.size(); ++id) ports_.emplace_back(settings_, id, voice_);
+  for (PortId id = 0; id < settings_.ports.size(); ++id) ports_.emplace_back(settings_, id, writer_);
 }
 
 void PtpClock::reconfigure(const Settings& settings) {
@@ -143,7 +143,7 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
   // A Sync has no extension, so only its sender's identity shows. A stock clock cannot sign, and is heard only as one.
   const bool poses_as_ours = said.reading || said.claim || said.echo || said.answer || said.vote ||
                              sender >> 24 == settings_.identity >> 24 || knows_as_ours(ports_[port], sender);
-  if (!voice_.keys().empty() && poses_as_ours && !is_signed(datagram.payload, voice_.keys())) return false;
+  if (!writer_.keys().empty() && poses_as_ours && !is_signed(datagram.payload, writer_.keys())) return false;
   // After a stall, a declaration must lapse before any answer repeats it.
   electorate_.update(arrived);
   if (said.vote) {
@@ -156,7 +156,7 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
     if (said.declaration) electorate_.hear(*said.declaration, news.from->has_just_said(said, arrived), arrived);
     if (said.seats || said.declaration) undecided_ |= gist() != told_;
   }
-  if (news.course) common_course_.hear(*news.from, *said.course, arrived);
+  if (news.course) clock_sync_.hear(*news.from, *said.course, arrived);
   take(news, arrived);
   return true;
 }
@@ -200,8 +200,8 @@ void PtpClock::order_set_clock() {
 }
 
 void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
-  if (!best_time_) return common_course_.wait(heard_time_at_ && now - *heard_time_at_ > kFirstWait / 2, ports_, now);
-  common_course_.steer(samples, timeline(), {*best_time_, best_times_error(now)}, ports_, now);
+  if (!best_time_) return clock_sync_.wait(heard_time_at_ && now - *heard_time_at_ > kFirstWait / 2, ports_, now);
+  clock_sync_.steer(samples, timeline(), {*best_time_, best_times_error(now)}, ports_, now);
 }
 
 Duration PtpClock::best_times_error(LocalTime now) const {
@@ -273,8 +273,8 @@ void PtpClock::take(const News& news, LocalTime at) {
   if (!news.claim) return;
 
   // Most claims come from followers that have nothing new to offer, and a switch hears dozens in each pulse.
-  const Claim& own = election_.claim();
-  const Claim& theirs = news.from->claim();
+  const AnnounceData& own = election_.claim();
+  const AnnounceData& theirs = news.from->claim();
   const bool downstream = theirs.reign.id == own.reign.id && theirs.cost > own.cost;
   if (from_source || !downstream || !ports_[port].serving()) undecided_ = true;
   if (ports_[port].serving()) count_at_ = std::min(count_at_, at + kCounting);
@@ -325,7 +325,7 @@ void PtpClock::decide(LocalTime now) {
   election_.decide(selection_.choose(ports_, election_.deposed(), now), now);
   review_quorum(now);
   review_seats(now);
-  voice_.set_candidacy(election_.candidacy());
+  writer_.set_candidacy(election_.candidacy());
   const std::optional<Source>& source = election_.source();
   const double error = source ? source->estimate.bound_from_leader(now, settings_.profile.drift_ppb) : kUnknownNs;
   for (Port& port : ports_) {
@@ -344,7 +344,8 @@ void PtpClock::decide(LocalTime now) {
 void PtpClock::review_quorum(LocalTime now) {
   const std::optional<Estimate>& estimate = election_.estimate();
   if (!estimate) {
-    if (election_.claim().reign.office == Office::proposed) electorate_.renew(election_.claim().estimate.confirmed_at);
+    if (election_.claim().reign.office == LeaderKind::proposed)
+      electorate_.renew(election_.claim().estimate.confirmed_at);
     return;
   }
   bool has_no_ballots = false;
@@ -357,7 +358,7 @@ void PtpClock::review_quorum(LocalTime now) {
 }
 
 void PtpClock::review_seats(LocalTime now) {
-  const Reign& reign = election_.claim().reign;
+  const LeaderTerm& reign = election_.claim().reign;
   Seats& seats = electorate_.seats();
   if (settings_.role == ClockRole::boundary && reign.has_time() && !reign.is_stock()) seats.use_list(reign.voter_list);
   if (electorate_.is_in_force()) seats.confirm_list();
@@ -398,7 +399,7 @@ void PtpClock::count_votes(LocalTime now) {
     ballot_grew_ = poll_.gather(election_.claim(), ports_, now) && counting;
     return;
   }
-  Poll::Result votes = poll_.count(election_.claim(), electorate_, ports_, now);
+  VoteCollector::Result votes = poll_.count(election_.claim(), electorate_, ports_, now);
   if (electorate_.stands_alone()) votes.confirmed = now;
   // With all its devices on this side, a file leaves nobody to lock on another.
   if (votes.pledged) electorate_.seats().confirm_list();
@@ -418,7 +419,7 @@ void PtpClock::talk(bool pulse, LocalTime now) {
   }
   if (const auto vote = pulse && votes_outside_ptp() ? stock_poll_.cast(electorate_, now) : std::nullopt) {
     for (PortId id = 0; id < ports_.size(); ++id) {
-      if (ports_[id].has_carrier()) voice_.vote(id, *vote, now);
+      if (ports_[id].has_carrier()) writer_.vote(id, *vote, now);
     }
   }
   if (upward) poll_.note_sent();
@@ -444,7 +445,7 @@ bool PtpClock::steer(LocalTime now) {
   if (!usable || election_.provisional()) return false;
   if (!timeline() && !election_.may_set_clock(now)) return false;
   // A clock that is set drives the converters, so it waits for neighbours that are agreeing on their first course.
-  if (!timeline() && !inherited_ && common_course_.must_agree(best_times_error(now), ports_, now)) return false;
+  if (!timeline() && !inherited_ && clock_sync_.must_agree(best_times_error(now), ports_, now)) return false;
   election_.note_clock_set();
   if (inherited_ && !timeline()) steering_ = Steering(*inherited_);
   return steering_.steer(*best_time_, now);
@@ -482,7 +483,7 @@ bool PtpClock::cut_off(LocalTime now) const {
 }
 
 PtpClock::Gist PtpClock::gist() const {
-  const Claim& claim = election_.claim();
+  const AnnounceData& claim = election_.claim();
   const Uncertainty& error = claim.estimate.uncertainty;
   return {.reign = claim.reign.id,
           .office = claim.reign.office,

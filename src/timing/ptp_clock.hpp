@@ -3,15 +3,15 @@
 
 #include <vector>
 
-#include "timing/common_course.hpp"
 #include "timing/election.hpp"
 #include "timing/holdover.hpp"
 #include "timing/lock.hpp"
 #include "timing/management.hpp"
-#include "timing/poll.hpp"
 #include "timing/reference.hpp"
+#include "timing/sample_clock_sync.hpp"
 #include "timing/steering.hpp"
-#include "timing/stock_poll.hpp"
+#include "timing/stock_vote_collector.hpp"
+#include "timing/vote_collector.hpp"
 
 namespace corvane::timing {
 
@@ -25,7 +25,7 @@ class PtpClock {
   bool on_message(PortId port, const wire::Datagram& datagram, LocalTime arrived);
   void on_departure(PortId port, Ticket ticket, LocalTime departed);
   void on_carrier(PortId port, bool up);
-  void set_stamp_quality(PortId port, const StampQuality& quality) { voice_.stamps(port) = quality; }
+  void set_stamp_quality(PortId port, const StampQuality& quality) { writer_.stamps(port) = quality; }
 
   /// Only with settings for which can_change_live() is true.
   void reconfigure(const Settings& settings);
@@ -36,7 +36,7 @@ class PtpClock {
   void set_serial(std::uint64_t serial) { electorate_.seats().set_serial(serial); }
 
   /// With keys, it signs what it sends, and takes nothing unsigned for a clock of the show's.
-  void set_keys(std::vector<Key> keys) { voice_.set_keys(std::move(keys)); }
+  void set_keys(std::vector<Key> keys) { writer_.set_keys(std::move(keys)); }
 
   /// An operator's orders to a grandmaster: to take the lead, and to confirm a provisional time without a quorum.
   void order_takeover(LocalTime now);
@@ -53,7 +53,7 @@ class PtpClock {
   void inherit(const Timeline& timeline) { inherited_ = timeline; }
 
   /// How far the estimate that the sample clock was last steered by may be from the leader's time.
-  Duration estimate_error() const { return common_course_.own_error(); }
+  Duration estimate_error() const { return clock_sync_.own_error(); }
 
   /// Whether its estimate is too near to show time to be of another time. The clock may still be slewing to that.
   bool knows_show_time() const;
@@ -94,7 +94,7 @@ class PtpClock {
 
   /// Steers the converters' clock. It is due after a turn that was judged, and when a neighbour has sent a course.
   void steer_samples(SampleClock& samples, LocalTime now);
-  bool has_heard_course() const { return common_course_.has_news(); }
+  bool has_heard_course() const { return clock_sync_.has_news(); }
 
   /// False until the node may play. A provisional time counts, though timeline() is still empty.
   bool has_time() const { return best_time_.has_value(); }
@@ -110,8 +110,8 @@ class PtpClock {
  private:
   /// The parts of a claim that neighbours must hear of at once.
   struct Gist {
-    ReignId reign = 0;
-    Office office = Office::vacant;
+    TermId reign = 0;
+    LeaderKind office = LeaderKind::vacant;
     bool backed = false;
     bool held = false;
     bool released = false;
@@ -156,9 +156,9 @@ class PtpClock {
   Holdover holdover_;
   Election election_;
   Electorate electorate_;
-  Poll poll_;
-  StockPoll stock_poll_;
-  Voice voice_;
+  VoteCollector poll_;
+  StockVoteCollector stock_poll_;
+  MessageWriter writer_;
   std::vector<Port> ports_;
   LinkMemory elsewhere_;  ///< from the disk, of another venue. This clock may have started from an old file
   Selection selection_;
@@ -168,7 +168,7 @@ class PtpClock {
   std::optional<Timeline> best_time_;  ///< which the clock is steered towards. It jumps when the leader's time does
   std::optional<LocalTime> heard_time_at_;  ///< when the election first had an estimate
   Hysteresis hysteresis_;
-  CommonCourse common_course_{settings_};
+  SampleClockSync clock_sync_{settings_};
   Lock lock_;
   Management management_;
 

@@ -25,7 +25,7 @@ struct RoundTrip {
 };
 
 /// Time that came through a neighbour was proved to be `error_ns` out, while that path's whole delay was `reach_ns`.
-struct Conviction {
+struct ProvenPathError {
   std::int32_t error_ns = 0;
   std::int32_t reach_ns = 0;
 
@@ -33,14 +33,14 @@ struct Conviction {
   double error_at(double reach) const {
     return std::clamp<double>(error_ns + reach - reach_ns, 0, std::max(error_ns, 0));
   }
-  bool operator==(const Conviction&) const = default;
+  bool operator==(const ProvenPathError&) const = default;
 };
 
 struct RememberedLink {
   PortId port = 0;
   ClockIdentity neighbour = 0;
   RoundTrip round_trip;
-  Conviction conviction;
+  ProvenPathError conviction;
 };
 
 /// What a clock keeps on its disk.

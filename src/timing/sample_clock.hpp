@@ -23,7 +23,7 @@ class SampleClock {
   /// `clock` is empty while the time is provisional.
   void follow(const std::optional<Timeline>& clock, const Target& target, LocalTime now);
 
-  /// While estimates are poor: see CommonCourse.
+  /// While estimates are poor: see SampleClockSync.
   void lead_neighbours(const Target& target, LocalTime now);
   void follow_neighbour(const Timeline& course, const Target& own, LocalTime now);
   void begin_on(const Timeline& course);

@@ -42,7 +42,7 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
   for (const Port& port : ports) {
     for (const auto& neighbour : port.neighbours()) {
       const std::optional<Estimate> estimate = neighbour->offer(now);
-      const Reign& reign = neighbour->claim().reign;
+      const LeaderTerm& reign = neighbour->claim().reign;
       if (!estimate || deposed.bars(reign, now)) continue;
       // What the leader came into office with is common to every path, and would make them all look alike.
       const double distance = estimate->bound_from_leader(now, settings_.profile.drift_ppb) -
@@ -67,7 +67,7 @@ void Selection::keep_best_reign() {
     if (proposals && promise(one) != promise(other)) return promise(one) > promise(other);
     return outranks(one.reign(), other.reign(), settings_.profile.election);
   };
-  const Reign leading = std::ranges::min_element(offers_, better)->reign();
+  const LeaderTerm leading = std::ranges::min_element(offers_, better)->reign();
   std::erase_if(offers_, [&](const Offer& offer) {
     return offer.reign().id != leading.id || offer.reign().office != leading.office;
   });
@@ -85,10 +85,10 @@ const Selection::Offer& Selection::best() const {
 /// A conviction outlasts the path that proved it. It ends when the delay does, or when a good path agrees again.
 void Selection::review_convictions(LocalTime now) {
   for (Offer& offer : offers_) {
-    Conviction& conviction = offer.neighbour->link().conviction();
-    if (conviction == Conviction{}) continue;
+    ProvenPathError& conviction = offer.neighbour->link().conviction();
+    if (conviction == ProvenPathError{}) continue;
     const auto agrees = [&](const Offer& other) {
-      return other.fresh && other.distance <= kLockedNs && other.neighbour->link().conviction() == Conviction{} &&
+      return other.fresh && other.distance <= kLockedNs && other.neighbour->link().conviction() == ProvenPathError{} &&
              std::abs(apart(offer.estimate, other.estimate, now)) <= offer.distance + other.distance;
     };
     const double error = conviction.error_at(offer.estimate.uncertainty.reach);

@@ -24,11 +24,11 @@ struct Source {
 /// A reign that this clock has given up for dead and replaced. If it comes back it is ignored for a moment, unless most
 /// voters have answered it since. So a leader whose cable flaps is replaced once, and not at every flap.
 struct Deposed {
-  ReignId reign = 0;
+  TermId reign = 0;
   ShowTime at;
   LocalTime until;
 
-  bool bars(const Reign& other, LocalTime now) const {
+  bool bars(const LeaderTerm& other, LocalTime now) const {
     return other.id == reign && now < until && other.seniority < at;
   }
 };
@@ -51,7 +51,7 @@ class Selection {
     double proved_error = 0;  ///< by which it was out when another path could still show that
     bool swaps = false;       ///< it took its time from this clock a moment ago
 
-    const Reign& reign() const { return neighbour->claim().reign; }
+    const LeaderTerm& reign() const { return neighbour->claim().reign; }
   };
 
   void gather(std::span<const Port> ports, const Deposed& deposed, LocalTime now);

@@ -29,7 +29,7 @@ std::uint16_t VoterSet::size_before(std::size_t end) const {
   return static_cast<std::uint16_t>(total);
 }
 
-void Ballot::open(ReignId id) {
+void Ballot::open(TermId id) {
   reign = id;
   pulse = Pulse::never();
   voters.clear();
@@ -47,7 +47,7 @@ void Ballot::count(const Ballot& other, Pulse since) {
   pulse = std::min(pulse, other.pulse);
 }
 
-bool Lease::vote(ReignId reign, Pulse pulse, LocalTime now) {
+bool Lease::vote(TermId reign, Pulse pulse, LocalTime now) {
   if (reign != reign_ && now < free_at_) return false;
   if (reign != reign_ || pulse > pulse_) {
     reign_ = reign;
@@ -57,7 +57,7 @@ bool Lease::vote(ReignId reign, Pulse pulse, LocalTime now) {
   return true;
 }
 
-void Lease::release(ReignId reign, LocalTime now) {
+void Lease::release(TermId reign, LocalTime now) {
   if (reign == reign_ && reign != 0) free_at_ = std::min(free_at_, now);
 }
 

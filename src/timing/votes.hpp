@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
-#include "timing/claim.hpp"
+#include "timing/announce_data.hpp"
 
 namespace corvane::timing {
 
@@ -49,7 +49,7 @@ inline VoterSet ballot_places(const Settings& settings) {
 
 /// Each of `voters` has answered `pulse` of `reign`, or a later one. That stays true however late it is heard.
 struct Ballot {
-  ReignId reign = 0;
+  TermId reign = 0;
   Pulse pulse;
   VoterSet voters;
   bool has_device = false;    ///< a device follows the reign, voter or not. Told only to a reign that has no time yet
@@ -57,7 +57,7 @@ struct Ballot {
   bool hears_rival = false;   ///< a clock hears of a leader whose quorum is of other voters
   bool has_listened = false;  ///< a clock that follows this proposal has listened for a time, for long enough
 
-  void open(ReignId id);
+  void open(TermId id);
 
   /// Counts `other` in, if it is for the same reign and no older than `since`.
   void count(const Ballot& other, Pulse since);
@@ -70,10 +70,10 @@ class Lease {
   explicit Lease(LocalTime boot, Duration grace = {}) : held_(kHeld + grace), free_at_(boot + held_) {}
 
   /// Whether the voter may answer this pulse. If so, it is bound by having done so.
-  bool vote(ReignId reign, Pulse pulse, LocalTime now);
+  bool vote(TermId reign, Pulse pulse, LocalTime now);
 
   /// The leader of `reign` has stood down, so a vote for that reign binds no more.
-  void release(ReignId reign, LocalTime now);
+  void release(TermId reign, LocalTime now);
 
   LocalTime free_at() const { return free_at_; }
   Duration length() const { return held_; }
@@ -83,7 +83,7 @@ class Lease {
   static constexpr Duration kHeld = kLease + 1ms;
 
   Duration held_;
-  ReignId reign_ = 0;
+  TermId reign_ = 0;
   Pulse pulse_;
   LocalTime free_at_;
 };

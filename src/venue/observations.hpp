@@ -9,7 +9,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
-#include "timing/settings.hpp"
+#include "timing/profile.hpp"
 #include "wire/ethernet.hpp"
 #include "wire/ptp.hpp"
 

@@ -6,9 +6,9 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include "native/host_clock.hpp"
 #include "wire/frame.hpp"
 #include "wire/ptp.hpp"
-#include "worlds/native/crystal.hpp"
 
 namespace corvane::venue {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "native/interface.hpp"
 #include "wire/ethernet.hpp"
-#include "worlds/native/interface.hpp"
 
 namespace corvane::venue {
 

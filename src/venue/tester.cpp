@@ -2,10 +2,10 @@
 
 #include <random>
 
+#include "native/host_clock.hpp"
 #include "venue/listener.hpp"
 #include "venue/message.hpp"
 #include "wire/classify.hpp"
-#include "worlds/native/crystal.hpp"
 
 namespace corvane::venue {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "api/nmos/node.hpp"
 #include "api/service.hpp"
-#include "evidence/scratch.hpp"
 #include "show/example.hpp"
+#include "worlds/scratch.hpp"
 
 namespace corvane::api {
 namespace {
@@ -60,7 +60,7 @@ struct AFloodOfReads : testing::Test {
   }
 
   ManualServer server;
-  Hatch hatch{server, [](const routing::StoredShow&) {}};
+  ControllerQueue hatch{server, [](const routing::StoredShow&) {}};
   Router router{anna_and_ben()};
   ReadQueue reads{router, server, hatch};
   std::vector<std::string> served;
@@ -92,7 +92,7 @@ TEST(AFloodOfReadsWithNmos, IsQueuedAndRefusedAllTheSame) {
   auto listener = std::make_unique<ManualServer>();
   ManualServer& server = *listener;
   Service service(show, show::find_node(show, "control").value(), std::move(listener), anna_and_ben(),
-                  ShowLog::open(folder.path() / "log").value(), [] { return worlds::StoreNotice{}; });
+                  ShowLog::open(folder.path() / "log").value(), [] { return assembly::StoreNotice{}; });
   const nmos::Node node(service, {}, {});
   const auto client = std::make_shared<Client>();
   for (std::size_t i = 0; i < ReadQueue::kMostWaiting + 2; ++i)

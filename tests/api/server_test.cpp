@@ -8,7 +8,7 @@
 #include <semaphore>
 
 #include "api/http/client.hpp"
-#include "worlds/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace corvane::http {
 namespace {

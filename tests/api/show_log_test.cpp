@@ -11,7 +11,7 @@
 #include <optional>
 #include <thread>
 
-#include "evidence/scratch.hpp"
+#include "worlds/scratch.hpp"
 
 namespace corvane::api {
 namespace {

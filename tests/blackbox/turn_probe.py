@@ -67,12 +67,12 @@ class Rules:
 
 
 # Control runs on the media thread, and may allocate. Nothing that a media packet sets off may.
-CONTROL = r"src/(routing|timing|fabric|show)/|src/nodes/(herald|route_|announcer|timekeeper|link_store|shared_disk|address_book)|ManagedHost::(follow|on_beacon)"
+CONTROL = r"src/(routing|timing|show)/|src/platform/joins|lab/fabric/(?!switch|host_stack)|lab/scenario/|src/nodes/(status_reporter|route_|announcer|timekeeper|link_store|shared_disk|address_book)|ManagedHost::(follow|on_beacon)"
 MEDIA = r"Receiver::(on_datagram|run)|Device::play|Switch::forward_multicast"
 
 # A modelled port's queue grows to hold a backlog. The frame pool may grow only for a long delay or a long freeze.
-QUEUES = r"src/physics/timed_queue"
-FAULT_MODELS = r"src/physics/(cable.cpp|link_faults|frame_pool)|Chassis::obey"
+QUEUES = r"lab/physics/timed_queue"
+FAULT_MODELS = r"lab/physics/(cable.cpp|link_faults|frame_pool)|Chassis::obey"
 
 RIG = Rules(
     wait="futex",
@@ -149,8 +149,8 @@ def read_calls(folder):
 
 
 def frames_at(return_addresses):
-    """The functions of src/ that hold each address."""
+    """The functions of src/ and lab/ that hold each address."""
     asked = "\n".join(hex(address - 1) for address in return_addresses)
     answer = subprocess.check_output(["addr2line", "-afiC", "-e", CORVANE], input=asked, text=True)
-    blocks = [re.findall(r"(.*)\n(?:.*/)?(src/\S+)", block) for block in re.split(r"^0x.*", answer, flags=re.M)[1:]]
+    blocks = [re.findall(r"(.*)\n(?:.*/)?((?:src|lab)/\S+)", block) for block in re.split(r"^0x.*", answer, flags=re.M)[1:]]
     return {at: [f"{name[:120]} at {place}" for name, place in block] for at, block in zip(return_addresses, blocks)}

@@ -27,7 +27,7 @@ const api::ShowLog& show_log() {
 FrontDesk::FrontDesk(Stand& controller)
     : controller_(controller),
       service_(recording().show, recording().node("controller"), std::make_unique<Loop>(), {}, show_log(),
-               [] { return worlds::StoreNotice{}; }),
+               [] { return assembly::StoreNotice{}; }),
       loop_(static_cast<Loop&>(*service_.server)),
       nmos_(service_, {.port = 8480}, {}) {
   settle();

@@ -1,7 +1,8 @@
 #include "fuzz/stand.hpp"
 
+#include "assembly/assemble.hpp"
 #include "base/overloaded.hpp"
-#include "worlds/assemble.hpp"
+#include "worlds/modelled_node.hpp"
 #include "worlds/run.hpp"
 
 namespace corvane::fuzz {

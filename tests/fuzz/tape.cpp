@@ -2,11 +2,12 @@
 
 #include <set>
 
-#include "evidence/scratch.hpp"
-#include "show/load.hpp"
+#include "scenario/load.hpp"
 #include "show/tree.hpp"
+#include "sim/simulate.hpp"
 #include "wire/classify.hpp"
-#include "worlds/sim/simulate.hpp"
+#include "worlds/modelled_node.hpp"
+#include "worlds/scratch.hpp"
 
 namespace corvane::fuzz {
 namespace {

@@ -8,8 +8,8 @@ add_custom_command(OUTPUT ${older}/schema.cpp ${older}/schema.pb.cc VERBATIM
   COMMAND ${PROTOC} --proto_path=. --cpp_out=. routing/schema.proto)
 set_source_files_properties(${older}/schema.pb.cc PROPERTIES COMPILE_OPTIONS -w)
 
-add_executable(corvane-older ${PROJECT_SOURCE_DIR}/src/main.cpp ${older}/schema.cpp ${older}/schema.pb.cc)
+add_executable(corvane-older ${PROJECT_SOURCE_DIR}/lab/main.cpp ${older}/schema.cpp ${older}/schema.pb.cc)
 target_include_directories(corvane-older BEFORE PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_options(corvane-older PRIVATE -O1 -g0)
-target_link_libraries(corvane-older PRIVATE corvane_cli)
+target_link_libraries(corvane-older PRIVATE corvane_commands)
 set_target_properties(corvane-older PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -8,8 +8,8 @@
 #include "media/packetiser.hpp"
 #include "physics/chassis.hpp"
 #include "platform/absent_disk.hpp"
+#include "scenario/load.hpp"
 #include "show/addresses.hpp"
-#include "show/load.hpp"
 #include "wire/classify.hpp"
 
 namespace corvane::physics {
@@ -94,7 +94,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
     link = { length_m = 2000 }
   )")
                          .value();
-  Sources sources_ = Sources::load(show_).value();
+  recording::Sources sources_ = recording::Sources::load(show_).value();
   FramePool pool_;
   std::vector<Carried> carried_;
   std::vector<evidence::Harmed> harms_;

@@ -81,7 +81,7 @@ struct SteeredClockTest : testing::Test, evidence::Sink {
 
   std::vector<std::pair<TrueTime, ShowTime>> readings;
   Oscillator oscillator = crystal({.error_ppm = 10, .wander_ppb = 0});
-  Witness witness{*this, kStart};
+  recording::Witness witness{*this, kStart};
   Gnss gnss{ShowTime{}, Random(1)};
   SteeredClock clock{oscillator, gnss, witness, ShowTime{}};
 };

@@ -5,6 +5,7 @@
 #include "plant/rehearsal.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {

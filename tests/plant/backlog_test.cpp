@@ -11,7 +11,7 @@ TEST(Backlog, AThawedSwitchDoesNotHoldUpOtherStreamsWithDeadAudio) {
       { at = "4s", do = "cut", role = "uplink", network = "blue" },
       { at = "5s", for = "6.0007s", do = "freeze", node = "field-red" },
     ])");
-  EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::gaps}));
+  EXPECT_TRUE(run.holds({checker::Promise::play, checker::Promise::gaps}));
   EXPECT_LT(run.report().media.latency_needed->max, 1200us);
 }
 

@@ -4,12 +4,13 @@
 #include <list>
 
 #include "alarms/findings.hpp"
-#include "nodes/host_stack.hpp"
+#include "fabric/host_stack.hpp"
 #include "plant/rehearsal.hpp"
 #include "show/addresses.hpp"
 #include "show/boxes.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {
@@ -82,16 +83,16 @@ class TwoBoxes : public testing::Test {
         const platform::Platform platform{real.clock, real.converters, real.reporter, real.disk, keys, real.entropy};
         auto stack = std::make_unique<nodes::HostStack>(
             PerLeg<wire::Ipv4>{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)}, platform, ports);
-        stack->attach(worlds::assemble_host({name, show::Role::device, nullptr}, platform,
-                                            machines.emplace_back(*stack, is_spare ? 100 : node), worlds::Guests::none,
-                                            desk));
+        stack->attach(assembly::assemble_host({name, show::Role::device, nullptr}, platform,
+                                              machines.emplace_back(*stack, is_spare ? 100 : node),
+                                              assembly::Guests::none, desk));
         return stack;
       }
       if (show.nodes[node].name == "bench") {
         bench_keys.replace(routing::Keyring::none().for_box(name_on_the_bench));
         const platform::Platform platform{real.clock, real.converters, real.reporter,
                                           real.disk,  bench_keys,      real.entropy};
-        const worlds::Boot boot{name_on_the_bench, show::Role::device, has_file ? &show : nullptr};
+        const assembly::Boot boot{name_on_the_bench, show::Role::device, has_file ? &show : nullptr};
         return worlds::boot_node(show, node, boot, platform, ports, desk);
       }
       auto built = worlds::assemble_node(show, node, real, ports, desk);

@@ -6,7 +6,7 @@
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 
 constexpr auto kShow = R"(
   grandmaster = [{ name = "gm", switch = "core" }]

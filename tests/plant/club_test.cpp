@@ -4,7 +4,7 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 class ClubAtThreeAndAHalfMilliseconds : public testing::TestWithParam<std::uint64_t> {};
 
@@ -17,7 +17,7 @@ TEST_P(ClubAtThreeAndAHalfMilliseconds, PlaysAQuietNightWithoutAGap) {
 TEST_P(ClubAtThreeAndAHalfMilliseconds, HoldsThroughABadNightAndReportsTheGapsThatNothingCouldPrevent) {
   const Rehearsal run("shows/club.toml", "scenarios/bad-night.toml", GetParam());
   EXPECT_TRUE(run.holds({play, gaps, time, align, election, slew, status, rejoin}));
-  const audit::MediaFigures& media = run.report().media;
+  const checker::MediaFigures& media = run.report().media;
   EXPECT_EQ(media.avoidable_gaps, 0);
   EXPECT_GT(media.gaps_true, 0);
   EXPECT_EQ(media.gaps_reported, media.gaps_true);
@@ -37,7 +37,7 @@ TEST(Club, BreaksThePromiseToPlayWhenTheLatencyLeavesNoTimeToCrossTheNetwork) {
       { at = "9s", do = "cut", role = "sender", network = "red", direction = "up", traffic = "media" },
     ]
   )");
-  EXPECT_EQ(run.report().verdict(play), audit::Verdict::broken);
+  EXPECT_EQ(run.report().verdict(play), checker::Verdict::broken);
   EXPECT_GT(run.report().media.avoidable_gaps, 0);
 }
 

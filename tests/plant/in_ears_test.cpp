@@ -6,7 +6,7 @@
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 
 Rehearsal with_only_blue_and_that_late_by(std::string_view skew) {
   constexpr char kWhere[] = "at = '5s', for = '2s', role = 'sender', direction = 'up', traffic = 'media'";

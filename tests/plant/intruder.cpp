@@ -64,14 +64,14 @@ void Intruder::forestall(const wire::Datagram& heard) {
 void Intruder::speak_as_leader(ptp::Message message, LocalTime at) {
   const LocalTime now = clock_.now();
   const ptp::Dataset best{0, 6, 0x20, 1, 0, kIdentity};
-  timing::Claim claim{.reign = {.id = 666,
-                                .office = timing::Office::grandmaster,
-                                .backed = true,
-                                .held = true,
-                                .seniority = show_.start + 1h,
-                                .support = 1000,
-                                .leader = best},
-                      .pulse = {now.ns}};
+  timing::AnnounceData claim{.reign = {.id = 666,
+                                       .office = timing::LeaderKind::grandmaster,
+                                       .backed = true,
+                                       .held = true,
+                                       .seniority = show_.start + 1h,
+                                       .support = 1000,
+                                       .leader = best},
+                             .pulse = {now.ns}};
   claim.estimate = {{now, clock_.calendar() + 5ms}, {.as_of = now}, now, now};
   message.source = {kIdentity, 1};
   message.grandmaster = best;

@@ -1,10 +1,10 @@
 // Someone on one red cable who knows the show file, all but its key, and does their worst at 300,000 frames a second.
 #pragma once
 
+#include "assembly/assemble.hpp"
 #include "base/random.hpp"
 #include "timing/extensions.hpp"
 #include "wire/frame.hpp"
-#include "worlds/assemble.hpp"
 
 namespace corvane::test {
 

@@ -2,11 +2,12 @@
 #include "plant/intruder.hpp"
 
 #include "plant/rehearsal.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 
 constexpr auto kHall = R"(
   switch = [{ name = "core" }, { name = "field", uplink = "core" }, { name = "foyer", uplink = "field" }]

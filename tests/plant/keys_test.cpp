@@ -4,11 +4,12 @@
 #include "plant/rehearsal.hpp"
 #include "routing/messages.hpp"
 #include "wire/frame.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 
 constexpr auto kHall = R"(
   switch = [{ name = "core" }, { name = "field", uplink = "core" }, { name = "foyer", uplink = "field" }]

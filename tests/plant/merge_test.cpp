@@ -7,7 +7,7 @@
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 using media::GapCause;
 
 constexpr auto kOneRoute = R"(
@@ -46,7 +46,7 @@ class PlantMerge : public testing::TestWithParam<Kind> {
                        fault, when);
   }
 
-  const audit::MediaFigures& figures() const { return run->report().media; }
+  const checker::MediaFigures& figures() const { return run->report().media; }
   media::RouteStats last_stats() const { return run->facts<media::RouteStats>("amp").back(); }
   media::Cadence cadence() const { return media::Cadence(show.streams[0].media.format); }
 

@@ -3,11 +3,12 @@
 
 #include "plant/rehearsal.hpp"
 #include "show/tree.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 using testing::ContainsRegex;
 using testing::HasSubstr;
 
@@ -51,7 +52,7 @@ class Saboteur final : public platform::Converters {
   std::optional<media::Block> held_;
 };
 
-audit::Report rehearse_with(const std::string& device, const Saboteur::Deeds& deeds) {
+checker::Report rehearse_with(const std::string& device, const Saboteur::Deeds& deeds) {
   std::optional<Saboteur> saboteur;
   std::optional<platform::Platform> tampered;
   worlds::RunOptions options;
@@ -65,7 +66,7 @@ audit::Report rehearse_with(const std::string& device, const Saboteur::Deeds& de
   return Rehearsal(load_show("shows/club.toml"), "duration = '8s'", options).report();
 }
 
-std::string first_complaint(const audit::Report& report, Promise promise) {
+std::string first_complaint(const checker::Report& report, Promise promise) {
   const auto& first = report[promise].first;
   return first.empty() ? "none" : first.front().who + ": " + first.front().what;
 }
@@ -140,7 +141,7 @@ TEST(Misbehaviour, APictureWithAPacketMissingIsNoticed) {
 TEST(Misbehaviour, ASenderThatSkipsAPacketIsNoExcuse) {
   const auto report = rehearse_with("system-drive", {.skip_capture = true});
   EXPECT_THAT(first_complaint(report, Promise::play), HasSubstr("owed, but never captured"));
-  EXPECT_EQ(report.verdict(Promise::gaps), audit::Verdict::held);
+  EXPECT_EQ(report.verdict(Promise::gaps), checker::Verdict::held);
 }
 
 }  // namespace

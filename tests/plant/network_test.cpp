@@ -6,7 +6,7 @@
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 using evidence::PortCounters;
 
 /// Red is a chain of eight switches with its root in the middle. Blue is a star. Streams cross in both directions.

@@ -8,7 +8,7 @@
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 
 constexpr auto kHundredAmps = R"(
   grandmaster = [{ name = "gm", switch = "core" }]
@@ -32,7 +32,7 @@ class Patching : public testing::TestWithParam<Duration> {
     ASSERT_EQ(std::ranges::count(replies, routing::Outcome::acknowledged, &evidence::Replied::outcome), requests);
   }
 
-  const audit::Percentiles& took() const { return run->report().route_ack.value(); }
+  const checker::Percentiles& took() const { return run->report().route_ack.value(); }
 
   /// The runs that one output fired, in order, with those of one route joined.
   std::vector<evidence::Played> fired(const std::string& device, media::OutputId output) const {

@@ -5,6 +5,7 @@
 #include "routing/courier.hpp"
 #include "show/tree.hpp"
 #include "wire/frame.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {

@@ -2,13 +2,13 @@
 
 #include <stdexcept>
 
-#include "audit/check.hpp"
-#include "audit/publish.hpp"
+#include "checker/check.hpp"
+#include "checker/publish.hpp"
 #include "evidence/layout.hpp"
 #include "evidence/text_file.hpp"
-#include "show/load.hpp"
+#include "scenario/load.hpp"
 #include "show/tree.hpp"
-#include "worlds/sim/simulate.hpp"
+#include "sim/simulate.hpp"
 
 namespace corvane::test {
 namespace {
@@ -52,13 +52,13 @@ void Rehearsal::play(const show::Scenario& scenario, worlds::RunOptions options)
   options.out = folder();
   if (scenario.hardware) show_ = *scenario.hardware;
   must(worlds::simulate(show_, scenario, options));
-  report_ = must(audit::check({folder()}));
+  report_ = must(checker::check({folder()}));
 }
 
-testing::AssertionResult Rehearsal::holds(const std::vector<audit::Promise>& exercised) const {
-  const auto held = [this](audit::Promise promise) { return report_.verdict(promise) == audit::Verdict::held; };
+testing::AssertionResult Rehearsal::holds(const std::vector<checker::Promise>& exercised) const {
+  const auto held = [this](checker::Promise promise) { return report_.verdict(promise) == checker::Verdict::held; };
   if (!report_.any_broken() && std::ranges::all_of(exercised, held)) return testing::AssertionSuccess();
-  return testing::AssertionFailure() << "\n" << audit::as_table(report_);
+  return testing::AssertionFailure() << "\n" << checker::as_table(report_);
 }
 
 std::vector<evidence::Record> Rehearsal::records(const std::string& node) const {

@@ -7,12 +7,12 @@
 #include <string>
 #include <vector>
 
-#include "audit/report.hpp"
+#include "checker/report.hpp"
 #include "evidence/records.hpp"
-#include "evidence/scratch.hpp"
-#include "show/scenario.hpp"
+#include "scenario/scenario.hpp"
 #include "show/voters.hpp"
 #include "worlds/run.hpp"
+#include "worlds/scratch.hpp"
 
 namespace corvane::test {
 
@@ -32,11 +32,11 @@ class Rehearsal {
   Rehearsal(show::Show show, const show::Scenario& scenario, worlds::RunOptions options = {});
 
   const show::Show& show() const { return show_; }
-  const audit::Report& report() const { return report_; }
+  const checker::Report& report() const { return report_; }
   const std::filesystem::path& folder() const { return folder_.path(); }
 
   /// Fails, with the verdict table, if any promise broke or if one of `exercised` went untested.
-  testing::AssertionResult holds(const std::vector<audit::Promise>& exercised = {}) const;
+  testing::AssertionResult holds(const std::vector<checker::Promise>& exercised = {}) const;
 
   /// All that a node wrote down, or the conductor if `node` is empty.
   std::vector<evidence::Record> records(const std::string& node) const;
@@ -60,7 +60,7 @@ class Rehearsal {
 
   show::Show show_;
   evidence::Scratch folder_;
-  audit::Report report_;
+  checker::Report report_;
 };
 
 }  // namespace corvane::test

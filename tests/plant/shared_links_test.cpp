@@ -35,7 +35,7 @@ TEST(SharedLinks, TheTablesOfScenesLeaveRoomForAudioOnASlowTrunk) {
     duration = "11s"
     event = [{ at = "2.5s", every = "150ms", times = 45, do = "save-scene", scene = "x", node = "amp-*" },
              { at = "9.5s", every = "500ms", times = 2, do = "recall-scene", scene = "x" }])");
-  EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::ack}));
+  EXPECT_TRUE(run.holds({checker::Promise::play, checker::Promise::ack}));
   EXPECT_THAT(run.facts<media::Gap>("pa"), IsEmpty());
   EXPECT_LT(run.report().media.latency_needed->max, kMostNeeded);
 }
@@ -55,7 +55,7 @@ TEST(SharedLinks, TablesThatAreHandedOverWaitBehindAudio) {
                          2000 + 40 * each, each);
   }
   const Rehearsal run(load_show(show + "]", 4ms), night + "]");
-  EXPECT_TRUE(run.holds({audit::Promise::play}));
+  EXPECT_TRUE(run.holds({checker::Promise::play}));
   EXPECT_THAT(run.facts<media::Gap>("pa"), IsEmpty());
   EXPECT_LT(run.report().media.latency_needed->max, kMostNeeded);
 }
@@ -71,7 +71,7 @@ TEST(SharedLinks, TheStatusesThatASceneBringsWaitBehindAudioOnACrowdedTrunk) {
     duration = "7s"
     event = [{ at = "2.5s", every = "150ms", times = 7, do = "save-scene", scene = "x", node = "amp-*" },
              { at = "4s", do = "recall-scene", scene = "x" }, { at = "5.5s", for = "0.5s", do = "power-off", node = "ctl" }])");
-  EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::ack}));
+  EXPECT_TRUE(run.holds({checker::Promise::play, checker::Promise::ack}));
   EXPECT_LT(run.report().media.latency_needed->max, kMostNeeded);
 }
 
@@ -117,19 +117,19 @@ TEST(SharedLinks, TheSettingsOfAnApplyLeaveRoomForAudioOnASlowTrunk) {
     duration = "5s"
     event = [{ at = "3s", do = "apply-show", file = ")" + (folder.path() / "next.toml").string() +
                                                             R"(" }])");
-  EXPECT_TRUE(run.holds({audit::Promise::play}));
+  EXPECT_TRUE(run.holds({checker::Promise::play}));
 }
 
 TEST(SharedLinks, LongTablesLeaveRoomForAudioOnASlowTrunk) {
   const Rehearsal run(load_show(concourse_of(30), 4ms), "duration = \"15s\"\nevent = [" + saves_of(150, 80) + "]");
-  EXPECT_TRUE(run.holds({audit::Promise::play}));
+  EXPECT_TRUE(run.holds({checker::Promise::play}));
 }
 
 TEST(SharedLinks, AScenesLeadAllowsForThePaceOfASlowTrunk) {
   const Rehearsal run(load_show(concourse_of(110), 4ms),
                       "duration = \"10s\"\nevent = [" + saves_of(80, 50, ", changes = 1.0") +
                           fmt::format(R"({{ at = "8.5s", do = "recall-scene", scene = "song-1-{}" }}])", kLongName));
-  EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::ack}));
+  EXPECT_TRUE(run.holds({checker::Promise::play, checker::Promise::ack}));
 }
 
 TEST(SharedLinks, ASceneOnFastLinksDoesNotWaitBehindTheTablesForASlowTrunk) {
@@ -147,7 +147,7 @@ TEST(SharedLinks, ASceneOnFastLinksDoesNotWaitBehindTheTablesForASlowTrunk) {
       event = [{{ at = "1.8s", do = "save-scene", node = "near-*", changes = 1.0, scene = "stage" }}, {}
                {{ at = "7.5s", {} }}, {{ at = "7.55s", do = "recall-scene", scene = "stage" }}])",
                                           saves_of(80, 50), before));
-    EXPECT_TRUE(run.holds({audit::Promise::play, audit::Promise::ack})) << before;
+    EXPECT_TRUE(run.holds({checker::Promise::play, checker::Promise::ack})) << before;
   }
 }
 
@@ -196,7 +196,7 @@ TEST(SharedLinks, AThawedSenderCatchesUpWithoutOverflowingAPort) {
                       R"(
     duration = "5s"
     event = [{ at = "2s", every = "611.3ms", times = 4, do = "freeze", node = "desk", for = "200ms" }])");
-  EXPECT_TRUE(run.holds({audit::Promise::play}));
+  EXPECT_TRUE(run.holds({checker::Promise::play}));
   for (const auto& port : run.facts<evidence::PortCounters>("core-red")) ASSERT_EQ(port.overflowed, 0);
 }
 
@@ -245,7 +245,7 @@ TEST(SharedLinks, ASenderHasCaughtUpOnAShortPauseBeforeTheNext) {
                       R"(
     duration = "8s"
     event = [{ at = "3s", every = "1.6s", times = 2, do = "freeze", node = "desk", for = "600ms" }])");
-  EXPECT_TRUE(run.holds({audit::Promise::play}));
+  EXPECT_TRUE(run.holds({checker::Promise::play}));
   // The desk's own port still overflows a little.
   std::uint64_t lost = 0;
   for (const auto& gap : run.facts<media::Gap>("recorder")) lost += gap.packets;
@@ -295,7 +295,7 @@ TEST(SharedLinks, APictureWhoseBurstWouldOverflowABufferBesideAnotherIsRefused) 
                         R"(
       duration = "4s"
       event = [{ at = "3s", do = "add-route", node = "wall", output = 2, stream = "v-2" }])");
-    EXPECT_TRUE(run.holds({audit::Promise::play}));
+    EXPECT_TRUE(run.holds({checker::Promise::play}));
     EXPECT_EQ(run.facts<evidence::Replied>("ctl").back().refusal,
               fits ? routing::Refusal::none : routing::Refusal::overload);
   }
@@ -316,7 +316,7 @@ TEST(SharedLinks, BurstsThatASlowTrunkSpreadsOutAreAdmittedIfItsOwnBufferHoldsTh
                         R"(
       duration = "4s"
       event = [{ at = "3s", do = "add-route", node = "wall", output = 2, stream = "v-2" }])");
-    EXPECT_TRUE(run.holds({audit::Promise::play}));
+    EXPECT_TRUE(run.holds({checker::Promise::play}));
     EXPECT_EQ(run.facts<evidence::Replied>("ctl").back().refusal,
               fits ? routing::Refusal::none : routing::Refusal::overload);
   }

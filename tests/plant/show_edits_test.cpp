@@ -4,14 +4,14 @@
 
 #include <fstream>
 
-#include "audit/check.hpp"
+#include "checker/check.hpp"
 #include "plant/rehearsal.hpp"
-#include "show/load.hpp"
+#include "scenario/load.hpp"
 
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 using testing::HasSubstr;
 using Replacements = std::vector<std::pair<std::string_view, std::string_view>>;
 
@@ -100,12 +100,13 @@ bool played_throughout(const Rehearsal& run, const std::string& device) {
 }
 
 /// The verdict once the last `old` in a node's evidence has been changed.
-audit::Report with_planted(const Rehearsal& run, const std::string& node, std::string_view old, std::string_view with) {
+checker::Report with_planted(const Rehearsal& run, const std::string& node, std::string_view old,
+                             std::string_view with) {
   const std::filesystem::path path = run.folder() / "evidence" / "nodes" / (node + ".txt");
   std::string text;
   std::getline(std::ifstream(path), text, '\0');
   std::ofstream(path) << text.replace(text.rfind(old), old.size(), with);
-  return audit::check({run.folder()}).value();
+  return checker::check({run.folder()}).value();
 }
 
 using Names = std::set<std::string>;
@@ -497,7 +498,7 @@ TEST_F(ShowEdits, NorDoesItWithAnEndThatHasNeverHeardOfTheRename) {
     for (const std::string& unaware : nights) {
       SCOPED_TRACE(unaware);
       const Rehearsal run = play(kApplied + unaware + boots_alone(tidied, "tidied.toml"));
-      EXPECT_NE(run.report().verdict(Promise::play), audit::Verdict::broken);
+      EXPECT_NE(run.report().verdict(Promise::play), checker::Verdict::broken);
       EXPECT_EQ(ends_playing(run, "amp"), Names{});
       EXPECT_EQ(run.facts<media::Gap>("amp").back().cause, media::GapCause::wrong_stream);
     }
@@ -529,7 +530,7 @@ TEST_F(ShowEdits, ButTheNewStreamOfAnAppliedFileThatKeepsItsWasPlays) {
 TEST_F(ShowEdits, NorDoesItIfNoControllerHadTheRenameAndTheRoutesHaveGoneWithIt) {
   write("tidied.toml", {kTidied[0], kRenamed[1]});
   const Rehearsal run = play(boots_alone("desk", "tidied.toml"));
-  EXPECT_NE(run.report().verdict(Promise::play), audit::Verdict::broken);
+  EXPECT_NE(run.report().verdict(Promise::play), checker::Verdict::broken);
   EXPECT_EQ(ends_playing(run, "amp"), Names{});
 }
 
@@ -539,7 +540,7 @@ TEST_F(ShowEdits, NorDoesItIfBothEndsMissedTheRenameAndTheFileAddsARoute) {
   write("tidied.toml", {kTidied[0], {"route = [", R"(route = [{ stream = "mix", to = "wedge" }, )"}});
   const Rehearsal run = play(R"({ at = "2.9s", do = "cut", node = ["desk", "amp"], traffic = "control" },)" +
                              (kApplied + boots_alone("desk", "tidied.toml")));
-  EXPECT_NE(run.report().verdict(Promise::play), audit::Verdict::broken);
+  EXPECT_NE(run.report().verdict(Promise::play), checker::Verdict::broken);
   EXPECT_EQ(ends_playing(run, "amp"), Names{});
 }
 
@@ -607,7 +608,7 @@ TEST_F(ShowEdits, TheLabHearsTheWrongStreamWhereNothingCanTellTheEndsApart) {
   const Rehearsal run = play(R"({ at = "2.9s", do = "cut", node = ["desk", "amp"], traffic = "control" },)" +
                              (kApplied + boots_alone("desk", "tidied.toml")));
   EXPECT_EQ(run.facts<evidence::Played>("amp").back().outcome, evidence::Outcome::wrong);
-  EXPECT_EQ(run.report().verdict(Promise::play), audit::Verdict::broken);
+  EXPECT_EQ(run.report().verdict(Promise::play), checker::Verdict::broken);
 }
 
 TEST_F(ShowEdits, AWasThatMayMeanEitherHolderOfAReusedNameIsNotTrusted) {
@@ -2514,7 +2515,7 @@ TEST_F(ShowEdits, AReceiverMayWaitForItsTableWhileTheStoreWaitsForAPendingApplyB
   const auto apply = run.facts<evidence::Requested>("control").front();
   const std::string accepted = fmt::format("{} reply {} 1 pending", apply.when.ns, apply.request);
   const std::string refused = fmt::format("{} reply {} 0 refused", apply.when.ns, apply.request);
-  EXPECT_EQ(with_planted(run, "control", accepted, refused).verdict(Promise::play), audit::Verdict::broken);
+  EXPECT_EQ(with_planted(run, "control", accepted, refused).verdict(Promise::play), checker::Verdict::broken);
 }
 
 TEST_F(ShowEdits, AReceiverMayNotWaitForAPendingApplyThatANodeInReachCanGiveBack) {
@@ -2527,7 +2528,7 @@ TEST_F(ShowEdits, AReceiverMayNotWaitForAPendingApplyThatANodeInReachCanGiveBack
   ASSERT_TRUE(run.holds({Promise::play}));
   // By this evidence, one of the wedge's cables carried control traffic throughout.
   EXPECT_EQ(with_planted(run, "../conductor", " down 2 cut", " down 16 cut").verdict(Promise::play),
-            audit::Verdict::broken);
+            checker::Verdict::broken);
 }
 
 TEST_F(ShowEdits, AFileMeansWhatItMeantWhenItWasAppliedThoughAnEarlierOneWasRefused) {
@@ -2544,7 +2545,7 @@ TEST_F(ShowEdits, AFileMeansWhatItMeantWhenItWasAppliedThoughAnEarlierOneWasRefu
     { at = "4s", for = "100ms", do = "power-off", node = "desk", disk = "empty", show = "reused.toml" })");
   ASSERT_FALSE(run.facts<evidence::ShowMistake>("").empty());
   EXPECT_TRUE(run.holds({Promise::play}));
-  EXPECT_EQ(with_planted(run, "wedge", " intact ", " wrong ").verdict(Promise::play), audit::Verdict::broken);
+  EXPECT_EQ(with_planted(run, "wedge", " intact ", " wrong ").verdict(Promise::play), checker::Verdict::broken);
 }
 
 TEST_F(ShowEdits, AFileThatTheLaboratoryMisreadsExcusesNoWrongContentOnceItsNodeIsConfirmed) {
@@ -2561,7 +2562,7 @@ TEST_F(ShowEdits, AFileThatTheLaboratoryMisreadsExcusesNoWrongContentOnceItsNode
     { at = "4s", for = "100ms", do = "power-off", node = "desk", disk = "empty", show = "reused.toml" })");
   ASSERT_TRUE(run.holds({Promise::play}));
   // By this evidence, the desk was confirmed as soon as it began to go by its file.
-  EXPECT_EQ(with_planted(run, "desk", " table 0 0", " table 0 1").verdict(Promise::play), audit::Verdict::broken);
+  EXPECT_EQ(with_planted(run, "desk", " table 0 0", " table 0 1").verdict(Promise::play), checker::Verdict::broken);
 }
 
 TEST_F(ShowEdits, AScenarioThatMovesACableIsRefusedWithTheReason) {

@@ -11,13 +11,13 @@
 
 #include "media/packetiser.hpp"
 #include "plant/timing/witness.hpp"
+#include "scenario/load.hpp"
 #include "show/export.hpp"
-#include "show/load.hpp"
 
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 using routing::Outcome;
 using Replacements = std::vector<std::pair<std::string, std::string>>;
 
@@ -136,7 +136,7 @@ TEST(AnApplyThatAddsDevices, LeavesAClockThatHasHeardNobodyHeldToItsCables) {
   const Rehearsal run = play(first, {more}, 12, std::string(kApply) + R"(
     { at = "0s", for = "6s", do = "cut", node = "amp", traffic = "timing" },
     { at = "0s", do = "delay", node = "amp", traffic = "timing", direction = "down", by = "100us" })");
-  EXPECT_EQ(run.report().verdict(Promise::time), audit::Verdict::held);
+  EXPECT_EQ(run.report().verdict(Promise::time), checker::Verdict::held);
   EXPECT_TRUE(stayed(run, "amp", LockState::unlocked, 0s, 12s));
 }
 
@@ -149,7 +149,7 @@ TEST_P(ClockSetting, ChangesBetweenShowsAndKeepsTheRoutes) {
     { at = "9s", do = "apply-show", file = "1.toml", switched_off = true })");
   EXPECT_EQ(outcomes(run), std::vector(2, Outcome::acknowledged));
   expect_locked_together(run, 25s);
-  EXPECT_EQ(run.report().verdict(Promise::slew), audit::Verdict::held);
+  EXPECT_EQ(run.report().verdict(Promise::slew), checker::Verdict::held);
   std::set<media::OutputId> outputs;
   for (const auto& played : run.facts<evidence::Played>("amp")) {
     if (played.when > TrueTime{} + 24s) outputs.insert(played.output);
@@ -388,7 +388,7 @@ TEST_P(EveryKey, EndsAsAPlantThatStartedFromTheFileOrIsRefusedAndChangesNothing)
   EXPECT_EQ(outcomes(run), std::vector{outcome});
   EXPECT_TRUE(played_unbroken(run, "amp", 3s, 8500ms));
   for (const Promise promise : {Promise::play, Promise::time, Promise::align, Promise::slew, Promise::gaps})
-    EXPECT_NE(run.report().verdict(promise), audit::Verdict::broken) << run.holds().message();
+    EXPECT_NE(run.report().verdict(promise), checker::Verdict::broken) << run.holds().message();
   EXPECT_TRUE(outcome != Outcome::refused || played_unbroken(run, "wedge", 3s, 8500ms));
   const Rehearsal fresh = play(outcome == Outcome::refused ? edited(base) : file, {}, 9, "");
   EXPECT_EQ(behaviour(run, 8s), behaviour(fresh, 8s));

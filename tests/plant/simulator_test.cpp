@@ -65,8 +65,8 @@ TEST(Simulator, DoesNotFlatterThePlantByItsLongWindows) {
     EXPECT_TRUE(run.holds());
     return run.report().media.latency_needed.value();
   };
-  const audit::Percentiles nearly_exact = needed(1us);
-  const audit::Percentiles usual = needed(worlds::RunOptions{}.window);
+  const checker::Percentiles nearly_exact = needed(1us);
+  const checker::Percentiles usual = needed(worlds::RunOptions{}.window);
   EXPECT_GE(usual.p50, nearly_exact.p50);
   EXPECT_LE(abs(usual.max - nearly_exact.max), 15us) << "one frame of video is all that may come between them";
 }
@@ -75,7 +75,7 @@ TEST(Simulator, TakesAsLongToDeliverAsTheCablesAndTheSwitchDo) {
   const Rehearsal run(kOneRoute, R"(duration = "8s")");
   constexpr Duration kOnTheLine = (8 * 48 * 3 + 12 + 42 + 4) * 8ns;
   constexpr Duration kLeast = 1ms + 2 * kOnTheLine + 3000 * 49ns / 10 + 1us;
-  const audit::Percentiles needed = run.report().media.latency_needed.value();
+  const checker::Percentiles needed = run.report().media.latency_needed.value();
   EXPECT_GE(needed.p50, kLeast);
   EXPECT_LE(needed.p50, kLeast + 20us);
 }

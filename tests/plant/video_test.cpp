@@ -8,7 +8,7 @@
 namespace corvane::test {
 namespace {
 
-using audit::Promise;
+using checker::Promise;
 
 std::string two_screens(std::string_view picture) {
   return fmt::format(R"(

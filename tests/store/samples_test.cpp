@@ -3,12 +3,12 @@
 
 #include <fstream>
 
-#include "evidence/scratch.hpp"
+#include "os/file_disk.hpp"
+#include "rig/local_etcd.hpp"
 #include "store/await.hpp"
 #include "store/etcd.hpp"
 #include "store/etcd_gateway.hpp"
-#include "store/local_etcd.hpp"
-#include "worlds/rig/file_disk.hpp"
+#include "worlds/scratch.hpp"
 
 namespace corvane::store {
 namespace {
@@ -36,7 +36,7 @@ class PositionalFormat : public testing::Test {
 
 TEST_F(PositionalFormat, ADevicesDiskIsRefusedAndLeftAsItIs) {
   const fs::path file = copy_of("amp.disk");
-  rig::FileDisk disk(file);
+  os::FileDisk disk(file);
   EXPECT_THAT(await<platform::DiskFailed>(disk).why, HasSubstr(kWhy));
   EXPECT_EQ(bytes_of(file), bytes_of(samples / "amp.disk"));
 }

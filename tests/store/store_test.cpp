@@ -2,13 +2,13 @@
 
 #include "base/random.hpp"
 #include "base/synced_folder.hpp"
-#include "evidence/scratch.hpp"
 #include "platform/disk_log.hpp"
+#include "rig/local_etcd.hpp"
 #include "store/await.hpp"
 #include "store/etcd.hpp"
 #include "store/etcd_log.hpp"
-#include "store/local_etcd.hpp"
 #include "store/sqlite.hpp"
+#include "worlds/scratch.hpp"
 
 namespace corvane::store {
 namespace {

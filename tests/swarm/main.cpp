@@ -4,19 +4,19 @@
 #include <mutex>
 #include <thread>
 
-#include "audit/publish.hpp"
-#include "evidence/scratch.hpp"
+#include "checker/publish.hpp"
 #include "swarm/recabling.hpp"
 #include "swarm/trial.hpp"
+#include "worlds/scratch.hpp"
 
 namespace corvane::swarm {
 namespace {
 
-std::string complaint(const Result<audit::Report>& report) {
+std::string complaint(const Result<checker::Report>& report) {
   if (!report) return report.error().message;
-  for (const audit::Promise promise : audit::kPromises) {
+  for (const checker::Promise promise : checker::kPromises) {
     if ((*report)[promise].first.empty()) continue;
-    const audit::Violation& first = (*report)[promise].first.front();
+    const checker::Violation& first = (*report)[promise].first.front();
     return fmt::format("{}: at {:.3f} s {} {}", name(promise), seconds(first.at - TrueTime{}), first.who, first.what);
   }
   if (report->routes.pending > 0) return "after healing, a request was still pending";
@@ -27,7 +27,7 @@ class Tally {
  public:
   explicit Tally(std::string program) : program_(std::move(program)) {}
 
-  void add(std::uint64_t seed, const Result<audit::Report>& report) {
+  void add(std::uint64_t seed, const Result<checker::Report>& report) {
     const std::lock_guard lock(mutex_);
     ++trials_;
     if (!report || !passed(*report)) {
@@ -36,7 +36,7 @@ class Tally {
       std::fflush(stdout);
     }
     if (!report) return;
-    const audit::ClockFigures& clocks = report->clocks;
+    const checker::ClockFigures& clocks = report->clocks;
     sum_.spread = std::max(sum_.spread, clocks.spread);
     sum_.election = std::max(sum_.election, clocks.election);
     slewing_ += !clocks.all_locked_at_end;
@@ -48,8 +48,8 @@ class Tally {
     sum_.bounds_claimed += clocks.bounds_claimed;
     sum_.bounds_exceeded += clocks.bounds_exceeded;
     if (clocks.bounds_exceeded > 0) exceeded_in_ += fmt::format(" {}", seed);
-    for (const audit::Promise promise : audit::kPromises)
-      held_[promise] += report->verdict(promise) == audit::Verdict::held;
+    for (const checker::Promise promise : checker::kPromises)
+      held_[promise] += report->verdict(promise) == checker::Verdict::held;
   }
 
   int finish() const {
@@ -74,9 +74,9 @@ class Tally {
   std::uint64_t slewing_ = 0;
   std::uint64_t requests_ = 0;
   std::uint64_t acknowledged_ = 0;
-  audit::ClockFigures sum_;
+  checker::ClockFigures sum_;
   std::string exceeded_in_;
-  std::map<audit::Promise, std::uint64_t> held_;
+  std::map<checker::Promise, std::uint64_t> held_;
 };
 
 int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uint64_t count, unsigned jobs) {
@@ -128,8 +128,8 @@ int replay(std::uint64_t seed, Draws draws, const std::filesystem::path& parent)
   const std::filesystem::path folder = parent / fmt::format("swarm-{}", seed);
   std::filesystem::remove_all(folder);
   std::filesystem::create_directories(folder);
-  const Result<audit::Report> report = run_trial(seed, draws, folder);
-  if (report) fmt::print("{}", audit::as_table(*report));
+  const Result<checker::Report> report = run_trial(seed, draws, folder);
+  if (report) fmt::print("{}", checker::as_table(*report));
   const bool good = report && passed(*report);
   fmt::print("{}\nThe show, the scenario and the evidence are in {}\n", good ? "Passed." : complaint(report),
              folder.string());

@@ -8,10 +8,10 @@
 #include <sstream>
 #include <vector>
 
+#include "scenario/load.hpp"
 #include "show/export.hpp"
-#include "show/load.hpp"
+#include "sim/simulate.hpp"
 #include "swarm/plant.hpp"
-#include "worlds/sim/simulate.hpp"
 
 namespace corvane::swarm {
 namespace {

@@ -2,14 +2,14 @@
 
 #include <fstream>
 
-#include "audit/check.hpp"
-#include "show/load.hpp"
+#include "checker/check.hpp"
+#include "scenario/load.hpp"
+#include "sim/simulate.hpp"
 #include "swarm/crew.hpp"
 #include "swarm/plant.hpp"
 #include "swarm/schedule.hpp"
 #include "swarm/show_changes.hpp"
 #include "swarm/voter_trouble.hpp"
-#include "worlds/sim/simulate.hpp"
 
 namespace corvane::swarm {
 namespace {
@@ -21,7 +21,7 @@ std::filesystem::path saved(const std::filesystem::path& file, const std::string
 
 }  // namespace
 
-Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder) {
+Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder) {
   const Random random(seed);
   const Temper temper = draws.temper;
   Dice quorum(random.fork(20), temper);
@@ -74,10 +74,10 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
             scenario.hardware.value_or(*show), scenario,
             {.out = folder, .seed = seed, .threads = 1, .late_copies_until = draws.copies ? schedule.healed : 0s});
       })
-      .and_then([&](const worlds::RunOutcome&) { return audit::check({folder}); });
+      .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); });
 }
 
-bool passed(const audit::Report& report) {
+bool passed(const checker::Report& report) {
   const bool few_voters = std::ranges::any_of(report.manifest.show.nodes, [](const show::Node& node) {
     return node.role == show::Role::grandmaster && node.votes();
   });

@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "audit/report.hpp"
 #include "base/result.hpp"
+#include "checker/report.hpp"
 #include "swarm/meeting.hpp"
 
 namespace corvane::swarm {
@@ -44,10 +44,10 @@ struct Draws {
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.
-Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder);
+Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder);
 
 /// No promise broke, and once healed every device locked to one grandmaster.
 /// With few voters a second time may be founded, hours from the first, so some clocks may still be slewing.
-bool passed(const audit::Report& report);
+bool passed(const checker::Report& report);
 
 }  // namespace corvane::swarm

@@ -44,9 +44,9 @@ TEST(AnEarlierBuild, IsUnderstood) {
   const Payload bytes = recorded();
   Extensions said;
   ASSERT_TRUE(parse_extensions(ptp::parse(bytes).value().tlvs, said));
-  const Claim& claim = said.claim.value();
+  const AnnounceData& claim = said.claim.value();
   EXPECT_EQ(claim.reign.id, 0x1e86363bb567b82f);
-  EXPECT_EQ(claim.reign.office, Office::acting);
+  EXPECT_EQ(claim.reign.office, LeaderKind::acting);
   EXPECT_FALSE(claim.reign.backed);
   EXPECT_EQ(claim.reign.voter_list, 0x7b7c122e);
   EXPECT_EQ(claim.reign.leader.identity, 0x020368fffe04ddf1);
@@ -208,13 +208,13 @@ TEST(AnEarlierBuild, IsSentNoMessageThatOverflows) {
     std::size_t size = 0;
   } wire;
   const Settings settings{.ports = {{}}};
-  const Claim claim;
+  const AnnounceData claim;
   PathTrace path;
   while (!path.full()) path.append(1);
   Ballot ballot{.voters = VoterSet(kMostVoters)};
   for (const std::uint16_t voter : {0, kMostVoters - 1}) ballot.voters.insert(voter);
   const Declaration none{.on = VoterSet(0)};
-  Voice voice(settings, 1, {claim, path, ballot, none}, wire);
+  MessageWriter voice(settings, 1, {claim, path, ballot, none}, wire);
   voice.set_keys(std::vector<Key>(kMostKeys));
   voice.note_earlier_build(0, {});
   voice.delay_req(0, 0, {}, Echo{}, {});

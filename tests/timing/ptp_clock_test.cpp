@@ -175,13 +175,13 @@ TEST(AMessage, HoldsEveryVoterBesideTheLongestPath) {
     std::size_t size = 0;
   } wire;
   const Settings settings;
-  const Claim claim;
+  const AnnounceData claim;
   PathTrace path;
   while (!path.full()) path.append(1);
   Ballot ballot{.voters = VoterSet(kMostVoters)};
   ballot.voters.insert(0);
   ballot.voters.insert(kMostVoters - 1);
-  Voice(settings, 1, {claim, path, ballot, {.on = VoterSet(0)}}, wire).delay_req(0, 0, {}, Echo{}, {});
+  MessageWriter(settings, 1, {claim, path, ballot, {.on = VoterSet(0)}}, wire).delay_req(0, 0, {}, Echo{}, {});
   EXPECT_LE(wire.size, wire::kMaxDatagramPayload);
 }
 

@@ -20,7 +20,7 @@ void write_longest_message(ByteWriter& out) {
   wire::ptp::begin(out, {.type = wire::ptp::Type::delay_req});
   write(out, path);
   write(out, Reading{});
-  write(out, Claim{});
+  write(out, AnnounceData{});
   write(out, ballot);
   write(out, Echo{});
 }
@@ -65,7 +65,7 @@ TEST(Signature, ASyncInTheNameOfOurNeighbourIsDroppedUnlessItIsSigned) {
     wire::ptp::begin(out, {.type = type, .domain = Profile{}.domain, .source = {sender, 1}});
     if (type == wire::ptp::Type::announce) {
       write(out, Reading{});
-      write(out, Claim{});
+      write(out, AnnounceData{});
     }
     return device.on_message(0, {.payload = signs ? sign(out, kKey) : wire::ptp::finish(out)}, {});
   };

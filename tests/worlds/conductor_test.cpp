@@ -4,7 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "evidence/clock_number.hpp"
-#include "show/load.hpp"
+#include "scenario/load.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::worlds {

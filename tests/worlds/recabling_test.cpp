@@ -4,12 +4,13 @@
 #include <algorithm>
 
 #include "alarms/breaks.hpp"
+#include "assembly/routing_settings.hpp"
 #include "base/random.hpp"
+#include "scenario/load.hpp"
 #include "show/document.hpp"
-#include "show/load.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
-#include "worlds/routing_settings.hpp"
+#include "timing/settings.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -36,7 +37,7 @@ show::Show random_show(Random& random) {
 }
 
 void use_as_a_controller_does(const show::Show& show) {
-  const routing::CompiledShow compiled = compile(show);
+  const routing::CompiledShow compiled = assembly::compile(show);
   const alarms::Survey nothing_heard;
   const alarms::Hearsay hearsay(nothing_heard, show.nodes.size());
   for (NodeId node = 0; node < show.nodes.size(); ++node) {

@@ -3,14 +3,15 @@
 
 #include <map>
 
+#include "assembly/assemble.hpp"
 #include "physics/chassis.hpp"
 #include "platform/absent_disk.hpp"
+#include "scenario/load.hpp"
 #include "show/addresses.hpp"
-#include "show/load.hpp"
 #include "wire/checksum.hpp"
 #include "wire/classify.hpp"
 #include "wire/igmp.hpp"
-#include "worlds/assemble.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -82,7 +83,7 @@ class OneSwitch : public testing::Test, physics::Surroundings, evidence::Sink {
     device = [{ name = "amp-{1..3}", kind = "amplifier", switch = "core" }]
   )")
                          .value();
-  physics::Sources sources_ = physics::Sources::load(show_).value();
+  recording::Sources sources_ = recording::Sources::load(show_).value();
   platform::AbsentDisk disk_;
   routing::KeyStore keys_;
   physics::FramePool pool_;

@@ -139,7 +139,7 @@ void Connections::refresh(std::function<void()> then) {
   // Answers come through the hatch in order, so those who join meanwhile miss nothing that they have been told.
   service_.hatch.ask(
       [known = diary_epoch_](routing::Desk& desk) {
-        return std::tuple(desk.leadership(), desk.show_time(), Lookout::now(), desk.devices(),
+        return std::tuple(desk.leadership(), desk.show_time(), StatusPoller::now(), desk.devices(),
                           desk.leadership().epoch == known ? Diary::Entries() : Diary::read(desk));
       },
       [this](auto seen) {
@@ -325,7 +325,9 @@ Json Connections::staged(const Terminal& terminal) const {
   return with_present_port(service_.show, terminal, notes->second.staged);
 }
 
-Duration Connections::until(ShowTime time) const { return time_ ? time - *time_ - (Lookout::now() - refreshed_) : 0s; }
+Duration Connections::until(ShowTime time) const {
+  return time_ ? time - *time_ - (StatusPoller::now() - refreshed_) : 0s;
+}
 
 Duration Connections::until_hand_over(const Activation& activation) const {
   const auto salvo = salvos_.find(activation.at);
@@ -695,7 +697,8 @@ void Connections::hand_over(const std::vector<Ticket>& due) {
       },
       [this, tickets](const std::vector<Reply>& replies) {
         for (std::size_t i = 0; i < tickets.size(); ++i)
-          follow(tickets[i], replies[i], Lookout::now() + std::max<Duration>(until(tickets[i]->at), 0s) + kPatience);
+          follow(tickets[i], replies[i],
+                 StatusPoller::now() + std::max<Duration>(until(tickets[i]->at), 0s) + kPatience);
       });
 }
 
@@ -770,7 +773,7 @@ void Connections::follow(const Ticket& ticket, const Reply& reply, Duration dead
     return service_.server->after(10 * kGlance, [=, this] { refresh([=, this] { wait_for_time(ticket); }); });
   }
   if (reply.outcome == Outcome::unavailable) return abandon(ticket, {503, reply.reason, reply});
-  if (reply.outcome != Outcome::pending || Lookout::now() >= deadline) {
+  if (reply.outcome != Outcome::pending || StatusPoller::now() >= deadline) {
     return service_.server->after(std::max<Duration>(until(ticket->at), 0s),
                                   [=, this] { refresh([=, this] { await_table(ticket, reply, deadline); }); });
   }
@@ -801,7 +804,7 @@ bool Connections::has_reached_receiver(const Activation& activation, const Reply
 void Connections::await_table(const Ticket& ticket, const Reply& reply, Duration deadline) {
   const routing::ListedDevice* receiver = device(ticket->terminal->node);
   const bool may_come = leadership_.leading && receiver && (receiver->reachable.red || receiver->reachable.blue);
-  if (has_reached_receiver(*ticket, reply) || !may_come || Lookout::now() >= deadline + kPatienceForTheTable)
+  if (has_reached_receiver(*ticket, reply) || !may_come || StatusPoller::now() >= deadline + kPatienceForTheTable)
     return conclude(ticket, reply);
   ask_again(ticket, reply, deadline, 10 * kGlance);
 }

@@ -24,7 +24,7 @@ void Diary::write(const std::string& terminal, const Entry* entry, const std::fu
         return epoch;
       },
       [=, this](std::uint64_t epoch) {
-        if (then) await(kPrefix + terminal, epoch, Lookout::now() + kPatience, then);
+        if (then) await(kPrefix + terminal, epoch, StatusPoller::now() + kPatience, then);
       });
 }
 
@@ -35,7 +35,7 @@ void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadlin
                        const auto& [leadership, saved] = seen;
                        // In another spell of leadership, "saved" would speak of whatever the store held.
                        if (!leadership.leading || leadership.epoch != epoch) return then(false);
-                       if (saved || Lookout::now() >= deadline) return then(saved);
+                       if (saved || StatusPoller::now() >= deadline) return then(saved);
                        service_.server->after(kGlance, [=, this] { await(memo, epoch, deadline, then); });
                      });
 }

@@ -94,7 +94,7 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
 
 void Node::watch() {
   connections_.refresh([this] {
-    monitors_.observe(connections_.devices(), Lookout::now());
+    monitors_.observe(connections_.devices(), StatusPoller::now());
     registrar_.lead(connections_.leadership().leading);
     service_.server->after(kWatchInterval, [this] { watch(); });
   });
@@ -220,7 +220,7 @@ void Node::serve_monitors(Kind kind) {
   add_ids(path, kind);
   add_terminal("GET", kind, path + "/{id}", [this](const Call& call, const Terminal& terminal, auto) {
     when_fresh(call, [this, call, &terminal] {
-      monitors_.observe(connections_.devices(), Lookout::now());
+      monitors_.observe(connections_.devices(), StatusPoller::now());
       call.answer(monitors_.view(terminal));
     });
   });

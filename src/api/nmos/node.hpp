@@ -2,9 +2,9 @@
 #pragma once
 
 #include "api/nmos/connections.hpp"
-#include "api/nmos/door.hpp"
 #include "api/nmos/monitors.hpp"
 #include "api/nmos/registrar.hpp"
+#include "api/nmos/request_filter.hpp"
 
 namespace corvane::api::nmos {
 
@@ -35,7 +35,7 @@ class Node {
   Catalogue catalogue_;
   Connections connections_;
   Monitors monitors_;
-  Door door_;
+  RequestFilter door_;
 };
 
 }  // namespace corvane::api::nmos

@@ -9,6 +9,7 @@
 #include "show/units.hpp"
 #include "show/words.hpp"
 #include "timing/limits.hpp"
+#include "timing/settings.hpp"
 
 namespace corvane::show::file {
 namespace {

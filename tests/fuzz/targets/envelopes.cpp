@@ -2,10 +2,10 @@
 // key.
 #include "fuzz/forgery.hpp"
 #include "fuzz/tape.hpp"
+#include "rig/bundle.hpp"
+#include "rig/fleet/agreed_events.hpp"
+#include "rig/fleet/peer.hpp"
 #include "routing/codec.hpp"
-#include "worlds/fleet/minutes.hpp"
-#include "worlds/fleet/peer.hpp"
-#include "worlds/rig/bundle.hpp"
 
 namespace corvane::fuzz {
 namespace {
@@ -89,13 +89,13 @@ Inputs bundles() {
 
 // ---- Between machines
 
-constexpr fleet::TieLineSpec kLine{.content_bytes = 300, .patience = 10ms, .bytes_per_second = 1};
+constexpr fleet::TunnelSpec kLine{.content_bytes = 300, .patience = 10ms, .bytes_per_second = 1};
 constexpr fleet::MachineTime kNow{1'000'000'000};
 
 void open_parcel(Bytes parcel) {
   if (parcel.empty()) return;
   fleet::unpack(parcel, [](LinkId, Bytes frame, TrueTime) { CORVANE_ASSERT(blob_of(frame).size() <= 1514); });
-  fleet::Minutes minutes, copy;
+  fleet::AgreedEvents minutes, copy;
   minutes.merge(std::string(text_of(parcel.subspan(1))));
   for (const std::string& page : minutes.pages()) copy.merge(page);
   CORVANE_ASSERT(copy.digest() == minutes.digest());

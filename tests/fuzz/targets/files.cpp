@@ -1,16 +1,16 @@
 // The files that people write, and the evidence that a run leaves. A file that is refused must be told why.
-#include "audit/check.hpp"
-#include "audit/publish.hpp"
 #include "base/text.hpp"
+#include "checker/check.hpp"
+#include "checker/publish.hpp"
 #include "evidence/layout.hpp"
 #include "evidence/line.hpp"
-#include "evidence/scratch.hpp"
 #include "fuzz/tape.hpp"
 #include "routing/sense.hpp"
+#include "scenario/load.hpp"
+#include "scenario/placement.hpp"
 #include "show/export.hpp"
-#include "show/load.hpp"
-#include "show/placement.hpp"
 #include "show/plan.hpp"
+#include "worlds/scratch.hpp"
 
 namespace corvane::fuzz {
 namespace {
@@ -106,7 +106,7 @@ void feed_faults(Bytes input) {
   const std::chrono::system_clock::time_point began{1'815'771'840s};
   is_read(show::load_machine_faults(file, machines, began), "faults.toml");
   if (is_read(show::load_faults(file, recording().show, began), "faults.toml")) {
-    static_cast<void>(audit::check({recording().folder}, file));
+    static_cast<void>(checker::check({recording().folder}, file));
   }
 }
 
@@ -142,7 +142,7 @@ void feed_evidence(Bytes input) {
   const std::filesystem::path& file = files[input[0] % files.size()];
   const Blob original = read_file(file);
   write_file(file, input.subspan(1));
-  if (const auto report = audit::check({recording().folder})) CORVANE_ASSERT(!audit::as_table(*report).empty());
+  if (const auto report = checker::check({recording().folder})) CORVANE_ASSERT(!checker::as_table(*report).empty());
   write_file(file, original);
 }
 

@@ -1,6 +1,7 @@
 // PTP's management messages, into a leading grandmaster. It may answer, but nothing may change, and no answer may ask.
 #include "fuzz/target.hpp"
 #include "timing/ptp_clock.hpp"
+#include "timing/settings.hpp"
 
 namespace corvane::fuzz {
 namespace {

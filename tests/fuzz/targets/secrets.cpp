@@ -4,13 +4,13 @@
 #include <thread>
 
 #include "api/access.hpp"
-#include "evidence/scratch.hpp"
 #include "fuzz/tape.hpp"
+#include "os/file_disk.hpp"
+#include "os/key_file.hpp"
 #include "routing/codec.hpp"
 #include "routing/courier.hpp"
 #include "show/document.hpp"
-#include "worlds/key_file.hpp"
-#include "worlds/rig/file_disk.hpp"
+#include "worlds/scratch.hpp"
 
 namespace corvane::fuzz {
 namespace {
@@ -35,16 +35,16 @@ Keyring show_keys() {
 
 void feed_keys(Bytes input) {
   const std::filesystem::path file = private_file("keys", input);
-  const Result<Keyring> ring = worlds::read_key_file(file);
+  const Result<Keyring> ring = os::read_key_file(file);
   CORVANE_ASSERT(ring || ring.error().message.starts_with(file.string()));
   if (!ring) return;
-  CORVANE_ASSERT(ring->is_secret() && worlds::parse_keys(worlds::text_of(*ring), file).value() == *ring);
+  CORVANE_ASSERT(ring->is_secret() && os::parse_keys(os::text_of(*ring), file).value() == *ring);
 }
 
 Inputs key_files() {
   Keyring retired = show_keys();
   retired.generations.front().retired = true;
-  return {blob_of(worlds::text_of(retired)), blob_of(worlds::text_of(show_keys().for_box("amp")))};
+  return {blob_of(os::text_of(retired)), blob_of(os::text_of(show_keys().for_box("amp")))};
 }
 
 void feed_tokens(Bytes input) {
@@ -94,12 +94,12 @@ void feed_saved_keys(Bytes input) {
   const Keyring given = show_keys().for_box("amp");
   const std::filesystem::path file = private_file("disk.keys", {});
   {
-    rig::FileDisk disk(file, show::DiskState::empty);
+    os::FileDisk disk(file, show::DiskState::empty);
     disk.poll({});
     disk.commit({{"keys", routing::encrypt(input, routing::derive_key(given.newest().secret, "saved keys"))}}, {});
     while (!disk.poll({})) std::this_thread::yield();
   }
-  const Keyring ring = worlds::keep_box_keys(file, given)->ring();
+  const Keyring ring = os::keep_box_keys(file, given)->ring();
   CORVANE_ASSERT(ring.box == given.box && !ring.generations.empty() && ring.generations.size() <= Keyring::kMostInABox);
 }
 

@@ -6,11 +6,11 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 /// Of the devices' time, after the cold start of a plant whose stamps are good.
 double locked_share(const Rehearsal& run) {
-  const audit::ClockFigures& clocks = run.report().clocks;
+  const checker::ClockFigures& clocks = run.report().clocks;
   const auto devices = std::ranges::count(run.show().nodes, show::Role::device, &show::Node::role);
   return seconds(clocks.locked) / seconds(clocks.awake - devices * 3s);
 }
@@ -80,7 +80,7 @@ TEST(AClockWithAGoodEstimate, IsNotMovedByTheDifferenceBetweenTwoBadLegs) {
         { at = "4.3s", do = "jitter", node = "near-2", traffic = "timing", by = "5ms" },
       ])",
                         seed);
-    EXPECT_TRUE(run.holds({audit::Promise::align})) << seed;
+    EXPECT_TRUE(run.holds({checker::Promise::align})) << seed;
     for (Duration at = 4300ms; at < 6s; at += 100ms) EXPECT_LT(spread(run, {"near-2", "near-3"}, at), 1us) << seed;
   }
 }
@@ -94,7 +94,7 @@ TEST(ThePiServo, GivesNoFalseLockWhenALongSpellOfBadStampsEnds) {
         { at = "1.422s", for = "9.292s", do = "bad-stamps", node = "near-blue", by = "30us" },
       ])",
                         {.seed = seed, .threads = 1});
-    EXPECT_NE(run.report().verdict(audit::Promise::time), audit::Verdict::broken) << seed;
+    EXPECT_NE(run.report().verdict(checker::Promise::time), checker::Verdict::broken) << seed;
   }
 }
 
@@ -111,7 +111,7 @@ TEST(ThePiServo, GivesNoFalseLockAsTheLeadersStampsGoBad) {
       duration = "10s"
       event = [{ at = "8s", do = "bad-stamps", role = "grandmaster", by = "2us" }])",
                         {.seed = seed, .threads = 1});
-    EXPECT_EQ(run.report().verdict(audit::Promise::time), audit::Verdict::held) << seed;
+    EXPECT_EQ(run.report().verdict(checker::Promise::time), checker::Verdict::held) << seed;
   }
 }
 
@@ -136,7 +136,7 @@ TEST(ThePiServo, GivesNoFalseLockUnderWildStampsFromPowerUp) {
         { at = "4.77s", for = "0.3s", do = "power-off", node = ["*-1", "*-2"] },
       ])",
                         {.seed = seed, .threads = 1});
-    EXPECT_NE(run.report().verdict(audit::Promise::time), audit::Verdict::broken) << seed;
+    EXPECT_NE(run.report().verdict(checker::Promise::time), checker::Verdict::broken) << seed;
   }
 }
 
@@ -155,7 +155,7 @@ TEST(TheLuckyFilter, GivesNoFalseLockWhenStampsGoBad) {
         duration = "20s"
         event = [{ at = "5s", do = "bad-stamps", node = "*", by = "300ns" }])",
                           {.seed = seed, .threads = 1});
-      EXPECT_TRUE(run.holds({audit::Promise::time})) << kind << seed;
+      EXPECT_TRUE(run.holds({checker::Promise::time})) << kind << seed;
       EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << kind << seed;
     }
   }

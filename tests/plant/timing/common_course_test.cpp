@@ -4,7 +4,7 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 /// The far room has no grandmaster. far-1 has only red and far-2 only blue, and far-3 joins the two networks.
 const std::string kFarRoom = R"(
@@ -29,11 +29,11 @@ std::string jitter_and(std::string_view more) {
                      more);
 }
 
-TEST(CommonCourse, KeepsNeighboursWithinASampleBehindHeavyJitter) {
+TEST(SampleClockSync, KeepsNeighboursWithinASampleBehindHeavyJitter) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) EXPECT_TRUE(Rehearsal(kFarRoom, jitter_and(""), seed).holds({align}));
 }
 
-TEST(CommonCourse, ThatHasCrossedAPoorLinkDoesNotEndAtASoundOne) {
+TEST(SampleClockSync, ThatHasCrossedAPoorLinkDoesNotEndAtASoundOne) {
   const show::Show show = load_show(R"(
     name = "x"
     switch = [{ name = "near" }, { name = "far", uplink = "near" }]
@@ -56,12 +56,12 @@ TEST(CommonCourse, ThatHasCrossedAPoorLinkDoesNotEndAtASoundOne) {
         {{ at = "0s", do = "delay", link = "far-3.red", traffic = "timing", direction = "up", by = "{}" }},
       ])",
                                           by));
-    EXPECT_NE(run.report().verdict(align), audit::Verdict::broken) << by;
+    EXPECT_NE(run.report().verdict(align), checker::Verdict::broken) << by;
     EXPECT_FALSE(run.facts<evidence::Played>("far-3").empty()) << by;
   }
 }
 
-TEST(CommonCourse, DoesNotDrawANodeBackToTheTimeThatItHasJustLeft) {
+TEST(SampleClockSync, DoesNotDrawANodeBackToTheTimeThatItHasJustLeft) {
   const show::Show show = load_show(R"(
     name = "x"
     switch = [{ name = "a" }, { name = "b", uplink = "a" }, { name = "c", uplink = "b" }]
@@ -103,18 +103,18 @@ TEST(ADeviceThatBootsBehindASlowPath, PlaysWithoutWaitingForItsClockToBeSet) {
   EXPECT_LT(run.facts<evidence::ClockReading>("far-1").back().when, TrueTime{} + 5s);
 }
 
-TEST(CommonCourse, IsAgreedBeforeNeighboursThatStartTogetherPlay) {
+TEST(SampleClockSync, IsAgreedBeforeNeighboursThatStartTogetherPlay) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     const Rehearsal run(load_show(kFarRoom, 20ms), R"(
       duration = "6s"
       event = [{ at = "0s", do = "jitter", link = ["far-*.up", "far-{1..3}.blue"], traffic = "timing", by = "6ms" }])",
                         {.seed = seed});
-    EXPECT_EQ(run.report().verdict(play), audit::Verdict::held) << "seed " << seed;
+    EXPECT_EQ(run.report().verdict(play), checker::Verdict::held) << "seed " << seed;
     EXPECT_EQ(run.report().clocks.echo, 0s) << "seed " << seed;
   }
 }
 
-TEST(CommonCourse, IsAgreedBeforeClocksAreSetByAPoorGrandmasterThatIsReachedLate) {
+TEST(SampleClockSync, IsAgreedBeforeClocksAreSetByAPoorGrandmasterThatIsReachedLate) {
   const std::string chain = R"(
     election = "stock"
     switch = [{ name = "s1" }, { name = "s{2..4}", uplink = "s{1..3}" }]
@@ -129,7 +129,7 @@ TEST(CommonCourse, IsAgreedBeforeClocksAreSetByAPoorGrandmasterThatIsReachedLate
     EXPECT_TRUE(Rehearsal(chain, night, seed).holds()) << "seed " << seed;
 }
 
-TEST(CommonCourse, IsNotLeftAtFullSpeedWhenALinkIsBrieflyNoisy) {
+TEST(SampleClockSync, IsNotLeftAtFullSpeedWhenALinkIsBrieflyNoisy) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     const Rehearsal run(load_show(kFarRoom, 20ms), R"(
       duration = "20s"
@@ -143,14 +143,14 @@ TEST(CommonCourse, IsNotLeftAtFullSpeedWhenALinkIsBrieflyNoisy) {
   }
 }
 
-TEST(CommonCourse, OutlivesTheNodeThatSetsIt) {
+TEST(SampleClockSync, OutlivesTheNodeThatSetsIt) {
   for (const char* node : {"far-red", "far-blue"}) {
     const auto reboot = fmt::format(R"({{ at = "5s", for = "100ms", do = "power-off", node = "{}" }})", node);
     EXPECT_TRUE(Rehearsal(kFarRoom, jitter_and(reboot)).holds({align, slew}));
   }
 }
 
-TEST(CommonCourse, CrossesLinksOnWhichAQuarterOfTheStampsAreBad) {
+TEST(SampleClockSync, CrossesLinksOnWhichAQuarterOfTheStampsAreBad) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     const Rehearsal run(kFarRoom, R"(
       duration = "24s"
@@ -162,26 +162,26 @@ TEST(CommonCourse, CrossesLinksOnWhichAQuarterOfTheStampsAreBad) {
 }
 
 // When red's root dies, the devices under it begin to measure each other, over links that know no rate yet.
-TEST(CommonCourse, DoesNotCrossNewLinksWithStampsAsCoarseAsSoftwareMakes) {
+TEST(SampleClockSync, DoesNotCrossNewLinksWithStampsAsCoarseAsSoftwareMakes) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     const Rehearsal run(kTwoRooms + "stamp_noise = '10us'\ndefaults.switch.ptp = 'transparent'", R"(
       duration = "36s"
       event = [{ at = "28s", for = "6s", do = "power-off", node = "near-red" }])",
                         seed);
     // Not holds(), since the simulator also asks for a lock, which such stamps cannot give.
-    for (const audit::Promise promise : {play, align, slew})
-      EXPECT_EQ(run.report().verdict(promise), audit::Verdict::held) << "seed " << seed;
+    for (const checker::Promise promise : {play, align, slew})
+      EXPECT_EQ(run.report().verdict(promise), checker::Verdict::held) << "seed " << seed;
   }
 }
 
-TEST(CommonCourse, LeavesTheSampleClocksWithTheClocksInAHealthyPlantOrIsland) {
+TEST(SampleClockSync, LeavesTheSampleClocksWithTheClocksInAHealthyPlantOrIsland) {
   const Rehearsal run(kFarRoom, R"(
     duration = "20s"
     event = [{ at = "5s", do = "cut", link = "far-*.up" }])");
   for (const auto& reading : run.facts<evidence::SampleClockReading>("far-1")) EXPECT_LT(reading.when, TrueTime{} + 5s);
 }
 
-TEST(CommonCourse, IsSharedAcrossATransparentSwitchWhoseTrunkIsFaulty) {
+TEST(SampleClockSync, IsSharedAcrossATransparentSwitchWhoseTrunkIsFaulty) {
   for (const char* fault : {R"(at = "0.4s", do = "delay", direction = "down", by = "400us", ramp = "3s")",
                             R"(at = "0s", do = "jitter", by = "1ms")"}) {
     for (const char* near : {"near-{1..4}", "near-{1..12}"}) {
@@ -192,13 +192,13 @@ TEST(CommonCourse, IsSharedAcrossATransparentSwitchWhoseTrunkIsFaulty) {
         event = [{{ {}, link = "far-*.up", traffic = "timing" }}])",
                                              fault));
       EXPECT_GT(run.report().media.packets_played, 10'000) << fault << near;
-      EXPECT_NE(run.report().verdict(align), audit::Verdict::broken) << fault << near;
+      EXPECT_NE(run.report().verdict(align), checker::Verdict::broken) << fault << near;
     }
   }
 }
 
 // While it is cut off, amp-1 leads itself and drifts. Its bad stamps then leave it that course as its last good one.
-TEST(CommonCourse, IsPreferredToACourseThatWasKeptFromAnEarlierLeader) {
+TEST(SampleClockSync, IsPreferredToACourseThatWasKeptFromAnEarlierLeader) {
   const show::Show show = load_show(R"(
     switch = [{ name = "near" }]
     grandmaster = [{ name = "gm", switch = "near" }]
@@ -219,14 +219,14 @@ TEST(CommonCourse, IsPreferredToACourseThatWasKeptFromAnEarlierLeader) {
 }
 
 // After a blackout amp-4 slews to the older time for most of a second, and amp-2 gets its first time meanwhile.
-TEST(CommonCourse, GivesADeviceThatStartsItsNeighboursSlew) {
+TEST(SampleClockSync, GivesADeviceThatStartsItsNeighboursSlew) {
   const Rehearsal run(load_show("tests/cases/swarm/351080007-show.toml", 4ms, show::Voters::few),
                       "tests/cases/swarm/351080007-scenario.toml", worlds::RunOptions{.seed = 351080007});
   EXPECT_TRUE(run.holds({align}));
 }
 
 // Each near amplifier has a good time over blue, and offers to relay it. The far ones have only each other.
-TEST(CommonCourse, IsFoundSoonAmongRelaysThatAreMostlyBehindLongDelays) {
+TEST(SampleClockSync, IsFoundSoonAmongRelaysThatAreMostlyBehindLongDelays) {
   const Rehearsal run(R"(
     switch = [{ name = "red", network = "red", ptp = "transparent" }, { name = "blue", network = "blue" }]
     grandmaster = [{ name = "gm", red = "red", blue = "blue" }]
@@ -242,7 +242,7 @@ TEST(CommonCourse, IsFoundSoonAmongRelaysThatAreMostlyBehindLongDelays) {
       { at = "4s", for = "100ms", do = "power-off", node = "far-*" },
     ])");
   EXPECT_GT(run.report().media.packets_played, 10'000);
-  EXPECT_NE(run.report().verdict(align), audit::Verdict::broken);
+  EXPECT_NE(run.report().verdict(align), checker::Verdict::broken);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 show::Show with_few_voters(const std::string& text_or_path) { return load_show(text_or_path, 4ms, show::Voters::few); }
 
@@ -199,7 +199,7 @@ TEST(ADeclaration, ThatIsFalseIsTheOnlyExcuseForTwoLockedIslands) {
              { at = "6s", do = "declare-off", node = "gm-backup" }])");
   for (const char* node : {"amp-01-01", "amp-10-01"}) EXPECT_EQ(status_at(run, node, 15s).state, LockState::locked);
   EXPECT_GT(run.report().clocks.spread, 2us);
-  EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
+  EXPECT_EQ(run.report().verdict(time), checker::Verdict::held);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 struct Venue {
   const char* name;

@@ -4,7 +4,7 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 TEST(BothNetworks, ShareOneTimeThroughADeviceThatIsOnBoth) {
   const Rehearsal run(kTwoRooms, R"(
@@ -176,7 +176,7 @@ TEST(AFixedAsymmetry, ThatSetsTheLegsApartIsAdmittedWhenEitherCouldBeToBlame) {
   const Rehearsal run(with_link(R"(name = "far-red.up", asymmetry = "4us")"), R"(
     duration = "6s"
     event = [{ at = "2s", do = "accept-cable", node = "far-red" }])");
-  EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
+  EXPECT_EQ(run.report().verdict(time), checker::Verdict::held);
   EXPECT_EQ(status_at(run, "far-1", 5s).reason, Reason::legs_disagree);
 }
 

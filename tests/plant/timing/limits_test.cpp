@@ -6,7 +6,7 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 TEST(Heat, ThatNamesNoRampComesAtTheDeclaredRateAndCostsNoLock) {
   const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
@@ -99,8 +99,8 @@ std::string second_founding(std::string_view error, std::string_view then = {}) 
 
 TEST(ASurvivorOfAnEarlierFounding, SaysThatItSlewsPlaysMeanwhileAndEndsLocked) {
   const Rehearsal run(kTwoRooms, second_founding("-20ms"));
-  for (const audit::Promise promise : {play, gaps, time, align, slew, status}) {
-    EXPECT_EQ(run.report().verdict(promise), audit::Verdict::held) << name(promise);
+  for (const checker::Promise promise : {play, gaps, time, align, slew, status}) {
+    EXPECT_EQ(run.report().verdict(promise), checker::Verdict::held) << name(promise);
   }
   EXPECT_EQ(status_at(run, "far-2", 22s).reason, Reason::slewing);
   for (const auto& gap : run.facts<media::Gap>("far-2")) EXPECT_LT(gap.when, TrueTime{} + 20s);

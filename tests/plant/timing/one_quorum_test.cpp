@@ -9,7 +9,7 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 /// The voters are gm-main in the east, and gm-backup and west-desk in the west.
 const std::string kEastAndWest = R"(
@@ -281,7 +281,7 @@ TEST(AnIsland, ThatLockedOnAFileWithOtherVotersGivesThatUpWhenTheRestComeBackBey
                                                               devices, earlier.path(), cut_ms));
       EXPECT_TRUE(never_locked(run, "east-1", 1ms * cut_ms + 750ms, 26s)) << devices << cut_ms;
       EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 22s, 26s)) << devices << cut_ms;
-      EXPECT_EQ(run.report().verdict(time), audit::Verdict::held) << devices << cut_ms;
+      EXPECT_EQ(run.report().verdict(time), checker::Verdict::held) << devices << cut_ms;
     }
   }
 }
@@ -333,7 +333,7 @@ TEST(ADeclaration, ThatWasTrueExcusesNothingOnceTheVotersAreBack) {
              {{ at = "4s", do = "declare-off", node = "gm-main" }}, {{ at = "10s", do = "cut", link = "west-*.up" }},
              {{ at = "10s", for = "1s", do = "power-off", zone = "east", show = "{}", disk = "empty", clock_error = "1ms" }}])",
                                                           earlier.path()));
-  EXPECT_EQ(run.report().verdict(time), audit::Verdict::broken);
+  EXPECT_EQ(run.report().verdict(time), checker::Verdict::broken);
 }
 
 /// The spare has the cables of east-2, and takes the witness's place at 7 s.
@@ -653,7 +653,7 @@ TEST(AStockElection, HandsTheLeadBackWhileThePlantSettlesAndOnlyOnce) {
     duration = "50s"
     event = [{ at = "5s", for = "6s", every = "22s", times = 2, do = "bad-stamps", node = "gm-main", by = "100us" }])");
   EXPECT_TRUE(run.holds({status}));
-  EXPECT_NE(run.report().verdict(election), audit::Verdict::broken);
+  EXPECT_NE(run.report().verdict(election), checker::Verdict::broken);
   const auto main = identity(run, "gm-main");
   const auto backup = identity(run, "gm-backup");
   EXPECT_EQ(leaders(run, "east-1", 4s, 50s), (std::vector{main, backup, main, backup}));

@@ -6,7 +6,7 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 show::Show with_references(const std::string& text = kTwoRooms) {
   show::Show show = silenced(load_show(text));

@@ -3,15 +3,16 @@
 
 #include <deque>
 
+#include "assembly/assemble.hpp"
 #include "plant/timing/witness.hpp"
 #include "timing/extensions.hpp"
 #include "wire/frame.hpp"
-#include "worlds/assemble.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 struct Recorded {
   PortId port = 0;

@@ -4,16 +4,18 @@
 #include <fstream>
 #include <list>
 
-#include "nodes/switch_store.hpp"
+#include "assembly/assemble.hpp"
+#include "fabric/switch_store.hpp"
 #include "plant/timing/witness.hpp"
 #include "routing/show_client.hpp"
 #include "routing/stored.hpp"
-#include "worlds/assemble.hpp"
+#include "timing/settings.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 
 /// Both trunks grow by 6 µs, one way or both, while all four switches are off. `more` are further events.
 std::string grown_unobserved(std::string_view direction, std::string_view more = {}) {
@@ -177,7 +179,7 @@ TEST(ANetworkOfUndescribedTransparentClocks, HidesNoDelayAndLocksOverALongWayOnc
       { at = "0s", do = "delay", node = "slightly-delayed", direction = "down", by = "30us" },
       { at = "4s", do = "accept-cable", node = "far" },
     ])");
-  EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
+  EXPECT_EQ(run.report().verdict(time), checker::Verdict::held);
   EXPECT_TRUE(stayed(run, "near", LockState::locked, 3s, 9s));
   EXPECT_TRUE(stayed(run, "far", LockState::locked, 6s, 9s));
 }
@@ -394,7 +396,7 @@ Rehearsal with_a_convicted_leg(std::string_view until, std::string_view more = {
 
 TEST(ALegThatWasProvedWrong, GivesNoLockWhenItIsAloneNorAfterARestart) {
   const Rehearsal run = with_a_convicted_leg("1h", R"({ at = "15s", for = "1s", do = "power-off", node = "far-1" })");
-  EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
+  EXPECT_EQ(run.report().verdict(time), checker::Verdict::held);
   for (const char* node : {"far-1", "far-2"}) EXPECT_TRUE(stayed(run, node, LockState::unlocked, 17s, 25s)) << node;
 }
 

@@ -6,7 +6,7 @@
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 using testing::ElementsAre;
 
 TEST(TheSwarmFound, AHandoverDownALongChainNeverLosesItsWarrant) {

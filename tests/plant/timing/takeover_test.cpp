@@ -3,14 +3,15 @@
 
 #include <list>
 
+#include "assembly/assemble.hpp"
 #include "plant/timing/witness.hpp"
 #include "timing/limits.hpp"
-#include "worlds/assemble.hpp"
+#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {
 
-using enum audit::Promise;
+using enum checker::Promise;
 using testing::ElementsAre;
 
 TEST(Founding, FallsToThePreferredGrandmasterWhicheverBootsFirst) {
@@ -62,7 +63,7 @@ TEST(Takeover, WaitsOutTheShowsGraceAndStillTakesUnderTwoSeconds) {
     event = [{ at = "8s", for = "400ms", do = "cut", node = "gm-main" },
              { at = "10s", for = "1s", do = "cut", node = "gm-main" },
              { at = "14s", do = "power-off", node = "gm-main" }])");
-  EXPECT_TRUE(run.holds({election, audit::Promise::time, status, play}));
+  EXPECT_TRUE(run.holds({election, checker::Promise::time, status, play}));
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 6s, 10s));
   EXPECT_THAT(leaders(run, "far-1", 5s, 14s), ElementsAre(identity(run, "gm-main")));
   EXPECT_LT(run.report().clocks.election, 1300ms);
@@ -255,7 +256,7 @@ TEST(Takeover, OrderedAgainAndAgainDoesNotKeepADeepPlantOutOfLock) {
   const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
     duration = "30s"
     event = [{ at = "15s", do = "take-over", role = "backup", pick = 1, every = "700ms", times = 12 }])");
-  EXPECT_TRUE(run.holds({audit::Promise::time, audit::Promise::status}));
+  EXPECT_TRUE(run.holds({checker::Promise::time, checker::Promise::status}));
   for (const char* node : {"amp-01-01", "amp-10-01"})
     EXPECT_TRUE(stayed(run, node, LockState::locked, 5s, 30s)) << node;
   EXPECT_GT(leaders(run, "amp-01-01", 15s, 30s).size(), 5);

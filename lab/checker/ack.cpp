@@ -1,0 +1,328 @@
+#include "checker/ack.hpp"
+
+#include <algorithm>
+
+#include "checker/absences.hpp"
+#include "checker/limits.hpp"
+#include "checker/outages.hpp"
+#include "checker/passage.hpp"
+#include "checker/places.hpp"
+#include "checker/turns.hpp"
+#include "checker/words.hpp"
+
+namespace corvane::checker {
+namespace {
+
+using Spell = Rack::Spell;
+using Step = ExpectedRoutes::Step;
+
+/// One acknowledged request, at one of its receivers.
+class Claim {
+ public:
+  Claim(CheckContext& hearing, const Rack& rack, const Rack& box, const Step& step)
+      : context_(hearing), rack_(rack), box_(box), step_(step), request_(*step.request) {}
+
+  void judge() const {
+    // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
+    const auto loses_table = [&](const Step& other) { return !other.request && contains(wait(), other.may.ns); };
+    if (std::ranges::any_of(rack_.intent.steps(), loses_table)) return;
+    const bool witnessed = !intersects(context_.history.node(box_.node).unwitnessed, wait());
+
+    bool adds = false;
+    for (Feed feed : step_.after.feeds) {
+      const Spans touched = step_.touched & feed.outputs();
+      if (touched.empty()) continue;
+      std::tie(feed.first, feed.end) = std::pair(hull(touched).lower(), hull(touched).upper());
+      adds = true;
+      if (!step_.after.is_certain(feed) || may_be_unknown(feed) || may_have_met_another(feed)) continue;
+      const std::string stream = context_.show.name_of(feed.stream);
+      const std::vector<Feed> forms = forms_of(feed);
+      if (forms.empty()) continue;
+      if (witnessed && std::ranges::none_of(forms, [&](const Feed& it) { return ran(it); }))
+        complain(fmt::format("{} had not begun on output {}", stream, feed.first + 1));
+      if (std::ranges::none_of(forms, [&](const Feed& it) { return could_carry(it.stream); }))
+        complain(stream + " could not reach it on both networks at once");
+      else if (is_new(feed) && !could_join())
+        complain("it could not have joined " + stream + " on both networks");
+      else if (std::ranges::none_of(forms, [&](const Feed& it) { return arrived(it.stream); }))
+        complain(stream + " had not come in on both networks");
+    }
+    if (step_.came_early) judge_early_switch();
+    if (!adds && !may_remove_unknown() && !could_leave()) complain("its removal could not reach both networks at once");
+    if (witnessed && request_.reply.stamp && !request_.is_apply() && request_.settled.contains(rack_.node) &&
+        is_alone())
+      judge_switch(*request_.reply.stamp);
+  }
+
+ private:
+  Span wait() const { return between(request_.first_asked, request_.closed + 1ns); }
+
+  /// An apply cannot wait for a route of the crew's that the store has lost, at a device that it has not heard.
+  bool may_be_unknown(const Feed& feed) const {
+    if (!request_.is_apply() || request_.settled.contains(rack_.node)) return false;
+    return contains(rack_.intent.store_behind(), step_.may.ns) &&
+           !contains(change_made_by(context_, request_, rack_.node).file_routes().allowing(feed), feed.outputs());
+  }
+
+  /// Nor for the removal of such a route, from outputs that no file has ever routed.
+  bool may_remove_unknown() const {
+    const auto routes_them = [&](const ShowVersion* it) {
+      return !contains(it->patch_of(rack_.node).silent, step_.touched);
+    };
+    return request_.is_apply() && !request_.settled.contains(rack_.node) &&
+           contains(rack_.intent.store_behind(), step_.may.ns) &&
+           std::ranges::none_of(context_.versions.all(), routes_them);
+  }
+
+  /// An armed swap or delay acts on the route of its time. A change that came close to that time, and touched these
+  /// outputs or may have, is listed after it and yet may have come first. One that only waits for its sample can be
+  /// overtaken in that way by an armed change alone.
+  bool may_have_met_another(const Feed& feed) const {
+    const auto edits = request_.edits.find(rack_.node);
+    const auto is_relative = [](const evidence::Edited& edit) {
+      return edit.verb == routing::Verb::swap || edit.verb == routing::Verb::delay;
+    };
+    const bool waits = request_.head.ahead || request_.reply.stamp;
+    if (!waits || edits == request_.edits.end() || std::ranges::none_of(edits->second, is_relative)) return false;
+    return std::ranges::any_of(rack_.intent.steps(), [&](const Step& other) {
+      return other.request && other.request != &request_ && other.may >= step_.may && other.may <= request_.closed &&
+             (request_.head.ahead || other.request->head.ahead) &&
+             !comes_before(context_, rack_.node, request_, *other.request) &&
+             !(&other < &step_ && comes_before(context_, rack_.node, *other.request, request_)) &&
+             (other.touched.empty() || intersects(other.touched, feed.outputs()));
+    });
+  }
+
+  /// What may stand for `feed`. None if it need not have played.
+  std::vector<Feed> forms_of(const Feed& feed) const {
+    // An apply asks for a version of the show, and any later version answers for it.
+    std::vector<const ShowVersion*> versions = request_.is_apply()
+                                                   ? std::vector{&context_.versions.at(request_.head.scene)}
+                                                   : versions_during(context_, rack_.node, wait());
+    for (const Request* apply : applies_during(context_, request_)) {
+      versions.push_back(&context_.versions.at(apply->head.scene));
+      // A recall asks for a scene, from which the apply has taken the route.
+      const bool is_removed = change_made_by(context_, *apply, rack_.node).part_that_fits(feed).end == feed.first;
+      if (is_removed && (request_.is_apply() || request_.head.deed == evidence::Deed::recall)) return {};
+    }
+    std::vector<Feed> forms;
+    for (const ShowVersion* version : versions) forms.push_back(context_.versions.fit(feed, *version, rack_.node));
+    std::erase_if(forms, [](const Feed& it) { return it.first == it.end; });
+    return forms.empty() ? std::vector{feed} : forms;
+  }
+
+  bool ran(const Feed& feed) const {
+    Spans outputs;
+    for (const Spell& spell : box_.spells) {
+      const TrueTime ended = std::min(spell.stopped, end_of(context_.history.node(box_.node).lives[spell.life]));
+      if (spell.feed.sounds_like(feed) && intersects(between(spell.started, ended + kLongestFrame), wait())) {
+        outputs += spell.feed.outputs();
+      }
+    }
+    return contains(outputs, feed.outputs());
+  }
+
+  /// Of a foreign stream's path only the receiver's own cable is known.
+  bool could_carry(StreamId id) const {
+    const bool video = std::holds_alternative<media::VideoFormat>(context_.format_of(id));
+    Spans whole(wait());
+    for (const Leg leg : kLegs) {
+      const std::vector<show::Hop> path =
+          media::is_foreign(id)
+              ? std::vector<show::Hop>{{context_.show.nodes[box_.node].ports[port_of(leg)], show::Direction::down}}
+              : show::path_between(context_.show,
+                                   cables_of(context_, context_.show.streams[id].sender, request_.closed), box_.node,
+                                   leg);
+      whole -= blocked(context_, path, video ? wire::Traffic::video : wire::Traffic::audio);
+    }
+    return !whole.empty();
+  }
+
+  bool arrived(StreamId stream) const {
+    return box_.arriving.empty() || media::is_foreign(stream) || std::ranges::all_of(kLegs, [&](Leg leg) {
+             const auto times = box_.arriving.find({port_of(leg), stream});
+             return times != box_.arriving.end() && intersects(times->second, wait());
+           });
+  }
+
+  /// Whether nothing can have made the receiver join the feed's stream before this request.
+  bool is_new(const Feed& feed) const {
+    const auto has_it = [&](const auto& it) { return context_.versions.original_of(it.stream) == feed.stream; };
+    const auto asks_for_it = [&](const Request& other) {
+      return other.accepted < request_.first_asked && other.edits.contains(rack_.node) &&
+             std::ranges::any_of(other.edits.at(rack_.node), has_it);
+    };
+    return !media::is_foreign(feed.stream) && std::ranges::none_of(context_.requests.all(), asks_for_it) &&
+           std::ranges::none_of(box_.intent.stale_at(request_.first_asked - 1ns).feeds, has_it);
+  }
+
+  /// A switch sends a stream only to a port that has asked for it.
+  bool could_join() const {
+    return std::ranges::none_of(context_.show.nodes[box_.node].ports, [&](LinkId cable) {
+      return contains(blocked(context_, {{cable, show::Direction::up}}, wire::Traffic::control), wait());
+    });
+  }
+
+  bool could_leave() const {
+    Spans whole(wait());
+    for (const LinkId cable : context_.show.nodes[box_.node].ports) {
+      whole -= blocked(context_, {{cable, show::Direction::up}}, wire::Traffic::control);
+    }
+    return !whole.empty();
+  }
+
+  /// Whether whatever the receiver did during the wait must be this request's doing.
+  bool is_alone() const {
+    const Span around = between(step_.may - kSettled, request_.closed);
+    const auto meddles = [&](const Step& other) {
+      return &other != &step_ && other.request &&
+             intersects(between(other.may, std::min(other.request->closed, other.may + 1h) + 1ns), around);
+    };
+    return request_.first_asked == request_.accepted && !intersects(outages_of(context_, box_.node), around) &&
+           !intersects(box_.intent.behind(), around) && std::ranges::none_of(rack_.intent.steps(), meddles);
+  }
+
+  /// For a change that was acknowledged before true time had come to it, which only a jump of show time explains.
+  void judge_early_switch() const {
+    const auto reached = [&](const Spell& spell, TrueTime at, std::int64_t stamp) {
+      const Duration renumbering = context_.sample_clocks[box_.node].renumbering_at(at);
+      return spell.until > spell.from && at >= request_.accepted && at <= request_.closed &&
+             stamp + media::samples_in(renumbering) >= request_.reply.stamp.value_or(kForever);
+    };
+    const auto in_time = [&](const Spell& spell) {
+      return reached(spell, spell.started, spell.from) || reached(spell, spell.stopped, spell.until);
+    };
+    if (!step_.touched.empty() && std::ranges::none_of(box_.spells, in_time)) complain("its time had not come");
+  }
+
+  /// A scene's sample is in show time, which means nothing while two times meet.
+  void judge_switch(std::int64_t show_stamp) const {
+    const SampleTrack& clock = context_.sample_clocks[box_.node];
+    const std::int64_t stamp = show_stamp - media::samples_in(clock.renumbering_at(request_.closed));
+    const Span around = between(request_.accepted - kMeeting, request_.closed);
+    const auto renumbered = [&](const SampleTrack& each) { return intersects(each.renumbered(), around); };
+    if (std::ranges::any_of(context_.sample_clocks, renumbered)) return;
+    if (request_.settled.at(rack_.node).late) {
+      const bool knew_no_time = contains(box_.without_time, (step_.may + kStartUp).ns);
+      const bool store_failed = intersects(context_.history.store_outages(), wait());
+      const bool on_another_time = context_.on_another_time.contains({&request_, rack_.node});
+      if (!knew_no_time && !store_failed && !on_another_time &&
+          !intersects(out_of_reach(context_, box_.node), between(request_.accepted - kSettled, request_.closed))) {
+        complain("it missed the scene's sample, though nothing kept the controller from it");
+      }
+      return;
+    }
+    const Span waiting = between(step_.may, request_.closed);
+    for (const Spell& spell : box_.spells) {
+      const bool is_new =
+          !contains(step_.before.allowing(context_.versions.original_of(spell.feed)), spell.feed.outputs());
+      const bool stops_off = contains(waiting, spell.stopped.ns) && spell.until > spell.from && spell.until != stamp;
+      const bool starts_early = contains(waiting, spell.started.ns) && is_new && spell.from < stamp;
+      if (!stops_off && !starts_early) continue;
+      const std::int64_t off = (stops_off ? spell.until : spell.from) - stamp;
+      complain(fmt::format("output {} switched {} {} the rest of its scene", spell.feed.first + 1,
+                           counted(static_cast<std::uint64_t>(std::abs(off)), "sample"), off < 0 ? "before" : "after"));
+    }
+  }
+
+  void complain(const std::string& what) const {
+    context_.report[Promise::ack].add({request_.closed, context_.name(rack_.node),
+                                       fmt::format("request {} was acknowledged, but {}", request_.reply.order, what)});
+  }
+
+  CheckContext& context_;
+  const Rack& rack_;
+  const Rack& box_;  ///< the same, unless the box in that place is on another node's cables
+  const Step& step_;
+  const Request& request_;
+};
+
+/// Whether some device's time was well `earlier` than `offset`, or else well later, at `at` or shortly before. A
+/// controller may have taken that time.
+bool has_another_time(const CheckContext& hearing, Duration offset, bool earlier, TrueTime at) {
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    for (const TrueTime then : {at - kMeeting, at - kMeeting / 2, at}) {
+      const auto other = hearing.is_device(node) ? hearing.sample_clocks[node].show_offset_at(then) : std::nullopt;
+      if (other && (earlier ? offset - *other : *other - offset) > kShortestNotice / 3) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+void note_receivers_on_another_time(CheckContext& hearing, Span accepted) {
+  const std::deque<Request>& requests = hearing.requests.all();
+  auto request = std::ranges::lower_bound(requests, start_of(accepted), {}, &Request::accepted);
+  for (; request != requests.end() && request->accepted < end_of(accepted); ++request) {
+    for (const auto& [receiver, settled] : request->settled) {
+      if (!settled.late || !request->reply.stamp) continue;
+      const NodeId cables = cables_of(hearing, receiver, request->accepted);
+      const auto offset = hearing.sample_clocks[cables].show_offset_at(request->accepted);
+      if (!offset) continue;
+      const ShowTime now = ShowTime{request->accepted.ns} + *offset;
+      const Duration ahead = std::max(request->head.ahead.value_or(0ns), 0ns);
+      const bool too_near = *request->reply.stamp < media::sample_at(now + kShortestNotice).n;
+      const bool too_far = *request->reply.stamp > media::sample_at(now + ahead + kLongestNotice).n;
+      if ((too_near || too_far) && has_another_time(hearing, *offset, too_near, request->accepted))
+        hearing.on_another_time.emplace(&*request, receiver);
+    }
+  }
+}
+
+bool had_to_be_kept(const CheckContext& hearing, NodeId receiver, TrueTime since, TrueTime at) {
+  std::vector<NodeId> holders = controllers_of(hearing.show);
+  holders.push_back(receiver);
+  const auto restarted = [&](NodeId node) {
+    return hearing.history.node(node).life_at(since) != hearing.history.node(node).life_at(at);
+  };
+  const auto came_between = [&](const Request* apply) { return since < apply->accepted && apply->accepted <= at; };
+  return std::ranges::any_of(holders, restarted) || std::ranges::any_of(hearing.requests.applies(), came_between);
+}
+
+void judge_acknowledgements(CheckContext& hearing, const std::map<NodeId, Rack>& racks, NodeId place) {
+  const Rack& rack = racks.at(place);
+  for (const Step& step : rack.intent.steps()) {
+    hearing.report[Promise::ack].exercised |= step.withdrawn;
+    if (step.touched.empty() || !step.request->is_acknowledged()) continue;
+    hearing.report[Promise::ack].exercised = true;
+    // An apply does not wait for a device that it adds or removes.
+    if (!step.request->is_apply() || is_in_both_shows(hearing, *step.request, rack.node))
+      Claim(hearing, rack, racks.at(cables_of(hearing, place, step.request->closed)), step).judge();
+    const bool outlives = had_to_be_kept(hearing, rack.node, step.must, hearing.history.end());
+    hearing.report[Promise::keep].exercised |= outlives;
+    hearing.report.routes.outlived += outlives;
+  }
+}
+
+void judge_answers(CheckContext& hearing) {
+  RouteFigures& figures = hearing.report.routes;
+  std::map<evidence::NameKey, bool> pending;
+  std::map<evidence::NameKey, Duration> waits;
+  for (const Request& request : hearing.requests.all()) {
+    pending[request.head.request] = hearing.requests.is_pending(request);
+    if (!request.is_acknowledged()) continue;
+    const Duration held = std::max(request.head.ahead.value_or(0ns), 0ns);
+    waits.try_emplace(request.head.request, std::max(request.closed - request.first_asked - held, 0ns));
+  }
+  for (const auto& [at, told] : hearing.requests.told()) {
+    if (told.outcome != routing::Outcome::acknowledged) continue;
+    if (const auto wait = waits.find(told.request); wait != waits.end()) {
+      wait->second = told.took;
+    } else {
+      hearing.report[Promise::ack].add({at, "the crew", "was told of an acknowledgement that no controller gave"});
+    }
+  }
+  figures.requests = pending.size();
+  for (const auto& [request, is_pending] : pending) figures.pending += is_pending;
+  figures.acknowledged = waits.size();
+  if (waits.empty()) return;
+
+  std::vector<Duration> sorted;
+  for (const auto& [request, wait] : waits) sorted.push_back(wait);
+  std::ranges::sort(sorted);
+  const auto at = [&](std::size_t in_10000) { return sorted[(sorted.size() * in_10000 - 1) / 10'000]; };
+  hearing.report.route_ack = {at(5'000), at(9'900), at(9'999), sorted.back()};
+}
+
+}  // namespace corvane::checker

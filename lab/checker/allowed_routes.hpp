@@ -1,0 +1,67 @@
+// All that a receiver's outputs may rightly be playing. It is one plain patch unless some request is in doubt.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/flat_set.hpp>
+#include <functional>
+
+#include "checker/spans.hpp"
+#include "evidence/records.hpp"
+
+namespace corvane::checker {
+
+inline const Span kEveryOutput{0, 1 << 17};
+
+/// A route. The checker has its own account of what edits do, so that it cannot share a mistake with the controller.
+struct Feed {
+  std::int64_t first = 0;  ///< output
+  std::int64_t end = 0;
+  StreamId stream = 0;
+  std::int64_t shift = 0;  ///< from an output to the channel on it
+  std::int32_t delay_samples = 0;
+
+  /// Of anything with a route's other fields.
+  static Feed of(const auto& route, StreamId stream) {
+    return {route.output, route.output + route.channels, stream, route.first_channel - route.output,
+            route.delay_samples};
+  }
+
+  Span outputs() const { return {first, end}; }
+  bool feeds(std::int64_t output) const { return first <= output && output < end; }
+  bool sounds_like(const Feed& other) const {
+    return stream == other.stream && shift == other.shift && delay_samples == other.delay_samples;
+  }
+  auto operator<=>(const Feed&) const = default;
+};
+
+/// Flat, because the checker copies and merges hundreds for each request that is in doubt.
+using Feeds = boost::container::flat_set<Feed>;
+
+struct AllowedRoutes {
+  Feeds feeds;                 ///< where they overlap, any one will do
+  Spans silent{kEveryOutput};  ///< the outputs that need play nothing
+
+  void put(const Feed& feed);
+  void keep_only(auto wanted) {
+    feeds.erase(std::remove_if(feeds.begin(), feeds.end(), std::not_fn(wanted)), feeds.end());
+  }
+  void clear(Span outputs);
+
+  /// Silences the outputs of `feed`, but only where they play what it puts on them.
+  void take_away(const Feed& feed);
+
+  /// Returns the outputs that it surely touches. An edit of "the route on this output" may mean any that `basis` has
+  /// there.
+  Spans edit(const evidence::Edited& edit, const AllowedRoutes& basis);
+
+  /// Allows whatever `other` allows, too.
+  AllowedRoutes& operator+=(const AllowedRoutes& other);
+
+  /// The outputs that may play what `feed` puts on them.
+  Spans allowing(const Feed& feed) const;
+
+  /// Whether its outputs must play `feed`, one of these, and nothing else.
+  bool is_certain(const Feed& feed) const;
+};
+
+}  // namespace corvane::checker

@@ -1,0 +1,144 @@
+#include "checker/declarations.hpp"
+
+#include <algorithm>
+#include <functional>
+
+namespace corvane::checker {
+namespace {
+
+/// For news to cross a sound part, and for a lock that rested on older news to run out.
+constexpr Duration kSpreading = 2s;
+
+/// A grandmaster that restarts must hear a declaration within 2 s of the last quorum.
+constexpr Duration kLongestOutage = 1500ms;
+
+/// By part: twice the votes that are cast there, less the seats that `counts`. A majority is over zero.
+/// A seat that is still being added counts against every part but its own.
+std::vector<int> margins(const VoterSeats& seating, const Reach& reach, const Parts& parts, const auto& voters,
+                         auto counts) {
+  std::vector<int> margins(parts.size());
+  int seats = 0;
+  for (const auto& voter : voters) {
+    if (!seating.may_have_a_seat(voter.node) || !counts(voter)) continue;
+    ++seats;
+    if (!reach.is_awake(voter.node)) continue;
+    margins[parts[voter.node]] += !seating.surely_has_a_seat(voter.node) ? 1 : seating.casts_a_vote(voter.node) ? 2 : 0;
+  }
+  for (int& margin : margins) margin -= seats;
+  return margins;
+}
+
+}  // namespace
+
+Declarations::Declarations(const CheckContext& hearing)
+    : show_(hearing.show), history_(hearing.history), seating_(hearing), pending_(history_.declarations()) {
+  for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+    if (hearing.is_grandmaster(node)) grandmasters_.push_back(node);
+  }
+  for (const NodeId node : seating_.voters()) voters_.push_back({node});
+}
+
+void Declarations::update(const Reach& reach, TrueTime now) {
+  for (; !pending_.empty() && pending_.begin()->first <= now; pending_.erase(pending_.begin())) {
+    const NodeId node = pending_.begin()->second;
+    if (!reach.has_power(node)) continue;
+    informed_.assign(reach.sound().size(), false);
+    informed_[node] = true;
+    saved_.assign(informed_.size(), false);
+    outages_.assign(informed_.size(), {});
+    parts_.clear();
+    for (Voter& voter : voters_) {
+      const bool hears = reach.is_awake(node) && reach.sound()[voter.node] == reach.sound()[node];
+      voter = {.node = voter.node, .counts = false, .known = hears, .hidden = voter.hidden, .since = now};
+    }
+  }
+  if (informed_.empty()) return seating_.update(reach, informed_, now);
+  next_change_ = TrueTime::never();
+  for (Voter& voter : voters_) follow(voter, reach, now);
+  spread(reach, now);
+  seating_.update(reach, informed_, now);
+  lapse(reach, now);
+}
+
+/// A clock that starts during an outage takes no declaration, unless it is a grandmaster or a voter whose disk has it.
+std::vector<bool> Declarations::parts_with_a_forgetful_start(const Reach& reach, TrueTime now) {
+  std::vector<bool> forgetful(informed_.size());
+  for (NodeId node = 0; node < informed_.size(); ++node) {
+    const NodeHistory& history = history_.node(node);
+    saved_[node] = (saved_[node] && !history.disks.contains(now)) || informed_[node];
+    const std::optional<std::size_t> life = history.life_at(now);
+    if (!life || start_of(history.lives[*life]) != now) continue;
+    const show::Node& it = show_.nodes[node];
+    const bool goes_by_disk = it.role == show::Role::grandmaster || it.votes();
+    if (goes_by_disk ? !saved_[node] : it.role == show::Role::network_switch && !it.forwards_ptp())
+      forgetful[reach.sound()[node]] = true;
+  }
+  return forgetful;
+}
+
+void Declarations::lapse(const Reach& reach, TrueTime now) {
+  const Parts& parts = reach.sound();
+  std::vector<std::size_t> candidates(parts.size());
+  for (const NodeId node : grandmasters_) candidates[parts[node]] += reach.is_awake(node);
+  const std::vector<int> margin = margins(seating_, reach, parts, voters_, std::mem_fn(&Voter::counts));
+  const std::vector<bool> forgetful = parts_with_a_forgetful_start(reach, now);
+  for (NodeId node = 0; node < parts.size(); ++node) {
+    auto& [began, ended] = outages_[node];
+    if (ended != TrueTime::never() && now >= ended + kSpreading) outages_[node] = {};
+    const bool renewed = candidates[parts[node]] > 0 && margin[parts[node]] > 0;
+    if (!renewed) began = std::min(began, now);
+    if (began == TrueTime::never()) continue;
+    ended = renewed ? std::min(ended, now) : TrueTime::never();
+    if (std::min(ended, now) - began > kLongestOutage || (forgetful[parts[node]] && ended >= now))
+      informed_[node] = false;
+    const TrueTime review = renewed ? ended + kSpreading : began + kLongestOutage + 1ns;
+    if (review > now) next_change_ = std::min(next_change_, review);
+  }
+}
+
+void Declarations::follow(Voter& voter, const Reach& reach, TrueTime now) {
+  const bool powered = reach.has_power(voter.node);
+  const bool joined = reach.is_awake(voter.node) && std::ranges::all_of(grandmasters_, [&](NodeId grandmaster) {
+                        return !reach.has_power(grandmaster) || reach.sound()[grandmaster] == reach.sound()[voter.node];
+                      });
+  const bool settling = joined || !powered;
+  if (settling != voter.settling || powered != voter.powered) voter.since = now;
+  voter.settling = settling;
+  voter.powered = powered;
+  voter.counts |= powered;
+  voter.hidden |= !settling && !voter.known && seating_.may_have_a_seat(voter.node);
+  if (!settling) return;
+  if (now < voter.since + kSpreading) {
+    next_change_ = std::min(next_change_, voter.since + kSpreading);
+    return;
+  }
+  voter.hidden = false;
+  voter.known |= powered;
+}
+
+void Declarations::spread(const Reach& reach, TrueTime now) {
+  if (parts_ != reach.sound()) parts_since_ = now;
+  parts_ = reach.sound();
+  for (NodeId node = 0; node < parts_.size(); ++node) informed_[node] = informed_[node] && reach.has_power(node);
+  if (now < parts_since_ + kSpreading) {
+    next_change_ = std::min(next_change_, parts_since_ + kSpreading);
+    return;
+  }
+  for (NodeId node = 0; node < parts_.size(); ++node)
+    informed_[parts_[node]] = informed_[parts_[node]] || informed_[node];
+  for (NodeId node = 0; node < parts_.size(); ++node) informed_[node] = informed_[parts_[node]];
+}
+
+std::vector<bool> Declarations::quorums(const Reach& reach, const Parts& parts) const {
+  const std::vector<int> declared = margins(seating_, reach, parts, voters_, std::mem_fn(&Voter::counts));
+  const std::vector<int> of_all = margins(seating_, reach, parts, voters_, [](const Voter&) { return true; });
+  std::vector<bool> quorums(parts.size());
+  for (NodeId node = 0; node < parts.size(); ++node) {
+    if ((has_reached(node) ? declared : of_all)[parts[node]] > 0) quorums[parts[node]] = true;
+  }
+  return quorums;
+}
+
+bool Declarations::is_false() const { return std::ranges::any_of(voters_, &Voter::hidden); }
+
+}  // namespace corvane::checker

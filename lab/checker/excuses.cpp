@@ -1,0 +1,227 @@
+#include "checker/excuses.hpp"
+
+#include <boost/icl/interval_map.hpp>
+
+#include "checker/absences.hpp"
+#include "checker/limits.hpp"
+#include "checker/outages.hpp"
+#include "checker/passage.hpp"
+#include "checker/reused_names.hpp"
+#include "evidence/doubt.hpp"
+
+namespace corvane::checker {
+namespace {
+
+/// Nanoseconds by packet. What overlaps adds up.
+using Delays = boost::icl::interval_map<std::int64_t, std::int64_t, boost::icl::partial_absorber, std::less,
+                                        boost::icl::inplace_plus, boost::icl::inter_section, Span>;
+
+/// How often two sample clocks are compared.
+constexpr Duration kLook = 20ms;
+
+/// Also just before a life's first reading, and just after its last.
+std::optional<Duration> show_offset_near(const CheckContext& hearing, NodeId node, TrueTime at) {
+  const SampleTrack& clock = hearing.sample_clocks[node];
+  const std::optional<std::size_t> life = hearing.history.node(node).life_at(at);
+  const std::optional<Duration> offset = life ? clock.count.offset_near(at, *life) : std::nullopt;
+  return offset ? std::optional(*offset + clock.renumbering_at(at)) : std::nullopt;
+}
+
+bool is_shifted(const CheckContext& hearing, const Delivery& delivery) {
+  return hearing.right_shift(delivery.stream, delivery.receiver, start_of(delivery.time)) != 0ns ||
+         hearing.right_shift(delivery.stream, delivery.receiver, end_of(delivery.time)) != 0ns;
+}
+
+void forget_in(auto& logs, TrueTime limit) {
+  for (auto entry = logs.begin(); entry != logs.end();) {
+    auto& log = entry->second;
+    while (!log.empty() && log.front().first < limit) log.pop_front();
+    entry = log.empty() ? logs.erase(entry) : std::next(entry);
+  }
+}
+
+}  // namespace
+
+Spans Delivery::stamped_in(const Spans& times, Duration in_flight) const {
+  const auto first_from = [&](TrueTime at) { return cadence.first_from(media::sample_at(clock(at))); };
+  return mapped(times & time, [&](Span span) {
+    return Span{first_from(start_of(span) - in_flight), first_from(end_of(span))} & packets;
+  });
+}
+
+void Excuses::hear(const ReportedStatus& testimony) {
+  if (const auto* harmed = testimony.as<evidence::Harmed>(); harmed && harmed->harm != evidence::Harm::overflowed) {
+    harmed_[{testimony.node, harmed->port, harmed->stream}].emplace_back(testimony.at, *harmed);
+  } else if (const auto* captured = testimony.as<evidence::Captured>()) {
+    captured_[captured->stream].emplace_back(testimony.at, *captured);
+  }
+}
+
+void Excuses::forget_before(TrueTime limit) {
+  forget_in(harmed_, limit);
+  forget_in(captured_, limit);
+}
+
+void Excuses::forget_paths_to(NodeId receiver) {
+  std::erase_if(paths_, [&](const auto& entry) { return std::get<1>(entry.first) == receiver; });
+}
+
+Spans Excuses::excused(const Delivery& delivery) {
+  if (media::is_foreign(delivery.stream)) return Spans(delivery.packets);
+  // A packet is owed if any box that has been in its sender's place owes it.
+  const NodeId place = context_.show.streams[delivery.stream].sender;
+  Spans packets = excused(delivery, place);
+  for (const Stay& stay : context_.stays) {
+    if (stay.place == place) packets &= excused(delivery, stay.cables);
+  }
+  return packets;
+}
+
+Spans Excuses::excused(const Delivery& delivery, NodeId sender) {
+  const Paths& paths = paths_of(delivery, sender);
+  const Duration in_flight =
+      media::time_of({delivery.cadence.playout_offset(context_.longest_latency()) + 1}) - ShowTime{};
+  // On the wall clock a stalled process may hold a packet for the whole latency, and a picture is sent over a frame.
+  const bool is_prompt = context_.report.manifest.world == "sim" && !delivery.cadence.is_video();
+  const Duration crossing =
+      is_prompt ? std::min(in_flight, media::time_of(delivery.cadence.stamp(1)) - ShowTime{} + kCrossing) : in_flight;
+  PerLeg<Spans> taken;
+  for (const Leg leg : kLegs) {
+    taken[leg] = delivery.stamped_in(paths.legs[leg].outages, crossing) + harmed_on(paths.legs[leg], delivery) +
+                 delivery.stamped_in(paths.legs[leg].blocked);
+  }
+  const Spans unsendable = delivery.stamped_in(context_.without_time[sender]) - captured(delivery);
+  const Spans muted = delivery.stamped_in(context_.may_mute[delivery.receiver], in_flight);
+  Spans all = (taken.red & taken.blue) + delivery.stamped_in(paths.end_outages, in_flight) + unsendable + muted;
+  if (!delivery.cadence.is_video() || !is_shifted(context_, delivery)) return all;
+  // A camera that has been renumbered keeps its own frames, and each counts as the receiver's next.
+  const std::int64_t frame = delivery.cadence.packets_per_frame();
+  return mapped(all, [&](Span span) { return Span{span.lower() - frame, span.upper() + frame}; }) & delivery.packets;
+}
+
+Spans Excuses::between_two_times(const Delivery& delivery) const {
+  if (media::is_foreign(delivery.stream)) return {};
+  const NodeId sender = context_.sender_at(delivery.stream, start_of(delivery.time) + 1s);
+  const SampleTrack& from = context_.sample_clocks[sender];
+  const SampleTrack& to = context_.sample_clocks[delivery.receiver];
+  const Span time = between(start_of(delivery.time) - kRealigning, end_of(delivery.time));
+  Spans apart = (from.renumbered() & time) + (to.renumbered() & time);
+  Spans agreed;
+  for (TrueTime at = start_of(time); at < end_of(time); at += kLook) {
+    const auto sent = show_offset_near(context_, sender, at);
+    const auto received = show_offset_near(context_, delivery.receiver, at);
+    if (sent && received && abs(*sent - *received) > kTwoTimes) apart += between(at - kLook, at + kLook);
+  }
+  // A sender that has just begun on another time may have counted packets that fell due before it had any.
+  if (!apart.empty()) apart += context_.without_time[sender] & time;
+  apart = prolonged(apart, kRealigning);
+  for (const Span span : apart) {
+    for (TrueTime at = start_of(span); at < end_of(span); at += kLook) {
+      if (context_.meetings.agreed(sender, delivery.receiver, at)) agreed += between(at, at + kLook);
+    }
+  }
+  const Duration in_flight = media::time_of({delivery.cadence.playout_offset(context_.longest_latency())}) - ShowTime{};
+  return delivery.stamped_in(apart - agreed, in_flight);
+}
+
+bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
+  const NodeId sender = context_.sender_at(delivery.stream, at);
+  const Span lately = between(at - kMeeting, at + kLongestPause);
+  if (!intersects(context_.sample_clocks[sender].renumbered(), lately) &&
+      !intersects(context_.sample_clocks[delivery.receiver].renumbered(), lately)) {
+    return false;
+  }
+  const Paths& paths = paths_of(delivery, sender);
+  return std::ranges::any_of(kLegs, [&](Leg leg) {
+    const auto harms = [&](const show::Hop& hop) {
+      const show::LinkEnd& from = context_.show.links[hop.link].from(hop.direction);
+      return harmed_.contains({from.node, from.port, delivery.stream});
+    };
+    return !intersects(paths.legs[leg].outages, lately) && std::ranges::none_of(paths.legs[leg].hops, harms);
+  });
+}
+
+Spans Excuses::captured(const Delivery& delivery) const {
+  Spans packets;
+  if (const auto log = captured_.find(delivery.stream); log != captured_.end()) {
+    // A run is dated at its end, and by then the receiver may be in another life, with another count.
+    const NodeHistory& receiver = context_.history.node(delivery.receiver);
+    const std::optional<std::size_t> judged = receiver.life_at(start_of(delivery.time) + 1s);
+    const TrueTime last = judged ? end_of(receiver.lives[*judged]) - 1ns : TrueTime::never();
+    for (const auto& [at, run] : log->second) {
+      const NodeId cables = context_.sender_at(delivery.stream, at - 1ns);
+      const NodeHistory& sender = context_.history.node(cables);
+      const Duration shift = context_.sample_clocks[cables].renumbering_at(at) -
+                             context_.sample_clocks[delivery.receiver].renumbering_at(std::min(at, last));
+      const std::int64_t first = run.first + delivery.cadence.packets_in(shift);
+      // Another life may count the same packets, by another time.
+      const std::optional<std::size_t> life = sender.life_at(at - 1ns);
+      packets +=
+          delivery.stamped_in(Spans(life ? sender.lives[*life] : delivery.time)) & Span{first, first + run.packets};
+    }
+  }
+  return packets;
+}
+
+const Excuses::Paths& Excuses::paths_of(const Delivery& delivery, NodeId sender) {
+  const auto [entry, fresh] = paths_.try_emplace({delivery.stream, delivery.receiver, sender});
+  Paths& paths = entry->second;
+  if (!fresh) return paths;
+  const wire::Traffic traffic = delivery.cadence.is_video() ? wire::Traffic::video : wire::Traffic::audio;
+  std::vector<Join> joins = context_.joins_of_all[delivery.receiver];
+  const auto own = context_.joins.find({context_.versions.original_of(delivery.stream), delivery.receiver});
+  if (own != context_.joins.end()) std::ranges::copy(own->second, std::back_inserter(joins));
+  for (const Leg leg : kLegs) {
+    paths.legs[leg].hops = show::path_between(context_.show, sender, delivery.receiver, leg);
+    paths.legs[leg].outages = outages_of(context_, paths.legs[leg].hops, traffic, joins);
+    // The kernel's bridge may stop sending a stream into a silent cut, and then nothing records what the cut takes.
+    if (context_.report.manifest.world == "native")
+      paths.legs[leg].blocked = blocked(context_, paths.legs[leg].hops, traffic);
+  }
+  paths.end_outages = context_.history.node(sender).not_in_show + outages_of(context_, delivery.receiver);
+  paths.end_outages += times_not_sent(context_, delivery.stream, sender);
+  paths.end_outages += doubtful_name(context_, delivery.stream, delivery.receiver);
+  return paths;
+}
+
+/// A timestamp is show time. Where an end is renumbered within the delivery, it may be under the old stamps or the new.
+Spans Excuses::packets_named(const evidence::Harmed& harmed, const Delivery& delivery) const {
+  const media::Cadence& cadence = delivery.cadence;
+  const SampleTrack& sender = context_.sample_clocks[context_.sender_at(delivery.stream, start_of(delivery.time) + 1s)];
+  Spans packets;
+  for (const TrueTime at : {start_of(delivery.time), start_of(delivery.time) + 1500ms, end_of(delivery.time)}) {
+    const Duration shift = context_.right_shift(delivery.stream, delivery.receiver, at);
+    const media::Place place = cadence.moved({harmed.rtp_timestamp, harmed.position}, -sender.renumbering_at(at));
+    if (const auto sent = cadence.packet_at(place, delivery.clock(start_of(delivery.time)) - shift)) {
+      const media::PacketNumber first = *sent + cadence.packets_in(shift);
+      packets += Span{first, first + harmed.packets} & delivery.packets;
+    }
+    if (sender.renumbered().empty() && context_.sample_clocks[delivery.receiver].renumbered().empty()) break;
+  }
+  return packets;
+}
+
+Spans Excuses::harmed_on(const Path& path, const Delivery& delivery) const {
+  Spans taken;
+  Delays delays;
+  for (const show::Hop& hop : path.hops) {
+    const show::LinkEnd& from = context_.show.links[hop.link].from(hop.direction);
+    const auto log = harmed_.find({from.node, from.port, delivery.stream});
+    if (log == harmed_.end()) continue;
+    for (const auto& [at, harmed] : log->second) {
+      for (const Span packets : packets_named(harmed, delivery)) {
+        if (harmed.harm == evidence::Harm::delayed) {
+          delays += std::pair(packets, std::int64_t{harmed.delay.count()});
+        } else {
+          taken += packets;
+        }
+      }
+    }
+  }
+  for (const auto& [packets, delay] : delays) {
+    if (Duration{delay} > evidence::kPromisedSkew) taken += packets;
+  }
+  return taken;
+}
+
+}  // namespace corvane::checker

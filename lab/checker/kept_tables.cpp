@@ -1,0 +1,46 @@
+#include "checker/kept_tables.hpp"
+
+namespace corvane::checker {
+
+/// Sums of times must not overflow, whatever a damaged record says.
+constexpr std::int64_t kLatestStamp = std::int64_t{1} << 47;
+
+void read_kept_tables(evidence::FileReader& file, std::map<NodeId, KeptTable>& into, Report& report) {
+  const show::Show& hardware = report.manifest.show;
+  const auto reject = [&] { report.evidence.add({{}, "a kept table", "names something that there cannot be"}); };
+  Feeds* feeds = nullptr;
+  KeptTable needless;
+  bool is_needless = false;
+  std::optional<NodeId> last_receiver;
+  while (const auto record = file.next_before(TrueTime{1})) {
+    if (const auto* head = std::get_if<evidence::KeptTable>(&record->fact)) {
+      if (head->receiver >= hardware.nodes.size()) return reject();
+      if (head->scene == 0 && !head->stamp) {
+        // The controller's machine does not see the disks of other machines.
+        const bool has_disk = into.contains(head->receiver) && !into.at(head->receiver).from_store;
+        is_needless = head->from_store && has_disk && last_receiver != head->receiver;
+        last_receiver = head->receiver;
+      }
+      KeptTable& table = is_needless ? needless : into[head->receiver];
+      if (head->scene != 0) {
+        feeds = &table.scenes[head->scene];
+      } else if (head->stamp) {
+        if (*head->stamp < 0 || *head->stamp > kLatestStamp) return reject();
+        feeds = &table.armed[*head->stamp];
+      } else {
+        KeptTable later{.from_store = head->from_store};
+        if (head->from_store && !table.from_store) {
+          later.outdated = table.live;
+          for (const auto& [stamp, armed] : table.armed) later.outdated.insert(armed.begin(), armed.end());
+        }
+        table = std::move(later);
+        feeds = &table.live;
+      }
+    } else if (const auto* route = std::get_if<evidence::KeptRoute>(&record->fact)) {
+      if (!feeds || (route->stream >= hardware.streams.size() && !media::is_foreign(route->stream))) return reject();
+      feeds->insert(Feed::of(*route, route->stream));
+    }
+  }
+}
+
+}  // namespace corvane::checker

@@ -1,0 +1,152 @@
+#include "checker/latency.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "checker/limits.hpp"
+#include "checker/passage.hpp"
+#include "checker/words.hpp"
+#include "media/cadence.hpp"
+
+namespace corvane::checker {
+namespace {
+
+/// A device switches on the next whole millisecond after the newest packet that it has, of any stream.
+constexpr Duration kSwitching = 5ms;
+
+/// A device whose clock is on another time waits this long at most for a change's sample.
+constexpr Duration kLongestWait = 6s;
+
+bool differ(Duration one, Duration other) { return media::samples_in(one) != media::samples_in(other); }
+
+std::set<Duration> latencies_during(const CheckContext& hearing, NodeId node, Span span) {
+  std::set<Duration> latencies;
+  for (const auto& [version, times] : hearing.running.at(node)) {
+    if (intersects(times, span)) latencies.insert(hearing.versions.latency_of(version));
+  }
+  return latencies;
+}
+
+/// Whether devices are on different times, or have lately been.
+bool has_two_times(const CheckContext& hearing, TrueTime at) {
+  std::optional<Duration> first;
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    const SampleTrack& clock = hearing.sample_clocks[node];
+    if (!hearing.is_device(node)) continue;
+    if (intersects(clock.renumbered(), between(at - kLongestWait, at + 1s))) return true;
+    const std::optional<Duration> offset = clock.show_offset_at(at);
+    if (!first) first = offset;
+    if (offset && abs(*offset - *first) > kTwoTimes) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void LatencyJudge::hear(const ReportedStatus& testimony) {
+  const auto* change = testimony.as<evidence::LatencyChanged>();
+  if (!change) return;
+  const auto is_it = [&](Duration latency) { return !differ(latency, change->latency); };
+  if (std::ranges::any_of(context_.versions.latencies(), is_it)) {
+    claims_[{testimony.node, testimony.life}] = change->latency;
+    return;
+  }
+  context_.report[Promise::play].add({testimony.at, context_.name(testimony.node), "took a latency that no show has"});
+}
+
+Duration LatencyJudge::claimed_by(const ReportedStatus& testimony) const {
+  const auto claim = claims_.find({testimony.node, testimony.life});
+  return claim == claims_.end() ? context_.show.latency : claim->second;
+}
+
+void LatencyJudge::hear(const ReportedStatus& testimony, StreamId stream, Span stamps, Duration latency) {
+  if (context_.versions.latencies().size() > 1)
+    runs_.push_back({testimony.node, testimony.life, testimony.at, stream, stamps, latency});
+}
+
+void LatencyJudge::hear(const ReportedStatus& testimony, const evidence::Played& played, Duration latency) {
+  if (context_.versions.latencies().size() == 1) return;
+  hear(testimony, played.stream, {played.stamp.n, played.stamp.n + played.samples}, latency);
+
+  const bool is_foreign = media::is_foreign(played.stream);
+  const std::int64_t packet = media::Cadence(context_.format_of(played.stream)).stamp(1).n;
+  const std::int64_t first = played.stamp.n - played.displacement.packets * packet;
+  const Span captured{first, first + played.samples};
+  std::optional<std::size_t> life;
+  if (!is_foreign)
+    life = context_.history.node(context_.sender_at(played.stream, testimony.at)).life_at(testimony.at - played.ready);
+  std::map<std::int64_t, Sounded>& by_latency = sounded_[{played.stream, life}];
+  Sounded& own = by_latency[media::samples_in(latency)];
+  own.all += captured;
+  if (!played.unlocked) own.unmarked += captured;
+  for (const auto& [samples, other] : by_latency) {
+    if (&other == &own) continue;
+    const Spans fresh = (other.all & captured) - echo_;
+    echo_ += fresh;
+    context_.report.clocks.echo += media::time_of({static_cast<std::int64_t>(count(fresh))}) - ShowTime{};
+    // A foreign sender tells nobody the latency, so no output can know to mark itself.
+    if (is_foreign || played.unlocked || !intersects(other.unmarked, captured)) continue;
+    context_.report[Promise::align].add(
+        {testimony.at, context_.name(testimony.node),
+         fmt::format("played {} at another latency than another output, and neither was marked",
+                     context_.show.name_of(played.stream))});
+  }
+}
+
+void LatencyJudge::judge(TrueTime until) {
+  const auto later = std::stable_partition(runs_.begin(), runs_.end(), [&](const Run& it) { return it.at <= until; });
+  std::for_each(runs_.begin(), later, [this](const Run& run) { judge(run); });
+  runs_.erase(runs_.begin(), later);
+}
+
+void LatencyJudge::judge(const Run& run) {
+  const SampleTrack& clock = context_.sample_clocks[run.receiver];
+  const std::optional<Duration> offset = clock.count.offset_near(run.at, run.life);
+  if (!offset) return;
+  for (const std::int64_t count : {run.stamps.lower(), run.stamps.upper() - 1}) {
+    const TrueTime at = std::min(TrueTime{(media::time_of({count}) - *offset).ns}, run.at);
+    const media::SampleTime stamp{count + media::samples_in(clock.renumbering_at(at))};
+    std::optional<Known> known = known_to(run.receiver, at, stamp);
+    // A device that the controller could not tell must learn it from the first packets of a sender that was told.
+    const bool had_time = count - run.stamps.lower() > media::samples_in(context_.longest_latency() + kSwitching);
+    if (!known && had_time && !media::is_foreign(run.stream)) {
+      known = known_to(context_.sender_at(run.stream, at), at, stamp);
+      if (known && known->is_about_to_change) continue;
+    }
+    if (!known || !wrong_[run.receiver](differ(known->latency, run.latency))) continue;
+    context_.report[Promise::play].add(
+        {at, context_.name(run.receiver),
+         fmt::format("played {} at a latency of {}, when the show's was {}", context_.show.name_of(run.stream),
+                     in_words(run.latency), in_words(known->latency))});
+  }
+}
+
+/// Nothing, where faults leave it open which of several latencies the node has been told.
+std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime at, media::SampleTime stamp) const {
+  const Span span = between(at - kSwitching, at + kSwitching);
+  if (intersects(context_.uninformed.at(node), span)) return std::nullopt;
+  const bool is_recent = latencies_during(context_, node, between(at - kLongestWait, end_of(span))).size() > 1;
+  if (is_recent && has_two_times(context_, at)) return std::nullopt;
+  std::set<Duration> latencies = latencies_during(context_, node, span);
+  const std::vector<const Request*>& applies = context_.requests.applies();
+  const auto last = std::find_if(applies.rbegin(), applies.rend(), [&](auto* it) { return it->accepted <= at; });
+  if (latencies.size() == 1) {
+    // A controller that has lost every copy of the show changes from its own file's latency, which may be any.
+    const auto is_before = [&](TrueTime loss) { return loss < at; };
+    const bool waits = std::any_of(last, applies.rend(), [&](const Request* it) {
+      return at < it->accepted + kCatchingUp && it->reply.stamp > stamp.n;
+    });
+    if (waits && std::ranges::any_of(store_losses(context_), is_before)) return std::nullopt;
+    return Known{*latencies.begin()};
+  }
+  if (latencies.size() != 2) return std::nullopt;
+  if (last == applies.rend() || !(*last)->is_acknowledged() || !(*last)->reply.stamp) return std::nullopt;
+  const Request& apply = **last;
+  const Duration after = context_.versions.latency_of(apply.head.scene);
+  const Span telling = between(apply.accepted - kCatchingUp, apply.accepted + kCatchingUp);
+  if (intersects(out_of_touch(context_, node), telling) || latencies.erase(after) == 0) return std::nullopt;
+  if (latencies_during(context_, node, between(start_of(telling), apply.accepted)) != latencies) return std::nullopt;
+  return stamp.n >= *apply.reply.stamp ? Known{after} : Known{*latencies.begin(), true};
+}
+
+}  // namespace corvane::checker

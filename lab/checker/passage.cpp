@@ -1,0 +1,99 @@
+#include "checker/passage.hpp"
+
+#include "checker/limits.hpp"
+#include "checker/outages.hpp"
+#include "evidence/doubt.hpp"
+
+namespace corvane::checker {
+namespace {
+
+Spans troubled(const CheckContext& hearing, const std::vector<show::Hop>& path) {
+  Spans times = outages_of(hearing, path, wire::Traffic::control);
+  for (const show::Hop& hop : path) {
+    for (const LinkEpisode& episode : hearing.history.link(hop.link)) {
+      if (episode.touches(show::Direction::down, wire::Traffic::control) ||
+          episode.touches(show::Direction::up, wire::Traffic::control)) {
+        times += episode.span;
+      }
+    }
+  }
+  return times;
+}
+
+}  // namespace
+
+Spans blocked(const CheckContext& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic) {
+  Spans dead;
+  Spans holding;  // when frames that were sent before a cut may come out long after it
+  for (const show::Hop& hop : path) {
+    const show::Link& link = hearing.show.links[hop.link];
+    for (const NodeId node : {link.upper.node, link.lower.node}) {
+      dead += hearing.history.node(node).off();
+      holding += hearing.history.node(node).frozen;
+    }
+    dead += hearing.history.node(link.from(hop.direction).node).frozen;
+    for (const LinkEpisode& episode : hearing.history.link(hop.link)) {
+      if (!episode.touches(hop.direction, traffic)) continue;
+      if (episode.loss() >= 1) dead += episode.bites();
+      if (episode.loss() == 0) holding += episode.span;
+    }
+  }
+  if (const auto& measured = hearing.report.manifest.measured) {
+    for (const auto& [from, until] : measured->late_changes) dead -= between(TrueTime{} + from, TrueTime{} + until);
+  }
+  const Duration latency = hearing.longest_latency() + kLongestFrame;
+  holding = prolonged(holding, latency);
+  return mapped(dead, [&](Span span) {
+    const Duration draining = contains(holding, span.lower()) ? latency : evidence::kPromisedSkew;
+    return between(start_of(span) + draining + order_lag(hearing.report.manifest), end_of(span));
+  });
+}
+
+Spans out_of_touch(const CheckContext& hearing, NodeId device) {
+  return out_of_reach(hearing, device) + prolonged(hearing.history.store_outages(), kTakeOver);
+}
+
+Spans out_of_reach(const CheckContext& hearing, NodeId device) {
+  const std::vector<NodeId> controllers = controllers_of(hearing.show);
+  const show::Node& node = hearing.show.nodes[device];
+  Spans apart;
+  // It is not known which of several leads, so trouble with any one counts until another has had time to take over.
+  Spans with_all(Span{-kForever, kForever});
+  for (const NodeId controller : controllers) {
+    Spans cut(Span{-kForever, kForever});
+    for (const Leg leg : kLegs) {
+      if (node.role != show::Role::network_switch || node.network == leg)
+        cut &= troubled(hearing, show::path_between(hearing.show, controller, device, leg));
+    }
+    with_all &= cut;
+    const Spans absent = outages_of(hearing, controller);
+    if (controllers.size() == 1 && hearing.has_leased_store) {
+      // At its first start there is a lease only if there has been an earlier run.
+      for (const Span span : absent) {
+        if (start_of(span) > TrueTime{} || !hearing.kept_tables.empty()) apart += prolonged(Spans(span), kTakeOver);
+      }
+    }
+    if (controllers.size() == 1) break;
+    apart += prolonged(cut - absent, kTakeOver);
+    apart += mapped(absent, [](Span span) { return between(start_of(span), start_of(span) + kTakeOver); });
+  }
+  return apart + prolonged(with_all, controllers.size() > 1 ? kTakeOver : 0s);
+}
+
+std::vector<NodeId> controllers_of(const show::Show& show) {
+  std::vector<NodeId> controllers;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::controller) controllers.push_back(node);
+  }
+  return controllers;
+}
+
+std::vector<TrueTime> store_losses(const CheckContext& hearing) {
+  const std::vector<NodeId> controllers = controllers_of(hearing.show);
+  std::vector<TrueTime> losses = hearing.history.lost_stores();
+  if (controllers.size() == 1)
+    std::ranges::copy(hearing.history.node(controllers.front()).lost_disks, std::back_inserter(losses));
+  return losses;
+}
+
+}  // namespace corvane::checker

@@ -1,0 +1,312 @@
+#include "checker/patch.hpp"
+
+#include <algorithm>
+
+#include "checker/ack.hpp"
+#include "checker/limits.hpp"
+#include "checker/outages.hpp"
+#include "checker/passage.hpp"
+#include "checker/words.hpp"
+
+namespace corvane::checker {
+namespace {
+
+/// Every audio stream begins a packet on a whole millisecond, so no packet lies in two pieces.
+constexpr std::int64_t kGrid = media::samples_in(1ms);
+
+constexpr char kUnreported[] = "fell silent with no route to report the gap";
+
+}  // namespace
+
+PatchJudge::PatchJudge(OutputAccount::Books& books, Rack& rack, std::size_t life)
+    : books_(books), context_(books.hearing), rack_(rack), life_(life), latency_(context_.show.latency) {
+  const Span span = context_.history.node(rack.node).lives[life];
+  judged_until_ = start_of(span);
+  last_stamp_ = std::min(context_.history.node(rack.node).witnessed_until(life), context_.history.end()) -
+                context_.longest_latency() - order_lag(context_.report.manifest);
+}
+
+// ---- CheckContext
+
+void PatchJudge::start(TrueTime at, const evidence::RouteStarted& started) {
+  const Feed feed = Feed::of(started, started.stream);
+  for (const Spell* other : spells_) {
+    if (other->feed == feed && other->until == kForever) continue;  // it has found an earlier first packet
+    const bool overlaps = other->until - other->from > 0 && intersects(other->feed.outputs(), feed.outputs()) &&
+                          silent_from(*other) > started.from.n + fire_offset(feed, latency_);
+    if (overlaps) complain(feed, at, "began before the route that it replaced had ended");
+  }
+  stop(at, started.output, started.from);
+  for (auto& [silent, owed] : owed_at_thaw_) {
+    if (feed.feeds(silent.first)) owed.second -= Span{started.from.n, kForever};
+  }
+  first_stamps_.try_emplace(feed.first, started.from.n);
+  spells_.push_back(&rack_.spells.emplace_back(Spell{feed, life_, started.from.n, kForever, at}));
+  spells_.back()->latency = spells_.back()->next_latency = latency_;
+}
+
+void PatchJudge::stop(TrueTime at, media::OutputId output, media::SampleTime from) {
+  calm_ = nullptr;
+  for (Spell* spell : spells_) {
+    if (spell->feed.first == output && spell->until == kForever)
+      std::tie(spell->until, spell->stopped) = std::pair(from.n, at);
+  }
+}
+
+void PatchJudge::set_latency(Duration latency) {
+  latency_ = latency;
+  for (Spell* spell : spells_) spell->next_latency = std::min(spell->next_latency, latency);
+}
+
+void PatchJudge::hear(TrueTime at, const routing::TableStatus& table) {
+  has_table_ = std::min(has_table_, at);
+  joining_ += between(at, at + kJoining);
+  table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());
+}
+
+// ---- Judging
+
+/// When it may play any table that it has ever had.
+Spans PatchJudge::stale() const {
+  const Spans& frozen = context_.history.node(rack_.node).frozen;
+  return mapped(unconfirmed_ & rack_.intent.behind(), [&](Span span) {
+    return between(start_of(span), first_clear(frozen, end_of(span), kSwitchOver + 2 * context_.longest_latency()));
+  });
+}
+
+void PatchJudge::judge(TrueTime until) {
+  rack_.without_time += context_.without_time[rack_.node];
+  until = std::min(until, last_stamp_);
+  const ExpectedRoutes::Stages& stages = rack_.intent.stages();
+  const Spans excused = stale();
+  while (judged_until_ < until) {
+    const auto next = stages.upper_bound(judged_until_);
+    TrueTime end = next == stages.end() ? until : std::min(until, next->first);
+    for (const Span span : excused) {
+      for (const TrueTime edge : {start_of(span), end_of(span)}) {
+        if (edge > judged_until_) end = std::min(end, edge);
+      }
+    }
+    const Span time = between(judged_until_, end);
+    const Span stamps{next_.value_or(stamp_at(judged_until_)), stamp_at(end)};
+    if (const AllowedRoutes& stage = std::prev(next)->second; contains(excused, time)) {
+      judge({time, stamps, rack_.intent.stale_at(judged_until_)});
+    } else if (&stage != calm_) {
+      calm_ = judge({time, stamps, stage}) ? &stage : nullptr;
+    }
+    if (context_.sample_clocks[rack_.node].count.offset_near(end, life_)) next_ = stamps.upper();
+    judged_until_ = end;
+  }
+  std::erase_if(spells_, [&](const Spell* spell) { return next_ && silent_from(*spell) < *next_; });
+}
+
+/// True if all is well, and will stay so until a route or the stage changes.
+bool PatchJudge::judge(const Piece& piece) {
+  if (is_empty(piece.stamps)) return false;
+  const bool right = judge_running(piece);
+  return judge_missing(piece) && right && std::ranges::all_of(spells_, [&](const Spell* spell) {
+           return spell->until == kForever && spell->from <= piece.stamps.lower();
+         });
+}
+
+bool PatchJudge::judge_running(const Piece& piece) {
+  bool right = true;
+  for (const Spell* spell : spells_) {
+    if (!intersects(Span{spell->from, spell->until}, piece.stamps)) continue;
+    if (contains(piece.allowed.allowing(spell->feed), spell->feed.outputs())) continue;
+    complain(spell->feed, std::max(start_of(piece.time), std::min(spell->started, end_of(piece.time))),
+             "ran a route that nobody asked for, or that had been taken away");
+    right = false;
+  }
+  return right;
+}
+
+bool PatchJudge::judge_missing(const Piece& piece) {
+  // Where any of several routes would do, an output answers for the one that it has the best excuse for.
+  std::map<std::int64_t, Missing> by_output;
+  bool covered = true;
+  for (const Feed& feed : piece.allowed.feeds) {
+    Missing missing{feed};
+    Spans last_holes;
+    for (std::int64_t output = feed.first; output < feed.end; ++output) {
+      if (contains(piece.allowed.silent, output)) continue;
+      const Spans holes = uncovered(feed, output, piece.stamps);
+      covered &= holes.empty();
+      if (std::exchange(last_holes, holes) != holes) missing.packets = unexcused(feed, holes, piece);
+      Missing& best = by_output.try_emplace(output, missing).first->second;
+      if (count(missing.packets) < count(best.packets)) best = missing;
+    }
+  }
+  std::map<Feed, Spans> by_route;
+  for (const auto& [output, missing] : by_output) {
+    if (!missing.packets.empty()) by_route[missing.feed] += missing.packets;
+  }
+  if (!covered) judge_silence(piece);
+  for (const auto& [feed, packets] : by_route) {
+    const media::Cadence cadence = cadence_of(feed);
+    const TrueTime at =
+        start_of(piece.time) + (media::time_of(cadence.stamp(first(packets))) - clock(start_of(piece.time)));
+    context_.report.media.gaps_true += count(packets);
+    context_.report.media.avoidable_gaps += count(packets);
+    if (!cadence.is_video()) books_.ready.add(context_.longest_latency() + 1us, count(packets));
+    books_.rejoin.hear_gap(rack_.node, at, count(packets));
+    complain(feed, at, "owed, but the route was not running", count(packets),
+             is_before_first_route(feed, cadence.stamp(last(packets)).n));
+  }
+  return covered;
+}
+
+/// Without a route nothing counts an output's gaps. So even where faults excuse its silence, it must have one.
+void PatchJudge::judge_silence(const Piece& piece) {
+  const Spans starting = prolonged(without_table() + outages_of(context_, rack_.node) + stale(), kFirstPacket);
+  const Spans awaited = mapped(starting & between(start_of(piece.time) - 1s, end_of(piece.time) + 1s), [&](Span span) {
+    return Span{stamp_at(start_of(span)), stamp_at(end_of(span))};
+  });
+  for (const Feed& feed : piece.allowed.feeds) {
+    if (contains(piece.allowed.silent, feed.first) || unreported_) continue;
+    Spans holes(piece.stamps);
+    for (const Feed& any : piece.allowed.feeds) {
+      if (!any.feeds(feed.first)) continue;
+      holes &= uncovered(any, feed.first, piece.stamps);
+      if (intersects(holes, awaited)) holes -= awaited - sent_once_ready(any, piece);
+    }
+    if (const Spans waiting = holes & just_before_a_freeze(piece); !waiting.empty()) {
+      owed_at_thaw_.try_emplace(feed, start_of(piece.time), Spans{}).first->second.second += waiting;
+      holes -= waiting;
+    }
+    if (holes.empty()) continue;
+    const bool is_overdue = is_before_first_route(feed, last(holes));
+    if (std::exchange(is_overdue ? began_late_ : unreported_, true)) continue;
+    blame(Promise::gaps, feed, start_of(piece.time), kUnreported, is_overdue);
+  }
+}
+
+/// A route whose patience had not ended when its node froze is begun at the thaw, long after these stamps are judged.
+Spans PatchJudge::just_before_a_freeze(const Piece& piece) const {
+  const Spans frozen = context_.history.node(rack_.node).frozen &
+                       between(start_of(piece.time), end_of(piece.time) + media::kRoutePatience);
+  return mapped(frozen, [&](Span span) {
+    return Span{stamp_at(start_of(span) - media::kRoutePatience), stamp_at(start_of(span))};
+  });
+}
+
+/// The stamps that the feed's sender captured while this device had show time and a table, and had had time to join.
+Spans PatchJudge::sent_once_ready(const Feed& feed, const Piece& piece) const {
+  const TrueTime ready = controllers_of(context_.show).empty() ? has_time_ : std::max(has_time_, has_table_);
+  if (ready >= end_of(piece.time) || can_stall(context_.report.manifest)) return {};
+  // Until its patience ends, a route that has had no packet cannot tell a loss from a sender that has yet to start.
+  const Spans times = Spans(between(ready + kJoining, last_stamp_ - media::kRoutePatience) & piece.time) -
+                      prolonged(outages_of(context_, rack_.node) + stale(), kJoining) - joining_;
+  Spans stamps = mapped(times, [&](Span it) { return Span{stamp_at(start_of(it)), stamp_at(end_of(it))}; });
+  if (stamps.empty() || media::is_foreign(feed.stream)) return stamps;
+  const media::Cadence cadence = cadence_of(feed);
+  const Span packets{cadence.first_from({piece.stamps.lower()}), cadence.first_from({piece.stamps.upper()})};
+  const Span time = between(start_of(piece.time) - 1s, end_of(piece.time));
+  const Delivery delivery{rack_.node, feed.stream, cadence, packets, time, [&](TrueTime at) { return clock(at); }};
+  return stamps & mapped(books_.excuses.captured(delivery), [&](Span span) {
+           return Span{cadence.stamp(span.lower()).n, cadence.stamp(span.upper() - 1).n + 1};
+         });
+}
+
+bool PatchJudge::is_before_first_route(const Feed& feed, std::int64_t stamp) const {
+  const auto first = first_stamps_.find(feed.first);
+  return first == first_stamps_.end() || stamp < first->second;
+}
+
+/// The stamps for which `output` had no route, though `feed` could have been playing.
+Spans PatchJudge::uncovered(const Feed& feed, std::int64_t output, Span stamps) const {
+  Spans holes(stamps);
+  for (const Spell* spell : spells_) {
+    if (!spell->feed.feeds(output)) continue;
+    holes -= Span{spell->from, spell->until};
+    if (spell->until == kForever) continue;
+    // Under a shorter delay or latency, these stamps would have fired while the old route was still sounding.
+    const std::int64_t from = spell->until > spell->from ? spell->until : stamp_at(spell->started);
+    holes -= Span{from, silent_from(*spell) - fire_offset(feed, spell->next_latency)};
+  }
+  return holes;
+}
+
+Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& piece) {
+  const media::Cadence cadence = cadence_of(feed);
+  const auto packets_of = [&](Span span) {
+    return Span{cadence.first_heard({span.lower()}), cadence.first_from({span.upper()})};
+  };
+  const Spans packets = mapped(stamps, packets_of);
+  if (packets.empty()) return {};
+  const Span time = between(start_of(piece.time) - 1s, end_of(piece.time) + context_.longest_latency() + 2s);
+  const Delivery delivery{rack_.node,    feed.stream, cadence,
+                          hull(packets), time,        [&](TrueTime at) { return clock(at); }};
+  const Spans owed = packets - books_.excuses.excused(delivery) - delivery.stamped_in(without_table());
+  return owed.empty() ? owed : owed - books_.excuses.between_two_times(delivery);
+}
+
+/// When it had good reason to begin no route. It may wait for a controller only as long as none can answer.
+Spans PatchJudge::without_table() const {
+  const Spans& without_time = context_.without_time[rack_.node];
+  if (controllers_of(context_.show).empty()) return without_time;
+  const TrueTime powered = start_of(context_.history.node(rack_.node).lives[life_]);
+  const Span unanswered = between(powered, first_clear(rack_.intent.unconfirmable(), powered, kStartUp));
+  return without_time + (prolonged(without_time, kTableWait) & unanswered);
+}
+
+// ---- Complaints
+
+void PatchJudge::complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets,
+                          bool is_overdue) {
+  Complaint& complaint = complaints_.try_emplace({feed, what}, Complaint{at}).first->second;
+  complaint.packets += packets;
+  complaint.is_overdue &= is_overdue;
+}
+
+void PatchJudge::close() {
+  for (const auto& [feed, owed] : owed_at_thaw_) {
+    const auto& [at, stamps] = owed;
+    if (!stamps.empty()) blame(Promise::gaps, feed, at, kUnreported, is_before_first_route(feed, last(stamps)));
+  }
+  for (const auto& [kind, complaint] : complaints_) {
+    const auto& [feed, what] = kind;
+    const std::string text =
+        complaint.packets > 0 ? fmt::format("{} {}", counted(complaint.packets, "packet"), what) : std::string(what);
+    blame(Promise::play, feed, complaint.from, text, complaint.is_overdue);
+
+    std::optional<TrueTime> promised;
+    for (const ExpectedRoutes::Step& step : rack_.intent.steps()) {
+      if (step.must <= complaint.from + 1ms && intersects(step.touched, feed.outputs())) promised = step.must;
+    }
+    if (!promised) continue;
+    blame(had_to_be_kept(context_, rack_.node, *promised, complaint.from) ? Promise::keep : Promise::ack, feed,
+          complaint.from,
+          fmt::format("{}, after the acknowledgement at {:.3f} s", text, seconds(*promised - TrueTime{})));
+  }
+}
+
+void PatchJudge::blame(Promise promise, const Feed& feed, TrueTime at, std::string what, bool is_overdue) {
+  const std::string stream = context_.show.name_of(feed.stream);
+  context_.report[promise].add({at, fmt::format("{} output {} ({})", context_.name(rack_.node), feed.first + 1, stream),
+                                std::move(what), false, is_overdue});
+}
+
+// ---- Time
+
+/// Without a clock it can have played nothing, and any packets of the right number will do for those that it missed.
+ShowTime PatchJudge::clock(TrueTime at) const {
+  return ShowTime{at.ns} +
+         context_.sample_clocks[rack_.node].count.offset_near(at, life_).value_or(context_.show.start - ShowTime{});
+}
+
+std::int64_t PatchJudge::stamp_at(TrueTime at) const { return media::sample_at(clock(at)).n / kGrid * kGrid; }
+
+media::Cadence PatchJudge::cadence_of(const Feed& feed) const {
+  return media::Cadence(context_.format_of(feed.stream));
+}
+
+std::int64_t PatchJudge::fire_offset(const Feed& feed, Duration latency) const {
+  return cadence_of(feed).playout_offset(latency) + feed.delay_samples;
+}
+
+std::int64_t PatchJudge::silent_from(const Spell& spell) const {
+  return spell.until + fire_offset(spell.feed, spell.latency);
+}
+
+}  // namespace corvane::checker

@@ -1,0 +1,20 @@
+// Evidence and faults go by a node's cables, and requests by its place in the show. A device's box may fill another's.
+#pragma once
+
+#include <optional>
+
+#include "checker/check_context.hpp"
+
+namespace corvane::checker {
+
+/// The other device's place that `version` gives to the box which is on `cables` at `at`.
+std::optional<NodeId> other_place_of(const CheckContext& hearing, const ShowVersion& version, NodeId cables,
+                                     TrueTime at);
+
+/// Whose cables the box is on that `version` puts in `place`. They are that node's own, unless it is such a box.
+NodeId cables_of(const CheckContext& hearing, const ShowVersion& version, NodeId place, TrueTime at);
+
+/// The same, by the last apply that had been accepted.
+NodeId cables_of(const CheckContext& hearing, NodeId place, TrueTime at);
+
+}  // namespace corvane::checker

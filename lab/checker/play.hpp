@@ -1,0 +1,59 @@
+// Judges `play`, `gaps`, `ack` and `keep`: each life of each receiver for its patch, with a ledger for each route.
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "checker/align.hpp"
+#include "checker/echo.hpp"
+#include "checker/latency.hpp"
+#include "checker/outputs.hpp"
+#include "checker/patch.hpp"
+
+namespace corvane::checker {
+
+class PlayJudge {
+ public:
+  PlayJudge(CheckContext& hearing, AlignJudge& align, RejoinJudge& rejoin);
+
+  void hear(const ReportedStatus& testimony);
+
+  /// Judges the packets stamped up to `until`. The evidence must have been heard up to `heard`.
+  void judge(TrueTime until, TrueTime heard);
+  void finish();
+
+  /// When the last of the show's routes first played, if all did.
+  std::optional<TrueTime> all_playing() const;
+
+ private:
+  using Key = std::tuple<NodeId, std::size_t, media::OutputId, StreamId>;  ///< the second is the life
+
+  OutputAccount* ledger_of(const ReportedStatus& testimony, media::OutputId output, StreamId stream);
+  void learn(const evidence::Described& described);
+  void follow_boxes();
+  void hear_patch(const ReportedStatus& testimony);
+  void stop(const ReportedStatus& testimony, media::OutputId output, media::SampleTime from);
+  OutputAccount* ledger_before_move(const ReportedStatus& testimony, const media::Gap& gap);
+  void note_remnant(const ReportedStatus& testimony, const evidence::RouteStarted& started);
+  void renumber(const ReportedStatus& testimony, const evidence::RouteRenumbered& route);
+  void close(const Key& key, OutputAccount& ledger);
+  void judge_silent_routes();
+
+  CheckContext& context_;
+  AlignJudge& align_;
+  OutputJudge outputs_{context_};
+  EchoJudge echo_{context_};
+  LatencyJudge latency_{context_};
+  OutputAccount::Books books_;
+  std::map<NodeId, Rack> racks_;
+  std::map<std::pair<NodeId, std::size_t>, PatchJudge> patches_;  ///< by life
+  std::map<Key, OutputAccount> ledgers_;
+  std::list<std::pair<Key, OutputAccount>> superseded_;  ///< by a later ledger, when their routes were renumbered
+  std::set<Key> remnants_;  ///< began as what was left of a wider route, so their outputs were playing already
+  std::map<std::pair<NodeId, media::OutputId>, TrueTime> first_played_;
+};
+
+}  // namespace corvane::checker

@@ -1,0 +1,32 @@
+// One receiver: what it was asked to play, and the routes that it says it ran. The ledgers hold it to its word.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "checker/expected_routes.hpp"
+
+namespace corvane::checker {
+
+struct Rack {
+  /// A route, from its start to its stop.
+  struct Spell {
+    Feed feed;
+    std::size_t life = 0;
+    std::int64_t from = 0;  ///< stamps
+    std::int64_t until = kForever;
+    TrueTime started;  ///< when it said so
+    TrueTime stopped = TrueTime::never();
+    Duration latency{};
+    Duration next_latency{};  ///< the shortest that a route which follows it may have
+  };
+
+  NodeId node = 0;
+  ExpectedRoutes intent;
+  std::deque<Spell> spells;  ///< in the order started
+  Spans without_time{};      ///< as in the hearing, which forgets it before acknowledgements are judged
+  std::map<std::pair<PortId, StreamId>, Spans>
+      arriving{};  ///< when each stream came in. Empty if nothing witnessed that
+};
+
+}  // namespace corvane::checker

@@ -1,0 +1,85 @@
+#include "checker/requests.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.hpp"
+
+namespace corvane::checker {
+namespace {
+
+template <class... Kinds>
+bool is_one_of(const evidence::Fact& fact) {
+  return (std::holds_alternative<Kinds>(fact) || ...);
+}
+
+}  // namespace
+
+void Requests::hear(const evidence::Record& record) {
+  std::visit(Overloaded{[&](const evidence::Requested& head) { asked_ = {.head = head, .accepted = record.at}; },
+                        [&](const evidence::Edited& edit) {
+                          unnamed_ = is_sound(edit) ? std::optional(edit) : std::nullopt;
+                          if (unnamed_) return asked_.edits[edit.receiver].push_back(edit);
+                          report_.evidence.add({record.at, "a controller", "took an edit that there cannot be"});
+                        },
+                        [&](const evidence::Named& named) {
+                          if (unnamed_) asked_.named.emplace_back(*std::exchange(unnamed_, {}), named);
+                        },
+                        [&](const evidence::Included& included) { asked_.included.insert(included.receiver); },
+                        [&](const evidence::Replied& reply) { hear(record.at, reply); },
+                        [&](const evidence::Settled& settled) {
+                          if (settling_) settling_->settled[settled.receiver] = settled;
+                        },
+                        [&](const evidence::KeysRetired&) { keys_retired_ = std::min(keys_retired_, record.at); },
+                        [&](const evidence::Told& told) { told_.emplace_back(record.at, told); }, [](const auto&) {}},
+             record.fact);
+}
+
+bool Requests::is_sound(const evidence::Edited& edit) const {
+  const show::Show& show = report_.manifest.show;
+  return edit.receiver < show.nodes.size() && (edit.stream < show.streams.size() || media::is_foreign(edit.stream));
+}
+
+void Requests::hear(TrueTime at, const evidence::Replied& reply) {
+  settling_ = nullptr;
+  Request*& request = by_order_[{reply.request, reply.order}];
+  if (asked_.head.request == reply.request) {
+    request = &all_.emplace_back(std::exchange(asked_, {}));
+    request->reply = reply;
+    request->first_stamp = reply.stamp;
+  }
+  if (reply.outcome != routing::Outcome::pending) last_words_[reply.request].emplace_back(at, reply);
+  // A controller that restarts while it saves a refusal gives that later, with no record of the retry.
+  if (reply.order == 0 && reply.outcome == routing::Outcome::refused) refused_again_[reply.request] = at;
+  if (!request || reply.outcome == routing::Outcome::pending) return;
+  // A controller with an older store may end a request a second time. Any acknowledgement that it gives is judged.
+  if (at >= request->closed && (request->is_acknowledged() || reply.outcome != routing::Outcome::acknowledged)) return;
+  request->closed = at;
+  request->reply = reply;
+  request->settled.clear();
+  settling_ = request;
+}
+
+bool Requests::is_pending(const Request& request) const {
+  const auto refused = refused_again_.find(request.head.request);
+  if (request.closed != TrueTime::never()) return false;
+  // One with no order was only being refused again, by a controller that then lost the lead.
+  return refused == refused_again_.end() || (refused->second < request.accepted && request.reply.order > 0);
+}
+
+bool Requests::concerns(const evidence::Record& record) {
+  using namespace evidence;
+  return is_one_of<Requested, Edited, Named, Included, Replied, Settled, KeysRetired, Told>(record.fact);
+}
+
+void Requests::hear_all(std::vector<evidence::Record> records) {
+  std::ranges::stable_sort(records, {}, &evidence::Record::at);
+  for (const evidence::Record& record : records) hear(record);
+  std::map<evidence::NameKey, TrueTime> first;
+  for (Request& request : all_) {
+    request.first_asked = first.try_emplace(request.head.request, request.accepted).first->second;
+    if (request.is_apply() && !request.was_refused()) applies_.push_back(&request);
+  }
+}
+
+}  // namespace corvane::checker

@@ -1,0 +1,80 @@
+// Every request that a controller took and what it replied, gathered from the records made at its door.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "checker/report.hpp"
+#include "evidence/records.hpp"
+
+namespace corvane::checker {
+
+/// One acceptance. A controller whose store has lost a request accepts its retry as another.
+struct Request {
+  evidence::Requested head;
+  std::map<NodeId, std::vector<evidence::Edited>> edits;
+  std::vector<std::pair<evidence::Edited, evidence::Named>> named;  ///< each edit as the controller read it
+  std::set<NodeId> included;
+  std::optional<std::int64_t> first_stamp;  ///< in its first reply
+  TrueTime first_asked;                     ///< under this id
+  TrueTime accepted;
+  TrueTime closed = TrueTime::never();  ///< by its first acknowledgement, or else its first last word
+  evidence::Replied reply;              ///< that one, or else its first
+  std::map<NodeId, evidence::Settled> settled;
+
+  bool is_apply() const { return head.deed == evidence::Deed::apply || head.deed == evidence::Deed::apply_removing; }
+  bool was_refused() const { return reply.order == 0 || reply.outcome == routing::Outcome::refused; }
+  bool is_retry() const { return first_asked < accepted; }
+  bool is_acknowledged() const { return reply.outcome == routing::Outcome::acknowledged; }
+};
+
+/// They are few, so they are read whole before any node is heard.
+class Requests {
+ public:
+  explicit Requests(Report& report) : report_(report) {}
+
+  static bool concerns(const evidence::Record& record);
+
+  /// Each witness's in its own order.
+  void hear_all(std::vector<evidence::Record> records);
+
+  /// In the order accepted, with those that were turned away.
+  const std::deque<Request>& all() const { return all_; }
+  std::deque<Request>& all() { return all_; }
+
+  /// By id: every reply that was not `pending`, in order of time.
+  using LastWords = std::vector<std::pair<TrueTime, evidence::Replied>>;
+  const std::map<evidence::NameKey, LastWords>& last_words() const { return last_words_; }
+
+  /// Those of them that may have changed the show.
+  const std::vector<const Request*>& applies() const { return applies_; }
+  const std::vector<std::pair<TrueTime, evidence::Told>>& told() const { return told_; }
+
+  /// Whether neither it nor a retry of it was given a last word.
+  bool is_pending(const Request& request) const;
+
+  /// When a controller first did.
+  TrueTime keys_retired() const { return keys_retired_; }
+
+ private:
+  void hear(const evidence::Record& record);
+  void hear(TrueTime at, const evidence::Replied& reply);
+  bool is_sound(const evidence::Edited& edit) const;
+
+  Report& report_;
+  std::deque<Request> all_;
+  std::vector<const Request*> applies_;
+  std::vector<std::pair<TrueTime, evidence::Told>> told_;
+  std::map<std::pair<evidence::NameKey, std::uint64_t>, Request*> by_order_;
+  std::map<evidence::NameKey, TrueTime> refused_again_;
+  std::map<evidence::NameKey, LastWords> last_words_;
+  std::optional<evidence::Edited> unnamed_;  ///< the edit that was heard last
+  TrueTime keys_retired_ = TrueTime::never();
+  Request asked_;                ///< at the door, and not answered yet
+  Request* settling_ = nullptr;  ///< whose last word has just been heard
+};
+
+}  // namespace corvane::checker

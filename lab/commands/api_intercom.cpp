@@ -1,0 +1,175 @@
+#include "commands/api_intercom.hpp"
+
+#include <fstream>
+#include <sstream>
+
+#include "api/request_reader.hpp"
+#include "base/overloaded.hpp"
+#include "show/document.hpp"
+#include "show/export.hpp"
+
+namespace corvane::cli {
+namespace {
+
+using api::Json;
+using routing::Outcome;
+using routing::Verb;
+
+/// So many requests can be on their way at once.
+constexpr std::size_t kWorkers = 24;
+
+/// A first try waits for its outcome. Later ones only ask, so that what is pending cannot hold up what is new.
+constexpr char kFirstWait[] = "?wait_ms=500";
+constexpr char kNoWait[] = "?wait_ms=0";
+constexpr Duration kPatience = 1500ms;
+constexpr Duration kCollecting = 10ms;
+
+/// Its latency has been chosen already, so the controller must not take the rehearsal's in its place.
+std::string text_of_file(const routing::ApplyShow& apply) {
+  show::Show file = show::from_document(apply.file).value();
+  if (file.rehearsal_latency != file.latency) file.rehearsal_latency.reset();
+  file.latency = file.written_latency.value_or(file.latency);
+  return to_toml_for_apply(file);
+}
+
+Json json_of(const std::vector<routing::Edit>& edits, bool with_verbs) {
+  Json list = Json::array();
+  for (const routing::Edit& edit : edits) {
+    Json& each = list.emplace_back(Json{{"receiver", edit.receiver}, {"output", edit.output + 1}});
+    if (with_verbs) each["action"] = api::kVerbWords[static_cast<int>(edit.verb)];
+    if (edit.verb == Verb::add || edit.verb == Verb::swap) {
+      each.update({{"stream", edit.stream}, {"first_channel", edit.first_channel + 1}});
+    }
+    if (edit.channels) each["channels"] = *edit.channels;
+    if (edit.delay_samples) each["delay_samples"] = *edit.delay_samples;
+  }
+  return list;
+}
+
+http::Request http_of(const routing::Request& request, const char* query) {
+  Json body{{"id", request.id}, {"who", request.who}, {"emergency", request.emergency}};
+  if (request.at) body["at"] = api::format_time(*request.at);
+  const auto to = [&](const char* method, const std::string& path) {
+    return http::Request{method, "/api/v1/" + path + query, {{"content-type", "application/json"}}, api::text_of(body)};
+  };
+  const auto scene = [](const auto& action) { return "scenes/" + http::percent_encoded(action.name); };
+  return std::visit(
+      Overloaded{[&](const routing::Patch& patch) {
+                   body.update({{"edits", json_of(patch.edits, true)}, {"together", patch.together}});
+                   return to("POST", "routes");
+                 },
+                 [&](const routing::SaveScene& save) {
+                   body["receivers"] = save.receivers;
+                   if (save.routes) body["routes"] = json_of(*save.routes, false);
+                   return to("PUT", scene(save));
+                 },
+                 [&](const routing::Withdraw& withdraw) {
+                   return to("DELETE", "armed/" + http::percent_encoded(withdraw.request));
+                 },
+                 [&](const routing::RecallScene& recall) { return to("POST", scene(recall) + "/recall"); },
+                 [&](const routing::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
+                 [&](const routing::ApplyShow& apply) {
+                   body.update({{"text", text_of_file(apply)}, {"may_remove", apply.may_remove}});
+                   if (!apply.switched_off.empty()) body["switched_off"] = apply.switched_off;
+                   return to("PUT", "show");
+                 }},
+      request.action);
+}
+
+Outcome outcome_of(const Result<http::Response>& response) {
+  if (!response || response->status == 307 || response->status == 503) return Outcome::unavailable;
+  const Json reply = Json::parse(response->body, nullptr, false);
+  for (const Outcome outcome : {Outcome::pending, Outcome::acknowledged, Outcome::unprotected, Outcome::superseded}) {
+    if (reply.contains("outcome") && reply["outcome"] == name(outcome)) return outcome;
+  }
+  return Outcome::refused;
+}
+
+std::optional<ShowTime> show_time_in(const Result<http::Response>& response) {
+  const Json answer = Json::parse(response ? response->body : "", nullptr, false);
+  return answer.contains("time") && answer["time"].is_string() ? api::parse_time(answer["time"].get<std::string>())
+                                                               : std::nullopt;
+}
+
+std::string operator_token(const std::filesystem::path& tokens) {
+  std::ifstream file(tokens);
+  for (std::string line; std::getline(file, line);) {
+    std::string role, holder, token;
+    if (std::istringstream(line) >> role >> holder >> token && role == "operator") return token;
+  }
+  return {};
+}
+
+}  // namespace
+
+ApiIntercom::ApiIntercom(const rig::Settings& settings, const ControllerArguments& office)
+    : call_sign_("crew-" + api::fresh_request_id().substr(0, 6)),
+      token_(operator_token(office.tokens)),
+      certificate_(office.tls_certificate) {
+  for (const auto& [node, post] : settings.controllers) {
+    if (const auto address = http::Address::parse(post.api)) controllers_.push_back(*address);
+  }
+  // Now, while this thread still has ordinary priority for them to inherit.
+  while (workers_.size() < kWorkers) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+}
+
+void ApiIntercom::send(routing::Request request, std::optional<Duration> ahead, TrueTime) {
+  ++unanswered_;
+  const std::scoped_lock lock(mutex_);
+  calls_.emplace(Clock::time_point{}, Call{std::move(request), Clock::now(), ahead});
+  stirred_.notify_one();
+}
+
+TrueTime ApiIntercom::collect(TrueTime now, std::vector<worlds::Answer>& answers) {
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+    unanswered_ -= answers_.size();
+    std::ranges::move(std::exchange(answers_, {}), std::back_inserter(answers));
+  }
+  return unanswered_ > 0 ? now + kCollecting : TrueTime::never();
+}
+
+void ApiIntercom::work(const std::stop_token& stop) {
+  Lines lines;
+  for (const http::Address& address : controllers_) lines.emplace_back(address, certificate_);
+  std::unique_lock lock(mutex_);
+  while (stirred_.wait(lock, stop, [this] { return !calls_.empty(); }) && !stop.stop_requested()) {
+    if (const Clock::time_point due = calls_.begin()->first; due > Clock::now()) {
+      stirred_.wait_until(lock, stop, due, [&] { return calls_.empty() || calls_.begin()->first < due; });
+      continue;
+    }
+    Call call = std::move(calls_.extract(calls_.begin()).mapped());
+    lock.unlock();
+    const Outcome outcome = try_each_controller(call, lines);
+    const Clock::time_point now = Clock::now();
+    lock.lock();
+    call.tried = true;
+    if (worlds::is_last_word(outcome)) {
+      answers_.push_back({call.request.id, outcome, now - call.sent});
+    } else {
+      const Duration pause = std::clamp<Duration>((now - call.sent) / 20, 10ms, 500ms);
+      calls_.emplace(now + pause, std::move(call));
+    }
+  }
+}
+
+Outcome ApiIntercom::try_each_controller(Call& call, Lines& lines) const {
+  http::Request request = call.ahead ? http::Request{"GET", "/api/v1/armed?unconfirmed=true"}
+                                     : http_of(call.request, call.tried ? kNoWait : kFirstWait);
+  if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
+  for (std::size_t line = 0; line < lines.size(); ++line) {
+    const Result<http::Response> response = lines[line].send(request, kPatience);
+    if (const auto time = call.ahead ? show_time_in(response) : std::nullopt) {
+      call.request.at = *time + *std::exchange(call.ahead, {});
+      return Outcome::pending;
+    }
+    if (const Outcome outcome = outcome_of(response); !call.ahead && outcome != Outcome::unavailable) return outcome;
+
+    // A standby names the leader, which may be on another machine.
+    const auto leader = http::Address::parse(response ? http::field(response->headers, "location") : "");
+    if (leader && std::ranges::count(lines, *leader, &http::Client::address) == 0)
+      lines.emplace_back(*leader, certificate_);
+  }
+  return Outcome::unavailable;
+}
+
+}  // namespace corvane::cli

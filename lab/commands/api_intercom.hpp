@@ -1,0 +1,53 @@
+// The crew's way to the controllers in the rig: the HTTP API, as an outside client would use it.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "api/http/client.hpp"
+#include "cli/controller_arguments.hpp"
+#include "rig/settings.hpp"
+#include "worlds/intercom.hpp"
+
+namespace corvane::cli {
+
+class ApiIntercom final : public worlds::Intercom {
+ public:
+  /// It uses the first operator's token of the controllers' own, and trusts their own certificate.
+  ApiIntercom(const rig::Settings& settings, const ControllerArguments& office);
+
+  std::string call_sign() const override { return call_sign_; }
+  void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) override;
+  TrueTime collect(TrueTime now, std::vector<worlds::Answer>& answers) override;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Lines = std::vector<http::Client>;
+
+  struct Call {
+    routing::Request request;
+    Clock::time_point sent;
+    std::optional<Duration> ahead;
+    bool tried = false;
+  };
+
+  void work(const std::stop_token& stop);
+  routing::Outcome try_each_controller(Call& call, Lines& lines) const;
+
+  std::string call_sign_;
+  std::string token_;
+  std::filesystem::path certificate_;
+  std::vector<http::Address> controllers_;
+  std::size_t unanswered_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable_any stirred_;
+  std::multimap<Clock::time_point, Call> calls_;  ///< by when each is next to be tried
+  std::vector<worlds::Answer> answers_;
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace corvane::cli

@@ -1,0 +1,20 @@
+#include "commands/commands.hpp"
+
+#include "commands/check.hpp"
+#include "commands/fault.hpp"
+#include "commands/node.hpp"
+#include "commands/plan.hpp"
+#include "commands/rehearse.hpp"
+#include "commands/up.hpp"
+
+namespace corvane::cli {
+
+LaboratoryCommands laboratory_commands() {
+  return {{"rehearse", declare_rehearse},   {"check", declare_check},
+          {"plan", declare_rig_plan},       {"up", declare_up},
+          {"fault", declare_fault},         {"device", declare_rig_node},
+          {"switch", declare_rig_node},     {"grandmaster", declare_rig_node},
+          {"controller", declare_rig_node}, {"wall", declare_rig_node}};
+}
+
+}  // namespace corvane::cli

@@ -1,0 +1,10 @@
+// `corvane device`, `switch`, `grandmaster`, `controller` and `wall`, as a rehearsal starts them.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_rig_node(CLI::App& options);
+
+}  // namespace corvane::cli

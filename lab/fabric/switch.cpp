@@ -1,0 +1,236 @@
+#include "fabric/switch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "wire/classify.hpp"
+#include "wire/ptp_management.hpp"
+#include "wire/sap.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+using platform::Discard;
+
+/// The preamble, the check sequence and the gap.
+constexpr std::size_t kWireOverhead = 24;
+
+/// Control traffic goes ahead of audio, and has long since been sent again by this age.
+constexpr Duration kControlLifetime = 500ms;
+
+/// 224.0.0.x is never joined by IGMP, so a snooping switch floods it (RFC 4541 §2.1.2).
+bool is_snooped(wire::Ipv4 destination) { return destination.is_multicast() && destination.bits >> 8 != 0xe0'0000; }
+
+/// It goes only to those who have chosen to play it.
+bool is_media(const wire::Frame& frame) {
+  const wire::Endpoint to = frame.datagram.destination;
+  return frame.content != wire::Content::igmp && is_snooped(to.address) && !Timekeeper::wants(frame.datagram) &&
+         to.address != wire::ptp::kGroup && to.address != wire::kSapGroup.address &&
+         to.address != wire::kGlobalSapGroup.address;
+}
+
+/// With a TLV, even a Delay_Req can carry a claim. A management request ends at a boundary clock.
+bool only_asks(Bytes payload, bool at_boundary_clock) {
+  const auto message = wire::ptp::parse(payload);
+  if (message && at_boundary_clock && wire::ptp::requested_id(*message)) return true;
+  return message && message->type == wire::ptp::Type::delay_req && message->tlvs.empty();
+}
+
+}  // namespace
+
+Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports)
+    : address_(config.address),
+      audio_lifetime_(config.audio_lifetime),
+      marks_(config.marks),
+      clock_(platform.clock),
+      reporter_(platform.reporter),
+      keys_(platform.keys),
+      ports_(ports),
+      kinds_(config.ports),
+      serving_only_(config.serving_only),
+      guards_(config.guards),
+      carrier_(config.ports.size()),
+      stations_(config.ports.size()),
+      multicast_(config.ports, platform.entropy, *this),
+      gauges_(config.ports.size()),
+      gauged_at_(clock_.now()),
+      network_(config.network),
+      controllers_(config.controllers),
+      status_reporter_(config.herald, ports.count(), platform, *this),
+      timing_(config.timing),
+      neighbours_(config.neighbours),
+      store_(platform.disk) {
+  CORVANE_ASSERT(config.ports.size() == ports.count());
+  guards_.resize(ports.count());
+  TimingPorts& own = *this;
+  timing::Transmitter& passed_on = *this;
+  if (config.ptp == timing::SwitchKind::boundary) boundary_.emplace(config.timing, platform, own);
+  if (config.ptp == timing::SwitchKind::transparent) transparent_.emplace(config.ports.size(), passed_on);
+}
+
+void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
+  gauges_[port].bytes_in += bytes.size() + kWireOverhead;
+  const auto frame = ports_.open(bytes);
+  if (!frame) return reporter_.discarded(port, Discard::malformed);
+  if (frame->content == wire::Content::foreign || guards_[port].is_forged(*frame) ||
+      (!is_media(*frame) && !guards_[port].has_room(arrived))) {
+    return reporter_.discarded(port, Discard::unwanted);
+  }
+  if (frame->content == wire::Content::igmp) return on_igmp(port, *frame);
+  if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, bytes, arrived);
+  // After a stall, a dead backlog would hold up the live streams on every port that it crossed.
+  const Duration waited = clock_.now() - arrived;
+  if (waited > std::min(audio_lifetime_, kControlLifetime)) [[unlikely]] {
+    const wire::Traffic traffic = wire::traffic_of(frame->datagram.dscp, frame->datagram.destination.port, marks_);
+    if ((traffic == wire::Traffic::audio && waited > audio_lifetime_) ||
+        (traffic == wire::Traffic::control && waited > kControlLifetime)) {
+      return reporter_.discarded(port, Discard::unwanted);
+    }
+  }
+  if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
+  if (frame->datagram.destination.address == address_) return on_own_datagram(port, *frame);
+  forward_by_station(port, *frame, bytes);
+}
+
+void Switch::on_own_datagram(PortId port, const wire::Frame& frame) {
+  stations_.learn(frame.source, port);
+  if (!RouteOutlet::wants(frame.datagram) ||
+      !status_reporter_.on_datagram(frame.datagram, boundary_ ? &*boundary_ : nullptr)) {
+    reporter_.discarded(port, Discard::unwanted);
+  }
+  if (auto settings = status_reporter_.take_settings()) store_.offer(std::move(*settings));
+}
+
+LocalTime Switch::keep_settings() {
+  const LocalTime due = store_.run(clock_.now());
+  if (const routing::SwitchSettings* settings = store_.take_news()) follow(*settings);
+  if (std::exchange(status_reporter_.bulletin().saved_settings, store_.saved()) != store_.saved())
+    status_reporter_.hurry();
+  return due;
+}
+
+void Switch::follow(const routing::SwitchSettings& settings) {
+  audio_lifetime_ = std::max(audio_lifetime_, settings.latency);
+  timing_.stamp_noise = settings.timing.stamp_noise;
+  timing_.profile = settings.timing.profile;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    const auto found = std::ranges::find(settings.neighbours, neighbours_[port]);
+    if (found != settings.neighbours.end())
+      timing_.ports[port] = settings.timing.ports[static_cast<std::size_t>(found - settings.neighbours.begin())];
+  }
+  boundary_->reconfigure(timing_);
+}
+
+// This is the only place where the switch treats PTP unlike other traffic.
+void Switch::on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived) {
+  if (std::ranges::count(serving_only_, port) > 0 && !only_asks(frame.datagram.payload, boundary_.has_value())) {
+    return reporter_.discarded(port, Discard::unwanted);
+  }
+  if (!boundary_ && !transparent_) return forward_by_station(port, frame, bytes);
+  stations_.learn(frame.source, port);
+  if (boundary_) return boundary_->on_datagram(port, frame.datagram, arrived);
+  if (!transparent_->on_message(port, frame.datagram, arrived)) reporter_.discarded(port, Discard::malformed);
+}
+
+void Switch::on_igmp(PortId port, const wire::Frame& frame) {
+  const auto message = wire::IgmpMessage::parse(frame.datagram.payload);
+  if (!message) return reporter_.discarded(port, Discard::malformed);
+  stations_.learn(frame.source, port);
+  if (!multicast_.on_igmp(port, *message, clock_.now())) reporter_.discarded(port, Discard::unwanted);
+}
+
+void Switch::forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes) {
+  const wire::Membership packet{frame.datagram.destination.address, frame.datagram.source.address};
+  const auto copy_to = [&](PortId port) { pass_on(port, bytes); };
+  if (!multicast_.forward(ingress, packet, copy_to)) reporter_.discarded(ingress, Discard::unwanted);
+}
+
+// Flooding what it has not learned is what lets unicast cross a switch from the moment that it restarts.
+void Switch::forward_by_station(PortId ingress, const wire::Frame& frame, Bytes bytes) {
+  stations_.learn(frame.source, ingress);
+  if (const auto known = stations_.port_of(frame.destination)) {
+    if (*known == ingress) return reporter_.discarded(ingress, Discard::unwanted);
+    return pass_on(*known, bytes);
+  }
+  // One of our own hosts has one address, so once that is learned, its port has nothing more to find. Otherwise every
+  // device's reports to a controller that has not spoken yet would reach every other device.
+  const bool to_one = !frame.destination.is_group();
+  for (PortId port = 0; port < carrier_.size(); ++port) {
+    if (port != ingress && carrier_[port] && !(to_one && is_taken(port))) pass_on(port, bytes);
+  }
+}
+
+void Switch::pass_on(PortId port, Bytes frame) {
+  gauges_[port].bytes_out += frame.size() + kWireOverhead;
+  ports_.send(port, frame, platform::kNoStamp);
+}
+
+void Switch::on_departure(PortId port, platform::StampTag tag, LocalTime departed) {
+  if (boundary_) boundary_->on_departure(port, tag, departed);
+  if (transparent_) transparent_->on_departure(port, tag, departed);
+}
+
+void Switch::on_carrier(PortId port, bool up) {
+  carrier_[port] = up;
+  multicast_.on_carrier(port, up, clock_.now());
+  if (boundary_) boundary_->on_carrier(port, up);
+  if (transparent_) transparent_->on_carrier(port, up);
+  status_reporter_.on_carrier(port, up);
+}
+
+LocalTime Switch::run() {
+  const LocalTime disk_due = boundary_ ? keep_settings() : LocalTime::never();
+  const LocalTime timing_due = boundary_ ? boundary_->run() : LocalTime::never();
+  if (boundary_ && status_reporter_.has_news(*boundary_)) {
+    gauge_ports();
+    status_reporter_.send();
+  }
+  return std::min(
+      {disk_due, timing_due, multicast_.run(clock_.now()), boundary_ ? status_reporter_.due() : LocalTime::never()});
+}
+
+void Switch::gauge_ports() {
+  if (clock_.now() - gauged_at_ < routing::kBulletinInterval) return;
+  const double elapsed = seconds(clock_.now() - std::exchange(gauged_at_, clock_.now()));
+  const auto rate = [&](std::uint64_t bytes) {
+    return static_cast<std::uint64_t>(8 * static_cast<double>(bytes) / elapsed);
+  };
+  for (PortId port = 0; port < gauges_.size(); ++port) {
+    const Gauge gauge = std::exchange(gauges_[port], {});
+    status_reporter_.bulletin().ports[port].bits_in = rate(gauge.bytes_in);
+    status_reporter_.bulletin().ports[port].bits_out = rate(gauge.bytes_out);
+  }
+}
+
+void Switch::send(Leg leg, Uid to, Bytes datagram) {
+  if (leg != network_) return;
+  const wire::Endpoint controller{controllers_.at(to)[leg], routing::kUdpPort};
+  wire::FrameBuffer buffer;
+  const Bytes frame =
+      wire::build_udp_frame(buffer, {{address_, routing::kUdpPort}, controller, marks_.control, datagram});
+  const std::optional<PortId> known = stations_.port_of(wire::mac_of(controller.address));
+  if (known) return pass_on(*known, frame);
+  for (PortId port = 0; port < carrier_.size(); ++port) {
+    if (carrier_[port] && !is_taken(port)) pass_on(port, frame);
+  }
+}
+
+void Switch::send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) {
+  wire::Datagram addressed = datagram;
+  addressed.source.address = address_;
+  addressed.dscp = marks_.timing;
+  transmit(port, addressed, tag);
+}
+
+void Switch::transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) {
+  wire::FrameBuffer buffer;
+  ports_.send(port, wire::build_udp_frame(buffer, datagram), ticket);
+}
+
+void Switch::send_igmp(PortId port, wire::Ipv4 destination, Bytes message) {
+  wire::FrameBuffer buffer;
+  ports_.send(port, wire::build_igmp_frame(buffer, address_, destination, message), platform::kNoStamp);
+}
+
+}  // namespace corvane::nodes

@@ -1,0 +1,100 @@
+// A switch: forwards frames to the ports that want them, and plays its part in PTP. Its ports do the queueing.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "fabric/multicast.hpp"
+#include "fabric/port_guard.hpp"
+#include "fabric/stations.hpp"
+#include "fabric/switch_store.hpp"
+#include "fabric/transparent_clock.hpp"
+#include "nodes/status_reporter.hpp"
+#include "nodes/timekeeper.hpp"
+#include "platform/platform.hpp"
+#include "platform/ports.hpp"
+#include "timing/settings.hpp"
+#include "wire/frame.hpp"
+
+namespace corvane::nodes {
+
+struct SwitchConfig {
+  wire::Ipv4 address;  ///< the source of its own PTP and IGMP
+  std::vector<fabric::PortKind> ports;
+  timing::Settings timing;
+  Duration audio_lifetime = 1s;  ///< audio that has waited longer than this in the switch is of no use to anyone
+  timing::SwitchKind ptp = timing::SwitchKind::boundary;
+  std::vector<Uid> neighbours;  ///< by PortId
+  Leg network = Leg::red;
+  StatusReporterConfig herald;  ///< only a boundary clock knows who answers on its ports, so only that sends bulletins
+  Peers controllers;
+  std::vector<PortId> serving_only;       ///< where a guest may ask for the time, and not offer it
+  std::vector<fabric::PortGuard> guards;  ///< by PortId. A port without one lets all in
+  wire::Marks marks;
+};
+
+class Switch final : public platform::Node,
+                     private TimingPorts,
+                     private timing::Transmitter,
+                     private fabric::IgmpPorts,
+                     private routing::Outlet {
+ public:
+  Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports);
+
+  void on_frame(PortId port, Bytes bytes, LocalTime arrived) override;
+  void on_departure(PortId port, platform::StampTag tag, LocalTime departed) override;
+  void on_carrier(PortId port, bool up) override;
+  LocalTime run() override;
+
+ private:
+  void on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived);
+  void on_own_datagram(PortId port, const wire::Frame& frame);
+  void on_igmp(PortId port, const wire::Frame& frame);
+  void forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes);
+  void forward_by_station(PortId ingress, const wire::Frame& frame, Bytes bytes);
+
+  void send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) override;
+  void transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) override;
+  void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;
+  void send(Leg leg, Uid to, Bytes datagram) override;
+  void commit(Transaction) override {}
+  routing::KeyStore& keys() override { return keys_; }
+  void pass_on(PortId port, Bytes frame);
+  bool is_taken(PortId port) const { return kinds_[port] == fabric::PortKind::host && stations_.any_on(port); }
+  void gauge_ports();
+  LocalTime keep_settings();
+  void follow(const routing::SwitchSettings& settings);
+
+  wire::Ipv4 address_;
+  Duration audio_lifetime_;
+  wire::Marks marks_;
+  platform::Clock& clock_;
+  platform::Reporter& reporter_;
+  routing::KeyStore& keys_;
+  platform::Ports& ports_;
+  std::vector<fabric::PortKind> kinds_;
+  std::vector<PortId> serving_only_;
+  std::vector<fabric::PortGuard> guards_;
+  std::vector<bool> carrier_;
+  fabric::Stations stations_;
+  fabric::Multicast multicast_;
+
+  // A switch that is unaware of PTP has neither.
+  std::optional<Timekeeper> boundary_;
+  std::optional<timing::TransparentClock> transparent_;
+
+  struct Gauge {
+    std::uint64_t bytes_in = 0;
+    std::uint64_t bytes_out = 0;
+  };
+  std::vector<Gauge> gauges_;
+  LocalTime gauged_at_;
+  Leg network_;
+  Peers controllers_;
+  StatusReporter status_reporter_;
+  timing::Settings timing_;
+  std::vector<Uid> neighbours_;
+  SwitchStore store_;
+};
+
+}  // namespace corvane::nodes

@@ -1,0 +1,49 @@
+#include "fabric/switch_store.hpp"
+
+#include <utility>
+
+#include "routing/stored.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+constexpr auto kKey = "switch-settings";
+
+}  // namespace
+
+void SwitchStore::offer(routing::SwitchSettings settings) {
+  if (settings.version <= settings_.version) return;
+  settings_ = std::move(settings);
+  has_news_ = is_busy_ = true;
+}
+
+const routing::SwitchSettings* SwitchStore::take_news() {
+  return std::exchange(has_news_, false) ? &settings_ : nullptr;
+}
+
+LocalTime SwitchStore::serve(LocalTime now) {
+  while (const auto event = disk_.poll(now)) {
+    if (const auto* opened = std::get_if<platform::DiskOpened>(&*event)) {
+      is_open_ = true;
+      const auto found = opened->contents.find(kKey);
+      if (found == opened->contents.end()) continue;
+      auto stored = routing::from_stored<routing::SwitchSettings>(found->second).value_or(routing::SwitchSettings{});
+      // Under an earlier number, outdated settings serve until the controller has sent the same version again.
+      if (stored.version > 0 && routing::is_outdated(stored.timing)) --stored.version;
+      saved_ = stored.version;
+      offer(stored);
+    } else {
+      has_failed_ |= !is_open_;
+      if (saving_) saved_ = *std::exchange(saving_, std::nullopt);
+    }
+  }
+  if (!is_open_ && has_failed_) saved_ = settings_.version;
+  if (is_open_ && !saving_ && saved_ < settings_.version) {
+    saving_ = settings_.version;
+    disk_.commit({{kKey, routing::to_stored(settings_)}}, now);
+  }
+  is_busy_ = saving_ || !(is_open_ || has_failed_);
+  return is_busy_ ? disk_.next_poll(now) : LocalTime::never();
+}
+
+}  // namespace corvane::nodes

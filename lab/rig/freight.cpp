@@ -1,0 +1,54 @@
+#include "rig/freight.hpp"
+
+#include "wire/classify.hpp"
+
+namespace corvane::rig {
+namespace {
+
+constexpr std::size_t kShortestWorthLeaving = 2 * physics::kOutlineBytes;
+constexpr std::uint16_t kLowestMediaPort = 1024;
+constexpr std::uint8_t kBareRtp = 0x80;
+
+/// Whether its outline is all that any switch will read. PTP, whatever its marking, has a lower port.
+bool may_be_left(Bytes frame) {
+  if (!wire::is_media(wire::classify(frame))) return false;
+  if (frame.size() < kShortestWorthLeaving || !wire::is_plain_udp(frame)) return false;
+  const wire::Datagram datagram = wire::datagram_in(frame);
+  return datagram.destination.port >= kLowestMediaPort && datagram.payload[0] == kBareRtp;
+}
+
+}  // namespace
+
+Freight::Freight(const FreightPlan& plan, Duration stale)
+    : plan_(plan),
+      stale_(stale),
+      memory_(SharedMemory::map(Descriptor(plan.depot)).value()),
+      depot_(memory_.bytes(), plan.bays, keep_for(stale)) {
+  memory_.touch_for_reading();
+  memory_.touch(plan.bays.first * FrameStore::kBayBytes, plan.bays.count * FrameStore::kBayBytes);
+}
+
+physics::Frame Freight::receive(physics::FramePool& pool, PortId port, Bytes frame, TrueTime now) {
+  const physics::FrameRef docket =
+      plan_.trunks[port] == 0 && may_be_left(frame) ? depot_.leave(frame, now) : physics::FrameRef{};
+  return docket ? pool.copy_outline(frame.first(physics::kOutlineBytes), docket, depot_) : pool.copy(frame);
+}
+
+physics::Frame Freight::receive(physics::FramePool& pool, Bytes outline, physics::FrameRef docket) const {
+  physics::Frame frame = pool.copy_outline(outline, docket, depot_);
+  if (plan_.delivers) depot_.prefetch(docket, frame.size());
+  return frame;
+}
+
+bool Freight::send(Cables& cables, PortId port, const physics::Frame& frame, TrueTime arrival, TrueTime now) const {
+  if (frame.docket() && plan_.trunks[port] != 0) {
+    cables.send_docket(port, frame.outline().first(physics::kOutlineBytes), frame.docket(), arrival);
+    return true;
+  }
+  const Bytes whole = frame.bytes();
+  if (whole.empty()) return now - arrival >= stale_;
+  cables.send(port, whole, arrival);
+  return true;
+}
+
+}  // namespace corvane::rig

@@ -1,0 +1,440 @@
+#include "rig/node_process.hpp"
+
+#include <sys/prctl.h>
+
+#include <fstream>
+#include <iterator>
+#include <optional>
+#include <thread>
+#include <utility>
+
+#include "assembly/assemble.hpp"
+#include "assembly/timing_settings.hpp"
+#include "base/overloaded.hpp"
+#include "media/playout.hpp"
+#include "nodes/managed_host.hpp"
+#include "os/file_disk.hpp"
+#include "os/huge_heap.hpp"
+#include "os/key_file.hpp"
+#include "physics/chassis.hpp"
+#include "physics/draws.hpp"
+#include "platform/absent_disk.hpp"
+#include "platform/disk_log.hpp"
+#include "rig/forget.hpp"
+#include "rig/node_channel.hpp"
+#include "rig/record_ring.hpp"
+#include "rig/roaming.hpp"
+#include "rig/shared_run_state.hpp"
+#include "rig/sieve.hpp"
+#include "rig/snapshot.hpp"
+#include "rig/split_cables.hpp"
+#include "rig/stream_names.hpp"
+#include "rig/wall_socket.hpp"
+#include "rig/witnessed_store.hpp"
+#include "show/document.hpp"
+#include "show/tree.hpp"
+#include "worlds/modelled_node.hpp"
+#include "worlds/recording_api.hpp"
+
+namespace corvane::rig {
+namespace {
+
+constexpr Duration kStandbyPoll = 10ms;
+constexpr Duration kLateTurn = 5ms;
+
+/// One that holds this many frames has routes or ports enough for a second huge page.
+constexpr std::size_t kFramesOfABusyNode = 1200;
+
+/// Senders clear a backlog in a third of the time that it took to build.
+constexpr Duration kLongestCatchUp = 100ms;
+
+/// With less, a busy node's share of a slow core is smaller than its load, and it never catches up.
+constexpr Duration kSlice = 3ms;
+
+assembly::DiskFate fate_of_disk(const Briefing& briefing, const physics::PowerUp& power_up) {
+  return {power_up.disk, physics::draws(briefing.options.seed, physics::Draw::disk, briefing.node, power_up.life)};
+}
+
+std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefing& briefing,
+                                           const physics::PowerUp& power_up) {
+  const show::Node& node = show.nodes[briefing.node];
+  if (node.role != show::Role::device && node.role != show::Role::grandmaster)
+    return std::make_unique<platform::AbsentDisk>();
+  const assembly::DiskFate fate = fate_of_disk(briefing, power_up);
+  return std::make_unique<os::FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
+}
+
+/// A spare that was given a place on an earlier night is still in it: its disk says so, or else the show file.
+assembly::Boot with_own_box(assembly::Boot boot, const show::Show& show, const show::Node& node,
+                            const std::filesystem::path& disks) {
+  if (!boot.file || (node.role != show::Role::device && node.role != show::Role::grandmaster)) return boot;
+  std::ifstream file(disks / (node.name + ".disk"), std::ios::binary);
+  const Blob log{std::istreambuf_iterator<char>(file), {}};
+  const auto stored =
+      routing::ShowClient::stored_box(platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
+  // It may be on the cables of another node than the one whose place it has.
+  const bool has_place = stored && std::ranges::count(show.nodes, stored->first, &show::Node::uid) > 0;
+  const std::string box = has_place ? stored->second : node.box;
+  if (!box.empty()) boot.place = std::exchange(boot.name, box);
+  return boot;
+}
+
+std::unique_ptr<platform::Disk> mount_link_disk(const show::Node& node, const Briefing& briefing,
+                                                const physics::PowerUp& power_up) {
+  if (!show::keeps_time(node.role) || node.forwards_ptp()) return nullptr;
+  const assembly::DiskFate fate = fate_of_disk(briefing, power_up);
+  return std::make_unique<os::FileDisk>(briefing.options.disks / (node.name + ".links"), fate.state, fate.random);
+}
+
+std::unique_ptr<routing::KeyStore> mount_keys(const show::Node& node, const assembly::Boot& boot,
+                                              const worlds::RunOptions& options, const physics::PowerUp& power_up) {
+  routing::Keyring given = worlds::keys_given_to(boot, options.keys);
+  if (!given.box.empty()) {
+    return os::keep_box_keys(options.disks / (node.name + ".keys"), given, power_up.disk != show::DiskState::kept);
+  }
+  if (options.key_file.empty()) return std::make_unique<routing::KeyStore>(given);
+  return os::watch_key_file(options.key_file, given);
+}
+
+std::unique_ptr<Cables> plug_in(const Briefing& briefing, const std::optional<HostClocks>& kernel_stamps,
+                                const std::optional<Lockstep>& lockstep = {}) {
+  const bool rings = !briefing.rings.empty();
+  if (kernel_stamps) {
+    if (rings) return std::make_unique<SplitCables>(briefing.rings, briefing.wiring, *kernel_stamps);
+    return std::make_unique<SocketCables>(briefing.wiring, *kernel_stamps);
+  }
+  if (rings) return std::make_unique<MemoryCables>(briefing.rings);
+  if (lockstep) return std::make_unique<SocketCables>(briefing.wiring, *lockstep, briefing.node);
+  return std::make_unique<SocketCables>(briefing.wiring);
+}
+
+physics::ChassisSpec measured_spec(const show::Show& show, const Briefing& briefing, const physics::PowerUp& power_up) {
+  physics::ChassisSpec spec = worlds::chassis_spec(show, briefing.options, briefing.node, power_up);
+  if (spec.stamps == physics::Stamps::kernel) spec.kernel_lateness = measure_kernel_lateness();
+  return spec;
+}
+
+/// The bulk of a node's memory, touched while it stands by. When a whole machine powers up at once, that takes half a
+/// second.
+struct Kit {
+  Kit(const show::Show& show, const Briefing& briefing, MutableBytes commons) : frames(briefing.frames) {
+    if (briefing.lockstep) lockstep = lockstep_in(commons);
+    if (briefing.options.stamps != physics::Stamps::kernel) cables = plug_in(briefing, std::nullopt, lockstep);
+    if (briefing.freight) freight.emplace(*briefing.freight, show.latency + kStaleMedia);
+  }
+
+  std::optional<Lockstep> lockstep;
+  std::unique_ptr<Cables> cables;  ///< those with kernel stamps must wait for the epoch
+  std::optional<Freight> freight;
+  physics::FramePool frames;
+};
+
+class Life final : physics::Surroundings, FrameSink {
+ public:
+  Life(const show::Show& show, const show::Inventory& inventory, const assembly::Boot& boot,
+       const recording::Sources& sources, const Briefing& briefing, const NodeChannel& umbilical, Kit& kit,
+       const Start& start, const SharedRunState& commons, assembly::ControllerServices* office)
+      : briefing_(briefing),
+        office_(office),
+        is_device_(show.nodes[briefing.node].role == show::Role::device),
+        only_listens_(Settings::only_listens(show, briefing.node)),
+        lockstep_(kit.lockstep),
+        clock_(lockstep_ ? RigClock(*lockstep_) : RigClock(start.epoch, &commons.correction)),
+        vigil_(commons.vigil),
+        due_(start.power_up.at),
+        sieve_(*this, start.power_up.at, show.latency + kStaleMedia),
+        vitals_(umbilical.vitals()),
+        witnessed_(office && briefing.witnessed ? std::make_unique<WitnessedStore>(office->store(), vitals_) : nullptr),
+        cues_(umbilical.cues()),
+        taps_(umbilical.taps()),
+        names_(umbilical.names()),
+        evidence_(umbilical.evidence()),
+        cables_(kit.cables ? std::move(kit.cables) : plug_in(briefing, HostClocks::of(clock_))),
+        freight_(kit.freight),
+        frames_(kit.frames),
+        disk_(mount_disk(show, briefing, start.power_up)),
+        link_disk_(mount_link_disk(show.nodes[briefing.node], briefing, start.power_up)),
+        keys_(mount_keys(show.nodes[briefing.node], boot, briefing.options, start.power_up)),
+        chassis_(show, sources, measured_spec(show, briefing, start.power_up), *this, evidence_, frames_) {
+    chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
+    const show::Node& node = show.nodes[briefing.node];
+    routing::Desk* desk = nullptr;
+    chassis_.seat(node.role == show::Role::wall_socket
+                      ? std::make_unique<native::WallSocket>(node.name, chassis_.platform(), chassis_.ports())
+                      : worlds::boot_node(show, briefing.node, worlds::wired_to(chassis_.converters(), boot, inventory),
+                                          chassis_.platform(), chassis_.ports(), &desk));
+    if (desk) door_.emplace(show, inventory, *desk, evidence_, [this] { return clock_.now(); });
+  }
+
+  void live() {
+    const Forecast forecast = foresee_turns();
+    take_seat();
+    if (lockstep_) lockstep_->await_turn(briefing_.node, due_);
+    while (obey_cues()) take_turn(forecast);
+    read_time();
+    if (is_device_ && !lockstep_) take_last_turn();
+    chassis_.finish(now_);
+  }
+
+ private:
+  /// A receiver reports a gap only some time after its deadline, and the host may have kept it waiting besides.
+  void take_last_turn() {
+    clock_.sleep_until(now_ + media::kSettleAfter);
+    read_time();
+    chassis_.turn(now_, now_);
+  }
+
+  Forecast foresee_turns() const {
+    Forecast forecast;
+    forecast.will_write(&vitals_);
+    cues_.foresee_reading(forecast, 0);
+    clock_.foresee(forecast);
+    forecast.will_run_code();
+    cables_->foresee(forecast, !only_listens_);
+    evidence_.foresee(forecast);
+    forecast.will_read(&briefing_.seat);
+    forecast.will_read(&briefing_.timetable);
+    forecast.will_read(briefing_.timetable.calls.data());
+    forecast.will_read(this, sizeof *this);
+    return forecast;
+  }
+
+  /// Until now the process has had ordinary priority, so that a node which boots in mid-show holds nobody up.
+  void take_seat() {
+    if (!office_) os::touch_all_memory();
+    os::wake_promptly();
+    os::sleep_lightly();
+    const Seat& seat = briefing_.seat;
+    vitals_.real_time =
+        os::keep_to(seat.cores) && seat.priority != os::Priority::ordinary && os::set_priority(seat.priority);
+    vitals_.due = clock_.now();
+    vitals_.waiting = false;
+    vitals_.process = getpid();
+  }
+
+  /// False when the run is over.
+  bool obey_cues() {
+    bool over = false;
+    cues_.read([&](Bytes message) {
+      std::visit(Overloaded{[&](const physics::Order& order) { chassis_.obey(order, read_time()); },
+                            [&](Finish) { over = true; }, [](const Start&) {}},
+                 take_value<Cue>(message));
+    });
+    return !over;
+  }
+
+  TrueTime read_time() {
+    now_ = clock_.now();
+    if (now_ > lock_lapses_at_) chassis_.lapse_lock(std::exchange(lock_lapses_at_, TrueTime::never()));
+    return now_;
+  }
+
+  void take_turn(const Forecast& forecast) {
+    read_time();
+    vitals_.ran.store(now_, std::memory_order_relaxed);
+    if (now_ - due_ > kLateTurn) allow_for_stall(std::min(now_ - due_, kLongestCatchUp));
+    if (briefing_.roams) roaming_.note_turn(due_, now_);
+    const bool more = sieve_.receive(*cables_, clock_);
+    read_time();
+    const TrueTime next = next_call();
+    TrueTime wanted = chassis_.turn(now_, next);
+    if (is_device_ && !lockstep_) lock_lapses_at_ = now_ + recording::kLockLapse;
+    if (office_) {
+      office_->attend(*door_);
+      wanted = chassis_.turn(now_, next);
+      tell_names();
+    }
+    if (witnessed_) witnessed_->ask_for_sync();
+    cables_->flush(next);
+    if (more) return share_core();
+    note_vitals();
+    if (lockstep_) return await_step(wanted);
+    due_ = next;
+    vitals_.due.store(next, std::memory_order_relaxed);
+    if (vigil_.is_kept(now_) && vitals_.real_time) return leave_core([&] { wait_awake(next); });
+    leave_core([&] {
+      clock_.sleep_until(next);
+      forecast.fetch();
+    });
+  }
+
+  void tell_names() {
+    if (door_->show() == named_ || door_->may_have_old_show()) return;
+    named_ = door_->show();
+    names_.write(pack_stream_names(door_->hardware(), show::from_document(named_->document).value()));
+  }
+
+  void await_step(TrueTime wanted) {
+    lockstep_->await_turn(briefing_.node, wanted);
+    due_ = std::min(wanted, clock_.now());
+  }
+
+  /// It yields only to its equals, so meanwhile a switch is the equal of the hosts on its core.
+  void wait_awake(TrueTime until) const {
+    const bool outranks = briefing_.seat.priority != os::Priority::host;
+    if (outranks) os::set_priority(os::Priority::host);
+    do {
+      std::this_thread::yield();
+    } while (clock_.now() < until);
+    if (outranks) os::set_priority(briefing_.seat.priority);
+  }
+
+  void allow_for_stall(Duration spell) {
+    chassis_.ports().allow_for_stall(now_ + spell);
+    const TrueTime counted = std::max(now_, lenient_until_);
+    lenient_until_ = std::max(counted, now_ + spell);
+    vitals_.lenient = vitals_.lenient.load() + (lenient_until_ - counted);
+  }
+
+  TrueTime next_call() const {
+    if (lockstep_) return now_ + *briefing_.lockstep;
+    const Timetable& timetable = briefing_.timetable;
+    return timetable.next_call(now_, timetable.keeps_show_time ? chassis_.next_beat(timetable.period) : TrueTime{});
+  }
+
+  /// At real-time priority, nothing else would let its neighbours run while it clears a backlog.
+  void share_core() {
+    if (lockstep_) return std::this_thread::yield();
+    if (!running_since_) running_since_ = now_;
+    if (clock_.now() - *running_since_ >= kSlice) leave_core(std::this_thread::yield);
+  }
+
+  [[gnu::always_inline]] void leave_core(const auto& wait) {
+    vitals_.waiting.store(true, std::memory_order_relaxed);
+    wait();
+    vitals_.waiting.store(false, std::memory_order_relaxed);
+    running_since_.reset();
+  }
+
+  void note_vitals() {
+    const CableTotals totals = cables_->take_totals();
+    vitals_.turns += 1;
+    if (now_ - due_ > kLateTurn) vitals_.late_turns += 1;
+    if (totals.junk != 0) vitals_.junk += totals.junk;
+    if (totals.unsent != 0) vitals_.unsent += totals.unsent;
+  }
+
+  void arrive(PortId port, Bytes bytes, TrueTime arrival) override {
+    if (is_device_ && chassis_.deliver_in_place(port, bytes, arrival, now_)) return;
+    chassis_.receive(port, freight_ ? freight_->receive(frames_, port, bytes, now_) : frames_.copy(bytes), arrival);
+  }
+  void arrive_by_docket(PortId port, Bytes outline, physics::FrameRef docket, TrueTime arrival) override {
+    chassis_.receive(port, freight_->receive(frames_, outline, docket), arrival);
+  }
+
+  routing::KeyStore& keys() override { return *keys_; }
+  platform::Disk* link_disk() override { return link_disk_.get(); }
+  platform::Disk& disk() override {
+    if (witnessed_) return *witnessed_;
+    return office_ ? office_->store() : *disk_;
+  }
+
+  void carry(PortId port, physics::Departure&& departure) override {
+    if (lockstep_) lockstep_->request_turn(briefing_.wiring.far_ends[port].node, departure.arrives);
+    if (freight_ && departure.frame.is_media()) {
+      if (!freight_->send(*cables_, port, departure.frame, departure.arrives, now_)) vitals_.unsent += 1;
+      return;
+    }
+    if (briefing_.options.stamps == physics::Stamps::phy || departure.frame.is_media() ||
+        !is_timed(departure.frame.bytes())) {
+      return cables_->send(port, departure.frame.bytes(), departure.arrives);
+    }
+    // The real datagram is the last of the frame's journey, and the modelled cable came before it.
+    const std::optional<TrueTime> left = cables_->send_stamped(port, departure.frame.bytes());
+    if (left && departure.tag != 0) chassis_.stamp_departure(port, departure.tag, *left - departure.on_cable);
+  }
+
+  TrueTime fresh_time(TrueTime /*turn_began*/) override { return clock_.now(); }
+  void tap(PortId port, TrueTime arrives, Bytes frame) override {
+    taps_.write(bytes_of(TappedFrame{arrives, port}), frame);
+  }
+
+  const Briefing& briefing_;
+  assembly::ControllerServices* office_;  ///< a controller's
+  bool is_device_;
+  bool only_listens_;
+  std::optional<worlds::RecordingApi> door_;
+  std::optional<Lockstep> lockstep_;
+  RigClock clock_;
+  const Vigil& vigil_;
+  TrueTime due_;
+  TrueTime lenient_until_;
+  TrueTime now_;
+  TrueTime lock_lapses_at_ = TrueTime::never();
+  std::optional<TrueTime> running_since_;
+  Sieve sieve_;
+  Roaming roaming_{briefing_.seat};
+  Vitals& vitals_;
+  std::unique_ptr<WitnessedStore> witnessed_;
+  Ring cues_;
+  Ring taps_;
+  Ring names_;
+  std::shared_ptr<const routing::StoredShow> named_;  ///< the show whose names the launcher was last told
+  RecordWriter evidence_;
+  std::unique_ptr<Cables> cables_;
+  std::optional<Freight>& freight_;
+  physics::FramePool& frames_;
+  std::unique_ptr<platform::Disk> disk_;
+  std::unique_ptr<platform::Disk> link_disk_;
+  std::unique_ptr<routing::KeyStore> keys_;
+  physics::Chassis chassis_;
+};
+
+/// Nothing, if the run ends before this node has had power.
+std::optional<Start> stand_by(const NodeChannel& umbilical) {
+  umbilical.vitals().standing_by = true;
+  std::optional<Cue> cue;
+  for (; !cue; umbilical.cues().read([&](Bytes message) { cue = take_value<Cue>(message); }, 1)) {
+    sleep_until(next_tick(host_now(), kStandbyPoll));
+  }
+  if (const Start* start = std::get_if<Start>(&*cue)) return *start;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<> run_node(Descriptor inherited, const assembly::OpenServices& open_services) {
+  prctl(PR_SET_NAME, "corvane");
+  const Result<NodeChannel> umbilical = NodeChannel::attach(std::move(inherited));
+  if (!umbilical) return tl::unexpected(umbilical.error());
+  const Result<std::size_t> frames = umbilical->briefing().map([](const Briefing& it) { return it.frames; });
+  if (!frames) return tl::unexpected(frames.error());
+  os::move_heap_to_huge_pages(*frames < kFramesOfABusyNode ? 1 : 2);
+  const Briefing briefing = *umbilical->briefing();
+  Result<SharedShows> shows = SharedMemory::map(Descriptor(briefing.show)).and_then([](const SharedMemory& memory) {
+    return restore<SharedShows>(memory.bytes());
+  });
+  if (!shows) return tl::unexpected(shows.error());
+  show::Show* const show = &shows->hardware;
+  const Result<recording::Sources> sources = recording::Sources::load(*show, briefing.options.keys.plant_id);
+  if (!sources) return tl::unexpected(sources.error());
+  const Result<SharedMemory> commons = SharedMemory::map(Descriptor(briefing.commons));
+  if (!commons) return tl::unexpected(commons.error());
+
+  umbilical->touch();
+  Kit kit(*show, briefing, commons->bytes());
+  if (kit.lockstep) assembly::take_office_time_from(kit.lockstep->time());
+  const std::optional<Start> start = stand_by(*umbilical);
+  if (!start) return {};
+  Result<std::unique_ptr<assembly::ControllerServices>> office = nullptr;
+  const assembly::Boot boot = with_own_box(worlds::boot_of(*show, shows->inventory, briefing.node, start->power_up),
+                                           *show, show->nodes[briefing.node], briefing.options.disks);
+  const bool is_spare = start->power_up.spare.front() != 0 || (!boot.place.empty() && boot.place != boot.name);
+  umbilical->vitals().spare = is_spare ? routing::holder_of(boot.name) : 0;
+  if (boot.role == show::Role::controller) {
+    office =
+        open_services(*boot.file, *show::find_node(*boot.file, boot.name), fate_of_disk(briefing, start->power_up));
+  }
+  if (!office) return tl::unexpected(office.error());
+  *show = worlds::allowing_for(briefing.options.stamps, std::move(*show));
+  const auto& shared = *reinterpret_cast<const SharedRunState*>(commons->bytes().data());
+  Life life(*show, shows->inventory, boot, *sources, briefing, *umbilical, kit, *start, shared, office->get());
+  if (!*office) {
+    forget_plant(*show);
+    shows->inventory = {};
+  }
+  life.live();
+  return {};
+}
+
+}  // namespace corvane::rig

@@ -1,0 +1,78 @@
+// The rig's own choices, which change what a run costs and how late it is, but nothing that is modelled.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <map>
+#include <optional>
+
+#include "rig/fleet/machine_slot.hpp"
+#include "show/show.hpp"
+#include "worlds/intercom.hpp"
+
+namespace corvane::rig {
+
+/// Where one controller is found, the same in each of its lives.
+struct ControllerPost {
+  std::string api;
+  std::string store;
+  std::vector<std::string> arguments;  ///< that tell its process so
+};
+
+enum class CableKind { sockets, memory };
+
+/// Every node wakes at each tick of its own, or only as a packet reaches it (timetable.hpp).
+enum class Schedule { ticks, relay };
+
+/// What is done for the nodes of a core that the host has slowed or stopped (journal/rig-tail.md).
+/// The usher is the default on one machine, and roaming across several, where the usher has not been tried.
+/// `understudies` moves the sleeping nodes off a core that has stopped. No gain stood out from the noise. Off, because
+/// it costs up to a core, and on a busy host it did harm: runs needed 92, 184 and 102 ms of latency against 80, 45 and
+/// 27. Turn it on only to compare it on a new kind of host that has cores to spare. See journal/latency.md.
+enum class Cover { none, roaming, understudies, usher };
+
+struct Settings {
+  /// Rig time waits for the slowest node (lockstep.hpp), so a run gives the same verdict on any machine: the club held
+  /// at 4 ms on two cores. Off, because such a run says nothing about speed, and outside gear cannot keep to its time.
+  /// Turn it on for tests, and on a small or busy machine. See journal/lockstep.md.
+  bool lockstep = false;
+  std::optional<CableKind> cables;   ///< else run_rig() chooses
+  std::optional<Schedule> schedule;  ///< likewise
+  std::optional<Cover> cover;        ///< likewise
+  std::optional<Duration> switch_tick;
+  std::optional<Duration> host_tick;
+  std::optional<Duration> listener_tick;    ///< in a relay, for devices that only listen
+  bool dockets = true;                      ///< over rings, for media between switches
+  std::optional<std::size_t> bundle_bytes;  ///< the longest datagram on a cable, else run_rig() chooses
+  /// Nodes wait for their turns awake while a virtual machine's host makes timers slow (vigil.hpp). The measured gain
+  /// is next to none: the club needed 71 to 109 ms of latency in the worst spell, against 100 to 118. Off, because it
+  /// also hides stalls from `host_stall_ms`, and would starve the tunnels between machines. Turn it on only to compare
+  /// it on one virtual machine whose timers are slow in spells. See journal/rig-stalls.md, "Staying awake".
+  bool vigil = false;
+  bool rehearsal = true;  ///< `status` and `fault` prefer a plant that is not one
+  std::string upgrade;    ///< if given, the program that a node runs once it has been restarted
+  std::map<NodeId, ControllerPost> controllers;
+  worlds::Intercom* intercom = nullptr;     ///< to them, for the crew's events
+  std::optional<fleet::MachineSlot> berth;  ///< where several machines share the show
+
+  bool runs_here(NodeId node) const { return !berth || berth->holds(node); }
+
+  /// Between a node's turns. Turns are costly, so a show with latency to spare takes fewer.
+  Duration tick_of(const show::Show& show, NodeId node) const {
+    if (show.nodes[node].role == show::Role::network_switch) return switch_tick_of(show);
+    if (!is_relaxed(show)) return host_tick.value_or(1ms);
+    return host_tick.value_or(only_listens(show, node) ? 4ms : 2ms);
+  }
+  Duration switch_tick_of(const show::Show& show) const {
+    return switch_tick.value_or(is_relaxed(show) && schedule != Schedule::relay ? 1000us : 250us);
+  }
+  static bool is_relaxed(const show::Show& show) { return show.latency >= 50ms; }
+
+  /// Most of a big plant. A turn costs such a device more than its frames do, and rarer ones make no bursts.
+  static bool only_listens(const show::Show& show, NodeId node) {
+    return show.nodes[node].role == show::Role::device &&
+           std::ranges::count(show.streams, node, &show::Stream::sender) == 0;
+  }
+};
+
+}  // namespace corvane::rig

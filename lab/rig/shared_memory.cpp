@@ -1,0 +1,39 @@
+#include "rig/shared_memory.hpp"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace corvane::rig {
+
+Result<SharedMemory> SharedMemory::create(std::size_t size) {
+  Descriptor file(memfd_create("corvane", MFD_CLOEXEC));
+  if (!file || ftruncate(file.number(), static_cast<off_t>(size)) != 0) return refused("make shared memory");
+  return map(std::move(file));
+}
+
+Result<SharedMemory> SharedMemory::holding(Bytes content) {
+  Result<SharedMemory> memory = create(content.size());
+  if (memory) std::ranges::copy(content, memory->bytes().begin());
+  return memory;
+}
+
+Result<SharedMemory> SharedMemory::map(Descriptor file) {
+  struct stat status {};
+  if (fstat(file.number(), &status) != 0) return refused("find the shared memory");
+  const auto size = static_cast<std::size_t>(status.st_size);
+  void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.number(), 0);
+  if (start == MAP_FAILED) return refused("map shared memory");
+  return SharedMemory(std::move(file), Mapping(static_cast<std::uint8_t*>(start), Unmap{size}));
+}
+
+void SharedMemory::touch(std::size_t from, std::size_t size) const {
+  madvise(bytes().data() + from, size, MADV_POPULATE_WRITE);
+}
+
+void SharedMemory::touch_for_reading() const { madvise(bytes().data(), bytes().size(), MADV_POPULATE_READ); }
+
+void SharedMemory::Unmap::operator()(std::uint8_t* start) const { munmap(start, size); }
+
+}  // namespace corvane::rig

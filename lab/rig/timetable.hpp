@@ -1,0 +1,27 @@
+// When a node's process takes its turns.
+#pragma once
+
+#include <vector>
+
+#include "evidence/true_time.hpp"
+#include "rig/settings.hpp"
+#include "show/show.hpp"
+
+namespace corvane::rig {
+
+struct Timetable {
+  Duration period = 1ms;
+  std::vector<Duration> calls{0ns};  ///< into each period, the earliest first
+  bool keeps_show_time = false;      ///< a period begins as the senders' packets become whole, and not by true time
+
+  /// The first call after `now`. `beat` is any instant at which a period begins.
+  TrueTime next_call(TrueTime now, TrueTime beat) const;
+
+  double turns_per_second() const { return static_cast<double>(calls.size()) / seconds(period); }
+};
+
+/// By NodeId. In a relay, each node is called just after the tier before it on a packet's way up to the root and down
+/// again, so that no packet waits for a tick and no switch wakes for nothing (journal/latency.md).
+std::vector<Timetable> timetables_of(const show::Show& show, const Settings& settings);
+
+}  // namespace corvane::rig

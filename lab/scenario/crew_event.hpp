@@ -1,0 +1,60 @@
+// What the crew can be told to do. Whatever an event leaves unsaid is drawn from the run's seed, to fit the show.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "routing/request.hpp"
+#include "scenario/target.hpp"
+
+namespace corvane::show {
+
+struct EditRoutes {
+  std::optional<routing::Verb> verb;
+  std::optional<std::uint32_t> edits;  ///< so many, on receivers drawn from the target; else one on each
+  bool together = false;               ///< all in one request and on one sample; else a request for each
+  std::optional<media::OutputId> output;
+  std::optional<StreamId> stream;
+  std::optional<std::uint16_t> first_channel;
+  std::optional<std::uint16_t> channels;
+  std::optional<std::int32_t> delay_samples;
+};
+
+struct SaveScene {
+  std::string name;
+  std::optional<double> changes;  ///< the show file's patch with this share of its sources swapped; else the live one
+};
+
+struct RecallScene {
+  std::string name;
+};
+
+struct DeleteScene {
+  std::string name;
+};
+
+/// Withdraws the latest change that the crew has armed and not withdrawn.
+struct Withdraw {};
+
+struct ApplyFile {
+  std::filesystem::path file;
+  bool remove_routes = false;
+  bool switched_off = false;  ///< the crew says so of every receiver that cannot be heard
+};
+
+/// Gives each target's place in the show to the spare that is on its cables.
+struct ReplaceWithSpare {
+  bool insist = false;  ///< the crew allows every removal, and asks again unless it is acknowledged
+};
+
+struct CrewEvent {
+  Target target;  ///< receivers, or the devices to be replaced
+  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare, DeleteScene, Withdraw> job;
+  bool emergency = false;
+  std::optional<Duration> ahead{};  ///< it is armed, to switch this long after a controller is first asked
+};
+
+}  // namespace corvane::show

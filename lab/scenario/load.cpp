@@ -1,0 +1,80 @@
+#include "scenario/load.hpp"
+#include "scenario/event_reader.hpp"
+#include "scenario/machines_reader.hpp"
+#include "scenario/scenario_reader.hpp"
+#include "show/file/parse.hpp"
+
+namespace corvane::show {
+
+namespace {
+
+/// A command line needs no quotes: whatever is not a TOML number, flag or list is text.
+void insert_typed(toml::table& table, std::string_view key, const std::string& value) {
+  if (const auto typed = parse_toml("value = " + value, "")) {
+    table.insert_or_assign(key, (*typed)["value"]);
+  } else {
+    table.insert_or_assign(key, value);
+  }
+}
+
+}  // namespace
+
+Result<Scenario> parse_scenario(std::string_view text, const Show& show, const std::filesystem::path& file,
+                                const LoadOptions& options) {
+  return parse_with(text, file, [&](file::Table& top) { return file::read_scenario(top, show, options); });
+}
+
+Result<Scenario> load_scenario(const std::filesystem::path& file, const Show& show, const LoadOptions& options) {
+  return read_text(file).and_then([&](const std::string& text) { return parse_scenario(text, show, file, options); });
+}
+
+Result<Event> parse_event(std::span<const std::string> words, const Show& show) {
+  if (words.empty()) return fail("say what to do, such as: cut link=stage-red.up for=5s");
+  toml::table keys{{"do", words.front()}};
+  for (const std::string& word : words.subspan(1)) {
+    const std::size_t equals = word.find('=');
+    if (equals == std::string::npos) return fail("\"{0}\" is not key=value; write node={0} or link={0}", word);
+    insert_typed(keys, word.substr(0, equals), word.substr(equals + 1));
+  }
+  return catching(keys, words.front(), [&](file::Table& table) {
+    Event event = file::read_event(table, show, 0);
+    table.finish();
+    if (const auto spare = table.find("spare"); spare && !show.any_address) {
+      spare->reject("this plant's addresses are fixed, so no spare can find it; start it with --also FILE");
+    }
+    return event;
+  });
+}
+
+Result<std::vector<Event>> load_faults(const std::filesystem::path& file, const Show& show,
+                                       std::optional<std::chrono::system_clock::time_point> run_began) {
+  return read_text(file).and_then([&](const std::string& text) {
+    return parse_with(text, file, [&](file::Table& top) { return file::read_outside_faults(top, show, run_began); });
+  });
+}
+
+Result<std::vector<MachineFault>> load_machine_faults(const std::filesystem::path& file,
+                                                      std::span<const std::string> machines,
+                                                      std::optional<std::chrono::system_clock::time_point> run_began) {
+  return read_text(file).and_then([&](const std::string& text) {
+    return parse_with(text, file,
+                      [&](file::Table& top) { return file::read_machine_faults(top, machines, run_began); });
+  });
+}
+
+Result<std::vector<StoreFault>> load_store_faults(const std::filesystem::path& file,
+                                                  std::optional<std::chrono::system_clock::time_point> run_began) {
+  return read_text(file).and_then([&](const std::string& text) {
+    return parse_with(text, file, [&](file::Table& top) { return file::read_store_faults(top, run_began); });
+  });
+}
+
+Result<Machines> parse_machines(std::string_view text, const std::filesystem::path& file) {
+  return parse_with(text, file, file::read_machines);
+}
+
+Result<Machines> load_machines(const std::filesystem::path& file) {
+  return read_text(file).and_then([&](const std::string& text) { return parse_machines(text, file); });
+}
+
+}  // namespace corvane::show

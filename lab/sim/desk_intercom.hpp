@@ -1,0 +1,116 @@
+// The crew's way to the controllers in the sim: straight to each one's desk, whenever it has power.
+#pragma once
+
+#include <list>
+
+#include "base/random.hpp"
+#include "show/document.hpp"
+#include "show/revise.hpp"
+#include "sim/virtual_plant.hpp"
+#include "worlds/intercom.hpp"
+
+namespace corvane::worlds::sim {
+
+class DeskIntercom final : public Intercom {
+ public:
+  explicit DeskIntercom(VirtualPlant& plant) : plant_(plant) {}
+
+  /// As from a client that never heard the answer, or a proxy that held the request up.
+  void send_late_copies(TrueTime until, Random random) {
+    copies_until_ = until;
+    random_ = random;
+  }
+
+  void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) override {
+    calls_.push_back({std::move(request), now, now, ahead});
+  }
+
+  TrueTime collect(TrueTime now, std::vector<Answer>& answers) override {
+    TrueTime next = TrueTime::never();
+    // Each file builds on the one before, so a later apply must not reach a controller first.
+    const bool applying =
+        std::ranges::any_of(calls_, [&](const Call& call) { return call.due <= now && call.is_apply(); });
+    // A crew that insists on a replacement waits until its earlier files are in, since one of those could undo it.
+    bool earlier_waits = false;
+    std::erase_if(calls_, [&](Call& call) {
+      if (call.due <= now || (applying && call.is_apply() && call.sent <= now)) {
+        const bool holds_back = earlier_waits && call.is_insisted_on();
+        const routing::Outcome outcome = holds_back ? routing::Outcome::unavailable : try_each_controller(call);
+        earlier_waits |= call.is_apply() && outcome == routing::Outcome::unavailable && !is_in_show(call);
+        call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, 1s);
+        if (is_last_word(outcome)) {
+          if (!call.is_copy) answers.push_back({call.request.id, outcome, now - call.sent});
+          if (!becomes_late_copy(call, now)) return true;
+        }
+      }
+      next = std::min(next, call.due);
+      return false;
+    });
+    return next;
+  }
+
+ private:
+  struct Call {
+    routing::Request request;
+    TrueTime sent;
+    TrueTime due;
+    std::optional<Duration> ahead;
+    bool is_copy = false;
+
+    bool is_apply() const { return std::holds_alternative<routing::ApplyShow>(request.action); }
+    bool is_insisted_on() const { return is_apply() && !std::get<routing::ApplyShow>(request.action).purpose.empty(); }
+  };
+
+  /// As `corvane box replace` does, a crew that insists builds its replacement on the show that is running.
+  static routing::Request rebased(routing::Request request, const routing::Desk& desk) {
+    auto* apply = std::get_if<routing::ApplyShow>(&request.action);
+    if (!apply || apply->purpose.empty() || desk.reply(request.id)) return request;
+    const show::Show asked = show::from_document(apply->file).value();
+    show::Show file = without_removed(show::from_document(desk.show()->document).value());
+    if (file.uid != asked.uid) return request;
+    for (show::Node& node : file.nodes) {
+      for (const show::Node& other : asked.nodes) {
+        if (!other.box.empty() && (other.uid == node.uid || other.name == node.name)) node.box = other.box;
+      }
+    }
+    apply->file = to_document(file);
+    return request;
+  }
+
+  /// Whether the apply has been made, though its outcome may be known only to boxes that wait to be replaced.
+  bool is_in_show(const Call& call) {
+    bool found = false;
+    for (const NodeId controller : plant_.controllers()) {
+      plant_.at_desk(controller, [&](routing::Desk& desk) {
+        found |= std::ranges::count(desk.show()->recent, routing::key_of(call.request.id)) > 0;
+      });
+    }
+    return found;
+  }
+
+  bool becomes_late_copy(Call& call, TrueTime now) {
+    call.is_copy = true;
+    call.sent = call.due = now + from_seconds(random_.uniform(0.01, 10));
+    return call.due < copies_until_ && random_.chance(0.6);
+  }
+
+  routing::Outcome try_each_controller(Call& call) {
+    auto outcome = routing::Outcome::unavailable;
+    for (const NodeId controller : plant_.controllers()) {
+      plant_.at_desk(controller, [&](routing::Desk& desk) {
+        if (const auto time = desk.show_time(); time && call.ahead)
+          call.request.at = *time + *std::exchange(call.ahead, {});
+        if (!call.ahead) outcome = desk.submit(rebased(call.request, desk)).outcome;
+      });
+      if (outcome != routing::Outcome::unavailable) break;
+    }
+    return outcome;
+  }
+
+  VirtualPlant& plant_;
+  std::list<Call> calls_;
+  TrueTime copies_until_;
+  Random random_{0};
+};
+
+}  // namespace corvane::worlds::sim

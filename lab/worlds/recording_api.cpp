@@ -1,0 +1,169 @@
+#include "worlds/recording_api.hpp"
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+#include "media/description.hpp"
+#include "routing/plant.hpp"
+#include "show/document.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::worlds {
+namespace {
+
+using evidence::Deed;
+
+/// Twice as many as a desk remembers.
+constexpr std::uint64_t kOrdersKept = 20'000;
+constexpr std::uint64_t kOrdersBetweenSweeps = 1000;
+
+bool is_being_refused(const routing::Reply& reply) {
+  return reply.outcome == routing::Outcome::pending && reply.order == 0;
+}
+
+}  // namespace
+
+RecordingApi::RecordingApi(const show::Show& hardware, const show::Inventory& inventory, routing::Desk& desk,
+                           evidence::Sink& evidence, std::function<TrueTime()> now)
+    : show_records_(hardware, inventory, evidence), desk_(desk), evidence_(evidence), now_(std::move(now)) {
+  desk.subscribe([this](const routing::Event& event) {
+    if (const auto* reply = std::get_if<routing::Reply>(&event)) record(*reply);
+    if (std::holds_alternative<routing::KeysRetired>(event)) write(evidence::KeysRetired{});
+  });
+}
+
+routing::Reply RecordingApi::submit(const routing::Request& request) {
+  const std::optional<routing::Reply> before = desk_.reply(request.id);
+  const routing::Reply earlier = before.value_or(routing::Reply{});
+  routing::Reply reply = desk_.submit(request);
+  follow_show();
+  // A refusal that the desk remembers was judged when it was first given, and says nothing of how things stand now.
+  const bool known =
+      earlier.order > 0 || (earlier.outcome == routing::Outcome::refused && earlier.reason == reply.reason);
+  if (reply.outcome == routing::Outcome::unavailable) return reply;
+  if (is_being_refused(reply)) {
+    const bool is_new = !(before && is_being_refused(*before)) && !reply.reason.ends_with(routing::kRefusedBefore);
+    if (!is_new) return reply;
+    // It has been judged on how things stand now, though it is told only later, and perhaps by another leader.
+    record(request, false);
+    write(evidence::Replied{key_of(request.id), 0, routing::Outcome::pending, routing::Refusal::none, std::nullopt});
+    return reply;
+  }
+  if (!known) {
+    said_.erase({key_of(request.id), reply.order});
+    record(request, reply.order > 0);
+  }
+  record(reply);
+  return reply;
+}
+
+std::optional<routing::Reply> RecordingApi::reply(std::string_view id) const {
+  std::optional<routing::Reply> reply = desk_.reply(id);
+  if (reply) record(*reply);
+  return reply;
+}
+
+void RecordingApi::follow_show() const {
+  const std::shared_ptr<const routing::StoredShow> stored = desk_.show();
+  if (std::exchange(stored_, stored) == stored) return;
+  show_ = show::from_document(stored->document).value();
+  for (const show::Node& node : show_.nodes) {
+    if (const auto number = show_records_.box_of(node, show_); number && !node.removed) nodes_[node.name] = *number;
+  }
+}
+
+void RecordingApi::record(const routing::Request& request, bool accepted) const {
+  evidence::Requested head{.request = key_of(request.id), .emergency = request.emergency};
+  if (request.at) head.ahead = *request.at - desk_.show_time().value_or(*request.at);
+  const auto write_head = [&](Deed deed, std::string_view scene) {
+    head.deed = deed;
+    head.scene = scene.empty() ? 0 : key_of(scene);
+    write(head);
+  };
+  const auto write_edits = [&](const std::vector<routing::Edit>& edits) {
+    for (const routing::Edit& edit : edits) {
+      if (accepted) record(edit);
+    }
+  };
+  std::visit(Overloaded{[&](const routing::Patch& patch) {
+                          write_head(Deed::patch, {});
+                          write_edits(patch.edits);
+                        },
+                        [&](const routing::SaveScene& save) {
+                          write_head(save.routes ? Deed::save_routes : Deed::save_live, save.name);
+                          if (save.routes) write_edits(*save.routes);
+                          for (const std::string& name : save.receivers) {
+                            if (nodes_.contains(name)) write(evidence::Included{nodes_.at(name)});
+                          }
+                        },
+                        [&](const routing::Withdraw& withdraw) { write_head(Deed::withdraw, withdraw.request); },
+                        [&](const routing::RecallScene& recall) { write_head(Deed::recall, recall.name); },
+                        [&](const routing::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); },
+                        [&](const routing::ApplyShow& apply) {
+                          head.deed = apply.may_remove.empty() ? Deed::apply : Deed::apply_removing;
+                          head.scene = accepted ? show_records_.write(show_, now_()) : 0;
+                          write(head);
+                        }},
+             request.action);
+}
+
+void RecordingApi::record(routing::Edit edit) const {
+  const evidence::Named named{key_of(edit.receiver), edit.foreign || edit.stream.empty() ? 0 : key_of(edit.stream)};
+  // A retry may be accepted under the names of its first try. The checker holds any other request to today's.
+  const auto renamed_node = std::ranges::find(show_.nodes, edit.receiver, &show::Node::was);
+  if (!show::find_node(show_, edit.receiver) && renamed_node != show_.nodes.end()) edit.receiver = renamed_node->name;
+  const auto has_the_name = [&](const show::Stream& own) { return !own.removed && own.name == edit.stream; };
+  const auto renamed = std::ranges::find(show_.streams, edit.stream, &show::Stream::was);
+  if (!edit.foreign && !edit.stream.empty() && renamed != show_.streams.end() &&
+      std::ranges::none_of(show_.streams, has_the_name))
+    edit.stream = renamed->name;
+
+  const std::optional<NodeId> receiver = show::find_node(show_, edit.receiver);
+  if (!receiver || !nodes_.contains(edit.receiver)) return;
+  const auto is_meant = [&](const show::Stream& own) {
+    return !own.removed && (edit.foreign ? shares_a_group(*edit.foreign, own.media) : own.name == edit.stream);
+  };
+  const auto own = std::ranges::find_if(show_.streams, is_meant);
+  std::optional<media::Stream> stream;
+  if (edit.foreign) stream = routing::foreign_source(edit.stream, *edit.foreign).stream;
+  if (own != show_.streams.end()) stream = own->media;
+  evidence::Edited edited{edit.verb,
+                          nodes_.at(edit.receiver),
+                          edit.output,
+                          edit.channels.value_or(0),
+                          stream ? show_records_.number_of(*stream) : 0,
+                          edit.first_channel,
+                          edit.delay_samples.value_or(show_.nodes[*receiver].delay_samples)};
+  if (edit.verb == routing::Verb::add && !edit.channels && stream) {
+    const auto* audio = std::get_if<media::AudioFormat>(&stream->format);
+    edited.channels = static_cast<std::uint16_t>(audio ? audio->channels - edit.first_channel : 1);
+  }
+  write(edited);
+  write(named);
+}
+
+// The newest is not touched, nor is one that is still open.
+void RecordingApi::forget_before(std::uint64_t newest) const {
+  std::erase_if(said_, [newest](const auto& said) {
+    return said.first.second + kOrdersKept < newest && said.second != routing::Outcome::pending;
+  });
+}
+
+void RecordingApi::record(const routing::Reply& reply) const {
+  if (is_being_refused(reply)) return;
+  follow_show();
+  const evidence::NameKey request = key_of(reply.id);
+  const auto [said, first] = said_.try_emplace({request, reply.order}, reply.outcome);
+  if (!first && std::exchange(said->second, reply.outcome) == reply.outcome) return;
+  if (first && reply.order % kOrdersBetweenSweeps == 0) forget_before(reply.order);
+  if (reply.order == 0) said_.erase(said);  // it was turned away, and may come again with other contents
+
+  write(evidence::Replied{request, reply.order, reply.outcome, reply.refusal,
+                          reply.at ? std::optional(reply.at->n) : std::nullopt});
+  for (const routing::Progress& progress : reply.receivers) {
+    if (progress.outcome == routing::Outcome::pending || !nodes_.contains(progress.receiver)) continue;
+    write(evidence::Settled{nodes_.at(progress.receiver), progress.outcome, progress.late});
+  }
+}
+
+}  // namespace corvane::worlds

@@ -1,0 +1,93 @@
+#include "api/status_poller.hpp"
+
+#include <boost/container_hash/hash.hpp>
+
+#include "assembly/controller_services.hpp"
+
+namespace corvane::api {
+namespace {
+
+constexpr std::size_t kMostRemembered = 50;
+
+template <class T>
+void remember(std::deque<T>& list, T latest) {
+  list.push_front(std::move(latest));
+  if (list.size() > kMostRemembered) list.pop_back();
+}
+
+/// A long outage is reported piece by piece, and is shown as one gap.
+void remember_gap(std::deque<routing::Incident>& list, const routing::Incident& incident) {
+  const media::Gap& gap = std::get<media::Gap>(incident.what);
+  for (routing::Incident& each : list) {
+    media::Gap& earlier = std::get<media::Gap>(each.what);
+    if (earlier.output != gap.output || earlier.stream != gap.stream || earlier.cause != gap.cause) continue;
+    if (earlier.first + earlier.packets != gap.first) break;
+    earlier.packets += gap.packets;
+    return;
+  }
+  remember(list, incident);
+}
+
+std::uint64_t digest_of(const std::vector<routing::ListedDevice>& devices) {
+  std::size_t digest = 0;
+  for (const routing::ListedDevice& device : devices) {
+    for (const auto& [route, stream, standing, reason] : device.routes) {
+      boost::hash_combine(digest, std::tie(device.node, route.output, route.stream.id, route.first_channel,
+                                           route.channels, route.delay_samples, standing, reason));
+    }
+  }
+  return digest;
+}
+
+}  // namespace
+
+StatusPoller::StatusPoller(const show::Show& show, NodeId home, http::Server& server, ControllerQueue& hatch)
+    : show_(show),
+      server_(server),
+      controller_queue_(hatch),
+      monitor_(show, home),
+      history_(show),
+      gaps_(show.nodes.size()) {
+  hatch.subscribe([this](const routing::Event& event) {
+    const auto* news = std::get_if<routing::DeviceIncident>(&event);
+    if (news && std::holds_alternative<media::Gap>(news->incident.what))
+      remember_gap(gaps_[news->node], news->incident);
+  });
+  look();
+}
+
+void StatusPoller::follow_show(NodeId home) {
+  monitor_.follow_show(home);
+  history_.follow_show();
+  gaps_.resize(show_.nodes.size());
+}
+
+Duration StatusPoller::now() { return assembly::office_time(); }
+
+std::optional<ShowTime> StatusPoller::show_time_at(Duration when) const {
+  return origin_ ? std::optional(*origin_ + when) : std::nullopt;
+}
+
+void StatusPoller::look() {
+  controller_queue_.ask(alarms::Survey::of, [this](alarms::Survey survey) {
+    server_.after(alarms::kSurveyInterval, [this] { look(); });
+    take(std::move(survey));
+  });
+}
+
+void StatusPoller::take(alarms::Survey survey) {
+  const Duration at = now();
+  survey_ = std::move(survey);
+  // Held still, so that the time at which an alarm began does not flicker between two seconds.
+  if (survey_.time && (!origin_ || abs(*survey_.time - at - *origin_) > 500ms)) origin_ = *survey_.time - at;
+  patch_digest_ = digest_of(survey_.devices);
+  const std::vector<alarms::Change> changes = monitor_.observe(survey_, at);
+  history_.add(alarms::Hearsay(survey_, show_.nodes.size()), monitor_.beats(), at);
+  for (const alarms::Change& change : changes) {
+    if (const auto* over = std::get_if<alarms::Cleared>(&change)) remember(cleared_, {at, over->alarm});
+    if (const auto* succession = std::get_if<alarms::Succession>(&change)) remember(successions_, {at, *succession});
+    for (const auto& listener : listeners_) listener(change);
+  }
+}
+
+}  // namespace corvane::api

@@ -1,0 +1,59 @@
+// Surveys the plant a few times a second, on the server's thread, and keeps what the console and the metrics read.
+// However many of them there are, the controller's thread does the same work.
+#pragma once
+
+#include <deque>
+
+#include "alarms/history.hpp"
+#include "alarms/monitor.hpp"
+#include "api/controller_queue.hpp"
+
+namespace corvane::api {
+
+class StatusPoller {
+ public:
+  StatusPoller(const show::Show& show, NodeId home, http::Server& server, ControllerQueue& hatch);
+
+  /// Before the server starts.
+  void subscribe(std::function<void(const alarms::Change&)> listener) { listeners_.push_back(std::move(listener)); }
+
+  /// The show has changed, and none of its lists has become shorter.
+  void follow_show(NodeId home);
+
+  const alarms::Survey& survey() const { return survey_; }
+  const alarms::Monitor& monitor() const { return monitor_; }
+  const alarms::History& history() const { return history_; }
+
+  /// On the clock of the alarms and the history.
+  static Duration now();
+
+  /// What show time was at `when`, if it is known now.
+  std::optional<ShowTime> show_time_at(Duration when) const;
+
+  /// Changes when any route, or how it stands, does.
+  std::uint64_t patch_digest() const { return patch_digest_; }
+
+  /// The latest few of each, newest first, since this controller started.
+  const std::deque<std::pair<Duration, alarms::Alarm>>& cleared() const { return cleared_; }
+  const std::deque<std::pair<Duration, alarms::Succession>>& successions() const { return successions_; }
+  const std::deque<routing::Incident>& gaps_at(NodeId node) const { return gaps_[node]; }
+
+ private:
+  void look();
+  void take(alarms::Survey survey);
+
+  const show::Show& show_;
+  http::Server& server_;
+  ControllerQueue& controller_queue_;
+  alarms::Survey survey_;
+  alarms::Monitor monitor_;
+  alarms::History history_;
+  std::optional<ShowTime> origin_;  ///< of now()
+  std::uint64_t patch_digest_ = 0;
+  std::deque<std::pair<Duration, alarms::Alarm>> cleared_;
+  std::deque<std::pair<Duration, alarms::Succession>> successions_;
+  std::vector<std::deque<routing::Incident>> gaps_;
+  std::vector<std::function<void(const alarms::Change&)>> listeners_;
+};
+
+}  // namespace corvane::api

@@ -1,0 +1,54 @@
+#include "assembly/assemble.hpp"
+
+#include <algorithm>
+
+#include "assembly/routing_settings.hpp"
+#include "assembly/timing_settings.hpp"
+#include "base/assert.hpp"
+#include "nodes/managed_host.hpp"
+#include "show/addresses.hpp"
+#include "show/card_inputs.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::assembly {
+namespace {
+
+/// The file's order may not be the show's. A receiver that a controller has told may know that it is not.
+void add_fingerprints_of_inputs(const show::Show& file, routing::NodeSettings& settings) {
+  const std::vector<show::CardInputs> inputs = show::card_inputs_of(file);
+  for (routing::Input& input : settings.inputs) {
+    const StreamId stream = input.source.stream.id;
+    if (input.fingerprints.empty() || inputs[stream].empty()) continue;
+    input.fingerprints.push_back(show::fingerprint_of(file.streams[stream], inputs[stream]));
+  }
+}
+
+}  // namespace
+
+routing::ShowClientSettings client_settings(const Boot& boot) {
+  routing::ShowClientSettings settings{boot.name, boot.role == show::Role::grandmaster};
+  if (!boot.file) return settings;
+  const std::optional<NodeId> node = show::find_box(*boot.file, boot.place.empty() ? boot.name : boot.place);
+  if (node && boot.file->nodes[*node].role == boot.role) settings.from_file = node_settings(*boot.file, *node);
+  if (settings.from_file && boot.has_card) add_fingerprints_of_inputs(*boot.file, *settings.from_file);
+  return settings;
+}
+
+std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::Platform& platform,
+                                              platform::Network& network, Guests guests, routing::Desk** desk) {
+  if (boot.role == show::Role::controller) {
+    nodes::ControllerConfig config = controller_config(*boot.file, show::find_box(*boot.file, boot.name).value());
+    config.routing.has_foreign_switches = boot.file->any_address && !boot.has_our_switches;
+    config.routing.compiler.is_rehearsal = !config.routing.has_foreign_switches;
+    config.discovers = guests == Guests::possible;
+    auto controller = std::make_unique<nodes::Controller>(std::move(config), platform, network);
+    if (desk) *desk = &controller->desk();
+    return controller;
+  }
+  nodes::ManagedHostConfig config{
+      .show = client_settings(boot), .announces = guests == Guests::possible, .on_settings = boot.on_settings};
+  if (boot.file && !boot.file->any_address) config.controllers = controllers_of(*boot.file);
+  return std::make_unique<nodes::ManagedHost>(std::move(config), platform, network);
+}
+
+}  // namespace corvane::assembly

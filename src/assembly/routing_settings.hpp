@@ -1,0 +1,23 @@
+// What a show tells a controller, and through it each device and grandmaster.
+#pragma once
+
+#include "nodes/controller.hpp"
+#include "routing/compiled_show.hpp"
+#include "show/show.hpp"
+
+namespace corvane::assembly {
+
+routing::CompiledShow compile(show::Show show);
+
+/// As its own file gives them: at version zero.
+routing::NodeSettings node_settings(const show::Show& show, NodeId node);
+
+/// Where a modelled plant has its controllers.
+nodes::Peers controllers_of(const show::Show& show);
+
+/// What a controller that runs `file` makes of a stored show, which may be from another kind of run.
+Result<show::Show> settled_for(const show::Show& file, Bytes document);
+
+nodes::ControllerConfig controller_config(const show::Show& show, NodeId node);
+
+}  // namespace corvane::assembly

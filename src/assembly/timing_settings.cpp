@@ -1,0 +1,216 @@
+#include "assembly/timing_settings.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "base/random.hpp"
+#include "show/identity.hpp"
+#include "timing/settings.hpp"
+
+namespace corvane::assembly {
+namespace {
+
+// Of the luckiest kernel stamps: their spread, and how much slower one end's core can stay than the other's.
+constexpr Duration kKernelNoise = 10ns;
+constexpr Duration kKernelAsymmetry = 10ns;
+
+/// Heat is slow to stand out of their noise, so the servo is kept loose enough to follow it without being surprised.
+constexpr double kKernelWanderPpb = 12;
+
+/// What the way through the kernel may add to a round trip, between the stamps: from 170 to 570 ns on the hosts that we
+/// measured. Half of what a host leaves unused could hide a delay one way.
+constexpr Duration kKernelRoundTrip = 700ns;
+
+timing::ClockRole clock_role(show::Role role) {
+  if (role == show::Role::grandmaster) return timing::ClockRole::candidate;
+  return role == show::Role::network_switch ? timing::ClockRole::boundary : timing::ClockRole::device;
+}
+
+NodeId far_end(const show::Link& link, NodeId node) {
+  return link.upper.node == node ? link.lower.node : link.upper.node;
+}
+
+Duration inward_calibration(const show::Link& link, NodeId node) {
+  return link.lower.node == node ? link.calibration : -link.calibration;
+}
+
+/// By what the clocks are told, which is not the cable's true asymmetry.
+Duration declared_round_trip(const show::Link& link) {
+  return from_seconds(2 * link.length_m * show::kSecondsPerMetre) + std::chrono::abs(link.calibration);
+}
+
+/// A removed host goes on keeping time, so its last cables count. Any other removed cable could close a ring.
+bool carries_time(const show::Show& show, LinkId id) {
+  const show::Link& link = show.links[id];
+  const show::Node& lower = show.nodes[link.lower.node];
+  return !link.removed ||
+         (lower.removed && lower.role != show::Role::network_switch && lower.ports[port_of(link.network)] == id);
+}
+
+/// How far over its declared round trip a cable between two clocks may be.
+Duration allowance_for(const show::Show& show) {
+  return show.has_kernel_stamps && !show.surveyed ? kKernelRoundTrip : 0ns;
+}
+
+/// Follows every path from `node`, which was reached by `came_by`, for as long as the switches forward PTP.
+/// `path` adds up the cables so far.
+void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, timing::Cabling path,
+             timing::PortSettings& port) {
+  port.unaware_between |= show.links[came_by].tunnelled;
+  path.round_trip += declared_round_trip(show.links[came_by]) + show.timing.uncalibrated;
+  if (depth > 1) path.further_calibration -= inward_calibration(show.links[came_by], node);
+  if (!show.nodes[node].forwards_ptp()) {
+    path.to = show::identity_of(show.nodes[node]);
+    if (depth == 1) path.allowance = allowance_for(show);
+    port.cabling.push_back(path);
+    return;
+  }
+  port.switches_between = std::max(port.switches_between, depth);
+  port.unaware_between |= show.nodes[node].ptp == timing::SwitchKind::unaware;
+  // Any clock may be in an undescribed network. Only the grandmasters are listed, before one entry for all the rest.
+  const bool undescribed = show.nodes[node].undescribed;
+  for (const LinkId link : show.nodes[node].ports) {
+    const NodeId next = far_end(show.links[link], node);
+    if (link != came_by && carries_time(show, link) &&
+        (!undescribed || show.nodes[next].role == show::Role::grandmaster))
+      explore(show, next, link, depth + 1, path, port);
+  }
+  if (undescribed) port.cabling.push_back(path);
+}
+
+timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId link) {
+  timing::PortSettings port;
+  explore(show, far_end(show.links[link], node), link, 1, {}, port);
+  port.calibration = inward_calibration(show.links[link], node);
+  const NodeId lower = show.links[link].lower.node;
+  if (port.switches_between == 0 && show.nodes[lower].role == show::Role::network_switch) {
+    port.tie = lower == node ? timing::Tie::follow : timing::Tie::serve;
+  }
+  if (show.nodes[node].votes() && lower == node) {
+    port.far_clock = show::identity_of(show.nodes[show.links[link].upper.node]);
+    port.far_port = static_cast<std::uint16_t>(show.links[link].upper.port + 1);
+  }
+  return port;
+}
+
+bool is_device(const show::Node& node) { return node.role == show::Role::device && !node.removed; }
+
+/// In the order of their identities, which every version of the show that has the same devices agrees on.
+timing::Pledgers pledgers_of(const show::Show& show, const show::Node& self, int voters) {
+  timing::Pledgers pledgers;
+  std::uint16_t ahead = 0;
+  for (const show::Node& other : show.nodes) {
+    if (!is_device(other)) continue;
+    ++pledgers.count;
+    pledgers.list += Random(show::identity_of(other)).next();
+    ahead += show::identity_of(other) < show::identity_of(self);
+  }
+  if (is_device(self)) pledgers.own = ahead;
+  // A ballot shares its datagram with a declaration, which has a bit for each voter.
+  return 2 * voters + pledgers.count <= 2 * timing::kMostVotersToDeclare ? pledgers : timing::Pledgers{};
+}
+
+/// Gives a place in the ballot to each switch that has devices, in the order of their identities.
+void place_switches(const show::Show& show, NodeId node, timing::Settings& settings) {
+  std::set<timing::ClockIdentity> switches;
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    if (!is_device(show.nodes[id])) continue;
+    for (const LinkId link : show.nodes[id].ports)
+      switches.insert(show::identity_of(show.nodes[far_end(show.links[link], id)]));
+  }
+  const int places = 2 * settings.voters + settings.pledgers.count + 8 + static_cast<int>(switches.size());
+  if (settings.pledgers.count == 0 || places > 2 * timing::kMostVotersToDeclare) return;
+  settings.pledgers.switches = static_cast<std::uint16_t>(switches.size());
+  if (const auto own = switches.find(settings.identity); own != switches.end())
+    settings.pledgers.own_switch = static_cast<std::uint16_t>(std::distance(switches.begin(), own));
+  for (std::size_t port = 0; port < settings.ports.size(); ++port) {
+    const show::Node& far = show.nodes[far_end(show.links[show.nodes[node].ports[port]], node)];
+    // A network that the show does not describe may be split within.
+    if (const auto found = switches.find(show::identity_of(far)); found != switches.end() && !far.undescribed)
+      settings.ports[port].far_switch = static_cast<std::uint16_t>(std::distance(switches.begin(), found));
+  }
+}
+
+/// By position, which an edit keeps. No count is given while a grandmaster could be doubled by a box with no seat.
+void count_grandmasters(const show::Show& show, NodeId node, timing::Settings& settings) {
+  bool is_complete = true;
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    const show::Node& other = show.nodes[id];
+    if (other.role != show::Role::grandmaster) continue;
+    if (id == node) settings.grandmaster = settings.grandmasters;
+    ++settings.grandmasters;
+    is_complete &= other.votes() || other.box.empty();
+  }
+  if (!is_complete) settings.grandmasters = 0;
+}
+
+/// The frame rate of the show's first picture, in lowest terms, or 25 a second if it has none.
+std::pair<std::uint32_t, std::uint32_t> system_frame_rate(const show::Show& show) {
+  for (const show::Stream& stream : show.streams) {
+    const auto* video = std::get_if<media::VideoFormat>(&stream.media.format);
+    if (!video || stream.removed) continue;
+    const auto common = std::gcd(video->rate_numerator, video->rate_denominator);
+    return {video->rate_numerator / common, video->rate_denominator / common};
+  }
+  return {25, 1};
+}
+
+}  // namespace
+
+timing::Settings timing_settings(const show::Show& show, NodeId node) {
+  const show::Node& self = show.nodes[node];
+  timing::Settings settings{.identity = show::identity_of(show.nodes[node]),
+                            .role = clock_role(self.role),
+                            .priority1 = self.priority1,
+                            .priority2 = self.priority2,
+                            .has_reference = self.reference,
+                            .stamp_noise = show.stamp_noise,
+                            .profile = show.timing};
+  // Stamps of another kind give other round trips too.
+  settings.profile.venue =
+      XXH3_64bits_withSeed(show.venue.data(), show.venue.size(), static_cast<int>(show.timing.filter));
+  if (show.timing.standard == timing::Standard::st2059_2 && self.role == show::Role::grandmaster)
+    std::tie(settings.profile.frame_rate_numerator, settings.profile.frame_rate_denominator) = system_frame_rate(show);
+  for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
+  if (self.votes()) settings.voter = self.seat;
+  settings.replacement = self.replacement;
+  for (const show::Node& other : show.nodes) {
+    settings.has_devices |= is_device(other);
+    if (!other.votes()) continue;
+    settings.replaced_seats |= timing::seat_mark(other.seat, other.replacement);
+    settings.added_voters += other.is_added_voter;
+    if (other.is_added_voter) continue;
+    ++settings.voters;
+    settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
+  }
+  if (self.votes() || self.role == show::Role::grandmaster) count_grandmasters(show, node, settings);
+  settings.pledgers = pledgers_of(show, self, settings.voters);
+  return settings;
+}
+
+timing::Settings timing_settings_from_file(const show::Show& show, NodeId node) {
+  timing::Settings settings = timing_settings(show, node);
+  place_switches(show, node, settings);
+  return settings;
+}
+
+std::vector<Uid> neighbours_of(const show::Show& show, NodeId node) {
+  std::vector<Uid> neighbours;
+  for (const LinkId id : show.nodes[node].ports)
+    neighbours.push_back(show.links[id].removed ? 0 : show.nodes[far_end(show.links[id], node)].uid);
+  return neighbours;
+}
+
+show::Show with_kernel_stamps(show::Show show) {
+  show.has_kernel_stamps = true;
+  show.stamp_noise = kKernelNoise;
+  show.timing.wander_ppb = std::max(show.timing.wander_ppb, kKernelWanderPpb);
+  show.timing.uncalibrated += kKernelAsymmetry;
+  if (show.timing.filter == timing::FilterKind::levels) show.timing.filter = timing::FilterKind::lucky;
+  return show;
+}
+
+}  // namespace corvane::assembly

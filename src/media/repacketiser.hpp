@@ -1,0 +1,119 @@
+// Cuts a foreign stream's packets into ours, so that from the merge on it is a stream like any other.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "media/foreign_clock.hpp"
+#include "media/raster.hpp"
+#include "wire/rtp.hpp"
+
+namespace corvane::media {
+
+/// Its packets may be of any length and begin anywhere, and one of ours may be made of pieces from both legs.
+/// Safe in real time, once it is made.
+class Repacketiser {
+ public:
+  Repacketiser(const Stream& stream, Duration latency);
+
+  struct Whole {
+    PacketNumber packet = 0;
+    Bytes content;  ///< L24 or 10-bit pixel groups. Empty if it is too far ahead to keep
+  };
+
+  /// It keeps what it has learnt of the sender, and the packets that it has begun. This allocates.
+  void set_latency(Duration latency);
+
+  /// Whether `packet` is RTP of this stream's type and shape.
+  bool is_sound(Bytes packet) const;
+
+  /// The packets of ours that a sound one completes on `leg`. They last until the next call.
+  std::span<const Whole> take(Leg leg, Bytes packet, ShowTime arrival);
+
+  /// Whether the last packet on `leg` did not follow on from the one before, if both had the route's format, or has
+  /// another sample rate.
+  bool has_wrong_format(Leg leg) const { return proofs_[leg].is_wrong || clock_.has_wrong_rate(); }
+
+  bool has_same_last_packet() const;
+
+  void hear_announced(std::uint32_t clock_offset) { clock_.hear_announced(clock_offset); }
+
+ private:
+  /// A unit is one sample of every channel, or one pixel group.
+  using Units = std::bitset<Raster::kMostGroupsInPacket>;
+
+  static constexpr std::size_t kRecent = 32;
+
+  struct Slot {
+    PacketNumber packet = -1;
+    PerLeg<Units> brought;
+  };
+
+  /// Nothing in an audio packet tells its format, and a wrong one would be noise in the loudspeakers. The format is
+  /// right if a packet lasts until the next one's timestamp, so a packet that is in doubt waits for the next.
+  struct FormatProof {
+    std::optional<wire::RtpHeader> last;
+    std::size_t last_size = 0;
+    bool is_proved = false;
+    bool is_wrong = false;
+    bool size_varies = false;  ///< a new size has proved to be in the same format
+    std::size_t proved_size = 0;
+    ShowTime held_since;
+    std::array<std::uint8_t, wire::kMaxDatagramPayload> held;  ///< the last payload, while it is not proved
+  };
+
+  struct Heard {
+    wire::RtpHeader header;
+    ShowTime arrived;
+  };
+
+  /// A packet in doubt whose successor was lost on its own leg. The other leg may yet bring that.
+  struct PassedOver {
+    Leg leg = Leg::red;
+    FormatProof proof;
+  };
+
+  bool is_in_sequence(Leg leg, const wire::RtpHeader& header);
+  bool follows(const FormatProof& proof, const wire::RtpHeader& next) const;
+  void release_if_followed(Leg leg, const wire::RtpHeader& next);
+  void release_passed_over(const wire::RtpHeader& next);
+  bool bears_out(Leg leg, const wire::RtpPacket& rtp);
+  void cut(Leg leg, const wire::RtpHeader& header, Bytes payload, ShowTime arrived);
+  void slip(const wire::RtpHeader& header);
+  void take_samples(SampleTime stamp, Bytes samples);
+  void take_pixels(PacketNumber frame, wire::RowSegment segment, Bytes pixels);
+  void place(PacketNumber packet, std::size_t units, std::size_t first, Bytes piece);
+  void widen(Bytes piece, std::uint8_t* out) const;
+  bool fits(wire::RowSegment segment) const;
+
+  Format format_;
+  Dialect dialect_;
+  Duration latency_;
+  Cadence cadence_;
+  std::optional<Raster> raster_;
+  ForeignClock clock_;
+  std::size_t their_unit_bytes_ = 0;
+  std::size_t our_unit_bytes_ = 0;
+  std::size_t slot_bytes_ = 0;
+  std::vector<Slot> slots_;
+  std::unique_ptr<std::uint8_t[]> contents_;
+  PacketNumber newest_ = 0;
+  PacketNumber resume_from_ = 0;  ///< after a slip
+  PerLeg<FormatProof> proofs_;
+  std::vector<PassedOver> passed_over_;
+  PerLeg<std::array<std::optional<wire::RtpHeader>, kRecent>> recent_;  ///< by sequence number
+  PerLeg<std::optional<Heard>> in_sequence_;                            ///< the last packet that was
+  /// The SSRC and the timestamp of the last sample or picture that each leg has brought in time.
+  PerLeg<std::optional<wire::RtpHeader>> latest_;
+
+  // Of the packet that is being taken.
+  Leg leg_ = Leg::red;
+  ShowTime arrival_;
+  std::vector<Whole> completed_;
+};
+
+}  // namespace corvane::media

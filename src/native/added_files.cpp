@@ -1,0 +1,110 @@
+#include "native/added_files.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "media/packetiser.hpp"
+
+namespace corvane::native {
+namespace {
+
+constexpr int kRoundsBetweenTries = 100;
+
+}  // namespace
+
+std::vector<std::filesystem::path> places_of(const routing::Input& input, const std::filesystem::path& folder) {
+  if (input.wav.empty()) return {};
+  if (folder.empty() || input.wav_name.empty()) return {input.wav};
+  return {(folder / input.wav_name).lexically_normal(), input.wav};
+}
+
+std::filesystem::path first_found(const std::vector<std::filesystem::path>& places) {
+  for (const std::filesystem::path& place : places) {
+    if (std::error_code unreadable; std::filesystem::is_regular_file(place, unreadable)) return place;
+  }
+  return places.empty() ? std::filesystem::path() : places.front();
+}
+
+AddedFiles::AddedFiles(platform::Converters& rest, const show::Show& show, std::filesystem::path folder, bool has_card)
+    : rest_(rest), folder_(std::move(folder)), has_card_(has_card), start_(media::sample_at(show.start)) {
+  for (const show::Stream& stream : show.streams) at_start_[media::ssrc_of(stream.media)] = stream.wav;
+  thread_ = std::jthread(std::bind_front(&AddedFiles::read_files, this));
+}
+
+void AddedFiles::read_files(const std::stop_token& stop) {
+  std::vector<std::shared_ptr<File>> failed;
+  for (std::uint64_t round = 0; !stop.stop_requested(); ++round, std::this_thread::sleep_for(10ms)) {
+    if (round % kRoundsBetweenTries == 0)
+      std::erase_if(failed, [](const auto& file) { return file.use_count() == 1 || read(*file); });
+    unread_.consume_all([&](const std::shared_ptr<File>& file) {
+      if (!read(*file)) failed.push_back(file);
+    });
+  }
+}
+
+bool AddedFiles::read(File& file) {
+  Result<recording::WavLoop> loop = recording::WavLoop::load(first_found(file.places), file.channels, file.start);
+  if (loop) {
+    file.loop = std::move(*loop);
+    file.is_read = true;
+  } else if (!file.has_failed) {
+    spdlog::error("{}; its stream is not sent", loop.error().message);
+    file.trouble = loop.error().message;
+    file.has_failed = true;
+  }
+  return loop.has_value();
+}
+
+void AddedFiles::follow(const routing::NodeSettings& settings) {
+  const media::SampleTime start = settings.start == ShowTime{} ? start_ : media::sample_at(settings.start);
+  std::map<std::uint32_t, std::shared_ptr<File>> before = std::exchange(files_, {});
+  for (const routing::Input& input : settings.inputs) {
+    const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
+    if (!audio) continue;
+    const std::uint32_t ssrc = media::ssrc_of(input.source.stream);
+    std::vector<std::filesystem::path> places = places_of(input, folder_);
+    const bool rest_has_it = places.empty() ? has_card_ || at_start_[ssrc].empty()
+                                            : start == start_ && std::ranges::count(places, at_start_[ssrc]) > 0;
+    if (rest_has_it) continue;
+    std::shared_ptr<File>& file = files_[ssrc] = before[ssrc];
+    if (file && file->places == places && file->start == start) continue;
+    file = std::make_shared<File>();
+    file->places = std::move(places);
+    file->channels = audio->channels;
+    file->start = start;
+    if (!file->places.empty()) unread_.push(file);
+  }
+}
+
+const AddedFiles::File* AddedFiles::file_of(const media::Stream& stream) const {
+  const auto found = files_.empty() ? files_.end() : files_.find(media::ssrc_of(stream));
+  return found == files_.end() ? nullptr : found->second.get();
+}
+
+bool AddedFiles::has_source(const media::Stream& stream) const {
+  const File* file = file_of(stream);
+  return file ? file->places.empty() || file->is_read : rest_.has_source(stream);
+}
+
+std::string_view AddedFiles::source_trouble() const {
+  for (const auto& [ssrc, file] : files_) {
+    if (file->has_failed && !file->is_read) return file->trouble;
+  }
+  return rest_.source_trouble();
+}
+
+bool AddedFiles::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
+  if (!rest_.capture(stream, packet, content)) return false;
+  const File* file = file_of(stream);
+  if (!file) return true;
+  if (!file->is_read) {
+    std::ranges::fill(content, 0);
+    return true;
+  }
+  file->loop->render(0, packet, {packet * std::get<media::AudioFormat>(stream.format).samples_per_packet}, content);
+  return true;
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,70 @@
+// Sends the WAV files of streams that an edit of the show has added or changed since the device started.
+#pragma once
+
+#include <atomic>
+#include <boost/lockfree/spsc_queue.hpp>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "platform/converters.hpp"
+#include "recording/wav_loop.hpp"
+#include "routing/show_messages.hpp"
+#include "show/show.hpp"
+
+namespace corvane::native {
+
+/// Where an input's file may be on this machine, in order: from `folder`, which holds the node's show file if it has
+/// one, and then where the show's author had it.
+std::vector<std::filesystem::path> places_of(const routing::Input& input, const std::filesystem::path& folder);
+
+/// The first that is a file, or else the first. Empty if there are none.
+std::filesystem::path first_found(const std::vector<std::filesystem::path>& places);
+
+/// Files are read on a thread of their own. A stream has no source until its file has been read, and a file that
+/// cannot be read is tried again.
+class AddedFiles final : public platform::Converters {
+ public:
+  /// `rest` has the files of `show`. With `has_card`, it also has the sound of every stream that has no file.
+  AddedFiles(platform::Converters& rest, const show::Show& show, std::filesystem::path folder, bool has_card);
+
+  void follow(const routing::NodeSettings& settings);
+
+  bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
+  bool has_lost_capture() const override { return rest_.has_lost_capture(); }
+  bool has_source(const media::Stream& stream) const override;
+  std::string_view source_trouble() const override;
+  Duration capture_delay(const media::Stream& stream) const override { return rest_.capture_delay(stream); }
+  bool play(const media::Block& block) override { return rest_.play(block); }
+  media::SampleTime set_muted(bool muted, media::SampleTime from) override { return rest_.set_muted(muted, from); }
+  std::optional<ShowTime> read_clock() override { return rest_.read_clock(); }
+  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return rest_.take_outage(now); }
+
+ private:
+  struct File {
+    std::vector<std::filesystem::path> places;  ///< none if the stream has lost its file, and is silent
+    std::uint16_t channels = 0;
+    media::SampleTime start;
+    std::optional<recording::WavLoop> loop;
+    std::atomic<bool> is_read = false;
+    std::string trouble;  ///< of the first try. It is not written again once `has_failed` is set
+    std::atomic<bool> has_failed = false;
+  };
+
+  const File* file_of(const media::Stream& stream) const;
+  void read_files(const std::stop_token& stop);
+  static bool read(File& file);
+
+  platform::Converters& rest_;
+  std::filesystem::path folder_;
+  bool has_card_;
+  media::SampleTime start_;
+  std::map<std::uint32_t, std::filesystem::path> at_start_;  ///< by SSRC
+  std::map<std::uint32_t, std::shared_ptr<File>> files_;     ///< by SSRC
+  boost::lockfree::spsc_queue<std::shared_ptr<File>> unread_{1024};
+  std::jthread thread_;
+};
+
+}  // namespace corvane::native

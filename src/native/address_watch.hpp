@@ -1,0 +1,47 @@
+// Follows the addresses of a node's two interfaces, which DHCP may give late or change, on a thread of its own.
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <thread>
+
+#include "native/interface.hpp"
+#include "wire/address_text.hpp"
+
+namespace corvane::native {
+
+class AddressWatch {
+ public:
+  AddressWatch(PerLeg<std::string> interfaces, PerLeg<wire::Ipv4> first, PerLeg<wire::Ipv4> fixed)
+      : interfaces_(std::move(interfaces)),
+        addresses_{first.red, first.blue},
+        fixed_{fixed.red, fixed.blue},
+        thread_([this](const std::stop_token& stop) {
+          for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) look();
+        }) {}
+
+  /// Safe in real time.
+  wire::Ipv4 address(Leg leg) const { return addresses_[leg]; }
+
+  /// Receivers take the node's streams only from this address, so it is used whenever the interface has it.
+  void set_fixed(Leg leg, wire::Ipv4 address) { fixed_[leg] = address; }
+
+ private:
+  void look() {
+    for (const Leg leg : kLegs) {
+      const wire::Ipv4 fixed = fixed_[leg];
+      const bool has_fixed = fixed != wire::Ipv4{} && Interface::choose_address(interfaces_[leg], fixed) == fixed;
+      const wire::Ipv4 present = has_fixed ? fixed : Interface::choose_address(interfaces_[leg], addresses_[leg]);
+      if (addresses_[leg].exchange(present) == present) continue;
+      spdlog::info("{} now has {}", name(leg), present == wire::Ipv4{} ? "no address" : dotted(present));
+    }
+  }
+
+  PerLeg<std::string> interfaces_;
+  PerLeg<std::atomic<wire::Ipv4>> addresses_;
+  PerLeg<std::atomic<wire::Ipv4>> fixed_;
+  std::jthread thread_;
+};
+
+}  // namespace corvane::native

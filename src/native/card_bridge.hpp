@@ -1,0 +1,108 @@
+// Carries sound between a card, which runs on its own crystal, and show time, by resampling it.
+#pragma once
+
+#include <samplerate.h>
+
+#include <array>
+#include <boost/lockfree/spsc_queue.hpp>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "native/drift_loop.hpp"
+#include "native/sound_ring.hpp"
+
+namespace corvane::native {
+
+/// The card's thread calls exchange(), and the node's uses the rest. All but add_input() and add_output() are safe in
+/// real time.
+class CardBridge {
+ public:
+  static constexpr std::size_t kMostChannels = 4096;  ///< each way
+
+  CardBridge(double card_rate, std::size_t period, std::size_t inputs, std::size_t outputs);
+
+  /// From one thread, while the others run. The channel joins in at the first exchange() that has a buffer for it.
+  void add_input();
+  void add_output();
+
+  /// One period, which began at `now` by the machine's crystal. Show time is `ahead` of that.
+  void exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
+                std::span<float* const> out);
+
+  /// The card has missed a period. If it lost time by that, it is back in step within half a second. From any thread.
+  void note_xrun() { xrun_ = true; }
+
+  /// True from an xrun until the card is known to be in step again. From any thread.
+  bool may_be_out_of_step() const { return xrun_ || in_doubt_; }
+
+  SoundRing& input(std::size_t channel) { return inputs_[channel]->ring; }
+  SoundRing& output(std::size_t channel) { return outputs_[channel]->ring; }
+
+  /// In samples of show time: how long before its period began an input's first frame was at the socket, and how long
+  /// after that an output's will be. From any thread. A change drops or adds samples on that channel.
+  void set_input_delay(std::size_t channel, std::int64_t samples) { inputs_[channel]->delay = samples; }
+  void set_output_delay(std::size_t channel, std::int64_t samples) { outputs_[channel]->delay = samples; }
+
+  /// How long after its time an input's sample is surely in its ring, and how long before its time an output's must be.
+  Duration input_wait(std::size_t channel) const { return wait_of(*inputs_[channel]); }
+  Duration output_lead(std::size_t channel) const { return wait_of(*outputs_[channel]); }
+
+  /// The first sample of this output that the card has not yet been given.
+  media::SampleTime horizon(std::size_t channel) const { return {outputs_[channel]->horizon.load()}; }
+
+  /// While it is muted, every output gives the card silence in place of what its ring holds.
+  void set_muted(bool muted, media::SampleTime from);
+
+  /// Samples that the card has jumped over, or is too late for by `now`. Each is told once. There must be an output.
+  std::optional<media::SampleSpan> take_outage(media::SampleTime now);
+
+  double drift_ppm() const { return drift_ppm_; }
+
+  /// How often the card was so far out of step that it had to jump, which is heard.
+  std::uint64_t jumps() const { return jumps_; }
+
+ private:
+  struct Channel {
+    explicit Channel(int ring_bits) : ring(ring_bits) {}
+
+    SoundRing ring;
+    std::uint64_t begun_in = 0;  ///< which of the bridge's starts it has joined
+    media::SampleTime next;
+    std::atomic<std::int64_t> delay = 0;
+    std::int64_t delay_in_use = 0;  ///< which `next` includes
+    std::atomic<std::int64_t> horizon = 0;
+    std::unique_ptr<SRC_STATE, decltype(&src_delete)> resampler{nullptr, src_delete};
+    std::array<float, 16> chunk{};
+    media::SampleSpan muted;  ///< as of this period
+  };
+
+  static long pull(void* output, float** samples);
+  static void record(Channel& input, std::span<const float> frames, double ratio);
+  static std::int64_t take_change_of_delay(Channel& channel);
+  double join(Channel& channel, std::int64_t delay, double samples) const;
+  Duration period_time() const { return from_seconds(static_cast<double>(period_) / card_rate_); }
+  Duration wait_of(const Channel& channel) const;
+  void restart(TrueTime now, Duration ahead, std::size_t frames);
+
+  double card_rate_;
+  std::vector<std::unique_ptr<Channel>> inputs_{kMostChannels};
+  std::vector<std::unique_ptr<Channel>> outputs_{kMostChannels};
+  media::SampleTime position_;  ///< of the next period's first frame
+  double fraction_ = 0;         ///< of a sample, after that
+  DriftLoop loop_;
+  OffsetLoop offset_;
+  std::atomic<std::size_t> period_;
+  std::uint64_t starts_ = 0;
+  std::atomic<bool> xrun_ = false;
+  std::atomic<bool> in_doubt_ = false;
+  std::atomic<std::int64_t> muted_from_ = 0;
+  std::atomic<std::int64_t> muted_until_ = 0;
+  std::atomic<double> drift_ppm_ = 0;
+  std::atomic<std::uint64_t> jumps_ = 0;
+  boost::lockfree::spsc_queue<media::SampleSpan, boost::lockfree::capacity<256>> skipped_;
+  std::optional<media::SampleTime> outages_told_until_;
+};
+
+}  // namespace corvane::native

@@ -1,0 +1,82 @@
+// The machine's own crystal as a node's oscillator, and the kernel's and the cards' stamps translated to it.
+#pragma once
+
+#include <ctime>
+#include <optional>
+
+#include "evidence/true_time.hpp"
+#include "native/clock_calls.hpp"
+#include "native/system.hpp"
+#include "timing/status.hpp"
+
+namespace corvane::native {
+
+/// CLOCK_MONOTONIC_RAW, which no daemon steers. It stands for true time among the nodes of one machine.
+TrueTime machine_now();
+
+/// `error_ppm` lets nodes that share a machine, and so a crystal, disagree as separate ones would.
+class HostClock {
+ public:
+  explicit HostClock(double error_ppm) : origin_(machine_now()), error_(error_ppm * 1e-6) {}
+
+  LocalTime read(TrueTime at) const {
+    return LocalTime{} + (at - origin_) + from_seconds(seconds(at - origin_) * error_);
+  }
+  TrueTime when(LocalTime reading) const {
+    const Duration elapsed = reading - LocalTime{};
+    return origin_ + elapsed - from_seconds(seconds(elapsed) * error_ / (1 + error_));
+  }
+
+ private:
+  TrueTime origin_;
+  double error_;
+};
+
+/// A clock that stamps datagrams: the system's, or a card's. It is only ever read, and may be steered by others.
+class StampClock {
+ public:
+  explicit StampClock(ClockCalls& calls = ClockCalls::of_kernel()) : calls_(&calls) {}
+
+  /// A card's clock, such as /dev/ptp0. The error says how to be let in.
+  static Result<StampClock> of_card(const std::string& path, ClockCalls& calls = ClockCalls::of_kernel());
+
+  bool is_card() const { return static_cast<bool>(device_); }
+
+  /// Of a card's stamps, once translated.
+  timing::StampQuality quality() const;
+
+  struct Comparison {
+    TrueTime machine;
+    std::int64_t reading_ns = 0;
+    Duration window{};  ///< the reading was made somewhere within half of this from `machine`
+  };
+
+  /// Empty when the card has gone.
+  std::optional<Comparison> read_both() const;
+
+  /// Reads it against the crystal. To be called after collecting stamps, and before translating them.
+  void compare();
+
+  /// Nothing when the stamp may date from before the clock was stepped, or is too old to be trusted.
+  std::optional<TrueTime> translate(const timespec& stamp) const;
+
+ private:
+  std::optional<Comparison> read_between(clockid_t clock) const;
+  std::optional<Comparison> read_in_driver() const;
+  std::optional<Duration> read_steps() const;
+  void compare_system();
+  void compare_card();
+  void note_step(Duration step, TrueTime found_at);
+
+  ClockCalls* calls_;
+  Descriptor device_;
+  Duration tightest_{};  ///< of a card's windows, when it was opened
+  std::optional<Comparison> latest_;
+  std::optional<Comparison> earlier_;  ///< long enough before the latest to give the clock's rate
+  std::optional<Comparison> next_earlier_;
+  Duration steps_{};        ///< of the system's clock, as of the latest comparison
+  TrueTime sound_from_;     ///< a stamp that seems older may date from before a step
+  TrueTime doubted_until_;  ///< after a step back of unknown size, or a long one
+};
+
+}  // namespace corvane::native

@@ -1,0 +1,97 @@
+#include "native/interface.hpp"
+
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/net_tstamp.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <sys/un.h>
+
+#include <memory>
+
+namespace corvane::native {
+
+wire::Ipv4 Interface::choose_address(const std::string& name, wire::Ipv4 preferred) {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return preferred;
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  const auto is_link_local = [](wire::Ipv4 it) { return it.bits >> 16 == wire::Ipv4::of(169, 254, 0, 0).bits >> 16; };
+  wire::Ipv4 chosen;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_name != name || each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    const wire::Ipv4 address{ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr)};
+    if (address == preferred) return address;
+    if (chosen == wire::Ipv4{} || (is_link_local(chosen) && !is_link_local(address))) chosen = address;
+  }
+  return chosen;
+}
+
+Result<Interface> Interface::find(const std::string& name, wire::Ipv4 fixed) {
+  if (if_nametoindex(name.c_str()) == 0) return fail("there is no interface \"{}\"; `ip link` lists them", name);
+  if (fixed != wire::Ipv4{} && choose_address(name, fixed) != fixed) {
+    return fail("{0} lacks the address that the show gives this node; add it with: ip address add {1}/16 dev {0}", name,
+                dotted(fixed));
+  }
+  return named(name, fixed);
+}
+
+Result<Interface> Interface::named(const std::string& name, wire::Ipv4 fixed) {
+  Descriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!control) return refused("open a socket");
+  return Interface(name, choose_address(name, fixed), std::move(control));
+}
+
+// A name in the abstract namespace belongs to the network namespace, and goes with the process however that ends.
+Result<Descriptor> Interface::claim(Leg leg) const {
+  Descriptor holder(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_un where{.sun_family = AF_UNIX};
+  fmt::format_to_n(&where.sun_path[1], sizeof where.sun_path - 1, "corvane {} {} {}", corvane::name(leg), name_,
+                   dotted(address_));
+  const bool is_bound = holder && bind(holder.number(), reinterpret_cast<const sockaddr*>(&where), sizeof where) == 0;
+  if (is_bound || errno != EADDRINUSE) return holder;
+  return fail(
+      "another node is running on {} with the same address; give each node a machine, a network namespace or "
+      "fixed addresses of its own",
+      name_);
+}
+
+LinkState Interface::state() const {
+  ifreq request = request_for(name_);
+  if (ioctl(control_.number(), SIOCGIFINDEX, &request) != 0) return {};
+  const int index = request.ifr_ifindex;
+  return {index, ioctl(control_.number(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0};
+}
+
+std::uint64_t Interface::hardware_address() const {
+  ifreq request = request_for(name_);
+  if (ioctl(control_.number(), SIOCGIFHWADDR, &request) != 0) return 0;
+  return load_be<std::uint64_t, 6>(reinterpret_cast<const std::uint8_t*>(request.ifr_hwaddr.sa_data));
+}
+
+bool Interface::is_virtual_cable() const {
+  ethtool_drvinfo about{.cmd = ETHTOOL_GDRVINFO};
+  ifreq request = request_for(name_, &about);
+  return ioctl(control_.number(), SIOCETHTOOL, &request) == 0 && std::string_view(about.driver) == "veth";
+}
+
+Result<std::optional<int>> Interface::enable_hardware_stamps() const {
+  constexpr unsigned kNeeded = SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE;
+  ethtool_ts_info abilities{.cmd = ETHTOOL_GET_TS_INFO};
+  ifreq request = request_for(name_, &abilities);
+  if (ioctl(control_.number(), SIOCETHTOOL, &request) != 0) return {};
+  if ((abilities.so_timestamping & kNeeded) != kNeeded || abilities.phc_index < 0) return {};
+
+  for (const int filter : {HWTSTAMP_FILTER_PTP_V2_EVENT, HWTSTAMP_FILTER_PTP_V2_L4_EVENT, HWTSTAMP_FILTER_ALL}) {
+    hwtstamp_config wanted{.tx_type = HWTSTAMP_TX_ON, .rx_filter = filter};
+    request = request_for(name_, &wanted);
+    if (ioctl(control_.number(), SIOCSHWTSTAMP, &request) == 0) return abilities.phc_index;
+  }
+  if (errno != EPERM) return refused("turn on the card's stamps");
+  return fail(
+      "turning on the card's stamps needs a privilege; grant it with: setcap "
+      "cap_net_bind_service,cap_net_admin,cap_net_raw+ep corvane");
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,238 @@
+#include "native/kernel_leg.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "routing/outlet.hpp"
+
+namespace corvane::native {
+namespace {
+
+/// The only port whose stamps must be exact (IEEE 1588 annex C).
+constexpr std::uint16_t kPtpEventPort = 319;
+
+constexpr Duration kKernelNoise = 10us;
+
+/// About a tenth of a millisecond's work, so that a flood on one leg cannot keep the node from the other.
+constexpr std::size_t kRingBatch = 512;
+
+/// PTP and the controllers' beacons are often silent for longer than a stream may be.
+constexpr std::uint32_t kSilencesOfSlowGroups = 8;
+
+/// The kernel loops a host's own datagrams back to any member, and its address may change.
+wire::Membership membership(wire::Endpoint group, wire::Ipv4 source) {
+  return {group.address, source == platform::kThisHost ? wire::Ipv4{} : source};
+}
+
+bool is_stream(wire::Endpoint group) { return PacketRing::takes(group) && group.port != routing::kUdpPort; }
+
+}  // namespace
+
+KernelLeg::KernelLeg(Leg leg, Interface interface, std::size_t ring_frames)
+    : leg_(leg),
+      interface_(std::move(interface)),
+      index_(interface_.state().index),
+      ring_frames_(ring_frames),
+      memberships_(interface_.name()),
+      counters_{.port = port_of(leg)} {
+  reopen();
+}
+
+void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
+  const bool has_address = interface_.address() != wire::Ipv4{};
+  const UdpSocket* socket = has_address ? socket_for({datagram.source.port, interface_.address()}) : nullptr;
+  // Another program may have the port that a stream would rather come from.
+  if (socket == nullptr && has_address) socket = socket_for({datagram.destination.port, interface_.address()});
+  if (socket == nullptr || !counters_.carrier) {
+    ++counters_.no_carrier;
+    return;
+  }
+  if (!socket->send(datagram, tag != platform::kNoStamp)) {
+    ++(errno == EAGAIN || errno == ENOBUFS ? counters_.overflowed : counters_.no_carrier);
+    return;
+  }
+  ++counters_.frames_out;
+  counters_.bytes_out += datagram.payload.size();
+  if (tag == platform::kNoStamp) return;
+  awaited_.push_back({tag});
+  auto& opening = awaited_.back().opening;
+  opening.assign(datagram.payload.data(),
+                 datagram.payload.data() + std::min(datagram.payload.size(), opening.capacity()));
+}
+
+void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
+  if (!PacketRing::takes(group) || ring_frames_ == 0) socket_for({group.port, {}});
+  joins_.add(group, source);
+  memberships_.join(membership(group, source));
+}
+
+void KernelLeg::leave(wire::Endpoint group, wire::Ipv4 source) {
+  if (!joins_.remove(group, source)) return;
+  // A join of the host's own stream and a join from any source are one membership in the kernel.
+  const wire::Membership held = membership(group, source);
+  if (held.any_source() && (joins_.has(held.group, {}) || joins_.has(held.group, platform::kThisHost))) return;
+  memberships_.leave(held);
+}
+
+void KernelLeg::listen(std::uint16_t udp_port) {
+  listening_.insert(udp_port);
+  if (interface_.address() != wire::Ipv4{}) socket_for({udp_port, interface_.address()});
+}
+
+void KernelLeg::move_to(wire::Ipv4 address) {
+  std::erase_if(sockets_, [](const auto& each) { return each.first.second != wire::Ipv4{}; });
+  interface_.set_address(address);
+  for (const std::uint16_t udp_port : listening_) listen(udp_port);
+}
+
+const UdpSocket* KernelLeg::socket_for(SocketName name) {
+  const auto [entry, is_new] = sockets_.try_emplace(name);
+  if (is_new && index_ != 0) {
+    note(UdpSocket::open(index_, {name.second, name.first}, stamper()).map([&, at = entry](UdpSocket opened) {
+      at->second = std::move(opened);
+    }));
+  }
+  return entry->second ? &*entry->second : nullptr;
+}
+
+void KernelLeg::note(const Result<>& outcome) {
+  if (!outcome) trouble_ = Error{fmt::format("{}: {}", interface_.name(), outcome.error().message)};
+}
+
+bool KernelLeg::check_link() {
+  system_clock_.compare();  // so that two steps of that clock do not pass for one
+  const LinkState state = interface_.state();
+  const bool replaced = std::exchange(index_, state.index) != state.index;
+  if (replaced) reopen();
+  const bool up = state.carrier && interface_.address() != wire::Ipv4{};
+  const bool changed = std::exchange(counters_.carrier, up) != up || replaced;
+  // A switch forgets a port's groups with its carrier, and Linux says nothing when the carrier returns.
+  if (changed && up) {
+    joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t /*silences*/) {
+      memberships_.report_again(membership(group, source));
+    });
+  }
+  return changed;
+}
+
+// The report may have been lost, or a switch further off may have forgotten it.
+void KernelLeg::repeat_silent_joins(bool may_have_lost_ptp) {
+  if (!memberships_.catch_up() || !counters_.carrier) return;
+  // Any clock on this side of that switch, of any domain, keeps PTP's group from falling silent.
+  checks_in_doubt_ = may_have_lost_ptp ? checks_in_doubt_ + 1 : 0;
+  joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t silences) {
+    if (group.port == kPtpEventPort) silences = std::max(silences, checks_in_doubt_);
+    if (silences > 0 && (is_stream(group) || silences % kSilencesOfSlowGroups == 0)) {
+      memberships_.report_again(membership(group, source));
+    }
+  });
+}
+
+// A switch that has forgotten a port's groups asks for them when the port returns, and Linux waits up to 10 s to
+// answer.
+void KernelLeg::answer_query() {
+  if (std::exchange(has_answered_, true) || !memberships_.catch_up()) return;
+  joins_.for_each_quiet([&](wire::Endpoint group, wire::Ipv4 source) {
+    if (is_stream(group)) memberships_.report_again(membership(group, source));
+  });
+}
+
+void KernelLeg::open_card_clock() {
+  card_clock_.reset();
+  if (index_ == 0) return;
+  const Result<> opened = interface_.enable_hardware_stamps().and_then([&](std::optional<int> number) -> Result<> {
+    if (!number) return {};
+    return StampClock::of_card(fmt::format("/dev/ptp{}", *number)).map([&](StampClock card) {
+      card_clock_ = std::move(card);
+    });
+  });
+  if (!opened)
+    spdlog::warn("{} falls back on the kernel's stamps, and cannot lock: {}", interface_.name(),
+                 opened.error().message);
+  stamp_quality_ = card_clock_
+                       ? card_clock_->quality()
+                       : timing::StampQuality{.noise = kKernelNoise, .far_from_wire = !interface_.is_virtual_cable()};
+}
+
+void KernelLeg::reopen() {
+  open_card_clock();
+  for (const auto& [name, old] : std::exchange(sockets_, {})) socket_for(name);
+  if (ring_frames_ > 0 && !ring_)
+    note(PacketRing::open(ring_frames_).map([&](PacketRing opened) { ring_ = std::move(opened); }));
+  if (ring_ && index_ != 0) note(ring_->move_to(index_));
+  memberships_.move_to(index_);
+}
+
+void KernelLeg::watch(std::vector<pollfd>& watched, bool with_media) const {
+  for (const auto& [name, socket] : sockets_) {
+    if (socket && (with_media || !is_for_media(name))) watched.push_back({.fd = socket->number(), .events = POLLIN});
+  }
+  if (ring_ && with_media) watched.push_back({.fd = ring_->number(), .events = POLLIN});
+}
+
+Haul KernelLeg::collect(const pollfd& ready, Inbox& inbox, Turn& turn) {
+  if (ring_ && ready.fd == ring_->number()) return collect_ring(ready, turn);
+  const auto found =
+      std::ranges::find_if(sockets_, [&](auto& entry) { return entry.second && entry.second->number() == ready.fd; });
+  if (found == sockets_.end()) return {};
+
+  const bool departures = (ready.revents & POLLERR) != 0;
+  const std::span<const Stamped> batch = departures ? found->second->departures(inbox) : found->second->arrivals(inbox);
+  compare_clocks(found->first.first);
+  turn.begin();
+  for (const Stamped& stamped : batch) departures ? take_departure(stamped, turn) : take_arrival(stamped, turn);
+  return is_for_media(found->first) ? Haul{batch.size(), batch.size() == Inbox::kBatch} : Haul{};
+}
+
+Haul KernelLeg::collect_ring(const pollfd& ready, Turn& turn) {
+  if (ready.revents & POLLERR) ring_->clear_error();
+  const std::size_t count = ring_->waiting(kRingBatch);
+  system_clock_.compare();
+  turn.begin();
+  for (std::size_t taken = 0; taken < count; ++taken, ring_->pop()) {
+    const auto [stamped, outgoing, is_query] = ring_->front();
+    if (is_query) {
+      answer_query();
+    } else if (!outgoing || joins_.cover(stamped.datagram, interface_.address())) {
+      take_arrival(stamped, turn);
+    }
+  }
+  return {count, count == kRingBatch};
+}
+
+// Reading a card's clock crosses the bus, which is too slow to do for media.
+void KernelLeg::compare_clocks(std::uint16_t udp_port) {
+  system_clock_.compare();
+  if (card_clock_ && udp_port == kPtpEventPort) card_clock_->compare();
+}
+
+std::optional<TrueTime> KernelLeg::event_time(const Stamped& stamped) const {
+  return card_clock_ ? card_clock_->translate(stamped.by_card) : system_clock_.translate(stamped.by_kernel);
+}
+
+void KernelLeg::take_arrival(const Stamped& stamped, Turn& turn) {
+  const wire::Datagram& datagram = stamped.datagram;
+  const auto [destination, udp_port] = datagram.destination;
+  ++counters_.frames_in;
+  const bool wanted = destination.is_multicast() ? joins_.cover(datagram, interface_.address())
+                                                 : destination == interface_.address() && listening_.contains(udp_port);
+  if (stamped.truncated || !wanted) {
+    ++(stamped.truncated ? counters_.malformed : counters_.unwanted);
+  } else if (udp_port != kPtpEventPort) {
+    turn.arrived(leg_, datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()));
+  } else if (const std::optional<TrueTime> at = event_time(stamped)) {
+    turn.arrived(leg_, datagram, *at);
+  }
+}
+
+void KernelLeg::take_departure(const Stamped& stamped, Turn& turn) {
+  const auto awaited = std::find_if(awaited_.rbegin(), awaited_.rend(), [&](const AwaitedStamp& each) {
+    const Bytes sent = stamped.datagram.payload;
+    return std::search(sent.begin(), sent.end(), each.opening.begin(), each.opening.end()) != sent.end();
+  });
+  const std::optional<TrueTime> at = event_time(stamped);
+  if (awaited != awaited_.rend() && at) turn.departed(leg_, awaited->tag, *at);
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,125 @@
+// One leg of a native node: its interface, its sockets, its memberships and its stamps.
+#pragma once
+
+#include <poll.h>
+
+#include <boost/circular_buffer.hpp>
+#include <boost/container/static_vector.hpp>
+#include <map>
+#include <set>
+
+#include "evidence/records.hpp"
+#include "native/host_clock.hpp"
+#include "native/memberships.hpp"
+#include "native/packet_ring.hpp"
+#include "platform/joins.hpp"
+#include "platform/network.hpp"
+
+namespace corvane::native {
+
+/// Takes what a leg has collected from one socket.
+class Turn {
+ public:
+  virtual ~Turn() = default;
+
+  /// Comes after the socket is read, so that no stamp lies in the turn's future.
+  virtual void begin() = 0;
+
+  /// `at` is never() when the stamp is missing, which only matters to PTP, and so is never true of it.
+  virtual void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) = 0;
+  virtual void departed(Leg leg, platform::StampTag tag, TrueTime at) = 0;
+};
+
+/// The media in one batch.
+struct Haul {
+  std::size_t packets = 0;
+  bool full = false;  ///< so more may be waiting
+};
+
+/// It shares nothing with the other leg, and never waits, so its failure cannot hold that one up.
+class KernelLeg {
+ public:
+  /// Media comes through a ring of `ring_frames`, or with none through sockets.
+  KernelLeg(Leg leg, Interface interface, std::size_t ring_frames);
+
+  void send(const wire::Datagram& datagram, platform::StampTag tag);
+  void join(wire::Endpoint group, wire::Ipv4 source);
+  void leave(wire::Endpoint group, wire::Ipv4 source);
+  void listen(std::uint16_t udp_port);
+
+  /// The interface has been given another address, or has lost the one it had. Without one, the leg is down.
+  void move_to(wire::Ipv4 address);
+
+  /// Notices a change of carrier, and an interface that has gone or come back. True when either happened.
+  bool check_link();
+
+  /// To be called every kJoinCheckInterval. Asks the switches again for each group from which nothing is coming,
+  /// and for PTP's while the node leads, or has no grandmaster with a quorum.
+  void repeat_silent_joins(bool may_have_lost_ptp);
+  static constexpr Duration kJoinCheckInterval = 250ms;
+
+  /// To be called every kQuietAfter. A switch's query is answered at once for the streams that have been quiet for that
+  /// long.
+  void tick() {
+    joins_.tick();
+    has_answered_ = false;
+  }
+  static constexpr Duration kQuietAfter = 50ms;
+
+  /// Adds its sockets to `watched`, PTP's event port before its general one.
+  void watch(std::vector<pollfd>& watched, bool with_media) const;
+
+  /// Reads one batch at most, and nothing unless `ready` is one of its own sockets.
+  Haul collect(const pollfd& ready, Inbox& inbox, Turn& turn);
+
+  const Interface& interface() const { return interface_; }
+  Stamper stamper() const { return card_clock_ ? Stamper::card : Stamper::kernel; }
+  const timing::StampQuality& stamp_quality() const { return stamp_quality_; }
+  evidence::PortCounters& counters() { return counters_; }
+
+  /// The last thing that the kernel refused since the last call.
+  std::optional<Error> take_trouble() { return std::exchange(trouble_, {}); }
+
+ private:
+  /// The kernel gives a stamped frame back whole, and it is known again by how its payload begins.
+  struct AwaitedStamp {
+    platform::StampTag tag;
+    boost::container::static_vector<std::uint8_t, 34> opening;
+  };
+
+  using SocketName = std::pair<std::uint16_t, wire::Ipv4>;  ///< a port, then our address or zero
+
+  const UdpSocket* socket_for(SocketName name);
+  void answer_query();
+  void open_card_clock();
+  void reopen();
+  Haul collect_ring(const pollfd& ready, Turn& turn);
+  static bool is_for_media(SocketName name) {
+    return name.second == wire::Ipv4{} && PacketRing::takes({{}, name.first});
+  }
+  void note(const Result<>& outcome);
+  void compare_clocks(std::uint16_t udp_port);
+  std::optional<TrueTime> event_time(const Stamped& stamped) const;
+  void take_arrival(const Stamped& stamped, Turn& turn);
+  void take_departure(const Stamped& stamped, Turn& turn);
+
+  Leg leg_;
+  Interface interface_;
+  int index_ = 0;
+  std::size_t ring_frames_;
+  std::optional<PacketRing> ring_;
+  StampClock system_clock_;
+  std::optional<StampClock> card_clock_;
+  timing::StampQuality stamp_quality_;
+  std::map<SocketName, std::optional<UdpSocket>> sockets_;  ///< empty while there is no interface
+  std::set<std::uint16_t> listening_;
+  platform::Joins joins_;
+  Memberships memberships_;
+  std::uint32_t checks_in_doubt_ = 0;
+  bool has_answered_ = false;  ///< a query, since the last tick
+  boost::circular_buffer<AwaitedStamp> awaited_{64};
+  evidence::PortCounters counters_;
+  std::optional<Error> trouble_;
+};
+
+}  // namespace corvane::native

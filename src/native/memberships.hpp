@@ -1,0 +1,72 @@
+// The kernel's multicast memberships on one interface, however many.
+#pragma once
+
+#include <atomic>
+#include <boost/container/static_vector.hpp>
+#include <boost/lockfree/spsc_queue.hpp>
+#include <deque>
+#include <thread>
+#include <vector>
+
+#include "native/system.hpp"
+#include "wire/igmp.hpp"
+
+namespace corvane::native {
+
+/// A socket may hold only 20 groups, but what an interface has joined reaches every socket on the right port.
+/// So these sockets only hold memberships and are never read, and one other socket reads all the streams.
+///
+/// A join takes the kernel's one lock for all network configuration, which any other interface may hold for seconds.
+/// So no call here waits: a thread of its own talks to the kernel, and logs what the kernel refuses.
+class Memberships {
+ public:
+  explicit Memberships(std::string interface);
+  ~Memberships();
+
+  /// Joining what is held already changes nothing.
+  void join(wire::Membership membership) { ask({Verb::join, membership}); }
+  void leave(wire::Membership membership) { ask({Verb::leave, membership}); }
+
+  /// Has the kernel report the membership again. By itself it does that only when a querier asks, every 125 s.
+  void report_again(wire::Membership membership) { ask({Verb::report_again, membership}); }
+
+  /// Joins everything afresh on the interface `index`, which is zero while there is none.
+  void move_to(int index) { ask({Verb::move, {}, index}); }
+
+  /// True when every call so far has been taken up. To be called now and then, to pass on those that found no room.
+  bool catch_up();
+
+ private:
+  enum class Verb : std::uint8_t { join, leave, report_again, move };
+  struct Request {
+    Verb verb;
+    wire::Membership membership;
+    int index = 0;
+  };
+  struct Holder {
+    Descriptor socket;
+    boost::container::static_vector<wire::Membership, 20> held;
+  };
+
+  static constexpr std::size_t kRoom = 1024;
+
+  void ask(const Request& request);
+  void wake_thread();
+
+  // On the thread.
+  void serve(const std::stop_token& stop);
+  void carry_out(const Request& request);
+  void add(wire::Membership membership);
+  Holder* holder_of(wire::Membership membership);
+  void tell_kernel(const Holder& holder, wire::Membership membership, bool wanted) const;
+
+  std::string interface_;
+  std::deque<Request> overflow_;
+  boost::lockfree::spsc_queue<Request> requests_{kRoom};
+  std::atomic<std::uint32_t> wakes_ = 0;
+  int index_ = 0;
+  std::vector<Holder> holders_;
+  std::jthread thread_;
+};
+
+}  // namespace corvane::native

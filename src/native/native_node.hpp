@@ -1,0 +1,45 @@
+// The native world: one device, grandmaster or controller on a machine's real red and blue interfaces.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "assembly/assemble.hpp"
+#include "assembly/controller_services.hpp"
+#include "base/result.hpp"
+#include "native/evidence_keeper.hpp"
+#include "native/jack_ports.hpp"
+#include "native/probe.hpp"
+#include "routing/keyring.hpp"
+
+namespace corvane::native {
+
+struct Options {
+  PerLeg<std::string> interfaces;
+  std::optional<std::filesystem::path> listen;       ///< the folder for what the outputs play
+  std::optional<std::filesystem::path> disk;         ///< the file for its routes
+  std::filesystem::path key_file;                    ///< where `keys` came from, if anywhere
+  routing::Keyring keys = routing::Keyring::none();  ///< a controller's are the show's, and any other node's its own
+  std::string reference;                             ///< of a grandmaster: "system", or a card's clock
+  /// Sound comes from and goes to JACK ports, and so to a real card. Two racks were then 0.04 samples apart on the fake
+  /// clock. Off, because it needs a sound server. Turn it on, or give --card, on a box that is to make or take real
+  /// sound. See journal/sound-card-delay.md.
+  bool jack = false;
+  CardOptions card;
+  /// Media comes through UDP sockets, even where a packet ring is permitted. The firewall then sees it, and each leg
+  /// saves a ring of 13 MB or more. Off, because 200 streams took 77% of a core against 22%. Turn it on where media
+  /// must pass the firewall, on a device with few streams. See journal/native-receiver.md.
+  bool sockets = false;
+  double error_ppm = 0;      ///< added to the crystal's own
+  double error_seconds = 0;  ///< added to the calendar
+  EvidenceOptions evidence;
+  assembly::OpenServices open_services;  ///< for a controller
+  Probe* probe = nullptr;                ///< only in a rehearsal
+};
+
+/// Runs until `stop` says so, which it is asked at least ten times a second.
+Result<> run_node(const assembly::Boot& boot, const Options& options, const std::function<bool()>& stop);
+
+}  // namespace corvane::native

@@ -1,0 +1,144 @@
+#include "native/node_log.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/overloaded.hpp"
+#include "evidence/clock_number.hpp"
+#include "evidence/forms.hpp"
+#include "native/host_clock.hpp"
+
+namespace corvane::native {
+namespace {
+
+constexpr Duration kDrainInterval = 10ms;
+constexpr Duration kReportInterval = 1s;
+
+/// About half a second: a record for each packet, and two more for each channel that is listened to.
+std::size_t room_for(const show::Node& node) { return 16'384 + 1'500 * std::size_t{node.outputs}; }
+
+template <class Choice>
+const char* word(Choice choice) {
+  return evidence::words(choice).at(static_cast<std::size_t>(choice));
+}
+
+/// With noisy stamps a clock passes between these two reasons all the time, which is no news.
+bool is_converging(timing::Reason reason) {
+  return reason == timing::Reason::slewing || reason == timing::Reason::bound_too_wide;
+}
+
+std::string grandmaster_name(const show::Show& show, timing::ClockIdentity identity) {
+  const timing::ClockIdentity node = identity - evidence::clock_number(0);
+  if (node < show.nodes.size()) return show.nodes[node].name;
+  return identity == 0 ? "none" : fmt::format("{:016x}", identity);
+}
+
+void tell_latency(const evidence::LatencyChanged& change) {
+  const double ms = seconds(change.latency) * 1e3;
+  if (!change.by_sender) return spdlog::info("the latency is now {:g} ms", ms);
+  spdlog::warn("the latency is now {:g} ms, as a sender's packets say; this node's file or disk has another", ms);
+}
+
+}  // namespace
+
+NodeLog::NodeLog(const show::Show& show, NodeId node, std::vector<std::unique_ptr<evidence::Sink>> sinks)
+    : show_(show), sinks_(std::move(sinks)), queue_(room_for(show.nodes[node])), fired_(show.nodes[node].outputs) {
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
+      std::this_thread::sleep_for(kDrainInterval);
+      drain();
+      if (machine_now() < report_due) continue;
+      report_due = machine_now() + kReportInterval;
+      tell_gaps();
+    }
+    drain();
+    tell_gaps();
+  });
+}
+
+void NodeLog::write(const evidence::Record& record) {
+  if (lost_ > 0 && queue_.push({record.at, evidence::Lost{lost_}})) lost_ = 0;
+  if (lost_ > 0 || !queue_.push(record)) ++lost_;
+}
+
+void NodeLog::name_stream(StreamId number, bool is_foreign, std::string_view name) {
+  if (name.empty()) return;
+  const std::scoped_lock lock(names_mutex_);
+  names_[number] = is_foreign ? fmt::format("a foreign stream ({})", name) : std::string(name);
+}
+
+std::string NodeLog::stream_name(StreamId stream) {
+  const std::scoped_lock lock(names_mutex_);
+  if (const auto named = names_.find(stream); named != names_.end()) return named->second;
+  return stream < show_.streams.size() ? show_.streams[stream].name : "a stream of an earlier table";
+}
+
+void NodeLog::drain() {
+  queue_.consume_all([this](const evidence::Record& record) {
+    for (const auto& sink : sinks_) sink->write(record);
+    tell(record);
+  });
+}
+
+void NodeLog::tell(const evidence::Record& record) {
+  std::visit(
+      Overloaded{
+          [&](const timing::ClockStatus& status) { tell_clock(status); },
+          [&](const evidence::ClockReading& clock) {
+            spdlog::debug("clock read {} when the crystal read {}", clock.reading.ns, record.at.ns);
+          },
+          [&](const evidence::PortCounters& counters) { tell_port(counters); },
+          [&](const evidence::RouteStarted& route) {
+            spdlog::info("output {} plays {}", route.output + 1, stream_name(route.stream));
+          },
+          [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
+          [](const evidence::LatencyChanged& change) { tell_latency(change); },
+          [&](const evidence::Played& played) { fired_.add(played); },
+          [&](const media::Gap& gap) {
+            gap_packets_[{gap.stream, gap.cause == media::GapCause::wrong_stream}] += gap.packets;
+          },
+          [&](const media::RouteStats& stats) {
+            spdlog::debug("output {}: played {}, gaps {}, lost on red {}, lost on blue {}", stats.output + 1,
+                          stats.played, stats.gaps, stats.legs.red.lost, stats.legs.blue.lost);
+          },
+          [](const evidence::Lost& lost) { spdlog::warn("{} records were lost: the disk is too slow", lost.records); },
+          [](const auto&) {},
+      },
+      record.fact);
+}
+
+void NodeLog::tell_clock(const timing::ClockStatus& status) {
+  const bool changed =
+      !clock_ || clock_->state != status.state || clock_->grandmaster != status.grandmaster ||
+      (clock_->reason != status.reason && !(is_converging(clock_->reason) && is_converging(status.reason)));
+  clock_ = status;
+  const std::string bound =
+      status.bound < 1s ? fmt::format(", within {:.1f} µs", seconds(status.bound) * 1e6) : std::string();
+  spdlog::log(changed ? spdlog::level::info : spdlog::level::debug, "clock {} ({}), grandmaster {}{}",
+              word(status.state), word(status.reason), grandmaster_name(show_, status.grandmaster), bound);
+}
+
+void NodeLog::tell_port(const evidence::PortCounters& counters) {
+  const Leg leg = leg_of(counters.port);
+  if (std::exchange(carrier_[leg], counters.carrier) != counters.carrier) {
+    spdlog::log(counters.carrier ? spdlog::level::info : spdlog::level::warn, "{} is {}", name(leg),
+                counters.carrier ? "up" : "down");
+  }
+  spdlog::debug("{}: in {}, out {}, overflowed {}, no carrier {}, malformed {}, unwanted {}", name(leg),
+                counters.frames_in, counters.frames_out, counters.overflowed, counters.no_carrier, counters.malformed,
+                counters.unwanted);
+}
+
+void NodeLog::tell_gaps() {
+  if (fired_.routes > 0) {
+    spdlog::debug("converters: {} routes, {} samples fired, {} wrong, {} skipped, by {}", fired_.routes, fired_.samples,
+                  fired_.wrong, fired_.skipped, machine_now().ns);
+  }
+  for (const auto& [gap, packets] : std::exchange(gap_packets_, {})) {
+    spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(gap.first),
+                 gap.second ? ", because its group carries another stream, sender or format, or one end's show file "
+                              "gives the name to another stream, or other card inputs to this one"
+                            : "");
+  }
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,52 @@
+// Takes a native node's records off its thread, and there tells people what changed and passes them on to be written.
+#pragma once
+
+#include <boost/lockfree/spsc_queue.hpp>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "evidence/records.hpp"
+#include "native/fired_tally.hpp"
+#include "show/show.hpp"
+
+namespace corvane::native {
+
+class NodeLog final : public evidence::Sink {
+ public:
+  /// Each of `sinks` gets every record, on the logbook's own thread.
+  NodeLog(const show::Show& show, NodeId node, std::vector<std::unique_ptr<evidence::Sink>> sinks);
+
+  /// Safe in real time. Records that find no room are counted, and a Lost record takes their place.
+  void write(const evidence::Record& record) override;
+
+  /// For a stream that the node's show lacks, or calls something else. It holds up the node for one look-up at most.
+  void name_stream(StreamId number, bool is_foreign, std::string_view name);
+
+ private:
+  std::string stream_name(StreamId stream);
+  void drain();
+  void tell(const evidence::Record& record);
+  void tell_clock(const timing::ClockStatus& status);
+  void tell_port(const evidence::PortCounters& counters);
+  void tell_gaps();
+
+  const show::Show& show_;
+  std::vector<std::unique_ptr<evidence::Sink>> sinks_;
+  boost::lockfree::spsc_queue<evidence::Record> queue_;
+  std::uint64_t lost_ = 0;  ///< only the node's thread uses this
+  std::optional<timing::ClockStatus> clock_;
+  PerLeg<std::optional<bool>> carrier_;
+  /// Since they were last told, by stream and by whether a wrong one came in its place.
+  std::map<std::pair<StreamId, bool>, std::uint64_t> gap_packets_;
+  FiredTally fired_;
+  std::mutex names_mutex_;
+  std::map<StreamId, std::string> names_;
+  std::jthread thread_;
+};
+
+}  // namespace corvane::native

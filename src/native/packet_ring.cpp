@@ -1,0 +1,128 @@
+#include "native/packet_ring.hpp"
+
+#include <linux/filter.h>
+#include <linux/if_ether.h>
+#include <sys/mman.h>
+
+#include <atomic>
+
+#include "wire/frame.hpp"
+#include "wire/igmp.hpp"
+#include "wire/sap.hpp"
+
+namespace corvane::native {
+namespace {
+
+// An odd number of cache lines, so that the frames do not all compete for the same few places in a cache.
+constexpr std::size_t kLineBytes = 64;
+constexpr std::size_t kFrameBytes = 25 * kLineBytes;
+constexpr std::size_t kBlockBytes = 64 << 10;
+constexpr std::size_t kFramesInBlock = kBlockBytes / kFrameBytes;
+
+/// Another core wrote each frame, so it is asked for this many frames before it is needed.
+constexpr std::size_t kLookAhead = 4;
+constexpr std::size_t kLinesAhead = 7;
+
+constexpr std::uint16_t kLowestMediaPort = 1024;
+constexpr std::size_t kUdpChecksumAt = wire::kUdpFrameOverhead - 2;
+
+bool attach_filter(const Descriptor& socket) {
+  constexpr int kByte = BPF_LD | BPF_B | BPF_ABS, kHalf = BPF_LD | BPF_H | BPF_ABS;
+  constexpr int kIs = BPF_JMP | BPF_JEQ | BPF_K, kAtLeast = BPF_JMP | BPF_JGE | BPF_K;
+  // Each test that fails jumps to the last line, but for the one that tells IGMP from the rest.
+  sock_filter program[] = {{kByte, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_VLAN_TAG_PRESENT)},
+                           {kIs, 0, 16, 0},
+                           {kHalf, 0, 0, 12},
+                           {kIs, 0, 14, ETH_P_IP},
+                           {kByte, 0, 0, 23},
+                           {kIs, 0, 2, IPPROTO_IGMP},
+                           {BPF_LD | BPF_W | BPF_ABS, 0, 0, 30},  // a general query's destination
+                           {kIs, 9, 10, wire::kAllHosts.bits},
+                           {kByte, 0, 0, 14},  // version, and a header without options
+                           {kIs, 0, 8, 0x45},
+                           {kByte, 0, 0, 23},
+                           {kIs, 0, 6, IPPROTO_UDP},
+                           {kByte, 0, 0, 30},  // the destination's first byte
+                           {kAtLeast, 0, 4, 224},
+                           {kHalf, 0, 0, 36},  // its port
+                           {kAtLeast, 0, 2, kLowestMediaPort},
+                           {kIs, 1, 0, wire::kSapPort},
+                           {BPF_RET | BPF_K, 0, 0, 0xffff},
+                           {BPF_RET | BPF_K, 0, 0, 0}};
+  return set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{std::size(program), program});
+}
+
+}  // namespace
+
+bool PacketRing::takes(wire::Endpoint group) { return group.port >= kLowestMediaPort && group.port != wire::kSapPort; }
+
+Result<PacketRing> PacketRing::open(std::size_t frames) {
+  PacketRing ring;
+  ring.socket_ = Descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const auto blocks = static_cast<unsigned>(frames / kFramesInBlock + 1);
+  ring.frames_ = blocks * kFramesInBlock;
+  const Descriptor& it = ring.socket_;
+  const tpacket_req shape{kBlockBytes, blocks, kFrameBytes, static_cast<unsigned>(ring.frames_)};
+  if (!it || !attach_filter(it) || !set_option(it, SOL_PACKET, PACKET_VERSION, int{TPACKET_V2}) ||
+      !set_option(it, SOL_PACKET, PACKET_RX_RING, shape)) {
+    return refused("make a packet ring, which needs cap_net_raw");
+  }
+  void* memory = mmap(nullptr, blocks * kBlockBytes, PROT_READ | PROT_WRITE, MAP_SHARED, it.number(), 0);
+  if (memory == MAP_FAILED) return refused("map a packet ring");
+  ring.memory_ = {static_cast<std::uint8_t*>(memory), Unmap{blocks * kBlockBytes}};
+  return ring;
+}
+
+// Bound to all protocols, since only then does it also see what this machine sends to itself.
+Result<> PacketRing::move_to(int interface_index) const {
+  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = interface_index};
+  if (bind(number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return refused("bind a packet ring");
+  return {};
+}
+
+void PacketRing::Unmap::operator()(std::uint8_t* memory) const { munmap(memory, bytes); }
+
+tpacket2_hdr& PacketRing::frame(std::size_t ahead) const {
+  const std::size_t index = next_ + ahead - (next_ + ahead >= frames_ ? frames_ : 0);
+  return *reinterpret_cast<tpacket2_hdr*>(memory_.get() + index / kFramesInBlock * kBlockBytes +
+                                          index % kFramesInBlock * kFrameBytes);
+}
+
+std::size_t PacketRing::waiting(std::size_t most) const {
+  std::size_t count = 0;
+  while (count < most && std::atomic_ref(frame(count).tp_status).load(std::memory_order_acquire) & TP_STATUS_USER)
+    ++count;
+  return count;
+}
+
+PacketRing::Entry PacketRing::front() const {
+  for (std::size_t line = 1; line < kLinesAhead; ++line) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&frame(kLookAhead)) + line * kLineBytes);
+  }
+  tpacket2_hdr& header = frame(0);
+  auto* start = reinterpret_cast<std::uint8_t*>(&header);
+  const MutableBytes bytes(start + header.tp_mac, header.tp_snaplen);
+  // The card has checked it, or it never met a card and is unfinished. Zero means that there is none to check.
+  if (header.tp_status & (TP_STATUS_CSUM_VALID | TP_STATUS_CSUMNOTREADY) && bytes.size() >= wire::kUdpFrameOverhead) {
+    store_be<std::uint16_t>(&bytes[kUdpChecksumAt], 0);
+  }
+  const std::optional<wire::Frame> opened = wire::parse_frame(bytes);
+  const bool sound = opened && opened->content == wire::Content::udp;
+  return {{sound ? opened->datagram : wire::Datagram{}, !sound, {header.tp_sec, header.tp_nsec}},
+          reinterpret_cast<const sockaddr_ll*>(start + TPACKET_ALIGN(sizeof header))->sll_pkttype == PACKET_OUTGOING,
+          opened && opened->content == wire::Content::igmp};
+}
+
+void PacketRing::pop() {
+  std::atomic_ref(frame(0).tp_status).store(TP_STATUS_KERNEL, std::memory_order_release);
+  if (++next_ == frames_) next_ = 0;
+}
+
+void PacketRing::clear_error() const {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(number(), SOL_SOCKET, SO_ERROR, &error, &size);
+}
+
+}  // namespace corvane::native

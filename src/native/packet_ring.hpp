@@ -1,0 +1,55 @@
+// One interface's media, in memory that the kernel writes and the node reads: no system call for a packet.
+#pragma once
+
+#include <linux/if_packet.h>
+
+#include <memory>
+
+#include "native/udp_socket.hpp"
+
+namespace corvane::native {
+
+/// It takes every multicast datagram but PTP's and SAP's, in or out, and IGMP's general queries. The kernel still holds
+/// the memberships.
+class PacketRing {
+ public:
+  /// Making a ring and closing one each take tens of milliseconds, so a node keeps its rings for life.
+  static Result<PacketRing> open(std::size_t frames);
+  static bool takes(wire::Endpoint group);
+
+  /// It takes nothing until it has an interface, or after that has been removed.
+  Result<> move_to(int interface_index) const;
+
+  int number() const { return socket_.number(); }
+
+  struct Entry {
+    Stamped stamped;  ///< `truncated` if it is damaged in any way
+    bool outgoing = false;
+    bool is_query = false;
+  };
+
+  /// How many have come, up to `most`.
+  std::size_t waiting(std::size_t most) const;
+
+  /// The oldest. Its bytes last until pop().
+  Entry front() const;
+  void pop();
+
+  /// Or poll() would go on reporting that the interface once went down.
+  void clear_error() const;
+
+ private:
+  struct Unmap {
+    std::size_t bytes;
+    void operator()(std::uint8_t* memory) const;
+  };
+
+  tpacket2_hdr& frame(std::size_t ahead) const;
+
+  Descriptor socket_;
+  std::unique_ptr<std::uint8_t, Unmap> memory_{nullptr, Unmap{0}};
+  std::size_t frames_ = 0;
+  std::size_t next_ = 0;
+};
+
+}  // namespace corvane::native

@@ -1,0 +1,60 @@
+#include "native/software_clock.hpp"
+
+#include <algorithm>
+
+#include "wire/ptp.hpp"
+
+namespace corvane::native {
+
+ShowTime machine_calendar() {
+  timespec utc{};
+  timespec tai{};
+  clock_gettime(CLOCK_REALTIME, &utc);
+  clock_gettime(CLOCK_TAI, &tai);
+  // Until a daemon tells the kernel of the leap seconds, its TAI is UTC, and followers would take them off again.
+  if (tai.tv_sec - utc.tv_sec <= 1) tai.tv_sec += wire::ptp::TimeProperties{}.utc_offset;
+  return ShowTime{tai.tv_sec * 1'000'000'000 + tai.tv_nsec};
+}
+
+ShowTime SoftwareClock::calendar() const {
+  return machine_calendar() + calendar_error_ - (machine_now() - witness_.now());
+}
+
+void SoftwareClock::steer(const Timeline& timeline) {
+  clocks_.steer(timeline, now());
+  write_reading();
+}
+
+void SoftwareClock::steer_samples(const std::optional<Timeline>& count, Duration renumbering) {
+  if (clocks_.steer_samples(count, renumbering, now())) write_reading();
+}
+
+recording::WordClock::Tick SoftwareClock::tick() {
+  const TrueTime fresh = machine_now();
+  return {fresh, clocks_.samples() ? clocks_.samples()->show_time(crystal_.read(fresh)) : ShowTime{}};
+}
+
+std::optional<timing::ReferenceReading> SoftwareClock::read_reference() {
+  const std::optional<ReferenceClock::Reading> reading = reference_ ? reference_->read() : std::nullopt;
+  if (!reading) return std::nullopt;
+  return timing::ReferenceReading{crystal_.read(reading->at), reading->time, reading->error};
+}
+
+void SoftwareClock::begin_turn() {
+  const TrueTime present = machine_now();
+  const LocalTime local = crystal_.read(present);
+  for (LocalTime end = clocks_.next_slew_end(now()); end < local; end = clocks_.next_slew_end(end)) {
+    witness_.move_to(std::clamp(crystal_.when(end), witness_.now(), present));
+    write_reading();
+  }
+  witness_.move_to(present);
+  if (witness_.now() >= reading_due_) write_reading();
+}
+
+void SoftwareClock::write_reading() {
+  if (!clocks_.samples()) return;
+  clocks_.write_readings(now());
+  reading_due_ = witness_.now() + 250ms;
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,49 @@
+// A native node's steerable clock: a straight line over the crystal, kept in this process. No real clock is ever set.
+#pragma once
+
+#include "native/reference_clock.hpp"
+#include "platform/clock.hpp"
+#include "recording/clock_pair.hpp"
+#include "recording/converters.hpp"
+#include "recording/witness.hpp"
+
+namespace corvane::native {
+
+/// What the machine believes TAI to be.
+ShowTime machine_calendar();
+
+class SoftwareClock final : public platform::Clock, public recording::WordClock {
+ public:
+  SoftwareClock(HostClock crystal, Duration calendar_error, recording::Witness& witness)
+      : crystal_(crystal), calendar_error_(calendar_error), witness_(witness), clocks_(witness) {}
+
+  LocalTime now() const override { return crystal_.read(witness_.now()); }
+  ShowTime calendar() const override;
+  void steer(const Timeline& timeline) override;
+  void steer_samples(const std::optional<Timeline>& count, Duration renumbering) override;
+  Tick tick() override;
+
+  timing::StampQuality stamp_quality(PortId port) const override { return stamps_[leg_of(port)]; }
+  void set_stamp_quality(Leg leg, const timing::StampQuality& quality) { stamps_[leg] = quality; }
+
+  std::optional<timing::ReferenceReading> read_reference() override;
+  void set_reference(const ReferenceClock* reference) { reference_ = reference; }
+
+  void begin_turn();
+
+  /// A stamp, which is never later than the turn that hears of it.
+  LocalTime stamp(TrueTime at) const { return crystal_.read(std::min(at, witness_.now())); }
+
+  void write_reading();
+
+ private:
+  HostClock crystal_;
+  Duration calendar_error_;
+  recording::Witness& witness_;
+  recording::ClockPair clocks_;
+  PerLeg<timing::StampQuality> stamps_;
+  const ReferenceClock* reference_ = nullptr;
+  TrueTime reading_due_ = TrueTime::never();
+};
+
+}  // namespace corvane::native

@@ -1,0 +1,38 @@
+// Small conveniences for calling the kernel's networking.
+#pragma once
+
+#include <net/if.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <string>
+
+#include "os/descriptor.hpp"
+#include "wire/datagram.hpp"
+
+namespace corvane::native {
+
+inline sockaddr_in socket_address(wire::Endpoint endpoint) {
+  return {AF_INET, htons(endpoint.port), {htonl(endpoint.address.bits)}};
+}
+
+template <class T>
+bool set_option(const Descriptor& socket, int level, int name, const T& value) {
+  return setsockopt(socket.number(), level, name, &value, sizeof value) == 0;
+}
+
+/// To a tenth of a second of a few hundred streams. Without privilege the kernel may allow less.
+inline void enlarge_buffers(const Descriptor& socket) {
+  constexpr int kBytes = 32 << 20;
+  if (!set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, kBytes)) set_option(socket, SOL_SOCKET, SO_RCVBUF, kBytes);
+  if (!set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, kBytes)) set_option(socket, SOL_SOCKET, SO_SNDBUF, kBytes);
+}
+
+inline ifreq request_for(const std::string& interface, void* data = nullptr) {
+  ifreq request{};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = static_cast<char*>(data);
+  return request;
+}
+
+}  // namespace corvane::native

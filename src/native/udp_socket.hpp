@@ -1,0 +1,62 @@
+// One kernel UDP socket on one interface, with timestamps. No call waits.
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <span>
+
+#include "native/interface.hpp"
+#include "wire/ethernet.hpp"
+
+namespace corvane::native {
+
+enum class Stamper : std::uint8_t { kernel, card };
+
+/// A datagram that came in; or a whole frame that went out, given back with the time at which it left.
+struct Stamped {
+  wire::Datagram datagram;
+  bool truncated = false;
+  timespec by_kernel{};
+  timespec by_card{};
+};
+
+/// Room for one batch. What it holds lasts until it is next filled.
+class Inbox {
+ public:
+  static constexpr std::size_t kBatch = 64;
+
+  std::span<const Stamped> fill(int socket, std::uint16_t udp_port, int flags);
+
+ private:
+  struct Slot {
+    wire::FrameBuffer bytes;
+    iovec span;
+    sockaddr_in source;
+    alignas(cmsghdr) std::array<char, 192> control;
+  };
+
+  std::array<Slot, kBatch> slots_{};
+  std::array<mmsghdr, kBatch> headers_{};
+  std::array<Stamped, kBatch> batch_{};
+};
+
+class UdpSocket {
+ public:
+  /// Bound to the interface's address it sends, and hears unicast. Bound to none it hears every group joined there.
+  static Result<UdpSocket> open(int interface_index, wire::Endpoint local, Stamper stamper);
+
+  int number() const { return socket_.number(); }
+
+  bool send(const wire::Datagram& datagram, bool stamped) const;
+  std::span<const Stamped> arrivals(Inbox& inbox) const { return inbox.fill(number(), udp_port_, 0); }
+  std::span<const Stamped> departures(Inbox& inbox) const { return inbox.fill(number(), udp_port_, MSG_ERRQUEUE); }
+
+ private:
+  Descriptor socket_;
+  std::uint16_t udp_port_ = 0;
+  Stamper stamper_ = Stamper::kernel;
+};
+
+}  // namespace corvane::native

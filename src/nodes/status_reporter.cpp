@@ -1,0 +1,109 @@
+#include "nodes/status_reporter.hpp"
+
+#include <algorithm>
+
+#include "base/random.hpp"
+#include "timing/limits.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+constexpr Duration kLookInterval = 100ms;
+
+/// Long enough for its links to have made a round trip, so that its first bulletin blames none of them.
+constexpr Duration kWarmUp = 400ms;
+
+/// An order that names an older bulletin than this has been held up, and its operator has stopped waiting.
+constexpr std::uint64_t kOldestOrder = 8;
+
+/// No card's stamps are this noisy.
+constexpr Duration kSoftwareNoise = 1us;
+
+}  // namespace
+
+StatusReporter::StatusReporter(const StatusReporterConfig& config, PortId ports, const platform::Platform& platform,
+                               routing::Outlet& outlet)
+    : clock_(platform.clock),
+      keys_(platform.keys),
+      courier_(config.node, outlet, config.show),
+      dark_since_(ports, clock_.now()) {
+  Random random(~platform.entropy);
+  courier_.set_life(bulletin().life = random.next() | 1);
+  bulletin().ports.resize(ports);
+  if (keys_.ring().is_secret()) bulletin().echo = 0;
+  // A plant powers up all at once, and must not report all at once.
+  first_delay_ = kWarmUp + from_seconds(random.uniform() * seconds(routing::kBulletinInterval));
+  set_controllers(config.controllers);
+}
+
+void StatusReporter::set_controllers(std::vector<Uid> controllers) {
+  if (controllers_.empty() && !controllers.empty()) look_at_ = send_at_ = clock_.now() + first_delay_;
+  controllers_ = std::move(controllers);
+}
+
+void StatusReporter::on_carrier(PortId port, bool up) {
+  bulletin().ports[port].carrier = up;
+  if (!up) dark_since_[port] = clock_.now();
+}
+
+void StatusReporter::obey(const routing::Order& order, Timekeeper& timekeeper) {
+  if (order.life != bulletin().life || bulletin().sequence - order.sequence > kOldestOrder) return;
+  if (order.button == routing::Order::kChallenge) {
+    if (std::exchange(bulletin().echo, order.id) != order.id) hurry();
+    return;
+  }
+  const bool fresh = order.sequence > obeyed_after_;
+  const bool valid = order.button < platform::kButtonWords.size() && order.port < bulletin().ports.size();
+  if (!fresh || !valid || order.id == bulletin().last_order) return;
+  // The controller sends it again, and its operator is told that it is pending.
+  if (!timekeeper.can_obey(static_cast<platform::Button>(order.button))) return;
+  bulletin().last_order = order.id;
+  obeyed_after_ = bulletin().sequence;
+  look_at_ = send_at_ = clock_.now();
+  if (std::ranges::count(obeyed_, order.id) > 0) return;
+  std::shift_right(obeyed_.begin(), obeyed_.end(), 1);
+  obeyed_.front() = order.id;
+  timekeeper.obey({static_cast<platform::Button>(order.button), order.port});
+}
+
+bool StatusReporter::on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper) {
+  const routing::Courier::Delivery delivery = courier_.receive(datagram.payload);
+  const auto* order =
+      delivery.authentic && delivery.message ? std::get_if<routing::Order>(&*delivery.message) : nullptr;
+  if (order && timekeeper && std::ranges::count(controllers_, delivery.from) > 0) obey(*order, *timekeeper);
+  const auto* settings =
+      delivery.authentic && delivery.message ? std::get_if<routing::SwitchSettings>(&*delivery.message) : nullptr;
+  if (settings && std::ranges::count(controllers_, delivery.from) > 0) settings_ = *settings;
+  return delivery.authentic;
+}
+
+bool StatusReporter::look(const Timekeeper& timekeeper) {
+  const LocalTime now = clock_.now();
+  look_at_ = std::min(now + kLookInterval, send_at_);
+  const timing::ClockStatus before = std::exchange(bulletin().clock, timekeeper.status());
+  bool changed = before.state != bulletin().clock.state || before.grandmaster != bulletin().clock.grandmaster;
+  bulletin().reference = timekeeper.reference_status();
+  bulletin().software_stamps = true;
+  for (PortId port = 0; port < dark_since_.size(); ++port) {
+    bulletin().software_stamps &= clock_.stamp_quality(port).noise >= kSoftwareNoise;
+    routing::PortReport& report = bulletin().ports[port];
+    // A lost carrier is told no sooner than a silent cut, so that all the witnesses of one fault speak together.
+    if (!report.carrier && now - dark_since_[port] < timing::kLinkTimeout) continue;
+    report.untrusted_growth = timekeeper.untrusted_growth(port);
+    const bool answered = timekeeper.is_answered(port);
+    changed |= std::exchange(report.answered, answered) != answered;
+  }
+  return changed || now >= send_at_;
+}
+
+void StatusReporter::send(Duration interval) {
+  ++bulletin().sequence;
+  routing::KeyState& keys = bulletin().keys;
+  keys = {keys_.ring().oldest().number, keys_.ring().newest().number, keys.saved, keys_.retired_before()};
+  if (keys_.is_saved()) keys.saved = keys.newest;
+  for (const Uid controller : controllers_) courier_.send(controller, message_);
+  send_at_ = clock_.now() + interval;
+  look_at_ = clock_.now() + std::min(interval, kLookInterval);
+}
+
+}  // namespace corvane::nodes

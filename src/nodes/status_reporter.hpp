@@ -1,0 +1,72 @@
+// The part of a switch, a grandmaster or a device that sends the controllers its bulletins, and takes their orders.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "nodes/route_outlet.hpp"
+#include "nodes/timekeeper.hpp"
+#include "routing/courier.hpp"
+
+namespace corvane::nodes {
+
+struct StatusReporterConfig {
+  Uid node = 0;
+  Uid show = 0;
+  std::vector<Uid> controllers;
+};
+
+class StatusReporter {
+ public:
+  StatusReporter(const StatusReporterConfig& config, PortId ports, const platform::Platform& platform,
+                 routing::Outlet& outlet);
+
+  void set_controllers(std::vector<Uid> controllers);
+  void on_carrier(PortId port, bool up);
+
+  /// Has `timekeeper` carry out an order, unless it is old or a repeat. The next bulletin confirms it.
+  void obey(const routing::Order& order, Timekeeper& timekeeper);
+
+  /// For a node to which controllers send nothing but keys, orders and a switch's settings.
+  /// False if the datagram is not authentic.
+  bool on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper);
+
+  std::optional<routing::SwitchSettings> take_settings() { return std::exchange(settings_, std::nullopt); }
+
+  /// Has the next bulletin go at once, unless the node has only just started.
+  void hurry() {
+    if (bulletin().sequence > 0) look_at_ = send_at_ = clock_.now();
+  }
+
+  /// Whether a bulletin should go now. It looks at the ports in the turns that PTP takes anyway, so it needs few more.
+  bool has_news(const Timekeeper& timekeeper) { return clock_.now() >= look_at_ && look(timekeeper); }
+
+  /// What the next will say. The node fills in what only it knows.
+  routing::Bulletin& bulletin() { return std::get<routing::Bulletin>(message_); }
+
+  /// Sends it, and another within `interval`.
+  void send(Duration interval = routing::kBulletinInterval);
+
+  LocalTime due() const { return send_at_; }
+
+ private:
+  bool look(const Timekeeper& timekeeper);
+
+  platform::Clock& clock_;
+  routing::KeyStore& keys_;
+  Duration first_delay_{};
+  std::vector<Uid> controllers_;
+  routing::Courier courier_;
+  routing::Message message_ = routing::Bulletin{};
+  std::optional<routing::SwitchSettings> settings_;
+  std::vector<LocalTime> dark_since_;
+  std::uint64_t obeyed_after_ = 0;          ///< the last bulletin that was sent before the last order
+  std::array<std::uint64_t, 64> obeyed_{};  ///< the ids of the last orders, since a copy of one may come after another
+  LocalTime send_at_ = LocalTime::never();
+  LocalTime look_at_ = LocalTime::never();
+};
+
+}  // namespace corvane::nodes

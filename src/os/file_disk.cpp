@@ -1,0 +1,231 @@
+#include "os/file_disk.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "platform/disk_log.hpp"
+#include "show/disk_state.hpp"
+
+namespace corvane::os {
+namespace {
+
+/// Some thirty versions of a rack's table. A festival has 600 such files.
+constexpr std::size_t kSlack = 64 * 1024;
+
+constexpr Duration kOpenRetry = 1s;
+
+/// A process that was killed a moment ago may still hold the lock.
+constexpr int kLockTries = 50;
+constexpr Duration kBetweenLockTries = 20ms;
+
+/// Compaction renames a new file over this one, which must not be a symbolic link.
+std::filesystem::path real_path(const std::filesystem::path& path) {
+  std::error_code failed;
+  const std::filesystem::path real = std::filesystem::weakly_canonical(std::filesystem::absolute(path), failed);
+  return failed ? std::filesystem::absolute(path) : real;
+}
+
+/// False if another process has the lock, or has just replaced the file. Some file systems have no locks.
+bool lock(const Descriptor& file) {
+  struct stat facts {};
+  if (flock(file.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return false;
+  return fstat(file.number(), &facts) != 0 || facts.st_nlink > 0;
+}
+
+Result<Blob> read_all(const Descriptor& file) {
+  struct stat facts {};
+  if (fstat(file.number(), &facts) != 0) return refused("read it");
+  Blob bytes(static_cast<std::size_t>(facts.st_size));
+  if (pread(file.number(), bytes.data(), bytes.size(), 0) != facts.st_size) return refused("read it");
+  return bytes;
+}
+
+Result<> write_synced(const Descriptor& file, Bytes bytes, std::size_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t written = pwrite(file.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (written < 0 && errno == EINTR) continue;
+    if (written < 0) return refused("write it");
+    bytes = bytes.subspan(static_cast<std::size_t>(written));
+    offset += static_cast<std::size_t>(written);
+  }
+  if (fdatasync(file.number()) != 0) return refused("sync it");
+  return {};
+}
+
+/// A new name is not safe until its folder is synced.
+Result<> sync_folder_of(const std::filesystem::path& path) {
+  const Descriptor folder(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(folder.number()) != 0) return refused("sync its folder");
+  return {};
+}
+
+}  // namespace
+
+FileDisk::FileDisk(const std::filesystem::path& path, show::DiskState state, Random random) : path_(real_path(path)) {
+  Result<platform::DiskOpened> opened = open(state, random);
+  if (const Result<> started = start_thread(); !started) opened = tl::unexpected(started.error());
+  if (opened) {
+    answer_ = std::move(*opened);
+  } else {
+    answer_ = platform::DiskFailed{path_.filename().string() + ": " + opened.error().message};
+  }
+  tries_again_ &= thread_.has_value();
+}
+
+/// Not a std::thread, whose stack is 8 MiB: a node touches all its memory before it starts, and a rig has hundreds.
+Result<> FileDisk::start_thread() {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, 128 * 1024);
+  const auto body = [](void* disk) -> void* {
+    static_cast<FileDisk*>(disk)->serve();
+    return nullptr;
+  };
+  errno = pthread_create(&thread_.emplace(), &attributes, body, this);
+  pthread_attr_destroy(&attributes);
+  if (errno == 0) return {};
+  thread_.reset();
+  return refused("start its thread");
+}
+
+FileDisk::~FileDisk() {
+  turn_.wait(Turn::writing);
+  turn_ = Turn::closing;
+  turn_.notify_all();
+  if (thread_) pthread_join(*thread_, nullptr);
+}
+
+/// For reading only, if it cannot be written.
+Result<> FileDisk::open_and_lock() {
+  for (int tries = 0; tries < kLockTries; ++tries) {
+    file_ = Descriptor(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+    Result<> writable = file_ ? Result<>() : refused("open it");
+    is_read_only_ = !writable;
+    if (is_read_only_) file_ = Descriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file_) return writable;
+    if (lock(file_)) return {};
+    std::this_thread::sleep_for(kBetweenLockTries);
+  }
+  file_ = {};
+  // To try again would be to take the other node's disk while that node restarts.
+  tries_again_ = false;
+  return fail("another node has it open; give each node a disk of its own");
+}
+
+Result<> FileDisk::open_for_writing() {
+  Descriptor file(::open(path_.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return refused("write it");
+  struct stat old {
+  }, present{};
+  if (fstat(file_.number(), &old) != 0 || fstat(file.number(), &present) != 0) return refused("write it");
+  if (old.st_dev != present.st_dev || old.st_ino != present.st_ino)
+    return fail("it has been replaced since it was read");
+  file_ = std::move(file);
+  if (!lock(file_)) return fail("another node has it open");
+  is_read_only_ = false;
+  write_failed_ = true;  // a torn end could not be cut off before
+  return {};
+}
+
+Result<platform::DiskOpened> FileDisk::open(show::DiskState state, Random random) {
+  std::error_code ignored;
+  std::filesystem::create_directories(path_.parent_path(), ignored);
+  if (const Result<> locked = open_and_lock(); !locked) return tl::unexpected(locked.error());
+  const Result<Blob> log = read_all(file_);
+  if (!log) return tl::unexpected(log.error());
+  const platform::Replayed found = platform::replay_log(*log);
+  tries_again_ = found.format.has_value();
+  if (!found.format) return tl::unexpected(found.format.error());
+  if (found.lost > 0 || (found.ends.back() == 0 && !log->empty())) {
+    std::filesystem::copy_file(path_, path_.string() + ".damaged", std::filesystem::copy_options::overwrite_existing,
+                               ignored);
+  }
+
+  size_ = show::surviving_bytes(state, found.ends, random);
+  if (!is_read_only_ && size_ < log->size() && ftruncate(file_.number(), static_cast<off_t>(size_)) != 0)
+    return refused("cut it short");
+  // What a killed process wrote may be only in the kernel's cache, and is about to be reported as synced.
+  if (!log->empty() && fdatasync(file_.number()) != 0 && !is_read_only_) return refused("sync it");
+  platform::Replayed kept = platform::replay_log(Bytes(*log).first(size_));
+  std::string damage = kept.damage();
+  if (!damage.empty() && (is_read_only_ || !compact())) damage += ", and the file could not be rewritten";
+  if (damage.empty() && is_read_only_) damage = path_.filename().string() + " was read-only at power-up";
+  tries_again_ = false;
+  return platform::DiskOpened{std::move(kept.contents), std::move(damage)};
+}
+
+void FileDisk::commit(Transaction transaction, LocalTime) {
+  transaction_ = std::move(transaction);
+  turn_ = Turn::writing;
+  turn_.notify_all();
+}
+
+std::optional<platform::DiskEvent> FileDisk::poll(LocalTime now) {
+  if (now >= retry_at_) {
+    retry_at_ = LocalTime::never();
+    commit({}, now);
+  }
+  if (turn_ != Turn::answered) return std::nullopt;
+  turn_ = Turn::idle;
+  if (tries_again_) retry_at_ = now + kOpenRetry;
+  return std::exchange(answer_, std::nullopt);
+}
+
+LocalTime FileDisk::next_poll(LocalTime now) const { return turn_ == Turn::idle ? retry_at_ : now + 500us; }
+
+void FileDisk::serve() {
+  for (Turn seen; (seen = turn_) != Turn::closing;) {
+    if (seen != Turn::writing) {
+      turn_.wait(seen);
+      continue;
+    }
+    if (tries_again_) {
+      if (auto opened = open(show::DiskState::kept, Random(0))) answer_ = std::move(*opened);
+    } else {
+      const Result<> done = transaction_.empty() ? Result<>() : append(platform::log_record(transaction_));
+      answer_ = platform::DiskCommitted{};
+      if (!done) answer_ = platform::DiskFailed{path_.filename().string() + ": " + done.error().message};
+    }
+    turn_ = Turn::answered;
+    turn_.notify_all();
+  }
+}
+
+Result<> FileDisk::append(const Blob& record) {
+  if (Result<> writable = is_read_only_ ? open_for_writing() : Result<>(); !writable) return writable;
+  // Failing to compact costs only room.
+  if (platform::wants_compacting(size_, compacted_size_, kSlack) && !compact()) compacted_size_ = size_;
+  // A copy that a failed write left beyond this record would be replayed after it.
+  if (write_failed_ && ftruncate(file_.number(), static_cast<off_t>(size_)) != 0) return refused("cut it short");
+  Result<> done = write_synced(file_, record, size_);
+  if (done && name_is_new_) done = sync_folder_of(path_);
+  write_failed_ = !done;
+  if (!done) return done;
+  size_ += record.size();
+  name_is_new_ = false;
+  return {};
+}
+
+Result<> FileDisk::compact() {
+  const Result<Blob> log = read_all(file_);
+  if (!log) return tl::unexpected(log.error());
+  const Blob record = platform::compacted(Bytes(*log).first(std::min(size_, log->size())));
+  const std::string draft = path_.string() + ".new";
+  Descriptor file(::open(draft.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  if (!file) return refused("open its successor");
+  lock(file);
+  if (Result<> written = write_synced(file, record, 0); !written) {
+    unlink(draft.c_str());
+    return written;
+  }
+  if (rename(draft.c_str(), path_.c_str()) != 0) return refused("replace it");
+  file_ = std::move(file);
+  size_ = compacted_size_ = record.size();
+  name_is_new_ = true;
+  return {};
+}
+
+}  // namespace corvane::os

@@ -1,0 +1,228 @@
+#include "os/key_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "base/text.hpp"
+#include "os/file_disk.hpp"
+#include "routing/codec.hpp"
+
+namespace corvane::os {
+namespace {
+
+namespace fs = std::filesystem;
+using routing::Key;
+using routing::KeyGeneration;
+using routing::Keyring;
+
+/// 32 random bytes have about 30 different values, and so do the steps between them. Under 16 happens once in 10^15.
+bool looks_random(const Key& key) {
+  std::set<std::uint8_t> steps;
+  for (std::size_t i = 1; i < key.size(); ++i) steps.insert(static_cast<std::uint8_t>(key[i] - key[i - 1]));
+  const bool is_text = std::ranges::all_of(key, [](std::uint8_t byte) { return byte >= ' ' && byte <= '~'; });
+  return std::set(key.begin(), key.end()).size() >= 16 && steps.size() >= 16 && !is_text;
+}
+
+Result<Key> parse_key(std::string_view hex) {
+  Key key;
+  std::size_t length = 0;
+  if (sodium_hex2bin(key.data(), key.size(), hex.data(), hex.size(), nullptr, &length, nullptr) != 0 ||
+      length != key.size()) {
+    return fail("a key must be 64 hexadecimal digits");
+  }
+  if (!looks_random(key)) return fail("this key is too weak: it is not random");
+  return key;
+}
+
+/// "show GENERATION KEY [retired]", "box GENERATION KEY PLANT-KEY NAME", or only a key, as `openssl rand` prints it.
+/// Or "plant NUMBER".
+Result<> parse_line(std::vector<std::string_view> words, Keyring& ring) {
+  if (words.size() == 2 && words[0] == "plant") {
+    const auto id = whole_number<std::uint32_t>(words[1]);
+    if (!id) return fail("this is not a plant's number");
+    ring.plant_id = *id;
+    return {};
+  }
+  if (words.size() == 1) words.insert(words.begin(), {"show", "1"});
+  const bool of_box = words[0] == "box" && words.size() == 5;
+  const bool of_show = words[0] == "show" && (words.size() == 3 || (words.size() == 4 && words[3] == "retired"));
+  const auto number = whole_number<routing::Generation>(words[1]);
+  if ((!of_box && !of_show) || !number) return fail("this is not a key");
+
+  const std::string_view box = of_box ? words[4] : "";
+  if (!ring.generations.empty() && ring.box != box) return fail("the keys in one file must have one owner");
+  if (*number <= (ring.generations.empty() ? 0 : ring.newest().number)) return fail("generations must rise, from 1");
+  if (of_box && ring.generations.size() == Keyring::kMostInABox) return fail("a box cannot have so many generations");
+  const Result<Key> secret = parse_key(words[2]);
+  const Result<Key> plant = of_box ? parse_key(words[3]) : secret;
+  if (!secret || !plant) return tl::unexpected((secret ? plant : secret).error());
+  if (std::ranges::count(ring.generations, *secret, &KeyGeneration::secret) > 0) return fail("this key is used twice");
+
+  ring.box = box;
+  ring.generations.push_back(of_box ? KeyGeneration{*number, *secret, *plant}
+                                    : KeyGeneration::of_show(*number, *secret));
+  ring.generations.back().retired = of_show && words.size() == 4;
+  return {};
+}
+
+class WatchedKeys final : public routing::KeyStore {
+ public:
+  WatchedKeys(fs::path file, Keyring read) : KeyStore(read), file_(std::move(file)), last_read_(std::move(read)) {}
+
+  std::string reload() override {
+    Result<Keyring> read = read_key_file(file_);
+    if (!read) return read.error().message;
+    if (!read->box.empty()) return file_.string() + " now holds the keys of one box, and not the show's";
+    if (std::exchange(last_read_, *read) != *read) replace(std::move(*read));
+    return {};
+  }
+
+ private:
+  fs::path file_;
+  Keyring last_read_;
+};
+
+class SavedKeys final : public routing::KeyStore {
+ public:
+  SavedKeys(const std::optional<fs::path>& file, const Keyring& given, bool erased)
+      : KeyStore(given), cipher_(routing::derive_key(given.newest().secret, "saved keys")) {
+    if (!file) return;
+    disk_.emplace(*file, erased ? show::DiskState::empty : show::DiskState::kept);
+    const platform::DiskEvent event = disk_->poll({}).value_or(platform::DiskFailed{});
+    const auto* opened = std::get_if<platform::DiskOpened>(&event);
+    if (!opened) disk_.reset();
+    if (!opened || !opened->contents.contains(kRecord)) return;
+    const std::optional<Blob> fields = routing::decrypt(opened->contents.at(kRecord), cipher_);
+    auto saved = fields ? routing::decode<Keyring>(*fields) : std::nullopt;
+    const std::size_t count = saved ? saved->generations.size() : 0;
+    if (count > 0 && count <= Keyring::kMostInABox) {
+      saved->box = given.box;
+      saved->plant_id = given.plant_id;
+      KeyStore::replace(std::move(*saved));
+    }
+    if (const auto record = opened->contents.find(kRetiredRecord); record != opened->contents.end()) {
+      const std::optional<Blob> number = routing::decrypt(record->second, cipher_);
+      if (number && number->size() == sizeof(routing::Generation))
+        note_retired_before(load_be<routing::Generation>(number->data()));
+    }
+    saved_ = revision();
+  }
+
+  void replace(Keyring ring) override {
+    KeyStore::replace(std::move(ring));
+    is_saved();
+  }
+
+  bool is_saved() override {
+    if (const auto event = saving_ ? disk_->poll({}) : std::nullopt) {
+      if (std::holds_alternative<platform::DiskCommitted>(*event)) saved_ = *saving_;
+      saving_.reset();
+    }
+    if (disk_ && !saving_ && saved_ != revision()) {
+      saving_ = revision();
+      Blob number(sizeof(routing::Generation));
+      store_be(number.data(), retired_before());
+      disk_->commit({{kRecord, routing::encrypt(routing::encode(ring()), cipher_)},
+                     {kRetiredRecord, routing::encrypt(number, cipher_)}},
+                    {});
+    }
+    return saved_ == revision();
+  }
+
+ private:
+  static constexpr char kRecord[] = "keys";
+  static constexpr char kRetiredRecord[] = "retired-before";
+
+  Key cipher_;
+  std::optional<FileDisk> disk_;
+  std::uint32_t saved_ = revision();
+  std::optional<std::uint32_t> saving_;
+};
+
+}  // namespace
+
+Result<Keyring> read_key_file(const fs::path& file) {
+  std::ifstream text(file);
+  if (!text) return refused("read " + file.string());
+  std::ostringstream whole;
+  whole << text.rdbuf();
+  return parse_keys(whole.str(), file);
+}
+
+Result<Keyring> parse_keys(std::string_view text, const fs::path& file) {
+  // systemd shows a service its credentials through an access list, which reads as the group's permission.
+  const char* credentials = std::getenv("CREDENTIALS_DIRECTORY");
+  std::error_code unknown;
+  const bool is_credential = credentials && fs::equivalent(fs::absolute(file).parent_path(), credentials, unknown);
+  struct stat facts {};
+  if (stat(file.c_str(), &facts) != 0) return refused("read " + file.string());
+  if (S_ISREG(facts.st_mode) && (facts.st_mode & (S_IRWXG | S_IRWXO)) != 0 && !is_credential) {
+    return fail("{0} is open to other users; run `chmod 600 {0}`", file.string());
+  }
+  Keyring ring;
+  std::istringstream lines{std::string(text)};
+  std::string line;
+  for (int number = 1; std::getline(lines, line); ++number) {
+    const auto words = split(std::string_view(line).substr(0, line.find_first_of("#\r")), ' ');
+    const Result<> parsed = words.empty() ? Result<>() : parse_line({words.begin(), words.end()}, ring);
+    if (!parsed)
+      return fail("{}:{}: {}; `corvane key new FILE` makes one", file.string(), number, parsed.error().message);
+  }
+  if (ring.generations.empty()) return fail("{} has no key in it; `corvane key new FILE` makes one", file.string());
+  return ring;
+}
+
+std::string text_of(const Keyring& ring) {
+  std::string text = ring.box.empty() ? "# The keys of a corvane show. Only its controllers need this file.\n"
+                                      : "# The keys of one corvane box. They can command no other.\n";
+  if (ring.plant_id != 0) text += fmt::format("plant {}\n", ring.plant_id);
+  for (const KeyGeneration& each : ring.generations) {
+    text += fmt::format("{} {} {:02x}", ring.box.empty() ? "show" : "box", each.number, fmt::join(each.secret, ""));
+    if (!ring.box.empty()) text += fmt::format(" {:02x} {}", fmt::join(each.plant, ""), ring.box);
+    text += each.retired ? " retired\n" : "\n";
+  }
+  return text;
+}
+
+Result<> write_secret_file(const fs::path& file, const std::string& text) {
+  // To rename over a symbolic link would leave the old keys in the real file.
+  std::error_code unknown;
+  if (fs::is_symlink(file, unknown)) {
+    if (const fs::path real = fs::canonical(file, unknown); !unknown) return write_secret_file(real, text);
+  }
+  std::string draft = file.string() + ".XXXXXX";
+  const Descriptor out(mkostemp(draft.data(), O_CLOEXEC));  // with mode 600
+  if (!out) return refused("write " + file.string());
+  if (write(out.number(), text.data(), text.size()) != std::ssize(text) || fsync(out.number()) != 0 ||
+      rename(draft.c_str(), file.c_str()) != 0) {
+    Result<> failure = refused("write " + file.string());
+    unlink(draft.c_str());
+    return failure;
+  }
+  const Descriptor folder(open(fs::absolute(file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(folder.number()) != 0) return refused("sync the folder of " + file.string());
+  return {};
+}
+
+Key random_key() {
+  Key key;
+  randombytes_buf(key.data(), key.size());
+  return key;
+}
+
+std::unique_ptr<routing::KeyStore> watch_key_file(fs::path file, Keyring read) {
+  return std::make_unique<WatchedKeys>(std::move(file), std::move(read));
+}
+
+std::unique_ptr<routing::KeyStore> keep_box_keys(const std::optional<fs::path>& file, const Keyring& given,
+                                                 bool erased) {
+  return std::make_unique<SavedKeys>(given.is_secret() ? file : std::nullopt, given, erased);
+}
+
+}  // namespace corvane::os

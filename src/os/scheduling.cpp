@@ -1,0 +1,129 @@
+#include "os/scheduling.hpp"
+
+#include <malloc.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <fstream>
+#include <future>
+#include <string>
+#include <utility>
+
+#include "os/huge_heap.hpp"
+
+/// Only a sanitizer's run-time library defines it.
+extern "C" [[gnu::weak]] void __sanitizer_print_stack_trace();  // NOLINT(bugprone-reserved-identifier): theirs
+
+namespace corvane::os {
+namespace {
+
+/// For the control plane, which may allocate, and for the deepest turn.
+constexpr std::size_t kSpareHeapBytes = 256 * 1024;
+constexpr std::size_t kSpareStackBytes = 64 * 1024;
+
+[[gnu::noinline]] void touch_stack() {
+  std::uint8_t stack[kSpareStackBytes];
+  explicit_bzero(stack, sizeof stack);
+}
+
+void touch_spare_heap() {
+  mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_MMAP_MAX, 0);
+  std::vector<std::uint8_t> spare(kSpareHeapBytes);
+  explicit_bzero(spare.data(), spare.size());
+}
+
+/// The show was read onto the heap, and has left a hole as big as the plant. It is claimed for good, so that nothing
+/// will come to touch it again.
+void give_back_surplus_heap() {
+  constexpr std::size_t kBlockBytes = 128 * 1024;
+  static void* claimed = nullptr;  // a list, through the first word of each block
+  const auto page = static_cast<std::uintptr_t>(getpagesize());
+  const std::size_t kept = huge_heap_bytes() + 2 * kSpareHeapBytes + kBlockBytes;  // or a huge page would be broken up
+  for (std::size_t free = mallinfo2().fordblks; free > kept; free -= kBlockBytes) {
+    void** block = static_cast<void**>(std::malloc(kBlockBytes));
+    *block = std::exchange(claimed, block);
+    const std::uintptr_t start = (reinterpret_cast<std::uintptr_t>(block) / page + 1) * page;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the address is for the kernel
+    madvise(reinterpret_cast<void*>(start), kBlockBytes - page, MADV_DONTNEED);
+  }
+}
+
+}  // namespace
+
+std::vector<Core> allowed_cores() {
+  cpu_set_t mask;
+  sched_getaffinity(0, sizeof mask, &mask);
+  std::vector<Core> cores;
+  for (Core core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &mask)) cores.push_back(core);
+  }
+  return cores;
+}
+
+bool keep_to(std::span<const Core> cores, int id) {
+  cpu_set_t mask;
+  CPU_ZERO(&mask);
+  for (const Core core : cores) CPU_SET(core, &mask);
+  return sched_setaffinity(id, sizeof mask, &mask) == 0;
+}
+
+bool set_priority(Priority priority, int id) {
+  const sched_param parameters{static_cast<int>(priority)};
+  const int policy = priority == Priority::ordinary ? SCHED_OTHER : SCHED_FIFO;
+  return sched_setscheduler(id, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
+}
+
+bool may_run_in_real_time() {
+  return std::async(std::launch::async, [] { return set_priority(Priority::network_switch); }).get();
+}
+
+void wake_promptly() { prctl(PR_SET_TIMERSLACK, 1); }
+
+void rouse(int id) { kill(id, SIGURG); }
+
+// A handler ends a timed sleep whatever its flags, and with this one it disturbs no other call.
+void sleep_lightly() {
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGURG, &action, nullptr);
+}
+
+// mlockall() would do this too, but an ordinary user may lock only 8 MiB.
+void touch_all_memory() {
+  if (&__sanitizer_print_stack_trace != nullptr) return;  // its shadow memory is mapped by the terabyte
+  touch_stack();
+  touch_spare_heap();
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    std::uintptr_t start = 0;
+    std::uintptr_t end = 0;
+    char access[5] = {};
+    if (std::sscanf(line.c_str(), "%lx-%lx %4s", &start, &end, access) != 3 || access[0] != 'r') continue;
+    const bool code = access[2] == 'x';
+    const bool data = access[1] == 'w' && line.find('/') == std::string::npos;
+    if (!code && !data) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the address is for the kernel
+    madvise(reinterpret_cast<void*>(start), end - start, data ? MADV_POPULATE_WRITE : MADV_POPULATE_READ);
+  }
+  give_back_surplus_heap();
+  touch_spare_heap();
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace corvane::os

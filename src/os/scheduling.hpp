@@ -1,0 +1,43 @@
+// What the rig asks of the host's scheduler and memory. Every request may be refused, and the rig runs on without it.
+#pragma once
+
+#include <span>
+#include <vector>
+
+namespace corvane::os {
+
+using Core = int;
+
+/// SCHED_FIFO priorities. A switch comes before the hosts that wait for it.
+enum class Priority : int {
+  ordinary = 0,
+  conductor = 5,
+  host = 10,
+  network_switch = 20,
+  gateway = 30,
+  usher = 40,
+  watcher = 99
+};
+
+/// The affinity mask that this thread inherited. The rig never leaves it.
+std::vector<Core> allowed_cores();
+
+/// These act on the calling thread, or on the process `id`. Its later threads and children are ordinary again.
+bool keep_to(std::span<const Core> cores, int id = 0);
+bool set_priority(Priority priority, int id = 0);
+bool may_run_in_real_time();
+
+/// Makes the calling thread's sleeps end when they are due, not up to 50 µs later.
+void wake_promptly();
+
+/// Ends the sleep of the process `id`, if it has called sleep_lightly(). Any other takes no notice.
+void rouse(int id);
+void sleep_lightly();
+
+/// Takes now the page faults that this process's heap, stack and code would otherwise take in real time.
+void touch_all_memory();
+
+/// The launcher holds two or more descriptors for each node, and the usual soft limit is 1,024.
+void raise_descriptor_limit();
+
+}  // namespace corvane::os

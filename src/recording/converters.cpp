@@ -1,0 +1,158 @@
+#include "recording/converters.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "media/packetiser.hpp"
+#include "recording/test_signal.hpp"
+
+namespace corvane::recording {
+namespace {
+
+using evidence::Outcome;
+using media::kSampleBytes;
+
+/// An input overwrites what its node has not collected within this long, and one picture's time. A sender catches up on
+/// whatever can still meet its deadline, so this is more than the longest latency.
+constexpr Duration kCaptureBuffer = 2100ms;
+
+evidence::Played played(const media::Block& block, StreamId stream, const media::AudioFormat& format, Outcome outcome,
+                        ShowTime now) {
+  const media::Route& route = block.route;
+  return {.output = route.output,
+          .channels = route.channels,
+          .stream = stream,
+          .first_channel = route.first_channel,
+          .outcome = outcome,
+          .unlocked = block.unlocked,
+          .samples = static_cast<std::uint32_t>(block.content.size()) /
+                     static_cast<std::uint32_t>(format.channels * kSampleBytes),
+          .stamp = block.stamp,
+          .fire = block.fire,
+          .ready = now - media::time_of(block.stamp),
+          .displacement = block.displacement};
+}
+
+evidence::Shown shown(const media::Block& block, StreamId stream, Outcome outcome) {
+  return {.output = block.route.output,
+          .stream = stream,
+          .outcome = outcome,
+          .unlocked = block.unlocked,
+          .first = block.packet,
+          .stamp = block.stamp,
+          .fire = block.fire,
+          .displacement = block.displacement};
+}
+
+/// For a stream that an edit added and that none of this node's files has: the test signal, or a black picture.
+void render_unlisted(StreamId stream, const media::Format& format, media::SampleTime stamp, MutableBytes content) {
+  if (const auto* audio = std::get_if<media::AudioFormat>(&format)) {
+    return TestSignal(audio->channels).render(stream, 0, stamp, content);
+  }
+  constexpr std::array<std::uint8_t, media::kGroupBytes> kBlack{0x80, 0x04, 0x08, 0x00, 0x40};
+  for (std::size_t at = 0; at < content.size(); ++at) content[at] = kBlack[at % kBlack.size()];
+}
+
+}  // namespace
+
+inline StreamId Converters::meant_by(StreamId stream) const {
+  for (const show::Meaning& meaning : meanings_) {
+    if (meaning.numbered == stream) return meaning.meant;
+  }
+  return stream;
+}
+
+bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, MutableBytes content) {
+  const StreamId stream = sources_.numbers().of(sent);
+  const media::Cadence cadence = media::is_foreign(stream) ? media::Cadence(sent.format) : sources_.cadence(stream);
+  const WordClock::Tick now = clock_.tick();
+  const Duration age = now.reading - cadence.send_time(packet);
+  if (age < 0ns || age > cadence.deadline(0, kCaptureBuffer) - ShowTime{}) return false;
+
+  if (media::is_foreign(stream)) {
+    render_unlisted(stream, sent.format, cadence.stamp(packet), content);
+    return true;
+  }
+  sources_.render(meant_by(stream), packet, cadence.stamp(packet), content);
+  evidence_.write({now.at, evidence::Captured{stream, packet}});
+  return true;
+}
+
+bool Converters::play(const media::Block& block) {
+  const StreamId stream = sources_.numbers().of(block.route.stream);
+  const Outcome content = media::is_foreign(stream)  ? Outcome::foreign
+                          : is_intact(block, stream) ? Outcome::intact
+                                                     : Outcome::wrong;
+  const WordClock::Tick now = clock_.tick();
+  const bool in_time = now.reading < block.fire_time();
+  const Outcome outcome = in_time ? content : Outcome::late;
+
+  if (const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format)) {
+    evidence_.write({now.at, played(block, stream, *audio, outcome, now.reading)});
+    if (tapped_ && in_time) tap_audio(block, *audio, now.at);
+  } else {
+    evidence_.write({now.at, shown(block, stream, outcome)});
+    if (tapped_ && in_time) tap_video(block, std::get<media::VideoFormat>(block.route.stream.format), now.at);
+  }
+  return in_time;
+}
+
+media::SampleTime Converters::set_muted(bool muted, media::SampleTime from) {
+  if (std::exchange(muted_, muted) != muted) evidence_.write({clock_.tick().at, evidence::Muted{muted, from}});
+  return from;
+}
+
+bool Converters::is_intact(const media::Block& block, StreamId stream) const {
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
+  CORVANE_ASSERT(block.content.size() <= buffer.size());
+  for (std::size_t at = 0; at < block.content.size(); at += 64) __builtin_prefetch(&block.content[at]);
+  const MutableBytes expected = MutableBytes(buffer).first(block.content.size());
+  media::PacketNumber sent = block.packet;
+  media::SampleTime captured = block.stamp;
+  if (block.displacement.packets != 0) [[unlikely]] {
+    const media::Cadence cadence(block.route.stream.format);
+    sent -= block.displacement.packets;
+    captured = cadence.stamp(sent) + (block.stamp - cadence.stamp(block.packet));
+  }
+  sources_.render(meant_by(stream), sent, captured, expected);
+  return std::equal(expected.begin(), expected.end(), block.content.begin());
+}
+
+void Converters::tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at) {
+  const std::size_t stride = format.channels * kSampleBytes;
+  for (std::uint16_t channel = 0; channel < block.route.channels; ++channel) {
+    evidence::Tapped piece{.fire = block.fire, .output = static_cast<media::OutputId>(block.route.output + channel)};
+    for (std::size_t from = (block.route.first_channel + channel) * kSampleBytes; from < block.content.size();) {
+      std::copy_n(&block.content[from], kSampleBytes, &piece.bytes[piece.size]);
+      piece.size += kSampleBytes;
+      from += stride;
+      if (piece.size < piece.bytes.size() && from < block.content.size()) continue;
+      evidence_.write({at, piece});
+      piece.fire = piece.fire + static_cast<std::int64_t>(std::exchange(piece.size, 0) / kSampleBytes);
+    }
+  }
+}
+
+// Only the first picture of each second: nobody looks at more, and all of them would swamp the evidence.
+void Converters::tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at) {
+  const media::Cadence cadence(format);
+  const media::PacketNumber position =
+      block.packet - cadence.first_from({block.stamp.n / media::kSampleRate * media::kSampleRate});
+  if (position >= cadence.packets_per_frame()) return;
+
+  // A packet's segments are next to each other in the picture.
+  const wire::RowSegment first = media::Raster(format).segments(static_cast<int>(position)).list[0];
+  const auto pixels_before = static_cast<std::uint32_t>(first.row * format.width + first.first_pixel);
+  evidence::Tapped piece{block.fire + media::samples_in(block.displacement.lag), block.route.output, format.width,
+                         format.height};
+  piece.offset = pixels_before / media::kGroupPixels * media::kGroupBytes;
+  for (Bytes rest = block.content; !rest.empty(); rest = rest.subspan(piece.size), piece.offset += piece.size) {
+    piece.size = static_cast<std::uint16_t>(std::min(rest.size(), piece.bytes.size()));
+    std::copy_n(rest.begin(), piece.size, piece.bytes.begin());
+    evidence_.write({at, piece});
+  }
+}
+
+}  // namespace corvane::recording

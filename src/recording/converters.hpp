@@ -1,0 +1,54 @@
+// The stand-in for a device's converters, cameras and displays. It records what really went in and came out.
+#pragma once
+
+#include "evidence/records.hpp"
+#include "platform/converters.hpp"
+#include "recording/sources.hpp"
+#include "show/meaning.hpp"
+
+namespace corvane::recording {
+
+/// The steered clock as the converters feel it.
+class WordClock {
+ public:
+  struct Tick {
+    TrueTime at;
+    ShowTime reading;
+  };
+
+  virtual ~WordClock() = default;
+
+  /// This very instant, which in real time is later than the start of the node's turn.
+  virtual Tick tick() = 0;
+};
+
+/// Safe in real time.
+class Converters final : public platform::Converters {
+ public:
+  /// When `tapped`, what the outputs were given goes into the evidence too, for a Listener.
+  Converters(const Sources& sources, WordClock& clock, evidence::Sink& evidence, bool tapped = false)
+      : sources_(sources), clock_(clock), evidence_(evidence), tapped_(tapped) {}
+
+  bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
+  bool play(const media::Block& block) override;
+  media::SampleTime set_muted(bool muted, media::SampleTime from) override;
+  std::optional<ShowTime> read_clock() override { return clock_.tick().reading; }
+
+  /// While the node goes by a file alone, its inputs and outputs are for the streams that the file's author meant.
+  void set_meanings(std::vector<show::Meaning> meanings) { meanings_ = std::move(meanings); }
+
+ private:
+  StreamId meant_by(StreamId stream) const;
+  bool is_intact(const media::Block& block, StreamId stream) const;
+  void tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at);
+  void tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at);
+
+  const Sources& sources_;
+  WordClock& clock_;
+  evidence::Sink& evidence_;
+  bool tapped_;
+  bool muted_ = false;
+  std::vector<show::Meaning> meanings_;
+};
+
+}  // namespace corvane::recording

@@ -1,0 +1,90 @@
+#include "recording/sound_recorder.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/bytes.hpp"
+#include "base/log.hpp"
+#include "media/packetiser.hpp"
+
+namespace corvane::recording {
+namespace {
+
+constexpr std::int64_t kSamples = media::samples_in(1ms);
+
+}  // namespace
+
+Result<SoundRecorder> SoundRecorder::open(const std::filesystem::path& stem, std::uint16_t outputs,
+                                          std::int64_t bytes_per_file) {
+  SoundRecorder recorder;
+  recorder.stem_ = stem.string();
+  recorder.outputs_ = outputs;
+  const std::int64_t bytes_per_millisecond =
+      kSamples * std::max<std::int64_t>(outputs, 1) * static_cast<std::int64_t>(media::kSampleBytes);
+  recorder.samples_per_file_ = std::max<std::int64_t>(bytes_per_file / bytes_per_millisecond, 1) * kSamples;
+  recorder.open_wav(stem.string() + ".wav");
+  if (recorder.wav_.error()) return fail("cannot write {}.wav: {}", stem.string(), recorder.wav_.strError());
+  recorder.csv_.open(stem.string() + ".csv");
+  if (!(recorder.csv_ << "sample,true_ns\n")) return fail("cannot write {}.csv", stem.string());
+  return recorder;
+}
+
+void SoundRecorder::open_wav(const std::string& path) {
+  wav_ = {path, SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_24, static_cast<int>(outputs_), media::kSampleRate};
+}
+
+void SoundRecorder::load(const evidence::Tapped& piece) {
+  if (piece.output >= outputs_) return;
+  media::SampleTime sample = piece.fire;
+  for (std::size_t at = 0; at < piece.size; at += media::kSampleBytes, ++sample.n) {
+    std::vector<int>& samples = loaded_.try_emplace(sample.n / kSamples, kSamples * outputs_).first->second;
+    samples[static_cast<std::size_t>(sample.n % kSamples) * outputs_ + piece.output] =
+        static_cast<int>(load_be<std::uint32_t, 3>(&piece.bytes[at]) << 8);  // libsndfile takes the top 24 bits
+  }
+}
+
+void SoundRecorder::drop(media::SampleSpan samples) {
+  for (auto each = loaded_.lower_bound(samples.from.n / kSamples); each != loaded_.end(); ++each) {
+    const media::SampleTime start{each->first * kSamples};
+    if (start >= samples.until) return;
+    for (std::int64_t n = std::max(samples.from, start) - start; n < std::min(samples.until - start, kSamples); ++n)
+      std::fill_n(&each->second[static_cast<std::size_t>(n) * outputs_], outputs_, 0);
+  }
+}
+
+// A millisecond is written only when the next begins, since until then a block can still be loaded into its end.
+void SoundRecorder::fire(const ClockSpan& span) {
+  const auto start_of = [](Millisecond millisecond) { return media::time_of({millisecond * kSamples}); };
+  Millisecond next = media::sample_at(span.first).n / kSamples + 1;
+  if (firing_) next = std::max(next, firing_->millisecond + 1);
+  for (; start_of(next) <= span.last; ++next) {
+    if (firing_) write(*firing_);
+    firing_ = {next, span.when(start_of(next))};
+  }
+}
+
+void SoundRecorder::lose_power() {
+  loaded_.clear();
+  firing_.reset();
+}
+
+void SoundRecorder::write(const Firing& firing) {
+  const auto samples = loaded_.try_emplace(firing.millisecond, kSamples * outputs_).first;
+  if (!has_failed_ && samples_written_ > 0 && samples_written_ % samples_per_file_ == 0)
+    open_wav(fmt::format("{}.{}.wav", stem_, samples_written_ / samples_per_file_ + 1));
+  // Nothing is written after a failure, since a hole would put every later sample out of place.
+  if (!has_failed_ && (wav_.writef(samples->second.data(), kSamples) != kSamples || !csv_)) {
+    has_failed_ = true;
+    print_log("corvane: cannot write {}.{}, so the recording ends after {:.1f} s; is the disk full?\n", stem_,
+              csv_ ? "wav" : "csv", static_cast<double>(samples_written_) / media::kSampleRate);
+  }
+  loaded_.erase(loaded_.begin(), std::next(samples));
+  if (has_failed_) return;
+  csv_ << samples_written_ << ',' << firing.began.ns << '\n';
+  samples_written_ += kSamples;
+  // So that the file of a node that is killed can still be read.
+  if (samples_written_ % media::kSampleRate == 0) wav_.command(SFC_UPDATE_HEADER_NOW, nullptr, 0);
+}
+
+}  // namespace corvane::recording

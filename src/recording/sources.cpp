@@ -1,0 +1,43 @@
+#include "recording/sources.hpp"
+
+#include <algorithm>
+
+#include "recording/test_picture.hpp"
+#include "recording/test_signal.hpp"
+#include "recording/wav_loop.hpp"
+
+namespace corvane::recording {
+namespace {
+
+Result<std::shared_ptr<const Source>> source_of(const show::Stream& stream, media::SampleTime start) {
+  if (const auto* video = std::get_if<media::VideoFormat>(&stream.media.format)) {
+    const media::Cadence cadence(*video);
+    return std::make_shared<TestPicture>(*video, cadence.first_from(start) / cadence.packets_per_frame());
+  }
+  const std::uint16_t channels = std::get<media::AudioFormat>(stream.media.format).channels;
+  if (stream.wav.empty()) return std::make_shared<TestSignal>(channels);
+
+  auto loop = WavLoop::load(stream.wav, channels, start);
+  if (!loop) return fail("stream \"{}\": {}", stream.name, loop.error().message);
+  return std::make_shared<WavLoop>(std::move(*loop));
+}
+
+}  // namespace
+
+Result<Sources> Sources::load(const show::Show& show, std::uint32_t plant_id) {
+  Sources sources(show);
+  sources.plant_id_ = plant_id;
+  for (const show::Stream& stream : show.streams) {
+    const media::Format& format = stream.media.format;
+    const auto alike = std::ranges::find_if(
+        sources.kinds_, [&](const Kind& kind) { return kind.format == format && kind.wav == stream.wav; });
+    sources.kind_of_.push_back(static_cast<std::uint32_t>(alike - sources.kinds_.begin()));
+    if (alike != sources.kinds_.end()) continue;
+    auto source = source_of(stream, media::sample_at(show.start));
+    if (!source) return tl::unexpected(source.error());
+    sources.kinds_.push_back({format, stream.wav, media::Cadence(format), std::move(*source)});
+  }
+  return sources;
+}
+
+}  // namespace corvane::recording

@@ -1,0 +1,54 @@
+// What every stream of a show carries.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/result.hpp"
+#include "evidence/stream_numbers.hpp"
+#include "media/cadence.hpp"
+#include "recording/source.hpp"
+#include "show/show.hpp"
+
+namespace corvane::recording {
+
+/// Read once at start-up and never changed, so one serves every node of a process.
+class Sources {
+ public:
+  /// Fails when a stream's WAV file cannot be used. `plant_id` is that of the plant's keys.
+  static Result<Sources> load(const show::Show& show, std::uint32_t plant_id = 0);
+
+  std::size_t count() const { return kind_of_.size(); }
+  const media::Format& format(StreamId stream) const { return kind(stream).format; }
+  const media::Cadence& cadence(StreamId stream) const { return kind(stream).cadence; }
+
+  const evidence::StreamNumbers& numbers() const { return numbers_; }
+
+  /// For an SSRC as it is in a packet.
+  StreamId stream_sent_as(std::uint32_t ssrc) const { return numbers_.of(ssrc ^ plant_id_); }
+
+  void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const {
+    kind(stream).source->render(stream, packet, stamp, content);
+  }
+
+ private:
+  explicit Sources(const show::Show& show) : numbers_(show) {}
+
+  /// Streams that differ only in their ids share one. Any stream may be routed to any node, so each process of the rig
+  /// must know them all, and this keeps that to a few bytes for each.
+  struct Kind {
+    media::Format format;
+    std::filesystem::path wav;
+    media::Cadence cadence;
+    std::shared_ptr<const Source> source;
+  };
+
+  const Kind& kind(StreamId stream) const { return kinds_[kind_of_.at(stream)]; }
+
+  std::vector<Kind> kinds_;
+  std::vector<std::uint32_t> kind_of_;  ///< by StreamId
+  evidence::StreamNumbers numbers_;
+  std::uint32_t plant_id_ = 0;
+};
+
+}  // namespace corvane::recording

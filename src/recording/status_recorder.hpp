@@ -1,0 +1,107 @@
+// Writes down what a node says about itself, dated in true time, for the checker to hold it to.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <utility>
+
+#include "evidence/clock_number.hpp"
+#include "evidence/stream_numbers.hpp"
+#include "platform/reporter.hpp"
+#include "recording/discard_counter.hpp"
+#include "recording/route_numbers.hpp"
+#include "recording/witness.hpp"
+#include "show/identity.hpp"
+#include "timing/limits.hpp"
+
+namespace corvane::recording {
+
+/// A device's hardware shows a lock or holdover only while its program renews that. So a device whose host has stopped
+/// it for this long says what it would have said if it had run and heard nothing.
+inline constexpr Duration kLockLapse = timing::kLeaderTimeout;
+
+inline timing::ClockStatus lapsed(const timing::ClockStatus& status) {
+  return status.state == timing::LockState::unlocked ? status
+                                                     : timing::ClockStatus{.reason = timing::Reason::no_source};
+}
+
+class StatusRecorder final : public platform::Reporter {
+ public:
+  StatusRecorder(const show::Show& show, const evidence::StreamNumbers& streams, Witness& witness,
+                 DiscardCounter& ports)
+      : latency_(show.latency), streams_(streams), witness_(witness), ports_(ports) {
+    for (NodeId node = 0; node < show.nodes.size(); ++node) {
+      if (show.nodes[node].role == show::Role::grandmaster) grandmasters_[identity_of(show.nodes[node])] = node;
+    }
+  }
+
+  void clock_status(const timing::ClockStatus& status) override {
+    status_ = status;
+    status_.grandmaster = number_of(status.grandmaster);
+    has_lapsed_ = false;
+    witness_.write(status_);
+  }
+  const timing::ClockStatus& last_status() const { return status_; }
+  void lapse_lock() {
+    has_lapsed_ = lapsed(status_) != status_;
+    if (has_lapsed_) witness_.write(lapsed(status_));
+  }
+
+  /// The node has run. If it has said nothing new since a lapse, its last status stands again.
+  void renew_lock() {
+    if (std::exchange(has_lapsed_, false)) witness_.write(status_);
+  }
+  void route_started(const media::Route& route, media::SampleTime from) override {
+    const StreamId stream = streams_.of(route.stream);
+    routes_.note_start(route, stream, from);
+    if (media::is_foreign(stream)) describe(stream, route.stream.format);
+    witness_.write(
+        evidence::RouteStarted{route.output, route.channels, stream, route.first_channel, route.delay_samples, from});
+  }
+  void stream_named(const media::Stream& stream, std::string_view name) override {
+    if (on_name) on_name(streams_.of(stream), stream.dialect.has_value(), name);
+  }
+  void route_stopped(media::OutputId output, media::SampleTime from) override {
+    witness_.write(evidence::RouteStopped{output, from});
+  }
+  void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override {
+    witness_.write(evidence::RouteRenumbered{route.output, streams_.of(route.stream), from, to});
+  }
+  void latency_changed(Duration latency, media::SampleTime from, bool by_sender) override {
+    if (std::exchange(latency_, latency) != latency) witness_.write(evidence::LatencyChanged{latency, from, by_sender});
+  }
+  Duration latency() const { return latency_; }
+  void table_status(const routing::TableStatus& status) override { witness_.write(status); }
+  void place_changed(Uid node, timing::ClockIdentity clock) override { witness_.write(evidence::Placed{node, clock}); }
+  void obeyed(platform::Button button) override { witness_.write(evidence::Obeyed{button}); }
+  void gap_noticed(const media::Gap& gap) override { witness_.write(evidence::Missed{routes_.numbered(gap)}); }
+  void gap(const media::Gap& gap) override { witness_.write(routes_.numbered(gap)); }
+  void route_stats(const media::RouteStats& stats) override { witness_.write(routes_.numbered(stats)); }
+  void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }
+
+  /// The records have only numbers, so names go this way to whoever wants them.
+  std::function<void(StreamId number, bool is_foreign, std::string_view name)> on_name;
+
+ private:
+  timing::ClockIdentity number_of(timing::ClockIdentity clock) const {
+    const auto found = grandmasters_.find(clock);
+    return found == grandmasters_.end() ? clock : evidence::clock_number(found->second);
+  }
+
+  void describe(StreamId stream, const media::Format& format) {
+    const auto* audio = std::get_if<media::AudioFormat>(&format);
+    witness_.write(audio ? evidence::Described{stream, audio->samples_per_packet}
+                         : evidence::Described{stream, 0, std::get<media::VideoFormat>(format)});
+  }
+
+  std::map<timing::ClockIdentity, NodeId> grandmasters_;  ///< a copy, because a process of the rig frees its show
+  timing::ClockStatus status_;
+  bool has_lapsed_ = false;
+  Duration latency_;
+  const evidence::StreamNumbers& streams_;
+  RouteNumbers routes_;
+  Witness& witness_;
+  DiscardCounter& ports_;
+};
+
+}  // namespace corvane::recording

@@ -1,0 +1,224 @@
+// A sound card that drifts, with its outputs fed from its inputs through show time.
+#include "native/card_bridge.hpp"
+
+#include <gtest/gtest.h>
+
+#include <numbers>
+#include <random>
+
+namespace corvane::native {
+namespace {
+
+constexpr std::size_t kPeriod = 256;
+constexpr double kPitch = 997;
+constexpr std::int64_t kLatency = 2400;
+constexpr ShowTime kStart{1'800'000'000'000'000'000};
+
+struct Card {
+  Card(double nominal_rate, double show_ppm) : rate(nominal_rate), ppm(show_ppm), bridge(rate, kPeriod, 1, 1) {}
+
+  /// Plays the tone in, and returns what comes out. Each period is reported up to 200 µs late.
+  std::vector<float> run(Duration length) {
+    std::vector<float> heard;
+    for (; static_cast<double>(heard.size()) < seconds(length) * rate; frames += kPeriod) {
+      std::array<float, kPeriod> in{};
+      std::array<float, kPeriod> out{};
+      for (std::size_t frame = 0; frame < kPeriod; ++frame)
+        in[frame] = static_cast<float>(0.5 * std::sin(turn() * static_cast<double>(frames + frame)));
+      const Duration elapsed = lost + from_seconds(static_cast<double>(frames) / rate * (1 + ppm * 1e-6));
+      slewed += from_seconds(kPeriod / rate * slew_ppm * 1e-6);
+      const ShowTime now = kStart + slewed + elapsed;
+      bridge.exchange(TrueTime{} + elapsed + Duration{jitter() % 200'000}, kStart + slewed - ShowTime{}, kPeriod,
+                      std::array{&std::as_const(in[0])}, std::array{out.data()});
+      for (; carried < media::sample_at(now); ++carried.n) {
+        if (const auto level = bridge.input(0).take(carried)) bridge.output(0).put(carried + kLatency, *level);
+      }
+      heard.insert(heard.end(), out.begin(), out.end());
+    }
+    return heard;
+  }
+
+  /// The furthest that a sample is from where the two before it point. A dropped sample gives about 0.05.
+  double worst_click(const std::vector<float>& heard) const {
+    double worst = 0;
+    for (std::size_t n = 2; n < heard.size(); ++n)
+      worst = std::max(worst, std::abs(heard[n] - 2 * std::cos(turn()) * heard[n - 1] + heard[n - 2]));
+    EXPECT_NEAR(std::ranges::max(heard), 0.5, 0.001);
+    return worst;
+  }
+
+  /// How far the card has read beyond the start of its last period.
+  double samples_ahead() const { return static_cast<double>(bridge.horizon(0) - carried); }
+
+  double turn() const { return 2 * std::numbers::pi * kPitch / rate; }
+
+  double rate;
+  double ppm;
+  CardBridge bridge;
+  Duration lost{};
+  double slew_ppm = 0;
+  Duration slewed{};
+  std::size_t frames = 0;
+  media::SampleTime carried = media::sample_at(kStart);
+  std::minstd_rand jitter;
+};
+
+TEST(ACardThatDrifts, AnOutputThatIsAddedLaterIsLevelWithTheFirst) {
+  CardBridge bridge(44'100, kPeriod, 0, 1);
+  std::array<std::array<float, kPeriod>, 2> out{};
+  const std::array buffers{out[0].data(), out[1].data()};
+  const media::SampleTime first = media::sample_at(kStart);
+  for (std::size_t period = 0; period < 200; ++period) {
+    if (period == 101) bridge.add_output();
+    const std::size_t outputs = period < 101 ? 1 : 2;
+    for (std::int64_t n = 0; (period == 0 || period == 101) && n < 60'000; ++n) {
+      const auto level = static_cast<std::int32_t>(4e6 * std::sin(0.13 * static_cast<double>(n)));
+      bridge.output(outputs - 1).put(first + n, static_cast<std::uint32_t>(level));
+    }
+    bridge.exchange(TrueTime{} + from_seconds(static_cast<double>(period * kPeriod) / 44'100 * 1.0001),
+                    kStart - ShowTime{}, kPeriod, {}, std::span(buffers).first(outputs));
+  }
+  EXPECT_GT(std::ranges::max(out[1]), 0.4);
+  for (std::size_t frame = 0; frame < kPeriod; ++frame) ASSERT_NEAR(out[0][frame], out[1][frame], 1e-3);  // 1/60 sample
+  EXPECT_EQ(bridge.jumps(), 0);
+}
+
+TEST(ACardThatDrifts, PassesAToneWithoutAClickLongAfterItsSlackWouldHaveRunOut) {
+  for (const auto& [rate, ppm] : {std::pair{48'000.0, 300.0}, {44'100.0, -300.0}}) {
+    Card card(rate, ppm);
+    card.run(200ms);
+    EXPECT_LT(card.worst_click(card.run(60s)), 1e-4);
+    EXPECT_NEAR(card.bridge.drift_ppm(), ppm, 5);
+    EXPECT_EQ(card.bridge.jumps(), 0);
+  }
+}
+
+TEST(AFirstPeriodThatWasNoticedLate, IsNotTakenForDrift) {
+  Card card(48'000, 0);
+  card.lost = 500us;
+  card.run(1ms);
+  card.lost = {};
+  card.run(4s);
+  EXPECT_NEAR(card.bridge.drift_ppm(), 0, 10);
+  EXPECT_EQ(card.bridge.jumps(), 0);
+}
+
+TEST(AClockThatSlews, IsFollowedWithinASampleASecondAfterEachChangeOfRate) {
+  Card card(48'000, 20);
+  card.run(30s);
+  // An impulse on show time, so that where the card plays it says how far out the card is.
+  const auto lateness = [&card] {
+    const double began = static_cast<double>(card.frames) * (1 + card.ppm * 1e-6) + seconds(card.slewed) * 48'000;
+    const media::SampleTime due = media::sample_at(kStart) + std::llround(began) + 1000;
+    card.run(1ms);
+    card.bridge.output(0).put(due, 0x7f'ffff);
+    const std::vector<float> heard = card.run(30ms);
+    const auto peak = static_cast<double>(std::ranges::max_element(heard) - heard.begin() + kPeriod);
+    return peak * (1 + card.slew_ppm * 1e-6) - 1000;
+  };
+  for (const double ppm : {500.0, 0.0}) {
+    card.slew_ppm = ppm;
+    card.run(1s);
+    EXPECT_NEAR(lateness(), 0, 1.5) << ppm;
+  }
+  EXPECT_EQ(card.bridge.jumps(), 0);
+}
+
+TEST(ACardThatStalls, JumpsBackIntoStepOnceAndSaysSo) {
+  Card card(48'000, 20);
+  card.run(1s);
+  card.lost = 30ms;
+  card.run(200ms);
+  EXPECT_LT(card.worst_click(card.run(2s)), 1e-4);
+  EXPECT_EQ(card.bridge.jumps(), 1);
+}
+
+TEST(ACardThatLosesLessThanAPeriod, IsBackInStepWithinHalfASecond) {
+  for (const Duration lost : {1ms, 4ms}) {
+    Card card(48'000, 20);
+    card.run(20s);
+    const double before = card.samples_ahead();
+    card.lost = lost;
+    card.bridge.note_xrun();
+    card.run(500ms);
+    EXPECT_NEAR(card.samples_ahead(), before, 16) << "it takes samples in chunks of 16, so this is all that shows";
+    EXPECT_LT(card.worst_click(card.run(5s)), 1e-4);
+    EXPECT_NEAR(card.bridge.drift_ppm(), 20, 10);
+    EXPECT_EQ(card.bridge.jumps(), 1);
+  }
+}
+
+TEST(ACardThatLosesLessThanAPeriod, SaysThatItMayBeOutOfStepUntilItHasJumped) {
+  Card card(48'000, 20);
+  card.run(3s);
+  EXPECT_FALSE(card.bridge.may_be_out_of_step());
+  card.lost = 4ms;
+  card.bridge.note_xrun();
+  for (int period = 0; period < 100 && card.bridge.jumps() == 0; ++period) {
+    ASSERT_TRUE(card.bridge.may_be_out_of_step()) << period;
+    card.run(1ms);
+  }
+  EXPECT_EQ(card.bridge.jumps(), 1);
+  EXPECT_FALSE(card.bridge.may_be_out_of_step());
+}
+
+TEST(ACardThatStalls, IsNotPacedByThePeriodThatItsServerThenHurries) {
+  Card card(48'000, 20);
+  card.run(20s);
+  card.lost = 100ms;
+  card.bridge.note_xrun();
+  card.run(1ms);
+  card.lost += 500us;
+  card.run(1500ms);
+  EXPECT_NEAR(card.bridge.drift_ppm(), 20, 10);
+}
+
+TEST(AnXrunThatLostNoTime, IsNotHeard) {
+  Card card(48'000, 20);
+  card.run(20s);
+  card.bridge.note_xrun();
+  EXPECT_LT(card.worst_click(card.run(2s)), 1e-4);
+  EXPECT_EQ(card.bridge.jumps(), 0);
+}
+
+TEST(ACardThatIsMuted, IsGivenNothingOfWhatItsRingsHoldUntilItIsUnmuted) {
+  Card card(48'000, 0);
+  card.run(1s);
+  card.bridge.set_muted(true, card.bridge.horizon(0));
+  card.run(5ms);
+  EXPECT_LT(std::ranges::max(card.run(100ms)), 1e-6);
+  card.bridge.set_muted(false, card.bridge.horizon(0));
+  EXPECT_GT(std::ranges::max(card.run(10ms)), 0.4);
+}
+
+TEST(ASampleThatCameLate, IsNotHeardALapLater) {
+  SoundRing ring(4);
+  ring.put({3}, 0xff'ffff);
+  EXPECT_EQ(ring.take({3}), -1);
+  ring.put({3}, 5);
+  EXPECT_FALSE(ring.take({3 + 16}));
+}
+
+TEST(ACardThatStalls, TellsEachSampleThatItMissedOnce) {
+  Card card(48'000, 0);
+  EXPECT_FALSE(card.bridge.take_outage(card.carried));
+  card.run(1s);
+  EXPECT_FALSE(card.bridge.take_outage(card.carried));
+
+  const media::SampleTime stopped = card.bridge.horizon(0);
+  const auto so_far = card.bridge.take_outage(card.carried + 24'000);
+  ASSERT_TRUE(so_far);
+  EXPECT_EQ(so_far->from, stopped);
+  EXPECT_FALSE(card.bridge.take_outage(card.carried + 24'000));
+
+  card.lost = 1s;
+  card.run(100ms);
+  const auto rest = card.bridge.take_outage(card.carried);
+  ASSERT_TRUE(rest);
+  EXPECT_EQ(rest->from, so_far->until);
+  EXPECT_NEAR(static_cast<double>(rest->until - stopped), 48'000, 100);
+  EXPECT_FALSE(card.bridge.take_outage(card.carried));
+}
+
+}  // namespace
+}  // namespace corvane::native

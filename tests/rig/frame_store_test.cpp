@@ -1,0 +1,90 @@
+#include "rig/frame_store.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include "rig/arrivals.hpp"
+#include "rig/ring.hpp"
+#include "rig/shared_memory.hpp"
+
+namespace corvane::rig {
+namespace {
+
+using physics::FrameRef;
+
+class DepotTest : public testing::Test {
+ protected:
+  static constexpr Duration kKeep = 600ms;
+  static constexpr Bays kBays{1, 2};
+
+  static Buffer frame_of(std::uint32_t number) { return Buffer(1200, static_cast<std::uint8_t>(number)); }
+
+  std::optional<Buffer> redeem(FrameRef docket, std::uint32_t number) const {
+    Buffer frame = frame_of(number);
+    std::fill(frame.begin() + physics::kOutlineBytes, frame.end(), ~number);
+    return last.redeem(docket, frame) ? std::optional(frame) : std::nullopt;
+  }
+
+  std::vector<FrameRef> fill(FrameStore& depot, TrueTime now) {
+    std::vector<FrameRef> dockets;
+    while (const FrameRef docket = depot.leave(frame_of(dockets.size()), now)) dockets.push_back(docket);
+    return dockets;
+  }
+
+  SharedMemory memory = SharedMemory::create(FrameStore::footprint(4)).value();
+  FrameStore first{memory.bytes(), kBays, kKeep};
+  FrameStore last{memory.bytes(), {}, kKeep};
+};
+
+TEST_F(DepotTest, WhenFullItRefusesRatherThanSpoilWhatMustBeKept) {
+  const std::vector<FrameRef> dockets = fill(first, TrueTime{});
+  EXPECT_GT(dockets.size(), 400);
+  EXPECT_FALSE(first.leave(frame_of(0), TrueTime{} + kKeep - 1ns));
+  for (std::uint32_t n = 0; n < dockets.size(); ++n) ASSERT_EQ(redeem(dockets[n], n), frame_of(n));
+}
+
+TEST_F(DepotTest, ADocketWhosePlaceHasBeenUsedAgainIsRefused) {
+  const std::vector<FrameRef> old = fill(first, TrueTime{});
+  EXPECT_EQ(fill(first, TrueTime{} + kKeep).size(), old.size());
+  for (std::uint32_t n = 0; n < old.size(); ++n) ASSERT_FALSE(redeem(old[n], n));
+}
+
+TEST_F(DepotTest, ASwitchThatRestartsKeepsWhatItLeftInItsLastLife) {
+  const FrameRef before = first.leave(frame_of(7), TrueTime{});
+  FrameStore restarted(memory.bytes(), kBays, kKeep);
+  EXPECT_FALSE(fill(restarted, TrueTime{} + 1ms).empty());
+  EXPECT_EQ(redeem(before, 7), frame_of(7));
+}
+
+TEST_F(DepotTest, ASwitchWithNoBaysLeavesNothing) { EXPECT_FALSE(last.leave(frame_of(0), TrueTime{})); }
+
+// The race is the subject, so the writer is another process, as it is in a plant.
+TEST_F(DepotTest, AReaderThatIsBeingOvertakenGetsTheRightFrameOrNone) {
+  const SharedMemory trunk = SharedMemory::create(Ring::footprint(256)).value();
+  const pid_t writer = fork();
+  if (writer == 0) {
+    FrameStore hasty(memory.bytes(), {0, 1}, 0ns);
+    for (std::uint32_t n = 0; n < 1'000'000; ++n) {
+      const FrameRef docket = hasty.leave(frame_of(n), TrueTime{});
+      if (docket.place == 0) Ring(trunk.bytes()).write(bytes_of(docket), bytes_of(n));
+    }
+    _exit(0);
+  }
+  std::uint32_t wrong = 0;
+  for (bool over = false; !over;) {
+    over = waitpid(writer, nullptr, WNOHANG) != 0;
+    Ring(trunk.bytes()).read([&](Bytes message) {
+      const auto docket = take_value<FrameRef>(message);
+      const auto n = take_value<std::uint32_t>(message);
+      for (int again = 0; again < 1000; ++again) {
+        const std::optional<Buffer> frame = redeem(docket, n);
+        if (!frame) break;
+        wrong += *frame != frame_of(n);
+      }
+    });
+  }
+  EXPECT_EQ(wrong, 0);
+}
+
+}  // namespace
+}  // namespace corvane::rig
