@@ -60,7 +60,7 @@ add_layer(src/base LINKS fmt::fmt PkgConfig::xxhash Boost::headers Threads::Thre
 add_layer(src/wire USES base)
 add_layer(src/timing USES wire LINKS PkgConfig::sodium)
 add_layer(src/media USES wire)
-add_layer(src/routing USES media timing LINKS PkgConfig::protobuf)
+add_layer(src/control USES media timing LINKS PkgConfig::protobuf)
 add_layer(src/platform USES routing)
 add_layer(src/nodes USES platform)
 add_layer(src/show USES platform

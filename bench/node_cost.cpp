@@ -71,7 +71,7 @@ int main(int count, char** words) {
 
   worlds::RunOptions options{.out = words[3]};
   options.assemble = [&](const show::Show& whole, NodeId id, const platform::Platform& platform, platform::Ports& ports,
-                         routing::Desk** desk) {
+                         control::ControllerApi** desk) {
     std::unique_ptr<platform::Node> node = worlds::assemble_node(whole, id, platform, ports, desk);
     if (costs.contains(id)) node = std::make_unique<Timed>(std::move(node), costs.at(id));
     return node;

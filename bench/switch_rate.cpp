@@ -117,8 +117,8 @@ class Bench final : physics::Surroundings, evidence::Sink {
     chassis_.turn(now_, now_ + 1ms);
   }
 
-  routing::KeyStore& keys() override {
-    static routing::KeyStore none;
+  control::KeyStore& keys() override {
+    static control::KeyStore none;
     return none;
   }
   platform::Disk& disk() override {

@@ -83,7 +83,7 @@ std::set<NameKey> versions_after_a_loss(const CheckContext& hearing, const Reque
 }
 
 bool took_effect(const Request& apply) {
-  return apply.is_acknowledged() || apply.reply.outcome == routing::Outcome::unprotected;
+  return apply.is_acknowledged() || apply.reply.outcome == control::Outcome::unprotected;
 }
 
 TrueTime surely_told(const Request& apply, const Spans& apart) {

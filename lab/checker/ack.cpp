@@ -80,7 +80,7 @@ class Claim {
   bool may_have_met_another(const Feed& feed) const {
     const auto edits = request_.edits.find(rack_.node);
     const auto is_relative = [](const evidence::Edited& edit) {
-      return edit.verb == routing::Verb::swap || edit.verb == routing::Verb::delay;
+      return edit.verb == control::Verb::swap || edit.verb == control::Verb::delay;
     };
     const bool waits = request_.head.ahead || request_.reply.stamp;
     if (!waits || edits == request_.edits.end() || std::ranges::none_of(edits->second, is_relative)) return false;
@@ -306,7 +306,7 @@ void judge_answers(CheckContext& hearing) {
     waits.try_emplace(request.head.request, std::max(request.closed - request.first_asked - held, 0ns));
   }
   for (const auto& [at, told] : hearing.requests.told()) {
-    if (told.outcome != routing::Outcome::acknowledged) continue;
+    if (told.outcome != control::Outcome::acknowledged) continue;
     if (const auto wait = waits.find(told.request); wait != waits.end()) {
       wait->second = told.took;
     } else {

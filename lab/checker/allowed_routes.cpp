@@ -6,7 +6,7 @@
 
 namespace corvane::checker {
 
-using routing::Verb;
+using control::Verb;
 
 void AllowedRoutes::put(const Feed& feed) {
   clear(feed.outputs());

@@ -12,8 +12,8 @@
 namespace corvane::checker {
 namespace {
 
+using control::Outcome;
 using evidence::Deed;
-using routing::Outcome;
 
 /// The open steps are replayed at every turn. With more than these, that work would grow with their square. So a new
 /// step is then only added, and those that come into force within the wait share one replay.
@@ -51,7 +51,7 @@ bool saves_everyones(const CheckContext& hearing, const Request& request, NodeId
 
 /// Whether it means "the route on this output".
 bool is_relative(const evidence::Edited& edit) {
-  return edit.verb != routing::Verb::add && (edit.verb != routing::Verb::remove || edit.channels == 0);
+  return edit.verb != control::Verb::add && (edit.verb != control::Verb::remove || edit.channels == 0);
 }
 
 AllowedRoutes union_of(const ExpectedRoutes::Stages& stages, TrueTime from, TrueTime until) {
@@ -231,7 +231,7 @@ void ExpectedRoutes::list_requests() {
     const auto settled = request.settled.find(receiver_);
     const Outcome outcome = settled == request.settled.end() ? request.reply.outcome : settled->second.outcome;
     const bool elsewhere = settled == request.settled.end() && request.reply.order > 0;
-    const bool denied = request.reply.refusal == routing::Refusal::unknown_name && head.deed == Deed::recall;
+    const bool denied = request.reply.refusal == control::Refusal::unknown_name && head.deed == Deed::recall;
     if ((outcome == Outcome::refused || request.reply.order == 0) && !elsewhere && !denied) continue;
 
     // The receiver may have taken it in at its first try, and so before whatever has been accepted since. And an old
@@ -613,7 +613,7 @@ AllowedRoutes ExpectedRoutes::basis_of(const Request& request, std::int64_t outp
       if (is_relative(each)) continue;
       const Feed feed = Feed::of(each, context_.versions.original_of(each.stream));
       std::vector<Feed> met;
-      if (each.verb == routing::Verb::add && feed.feeds(output)) met.push_back(feed);
+      if (each.verb == control::Verb::add && feed.feeds(output)) met.push_back(feed);
       // It may instead have cut short the route that was there.
       if (!feed.feeds(output) && is_near) {
         for (Feed rest : basis.feeds) {
@@ -644,7 +644,7 @@ Spans ExpectedRoutes::enact_patch(const Request& request, AllowedRoutes& patch, 
   // one, and so may a route that it only delays.
   const auto is_own = [&](const Feed& feed) {
     const auto names_it = [&](const evidence::Edited& each) {
-      const bool has_stream = each.verb == routing::Verb::add || each.verb == routing::Verb::swap;
+      const bool has_stream = each.verb == control::Verb::add || each.verb == control::Verb::swap;
       return has_stream && context_.versions.original_of(each.stream) == feed.stream;
     };
     return intersects(touched, feed.outputs()) && std::ranges::any_of(request.edits.at(receiver_), names_it);

@@ -10,8 +10,8 @@
 namespace corvane::checker {
 namespace {
 
+using control::Outcome;
 using evidence::Deed;
-using routing::Outcome;
 
 bool changes_outputs(const Request& request) {
   return request.head.deed == Deed::patch || request.head.deed == Deed::recall;

@@ -58,7 +58,7 @@ void PatchJudge::set_latency(Duration latency) {
   for (Spell* spell : spells_) spell->next_latency = std::min(spell->next_latency, latency);
 }
 
-void PatchJudge::hear(TrueTime at, const routing::TableStatus& table) {
+void PatchJudge::hear(TrueTime at, const control::TableStatus& table) {
   has_table_ = std::min(has_table_, at);
   joining_ += between(at, at + kJoining);
   table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());

@@ -17,7 +17,7 @@ class PatchJudge {
   void start(TrueTime at, const evidence::RouteStarted& started);
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
   void set_latency(Duration latency);
-  void hear(TrueTime at, const routing::TableStatus& table);
+  void hear(TrueTime at, const control::TableStatus& table);
   void hear_clock_reading(TrueTime at) { has_time_ = std::min(has_time_, at); }
 
   /// Judges the stamps up to `until`.

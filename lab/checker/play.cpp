@@ -8,7 +8,7 @@
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
-#include "routing/sense.hpp"
+#include "control/validate.hpp"
 
 namespace corvane::checker {
 
@@ -82,7 +82,7 @@ void PlayJudge::hear_patch(const ReportedStatus& testimony) {
     const Span life = context_.history.node(testimony.node).lives[testimony.life];
     const TrueTime at = testimony.at - std::clamp(flow->ago, 0ns, testimony.at - TrueTime{});
     flow->on ? times += between(at, end_of(life)) : times -= between(at + 1ns, end_of(life));
-  } else if (const auto* table = testimony.as<routing::TableStatus>()) {
+  } else if (const auto* table = testimony.as<control::TableStatus>()) {
     with_patch([&](PatchJudge& it) { it.hear(testimony.at, *table); });
     const Span life = context_.history.node(testimony.node).lives[testimony.life];
     if (table->confirmed) context_.confirmed[testimony.node] += between(testimony.at, end_of(life));
@@ -141,7 +141,7 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
 
 void PlayJudge::learn(const evidence::Described& described) {
   const auto& [stream, samples, picture] = described;
-  const bool has_pictures = routing::makes_sense(media::Stream{.format = picture});
+  const bool has_pictures = control::makes_sense(media::Stream{.format = picture});
   if (!media::is_foreign(stream) || (samples == 0 && !has_pictures)) return;
   context_.foreign[stream] = samples > 0 ? media::Format{media::AudioFormat{.samples_per_packet = samples}} : picture;
 }

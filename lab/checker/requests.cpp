@@ -48,12 +48,12 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
     request->reply = reply;
     request->first_stamp = reply.stamp;
   }
-  if (reply.outcome != routing::Outcome::pending) last_words_[reply.request].emplace_back(at, reply);
+  if (reply.outcome != control::Outcome::pending) last_words_[reply.request].emplace_back(at, reply);
   // A controller that restarts while it saves a refusal gives that later, with no record of the retry.
-  if (reply.order == 0 && reply.outcome == routing::Outcome::refused) refused_again_[reply.request] = at;
-  if (!request || reply.outcome == routing::Outcome::pending) return;
+  if (reply.order == 0 && reply.outcome == control::Outcome::refused) refused_again_[reply.request] = at;
+  if (!request || reply.outcome == control::Outcome::pending) return;
   // A controller with an older store may end a request a second time. Any acknowledgement that it gives is judged.
-  if (at >= request->closed && (request->is_acknowledged() || reply.outcome != routing::Outcome::acknowledged)) return;
+  if (at >= request->closed && (request->is_acknowledged() || reply.outcome != control::Outcome::acknowledged)) return;
   request->closed = at;
   request->reply = reply;
   request->settled.clear();

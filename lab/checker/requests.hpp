@@ -26,9 +26,9 @@ struct Request {
   std::map<NodeId, evidence::Settled> settled;
 
   bool is_apply() const { return head.deed == evidence::Deed::apply || head.deed == evidence::Deed::apply_removing; }
-  bool was_refused() const { return reply.order == 0 || reply.outcome == routing::Outcome::refused; }
+  bool was_refused() const { return reply.order == 0 || reply.outcome == control::Outcome::refused; }
   bool is_retry() const { return first_asked < accepted; }
-  bool is_acknowledged() const { return reply.outcome == routing::Outcome::acknowledged; }
+  bool is_acknowledged() const { return reply.outcome == control::Outcome::acknowledged; }
 };
 
 /// They are few, so they are read whole before any node is heard.

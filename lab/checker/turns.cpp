@@ -9,7 +9,7 @@
 namespace corvane::checker {
 namespace {
 
-using routing::Outcome;
+using control::Outcome;
 
 /// When a request for a given time falls due, if all the devices kept the controller's time until it ended.
 std::optional<TrueTime> due_of(const CheckContext& hearing, const Request& armed) {

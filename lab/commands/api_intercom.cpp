@@ -12,8 +12,8 @@ namespace corvane::cli {
 namespace {
 
 using api::Json;
-using routing::Outcome;
-using routing::Verb;
+using control::Outcome;
+using control::Verb;
 
 /// So many requests can be on their way at once.
 constexpr std::size_t kWorkers = 24;
@@ -25,16 +25,16 @@ constexpr Duration kPatience = 1500ms;
 constexpr Duration kCollecting = 10ms;
 
 /// Its latency has been chosen already, so the controller must not take the rehearsal's in its place.
-std::string text_of_file(const routing::ApplyShow& apply) {
+std::string text_of_file(const control::ApplyShow& apply) {
   show::Show file = show::from_document(apply.file).value();
   if (file.rehearsal_latency != file.latency) file.rehearsal_latency.reset();
   file.latency = file.written_latency.value_or(file.latency);
   return to_toml_for_apply(file);
 }
 
-Json json_of(const std::vector<routing::Edit>& edits, bool with_verbs) {
+Json json_of(const std::vector<control::Edit>& edits, bool with_verbs) {
   Json list = Json::array();
-  for (const routing::Edit& edit : edits) {
+  for (const control::Edit& edit : edits) {
     Json& each = list.emplace_back(Json{{"receiver", edit.receiver}, {"output", edit.output + 1}});
     if (with_verbs) each["action"] = api::kVerbWords[static_cast<int>(edit.verb)];
     if (edit.verb == Verb::add || edit.verb == Verb::swap) {
@@ -46,7 +46,7 @@ Json json_of(const std::vector<routing::Edit>& edits, bool with_verbs) {
   return list;
 }
 
-http::Request http_of(const routing::Request& request, const char* query) {
+http::Request http_of(const control::Request& request, const char* query) {
   Json body{{"id", request.id}, {"who", request.who}, {"emergency", request.emergency}};
   if (request.at) body["at"] = api::format_time(*request.at);
   const auto to = [&](const char* method, const std::string& path) {
@@ -54,21 +54,21 @@ http::Request http_of(const routing::Request& request, const char* query) {
   };
   const auto scene = [](const auto& action) { return "scenes/" + http::percent_encoded(action.name); };
   return std::visit(
-      Overloaded{[&](const routing::Patch& patch) {
+      Overloaded{[&](const control::Patch& patch) {
                    body.update({{"edits", json_of(patch.edits, true)}, {"together", patch.together}});
                    return to("POST", "routes");
                  },
-                 [&](const routing::SaveScene& save) {
+                 [&](const control::SaveScene& save) {
                    body["receivers"] = save.receivers;
                    if (save.routes) body["routes"] = json_of(*save.routes, false);
                    return to("PUT", scene(save));
                  },
-                 [&](const routing::Withdraw& withdraw) {
+                 [&](const control::Withdraw& withdraw) {
                    return to("DELETE", "armed/" + http::percent_encoded(withdraw.request));
                  },
-                 [&](const routing::RecallScene& recall) { return to("POST", scene(recall) + "/recall"); },
-                 [&](const routing::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
-                 [&](const routing::ApplyShow& apply) {
+                 [&](const control::RecallScene& recall) { return to("POST", scene(recall) + "/recall"); },
+                 [&](const control::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
+                 [&](const control::ApplyShow& apply) {
                    body.update({{"text", text_of_file(apply)}, {"may_remove", apply.may_remove}});
                    if (!apply.switched_off.empty()) body["switched_off"] = apply.switched_off;
                    return to("PUT", "show");
@@ -113,7 +113,7 @@ ApiIntercom::ApiIntercom(const rig::Settings& settings, const ControllerArgument
   while (workers_.size() < kWorkers) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
 }
 
-void ApiIntercom::send(routing::Request request, std::optional<Duration> ahead, TrueTime) {
+void ApiIntercom::send(control::Request request, std::optional<Duration> ahead, TrueTime) {
   ++unanswered_;
   const std::scoped_lock lock(mutex_);
   calls_.emplace(Clock::time_point{}, Call{std::move(request), Clock::now(), ahead});

@@ -20,7 +20,7 @@ class ApiIntercom final : public worlds::Intercom {
   ApiIntercom(const rig::Settings& settings, const ControllerArguments& office);
 
   std::string call_sign() const override { return call_sign_; }
-  void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) override;
+  void send(control::Request request, std::optional<Duration> ahead, TrueTime now) override;
   TrueTime collect(TrueTime now, std::vector<worlds::Answer>& answers) override;
 
  private:
@@ -28,14 +28,14 @@ class ApiIntercom final : public worlds::Intercom {
   using Lines = std::vector<http::Client>;
 
   struct Call {
-    routing::Request request;
+    control::Request request;
     Clock::time_point sent;
     std::optional<Duration> ahead;
     bool tried = false;
   };
 
   void work(const std::stop_token& stop);
-  routing::Outcome try_each_controller(Call& call, Lines& lines) const;
+  control::Outcome try_each_controller(Call& call, Lines& lines) const;
 
   std::string call_sign_;
   std::string token_;

@@ -21,7 +21,7 @@ CLI::Option* MachineArguments::declare(CLI::App& options) {
   return file->type_name("FILE")->group(kGroup)->needs(name);
 }
 
-Result<std::optional<fleet::MachineSlot>> MachineArguments::find(const show::Show& show, const routing::Keyring& keys,
+Result<std::optional<fleet::MachineSlot>> MachineArguments::find(const show::Show& show, const control::Keyring& keys,
                                                                  const std::string& scenario,
                                                                  const std::string& options) const {
   if (machines.empty()) return std::nullopt;
@@ -46,7 +46,7 @@ Result<std::optional<fleet::MachineSlot>> MachineArguments::find(const show::Sho
   return fleet::MachineSlot{
       *all, *placement, static_cast<show::MachineId>(own - all->list.begin()),
       XXH3_64bits(alike.view().data(), alike.view().size()),
-      keys.is_secret() ? fmt::format("{:02x}", fmt::join(routing::derive_key(keys.oldest().secret, "machines"), ""))
+      keys.is_secret() ? fmt::format("{:02x}", fmt::join(control::derive_key(keys.oldest().secret, "machines"), ""))
                        : ""};
 }
 

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "cli/command.hpp"
+#include "control/keyring.hpp"
 #include "rig/fleet/machine_slot.hpp"
-#include "routing/keyring.hpp"
 
 namespace corvane::cli {
 
@@ -17,7 +17,7 @@ struct MachineArguments {
   CLI::Option* declare(CLI::App& options);
 
   /// Nothing for a show on one machine. Every machine must have the same show, `scenario` file and `options`.
-  Result<std::optional<fleet::MachineSlot>> find(const show::Show& show, const routing::Keyring& keys,
+  Result<std::optional<fleet::MachineSlot>> find(const show::Show& show, const control::Keyring& keys,
                                                  const std::string& scenario, const std::string& options) const;
 };
 

@@ -114,9 +114,9 @@ Result<show::Show> PlantArguments::load_show() const {
   return loaded;
 }
 
-Result<routing::Keyring> PlantArguments::load_keys() const {
-  if (key_file.empty()) return routing::Keyring::none();
-  Result<routing::Keyring> keys = os::read_key_file(key_file);
+Result<control::Keyring> PlantArguments::load_keys() const {
+  if (key_file.empty()) return control::Keyring::none();
+  Result<control::Keyring> keys = os::read_key_file(key_file);
   if (!keys) return fail("--key: {}", keys.error().message);
   if (!keys->box.empty()) return fail("--key: {} has the keys of {}; give the show's", key_file, keys->box);
   return keys;
@@ -131,7 +131,7 @@ Result<rig::Settings> PlantArguments::rig_settings(show::Show& loaded, const std
     return fail("--lockstep cannot hold back the outside gear at wall socket {}; leave it out", wall->name);
   }
   const std::string alike = fmt::format("{} {}", seed, timestamps);
-  const Result<routing::Keyring> keys = load_keys();
+  const Result<control::Keyring> keys = load_keys();
   if (!keys) return tl::unexpected(keys.error());
   return berth.find(loaded, *keys, scenario, alike).map([&](std::optional<fleet::MachineSlot> found) {
     for (show::Link& link : loaded.links) {
@@ -145,7 +145,7 @@ Result<rig::Settings> PlantArguments::rig_settings(show::Show& loaded, const std
 }
 
 Result<worlds::RunOptions> PlantArguments::run_options(const show::Show& loaded) const {
-  const Result<routing::Keyring> keys = load_keys();
+  const Result<control::Keyring> keys = load_keys();
   if (!keys) return tl::unexpected(keys.error());
   worlds::RunOptions options{.out = out, .seed = seed, .keys = *keys};
   if (!key_file.empty()) options.key_file = std::filesystem::absolute(key_file);

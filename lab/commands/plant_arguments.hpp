@@ -47,7 +47,7 @@ struct PlantArguments {
   /// empty.
   Result<rig::Settings> rig_settings(show::Show& loaded, const std::string& scenario = "") const;
 
-  Result<routing::Keyring> load_keys() const;
+  Result<control::Keyring> load_keys() const;
   show::LoadOptions load_options() const;
   Result<show::Show> load_show() const;
   Result<worlds::RunOptions> run_options(const show::Show& loaded) const;

@@ -104,13 +104,13 @@ void Switch::on_own_datagram(PortId port, const wire::Frame& frame) {
 
 LocalTime Switch::keep_settings() {
   const LocalTime due = store_.run(clock_.now());
-  if (const routing::SwitchSettings* settings = store_.take_news()) follow(*settings);
+  if (const control::SwitchSettings* settings = store_.take_news()) follow(*settings);
   if (std::exchange(status_reporter_.bulletin().saved_settings, store_.saved()) != store_.saved())
     status_reporter_.hurry();
   return due;
 }
 
-void Switch::follow(const routing::SwitchSettings& settings) {
+void Switch::follow(const control::SwitchSettings& settings) {
   audio_lifetime_ = std::max(audio_lifetime_, settings.latency);
   timing_.stamp_noise = settings.timing.stamp_noise;
   timing_.profile = settings.timing.profile;
@@ -191,7 +191,7 @@ LocalTime Switch::run() {
 }
 
 void Switch::gauge_ports() {
-  if (clock_.now() - gauged_at_ < routing::kBulletinInterval) return;
+  if (clock_.now() - gauged_at_ < control::kStatusReportInterval) return;
   const double elapsed = seconds(clock_.now() - std::exchange(gauged_at_, clock_.now()));
   const auto rate = [&](std::uint64_t bytes) {
     return static_cast<std::uint64_t>(8 * static_cast<double>(bytes) / elapsed);
@@ -205,10 +205,10 @@ void Switch::gauge_ports() {
 
 void Switch::send(Leg leg, Uid to, Bytes datagram) {
   if (leg != network_) return;
-  const wire::Endpoint controller{controllers_.at(to)[leg], routing::kUdpPort};
+  const wire::Endpoint controller{controllers_.at(to)[leg], control::kUdpPort};
   wire::FrameBuffer buffer;
   const Bytes frame =
-      wire::build_udp_frame(buffer, {{address_, routing::kUdpPort}, controller, marks_.control, datagram});
+      wire::build_udp_frame(buffer, {{address_, control::kUdpPort}, controller, marks_.control, datagram});
   const std::optional<PortId> known = stations_.port_of(wire::mac_of(controller.address));
   if (known) return pass_on(*known, frame);
   for (PortId port = 0; port < carrier_.size(); ++port) {

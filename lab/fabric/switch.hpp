@@ -37,7 +37,7 @@ class Switch final : public platform::Node,
                      private TimingPorts,
                      private timing::Transmitter,
                      private fabric::IgmpPorts,
-                     private routing::Outlet {
+                     private control::Outlet {
  public:
   Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports);
 
@@ -58,19 +58,19 @@ class Switch final : public platform::Node,
   void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;
   void send(Leg leg, Uid to, Bytes datagram) override;
   void commit(Transaction) override {}
-  routing::KeyStore& keys() override { return keys_; }
+  control::KeyStore& keys() override { return keys_; }
   void pass_on(PortId port, Bytes frame);
   bool is_taken(PortId port) const { return kinds_[port] == fabric::PortKind::host && stations_.any_on(port); }
   void gauge_ports();
   LocalTime keep_settings();
-  void follow(const routing::SwitchSettings& settings);
+  void follow(const control::SwitchSettings& settings);
 
   wire::Ipv4 address_;
   Duration audio_lifetime_;
   wire::Marks marks_;
   platform::Clock& clock_;
   platform::Reporter& reporter_;
-  routing::KeyStore& keys_;
+  control::KeyStore& keys_;
   platform::Ports& ports_;
   std::vector<fabric::PortKind> kinds_;
   std::vector<PortId> serving_only_;

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "routing/stored.hpp"
+#include "control/stored.hpp"
 
 namespace corvane::nodes {
 namespace {
@@ -11,13 +11,13 @@ constexpr auto kKey = "switch-settings";
 
 }  // namespace
 
-void SwitchStore::offer(routing::SwitchSettings settings) {
+void SwitchStore::offer(control::SwitchSettings settings) {
   if (settings.version <= settings_.version) return;
   settings_ = std::move(settings);
   has_news_ = is_busy_ = true;
 }
 
-const routing::SwitchSettings* SwitchStore::take_news() {
+const control::SwitchSettings* SwitchStore::take_news() {
   return std::exchange(has_news_, false) ? &settings_ : nullptr;
 }
 
@@ -27,9 +27,9 @@ LocalTime SwitchStore::serve(LocalTime now) {
       is_open_ = true;
       const auto found = opened->contents.find(kKey);
       if (found == opened->contents.end()) continue;
-      auto stored = routing::from_stored<routing::SwitchSettings>(found->second).value_or(routing::SwitchSettings{});
+      auto stored = control::from_stored<control::SwitchSettings>(found->second).value_or(control::SwitchSettings{});
       // Under an earlier number, outdated settings serve until the controller has sent the same version again.
-      if (stored.version > 0 && routing::is_outdated(stored.timing)) --stored.version;
+      if (stored.version > 0 && control::is_outdated(stored.timing)) --stored.version;
       saved_ = stored.version;
       offer(stored);
     } else {
@@ -40,7 +40,7 @@ LocalTime SwitchStore::serve(LocalTime now) {
   if (!is_open_ && has_failed_) saved_ = settings_.version;
   if (is_open_ && !saving_ && saved_ < settings_.version) {
     saving_ = settings_.version;
-    disk_.commit({{kKey, routing::to_stored(settings_)}}, now);
+    disk_.commit({{kKey, control::to_stored(settings_)}}, now);
   }
   is_busy_ = saving_ || !(is_open_ || has_failed_);
   return is_busy_ ? disk_.next_poll(now) : LocalTime::never();

@@ -93,7 +93,7 @@ class FaultyPort final : physics::Surroundings, evidence::Sink {
 
   // A transmitter asks for none of these.
   platform::Disk& disk() override { std::abort(); }
-  routing::KeyStore& keys() override { std::abort(); }
+  control::KeyStore& keys() override { std::abort(); }
   TrueTime fresh_time(TrueTime turn_began) override { return turn_began; }
   void tap(PortId /*port*/, TrueTime /*arrives*/, Bytes /*frame*/) override {}
 

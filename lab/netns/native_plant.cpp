@@ -162,7 +162,7 @@ Result<> NativePlant::prepare_disk(NodeId node, const assembly::DiskFate& fate) 
   return {};
 }
 
-Result<> NativePlant::write_keys(NodeId node, const routing::Keyring& keys) const {
+Result<> NativePlant::write_keys(NodeId node, const control::Keyring& keys) const {
   return keys.is_secret() ? os::write_key_file(file_of(node, "key"), keys) : Result<>{};
 }
 

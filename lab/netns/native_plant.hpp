@@ -75,7 +75,7 @@ class NativePlant final : public worlds::Plant {
   std::vector<std::string> arguments_for(NodeId node, const assembly::Boot& boot,
                                          const physics::PowerUp& power_up) const;
   Result<> prepare_disk(NodeId node, const assembly::DiskFate& fate) const;
-  Result<> write_keys(NodeId node, const routing::Keyring& keys) const;
+  Result<> write_keys(NodeId node, const control::Keyring& keys) const;
   void record(NodeId node, const evidence::Fact& fact) const;
   void report(NodeId node, const Result<>& outcome);
 

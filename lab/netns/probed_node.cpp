@@ -27,7 +27,7 @@ class ChannelProbe final : public native::Probe {
   const native::OwnShow& hardware() const override { return hardware_; }
   bool wants_samples() const override { return wants_samples_; }
 
-  routing::Desk& watch(routing::Desk& desk, evidence::Sink& records) override {
+  control::ControllerApi& watch(control::ControllerApi& desk, evidence::Sink& records) override {
     return door_.emplace(hardware_.show, inventory_, desk, records, native::machine_now);
   }
 

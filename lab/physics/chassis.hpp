@@ -105,7 +105,7 @@ class Chassis final : private recording::WordClock {
   recording::StatusRecorder status_recorder_;
   platform::Panel panel_;
   platform::Platform platform_;
-  routing::Generation keys_given_;
+  control::Generation keys_given_;
   LocalTime wanted_;  ///< by the node
   TrueTime wake_;     ///< the same instant
   TrueTime counters_due_;

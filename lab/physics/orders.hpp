@@ -6,8 +6,8 @@
 #include <type_traits>
 #include <variant>
 
+#include "control/keyring.hpp"
 #include "evidence/records.hpp"
-#include "routing/keyring.hpp"
 #include "show/fault.hpp"
 
 namespace corvane::physics {
@@ -18,7 +18,7 @@ struct PowerUp {
   Duration calendar_error{};  ///< the battery clock's own, plus any that the scenario adds
   show::DiskState disk = show::DiskState::kept;
   std::uint32_t file = 0;                               ///< that it boots with: a position in the run's inventory
-  std::array<char, routing::kLongestName + 1> spare{};  ///< its name, if it is a spare and so has no file
+  std::array<char, control::kLongestName + 1> spare{};  ///< its name, if it is a spare and so has no file
 };
 
 struct SetCarrier {
@@ -64,7 +64,7 @@ struct EditKeys {
 };
 
 /// A show's keys after `edit`. `newest_given` is the number of their newest generation when the run began.
-routing::Keyring edited(routing::Keyring ring, std::uint32_t newest_given, const EditKeys& edit);
+control::Keyring edited(control::Keyring ring, std::uint32_t newest_given, const EditKeys& edit);
 
 using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault, platform::Press, EditKeys, BeginBadStamps,
                            BeginReferenceFault>;

@@ -3,10 +3,10 @@
 
 #include <cstdint>
 
+#include "control/keyring.hpp"
 #include "evidence/records.hpp"
 #include "physics/frame.hpp"
 #include "platform/disk.hpp"
-#include "routing/keyring.hpp"
 
 namespace corvane::physics {
 
@@ -32,7 +32,7 @@ class Surroundings {
   /// Asked once, at power-up.
   virtual platform::Disk& disk() = 0;
   virtual platform::Disk* link_disk() { return nullptr; }
-  virtual routing::KeyStore& keys() = 0;
+  virtual control::KeyStore& keys() = 0;
 
   virtual void carry(PortId port, Departure&& departure) = 0;
 

@@ -36,9 +36,9 @@ constexpr double kShortestRunToJudgeS = 10;
 /// whichever cables it has. Empty if a box is missing because another's spare has its cables.
 std::vector<std::string> names_of_boxes(const show::Show& hardware, const ProcessPlant& plant,
                                         const worlds::Conductor& conductor, const std::string& boxes) {
-  std::map<NodeId, routing::Holder> spares;
+  std::map<NodeId, control::Holder> spares;
   for (const NodeId node : plant.nodes()) {
-    if (const routing::Holder spare = plant.umbilical(node).vitals().spare) spares[node] = spare;
+    if (const control::Holder spare = plant.umbilical(node).vitals().spare) spares[node] = spare;
   }
   std::vector<std::string> names;
   std::istringstream list(boxes);
@@ -49,7 +49,7 @@ std::vector<std::string> names_of_boxes(const show::Show& hardware, const Proces
     const bool has_uid = static_cast<bool>(words >> name >> uid);
     std::optional<NodeId> cables;
     for (const auto& [node, spare] : spares) {
-      if (spare == routing::holder_of(name) && (!cables || conductor.has_power(node))) cables = node;
+      if (spare == control::holder_of(name) && (!cables || conductor.has_power(node))) cables = node;
     }
     const auto own = std::ranges::find(hardware.nodes, uid, &show::Node::uid);
     if (!cables && has_uid && own != hardware.nodes.end()) {

@@ -71,7 +71,7 @@ assembly::Boot with_own_box(assembly::Boot boot, const show::Show& show, const s
   std::ifstream file(disks / (node.name + ".disk"), std::ios::binary);
   const Blob log{std::istreambuf_iterator<char>(file), {}};
   const auto stored =
-      routing::ShowClient::stored_box(platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
+      control::ShowClient::stored_box(platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
   // It may be on the cables of another node than the one whose place it has.
   const bool has_place = stored && std::ranges::count(show.nodes, stored->first, &show::Node::uid) > 0;
   const std::string box = has_place ? stored->second : node.box;
@@ -86,13 +86,13 @@ std::unique_ptr<platform::Disk> mount_link_disk(const show::Node& node, const Br
   return std::make_unique<os::FileDisk>(briefing.options.disks / (node.name + ".links"), fate.state, fate.random);
 }
 
-std::unique_ptr<routing::KeyStore> mount_keys(const show::Node& node, const assembly::Boot& boot,
+std::unique_ptr<control::KeyStore> mount_keys(const show::Node& node, const assembly::Boot& boot,
                                               const worlds::RunOptions& options, const physics::PowerUp& power_up) {
-  routing::Keyring given = worlds::keys_given_to(boot, options.keys);
+  control::Keyring given = worlds::keys_given_to(boot, options.keys);
   if (!given.box.empty()) {
     return os::keep_box_keys(options.disks / (node.name + ".keys"), given, power_up.disk != show::DiskState::kept);
   }
-  if (options.key_file.empty()) return std::make_unique<routing::KeyStore>(given);
+  if (options.key_file.empty()) return std::make_unique<control::KeyStore>(given);
   return os::watch_key_file(options.key_file, given);
 }
 
@@ -158,7 +158,7 @@ class Life final : physics::Surroundings, FrameSink {
         chassis_(show, sources, measured_spec(show, briefing, start.power_up), *this, evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
     const show::Node& node = show.nodes[briefing.node];
-    routing::Desk* desk = nullptr;
+    control::ControllerApi* desk = nullptr;
     chassis_.seat(node.role == show::Role::wall_socket
                       ? std::make_unique<native::WallSocket>(node.name, chassis_.platform(), chassis_.ports())
                       : worlds::boot_node(show, briefing.node, worlds::wired_to(chassis_.converters(), boot, inventory),
@@ -322,7 +322,7 @@ class Life final : physics::Surroundings, FrameSink {
     chassis_.receive(port, freight_->receive(frames_, outline, docket), arrival);
   }
 
-  routing::KeyStore& keys() override { return *keys_; }
+  control::KeyStore& keys() override { return *keys_; }
   platform::Disk* link_disk() override { return link_disk_.get(); }
   platform::Disk& disk() override {
     if (witnessed_) return *witnessed_;
@@ -369,14 +369,14 @@ class Life final : physics::Surroundings, FrameSink {
   Ring cues_;
   Ring taps_;
   Ring names_;
-  std::shared_ptr<const routing::StoredShow> named_;  ///< the show whose names the launcher was last told
+  std::shared_ptr<const control::StoredShow> named_;  ///< the show whose names the launcher was last told
   RecordWriter evidence_;
   std::unique_ptr<Cables> cables_;
   std::optional<Freight>& freight_;
   physics::FramePool& frames_;
   std::unique_ptr<platform::Disk> disk_;
   std::unique_ptr<platform::Disk> link_disk_;
-  std::unique_ptr<routing::KeyStore> keys_;
+  std::unique_ptr<control::KeyStore> keys_;
   physics::Chassis chassis_;
 };
 
@@ -420,7 +420,7 @@ Result<> run_node(Descriptor inherited, const assembly::OpenServices& open_servi
   const assembly::Boot boot = with_own_box(worlds::boot_of(*show, shows->inventory, briefing.node, start->power_up),
                                            *show, show->nodes[briefing.node], briefing.options.disks);
   const bool is_spare = start->power_up.spare.front() != 0 || (!boot.place.empty() && boot.place != boot.name);
-  umbilical->vitals().spare = is_spare ? routing::holder_of(boot.name) : 0;
+  umbilical->vitals().spare = is_spare ? control::holder_of(boot.name) : 0;
   if (boot.role == show::Role::controller) {
     office =
         open_services(*boot.file, *show::find_node(*boot.file, boot.name), fate_of_disk(briefing, start->power_up));

@@ -7,13 +7,13 @@
 #include <string>
 #include <variant>
 
-#include "routing/request.hpp"
+#include "control/request.hpp"
 #include "scenario/target.hpp"
 
 namespace corvane::show {
 
 struct EditRoutes {
-  std::optional<routing::Verb> verb;
+  std::optional<control::Verb> verb;
   std::optional<std::uint32_t> edits;  ///< so many, on receivers drawn from the target; else one on each
   bool together = false;               ///< all in one request and on one sample; else a request for each
   std::optional<media::OutputId> output;

@@ -7,7 +7,7 @@
 namespace corvane::show::file {
 namespace {
 
-using routing::Verb;
+using control::Verb;
 
 CrewEvent event_of(Table& table, decltype(CrewEvent::job) job) {
   if (const auto length = table.find("for")) length->reject("the crew's work is not undone; remove `for`");
@@ -37,7 +37,7 @@ void read_source(Table& table, const Show& show, EditRoutes& job) {
 
 std::string read_scene_name(Table& table) {
   const Value name = table.need("scene");
-  if (name.text().empty() || name.text().size() > routing::kLongestName) name.expected("a name of 1 to 64 letters");
+  if (name.text().empty() || name.text().size() > control::kLongestName) name.expected("a name of 1 to 64 letters");
   return name.text();
 }
 
@@ -45,7 +45,7 @@ std::string read_scene_name(Table& table) {
 
 Action read_edits(Table& table, const Show& show, std::optional<Verb> verb) {
   EditRoutes job{.verb = verb};
-  table.read("edits", job.edits, 1, routing::kMostEdits);
+  table.read("edits", job.edits, 1, control::kMostEdits);
   table.read("together", job.together);
   if (verb) job.output = read_place(table, "output");
   if (verb == Verb::add || verb == Verb::swap) read_source(table, show, job);

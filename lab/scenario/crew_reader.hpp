@@ -9,7 +9,7 @@
 namespace corvane::show::file {
 
 /// Without a verb, each edit draws its own.
-Action read_edits(Table& table, const Show& show, std::optional<routing::Verb> verb);
+Action read_edits(Table& table, const Show& show, std::optional<control::Verb> verb);
 Action read_save_scene(Table& table, const Show& show);
 Action read_delete_scene(Table& table, const Show& show);
 Action read_withdraw(Table& table, const Show& show);

@@ -109,7 +109,7 @@ BootWith read_boot(Table& table) {
   if (const auto spare = table.find("spare")) {
     if (!boot.file.empty()) spare->reject("a spare has no show file; remove `show`");
     boot.spare = spare->text();
-    if (!routing::is_name(boot.spare)) spare->expected("the name on the new box");
+    if (!control::is_name(boot.spare)) spare->expected("the name on the new box");
   }
   return boot;
 }
@@ -174,7 +174,7 @@ Action read_accept_cable(Table& table, const Show&) {
 
 // ---- By the crew
 
-template <routing::Verb kVerb>
+template <control::Verb kVerb>
 Action read_one_verb(Table& table, const Show& show) {
   return read_edits(table, show, kVerb);
 }
@@ -215,10 +215,10 @@ constexpr Word<Verb> kVerbs[] = {
     {"declare-off", read_press<platform::Button::declare_off>},
     {"accept-cable", read_accept_cable},
     {"accept-reference", read_press<platform::Button::accept_reference>},
-    {"add-route", read_one_verb<routing::Verb::add>},
-    {"remove-route", read_one_verb<routing::Verb::remove>},
-    {"swap-route", read_one_verb<routing::Verb::swap>},
-    {"delay-route", read_one_verb<routing::Verb::delay>},
+    {"add-route", read_one_verb<control::Verb::add>},
+    {"remove-route", read_one_verb<control::Verb::remove>},
+    {"swap-route", read_one_verb<control::Verb::swap>},
+    {"delay-route", read_one_verb<control::Verb::delay>},
     {"edit-routes", read_any_verb},
     {"save-scene", read_save_scene},
     {"recall-scene", read_recall_scene},

@@ -21,7 +21,7 @@ class DeskIntercom final : public Intercom {
     random_ = random;
   }
 
-  void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) override {
+  void send(control::Request request, std::optional<Duration> ahead, TrueTime now) override {
     calls_.push_back({std::move(request), now, now, ahead});
   }
 
@@ -35,8 +35,8 @@ class DeskIntercom final : public Intercom {
     std::erase_if(calls_, [&](Call& call) {
       if (call.due <= now || (applying && call.is_apply() && call.sent <= now)) {
         const bool holds_back = earlier_waits && call.is_insisted_on();
-        const routing::Outcome outcome = holds_back ? routing::Outcome::unavailable : try_each_controller(call);
-        earlier_waits |= call.is_apply() && outcome == routing::Outcome::unavailable && !is_in_show(call);
+        const control::Outcome outcome = holds_back ? control::Outcome::unavailable : try_each_controller(call);
+        earlier_waits |= call.is_apply() && outcome == control::Outcome::unavailable && !is_in_show(call);
         call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, 1s);
         if (is_last_word(outcome)) {
           if (!call.is_copy) answers.push_back({call.request.id, outcome, now - call.sent});
@@ -51,19 +51,19 @@ class DeskIntercom final : public Intercom {
 
  private:
   struct Call {
-    routing::Request request;
+    control::Request request;
     TrueTime sent;
     TrueTime due;
     std::optional<Duration> ahead;
     bool is_copy = false;
 
-    bool is_apply() const { return std::holds_alternative<routing::ApplyShow>(request.action); }
-    bool is_insisted_on() const { return is_apply() && !std::get<routing::ApplyShow>(request.action).purpose.empty(); }
+    bool is_apply() const { return std::holds_alternative<control::ApplyShow>(request.action); }
+    bool is_insisted_on() const { return is_apply() && !std::get<control::ApplyShow>(request.action).purpose.empty(); }
   };
 
   /// As `corvane box replace` does, a crew that insists builds its replacement on the show that is running.
-  static routing::Request rebased(routing::Request request, const routing::Desk& desk) {
-    auto* apply = std::get_if<routing::ApplyShow>(&request.action);
+  static control::Request rebased(control::Request request, const control::ControllerApi& desk) {
+    auto* apply = std::get_if<control::ApplyShow>(&request.action);
     if (!apply || apply->purpose.empty() || desk.reply(request.id)) return request;
     const show::Show asked = show::from_document(apply->file).value();
     show::Show file = without_removed(show::from_document(desk.show()->document).value());
@@ -81,8 +81,8 @@ class DeskIntercom final : public Intercom {
   bool is_in_show(const Call& call) {
     bool found = false;
     for (const NodeId controller : plant_.controllers()) {
-      plant_.at_desk(controller, [&](routing::Desk& desk) {
-        found |= std::ranges::count(desk.show()->recent, routing::key_of(call.request.id)) > 0;
+      plant_.at_desk(controller, [&](control::ControllerApi& desk) {
+        found |= std::ranges::count(desk.show()->recent, control::key_of(call.request.id)) > 0;
       });
     }
     return found;
@@ -94,15 +94,15 @@ class DeskIntercom final : public Intercom {
     return call.due < copies_until_ && random_.chance(0.6);
   }
 
-  routing::Outcome try_each_controller(Call& call) {
-    auto outcome = routing::Outcome::unavailable;
+  control::Outcome try_each_controller(Call& call) {
+    auto outcome = control::Outcome::unavailable;
     for (const NodeId controller : plant_.controllers()) {
-      plant_.at_desk(controller, [&](routing::Desk& desk) {
+      plant_.at_desk(controller, [&](control::ControllerApi& desk) {
         if (const auto time = desk.show_time(); time && call.ahead)
           call.request.at = *time + *std::exchange(call.ahead, {});
         if (!call.ahead) outcome = desk.submit(rebased(call.request, desk)).outcome;
       });
-      if (outcome != routing::Outcome::unavailable) break;
+      if (outcome != control::Outcome::unavailable) break;
     }
     return outcome;
   }

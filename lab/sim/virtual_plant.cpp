@@ -201,13 +201,13 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
                              physics::draws(options_.seed, physics::Draw::link_disk, node, power_up.life),
                              [this] { return now_; });
   const assembly::Boot boot = boot_of(show_, inventory_, node, power_up);
-  const routing::Keyring given = keys_given_to(boot, options_.keys);
+  const control::Keyring given = keys_given_to(boot, options_.keys);
   if (!berth.key_store || given.box.empty() || power_up.disk != show::DiskState::kept) berth.key_store.emplace(given);
   physics::Chassis& chassis =
       berth.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), berth, berth, berth.frames);
   chassis.ports().offer_from(now_, now_);
   if (show_.nodes[node].role == show::Role::device) chassis.ports().witness_arrivals();
-  routing::Desk* desk = nullptr;
+  control::ControllerApi* desk = nullptr;
   chassis.seat(boot.file == &show_ ? options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk)
                                    : boot_node(show_, node, wired_to(chassis.converters(), boot, inventory_),
                                                chassis.platform(), chassis.ports(), &desk));
@@ -249,7 +249,7 @@ void VirtualPlant::order(NodeId node, const physics::Order& order) {
   note_orders(*berths_[node]);
 }
 
-bool VirtualPlant::at_desk(NodeId controller, const std::function<void(routing::Desk&)>& visit) {
+bool VirtualPlant::at_desk(NodeId controller, const std::function<void(control::ControllerApi&)>& visit) {
   NodeSlot& berth = *berths_[controller];
   if (!berth.chassis || berth.frozen) return false;
   physics::Chassis& chassis = *berth.chassis;

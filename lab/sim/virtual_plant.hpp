@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "control/controller_api.hpp"
 #include "physics/chassis.hpp"
 #include "physics/modelled_disk.hpp"
-#include "routing/desk.hpp"
 #include "sim/workers.hpp"
 #include "worlds/conductor.hpp"
 #include "worlds/recorder.hpp"
@@ -35,7 +35,7 @@ class VirtualPlant final : public Plant {
   void finish();
 
   /// Between windows: lets `visit` use a controller's desk, and gives it a turn. False if it is off or frozen.
-  bool at_desk(NodeId controller, const std::function<void(routing::Desk&)>& visit);
+  bool at_desk(NodeId controller, const std::function<void(control::ControllerApi&)>& visit);
 
   /// What a node's disk holds, through all its lives. Several controllers have one between them.
   physics::Medium& medium(NodeId node);
@@ -59,7 +59,7 @@ class VirtualPlant final : public Plant {
 
     platform::Disk& disk() override { return *mounted; }
     platform::Disk* link_disk() override { return &*link_mounted; }
-    routing::KeyStore& keys() override { return *key_store; }
+    control::KeyStore& keys() override { return *key_store; }
     void carry(PortId port, physics::Departure&& departure) override;
     TrueTime fresh_time(TrueTime turn_began) override { return turn_began; }
     void tap(PortId port, TrueTime arrives, Bytes frame) override { plant.recorder_.tap(node, port, arrives, frame); }
@@ -77,7 +77,7 @@ class VirtualPlant final : public Plant {
     std::optional<physics::ModelledDisk> mounted;
     physics::Medium link_medium;
     std::optional<physics::ModelledDisk> link_mounted;
-    std::optional<routing::KeyStore> key_store;
+    std::optional<control::KeyStore> key_store;
     std::optional<physics::Chassis> chassis;
     std::optional<RecordingApi> door;
   };

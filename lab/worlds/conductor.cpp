@@ -140,8 +140,8 @@ std::size_t Conductor::call_crew(const show::CrewEvent& event, const show::Situa
       if (inventory_.node_in(file, node, show_)) install(node);
     }
   }
-  std::vector<routing::Request> requests = crew_.requests_for(event, resolve_nodes(show_, event.target, situation));
-  for (routing::Request& request : requests) intercom_->send(std::move(request), event.ahead, now_);
+  std::vector<control::Request> requests = crew_.requests_for(event, resolve_nodes(show_, event.target, situation));
+  for (control::Request& request : requests) intercom_->send(std::move(request), event.ahead, now_);
   answers_due_ = now_;
   return requests.size();
 }

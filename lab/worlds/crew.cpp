@@ -10,14 +10,14 @@
 namespace corvane::worlds {
 namespace {
 
-using routing::Feed;
-using routing::Verb;
+using control::Feed;
+using control::Verb;
 
 constexpr std::int32_t kLongestDrawnDelay = media::samples_in(50ms);
 
-std::map<NodeId, routing::Feeds> routes_in_file(const show::Show& show) {
-  std::map<NodeId, routing::Feeds> patches;
-  for (const show::Route& route : show.routes) apply({{}, {routing::feed_of(route.media)}}, patches[route.receiver]);
+std::map<NodeId, control::Feeds> routes_in_file(const show::Show& show) {
+  std::map<NodeId, control::Feeds> patches;
+  for (const show::Route& route : show.routes) apply({{}, {control::feed_of(route.media)}}, patches[route.receiver]);
   return patches;
 }
 
@@ -32,14 +32,14 @@ Crew::Crew(const show::Show& hardware, const show::Inventory& inventory, Random 
       written_(routes_in_file(show_)),
       live_(written_) {}
 
-std::vector<routing::Request> Crew::requests_for(const show::CrewEvent& event, const std::vector<NodeId>& targets) {
+std::vector<control::Request> Crew::requests_for(const show::CrewEvent& event, const std::vector<NodeId>& targets) {
   std::vector<NodeId> nodes = in_show(targets);
-  std::vector<routing::Request> requests;
+  std::vector<control::Request> requests;
   if (!holds_alternative<show::ApplyFile>(event.job) && !holds_alternative<show::ReplaceWithSpare>(event.job)) {
     std::erase_if(nodes, [&](NodeId node) { return show_.nodes[node].outputs == 0; });
     if (nodes.empty()) return requests;
   }
-  for (routing::Action& action : std::visit([&](const auto& job) { return act(job, nodes); }, event.job)) {
+  for (control::Action& action : std::visit([&](const auto& job) { return act(job, nodes); }, event.job)) {
     requests.push_back({next_id(), "crew", std::move(action), {}, event.emergency});
     if (event.ahead) armed_.push_back(requests.back().id);
     const auto* replace = std::get_if<show::ReplaceWithSpare>(&event.job);
@@ -48,9 +48,9 @@ std::vector<routing::Request> Crew::requests_for(const show::CrewEvent& event, c
   return requests;
 }
 
-routing::Request Crew::repeat() { return {*insisted_.insert(next_id()).first, "crew", all_spares()}; }
+control::Request Crew::repeat() { return {*insisted_.insert(next_id()).first, "crew", all_spares()}; }
 
-routing::ApplyShow Crew::all_spares() const {
+control::ApplyShow Crew::all_spares() const {
   return {.file = to_document(without_removed(show_)), .may_remove = {"*"}, .purpose = "replace with spares"};
 }
 
@@ -71,7 +71,7 @@ std::vector<NodeId> Crew::in_show(const std::vector<NodeId>& targets) const {
 Crew::Actions Crew::act(const show::ApplyFile& job, const std::vector<NodeId>&) {
   const show::Show& file = inventory_.files[inventory_.find(job.file).value()].show;
   revise(show_, file).map([this](show::Show next) { follow(std::move(next)); });
-  routing::ApplyShow request{.file = to_document(file)};
+  control::ApplyShow request{.file = to_document(file)};
   if (job.switched_off) request.switched_off = {"*"};
   if (job.remove_routes) request.may_remove = {"*"};
   return {request};
@@ -83,7 +83,7 @@ Crew::Actions Crew::act(const show::ReplaceWithSpare& job, const std::vector<Nod
     const auto spare = spares_.extract(device);
     if (!spare) continue;
     show_.nodes[device].box = spare.mapped();
-    actions = {job.insist ? all_spares() : routing::ApplyShow{.file = to_document(without_removed(show_))}};
+    actions = {job.insist ? all_spares() : control::ApplyShow{.file = to_document(without_removed(show_))}};
   }
   return actions;
 }
@@ -119,16 +119,16 @@ Crew::Actions Crew::act(show::EditRoutes job, const std::vector<NodeId>& receive
     job.stream = named->media.id;
   }
   for (std::size_t n = 0; n < job.edits.value_or(receivers.size()); ++n) {
-    const std::optional<routing::Edit> made = edit(job, job.edits ? draw(receivers) : receivers[n]);
+    const std::optional<control::Edit> made = edit(job, job.edits ? draw(receivers) : receivers[n]);
     if (!made) continue;
-    if (actions.empty() || !job.together) actions.emplace_back(routing::Patch{{}, job.together});
-    std::get<routing::Patch>(actions.back()).edits.push_back(*made);
+    if (actions.empty() || !job.together) actions.emplace_back(control::Patch{{}, job.together});
+    std::get<control::Patch>(actions.back()).edits.push_back(*made);
   }
   return actions;
 }
 
 Crew::Actions Crew::act(const show::SaveScene& job, const std::vector<NodeId>& receivers) {
-  routing::SaveScene save{job.name};
+  control::SaveScene save{job.name};
   if (job.changes) save.routes.emplace();
   Patches& scene = scenes_[job.name] = {};
   for (const NodeId receiver : receivers) {
@@ -145,23 +145,23 @@ Crew::Actions Crew::act(const show::SaveScene& job, const std::vector<NodeId>& r
 
 Crew::Actions Crew::act(const show::RecallScene& job, const std::vector<NodeId>&) {
   for (const auto& [receiver, feeds] : scenes_[job.name]) live_[receiver] = feeds;
-  return {routing::RecallScene{job.name}};
+  return {control::RecallScene{job.name}};
 }
 
 Crew::Actions Crew::act(const show::DeleteScene& job, const std::vector<NodeId>&) {
   scenes_.erase(job.name);
-  return {routing::DeleteScene{job.name}};
+  return {control::DeleteScene{job.name}};
 }
 
 Crew::Actions Crew::act(const show::Withdraw&, const std::vector<NodeId>&) {
   if (armed_.empty()) return {};
-  const routing::Withdraw withdraw{armed_.back()};
+  const control::Withdraw withdraw{armed_.back()};
   armed_.pop_back();
   return {withdraw};
 }
 
-std::optional<routing::Edit> Crew::edit(const show::EditRoutes& job, NodeId receiver) {
-  routing::Feeds& feeds = live_[receiver];
+std::optional<control::Edit> Crew::edit(const show::EditRoutes& job, NodeId receiver) {
+  control::Feeds& feeds = live_[receiver];
   const Verb verb = job.verb ? *job.verb : draw_verb(receiver);
   std::optional<Feed> feed;
   if (verb == Verb::add) {
@@ -179,8 +179,8 @@ std::optional<routing::Edit> Crew::edit(const show::EditRoutes& job, NodeId rece
 
   if (verb == Verb::delay) feed->delay_samples = job.delay_samples.value_or(random_.below(kLongestDrawnDelay));
   if (verb == Verb::remove && job.channels) feed->outputs = {job.output.value_or(feed->outputs.first), *job.channels};
-  apply({{feed->outputs}, verb == Verb::remove ? routing::Feeds{} : routing::Feeds{*feed}}, feeds);
-  routing::Edit made = edit_of(verb, receiver, *feed);
+  apply({{feed->outputs}, verb == Verb::remove ? control::Feeds{} : control::Feeds{*feed}}, feeds);
+  control::Edit made = edit_of(verb, receiver, *feed);
   if (verb == Verb::remove) made.channels = job.channels;
   return made;
 }
@@ -224,8 +224,8 @@ std::optional<Feed> Crew::with_source(Feed feed, NodeId receiver, const show::Ed
   return feed;
 }
 
-routing::Edit Crew::edit_of(Verb verb, NodeId receiver, const Feed& feed) const {
-  routing::Edit made{verb, show_.nodes[receiver].name, feed.outputs.first};
+control::Edit Crew::edit_of(Verb verb, NodeId receiver, const Feed& feed) const {
+  control::Edit made{verb, show_.nodes[receiver].name, feed.outputs.first};
   if (verb == Verb::add || verb == Verb::swap) {
     made.stream = show_.streams[feed.stream].name;
     made.first_channel = feed.first_channel;

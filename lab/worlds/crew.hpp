@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/random.hpp"
-#include "routing/feed.hpp"
+#include "control/table/feed.hpp"
 #include "scenario/crew_event.hpp"
 #include "scenario/inventory.hpp"
 
@@ -19,15 +19,15 @@ class Crew {
   Crew(const show::Show& hardware, const show::Inventory& inventory, Random random, std::string call_sign);
 
   /// `targets` are nodes of the hardware.
-  std::vector<routing::Request> requests_for(const show::CrewEvent& event, const std::vector<NodeId>& targets);
+  std::vector<control::Request> requests_for(const show::CrewEvent& event, const std::vector<NodeId>& targets);
 
   /// Whether the crew will not take this outcome of its request for an answer, and will send repeat().
-  bool insists(const std::string& id, routing::Outcome outcome) {
-    return insisted_.erase(id) > 0 && outcome != routing::Outcome::acknowledged;
+  bool insists(const std::string& id, control::Outcome outcome) {
+    return insisted_.erase(id) > 0 && outcome != control::Outcome::acknowledged;
   }
 
   /// Asks for every spare that the crew has named.
-  routing::Request repeat();
+  control::Request repeat();
 
   /// A new box of this name has been put on the node's cables.
   void note_spare(NodeId node, const std::string& name) {
@@ -35,8 +35,8 @@ class Crew {
   }
 
  private:
-  using Patches = std::map<NodeId, routing::Feeds>;
-  using Actions = std::vector<routing::Action>;
+  using Patches = std::map<NodeId, control::Feeds>;
+  using Actions = std::vector<control::Action>;
 
   Actions act(show::EditRoutes job, const std::vector<NodeId>& receivers);
   Actions act(const show::SaveScene& job, const std::vector<NodeId>& receivers);
@@ -47,14 +47,14 @@ class Crew {
   Actions act(const show::ReplaceWithSpare& job, const std::vector<NodeId>& devices);
 
   std::string next_id();
-  routing::ApplyShow all_spares() const;
+  control::ApplyShow all_spares() const;
   std::vector<NodeId> in_show(const std::vector<NodeId>& targets) const;
   void follow(show::Show next);
-  std::optional<routing::Edit> edit(const show::EditRoutes& job, NodeId receiver);
-  routing::Verb draw_verb(NodeId receiver);
-  std::optional<routing::Feed> new_feed(const show::EditRoutes& job, NodeId receiver);
-  std::optional<routing::Feed> with_source(routing::Feed feed, NodeId receiver, const show::EditRoutes& job = {});
-  routing::Edit edit_of(routing::Verb verb, NodeId receiver, const routing::Feed& feed) const;
+  std::optional<control::Edit> edit(const show::EditRoutes& job, NodeId receiver);
+  control::Verb draw_verb(NodeId receiver);
+  std::optional<control::Feed> new_feed(const show::EditRoutes& job, NodeId receiver);
+  std::optional<control::Feed> with_source(control::Feed feed, NodeId receiver, const show::EditRoutes& job = {});
+  control::Edit edit_of(control::Verb verb, NodeId receiver, const control::Feed& feed) const;
   int width_of(StreamId stream) const;
 
   template <class T>

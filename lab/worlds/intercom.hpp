@@ -4,15 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "control/request.hpp"
 #include "evidence/true_time.hpp"
-#include "routing/request.hpp"
 
 namespace corvane::worlds {
 
 /// The last word on a request.
 struct Answer {
   std::string id;
-  routing::Outcome outcome{};
+  control::Outcome outcome{};
   Duration took{};  ///< since it was first sent
 };
 
@@ -25,14 +25,14 @@ class Intercom {
   virtual std::string call_sign() const { return "crew"; }
 
   /// With `ahead`, the request is for that long after the first show time that a controller tells.
-  virtual void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) = 0;
+  virtual void send(control::Request request, std::optional<Duration> ahead, TrueTime now) = 0;
 
   /// Appends the answers that have come. Returns when to call again.
   virtual TrueTime collect(TrueTime now, std::vector<Answer>& answers) = 0;
 };
 
-constexpr bool is_last_word(routing::Outcome outcome) {
-  return outcome != routing::Outcome::pending && outcome != routing::Outcome::unavailable;
+constexpr bool is_last_word(control::Outcome outcome) {
+  return outcome != control::Outcome::pending && outcome != control::Outcome::unavailable;
 }
 
 }  // namespace corvane::worlds

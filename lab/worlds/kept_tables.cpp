@@ -6,13 +6,13 @@
 #include <set>
 
 #include "assembly/routing_settings.hpp"
+#include "control/ledger.hpp"
+#include "control/show_server.hpp"
+#include "control/stored.hpp"
+#include "control/table/route_client.hpp"
 #include "evidence/stream_numbers.hpp"
 #include "nodes/managed_host.hpp"
 #include "platform/disk_log.hpp"
-#include "routing/agent.hpp"
-#include "routing/ledger.hpp"
-#include "routing/show_server.hpp"
-#include "routing/stored.hpp"
 #include "show/document.hpp"
 #include "worlds/show_records.hpp"
 
@@ -27,10 +27,10 @@ Contents contents_of(const std::filesystem::path& disk) {
   return platform::replay_log(log).contents;
 }
 
-std::optional<routing::StoredShow> show_in_store(const Contents& store, Uid show) {
-  const auto found = store.find(routing::ShowServer::kStoreKey);
+std::optional<control::StoredShow> show_in_store(const Contents& store, Uid show) {
+  const auto found = store.find(control::ShowServer::kStoreKey);
   if (found == store.end()) return std::nullopt;
-  auto stored = routing::from_stored<routing::StoredShow>(found->second);
+  auto stored = control::from_stored<control::StoredShow>(found->second);
   return stored && stored->uid == show ? stored : std::nullopt;
 }
 
@@ -40,58 +40,58 @@ bool has_settings(const show::Node& node) {
 
 /// The versions of a show that earlier runs have left in the store and on the disks.
 struct KeptShows {
-  std::vector<routing::ShowId> ids;                    ///< the latest first, and the store's before its equals
-  std::map<std::uint64_t, routing::StoredShow> whole;  ///< by digest, where a copy survives
-  std::map<NodeId, routing::NodeSettings> settings;
+  std::vector<control::ShowId> ids;                    ///< the latest first, and the store's before its equals
+  std::map<std::uint64_t, control::StoredShow> whole;  ///< by digest, where a copy survives
+  std::map<NodeId, control::NodeSettings> settings;
 
   /// The latest, unless most of the `nodes` run one that did not lead to it.
-  std::optional<routing::ShowId> winner(std::ptrdiff_t nodes) const {
+  std::optional<control::ShowId> winner(std::ptrdiff_t nodes) const {
     if (ids.empty()) return std::nullopt;
     std::map<std::uint64_t, std::ptrdiff_t> runs;
     for (const auto& [node, own] : settings) ++runs[own.show.digest];
     const auto usual = std::ranges::find_if(ids, [&](const auto& id) { return 2 * runs[id.digest] > nodes; });
-    return *std::ranges::find_if(ids, [&](const routing::ShowId& id) {
+    return *std::ranges::find_if(ids, [&](const control::ShowId& id) {
       return usual == ids.end() || !whole.contains(id.digest) || !whole.at(id.digest).lacks(*usual);
     });
   }
 };
 
 KeptShows find_kept_shows(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
-                          const routing::KeyStore& keys) {
+                          const control::KeyStore& keys) {
   KeptShows found;
-  if (const std::optional<routing::StoredShow> stored = show_in_store(store, hardware.uid))
+  if (const std::optional<control::StoredShow> stored = show_in_store(store, hardware.uid))
     found.whole[found.ids.emplace_back(stored->id()).digest] = *stored;
   for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
     const show::Node& node = hardware.nodes[id];
     if (!has_settings(node)) continue;
     const Contents disk = contents_of(disks / (node.name + ".disk"));
     const std::string prefix = nodes::ManagedHost::kDiskPrefix;
-    const auto copy = routing::decrypt_copy(routing::ShowClient::stored_copy(disk, prefix), keys);
+    const auto copy = control::decrypt_copy(control::ShowClient::stored_copy(disk, prefix), keys);
     if (copy && copy->uid == hardware.uid) found.whole.try_emplace(copy->id().digest, *copy);
-    const auto settings = routing::ShowClient::stored_settings({.box = node.name}, disk, prefix);
-    if (!settings || settings->show.uid != hardware.uid || settings->show.version < routing::kFirstShowVersion)
+    const auto settings = control::ShowClient::stored_settings({.box = node.name}, disk, prefix);
+    if (!settings || settings->show.uid != hardware.uid || settings->show.version < control::kFirstShowVersion)
       continue;
     found.ids.push_back(settings->show);
     found.settings[id] = *settings;
   }
-  std::ranges::stable_sort(found.ids, std::greater{}, &routing::ShowId::version);
+  std::ranges::stable_sort(found.ids, std::greater{}, &control::ShowId::version);
   return found;
 }
 
 /// Show time can go back, so a later table must also have a request that the other lacks.
-bool is_later(const routing::Table& table, const routing::Table& other) {
+bool is_later(const control::Table& table, const control::Table& other) {
   return table.version > other.version && !table.recent.empty() &&
          std::ranges::count(other.recent, table.recent.back()) == 0 &&
          (table.feeds != other.feeds ||
-          !std::ranges::equal(table.cues, other.cues, {}, &routing::Cue::request, &routing::Cue::request) ||
-          !std::ranges::equal(table.shares, other.shares, {}, &routing::Share::feeds, &routing::Share::feeds));
+          !std::ranges::equal(table.cues, other.cues, {}, &control::Cue::request, &control::Cue::request) ||
+          !std::ranges::equal(table.shares, other.shares, {}, &control::Share::feeds, &control::Share::feeds));
 }
 
-void write_table(NodeId id, const routing::Table& table, const std::vector<routing::RequestKey>& fired, bool from_store,
+void write_table(NodeId id, const control::Table& table, const std::vector<control::RequestKey>& fired, bool from_store,
                  const evidence::StreamNumbers& numbers, evidence::Sink& evidence) {
-  const auto write = [&](const evidence::KeptTable& head, const routing::Feeds& feeds) {
+  const auto write = [&](const evidence::KeptTable& head, const control::Feeds& feeds) {
     evidence.write({{}, head});
-    for (const routing::Feed& feed : feeds) {
+    for (const control::Feed& feed : feeds) {
       const media::Route route = route_of(feed, table.source(feed.stream).stream);
       evidence.write({{},
                       evidence::KeptRoute{route.output, route.channels, numbers.of(route.stream), route.first_channel,
@@ -99,10 +99,10 @@ void write_table(NodeId id, const routing::Table& table, const std::vector<routi
     }
   };
   // A change for the earliest safe sample switched long ago. The disk remembers those for a given time that did.
-  routing::Feeds live = table.feeds;
+  control::Feeds live = table.feeds;
   media::SampleTime switched;
   std::set<media::SampleTime> armed;
-  for (const routing::Cue& cue : table.cues) {
+  for (const control::Cue& cue : table.cues) {
     if (!cue.scheduled || std::ranges::count(fired, cue.request) > 0) {
       live = table.feeds_at(switched = cue.at);
     } else {
@@ -112,7 +112,7 @@ void write_table(NodeId id, const routing::Table& table, const std::vector<routi
   write({.receiver = id, .from_store = from_store}, live);
   for (const media::SampleTime at : armed)
     write({.receiver = id, .stamp = at.n}, table.feeds_at(std::max(at, switched)));
-  for (const routing::Share& share : table.shares) write({id, key_of(share.scene)}, share.feeds);
+  for (const control::Share& share : table.shares) write({id, key_of(share.scene)}, share.feeds);
 }
 
 }  // namespace
@@ -126,19 +126,19 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
     if (node.role != show::Role::device) continue;
     const Contents disk = contents_of(disks / (node.name + ".disk"));
     const std::string prefix = nodes::ManagedHost::routes_prefix(hardware.uid, node.uid);
-    const std::vector<routing::RequestKey> fired = routing::Agent::stored_fired_cues(disk, prefix);
-    const std::optional<routing::Table> own = routing::Agent::stored_table(disk, prefix);
-    const std::optional<routing::Table> stored =
-        is_its_store ? routing::Ledger::stored_table(store, node.uid) : std::nullopt;
+    const std::vector<control::RequestKey> fired = control::RouteClient::stored_fired_cues(disk, prefix);
+    const std::optional<control::Table> own = control::RouteClient::stored_table(disk, prefix);
+    const std::optional<control::Table> stored =
+        is_its_store ? control::Ledger::stored_table(store, node.uid) : std::nullopt;
     if (own) write_table(id, *own, fired, false, numbers, evidence);
     if (stored && (!own || is_later(*stored, *own))) write_table(id, *stored, fired, true, numbers, evidence);
   }
 }
 
 void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const std::filesystem::path& disks,
-                           const Contents& store, const routing::Keyring& keys) {
+                           const Contents& store, const control::Keyring& keys) {
   if (hardware.any_address) return;
-  const KeptShows found = find_kept_shows(hardware, disks, store, routing::KeyStore(keys));
+  const KeptShows found = find_kept_shows(hardware, disks, store, control::KeyStore(keys));
   const auto differs = [&](const auto& each) {
     const Result<show::Show> kept = show::from_document(each.second.document);
     if (!kept) return false;
@@ -155,10 +155,10 @@ void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const
 }
 
 void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const std::filesystem::path& disks,
-                     const Contents& store, const routing::Keyring& keys, evidence::Sink& evidence) {
-  const KeptShows found = find_kept_shows(hardware, disks, store, routing::KeyStore(keys));
+                     const Contents& store, const control::Keyring& keys, evidence::Sink& evidence) {
+  const KeptShows found = find_kept_shows(hardware, disks, store, control::KeyStore(keys));
   const show::Show& file = inventory.files.empty() ? hardware : inventory.files.front().show;
-  const std::optional<routing::ShowId> winner = found.winner(std::ranges::count_if(file.nodes, has_settings));
+  const std::optional<control::ShowId> winner = found.winner(std::ranges::count_if(file.nodes, has_settings));
   if (!winner) return;
   const auto whole = found.whole.find(winner->digest);
   Result<show::Show> kept = whole == found.whole.end() ? file : assembly::settled_for(hardware, whole->second.document);
@@ -168,7 +168,7 @@ void write_kept_show(const show::Show& hardware, const show::Inventory& inventor
       kept->latency = settings.latency;
   }
   ShowRecords records(hardware, inventory, evidence);
-  const bool is_applied = whole != found.whole.end() && winner->version > routing::kFirstShowVersion;
+  const bool is_applied = whole != found.whole.end() && winner->version > control::kFirstShowVersion;
   if (is_applied || kept->latency != hardware.latency) records.write_kept(*kept);
 
   // A device goes by its own disk's latency until a controller has told it better, as it would by another file's.

@@ -4,8 +4,8 @@
 #include <filesystem>
 
 #include "base/key_value.hpp"
+#include "control/keyring.hpp"
 #include "evidence/records.hpp"
-#include "routing/keyring.hpp"
 #include "scenario/inventory.hpp"
 #include "scenario/scenario.hpp"
 #include "show/show.hpp"
@@ -19,11 +19,11 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
 /// A rig's addresses follow from its file's order. This leaves them open if a show in `store` or on the disks has a
 /// node elsewhere, or left them open itself.
 void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const std::filesystem::path& disks,
-                           const Contents& store, const routing::Keyring& keys);
+                           const Contents& store, const control::Keyring& keys);
 
 /// The version of this show that the store and the disks will settle on, if it was applied or has another latency.
 /// Also each device whose own disk has another latency than that. `keys` open the nodes' copies.
 void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const std::filesystem::path& disks,
-                     const Contents& store, const routing::Keyring& keys, evidence::Sink& evidence);
+                     const Contents& store, const control::Keyring& keys, evidence::Sink& evidence);
 
 }  // namespace corvane::worlds

@@ -62,13 +62,13 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
 
 }  // namespace
 std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId node, const platform::Platform& platform,
-                                              platform::Ports& ports, routing::Desk** desk) {
+                                              platform::Ports& ports, control::ControllerApi** desk) {
   return boot_node(show, node, {show.nodes[node].name, show.nodes[node].role, &show}, platform, ports, desk);
 }
 
 std::unique_ptr<platform::Node> boot_node(const show::Show& plant, NodeId node, const assembly::Boot& boot,
                                           const platform::Platform& platform, platform::Ports& ports,
-                                          routing::Desk** desk) {
+                                          control::ControllerApi** desk) {
   if (plant.nodes[node].role == show::Role::network_switch) {
     return std::make_unique<nodes::Switch>(switch_config(plant, node), platform, ports);
   }

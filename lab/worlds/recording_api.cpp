@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "control/plant.hpp"
 #include "media/description.hpp"
-#include "routing/plant.hpp"
 #include "show/document.hpp"
 #include "show/tree.hpp"
 
@@ -17,36 +17,36 @@ using evidence::Deed;
 constexpr std::uint64_t kOrdersKept = 20'000;
 constexpr std::uint64_t kOrdersBetweenSweeps = 1000;
 
-bool is_being_refused(const routing::Reply& reply) {
-  return reply.outcome == routing::Outcome::pending && reply.order == 0;
+bool is_being_refused(const control::Reply& reply) {
+  return reply.outcome == control::Outcome::pending && reply.order == 0;
 }
 
 }  // namespace
 
-RecordingApi::RecordingApi(const show::Show& hardware, const show::Inventory& inventory, routing::Desk& desk,
+RecordingApi::RecordingApi(const show::Show& hardware, const show::Inventory& inventory, control::ControllerApi& desk,
                            evidence::Sink& evidence, std::function<TrueTime()> now)
     : show_records_(hardware, inventory, evidence), desk_(desk), evidence_(evidence), now_(std::move(now)) {
-  desk.subscribe([this](const routing::Event& event) {
-    if (const auto* reply = std::get_if<routing::Reply>(&event)) record(*reply);
-    if (std::holds_alternative<routing::KeysRetired>(event)) write(evidence::KeysRetired{});
+  desk.subscribe([this](const control::Event& event) {
+    if (const auto* reply = std::get_if<control::Reply>(&event)) record(*reply);
+    if (std::holds_alternative<control::KeysRetired>(event)) write(evidence::KeysRetired{});
   });
 }
 
-routing::Reply RecordingApi::submit(const routing::Request& request) {
-  const std::optional<routing::Reply> before = desk_.reply(request.id);
-  const routing::Reply earlier = before.value_or(routing::Reply{});
-  routing::Reply reply = desk_.submit(request);
+control::Reply RecordingApi::submit(const control::Request& request) {
+  const std::optional<control::Reply> before = desk_.reply(request.id);
+  const control::Reply earlier = before.value_or(control::Reply{});
+  control::Reply reply = desk_.submit(request);
   follow_show();
   // A refusal that the desk remembers was judged when it was first given, and says nothing of how things stand now.
   const bool known =
-      earlier.order > 0 || (earlier.outcome == routing::Outcome::refused && earlier.reason == reply.reason);
-  if (reply.outcome == routing::Outcome::unavailable) return reply;
+      earlier.order > 0 || (earlier.outcome == control::Outcome::refused && earlier.reason == reply.reason);
+  if (reply.outcome == control::Outcome::unavailable) return reply;
   if (is_being_refused(reply)) {
-    const bool is_new = !(before && is_being_refused(*before)) && !reply.reason.ends_with(routing::kRefusedBefore);
+    const bool is_new = !(before && is_being_refused(*before)) && !reply.reason.ends_with(control::kRefusedBefore);
     if (!is_new) return reply;
     // It has been judged on how things stand now, though it is told only later, and perhaps by another leader.
     record(request, false);
-    write(evidence::Replied{key_of(request.id), 0, routing::Outcome::pending, routing::Refusal::none, std::nullopt});
+    write(evidence::Replied{key_of(request.id), 0, control::Outcome::pending, control::Refusal::none, std::nullopt});
     return reply;
   }
   if (!known) {
@@ -57,14 +57,14 @@ routing::Reply RecordingApi::submit(const routing::Request& request) {
   return reply;
 }
 
-std::optional<routing::Reply> RecordingApi::reply(std::string_view id) const {
-  std::optional<routing::Reply> reply = desk_.reply(id);
+std::optional<control::Reply> RecordingApi::reply(std::string_view id) const {
+  std::optional<control::Reply> reply = desk_.reply(id);
   if (reply) record(*reply);
   return reply;
 }
 
 void RecordingApi::follow_show() const {
-  const std::shared_ptr<const routing::StoredShow> stored = desk_.show();
+  const std::shared_ptr<const control::StoredShow> stored = desk_.show();
   if (std::exchange(stored_, stored) == stored) return;
   show_ = show::from_document(stored->document).value();
   for (const show::Node& node : show_.nodes) {
@@ -72,7 +72,7 @@ void RecordingApi::follow_show() const {
   }
 }
 
-void RecordingApi::record(const routing::Request& request, bool accepted) const {
+void RecordingApi::record(const control::Request& request, bool accepted) const {
   evidence::Requested head{.request = key_of(request.id), .emergency = request.emergency};
   if (request.at) head.ahead = *request.at - desk_.show_time().value_or(*request.at);
   const auto write_head = [&](Deed deed, std::string_view scene) {
@@ -80,26 +80,26 @@ void RecordingApi::record(const routing::Request& request, bool accepted) const 
     head.scene = scene.empty() ? 0 : key_of(scene);
     write(head);
   };
-  const auto write_edits = [&](const std::vector<routing::Edit>& edits) {
-    for (const routing::Edit& edit : edits) {
+  const auto write_edits = [&](const std::vector<control::Edit>& edits) {
+    for (const control::Edit& edit : edits) {
       if (accepted) record(edit);
     }
   };
-  std::visit(Overloaded{[&](const routing::Patch& patch) {
+  std::visit(Overloaded{[&](const control::Patch& patch) {
                           write_head(Deed::patch, {});
                           write_edits(patch.edits);
                         },
-                        [&](const routing::SaveScene& save) {
+                        [&](const control::SaveScene& save) {
                           write_head(save.routes ? Deed::save_routes : Deed::save_live, save.name);
                           if (save.routes) write_edits(*save.routes);
                           for (const std::string& name : save.receivers) {
                             if (nodes_.contains(name)) write(evidence::Included{nodes_.at(name)});
                           }
                         },
-                        [&](const routing::Withdraw& withdraw) { write_head(Deed::withdraw, withdraw.request); },
-                        [&](const routing::RecallScene& recall) { write_head(Deed::recall, recall.name); },
-                        [&](const routing::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); },
-                        [&](const routing::ApplyShow& apply) {
+                        [&](const control::Withdraw& withdraw) { write_head(Deed::withdraw, withdraw.request); },
+                        [&](const control::RecallScene& recall) { write_head(Deed::recall, recall.name); },
+                        [&](const control::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); },
+                        [&](const control::ApplyShow& apply) {
                           head.deed = apply.may_remove.empty() ? Deed::apply : Deed::apply_removing;
                           head.scene = accepted ? show_records_.write(show_, now_()) : 0;
                           write(head);
@@ -107,7 +107,7 @@ void RecordingApi::record(const routing::Request& request, bool accepted) const 
              request.action);
 }
 
-void RecordingApi::record(routing::Edit edit) const {
+void RecordingApi::record(control::Edit edit) const {
   const evidence::Named named{key_of(edit.receiver), edit.foreign || edit.stream.empty() ? 0 : key_of(edit.stream)};
   // A retry may be accepted under the names of its first try. The checker holds any other request to today's.
   const auto renamed_node = std::ranges::find(show_.nodes, edit.receiver, &show::Node::was);
@@ -125,7 +125,7 @@ void RecordingApi::record(routing::Edit edit) const {
   };
   const auto own = std::ranges::find_if(show_.streams, is_meant);
   std::optional<media::Stream> stream;
-  if (edit.foreign) stream = routing::foreign_source(edit.stream, *edit.foreign).stream;
+  if (edit.foreign) stream = control::foreign_source(edit.stream, *edit.foreign).stream;
   if (own != show_.streams.end()) stream = own->media;
   evidence::Edited edited{edit.verb,
                           nodes_.at(edit.receiver),
@@ -134,7 +134,7 @@ void RecordingApi::record(routing::Edit edit) const {
                           stream ? show_records_.number_of(*stream) : 0,
                           edit.first_channel,
                           edit.delay_samples.value_or(show_.nodes[*receiver].delay_samples)};
-  if (edit.verb == routing::Verb::add && !edit.channels && stream) {
+  if (edit.verb == control::Verb::add && !edit.channels && stream) {
     const auto* audio = std::get_if<media::AudioFormat>(&stream->format);
     edited.channels = static_cast<std::uint16_t>(audio ? audio->channels - edit.first_channel : 1);
   }
@@ -145,11 +145,11 @@ void RecordingApi::record(routing::Edit edit) const {
 // The newest is not touched, nor is one that is still open.
 void RecordingApi::forget_before(std::uint64_t newest) const {
   std::erase_if(said_, [newest](const auto& said) {
-    return said.first.second + kOrdersKept < newest && said.second != routing::Outcome::pending;
+    return said.first.second + kOrdersKept < newest && said.second != control::Outcome::pending;
   });
 }
 
-void RecordingApi::record(const routing::Reply& reply) const {
+void RecordingApi::record(const control::Reply& reply) const {
   if (is_being_refused(reply)) return;
   follow_show();
   const evidence::NameKey request = key_of(reply.id);
@@ -160,8 +160,8 @@ void RecordingApi::record(const routing::Reply& reply) const {
 
   write(evidence::Replied{request, reply.order, reply.outcome, reply.refusal,
                           reply.at ? std::optional(reply.at->n) : std::nullopt});
-  for (const routing::Progress& progress : reply.receivers) {
-    if (progress.outcome == routing::Outcome::pending || !nodes_.contains(progress.receiver)) continue;
+  for (const control::Progress& progress : reply.receivers) {
+    if (progress.outcome == control::Outcome::pending || !nodes_.contains(progress.receiver)) continue;
     write(evidence::Settled{nodes_.at(progress.receiver), progress.outcome, progress.late});
   }
 }

@@ -7,7 +7,7 @@ namespace corvane::worlds {
 RunOptions with_keys_for(const show::Scenario& scenario, RunOptions options) {
   const auto changes_keys = [](const show::Event& it) { return std::holds_alternative<show::KeyEvent>(it.action); };
   if (!options.keys.is_secret() && std::ranges::any_of(scenario.events, changes_keys)) {
-    options.keys = {"", {routing::KeyGeneration::of_show(1, routing::derive_key({}, std::to_string(options.seed)))}};
+    options.keys = {"", {control::KeyGeneration::of_show(1, control::derive_key({}, std::to_string(options.seed)))}};
   }
   return options;
 }
@@ -29,13 +29,13 @@ assembly::Boot wired_to(recording::Converters& converters, assembly::Boot boot, 
   const auto file = std::ranges::find(inventory.files, boot.file, [](const auto& it) { return &it.show; });
   if (file == inventory.files.end() || file->meanings.empty()) return boot;
   converters.set_meanings(file->meanings);
-  boot.on_settings = [&converters](const routing::NodeSettings& settings) {
+  boot.on_settings = [&converters](const control::NodeSettings& settings) {
     if (settings.show.version > 0) converters.set_meanings({});
   };
   return boot;
 }
 
-routing::Keyring keys_given_to(const assembly::Boot& node, const routing::Keyring& show_keys) {
+control::Keyring keys_given_to(const assembly::Boot& node, const control::Keyring& show_keys) {
   return node.role == show::Role::controller ? show_keys : show_keys.for_box(node.name);
 }
 

@@ -36,7 +36,7 @@ struct RunOptions {
   unsigned threads = 0;   ///< of the sim; zero lets it choose. The evidence does not depend on it
   Duration window = 1ms;  ///< of the sim: the longest that a frame waits to leave the node that made it
 
-  routing::Keyring keys = routing::Keyring::none();  ///< the show's. Each box is given only its own
+  control::Keyring keys = control::Keyring::none();  ///< the show's. Each box is given only its own
   std::filesystem::path key_file;                    ///< where they came from, which the rig's controllers watch
 
   /// Called a few times in each second of wall time. Returning false ends the run early, and in good order.
@@ -68,7 +68,7 @@ assembly::Boot boot_of(const show::Show& hardware, const show::Inventory& invent
 assembly::Boot wired_to(recording::Converters& converters, assembly::Boot boot, const show::Inventory& inventory);
 
 /// What a node finds in its key file.
-routing::Keyring keys_given_to(const assembly::Boot& node, const routing::Keyring& show_keys);
+control::Keyring keys_given_to(const assembly::Boot& node, const control::Keyring& show_keys);
 
 physics::ChassisSpec chassis_spec(const show::Show& show, const RunOptions& options, NodeId node,
                                   const physics::PowerUp& power_up);

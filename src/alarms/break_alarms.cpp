@@ -22,7 +22,7 @@ bool touches(const Scene& scene, const Break& found, const Trace& trace) {
 
 const char* state_of_carrier(const Scene& scene, const show::Link& link) {
   for (const show::LinkEnd& end : {link.upper, link.lower}) {
-    const routing::PortReport* port = scene.hearsay.on(end.node, end.port);
+    const control::PortReport* port = scene.hearsay.on(end.node, end.port);
     if (!port || scene.hearsay.is_quiet(end.node)) continue;
     if (!port->carrier) return "The link light is off";
     if (std::max(scene.hearsay.age(link.upper.node, link.network), scene.hearsay.age(link.lower.node, link.network)) >
@@ -51,7 +51,7 @@ Alarm name_path(const Scene& scene, const Break& found) {
   for (const LinkId link : found.links) {
     const show::LinkEnd& host = scene.show.links[link].lower;
     alarm.nodes.push_back(host.node);
-    const routing::PortReport* port = scene.hearsay.on(host.node, host.port);
+    const control::PortReport* port = scene.hearsay.on(host.node, host.port);
     if (port && !port->carrier) dark.push_back(host.node);
   }
   alarm.title = fmt::format("No path on {} to {}", name(leg), some_names(scene.show, alarm.nodes));

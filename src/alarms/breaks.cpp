@@ -91,7 +91,7 @@ class Inquest {
     const bool direct = answers_ptp(cable.upper.node) && answers_ptp(cable.lower.node);
     Word word = Word::none;
     for (const show::LinkEnd& end : {cable.upper, cable.lower}) {
-      const routing::PortReport* port = hearsay_.on(end.node, end.port);
+      const control::PortReport* port = hearsay_.on(end.node, end.port);
       if (port && !(direct ? port->answered : port->carrier)) return Word::dead;
       if (port && direct && !hearsay_.is_quiet(end.node)) word = Word::live;
     }
@@ -123,7 +123,7 @@ class Inquest {
   bool is_lost_controller(NodeId node) const {
     if (show_.nodes[node].role != show::Role::controller || node == home_) return false;
     const auto is_dark = [&](LinkId link) {
-      const routing::PortReport* port = hearsay_.on(show_.links[link].upper.node, show_.links[link].upper.port);
+      const control::PortReport* port = hearsay_.on(show_.links[link].upper.node, show_.links[link].upper.port);
       return port && !port->carrier;
     };
     const auto is_in_reach = [&](LinkId link) {
@@ -157,8 +157,8 @@ class Inquest {
       const std::vector<show::Hop>& path = trace.path[leg];
       if (trace.unseen || std::ranges::count(path, avoiding, &show::Hop::link) > 0) continue;
       if (std::ranges::none_of(path, reaches)) continue;
-      if (trace.standing == routing::Standing::acknowledged) return Word::live;
-      if (trace.standing == routing::Standing::unprotected && trace.loss[leg] > 0) word = Word::dead;
+      if (trace.standing == control::Standing::acknowledged) return Word::live;
+      if (trace.standing == control::Standing::unprotected && trace.loss[leg] > 0) word = Word::dead;
     }
     return word;
   }

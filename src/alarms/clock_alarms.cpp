@@ -211,7 +211,7 @@ void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
 
 void find_wrong_calendars(const Scene& scene, std::vector<Alarm>& alarms) {
   for (const NodeId node : grandmasters_of(scene.show)) {
-    const routing::Bulletin* bulletin = scene.hearsay.from(node);
+    const control::StatusReport* bulletin = scene.hearsay.from(node);
     const Duration error = bulletin ? bulletin->calendar_error.value_or(0ns) : 0ns;
     if (abs(error) < kWrongCalendar) continue;
     const std::string& name = scene.show.nodes[node].name;
@@ -230,7 +230,7 @@ void find_wrong_calendars(const Scene& scene, std::vector<Alarm>& alarms) {
 /// Both ends of a cable report it. The alarm names the lower, since a host takes orders where a switch may not.
 void find_grown_round_trips(const Scene& scene, std::vector<Alarm>& alarms) {
   const auto growth_at = [&](show::LinkEnd end) {
-    const routing::Bulletin* bulletin = scene.hearsay.from(end.node);
+    const control::StatusReport* bulletin = scene.hearsay.from(end.node);
     return bulletin && end.port < bulletin->ports.size() ? bulletin->ports[end.port].untrusted_growth : 0ns;
   };
   for (LinkId id = 0; id < scene.show.links.size(); ++id) {
@@ -256,7 +256,7 @@ void find_grown_round_trips(const Scene& scene, std::vector<Alarm>& alarms) {
 
 void find_bad_references(const Scene& scene, std::vector<Alarm>& alarms) {
   for (const NodeId node : grandmasters_of(scene.show)) {
-    const routing::Bulletin* bulletin = scene.hearsay.from(node);
+    const control::StatusReport* bulletin = scene.hearsay.from(node);
     const timing::ReferenceStatus status = bulletin ? bulletin->reference : timing::ReferenceStatus{};
     const bool lost = status.state == timing::ReferenceState::lost;
     if (!lost && status.state != timing::ReferenceState::distrusted) continue;

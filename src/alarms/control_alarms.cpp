@@ -8,7 +8,7 @@
 namespace corvane::alarms {
 namespace {
 
-using Kind = routing::Trouble::Kind;
+using Kind = control::Trouble::Kind;
 
 struct Wording {
   const char* key;
@@ -64,8 +64,8 @@ Wording wording_of(Kind kind) {
 }  // namespace
 
 void find_control_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms) {
-  std::map<std::pair<Cause, std::string_view>, std::vector<const routing::Trouble*>> grouped;
-  for (const routing::Trouble& trouble : survey.troubles) {
+  std::map<std::pair<Cause, std::string_view>, std::vector<const control::Trouble*>> grouped;
+  for (const control::Trouble& trouble : survey.troubles) {
     const Wording words = wording_of(trouble.kind);
     grouped[{words.cause, words.key}].push_back(&trouble);
   }
@@ -73,7 +73,7 @@ void find_control_trouble(const show::Show& show, const Survey& survey, std::vec
     const Wording words = wording_of(troubles.front()->kind);
     Alarm alarm{words.key, words.cause, Severity::warning, "", words.effect};
     std::uint64_t dropped = 0;
-    for (const routing::Trouble* each : troubles) {
+    for (const control::Trouble* each : troubles) {
       if (each->node && *each->node < show.nodes.size()) alarm.nodes.push_back(*each->node);
       dropped += each->count;
     }

@@ -22,7 +22,7 @@ RouteCensus census_of(std::span<const Trace> traces) {
     } else if (trace.is_unprotected()) {
       ++census.unprotected;
     } else if (!trace.is_outgoing) {
-      ++(trace.standing == routing::Standing::acknowledged ? census.protected_ : census.pending);
+      ++(trace.standing == control::Standing::acknowledged ? census.protected_ : census.pending);
     }
   }
   return census;
@@ -68,7 +68,7 @@ std::vector<Change> Monitor::observe(const Survey& survey, Duration now) {
 }
 
 Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes) {
-  if (std::ranges::all_of(survey.notices, [&](const routing::Notice& it) {
+  if (std::ranges::all_of(survey.notices, [&](const control::Notice& it) {
         return it.node >= show_.nodes.size() || hearsay.is_quiet(it.node);
       })) {
     std::vector<Alarm> findings{deafness(show_, home_)};
@@ -155,7 +155,7 @@ void Monitor::mark_breaks(std::span<const Break> breaks, Duration now) {
       for (const show::Hop& hop : trace.path[leg]) {
         // Where a break has no known place, two hosts that the controller cannot reach may still reach each other.
         const bool shown =
-            is_placed[hop.link] || trace.loss[leg] > 0 || trace.standing != routing::Standing::acknowledged;
+            is_placed[hop.link] || trace.loss[leg] > 0 || trace.standing != control::Standing::acknowledged;
         trace.blocked[leg] |= broken_at_[hop.link] == now && shown;
         trace.excused[leg] |= now - broken_at_[hop.link] < kAftermath;
       }

@@ -4,20 +4,20 @@
 #include <algorithm>
 #include <span>
 
-#include "routing/desk.hpp"
+#include "control/controller_api.hpp"
 
 namespace corvane::alarms {
 
 struct Survey {
-  routing::Leadership leadership;
+  control::Leadership leadership;
   std::optional<ShowTime> time;
-  std::vector<routing::ListedDevice> devices;
-  std::vector<routing::Notice> notices;
-  std::vector<routing::Notice> colleagues{};
-  std::vector<routing::Trouble> troubles{};
-  routing::KeyProgress keys{};
+  std::vector<control::ListedDevice> devices;
+  std::vector<control::Notice> notices;
+  std::vector<control::Notice> colleagues{};
+  std::vector<control::Trouble> troubles{};
+  control::KeyProgress keys{};
 
-  static Survey of(const routing::Desk& desk) {
+  static Survey of(const control::ControllerApi& desk) {
     return {desk.leadership(), desk.show_time(), desk.devices(), desk.notices(std::nullopt),
             desk.colleagues(), desk.troubles(),  desk.keys()};
   }
@@ -27,12 +27,12 @@ struct Survey {
 class Hearsay {
  public:
   /// It has missed a bulletin. That proves nothing, but what it last said may be out of date.
-  static constexpr Duration kQuiet = routing::kBulletinInterval + 150ms;
+  static constexpr Duration kQuiet = control::kStatusReportInterval + 150ms;
   /// It has missed three.
-  static constexpr Duration kSilent = 3 * routing::kBulletinInterval + 100ms;
+  static constexpr Duration kSilent = 3 * control::kStatusReportInterval + 100ms;
 
   Hearsay(const Survey& survey, std::size_t nodes) : notices_(nodes), colleagues_(survey.colleagues) {
-    for (const routing::Notice& notice : survey.notices) {
+    for (const control::Notice& notice : survey.notices) {
       if (notice.node < nodes) notices_[notice.node] = &notice;
     }
   }
@@ -44,21 +44,21 @@ class Hearsay {
   bool is_silent(NodeId node) const { return age(node) > kSilent; }
 
   bool is_silent_controller(NodeId node) const {
-    const auto heard = std::ranges::find(colleagues_, node, &routing::Notice::node);
+    const auto heard = std::ranges::find(colleagues_, node, &control::Notice::node);
     return heard == colleagues_.end() || std::min(heard->age.red, heard->age.blue) > kSilent;
   }
 
   /// Null once the node is silent.
-  const routing::Bulletin* from(NodeId node) const { return is_silent(node) ? nullptr : &notices_[node]->bulletin; }
+  const control::StatusReport* from(NodeId node) const { return is_silent(node) ? nullptr : &notices_[node]->bulletin; }
 
-  const routing::PortReport* on(NodeId node, PortId port) const {
-    const routing::Bulletin* bulletin = from(node);
+  const control::PortReport* on(NodeId node, PortId port) const {
+    const control::StatusReport* bulletin = from(node);
     return bulletin && port < bulletin->ports.size() ? &bulletin->ports[port] : nullptr;
   }
 
  private:
-  std::vector<const routing::Notice*> notices_;
-  std::span<const routing::Notice> colleagues_;
+  std::vector<const control::Notice*> notices_;
+  std::span<const control::Notice> colleagues_;
 };
 
 }  // namespace corvane::alarms

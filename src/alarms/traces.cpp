@@ -17,7 +17,7 @@ constexpr Duration kLongestHandshake = 3s;
 std::uint64_t due(const media::RouteStats& stats) { return stats.played + stats.gaps; }
 std::uint64_t missed(const media::RouteStats& stats, Leg leg) { return stats.legs[leg].lost + stats.legs[leg].late; }
 
-const media::RouteStats* stats_of(const routing::ListedDevice& device, const media::Route& route) {
+const media::RouteStats* stats_of(const control::ListedDevice& device, const media::Route& route) {
   if (!device.health) return nullptr;
   for (const media::RouteStats& stats : device.health->routes) {
     if (stats.output == route.output && stats.stream == route.stream.id) return &stats;
@@ -25,19 +25,19 @@ const media::RouteStats* stats_of(const routing::ListedDevice& device, const med
   return nullptr;
 }
 
-bool is_listed(const routing::ListedDevice& device, const media::Route& route) {
-  return std::ranges::any_of(device.routes, [&](const routing::ListedRoute& it) {
+bool is_listed(const control::ListedDevice& device, const media::Route& route) {
+  return std::ranges::any_of(device.routes, [&](const control::ListedRoute& it) {
     return it.route.output == route.output && it.route.stream.id == route.stream.id;
   });
 }
 
 /// With those that play on while a request is pending.
-std::vector<const routing::ListedRoute*> routes_of(const routing::ListedDevice& device) {
-  std::vector<const routing::ListedRoute*> routes;
+std::vector<const control::ListedRoute*> routes_of(const control::ListedDevice& device) {
+  std::vector<const control::ListedRoute*> routes;
   routes.reserve(device.routes.size());
-  for (const routing::ListedRoute& listed : device.routes) routes.push_back(&listed);
+  for (const control::ListedRoute& listed : device.routes) routes.push_back(&listed);
   if (!device.live) return routes;
-  for (const routing::ListedRoute& playing : *device.live) {
+  for (const control::ListedRoute& playing : *device.live) {
     if (!is_listed(device, playing.route)) routes.push_back(&playing);
   }
   return routes;
@@ -46,12 +46,12 @@ std::vector<const routing::ListedRoute*> routes_of(const routing::ListedDevice& 
 }  // namespace
 
 bool Trace::has_gaps() const {
-  return unseen || (blocked.red && blocked.blue) || gaps > 0 || standing == routing::Standing::silent;
+  return unseen || (blocked.red && blocked.blue) || gaps > 0 || standing == control::Standing::silent;
 }
 
 bool Trace::is_unprotected() const {
   return blocked.red || blocked.blue || std::max(loss.red, loss.blue) > kMostLoss ||
-         standing == routing::Standing::unprotected;
+         standing == control::Standing::unprotected;
 }
 
 void fold(const Beat& beat, Beat& worst) {
@@ -69,10 +69,10 @@ void Tracer::follow_show() {
 std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, Duration now) {
   auto earlier = std::exchange(memories_, {});
   std::vector<Trace> traces;
-  for (const routing::ListedDevice& device : survey.devices) {
+  for (const control::ListedDevice& device : survey.devices) {
     beats_[device.node] = {};
-    for (const routing::ListedRoute* each : routes_of(device)) {
-      const routing::ListedRoute& listed = *each;
+    for (const control::ListedRoute* each : routes_of(device)) {
+      const control::ListedRoute& listed = *each;
       const bool foreign = media::is_foreign(listed.route.stream.id);
       const NodeId sender = foreign ? device.node : show_.streams[listed.route.stream.id].sender;
       const std::tuple key{device.node, listed.route.output, listed.route.stream.id};

@@ -17,7 +17,7 @@ struct Trace {
   media::OutputId output = 0;
   NodeId sender = 0;
   PerLeg<std::vector<show::Hop>> path;
-  routing::Standing standing = routing::Standing::unconfirmed;
+  control::Standing standing = control::Standing::unconfirmed;
   bool is_foreign = false;   ///< most of its path is unknown, so its symptoms accuse no cable
   bool is_outgoing = false;  ///< it plays only until a pending request is through
 

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "routing/request.hpp"
+#include "control/request.hpp"
 
 namespace corvane::api {
 namespace {
@@ -33,7 +33,7 @@ Result<Access> Access::load(const std::filesystem::path& file) {
     if (role.empty() || role.starts_with('#')) continue;
     const bool operates = role == name(Role::operator_);
     if ((!operates && role != name(Role::viewer)) || token.empty() || !more.empty() ||
-        holder.size() > routing::kLongestName) {
+        holder.size() > control::kLongestName) {
       return fail("{}:{}: write `operator NAME TOKEN` or `viewer NAME TOKEN`", file.string(), number);
     }
     if (token.size() < kShortestToken) {

@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "routing/desk.hpp"
+#include "control/controller_api.hpp"
 #include "show/boxes.hpp"
 
 namespace corvane::api {
@@ -14,12 +14,12 @@ struct Replacement {
 };
 
 struct BoxRequest {
-  routing::Request request;  ///< but for its action
+  control::Request request;  ///< but for its action
   std::variant<show::Adoption, Replacement> edit;
   std::vector<std::string> switched_off{};
 };
 
 /// On the controller's thread. Only a box that can be heard is taken, so a mistyped name cannot silence a good one.
-routing::Reply submit(routing::Desk& desk, BoxRequest asked);
+control::Reply submit(control::ControllerApi& desk, BoxRequest asked);
 
 }  // namespace corvane::api

@@ -10,8 +10,8 @@
 namespace corvane::api {
 namespace {
 
-using routing::Outcome;
-using routing::Reply;
+using control::Outcome;
+using control::Reply;
 
 constexpr std::uint64_t kUsualWaitMs = 2'000;
 constexpr std::uint64_t kLongestWaitMs = 60'000;
@@ -25,8 +25,8 @@ constexpr Duration kBetweenRetries = 20ms;
 /// A client that looks only at the status cannot take anything else for an acknowledgement.
 int status_of(const Reply& reply) {
   constexpr int kByOutcome[] = {202, 200, 207, 409, 409, 503};
-  if (reply.refusal == routing::Refusal::unknown_name) return 404;
-  return reply.refusal == routing::Refusal::invalid ? 422 : kByOutcome[static_cast<int>(reply.outcome)];
+  if (reply.refusal == control::Refusal::unknown_name) return 404;
+  return reply.refusal == control::Refusal::invalid ? 422 : kByOutcome[static_cast<int>(reply.outcome)];
 }
 
 /// The controller knows only that a name is not its own.
@@ -51,18 +51,20 @@ class Changes {
  public:
   explicit Changes(Service& service) : service_(service) {}
 
-  void submit(const Call& call, routing::Request request) {
-    submit_with(call, [request = std::move(request)](routing::Desk& desk) { return desk.submit(request); });
+  void submit(const Call& call, control::Request request) {
+    submit_with(call, [request = std::move(request)](control::ControllerApi& desk) { return desk.submit(request); });
   }
 
   void submit(const Call& call, BoxRequest request) {
-    submit_with(call, [request = std::move(request)](routing::Desk& desk) { return api::submit(desk, request); });
+    submit_with(call,
+                [request = std::move(request)](control::ControllerApi& desk) { return api::submit(desk, request); });
   }
 
-  void submit_with(const Call& call, const std::function<Reply(routing::Desk&)>& submission, Duration waited = {}) {
+  void submit_with(const Call& call, const std::function<Reply(control::ControllerApi&)>& submission,
+                   Duration waited = {}) {
     service_.ask_leader(call, submission, [=, this, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
       const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
-      if (reply.outcome != Outcome::unavailable || !reply.reason.starts_with(routing::kAboutToBeRefused) ||
+      if (reply.outcome != Outcome::unavailable || !reply.reason.starts_with(control::kAboutToBeRefused) ||
           waited >= patience)
         return answer_or_hold(call, reply, patience);
       service_.server->after(kBetweenRetries, [=, this] { submit_with(call, submission, waited + kBetweenRetries); });
@@ -72,20 +74,20 @@ class Changes {
   /// `unknown` is the status for a request that the leader does not have.
   void look_up(const Call& call, const std::string& id, Duration wait, int unknown) {
     service_.ask_leader(
-        call, [id](routing::Desk& desk) { return desk.reply(id); },
+        call, [id](control::ControllerApi& desk) { return desk.reply(id); },
         [=, this](const std::optional<Reply>& reply) {
           if (reply) return answer_or_hold(call, *reply, wait);
           call.refuse(unknown, fmt::format("the log has no request \"{:.64}\"; it is safe to send it again", id));
         });
   }
 
-  void hear(const routing::Event& event) {
+  void hear(const control::Event& event) {
     if (const auto* reply = std::get_if<Reply>(&event); reply && reply->outcome != Outcome::pending) {
       for (auto each = held_.lower_bound({reply->id, 0}); each != held_.end() && each->first.first == reply->id;) {
         answer(each->second, *reply);
         each = held_.erase(each);
       }
-    } else if (const auto* leadership = std::get_if<routing::Leadership>(&event); leadership && !leadership->leading) {
+    } else if (const auto* leadership = std::get_if<control::Leadership>(&event); leadership && !leadership->leading) {
       for (const auto& [key, call] : std::exchange(held_, {})) service_.send_to_leader(call, *leadership);
     }
   }
@@ -94,7 +96,7 @@ class Changes {
   using Key = std::pair<std::string, std::uint64_t>;
 
   void answer(const Call& call, Reply reply) const {
-    if (reply.refusal == routing::Refusal::unknown_name) reply.reason = with_suggestion(service_.listed, reply.reason);
+    if (reply.refusal == control::Refusal::unknown_name) reply.reason = with_suggestion(service_.listed, reply.reason);
     Json view = view_of(reply);
     const int status = status_of(reply);
     if (status >= 400) view["error"] = reply.reason;
@@ -137,7 +139,7 @@ void serve_changes(Service& service) {
   service.router.add({"GET", "/api/v1/requests/{id}", Role::viewer, [changes](const Call& call, std::string_view) {
                         changes->look_up(call, call.text("id"), wait_of(call, 0), 404);
                       }});
-  service.hatch.subscribe([changes](const routing::Event& event) { changes->hear(event); });
+  service.hatch.subscribe([changes](const control::Event& event) { changes->hear(event); });
 }
 
 }  // namespace corvane::api

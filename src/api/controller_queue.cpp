@@ -16,14 +16,14 @@ ControllerQueue::Errand ControllerQueue::take(const std::function<bool()>& must_
   return errand;
 }
 
-void ControllerQueue::pass_on_show(const routing::Desk& desk) {
-  const std::shared_ptr<const routing::StoredShow> show = desk.show();
+void ControllerQueue::pass_on_show(const control::ControllerApi& desk) {
+  const std::shared_ptr<const control::StoredShow> show = desk.show();
   if (std::exchange(show_, show) != show) server_.post([this, show] { on_show_(*show); });
 }
 
-void ControllerQueue::attend(routing::Desk& desk, const std::function<bool()>& must_wait) {
+void ControllerQueue::attend(control::ControllerApi& desk, const std::function<bool()>& must_wait) {
   if (!std::exchange(subscribed_, true)) {
-    desk.subscribe([this, &desk](const routing::Event& event) {
+    desk.subscribe([this, &desk](const control::Event& event) {
       pass_on_show(desk);
       server_.post([this, event] {
         for (const auto& listener : listeners_) listener(event);

@@ -5,13 +5,13 @@
 #include <mutex>
 
 #include "api/http/server.hpp"
-#include "routing/desk.hpp"
+#include "control/controller_api.hpp"
 
 namespace corvane::api {
 
 class ControllerQueue {
  public:
-  using ShowListener = std::function<void(const routing::StoredShow&)>;
+  using ShowListener = std::function<void(const control::StoredShow&)>;
 
   /// `on_show` is called on the server's thread, before the first result or event from that version of the show.
   ControllerQueue(http::Server& server, ShowListener on_show) : server_(server), on_show_(std::move(on_show)) {}
@@ -22,35 +22,36 @@ class ControllerQueue {
   void ask(Question question, Use use) {
     const std::scoped_lock lock(mutex_);
     ++asked_;
-    waiting_.push_back([this, question = std::move(question), use = std::move(use)](routing::Desk& desk) mutable {
-      auto result = question(desk);
-      pass_on_show(desk);
-      server_.post([result = std::move(result), use = std::move(use)]() mutable { use(std::move(result)); });
-    });
+    waiting_.push_back(
+        [this, question = std::move(question), use = std::move(use)](control::ControllerApi& desk) mutable {
+          auto result = question(desk);
+          pass_on_show(desk);
+          server_.post([result = std::move(result), use = std::move(use)]() mutable { use(std::move(result)); });
+        });
   }
 
   /// For the server's thread, which alone asks.
   std::uint64_t questions_asked() const { return asked_; }
 
   /// Before the server starts. `listener` is called on the server's thread.
-  void subscribe(std::function<void(const routing::Event&)> listener) { listeners_.push_back(std::move(listener)); }
+  void subscribe(std::function<void(const control::Event&)> listener) { listeners_.push_back(std::move(listener)); }
 
   /// On the controller's thread, before each turn. `must_wait` is asked after each question has come, and holds it
   /// back.
-  void attend(routing::Desk& desk, const std::function<bool()>& must_wait);
+  void attend(control::ControllerApi& desk, const std::function<bool()>& must_wait);
 
  private:
-  using Errand = std::function<void(routing::Desk&)>;
+  using Errand = std::function<void(control::ControllerApi&)>;
 
   Errand take(const std::function<bool()>& must_wait);
-  void pass_on_show(const routing::Desk& desk);
+  void pass_on_show(const control::ControllerApi& desk);
 
   http::Server& server_;
   ShowListener on_show_;
-  std::shared_ptr<const routing::StoredShow> show_;  ///< the last that was passed on
+  std::shared_ptr<const control::StoredShow> show_;  ///< the last that was passed on
   std::mutex mutex_;
   std::deque<Errand> waiting_;
-  std::vector<std::function<void(const routing::Event&)>> listeners_;
+  std::vector<std::function<void(const control::Event&)>> listeners_;
   std::uint64_t asked_ = 0;
   bool subscribed_ = false;
 };

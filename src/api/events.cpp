@@ -19,8 +19,8 @@ class Audience {
 
   void admit(const Call& call) {
     service_.ask_leader(
-        call, [](routing::Desk& desk) { return desk.leadership(); },
-        [this, call](const routing::Leadership& leadership) {
+        call, [](control::ControllerApi& desk) { return desk.leadership(); },
+        [this, call](const control::Leadership& leadership) {
           call.responder->begin_stream({200,
                                         {{"content-type", "text/event-stream"}, {"cache-control", "no-store"}},
                                         "retry: 500\n" + words_for(leadership)});
@@ -28,14 +28,14 @@ class Audience {
         });
   }
 
-  void hear(const routing::Event& news) {
+  void hear(const control::Event& news) {
     if (listeners_.empty()) return;
     if (const std::string words = words_for(news); !words.empty()) tell(words);
   }
 
   /// It goes by way of the controller's thread, to vouch for that too.
   void beat() {
-    service_.hatch.ask([](routing::Desk& desk) { return desk.show_time(); },
+    service_.hatch.ask([](control::ControllerApi& desk) { return desk.show_time(); },
                        [this](std::optional<ShowTime> time) {
                          tell(event("heartbeat", {{"time", json_of(time)}}));
                          service_.server->after(kHeartbeat, [this] { beat(); });
@@ -43,19 +43,19 @@ class Audience {
   }
 
  private:
-  std::string words_for(const routing::Event& news) const {
+  std::string words_for(const control::Event& news) const {
     const show::Show& show = service_.show;
     return std::visit(
-        Overloaded{[](const routing::Reply& reply) { return event("request", view_of(reply)); },
-                   [&](const routing::TableChanged& table) {
+        Overloaded{[](const control::Reply& reply) { return event("request", view_of(reply)); },
+                   [&](const control::TableChanged& table) {
                      return event("table", {{"receiver", show.nodes[table.node].name}, {"version", table.version}});
                    },
-                   [&](const routing::DeviceIncident& incident) { return event("incident", view_of(show, incident)); },
-                   [](const routing::ShowChanged& changed) {
+                   [&](const control::DeviceIncident& incident) { return event("incident", view_of(show, incident)); },
+                   [](const control::ShowChanged& changed) {
                      return event("show", {{"version", changed.version}});
                    },
-                   [](const routing::KeysRetired&) { return std::string(); },
-                   [&](const routing::Leadership& now) { return event("controller", service_.describe(now)); }},
+                   [](const control::KeysRetired&) { return std::string(); },
+                   [&](const control::Leadership& now) { return event("controller", service_.describe(now)); }},
         news);
   }
 
@@ -73,7 +73,7 @@ void serve_events(Service& service) {
   const auto audience = std::make_shared<Audience>(service);
   service.router.add({"GET", "/api/v1/events", Role::viewer,
                       [audience](const Call& call, std::string_view) { audience->admit(call); }});
-  service.hatch.subscribe([audience](const routing::Event& news) { audience->hear(news); });
+  service.hatch.subscribe([audience](const control::Event& news) { audience->hear(news); });
   audience->beat();
 }
 

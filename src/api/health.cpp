@@ -12,11 +12,11 @@ namespace {
 std::optional<NodeId> node_named(const Service& service, const Call& call, const std::string& name) {
   const std::optional<NodeId> node = show::find_node(service.show, name);
   if (node) return node;
-  if (const routing::Leadership now = service.leadership(); !now.leading) {
+  if (const control::Leadership now = service.leadership(); !now.leading) {
     service.send_to_leader(call, now);  // a standby has only its file's show
     return std::nullopt;
   }
-  const std::string shortened = name.substr(0, routing::kLongestName);
+  const std::string shortened = name.substr(0, control::kLongestName);
   call.refuse(404, fmt::format("the show has no node named \"{}\"; {}", shortened,
                                show::suggestion(shortened, show::names_of(service.listed.nodes))));
   return std::nullopt;
@@ -37,7 +37,7 @@ void get_topology(Service& service, const Call& call) {
   const auto answer = [&service, call](bool) { call.answer(view_of_topology(service.listed)); };
   if (call.text("unconfirmed") == "true") return answer(true);
   service.ask_about_show(
-      call, [](routing::Desk&) { return true; }, answer);
+      call, [](control::ControllerApi&) { return true; }, answer);
 }
 
 void get_telemetry(Service& service, const Call& call) {
@@ -53,19 +53,19 @@ void get_history(Service& service, const Call& call) {
 void get_device(Service& service, const Call& call) {
   const std::optional<NodeId> node = node_named(service, call, call.text("name"));
   if (!node) return;
-  if (const routing::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
+  if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
   const alarms::Survey& survey = service.lookout.survey();
-  const auto device = std::ranges::find(survey.devices, *node, &routing::ListedDevice::node);
+  const auto device = std::ranges::find(survey.devices, *node, &control::ListedDevice::node);
   if (device == survey.devices.end()) return call.refuse(404, call.text("name") + " is not a device");
 
   Json gaps = Json::array();
-  for (const routing::Incident& incident : service.lookout.gaps_at(*node)) {
+  for (const control::Incident& incident : service.lookout.gaps_at(*node)) {
     const media::Gap& gap = std::get<media::Gap>(incident.what);
     const bool own = gap.stream < service.show.streams.size();
     const auto live = std::ranges::find(device->routes, gap.stream, [](const auto& it) { return it.route.stream.id; });
     if (!own && live == device->routes.end()) continue;
     const media::Cadence cadence((own ? service.show.streams[gap.stream].media : live->route.stream).format);
-    gaps.push_back({{"incident", view_of(service.show, routing::DeviceIncident{*node, incident})},
+    gaps.push_back({{"incident", view_of(service.show, control::DeviceIncident{*node, incident})},
                     {"length_ms", 1000.0 * gap.packets / cadence.packets_per_second()}});
   }
   call.answer({{"device", view_of(service.show, *device)}, {"gaps", std::move(gaps)}});
@@ -76,13 +76,13 @@ void get_meters(Service& service, const Call& call) {
   if (!node) return;
   service.ask_leader(
       call,
-      [node](routing::Desk& desk) {
+      [node](control::ControllerApi& desk) {
         desk.glance(*node);
         return desk.notices(node);
       },
-      [call](const std::vector<routing::Notice>& notices) {
+      [call](const std::vector<control::Notice>& notices) {
         Json readings = Json::array();
-        for (const routing::Notice& notice : notices) {
+        for (const control::Notice& notice : notices) {
           if (std::min(notice.age.red, notice.age.blue) > alarms::Hearsay::kQuiet) continue;
           for (const media::Reading& reading : notice.bulletin.readings) readings.push_back(view_of(reading));
         }

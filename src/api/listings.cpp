@@ -7,12 +7,12 @@
 namespace corvane::api {
 namespace {
 
-using routing::Desk;
-using Devices = std::vector<routing::ListedDevice>;
+using control::ControllerApi;
+using Devices = std::vector<control::ListedDevice>;
 
 constexpr std::uint64_t kLongestLogPage = 10'000;
 
-Devices devices_of(Desk& desk) { return desk.devices(); }
+Devices devices_of(ControllerApi& desk) { return desk.devices(); }
 
 /// An empty pattern matches all.
 bool fits(const std::string& pattern, const std::string& name) {
@@ -20,16 +20,16 @@ bool fits(const std::string& pattern, const std::string& name) {
 }
 
 void get_controller(Service& service, const Call& call) {
-  service.hatch.ask([](Desk& desk) { return desk.leadership(); },
-                    [&service, call](const routing::Leadership& now) { call.answer(service.describe(now)); });
+  service.hatch.ask([](ControllerApi& desk) { return desk.leadership(); },
+                    [&service, call](const control::Leadership& now) { call.answer(service.describe(now)); });
 }
 
 void get_boxes(Service& service, const Call& call) {
   service.ask_leader(
-      call, [](Desk& desk) { return desk.strangers(); },
-      [call](const std::vector<routing::Stranger>& boxes) {
+      call, [](ControllerApi& desk) { return desk.strangers(); },
+      [call](const std::vector<control::Stranger>& boxes) {
         Json views = Json::array();
-        for (const routing::Stranger& box : boxes) {
+        for (const control::Stranger& box : boxes) {
           views.push_back({{"name", box.name},
                            {"role", box.is_grandmaster ? "grandmaster" : "device"},
                            {"age_ms", milliseconds(box.age)}});
@@ -40,8 +40,8 @@ void get_boxes(Service& service, const Call& call) {
 
 void get_keys(Service& service, const Call& call) {
   service.ask_leader(
-      call, [](Desk& desk) { return desk.keys(); },
-      [&service, call](const routing::KeyProgress& keys) {
+      call, [](ControllerApi& desk) { return desk.keys(); },
+      [&service, call](const control::KeyProgress& keys) {
         Json waiting_for = Json::array();
         for (const NodeId node : keys.waiting_for) waiting_for.push_back(service.show.nodes[node].name);
         call.answer({{"newest", keys.newest},
@@ -53,29 +53,29 @@ void get_keys(Service& service, const Call& call) {
 }
 
 void get_show(Service& service, const Call& call) {
-  const auto answer = [&service, call](std::pair<routing::ShowVersion, Desk::Backing> known) {
-    if (known.second == Desk::Backing::unheard) return Service::refuse_old_show(call);
+  const auto answer = [&service, call](std::pair<control::ShowVersion, ControllerApi::Backing> known) {
+    if (known.second == ControllerApi::Backing::unheard) return Service::refuse_old_show(call);
     Json view = view_of(service.listed);
     view["version"] = known.first;
-    view["confirmed"] = known.second == Desk::Backing::confirmed;
+    view["confirmed"] = known.second == ControllerApi::Backing::confirmed;
     call.answer(view);
   };
-  if (call.text("unconfirmed") == "true") return answer({service.version, Desk::Backing::partial});
+  if (call.text("unconfirmed") == "true") return answer({service.version, ControllerApi::Backing::partial});
   service.ask_about_show(
-      call, [](Desk& desk) { return std::pair(desk.show()->version, desk.show_backing()); }, answer);
+      call, [](ControllerApi& desk) { return std::pair(desk.show()->version, desk.show_backing()); }, answer);
 }
 
 void get_status(Service& service, const Call& call) {
   service.ask_leader(
       call,
-      [](Desk& desk) {
+      [](ControllerApi& desk) {
         return std::tuple(desk.leadership(), desk.show_time(), desk.devices(), desk.may_have_old_show());
       },
       [&service, call](const auto& snapshot) {
         const auto& [leadership, time, devices, may_be_old] = snapshot;
         if (may_be_old && !call.text("device").empty()) return Service::refuse_old_show(call);
         Json views = Json::array();
-        for (const routing::ListedDevice& device : devices) {
+        for (const control::ListedDevice& device : devices) {
           if (fits(call.text("device"), device.name)) views.push_back(view_of(service.show, device));
         }
         call.answer({{"show", service.show.name},
@@ -88,7 +88,7 @@ void get_status(Service& service, const Call& call) {
 
 /// Answers 404, and returns true, if the parameter is a name that is not among `names`.
 bool refuse_unknown(const Call& call, const char* parameter, const std::vector<std::string_view>& names) {
-  const std::string name = call.text(parameter).substr(0, routing::kLongestName);
+  const std::string name = call.text(parameter).substr(0, control::kLongestName);
   if (name.empty() || show::is_pattern(name) || std::ranges::count(names, call.text(parameter)) > 0) return false;
   call.refuse(404, fmt::format("the show has no {} named \"{}\"; {}", parameter, name, show::suggestion(name, names)));
   return true;
@@ -98,14 +98,14 @@ bool refuse_unknown(const Call& call, const char* parameter, const std::vector<s
 class Unheard {
  public:
   Unheard(const Devices& devices, bool is_catching_up, const std::string& pattern = {}) {
-    for (const routing::ListedDevice& device : devices) {
+    for (const control::ListedDevice& device : devices) {
       if (!device.may_have_more || !fits(pattern, device.name)) continue;
       names_.push_back(device.name);
       is_likely_ |= device.is_in_doubt || is_catching_up;
     }
   }
 
-  explicit Unheard(Desk& desk) : Unheard(desk.devices(), desk.may_have_old_show()) {}
+  explicit Unheard(ControllerApi& desk) : Unheard(desk.devices(), desk.may_have_old_show()) {}
 
   /// Answers 503, and returns true, if there are any, and the caller has not asked for what the store has.
   bool refuse(const Call& call) const {
@@ -129,8 +129,8 @@ class Unheard {
 void get_routes(Service& service, const Call& call) {
   const auto answer = [&service, call](const Devices& devices) {
     std::vector<std::string_view> streams = show::names_of(service.listed.streams);
-    for (const routing::ListedDevice& device : devices) {
-      for (const routing::ListedRoute& route : device.routes) {
+    for (const control::ListedDevice& device : devices) {
+      for (const control::ListedRoute& route : device.routes) {
         if (route.route.stream.dialect) streams.emplace_back(route.stream);
       }
     }
@@ -139,9 +139,9 @@ void get_routes(Service& service, const Call& call) {
       return;
     }
     Json routes = Json::array();
-    for (const routing::ListedDevice& device : devices) {
+    for (const control::ListedDevice& device : devices) {
       if (!fits(call.text("receiver"), device.name)) continue;
-      for (const routing::ListedRoute& route : device.routes) {
+      for (const control::ListedRoute& route : device.routes) {
         if (fits(call.text("stream"), route.stream)) routes.push_back(view_of(device, route));
       }
     }
@@ -154,11 +154,11 @@ void get_routes(Service& service, const Call& call) {
 
 void get_scenes(Service& service, const Call& call) {
   service.ask_leader(
-      call, [](Desk& desk) { return std::pair(desk.scenes(), Unheard(desk)); },
+      call, [](ControllerApi& desk) { return std::pair(desk.scenes(), Unheard(desk)); },
       [call](const auto& snapshot) {
         const auto& [scenes, unheard] = snapshot;
         Json views = Json::array();
-        for (const routing::ListedScene& scene : scenes) {
+        for (const control::ListedScene& scene : scenes) {
           views.push_back(
               {{"name", scene.name}, {"receivers", scene.receivers.size()}, {"routes", scene.routes.size()}});
         }
@@ -169,10 +169,10 @@ void get_scenes(Service& service, const Call& call) {
 void get_scene(Service& service, const Call& call) {
   const bool old_will_do = call.text("unconfirmed") == "true";
   service.ask_about_show(
-      call, [](Desk& desk) { return std::pair(desk.scenes(), Unheard(desk)); },
+      call, [](ControllerApi& desk) { return std::pair(desk.scenes(), Unheard(desk)); },
       [call, old_will_do](const auto& snapshot) {
         const auto& [scenes, unheard] = snapshot;
-        const auto found = std::ranges::find(scenes, call.text("name"), &routing::ListedScene::name);
+        const auto found = std::ranges::find(scenes, call.text("name"), &control::ListedScene::name);
         if (found == scenes.end() && unheard.refuse(call)) return;
         if (found == scenes.end())
           return call.refuse(404, fmt::format("there is no scene named \"{:.64}\"", call.text("name")));
@@ -184,11 +184,11 @@ void get_scene(Service& service, const Call& call) {
 
 void get_armed(Service& service, const Call& call) {
   service.ask_leader(
-      call, [](Desk& desk) { return std::tuple(desk.show_time(), desk.armed(), Unheard(desk)); },
+      call, [](ControllerApi& desk) { return std::tuple(desk.show_time(), desk.armed(), Unheard(desk)); },
       [call](const auto& snapshot) {
         const auto& [time, changes, unheard] = snapshot;
         Json views = Json::array();
-        for (const routing::ArmedChange& change : changes) views.push_back(view_of(change));
+        for (const control::ArmedChange& change : changes) views.push_back(view_of(change));
         unheard.answer(call, {{"time", json_of(time)}, {"changes", std::move(views)}}, changes.empty());
       });
 }
@@ -197,10 +197,10 @@ void get_log(Service& service, const Call& call) {
   const std::uint64_t after = call.number("after", 0, std::numeric_limits<std::int64_t>::max());
   const std::uint64_t limit = call.number("limit", 1000, kLongestLogPage);
   service.ask_leader(
-      call, [=](Desk& desk) { return desk.log(after, limit); },
-      [call](const std::vector<routing::LogEntry>& entries) {
+      call, [=](ControllerApi& desk) { return desk.log(after, limit); },
+      [call](const std::vector<control::LogEntry>& entries) {
         Json views = Json::array();
-        for (const routing::LogEntry& entry : entries) views.push_back(view_of(entry));
+        for (const control::LogEntry& entry : entries) views.push_back(view_of(entry));
         call.answer({{"entries", std::move(views)}});
       });
 }
@@ -212,8 +212,8 @@ void get_export(Service& service, const Call& call) {
     live.routes.clear();
     live.foreign_routes.clear();
     std::string doubts;
-    for (const routing::ListedDevice& device : devices) {
-      for (const routing::ListedRoute& route : device.live ? *device.live : device.routes) {
+    for (const control::ListedDevice& device : devices) {
+      for (const control::ListedRoute& route : device.live ? *device.live : device.routes) {
         if (route.route.stream.dialect) {
           live.foreign_routes.push_back({route.stream, {device.node, route.route}});
         } else {

@@ -62,7 +62,7 @@ void add_nodes(Sheet& sheet, const show::Show& show, const alarms::Hearsay& hear
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     if (!show::keeps_time(show.nodes[id].role) || show.nodes[id].removed || show.is_foreign_switch(id)) continue;
     const Labels node{{"node", show.nodes[id].name}};
-    const routing::Bulletin* bulletin = hearsay.from(id);
+    const control::StatusReport* bulletin = hearsay.from(id);
     sheet.gauge("node_up", "1 while the controller hears the node.", node, bulletin != nullptr);
     if (bulletin == nullptr) continue;
     const timing::ClockStatus& clock = bulletin->clock;
@@ -75,7 +75,7 @@ void add_nodes(Sheet& sheet, const show::Show& show, const alarms::Hearsay& hear
 
 void add_links(Sheet& sheet, const show::Show& show, const alarms::Hearsay& hearsay) {
   for (const show::Link& link : show.links) {
-    const routing::PortReport* port = hearsay.on(link.upper.node, link.upper.port);
+    const control::PortReport* port = hearsay.on(link.upper.node, link.upper.port);
     if (port == nullptr || link.removed) continue;
     const Labels labels = with({{"link", link.name}}, "network", name(link.network));
     sheet.gauge("link_carrier", "1 while the switch at the link's upper end has carrier.", labels, port->carrier);
@@ -111,7 +111,7 @@ std::string scrape(const show::Show& show, const StatusPoller& lookout, bool lea
   add_verdict(sheet, lookout.monitor().assessment());
   add_nodes(sheet, show, hearsay);
   add_links(sheet, show, hearsay);
-  for (const routing::ListedDevice& device : survey.devices) {
+  for (const control::ListedDevice& device : survey.devices) {
     if (!device.health || hearsay.is_silent(device.node)) continue;
     for (const media::RouteStats& stats : device.health->routes) {
       if (stats.stream >= show.streams.size() && !media::is_foreign(stats.stream)) continue;

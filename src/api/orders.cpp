@@ -3,7 +3,7 @@
 
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
-#include "routing/table.hpp"
+#include "control/table/table.hpp"
 #include "show/names.hpp"
 #include "show/tree.hpp"
 
@@ -34,28 +34,28 @@ void answer(const Call& call, const OrderRequest& request, bool obeyed) {
               obeyed ? 200 : 202);
 }
 
-Json obeyed_orders(const routing::Desk& desk) {
+Json obeyed_orders(const control::ControllerApi& desk) {
   const Json kept = Json::parse(desk.memos()[kMemo], nullptr, false);
   return kept.is_array() ? kept : Json::array();
 }
 
 /// The node remembers the order too, so a store that cannot save delays the answer only for a while.
 void answer_when_saved(Service& service, const Delivery& delivery, int looks_left) {
-  service.hatch.ask([](routing::Desk& desk) { return !desk.leadership().leading || desk.has_saved_memo(kMemo); },
-                    [=, &service](bool saved) {
-                      if (saved || looks_left == 0) return answer(delivery.call, delivery.request, true);
-                      service.server->after(kBetweenLooks,
-                                            [=, &service] { answer_when_saved(service, delivery, looks_left - 1); });
-                    });
+  service.hatch.ask(
+      [](control::ControllerApi& desk) { return !desk.leadership().leading || desk.has_saved_memo(kMemo); },
+      [=, &service](bool saved) {
+        if (saved || looks_left == 0) return answer(delivery.call, delivery.request, true);
+        service.server->after(kBetweenLooks, [=, &service] { answer_when_saved(service, delivery, looks_left - 1); });
+      });
 }
 
 void finish(Service& service, const Delivery& delivery, bool obeyed) {
   if (!obeyed) return answer(delivery.call, delivery.request, false);
   service.hatch.ask(
-      [request = delivery.request](routing::Desk& desk) {
+      [request = delivery.request](control::ControllerApi& desk) {
         Json kept = obeyed_orders(desk);
         if (kept.size() >= kMostKept) kept.erase(0);
-        kept.push_back(Json::array({routing::key_of(request.id), request.digest, request.node}));
+        kept.push_back(Json::array({control::key_of(request.id), request.digest, request.node}));
         desk.keep_memo(kMemo, text_of(kept));
         return true;
       },
@@ -63,15 +63,15 @@ void finish(Service& service, const Delivery& delivery, bool obeyed) {
 }
 
 /// What a node knows an order by. Another order under the same id must not pass for one that it has obeyed.
-std::uint64_t mark_of(const OrderRequest& request) { return (routing::key_of(request.id) ^ request.digest) | 1; }
+std::uint64_t mark_of(const OrderRequest& request) { return (control::key_of(request.id) ^ request.digest) | 1; }
 
 void deliver(Service& service, const Delivery& delivery, int tries_left) {
-  const routing::Order order{.id = mark_of(delivery.request),
+  const control::Order order{.id = mark_of(delivery.request),
                              .button = static_cast<std::uint8_t>(delivery.request.button),
                              .port = delivery.request.port};
   service.ask_leader(
       delivery.call,
-      [nodes = delivery.nodes, order](routing::Desk& desk) {
+      [nodes = delivery.nodes, order](control::ControllerApi& desk) {
         bool obeyed = true;
         for (const NodeId node : nodes) obeyed &= desk.order(node, order);
         return obeyed;
@@ -100,7 +100,7 @@ void deliver_in_rig(Service& service, const Delivery& delivery) {
 /// A client sends a pending order again and again, which is worth one line for each node that it goes to.
 void log_once(Service& service, const OrderRequest& request) {
   std::deque<std::uint64_t>& logged = service.logged_orders;
-  const std::uint64_t mark = mark_of(request) ^ routing::key_of(request.node);
+  const std::uint64_t mark = mark_of(request) ^ control::key_of(request.node);
   if (std::ranges::count(logged, mark) > 0) return;
   if (logged.size() >= kMostKept) logged.pop_front();
   logged.push_back(mark);
@@ -144,7 +144,7 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
   }
   const std::optional<NodeId> node = show::find_node(service.show, request.node);
   if (!node || !show::keeps_time(service.show.nodes[*node].role)) {
-    const std::string shortened = request.node.substr(0, routing::kLongestName);
+    const std::string shortened = request.node.substr(0, control::kLongestName);
     return call.refuse(404, fmt::format("the show has no clock named \"{}\"; {}", shortened,
                                         show::suggestion(shortened, show::names_of(service.show.nodes))));
   }
@@ -161,7 +161,7 @@ void post_order_once(Service& service, const Call& call, const OrderRequest& ask
   service.ask_leader(call, obeyed_orders, [&service, call, asked](const Json& kept) {
     OrderRequest request = asked;
     for (const Json& each : kept) {
-      if (each[0] != routing::key_of(request.id)) continue;
+      if (each[0] != control::key_of(request.id)) continue;
       if (each[1] != request.digest) return call.refuse(409, "another order had that id");
       request.node = each[2];
       return answer(call, request, true);

@@ -29,8 +29,8 @@ Json load_on(const alarms::Hearsay& hearsay, const show::Show& show, const show:
   const auto report = [&](const show::LinkEnd& end) {
     return show.nodes[end.node].role == show::Role::network_switch ? hearsay.on(end.node, end.port) : nullptr;
   };
-  if (const routing::PortReport* port = report(link.to(direction))) return port->bits_in;
-  const routing::PortReport* port = report(link.from(direction));
+  if (const control::PortReport* port = report(link.to(direction))) return port->bits_in;
+  const control::PortReport* port = report(link.from(direction));
   return port ? Json(port->bits_out) : Json();
 }
 

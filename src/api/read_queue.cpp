@@ -41,7 +41,7 @@ void ReadQueue::serve_next() {
   router_.handle(std::move(read.request), std::move(read.responder));
   if (controller_queue_.questions_asked() == asked) return rest();
   // Answers come in order, so this one comes after the read's own has been used.
-  controller_queue_.ask([](routing::Desk&) { return true; }, rest);
+  controller_queue_.ask([](control::ControllerApi&) { return true; }, rest);
 }
 
 }  // namespace corvane::api

@@ -5,8 +5,8 @@
 #include <random>
 
 #include "assembly/timing_settings.hpp"
+#include "control/table/table.hpp"
 #include "media/description.hpp"
-#include "routing/table.hpp"
 #include "show/document.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
@@ -65,15 +65,15 @@ class Object {
     return values ? values->get<std::vector<std::string>>() : std::vector<std::string>{};
   }
 
-  std::optional<routing::Version> version(const char* key) {
+  std::optional<control::Version> version(const char* key) {
     const Value* value = find(key, &Value::is_number_unsigned, "must be a version's number");
-    return value ? std::optional(value->get<routing::Version>()) : std::nullopt;
+    return value ? std::optional(value->get<control::Version>()) : std::nullopt;
   }
 
   void finish() const {
     for (const auto& each : value_.items()) {
       if (std::ranges::count(asked_, each.key()) > 0) continue;
-      const std::string key = each.key().substr(0, routing::kLongestName);
+      const std::string key = each.key().substr(0, control::kLongestName);
       reject(key, "means nothing there; " + show::suggestion(key, asked_));
     }
   }
@@ -92,16 +92,16 @@ class Object {
   std::vector<std::string_view> asked_;
 };
 
-routing::Verb read_verb(Object& object) {
+control::Verb read_verb(Object& object) {
   const std::string word = object.need("action", object.text("action"));
   const auto* found = std::ranges::find(kVerbWords, word);
   if (found == std::end(kVerbWords)) object.reject("action", "must be add, remove, swap or delay");
-  return static_cast<routing::Verb>(found - kVerbWords);
+  return static_cast<control::Verb>(found - kVerbWords);
 }
 
-routing::Edit read_edit(Object object, bool has_verb) {
-  using enum routing::Verb;
-  routing::Edit edit{has_verb ? read_verb(object) : add, object.need("receiver", object.text("receiver"))};
+control::Edit read_edit(Object object, bool has_verb) {
+  using enum control::Verb;
+  control::Edit edit{has_verb ? read_verb(object) : add, object.need("receiver", object.text("receiver"))};
   edit.output = static_cast<media::OutputId>(object.need("output", object.number("output", 1, kMostChannels)) - 1);
   if (edit.verb == add || edit.verb == swap) {
     edit.stream = object.need("stream", object.text("stream"));
@@ -122,17 +122,17 @@ routing::Edit read_edit(Object object, bool has_verb) {
   return edit;
 }
 
-std::optional<std::vector<routing::Edit>> read_edits(Object& object, const char* key, bool have_verbs) {
+std::optional<std::vector<control::Edit>> read_edits(Object& object, const char* key, bool have_verbs) {
   const Value* list = object.list(key);
   if (!list) return std::nullopt;
-  if (list->size() > routing::kMostEdits) object.reject(key, fmt::format("holds at most {}", routing::kMostEdits));
-  std::vector<routing::Edit> edits;
+  if (list->size() > control::kMostEdits) object.reject(key, fmt::format("holds at most {}", control::kMostEdits));
+  std::vector<control::Edit> edits;
   for (const Value& each : *list)
     edits.push_back(read_edit({each, fmt::format("{}[{}]", key, edits.size())}, have_verbs));
   return edits;
 }
 
-void read_time(Object& object, routing::Request& request) {
+void read_time(Object& object, control::Request& request) {
   const std::optional<std::string> text = object.text("at");
   request.at = text ? parse_time(*text) : std::nullopt;
   if (text && !request.at) object.reject("at", "must be a show time such as 2027-07-11T21:30:00.5Z");
@@ -166,7 +166,7 @@ Value parse(std::string_view body) {
 }
 
 show::Show read_show(Object& object, const show::Show& running) {
-  const std::string file = object.text("file").value_or("show.toml").substr(0, routing::kLongestName);
+  const std::string file = object.text("file").value_or("show.toml").substr(0, control::kLongestName);
   show::LoadOptions options{.wall_clock_rehearsal = running.is_wall_clock_rehearsal,
                             .sent_to = &running,
                             .sent_from = object.text("folder").value_or("")};
@@ -181,10 +181,10 @@ show::Show read_show(Object& object, const show::Show& running) {
 }
 
 template <class ReadRest>
-routing::Request read_request(const Call& call, std::string_view body, ReadRest read_rest) {
+control::Request read_request(const Call& call, std::string_view body, ReadRest read_rest) {
   const Value value = parse(body);
   Object object(value, "the body");
-  routing::Request request{object.text("id").value_or(fresh_request_id()), object.text("who").value_or("")};
+  control::Request request{object.text("id").value_or(fresh_request_id()), object.text("who").value_or("")};
   if (!call.caller.name.empty()) request.who = call.caller.name;
   request.emergency = object.flag("emergency");
   read_rest(object, request);
@@ -194,43 +194,43 @@ routing::Request read_request(const Call& call, std::string_view body, ReadRest 
 
 }  // namespace
 
-routing::Request read_patch(const Call& call, std::string_view body) {
-  return read_request(call, body, [](Object& object, routing::Request& request) {
-    request.action = routing::Patch{object.need("edits", read_edits(object, "edits", true)), object.flag("together")};
+control::Request read_patch(const Call& call, std::string_view body) {
+  return read_request(call, body, [](Object& object, control::Request& request) {
+    request.action = control::Patch{object.need("edits", read_edits(object, "edits", true)), object.flag("together")};
     read_time(object, request);
   });
 }
 
-routing::Request read_save(const Call& call, std::string_view body) {
-  return read_request(call, body, [&](Object& object, routing::Request& request) {
-    routing::SaveScene save{.name = call.text("name"), .routes = read_edits(object, "routes", false)};
+control::Request read_save(const Call& call, std::string_view body) {
+  return read_request(call, body, [&](Object& object, control::Request& request) {
+    control::SaveScene save{.name = call.text("name"), .routes = read_edits(object, "routes", false)};
     save.receivers = object.names("receivers");
     request.action = std::move(save);
   });
 }
 
-routing::Request read_recall(const Call& call, std::string_view body) {
-  return read_request(call, body, [&](Object& object, routing::Request& request) {
-    request.action = routing::RecallScene{call.text("name")};
+control::Request read_recall(const Call& call, std::string_view body) {
+  return read_request(call, body, [&](Object& object, control::Request& request) {
+    request.action = control::RecallScene{call.text("name")};
     read_time(object, request);
   });
 }
 
-routing::Request read_withdrawal(const Call& call, std::string_view body) {
-  return read_request(call, body, [&](Object&, routing::Request& request) {
-    request.action = routing::Withdraw{call.text("request")};
+control::Request read_withdrawal(const Call& call, std::string_view body) {
+  return read_request(call, body, [&](Object&, control::Request& request) {
+    request.action = control::Withdraw{call.text("request")};
   });
 }
 
-routing::Request read_deletion(const Call& call, std::string_view body) {
-  return read_request(call, body, [&](Object&, routing::Request& request) {
-    request.action = routing::DeleteScene{call.text("name")};
+control::Request read_deletion(const Call& call, std::string_view body) {
+  return read_request(call, body, [&](Object&, control::Request& request) {
+    request.action = control::DeleteScene{call.text("name")};
   });
 }
 
 OrderRequest read_order(const Call& call, std::string_view body) {
   OrderRequest order;
-  const routing::Request request = read_request(call, body, [&](Object& object, routing::Request&) {
+  const control::Request request = read_request(call, body, [&](Object& object, control::Request&) {
     const std::string word = object.need("order", object.text("order"));
     const auto* const found = std::ranges::find(platform::kButtonWords, word);
     if (found == platform::kButtonWords.end())
@@ -239,15 +239,15 @@ OrderRequest read_order(const Call& call, std::string_view body) {
     order.node = object.text("node").value_or("");
     order.port = static_cast<PortId>(object.number("port", 0, 255).value_or(0));
   });
-  order.id = request.id.substr(0, routing::kLongestName);
-  order.who = request.who.substr(0, routing::kLongestName);
-  order.digest = routing::key_of(fmt::format("{} {} {}", name(order.button), order.port, order.node));
+  order.id = request.id.substr(0, control::kLongestName);
+  order.who = request.who.substr(0, control::kLongestName);
+  order.digest = control::key_of(fmt::format("{} {} {}", name(order.button), order.port, order.node));
   return order;
 }
 
-routing::Request read_apply(const Call& call, std::string_view body, const show::Show& running) {
-  return read_request(call, body, [&](Object& object, routing::Request& request) {
-    request.action = routing::ApplyShow{.file = to_document(read_show(object, running)),
+control::Request read_apply(const Call& call, std::string_view body, const show::Show& running) {
+  return read_request(call, body, [&](Object& object, control::Request& request) {
+    request.action = control::ApplyShow{.file = to_document(read_show(object, running)),
                                         .base = object.version("if_version").value_or(0),
                                         .may_remove = object.names("may_remove"),
                                         .switched_off = object.names("switched_off"),
@@ -258,7 +258,7 @@ routing::Request read_apply(const Call& call, std::string_view body, const show:
 BoxRequest read_adoption(const Call& call, std::string_view body) {
   show::Adoption adoption{call.text("name")};
   std::vector<std::string> switched_off;
-  routing::Request request = read_request(call, body, [&](Object& object, routing::Request&) {
+  control::Request request = read_request(call, body, [&](Object& object, control::Request&) {
     adoption.name = object.text("name").value_or("");
     adoption.kind = object.text("kind").value_or("");
     adoption.network_switch = object.text("switch").value_or("");
@@ -273,7 +273,7 @@ BoxRequest read_adoption(const Call& call, std::string_view body) {
 BoxRequest read_replacement(const Call& call, std::string_view body) {
   Replacement replacement{call.text("name")};
   std::vector<std::string> switched_off;
-  routing::Request request = read_request(call, body, [&](Object& object, routing::Request&) {
+  control::Request request = read_request(call, body, [&](Object& object, control::Request&) {
     replacement.node = object.need("node", object.text("node"));
     switched_off = object.names("switched_off");
   });

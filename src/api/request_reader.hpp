@@ -3,22 +3,22 @@
 
 #include "api/boxes.hpp"
 #include "api/router.hpp"
+#include "control/request.hpp"
 #include "platform/panel.hpp"
-#include "routing/request.hpp"
 #include "show/show.hpp"
 
 namespace corvane::api {
 
-/// By routing::Verb.
+/// By control::Verb.
 inline constexpr std::string_view kVerbWords[] = {"add", "remove", "swap", "delay"};
 
 // Each throws BadRequest. A request without an id is given one. A token's name overrides `who`.
-routing::Request read_patch(const Call& call, std::string_view body);
-routing::Request read_save(const Call& call, std::string_view body);
-routing::Request read_recall(const Call& call, std::string_view body);
-routing::Request read_deletion(const Call& call, std::string_view body);
-routing::Request read_withdrawal(const Call& call, std::string_view body);
-routing::Request read_apply(const Call& call, std::string_view body, const show::Show& running);
+control::Request read_patch(const Call& call, std::string_view body);
+control::Request read_save(const Call& call, std::string_view body);
+control::Request read_recall(const Call& call, std::string_view body);
+control::Request read_deletion(const Call& call, std::string_view body);
+control::Request read_withdrawal(const Call& call, std::string_view body);
+control::Request read_apply(const Call& call, std::string_view body, const show::Show& running);
 BoxRequest read_adoption(const Call& call, std::string_view body);
 BoxRequest read_replacement(const Call& call, std::string_view body);
 show::Show read_show_file(std::string_view body, const show::Show& running);

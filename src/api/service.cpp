@@ -37,7 +37,7 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
     : show(file),
       listed(file),
       server(std::move(listener)),
-      hatch(*server, [this](const routing::StoredShow& stored) { follow(stored); }),
+      hatch(*server, [this](const control::StoredShow& stored) { follow(stored); }),
       router(std::move(access)),
       lookout(show, node, *server, hatch),
       home_(node),
@@ -57,7 +57,7 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
   for (const EmbeddedFile& each : embedded_files()) router.add_file(each.path, each.name, each.content);
 }
 
-void Service::follow(const routing::StoredShow& stored) {
+void Service::follow(const control::StoredShow& stored) {
   Result<show::Show> next = show::from_document(stored.document);
   if (!next)
     return spdlog::error("the API cannot read version {} of the show: {}", stored.version, next.error().message);
@@ -76,7 +76,7 @@ void Service::follow(const routing::StoredShow& stored) {
   for (const auto& listener : show_listeners_) listener();
 }
 
-void Service::send_to_leader(const Call& call, const routing::Leadership& leadership) const {
+void Service::send_to_leader(const Call& call, const control::Leadership& leadership) const {
   const std::string leader = notice_().leader;
   http::Response response;
   if (!leader.empty()) {
@@ -92,13 +92,13 @@ void Service::send_to_leader(const Call& call, const routing::Leadership& leader
   call.responder->respond(std::move(response));
 }
 
-routing::Leadership Service::leadership() const {
-  routing::Leadership leadership = lookout.survey().leadership;
+control::Leadership Service::leadership() const {
+  control::Leadership leadership = lookout.survey().leadership;
   leadership.leading = leadership.leading && notice_().may_lead;
   return leadership;
 }
 
-Json Service::describe(const routing::Leadership& leadership) const {
+Json Service::describe(const control::Leadership& leadership) const {
   const assembly::StoreNotice notice = notice_();
   return {{"name", name_},
           {"leading", leadership.leading},

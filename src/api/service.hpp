@@ -27,20 +27,20 @@ class Service {
 
   /// On the controller's thread, before each turn. A leader whose lease has run out answers nothing until it has
   /// renewed the lease or stepped down.
-  void attend(routing::Desk& desk) {
+  void attend(control::ControllerApi& desk) {
     hatch.attend(desk, [&] { return !notice_().may_lead && desk.leadership().leading; });
   }
 
   /// As at the last survey, unless the lease has run out since.
-  routing::Leadership leadership() const;
+  control::Leadership leadership() const;
 
   /// As ControllerQueue::ask(), but a controller that does not lead sends the caller to the one that does.
   template <class Question, class Use>
   void ask_leader(const Call& call, Question question, Use use) {
-    using Answer = tl::expected<std::invoke_result_t<Question, routing::Desk&>, routing::Leadership>;
+    using Answer = tl::expected<std::invoke_result_t<Question, control::ControllerApi&>, control::Leadership>;
     hatch.ask(
-        [question = std::move(question)](routing::Desk& desk) {
-          const routing::Leadership leadership = desk.leadership();
+        [question = std::move(question)](control::ControllerApi& desk) {
+          const control::Leadership leadership = desk.leadership();
           return leadership.leading ? Answer(question(desk)) : Answer(tl::unexpect, leadership);
         },
         [this, call, use = std::move(use)](Answer answer) {
@@ -52,7 +52,7 @@ class Service {
   template <class Work>
   void as_leader(const Call& call, Work work) {
     ask_leader(
-        call, [](routing::Desk&) { return true; }, [work = std::move(work)](bool) { work(); });
+        call, [](control::ControllerApi&) { return true; }, [work = std::move(work)](bool) { work(); });
   }
 
   /// As ask_leader(), but answers 503 while the leader's show may be an old one, unless `old_will_do`.
@@ -60,7 +60,7 @@ class Service {
   void ask_about_show(const Call& call, Question question, Use use, bool old_will_do = false) {
     ask_leader(
         call,
-        [question = std::move(question)](routing::Desk& desk) {
+        [question = std::move(question)](control::ControllerApi& desk) {
           return std::pair(desk.may_have_old_show(), question(desk));
         },
         [call, use = std::move(use), old_will_do](const auto& answer) {
@@ -74,7 +74,7 @@ class Service {
   }
 
   /// A redirection, or if no leader is known an error that says why.
-  void send_to_leader(const Call& call, const routing::Leadership& leadership) const;
+  void send_to_leader(const Call& call, const control::Leadership& leadership) const;
 
   /// Passes a request to the rig's launcher, and `use` its reply. An error is answered here.
   std::function<void(const Call& call, const Json& request, std::function<void(const Json&)> use)> ask_launcher;
@@ -83,7 +83,7 @@ class Service {
   std::function<void(const Json& entry)> add_to_show_log;
 
   /// This controller, as it describes itself.
-  Json describe(const routing::Leadership& leadership) const;
+  Json describe(const control::Leadership& leadership) const;
 
   /// Before the server starts. `listener` is called once `show` has changed.
   void on_new_show(std::function<void()> listener) { show_listeners_.push_back(std::move(listener)); }
@@ -91,7 +91,7 @@ class Service {
   /// For the server's thread only. It changes before any answer or event that has the new version's positions.
   show::Show show;
   show::Show listed;  ///< the same without what has been removed, and so with other positions
-  routing::ShowVersion version = 0;
+  control::ShowVersion version = 0;
   const std::unique_ptr<http::Server> server;
   ControllerQueue hatch;
   Router router;
@@ -100,7 +100,7 @@ class Service {
   std::optional<pid_t> launcher;            ///< the rig's, which can inject faults. Set it before start()
 
  private:
-  void follow(const routing::StoredShow& stored);
+  void follow(const control::StoredShow& stored);
 
   ReadQueue reads_{router, *server, hatch};
   NodeId home_;

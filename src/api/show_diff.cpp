@@ -2,7 +2,7 @@
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
-#include "routing/show_change.hpp"
+#include "control/show/show_change.hpp"
 #include "show/diff.hpp"
 #include "show/document.hpp"
 #include "show/revise.hpp"
@@ -13,8 +13,11 @@ namespace {
 void post_diff(Service& service, const Call& call, std::string_view body) {
   const show::Show file = read_show_file(body, service.show);
   service.ask_about_show(
-      call, [apply = routing::ApplyShow{.file = to_document(file)}](routing::Desk& desk) { return desk.losses(apply); },
-      [&service, call, file](const Result<std::vector<routing::Loss>>& losses) {
+      call,
+      [apply = control::ApplyShow{.file = to_document(file)}](control::ControllerApi& desk) {
+        return desk.losses(apply);
+      },
+      [&service, call, file](const Result<std::vector<control::Loss>>& losses) {
         if (!losses) return call.refuse(422, losses.error().message);
         const Result<show::Show> next = revise(service.show, file);
         if (!next) return call.refuse(422, next.error().message);
@@ -25,7 +28,7 @@ void post_diff(Service& service, const Call& call, std::string_view body) {
         call.answer({{"version", service.version},
                      {"changes", std::move(changes)},
                      {"removals", view_of(*losses)},
-                     {"removals_digest", routing::digest_of(*losses)}});
+                     {"removals_digest", control::digest_of(*losses)}});
       },
       call.text("unconfirmed") == "true");
 }

@@ -62,21 +62,21 @@ Json entry_of(std::string_view kind, const alarms::Alarm& alarm) {
 }
 
 /// Null for what is not worth a line.
-Json entry_of(const Service& service, const routing::Event& event) {
+Json entry_of(const Service& service, const control::Event& event) {
   return std::visit(
-      Overloaded{[](const routing::Reply& reply) {
+      Overloaded{[](const control::Reply& reply) {
                    return entry_of("request", Json{{"id", reply.id},
                                                    {"order", reply.order},
                                                    {"outcome", name(reply.outcome)},
                                                    {"reason", reply.reason}});
                  },
-                 [](const routing::TableChanged&) { return Json(); },
-                 [](const routing::KeysRetired&) { return Json(); },
-                 [](const routing::ShowChanged& changed) {
+                 [](const control::TableChanged&) { return Json(); },
+                 [](const control::KeysRetired&) { return Json(); },
+                 [](const control::ShowChanged& changed) {
                    return entry_of("show", Json{{"version", changed.version}});
                  },
-                 [&](const routing::DeviceIncident& incident) { return view_of(service.show, incident); },
-                 [&](const routing::Leadership& now) { return entry_of("controller", service.describe(now)); }},
+                 [&](const control::DeviceIncident& incident) { return view_of(service.show, incident); },
+                 [&](const control::Leadership& now) { return entry_of("controller", service.describe(now)); }},
       event);
 }
 

@@ -16,9 +16,9 @@ void remember(std::deque<T>& list, T latest) {
 }
 
 /// A long outage is reported piece by piece, and is shown as one gap.
-void remember_gap(std::deque<routing::Incident>& list, const routing::Incident& incident) {
+void remember_gap(std::deque<control::Incident>& list, const control::Incident& incident) {
   const media::Gap& gap = std::get<media::Gap>(incident.what);
-  for (routing::Incident& each : list) {
+  for (control::Incident& each : list) {
     media::Gap& earlier = std::get<media::Gap>(each.what);
     if (earlier.output != gap.output || earlier.stream != gap.stream || earlier.cause != gap.cause) continue;
     if (earlier.first + earlier.packets != gap.first) break;
@@ -28,9 +28,9 @@ void remember_gap(std::deque<routing::Incident>& list, const routing::Incident& 
   remember(list, incident);
 }
 
-std::uint64_t digest_of(const std::vector<routing::ListedDevice>& devices) {
+std::uint64_t digest_of(const std::vector<control::ListedDevice>& devices) {
   std::size_t digest = 0;
-  for (const routing::ListedDevice& device : devices) {
+  for (const control::ListedDevice& device : devices) {
     for (const auto& [route, stream, standing, reason] : device.routes) {
       boost::hash_combine(digest, std::tie(device.node, route.output, route.stream.id, route.first_channel,
                                            route.channels, route.delay_samples, standing, reason));
@@ -48,8 +48,8 @@ StatusPoller::StatusPoller(const show::Show& show, NodeId home, http::Server& se
       monitor_(show, home),
       history_(show),
       gaps_(show.nodes.size()) {
-  hatch.subscribe([this](const routing::Event& event) {
-    const auto* news = std::get_if<routing::DeviceIncident>(&event);
+  hatch.subscribe([this](const control::Event& event) {
+    const auto* news = std::get_if<control::DeviceIncident>(&event);
     if (news && std::holds_alternative<media::Gap>(news->incident.what))
       remember_gap(gaps_[news->node], news->incident);
   });

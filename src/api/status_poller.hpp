@@ -36,7 +36,7 @@ class StatusPoller {
   /// The latest few of each, newest first, since this controller started.
   const std::deque<std::pair<Duration, alarms::Alarm>>& cleared() const { return cleared_; }
   const std::deque<std::pair<Duration, alarms::Succession>>& successions() const { return successions_; }
-  const std::deque<routing::Incident>& gaps_at(NodeId node) const { return gaps_[node]; }
+  const std::deque<control::Incident>& gaps_at(NodeId node) const { return gaps_[node]; }
 
  private:
   void look();
@@ -52,7 +52,7 @@ class StatusPoller {
   std::uint64_t patch_digest_ = 0;
   std::deque<std::pair<Duration, alarms::Alarm>> cleared_;
   std::deque<std::pair<Duration, alarms::Succession>> successions_;
-  std::vector<std::deque<routing::Incident>> gaps_;
+  std::vector<std::deque<control::Incident>> gaps_;
   std::vector<std::function<void(const alarms::Change&)>> listeners_;
 };
 

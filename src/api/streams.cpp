@@ -10,10 +10,10 @@
 namespace corvane::api {
 namespace {
 
-using routing::Desk;
-using routing::Discoveries;
+using control::ControllerApi;
+using control::Discoveries;
 
-Discoveries discoveries_of(Desk& desk) { return desk.discoveries(); }
+Discoveries discoveries_of(ControllerApi& desk) { return desk.discoveries(); }
 
 std::string format_text(const wire::SdpAudio& audio) {
   const std::string packet =
@@ -61,7 +61,7 @@ void answer_with_sdp(const Call& call, std::string sdp) {
 
 /// Anyone can announce any name, so a name that two streams claim gives neither.
 void answer_with_announced(const show::Show& show, const Call& call, const Discoveries& found) {
-  const std::string name = call.text("name").substr(0, routing::kLongestName);
+  const std::string name = call.text("name").substr(0, control::kLongestName);
   const auto name_of = [](const Discoveries::Stream& stream) { return stream.sdp.name; };
   const std::span named(std::ranges::lower_bound(found.streams, name, {}, name_of),
                         std::ranges::upper_bound(found.streams, name, {}, name_of));
@@ -84,17 +84,17 @@ void get_sdp(Service& service, const Call& call) {
     });
   }
   service.ask_leader(
-      call, [](Desk& desk) { return desk.devices(); },
+      call, [](ControllerApi& desk) { return desk.devices(); },
       [&service, call, own](const auto& devices) { answer_with_sdp(call, sdp_of(service.show, devices, *own)); });
 }
 
 }  // namespace
 
-std::string sdp_of(const show::Show& show, const std::vector<routing::ListedDevice>& devices, StreamId stream) {
+std::string sdp_of(const show::Show& show, const std::vector<control::ListedDevice>& devices, StreamId stream) {
   const show::Stream& own = show.streams[stream];
   const auto first = std::ranges::find(show.nodes, show::Role::grandmaster, &show::Node::role);
   timing::ClockIdentity grandmaster = first == show.nodes.end() ? 0 : show::identity_of(*first);
-  for (const routing::ListedDevice& device : devices) {
+  for (const control::ListedDevice& device : devices) {
     if (device.node != own.sender || !device.health || device.health->clock.grandmaster == 0) continue;
     grandmaster = device.health->clock.grandmaster;
   }

@@ -3,12 +3,12 @@
 
 #include <string>
 
-#include "routing/desk.hpp"
+#include "control/controller_api.hpp"
 #include "show/show.hpp"
 
 namespace corvane::api {
 
 /// On the controller's thread. It names the grandmaster that the stream's sender last said that it follows.
-std::string sdp_of(const show::Show& show, const std::vector<routing::ListedDevice>& devices, StreamId stream);
+std::string sdp_of(const show::Show& show, const std::vector<control::ListedDevice>& devices, StreamId stream);
 
 }  // namespace corvane::api

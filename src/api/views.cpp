@@ -11,12 +11,12 @@ Json sample_of(std::optional<media::SampleTime> sample) { return sample ? Json(s
 
 Json view_of(PerLeg<bool> legs) { return {{"red", legs.red}, {"blue", legs.blue}}; }
 
-Json view_of(const routing::Progress& progress) {
+Json view_of(const control::Progress& progress) {
   return {{"receiver", progress.receiver}, {"outcome", name(progress.outcome)},       {"reason", progress.reason},
           {"version", progress.version},   {"from_sample", sample_of(progress.from)}, {"late", progress.late}};
 }
 
-Json counters_of(const routing::ListedDevice& device, const media::Route& route) {
+Json counters_of(const control::ListedDevice& device, const media::Route& route) {
   if (!device.health) return nullptr;
   for (const media::RouteStats& stats : device.health->routes) {
     if (stats.output == route.output && stats.stream == route.stream.id) return assembly::counters_json(stats);
@@ -36,7 +36,7 @@ Json view_of(const show::Show& show, const media::Gap& gap) {
 
 }  // namespace
 
-Json view_of(const routing::Reply& reply) {
+Json view_of(const control::Reply& reply) {
   constexpr const char* kRefusals[] = {"", "invalid", "unknown-name", "overload", "id-reused", "would-remove"};
   Json view{{"id", reply.id},
             {"outcome", name(reply.outcome)},
@@ -45,15 +45,15 @@ Json view_of(const routing::Reply& reply) {
             {"at", reply.at ? json_of(media::time_of(*reply.at)) : Json()},
             {"at_sample", sample_of(reply.at)},
             {"receivers", Json::array()}};
-  for (const routing::Progress& progress : reply.receivers) view["receivers"].push_back(view_of(progress));
-  if (reply.refusal != routing::Refusal::none) view["refusal"] = kRefusals[static_cast<int>(reply.refusal)];
+  for (const control::Progress& progress : reply.receivers) view["receivers"].push_back(view_of(progress));
+  if (reply.refusal != control::Refusal::none) view["refusal"] = kRefusals[static_cast<int>(reply.refusal)];
   if (!reply.losses.empty()) view["removals"] = view_of(reply.losses);
   return view;
 }
 
-Json view_of(const std::vector<routing::Loss>& losses) {
+Json view_of(const std::vector<control::Loss>& losses) {
   Json views = Json::array();
-  for (const routing::Loss& loss : losses) {
+  for (const control::Loss& loss : losses) {
     views.push_back({{"receiver", loss.receiver},
                      {"output", loss.output + 1},
                      {"channels", loss.channels},
@@ -65,12 +65,12 @@ Json view_of(const std::vector<routing::Loss>& losses) {
   return views;
 }
 
-Json view_of(const routing::LogEntry& entry) {
+Json view_of(const control::LogEntry& entry) {
   return {{"order", entry.order}, {"time", json_of(entry.time)},    {"id", entry.id},        {"who", entry.who},
           {"what", entry.what},   {"outcome", name(entry.outcome)}, {"reason", entry.reason}};
 }
 
-Json view_of(const routing::ArmedChange& change) {
+Json view_of(const control::ArmedChange& change) {
   return {{"id", change.id},
           {"who", change.who},
           {"what", change.what},
@@ -80,9 +80,9 @@ Json view_of(const routing::ArmedChange& change) {
           {"withdrawing", change.withdrawing}};
 }
 
-Json view_of(const routing::ListedScene& scene) {
+Json view_of(const control::ListedScene& scene) {
   Json routes = Json::array();
-  for (const routing::Edit& route : scene.routes) {
+  for (const control::Edit& route : scene.routes) {
     routes.push_back({{"receiver", route.receiver},
                       {"output", route.output + 1},
                       {"channels", route.channels.value_or(1)},
@@ -93,7 +93,7 @@ Json view_of(const routing::ListedScene& scene) {
   return {{"name", scene.name}, {"receivers", scene.receivers}, {"routes", std::move(routes)}};
 }
 
-Json view_of(const routing::ListedDevice& device, const routing::ListedRoute& route) {
+Json view_of(const control::ListedDevice& device, const control::ListedRoute& route) {
   return {{"receiver", device.name},
           {"output", route.route.output + 1},
           {"channels", route.route.channels},
@@ -104,19 +104,19 @@ Json view_of(const routing::ListedDevice& device, const routing::ListedRoute& ro
           {"reason", route.reason}};
 }
 
-Json view_of(const show::Show& show, const routing::DeviceIncident& incident) {
+Json view_of(const show::Show& show, const control::DeviceIncident& incident) {
   const auto detail =
-      Overloaded{[](routing::PoweredUp) {
+      Overloaded{[](control::PoweredUp) {
                    return Json{{"kind", "powered-up"}};
                  },
                  [&](const timing::ClockStatus& clock) {
                    return Json{{"kind", "clock"}, {"clock", assembly::clock_json(show, incident.node, clock)}};
                  },
-                 [](routing::CarrierChanged link) {
+                 [](control::CarrierChanged link) {
                    return Json{{"kind", "carrier"}, {"network", name(link.leg)}, {"up", link.up}};
                  },
                  [&](const media::Gap& gap) { return view_of(show, gap); },
-                 [](routing::IncidentsLost lost) {
+                 [](control::IncidentsLost lost) {
                    return Json{{"kind", "incidents-lost"}, {"count", lost.count}};
                  }};
   Json view{{"device", show.nodes[incident.node].name}, {"time", json_of(incident.incident.at)}};
@@ -124,12 +124,12 @@ Json view_of(const show::Show& show, const routing::DeviceIncident& incident) {
   return view;
 }
 
-Json view_of(const show::Show& show, const routing::ListedDevice& device) {
+Json view_of(const show::Show& show, const control::ListedDevice& device) {
   Json routes = Json::array();
-  for (const routing::ListedRoute& route : device.routes) {
+  for (const control::ListedRoute& route : device.routes) {
     routes.emplace_back(view_of(device, route))["counters"] = counters_of(device, route.route);
   }
-  const std::optional<routing::Health>& health = device.health;
+  const std::optional<control::Health>& health = device.health;
   return {{"name", device.name},
           {"reconciled", device.reconciled},
           {"version", device.version},

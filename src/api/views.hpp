@@ -2,21 +2,21 @@
 #pragma once
 
 #include "api/json.hpp"
-#include "routing/desk.hpp"
+#include "control/controller_api.hpp"
 #include "show/show.hpp"
 
 namespace corvane::api {
 
-Json view_of(const routing::Reply& reply);
-Json view_of(const std::vector<routing::Loss>& losses);
-Json view_of(const routing::LogEntry& entry);
-Json view_of(const routing::ListedScene& scene);
-Json view_of(const routing::ArmedChange& change);
-Json view_of(const routing::ListedDevice& device, const routing::ListedRoute& route);
-Json view_of(const show::Show& show, const routing::DeviceIncident& incident);
+Json view_of(const control::Reply& reply);
+Json view_of(const std::vector<control::Loss>& losses);
+Json view_of(const control::LogEntry& entry);
+Json view_of(const control::ListedScene& scene);
+Json view_of(const control::ArmedChange& change);
+Json view_of(const control::ListedDevice& device, const control::ListedRoute& route);
+Json view_of(const show::Show& show, const control::DeviceIncident& incident);
 
 /// With its clock, its links, and each route's counters.
-Json view_of(const show::Show& show, const routing::ListedDevice& device);
+Json view_of(const show::Show& show, const control::ListedDevice& device);
 
 /// What there is to patch.
 Json view_of(const show::Show& show);

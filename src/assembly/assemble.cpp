@@ -14,9 +14,9 @@ namespace corvane::assembly {
 namespace {
 
 /// The file's order may not be the show's. A receiver that a controller has told may know that it is not.
-void add_fingerprints_of_inputs(const show::Show& file, routing::NodeSettings& settings) {
+void add_fingerprints_of_inputs(const show::Show& file, control::NodeSettings& settings) {
   const std::vector<show::CardInputs> inputs = show::card_inputs_of(file);
-  for (routing::Input& input : settings.inputs) {
+  for (control::Input& input : settings.inputs) {
     const StreamId stream = input.source.stream.id;
     if (input.fingerprints.empty() || inputs[stream].empty()) continue;
     input.fingerprints.push_back(show::fingerprint_of(file.streams[stream], inputs[stream]));
@@ -25,8 +25,8 @@ void add_fingerprints_of_inputs(const show::Show& file, routing::NodeSettings& s
 
 }  // namespace
 
-routing::ShowClientSettings client_settings(const Boot& boot) {
-  routing::ShowClientSettings settings{boot.name, boot.role == show::Role::grandmaster};
+control::ShowClientSettings client_settings(const Boot& boot) {
+  control::ShowClientSettings settings{boot.name, boot.role == show::Role::grandmaster};
   if (!boot.file) return settings;
   const std::optional<NodeId> node = show::find_box(*boot.file, boot.place.empty() ? boot.name : boot.place);
   if (node && boot.file->nodes[*node].role == boot.role) settings.from_file = node_settings(*boot.file, *node);
@@ -35,7 +35,8 @@ routing::ShowClientSettings client_settings(const Boot& boot) {
 }
 
 std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::Platform& platform,
-                                              platform::Network& network, Guests guests, routing::Desk** desk) {
+                                              platform::Network& network, Guests guests,
+                                              control::ControllerApi** desk) {
   if (boot.role == show::Role::controller) {
     nodes::ControllerConfig config = controller_config(*boot.file, show::find_box(*boot.file, boot.name).value());
     config.routing.has_foreign_switches = boot.file->any_address && !boot.has_our_switches;

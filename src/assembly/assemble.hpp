@@ -5,11 +5,11 @@
 #include <functional>
 #include <memory>
 
+#include "control/controller_api.hpp"
+#include "control/show/show_client.hpp"
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
 #include "platform/ports.hpp"
-#include "routing/desk.hpp"
-#include "routing/show_client.hpp"
 #include "show/show.hpp"
 
 namespace corvane::assembly {
@@ -22,18 +22,18 @@ struct Boot {
   std::string name;  ///< on the box, and in its key
   show::Role role = show::Role::device;
   const show::Show* file = nullptr;  ///< only a controller must have one. Without one, addresses are not fixed
-  std::function<void(const routing::NodeSettings&)> on_settings{};  ///< its first, and each new version
+  std::function<void(const control::NodeSettings&)> on_settings{};  ///< its first, and each new version
   std::filesystem::path folder{};                                   ///< of its show file, if it read one
   bool has_our_switches = false;  ///< though its file may leave addresses open, as in a rehearsal with edits
   std::string place{};            ///< in a rehearsal, its node's name in the file, if the box has another
   bool has_card = false;          ///< it joins its streams to a sound card's inputs by their numbers
 };
 
-routing::ShowClientSettings client_settings(const Boot& boot);
+control::ShowClientSettings client_settings(const Boot& boot);
 
 /// On any network. The platform and the network outlive it. A controller leaves its front door in `desk`.
 std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::Platform& platform,
                                               platform::Network& network, Guests guests,
-                                              routing::Desk** desk = nullptr);
+                                              control::ControllerApi** desk = nullptr);
 
 }  // namespace corvane::assembly

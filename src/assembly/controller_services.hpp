@@ -8,9 +8,9 @@
 
 #include "base/random.hpp"
 #include "base/result.hpp"
+#include "control/controller_api.hpp"
 #include "evidence/true_time.hpp"
 #include "platform/disk.hpp"
-#include "routing/desk.hpp"
 #include "show/fault.hpp"
 #include "show/show.hpp"
 
@@ -24,7 +24,7 @@ class ControllerServices {
   virtual platform::Disk& store() = 0;
 
   /// On the controller's thread, between two turns, about once a millisecond. It never waits.
-  virtual void attend(routing::Desk& desk) = 0;
+  virtual void attend(control::ControllerApi& desk) = 0;
 };
 
 /// What the store knows that the controller does not.

@@ -23,15 +23,15 @@
 namespace corvane::assembly {
 namespace {
 
-using Role = routing::Member::Role;
+using Role = control::Member::Role;
 
-std::vector<routing::Member> members_of(const show::Show& show) {
-  std::vector<routing::Member> members;
+std::vector<control::Member> members_of(const show::Show& show) {
+  std::vector<control::Member> members;
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const show::Node& node = show.nodes[id];
     if (node.role == show::Role::wall_socket) continue;
-    routing::Member& member =
-        members.emplace_back(routing::Member{node.uid, id, Role::device, {node.name}, node.removed});
+    control::Member& member =
+        members.emplace_back(control::Member{node.uid, id, Role::device, {node.name}, node.removed});
     if (node.role == show::Role::grandmaster) member.role = Role::grandmaster;
     if (node.role == show::Role::controller) member.role = Role::controller;
     if (node.role == show::Role::network_switch) member.role = Role::network_switch;
@@ -45,9 +45,9 @@ std::vector<routing::Member> members_of(const show::Show& show) {
   return members;
 }
 
-routing::Plant::Device device_of(const show::Show& show, NodeId node) {
+control::Plant::Device device_of(const show::Show& show, NodeId node) {
   const show::Node& facts = show.nodes[node];
-  routing::Plant::Device device{.node = node, .name = facts.name, .uid = facts.uid, .removed = facts.removed};
+  control::Plant::Device device{.node = node, .name = facts.name, .uid = facts.uid, .removed = facts.removed};
   for (const Leg leg : kLegs) device.to_root[leg] = show::links_to_root(show, node, leg);
   if (facts.removed) return device;
   device.outputs = facts.outputs;
@@ -57,8 +57,8 @@ routing::Plant::Device device_of(const show::Show& show, NodeId node) {
   return device;
 }
 
-routing::Plant plant_of(const show::Show& show) {
-  routing::Plant plant;
+control::Plant plant_of(const show::Show& show) {
+  control::Plant plant;
   std::vector<std::size_t> positions(show.nodes.size());
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (show.nodes[node].role != show::Role::device) continue;
@@ -66,7 +66,7 @@ routing::Plant plant_of(const show::Show& show) {
     plant.devices.push_back(device_of(show, node));
   }
   for (const show::Route& route : show.all_routes()) {
-    plant.devices[positions[route.receiver]].feeds.push_back(routing::feed_of(route.media));
+    plant.devices[positions[route.receiver]].feeds.push_back(control::feed_of(route.media));
   }
   for (const show::Stream& stream : show.streams) {
     plant.streams.push_back({{stream.name, stream.media},
@@ -104,14 +104,14 @@ class SettingsSource {
     for (const show::Stream& stream : show.streams) {
       if (!stream.removed) wrong_inputs_.insert(stream.wrong_inputs.begin(), stream.wrong_inputs.end());
     }
-    for (const show::Route& route : show.routes) feeds_[route.receiver].push_back(routing::feed_of(route.media));
+    for (const show::Route& route : show.routes) feeds_[route.receiver].push_back(control::feed_of(route.media));
     for (const auto& [name, route] : show.foreign_routes)
-      feeds_[route.receiver].push_back(routing::feed_of(route.media));
+      feeds_[route.receiver].push_back(control::feed_of(route.media));
   }
 
-  routing::NodeSettings of(NodeId id) const {
+  control::NodeSettings of(NodeId id) const {
     const show::Node& node = show_.nodes[id];
-    routing::NodeSettings settings{.show = {show_.uid},
+    control::NodeSettings settings{.show = {show_.uid},
                                    .show_name = show_.name,
                                    .uid = node.uid,
                                    .name = node.name,
@@ -127,7 +127,7 @@ class SettingsSource {
                                  fingerprints_[stream], card_inputs_[stream]});
     if (std::ranges::any_of(settings.inputs, [](const auto& it) { return !it.wav.empty(); }))
       settings.start = show_.start;
-    settings.first_table = routing::first_table(node.uid, feeds_[id], [this](StreamId it) { return source_of(it); });
+    settings.first_table = control::first_table(node.uid, feeds_[id], [this](StreamId it) { return source_of(it); });
     settings.latency_change = show_.latency_change;
     if (node.role == show::Role::device) settings.namings = renamed_;
     if (settings.outputs > 0) settings.fingerprints.assign(all_fingerprints_.begin(), all_fingerprints_.end());
@@ -136,11 +136,11 @@ class SettingsSource {
   }
 
   /// For a node that reads the show from a file, and so cannot be sure of any stream's uid.
-  routing::NodeSettings from_file(NodeId id) const {
-    routing::NodeSettings settings = of(id);
+  control::NodeSettings from_file(NodeId id) const {
+    control::NodeSettings settings = of(id);
     settings.timing = timing_settings_from_file(show_, id);
     std::vector<StreamId> streams = sent_[id];
-    for (const routing::Feed& feed : feeds_[id]) streams.push_back(feed.stream);
+    for (const control::Feed& feed : feeds_[id]) streams.push_back(feed.stream);
     std::erase_if(streams, media::is_foreign);
     settings.namings.clear();
     settings.fingerprints.clear();
@@ -158,7 +158,7 @@ class SettingsSource {
   }
 
  private:
-  routing::Source source_of(StreamId stream) const {
+  control::Source source_of(StreamId stream) const {
     if (!media::is_foreign(stream)) return {show_.streams[stream].name, show_.streams[stream].media};
     const auto foreign =
         std::ranges::find(show_.foreign_routes, stream, [](auto& it) { return it.route.media.stream.id; });
@@ -174,10 +174,10 @@ class SettingsSource {
   std::vector<media::Naming> namings_;  ///< by StreamId
   std::vector<media::Naming> renamed_;
   std::vector<std::vector<StreamId>> sent_;
-  std::vector<routing::Feeds> feeds_;
+  std::vector<control::Feeds> feeds_;
 };
 
-routing::SwitchSettings switch_settings(const show::Show& show, NodeId node) {
+control::SwitchSettings switch_settings(const show::Show& show, NodeId node) {
   if (show.nodes[node].forwards_ptp()) return {};
   timing::Settings all = timing_settings(show, node);
   std::vector<Uid> neighbours = neighbours_of(show, node);
@@ -198,7 +198,7 @@ routing::SwitchSettings switch_settings(const show::Show& show, NodeId node) {
           .latency = show.latency};
 }
 
-routing::CompiledShow compile_with(show::Show given, Blob document) {
+control::CompiledShow compile_with(show::Show given, Blob document) {
   const auto show = std::make_shared<const show::Show>(std::move(given));
   const auto source = std::make_shared<const SettingsSource>(*show);
   return {show->uid,
@@ -224,18 +224,18 @@ class KindOfRun {
         stamp_noise_(file.stamp_noise),
         timing_(file.timing) {}
 
-  Result<routing::CompiledShow> compile_document(Bytes document) const {
+  Result<control::CompiledShow> compile_document(Bytes document) const {
     return show::from_document(document).map([&](show::Show&& show) {
       const bool is_from_elsewhere = (any_address_ && !show.any_address) ||
                                      show.is_wall_clock_rehearsal != is_wall_clock_rehearsal_ ||
                                      show.has_kernel_stamps != has_kernel_stamps_ || is_unmarked_rehearsal(show);
-      routing::CompiledShow compiled = compile_with(std::move(show), {document.begin(), document.end()});
+      control::CompiledShow compiled = compile_with(std::move(show), {document.begin(), document.end()});
       compiled.is_from_elsewhere = is_from_elsewhere;
       return compiled;
     });
   }
 
-  Result<routing::CompiledShow> settle(Bytes document, const media::LatencyChange& when) const {
+  Result<control::CompiledShow> settle(Bytes document, const media::LatencyChange& when) const {
     return show::from_document(document).map([&](show::Show&& show) {
       const Duration before = show.latency;
       if (std::exchange(show.is_wall_clock_rehearsal, is_wall_clock_rehearsal_) != is_wall_clock_rehearsal_ ||
@@ -312,7 +312,7 @@ void mark_replaced_voters(const show::Show& current, const media::LatencyChange&
   }
 }
 
-Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes file_document,
+Result<control::CompiledShow> compile_revision(Bytes current_document, Bytes file_document,
                                                const media::LatencyChange& when) {
   const Result<show::Show> current = show::from_document(current_document);
   const Result<show::Show> file = show::from_document(file_document);
@@ -374,12 +374,12 @@ PerLeg<wire::Ipv4> addresses_of(NodeId node) {
 
 }  // namespace
 
-routing::CompiledShow compile(show::Show show) {
+control::CompiledShow compile(show::Show show) {
   Blob document = show::to_document(show);
   return compile_with(std::move(show), std::move(document));
 }
 
-routing::NodeSettings node_settings(const show::Show& show, NodeId node) {
+control::NodeSettings node_settings(const show::Show& show, NodeId node) {
   return SettingsSource(show).from_file(node);
 }
 

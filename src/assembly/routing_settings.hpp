@@ -1,16 +1,16 @@
 // What a show tells a controller, and through it each device and grandmaster.
 #pragma once
 
+#include "control/show/compiled_show.hpp"
 #include "nodes/controller.hpp"
-#include "routing/compiled_show.hpp"
 #include "show/show.hpp"
 
 namespace corvane::assembly {
 
-routing::CompiledShow compile(show::Show show);
+control::CompiledShow compile(show::Show show);
 
 /// As its own file gives them: at version zero.
-routing::NodeSettings node_settings(const show::Show& show, NodeId node);
+control::NodeSettings node_settings(const show::Show& show, NodeId node);
 
 /// Where a modelled plant has its controllers.
 nodes::Peers controllers_of(const show::Show& show);

@@ -8,8 +8,8 @@
 #include "api/service.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
-#include "routing/show_server.hpp"
-#include "routing/stored.hpp"
+#include "control/show_server.hpp"
+#include "control/stored.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
 #include "store/etcd.hpp"
@@ -36,8 +36,8 @@ class StoreAndServer final : public assembly::ControllerServices {
         store_(std::move(store)),
         service_(show, node, std::move(server), std::move(access), std::move(log),
                  [this] { return store_->notice(); }) {
-    service_.hatch.subscribe([this](const routing::Event& event) {
-      if (const auto* leadership = std::get_if<routing::Leadership>(&event)) complain(*leadership);
+    service_.hatch.subscribe([this](const control::Event& event) {
+      if (const auto* leadership = std::get_if<control::Leadership>(&event)) complain(*leadership);
     });
     service_.on_new_show([this] { store_->set_alias(alias_of(show::uid_from(service_.show.name, 0))); });
     service_.launcher = launcher;
@@ -52,10 +52,10 @@ class StoreAndServer final : public assembly::ControllerServices {
 
   platform::Disk& store() override { return *store_; }
 
-  void attend(routing::Desk& desk) override { service_.attend(desk); }
+  void attend(control::ControllerApi& desk) override { service_.attend(desk); }
 
  private:
-  void complain(const routing::Leadership& leadership) {
+  void complain(const control::Leadership& leadership) {
     const std::string trouble = leadership.trouble.empty() ? store_->notice().warning : leadership.trouble;
     if (!trouble.empty() && !troubled_) print_log("\ncorvane: {}: {}\n", name_, trouble);
     troubled_ = !trouble.empty();
@@ -106,9 +106,9 @@ std::filesystem::path show_log_of(const ControllerArguments& arguments, const st
 /// An apply may have added other controllers to a SQLite store's show. The store stays with the one that came first.
 bool owns(const show::Node& controller, const std::filesystem::path& store) {
   const Contents contents = store::peek(store);
-  const auto record = contents.find(routing::ShowServer::kStoreKey);
+  const auto record = contents.find(control::ShowServer::kStoreKey);
   const auto stored =
-      record == contents.end() ? std::nullopt : routing::from_stored<routing::StoredShow>(record->second);
+      record == contents.end() ? std::nullopt : control::from_stored<control::StoredShow>(record->second);
   if (!stored) return false;
   const Result<show::Show> kept = show::from_document(stored->document);
   if (!kept) return false;

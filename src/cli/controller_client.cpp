@@ -7,8 +7,8 @@
 
 #include "api/request_reader.hpp"
 #include "cli/controller_arguments.hpp"
+#include "control/table/table.hpp"
 #include "os/control_socket.hpp"
-#include "routing/table.hpp"
 #include "show/units.hpp"
 
 namespace corvane::cli {
@@ -318,7 +318,7 @@ Result<std::string> ControllerClient::resolve_time(const std::string& text) {
   is_unavailable_ = !now;
   if (!now) return fail("--at {}: no device has told the controller the show time yet", text);
   // A reply gives the time of a sample, so only such a time can be read back for a retry.
-  if (ahead) return api::format_time(media::time_of(routing::whole_millisecond_after(*now + *ahead)));
+  if (ahead) return api::format_time(media::time_of(control::whole_millisecond_after(*now + *ahead)));
   // The nearest such time, so that one just missed is refused rather than put off until tomorrow.
   const Duration day = 24h;
   return api::format_time(*now + (*of_day - ShowTime{now->ns % day.count()} + day + day / 2) % day - day / 2);

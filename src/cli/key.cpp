@@ -12,7 +12,7 @@ namespace corvane::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using routing::Keyring;
+using control::Keyring;
 
 Result<Keyring> read_show_keys(const fs::path& file) {
   Result<Keyring> ring = os::read_key_file(file);
@@ -39,7 +39,7 @@ Action declare_new(CLI::App& options) {
       return fail("{0} exists already; to change its key, use `corvane key change {0}`", file->string());
     }
     const auto plant_id = load_be<std::uint32_t>(os::random_key().data()) | 1;
-    return save(*file, {"", {routing::KeyGeneration::of_show(1, os::random_key())}, plant_id},
+    return save(*file, {"", {control::KeyGeneration::of_show(1, os::random_key())}, plant_id},
                 fmt::format("Made {}. Give it to the controllers, and `corvane key box` to the rest.", file->string()));
   };
 }
@@ -47,7 +47,7 @@ Action declare_new(CLI::App& options) {
 Action declare_change(CLI::App& options) {
   return [file = declare_file(options)] {
     return read_show_keys(*file).and_then([&](Keyring ring) {
-      ring.generations.push_back(routing::KeyGeneration::of_show(ring.newest().number + 1, os::random_key()));
+      ring.generations.push_back(control::KeyGeneration::of_show(ring.newest().number + 1, os::random_key()));
       return save(*file, ring,
                   fmt::format("Added generation {} to {}. Once every controller has this file, they hand it out.\n"
                               "`corvane key status` says how far that has come.",
@@ -64,7 +64,7 @@ Action declare_retire(CLI::App& options) {
   options.add_flag("--forget", *forget, "Delete them, so that a box with only an old key needs a new key file");
   return [file = declare_file(options), forget] {
     return read_show_keys(*file).and_then([&](Keyring ring) {
-      for (routing::KeyGeneration& each : ring.generations) each.retired = each.number != ring.newest().number;
+      for (control::KeyGeneration& each : ring.generations) each.retired = each.number != ring.newest().number;
       if (*forget) ring.generations = {ring.newest()};
       return save(*file, ring,
                   fmt::format("{} the generations before {}. Give every controller {}.",

@@ -10,12 +10,12 @@
 #include "base/log.hpp"
 #include "cli/json_lines.hpp"
 #include "cli/service_notifier.hpp"
+#include "control/show_server.hpp"
+#include "control/stored.hpp"
 #include "native/jack_server.hpp"
 #include "native/native_node.hpp"
 #include "native/own_show.hpp"
 #include "os/key_file.hpp"
-#include "routing/show_server.hpp"
-#include "routing/stored.hpp"
 #include "show/document.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
@@ -67,13 +67,13 @@ Result<> load_keys(const std::string& name, const Arguments& arguments, native::
   const bool is_controller = arguments.command == "controller";
   if (!arguments.keys.empty()) {
     if (arguments.config.empty()) return fail("other users could read --keys; put it in a --config file of mode 600");
-    const Result<routing::Keyring> given = os::parse_keys(arguments.keys, arguments.config);
+    const Result<control::Keyring> given = os::parse_keys(arguments.keys, arguments.config);
     if (!given) return fail("keys: {}", given.error().message);
     options.keys = *given;
     options.key_file = arguments.config;
   } else if (options.key_file.empty()) {
     spdlog::warn("it has no --key, so anyone on these networks can patch the show, or set its time");
-  } else if (const Result<routing::Keyring> read = os::read_key_file(options.key_file); read) {
+  } else if (const Result<control::Keyring> read = os::read_key_file(options.key_file); read) {
     options.keys = *read;
   } else {
     return fail("--key: {}", read.error().message);
@@ -129,9 +129,9 @@ void place_evidence(const Arguments& arguments, const std::filesystem::path& sto
 /// The show in a controller's store, if real gear has run it. It can stand in for the file.
 std::optional<show::Show> show_in_store(const std::string& store, const std::filesystem::path& file) {
   const Contents contents = peek_at(store, show::identity_in(file));
-  const auto record = contents.find(routing::ShowServer::kStoreKey);
-  if (record == contents.end() || contents.contains(routing::ShowServer::kProvisionalKey)) return std::nullopt;
-  const std::optional<routing::StoredShow> stored = routing::from_stored<routing::StoredShow>(record->second);
+  const auto record = contents.find(control::ShowServer::kStoreKey);
+  if (record == contents.end() || contents.contains(control::ShowServer::kProvisionalKey)) return std::nullopt;
+  const std::optional<control::StoredShow> stored = control::from_stored<control::StoredShow>(record->second);
   if (!stored) return std::nullopt;
   Result<show::Show> show = show::from_document(stored->document);
   if (!show || !show->any_address || show->is_wall_clock_rehearsal || show->has_kernel_stamps) return std::nullopt;

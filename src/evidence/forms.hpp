@@ -52,7 +52,7 @@ inline auto form(RouteStarted& r)        { return Form("started", r.output, r.ch
 inline auto form(RouteStopped& r)        { return Form("stopped", r.output, r.from.n); }
 inline auto form(RouteRenumbered& r)     { return Form("restamped", r.output, r.stream, r.from.n, r.to.n); }
 inline auto form(LatencyChanged& r)      { return Form("latency", r.latency, r.from.n, r.by_sender); }
-inline auto form(routing::TableStatus& r){ return Form("table", r.version, r.confirmed); }
+inline auto form(control::TableStatus& r){ return Form("table", r.version, r.confirmed); }
 inline auto form(Requested& r)           { return Form("request", r.request, r.deed, r.scene, r.emergency, r.ahead); }
 inline auto form(Edited& r)              { return Form("edit", r.verb, r.receiver, r.output, r.channels, r.stream,
                                                        r.first_channel, r.delay_samples); }
@@ -122,10 +122,10 @@ constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "ov
 constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete",
                                                              "apply", "apply-removing", "withdraw"}; }
 constexpr auto words(BootKind)           { return std::array{"file", "other-show", "spare"}; }
-constexpr auto words(routing::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }
-constexpr auto words(routing::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",
+constexpr auto words(control::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }
+constexpr auto words(control::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",
                                                              "refused", "unavailable"}; }
-constexpr auto words(routing::Refusal)   { return std::array{"-", "invalid", "unknown-name", "overload", "id-reused",
+constexpr auto words(control::Refusal)   { return std::array{"-", "invalid", "unknown-name", "overload", "id-reused",
                                                                      "would-remove"}; }
 constexpr auto words(show::Direction)    { return std::array{"down", "up"}; }
 constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older", "foreign"}; }

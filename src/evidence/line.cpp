@@ -6,8 +6,8 @@
 #include <type_traits>
 
 #include "base/overloaded.hpp"
+#include "control/validate.hpp"
 #include "evidence/forms.hpp"
-#include "routing/sense.hpp"
 
 namespace corvane::evidence {
 namespace {
@@ -86,7 +86,7 @@ class Parser {
     return error == std::errc{} && skip(static_cast<std::size_t>(end - rest_.begin()));
   }
   bool get(bool& value) { return (value = take("1")) || take("0"); }
-  bool get(Duration& value) { return get_as<Duration::rep>(value) && routing::makes_sense(value); }
+  bool get(Duration& value) { return get_as<Duration::rep>(value) && control::makes_sense(value); }
   bool get(media::Displacement& value) { return done() || (get(value.packets) && get(value.lag)); }
 
   template <Enumeration T>
@@ -153,7 +153,7 @@ bool is_possible(const media::Displacement& displacement) {
 
 /// Whether its times are small enough for the checker to reckon with.
 bool is_possible(const Record& record) {
-  using routing::makes_sense;
+  using control::makes_sense;
   const auto possible = Overloaded{
       [](const ClockReading& it) { return makes_sense(it.reading); },
       [](const SampleClockReading& it) { return makes_sense(it.count); },

@@ -6,7 +6,7 @@
 #include "evidence/json_forms.hpp"
 
 // Each part lists the members that are stored, once for both directions.
-#include "routing/sense.hpp"
+#include "control/validate.hpp"
 
 namespace corvane {
 NLOHMANN_JSON_SERIALIZE_ENUM(Leg, {{Leg::red, "red"}, {Leg::blue, "blue"}})
@@ -71,12 +71,12 @@ namespace {
 
 /// Fills in what is not stored twice. Throws when a number names nothing.
 void link_up(show::Show& show) {
-  if (!routing::makes_sense(show.start) || show.latency < 0s || show.latency > 1min)
+  if (!control::makes_sense(show.start) || show.latency < 0s || show.latency > 1min)
     throw std::range_error("a time is out of range");
   for (StreamId id = 0; id < show.streams.size(); ++id) {
     show.streams[id].media.id = id;
     std::ignore = show.nodes.at(show.streams[id].sender);
-    if (!routing::makes_sense(show.streams[id].media)) throw std::range_error("a stream has an impossible format");
+    if (!control::makes_sense(show.streams[id].media)) throw std::range_error("a stream has an impossible format");
   }
   for (show::Route& route : show.routes) {
     route.media.stream = show.streams.at(route.media.stream.id).media;

@@ -6,11 +6,11 @@
 #include <type_traits>
 #include <variant>
 
+#include "control/request.hpp"
+#include "control/telemetry.hpp"
 #include "evidence/true_time.hpp"
 #include "media/block.hpp"
 #include "media/route.hpp"
-#include "routing/request.hpp"
-#include "routing/telemetry.hpp"
 #include "show/fault.hpp"
 #include "timing/status.hpp"
 
@@ -137,7 +137,7 @@ struct Arriving {
 };
 
 // ---- Said by a node, and so to be checked: timing::ClockStatus, media::Gap, media::RouteStats,
-// routing::TableStatus and these
+// control::TableStatus and these
 
 /// Comes before each start of a route from a foreign stream, since the show does not say how that is cut into packets.
 struct Described {
@@ -211,7 +211,7 @@ struct Requested {
 };
 
 struct Edited {
-  routing::Verb verb = routing::Verb::add;
+  control::Verb verb = control::Verb::add;
   NodeId receiver = 0;
   media::OutputId output = 0;
   std::uint16_t channels = 0;  ///< zero for the whole of the route that feeds `output`
@@ -235,14 +235,14 @@ struct Included {
 struct Replied {
   NameKey request = 0;
   std::uint64_t order = 0;  ///< zero if it was turned away
-  routing::Outcome outcome{};
-  routing::Refusal refusal{};
+  control::Outcome outcome{};
+  control::Refusal refusal{};
   std::optional<std::int64_t> stamp;  ///< at which its receivers switch together
 };
 
 struct Settled {
   NodeId receiver = 0;
-  routing::Outcome outcome{};
+  control::Outcome outcome{};
   bool late = false;
 };
 
@@ -252,8 +252,8 @@ struct Settled {
 struct Answered {
   NameKey request = 0;
   Uid receiver = 0;
-  routing::Outcome outcome{};
-  routing::Version version = 0;  ///< of the table that took it in. Zero until there is one
+  control::Outcome outcome{};
+  control::Version version = 0;  ///< of the table that took it in. Zero until there is one
 };
 
 struct AcknowledgedRoute {
@@ -267,7 +267,7 @@ struct AcknowledgedRoute {
 /// All that a receiver plays once a request has been acknowledged: the AcknowledgedRoute records just before this one.
 struct AcknowledgedTable {
   Uid receiver = 0;
-  routing::Version version = 0;
+  control::Version version = 0;
   std::uint32_t routes = 0;
 };
 
@@ -381,7 +381,7 @@ struct LeasedStore {};
 /// The last word that the scenario's crew had on a request.
 struct Told {
   NameKey request = 0;
-  routing::Outcome outcome{};
+  control::Outcome outcome{};
   Duration took{};  ///< since it was first sent
 };
 
@@ -425,7 +425,7 @@ struct Sealed {
 
 using Fact =
     std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
-                 media::Gap, media::RouteStats, RouteStarted, RouteStopped, routing::TableStatus, LinkFaultBegan,
+                 media::Gap, media::RouteStats, RouteStarted, RouteStopped, control::TableStatus, LinkFaultBegan,
                  NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
                  ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
                  Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,

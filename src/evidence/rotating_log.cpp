@@ -84,7 +84,7 @@ void RotatingLog::remember(const Fact& fact) {
                  [&](const RouteStarted& route) { routes_[route.output] = route; },
                  [&](const RouteStopped& route) { routes_.erase(route.output); },
                  [&](const Described& format) { formats_[format.stream] = format; },
-                 [&](const routing::TableStatus& table) { table_ = table; },
+                 [&](const control::TableStatus& table) { table_ = table; },
                  [&](const Renumbered& move) { renumbering_ += move.to - move.from; },
                  [&](const Placed& place) {
                    places_.resize(place.node == 0 && !places_.empty() ? 1 : 0);

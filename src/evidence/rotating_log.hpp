@@ -38,7 +38,7 @@ class RotatingLog {
   // What a reader must know if the earlier segments have gone.
   std::map<media::OutputId, RouteStarted> routes_;
   std::map<StreamId, Described> formats_;
-  std::optional<routing::TableStatus> table_;
+  std::optional<control::TableStatus> table_;
   std::vector<Placed> places_;  ///< the last that it took while running, and its leaving of that
   std::int64_t renumbering_ = 0;
   bool lost_records_ = false;

@@ -4,9 +4,9 @@
 #include <charconv>
 #include <fstream>
 
+#include "control/validate.hpp"
 #include "evidence/json_forms.hpp"
 #include "media/packetiser.hpp"
-#include "routing/sense.hpp"
 
 namespace corvane::evidence {
 
@@ -30,10 +30,10 @@ Result<SegmentHeader> load_segment_header(const std::filesystem::path& file) {
   try {
     const auto header = nlohmann::json::parse(std::ifstream(file)).get<SegmentHeader>();
     const auto is_sound = [](const SegmentStream& it) {
-      return routing::makes_sense(media::Stream{.format = it.format});
+      return control::makes_sense(media::Stream{.format = it.format});
     };
-    const bool sound = std::ranges::all_of(header.streams, is_sound) && routing::makes_sense(header.latency) &&
-                       routing::makes_sense(header.booted_calendar) && routing::makes_sense(Duration{header.booted.ns});
+    const bool sound = std::ranges::all_of(header.streams, is_sound) && control::makes_sense(header.latency) &&
+                       control::makes_sense(header.booted_calendar) && control::makes_sense(Duration{header.booted.ns});
     if (sound) return header;
     return fail("{} is damaged: it has an impossible value", file.string());
   } catch (const std::exception& error) {

@@ -11,7 +11,7 @@ namespace corvane::media {
 /// Red's section comes first. `clock` is what the plant follows now.
 wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClock& clock);
 
-/// The foreign stream that `sdp` tells of, still without an id. To route it, put it in routing::Edit::foreign.
+/// The foreign stream that `sdp` tells of, still without an id. To route it, put it in control::Edit::foreign.
 /// Its `uid` is the SDP's session, which for one of the show's own streams is that stream's uid.
 /// Of two paths the first is red, unless they are named the other way. A lone path is listened for on both networks,
 /// unless describe_foreign() has named it for one.

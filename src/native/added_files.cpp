@@ -14,7 +14,7 @@ constexpr int kRoundsBetweenTries = 100;
 
 }  // namespace
 
-std::vector<std::filesystem::path> places_of(const routing::Input& input, const std::filesystem::path& folder) {
+std::vector<std::filesystem::path> places_of(const control::Input& input, const std::filesystem::path& folder) {
   if (input.wav.empty()) return {};
   if (folder.empty() || input.wav_name.empty()) return {input.wav};
   return {(folder / input.wav_name).lexically_normal(), input.wav};
@@ -57,10 +57,10 @@ bool AddedFiles::read(File& file) {
   return loop.has_value();
 }
 
-void AddedFiles::follow(const routing::NodeSettings& settings) {
+void AddedFiles::follow(const control::NodeSettings& settings) {
   const media::SampleTime start = settings.start == ShowTime{} ? start_ : media::sample_at(settings.start);
   std::map<std::uint32_t, std::shared_ptr<File>> before = std::exchange(files_, {});
-  for (const routing::Input& input : settings.inputs) {
+  for (const control::Input& input : settings.inputs) {
     const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
     if (!audio) continue;
     const std::uint32_t ssrc = media::ssrc_of(input.source.stream);

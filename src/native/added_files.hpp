@@ -9,16 +9,16 @@
 #include <thread>
 #include <vector>
 
+#include "control/show/show_messages.hpp"
 #include "platform/converters.hpp"
 #include "recording/wav_loop.hpp"
-#include "routing/show_messages.hpp"
 #include "show/show.hpp"
 
 namespace corvane::native {
 
 /// Where an input's file may be on this machine, in order: from `folder`, which holds the node's show file if it has
 /// one, and then where the show's author had it.
-std::vector<std::filesystem::path> places_of(const routing::Input& input, const std::filesystem::path& folder);
+std::vector<std::filesystem::path> places_of(const control::Input& input, const std::filesystem::path& folder);
 
 /// The first that is a file, or else the first. Empty if there are none.
 std::filesystem::path first_found(const std::vector<std::filesystem::path>& places);
@@ -30,7 +30,7 @@ class AddedFiles final : public platform::Converters {
   /// `rest` has the files of `show`. With `has_card`, it also has the sound of every stream that has no file.
   AddedFiles(platform::Converters& rest, const show::Show& show, std::filesystem::path folder, bool has_card);
 
-  void follow(const routing::NodeSettings& settings);
+  void follow(const control::NodeSettings& settings);
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool has_lost_capture() const override { return rest_.has_lost_capture(); }

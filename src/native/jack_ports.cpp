@@ -27,7 +27,7 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
   const jack_nframes_t rate = jack_get_sample_rate(client);
   const jack_nframes_t period = jack_get_buffer_size(client);
   const CardBridge& bridge = ports->bridge_.emplace(rate, period, 0, 0);
-  std::vector<routing::Input> inputs;
+  std::vector<control::Input> inputs;
   const std::vector<show::CardInputs> card_inputs = show::card_inputs_of(show);
   for (std::size_t each = 0; each < show.streams.size(); ++each) {
     const show::Stream& stream = show.streams[each];
@@ -123,7 +123,7 @@ void JackPorts::read_delays() {
   }
 }
 
-JackPorts::Wanted JackPorts::assign(const std::vector<routing::Input>& inputs, std::size_t outputs) {
+JackPorts::Wanted JackPorts::assign(const std::vector<control::Input>& inputs, std::size_t outputs) {
   files_.clear();
   reports_with_time_ = 0;
   std::vector<InputPorts::Stream> streams;
@@ -138,7 +138,7 @@ JackPorts::Wanted JackPorts::assign(const std::vector<routing::Input>& inputs, s
   return {input_ports_.names(), outputs, input_ports_.card_inputs()};
 }
 
-void JackPorts::follow(const routing::NodeSettings& settings) {
+void JackPorts::follow(const control::NodeSettings& settings) {
   latency_ = settings.latency;
   // A node runs its file for a moment while it reads its disk, but its ports were made from the disk.
   if (settings.show.version == 0) return;

@@ -10,11 +10,11 @@
 #include <thread>
 
 #include "base/result.hpp"
+#include "control/show/show_messages.hpp"
 #include "media/block.hpp"
 #include "native/card_bridge.hpp"
 #include "native/input_ports.hpp"
 #include "recording/converters.hpp"
-#include "routing/show_messages.hpp"
 #include "show/show.hpp"
 
 namespace corvane::native {
@@ -64,7 +64,7 @@ class JackPorts {
   }
 
   /// Adds and renames ports to suit, on a thread of its own. The other ports lose no sample.
-  void follow(const routing::NodeSettings& settings);
+  void follow(const control::NodeSettings& settings);
 
   /// Logs what has changed or gone wrong since the last call.
   void report();
@@ -92,7 +92,7 @@ class JackPorts {
     std::atomic<std::size_t> size_ = 0;
   };
 
-  Wanted assign(const std::vector<routing::Input>& inputs, std::size_t outputs);
+  Wanted assign(const std::vector<control::Input>& inputs, std::size_t outputs);
   Result<> make_ports(const Wanted& wanted);
   Result<> add_port(const std::string& name, JackPortFlags direction);
   void make_later_ports(const std::stop_token& stop);

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "routing/outlet.hpp"
+#include "control/outlet.hpp"
 
 namespace corvane::native {
 namespace {
@@ -25,7 +25,7 @@ wire::Membership membership(wire::Endpoint group, wire::Ipv4 source) {
   return {group.address, source == platform::kThisHost ? wire::Ipv4{} : source};
 }
 
-bool is_stream(wire::Endpoint group) { return PacketRing::takes(group) && group.port != routing::kUdpPort; }
+bool is_stream(wire::Endpoint group) { return PacketRing::takes(group) && group.port != control::kUdpPort; }
 
 }  // namespace
 

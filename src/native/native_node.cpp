@@ -53,12 +53,12 @@ std::unique_ptr<platform::Disk> mount_link_disk(const Options& options) {
   return options.disk ? std::make_unique<os::FileDisk>(options.disk->string() + ".links") : nullptr;
 }
 
-std::unique_ptr<routing::KeyStore> mount_keys(const Options& options) {
+std::unique_ptr<control::KeyStore> mount_keys(const Options& options) {
   if (!options.keys.box.empty()) {
     return os::keep_box_keys(options.disk ? std::optional(options.disk->string() + ".keys") : std::nullopt,
                              options.keys);
   }
-  if (options.key_file.empty()) return std::make_unique<routing::KeyStore>();
+  if (options.key_file.empty()) return std::make_unique<control::KeyStore>();
   return os::watch_key_file(options.key_file, options.keys);
 }
 
@@ -106,13 +106,13 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         keys_(mount_keys(options)),
         platform_{clock_, with_files_, status_recorder_, office ? office->store() : *disk_,
                   *keys_, entropy(),   &panel_,          link_disk_.get()} {
-    platform_.serial = box_serial(routing::holder_of(boot.name), cards(),
+    platform_.serial = box_serial(control::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
-    boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
+    boot.on_settings = [this, tell = boot.on_settings](const control::NodeSettings& settings) {
       with_files_.follow(settings);
       if (jack_) jack_->follow(settings);
-      for (const routing::Input& input : settings.inputs) {
+      for (const control::Input& input : settings.inputs) {
         for (const Leg leg : kLegs) addresses_.set_fixed(leg, input.source.stream.flows[leg].source);
       }
       if (tell) tell(settings);
@@ -254,7 +254,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   AddressWatch addresses_;
   PeerExitProbe exit_probe_;
   Pacer pacer_;
-  routing::Desk* desk_ = nullptr;
+  control::ControllerApi* desk_ = nullptr;
   Records records_;
   recording::Witness witness_;
   SoftwareClock clock_;
@@ -264,7 +264,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   recording::StatusRecorder status_recorder_;
   std::unique_ptr<platform::Disk> disk_;
   std::unique_ptr<platform::Disk> link_disk_;
-  std::unique_ptr<routing::KeyStore> keys_;
+  std::unique_ptr<control::KeyStore> keys_;
   platform::Panel panel_;
   platform::Platform platform_;
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
@@ -370,13 +370,13 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
 }
 
 /// Rings, JACK ports and the listener are sized by the node's settings, so one that has none first runs without them.
-Result<std::optional<routing::NodeSettings>> ask_for_settings(assembly::Boot boot, Options options,
+Result<std::optional<control::NodeSettings>> ask_for_settings(assembly::Boot boot, Options options,
                                                               const std::function<bool()>& stop) {
   constexpr Duration kTimeToSave = 50ms;
   spdlog::info("it has no settings yet, and waits for a controller whose show has a place for it");
-  std::optional<routing::NodeSettings> given;
+  std::optional<control::NodeSettings> given;
   TrueTime ends = TrueTime::never();
-  boot.on_settings = [&](const routing::NodeSettings& settings) {
+  boot.on_settings = [&](const control::NodeSettings& settings) {
     given = settings;
     ends = machine_now() + kTimeToSave;
   };
@@ -393,11 +393,11 @@ Result<std::optional<routing::NodeSettings>> ask_for_settings(assembly::Boot boo
 Result<> run_node(const assembly::Boot& boot, const Options& options, const std::function<bool()>& stop) {
   if (boot.role == show::Role::controller) return run_as(boot, own_show(boot, {}), options, stop);
   use_small_stacks();
-  Result<std::optional<routing::NodeSettings>> settings = starting_settings(boot, options.disk);
+  Result<std::optional<control::NodeSettings>> settings = starting_settings(boot, options.disk);
   if (!*settings) settings = ask_for_settings(boot, options, stop);
   if (!settings) return tl::unexpected(settings.error());
   if (stop()) return {};
-  const routing::NodeSettings& first = **settings;
+  const control::NodeSettings& first = **settings;
   spdlog::info("it is {} in \"{}\", by {}", first.name, first.show_name,
                first.show.version == 0 ? "its file" : "what a controller told it");
   return run_as(boot, own_show(boot, first), options, stop);

@@ -9,10 +9,10 @@
 #include "assembly/assemble.hpp"
 #include "assembly/controller_services.hpp"
 #include "base/result.hpp"
+#include "control/keyring.hpp"
 #include "native/evidence_keeper.hpp"
 #include "native/jack_ports.hpp"
 #include "native/probe.hpp"
-#include "routing/keyring.hpp"
 
 namespace corvane::native {
 
@@ -21,7 +21,7 @@ struct Options {
   std::optional<std::filesystem::path> listen;       ///< the folder for what the outputs play
   std::optional<std::filesystem::path> disk;         ///< the file for its routes
   std::filesystem::path key_file;                    ///< where `keys` came from, if anywhere
-  routing::Keyring keys = routing::Keyring::none();  ///< a controller's are the show's, and any other node's its own
+  control::Keyring keys = control::Keyring::none();  ///< a controller's are the show's, and any other node's its own
   std::string reference;                             ///< of a grandmaster: "system", or a card's clock
   /// Sound comes from and goes to JACK ports, and so to a real card. Two racks were then 0.04 samples apart on the fake
   /// clock. Off, because it needs a sound server. Turn it on, or give --card, on a box that is to make or take real

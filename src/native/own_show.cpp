@@ -13,15 +13,15 @@
 
 namespace corvane::native {
 
-std::optional<routing::NodeSettings> starting_settings(const assembly::Boot& boot,
+std::optional<control::NodeSettings> starting_settings(const assembly::Boot& boot,
                                                        const std::optional<std::filesystem::path>& disk) {
-  const routing::ShowClientSettings given = assembly::client_settings(boot);
+  const control::ShowClientSettings given = assembly::client_settings(boot);
   std::error_code unreadable;
   if (!disk || !std::filesystem::is_regular_file(*disk, unreadable)) return given.from_file;
   std::ifstream file(*disk, std::ios::binary);
   const Blob log{std::istreambuf_iterator<char>(file), {}};
-  const std::optional<routing::NodeSettings> stored =
-      routing::ShowClient::stored_settings(given, platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
+  const std::optional<control::NodeSettings> stored =
+      control::ShowClient::stored_settings(given, platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
   return stored ? stored : given.from_file;
 }
 
@@ -47,7 +47,7 @@ evidence::SegmentHeader segment_header(const OwnShow& own, const OwnShow& number
   return header;
 }
 
-OwnShow own_show(const assembly::Boot& boot, const std::optional<routing::NodeSettings>& settings) {
+OwnShow own_show(const assembly::Boot& boot, const std::optional<control::NodeSettings>& settings) {
   OwnShow own{boot.file ? *boot.file : show::Show{}, 0, boot.file != nullptr, settings};
   show::Show& show = own.show;
   own.node = show::find_box(show, boot.name).value_or(show.nodes.size());
@@ -57,7 +57,7 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<routing::NodeSe
   show.latency = settings->latency;
   if (settings->start != ShowTime{}) show.start = settings->start;
   show.nodes[own.node].outputs = settings->outputs;
-  const auto put = [&](const routing::Source& source) -> show::Stream& {
+  const auto put = [&](const control::Source& source) -> show::Stream& {
     const auto known = std::ranges::find(show.streams, source.stream.uid, [](auto& it) { return it.media.uid; });
     const auto id = static_cast<StreamId>(known - show.streams.begin());
     show::Stream& stream = id < show.streams.size() ? show.streams[id] : show.streams.emplace_back();
@@ -67,12 +67,12 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<routing::NodeSe
     return stream;
   };
   // Only the streams of its settings are this node's, so the others are given a sender that does not exist.
-  for (const routing::Source& source : settings->first_table.sources) {
+  for (const control::Source& source : settings->first_table.sources) {
     if (!source.stream.dialect) put(source);
   }
   for (show::Stream& stream : show.streams) stream.sender = static_cast<NodeId>(show.nodes.size());
   std::uint16_t in_order = 0;  // the settings' order, which need not be the file's
-  for (const routing::Input& input : settings->inputs) {
+  for (const control::Input& input : settings->inputs) {
     show::Stream& stream = put(input.source);
     stream.sender = own.node;
     stream.wav = first_found(places_of(input, boot.folder));

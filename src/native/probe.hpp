@@ -1,10 +1,10 @@
 // What a rehearsal attaches to an installed node, to record what the node does. In the field there is none.
 #pragma once
 
+#include "control/controller_api.hpp"
 #include "evidence/records.hpp"
 #include "native/own_show.hpp"
 #include "platform/panel.hpp"
-#include "routing/desk.hpp"
 
 namespace corvane::native {
 
@@ -18,7 +18,7 @@ class Probe : public evidence::Sink {
   virtual bool wants_samples() const = 0;
 
   /// Returns the desk that a controller's API is to use. Requests and replies are recorded in `records`.
-  virtual routing::Desk& watch(routing::Desk& desk, evidence::Sink& records) = 0;
+  virtual control::ControllerApi& watch(control::ControllerApi& desk, evidence::Sink& records) = 0;
 
   /// Called before each turn. Presses the buttons that the scenario has asked for.
   virtual void before_turn(platform::Panel& panel) = 0;

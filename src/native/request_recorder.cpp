@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "control/table/table.hpp"
 #include "evidence/segment.hpp"
-#include "routing/table.hpp"
 #include "show/document.hpp"
 
 namespace corvane::native {
@@ -16,9 +16,9 @@ constexpr Duration kClockInterval = 250ms;
 constexpr Duration kTablesInterval = 200ms;
 
 /// A receiver with an armed change switches without a new version, so its version does not say what it should play.
-std::set<std::string> armed_receivers(const routing::Desk& desk) {
+std::set<std::string> armed_receivers(const control::ControllerApi& desk) {
   std::set<std::string> names;
-  for (const routing::ArmedChange& change : desk.armed()) {
+  for (const control::ArmedChange& change : desk.armed()) {
     for (const auto* list : {&change.armed, &change.unconfirmed, &change.withdrawing})
       names.insert(list->begin(), list->end());
   }
@@ -27,9 +27,9 @@ std::set<std::string> armed_receivers(const routing::Desk& desk) {
 
 }  // namespace
 
-RequestRecorder::RequestRecorder(routing::Desk& desk, evidence::Sink& sink) : desk_(desk), sink_(sink) {
-  desk.subscribe([this](const routing::Event& event) {
-    if (const auto* reply = std::get_if<routing::Reply>(&event)) replies_.push_back(*reply);
+RequestRecorder::RequestRecorder(control::ControllerApi& desk, evidence::Sink& sink) : desk_(desk), sink_(sink) {
+  desk.subscribe([this](const control::Event& event) {
+    if (const auto* reply = std::get_if<control::Reply>(&event)) replies_.push_back(*reply);
   });
 }
 
@@ -40,7 +40,7 @@ void RequestRecorder::record(TrueTime now) {
     sink_.write({now, time ? evidence::Fact{evidence::ClockReading{*time}} : timing::ClockStatus{}});
   }
   if (desk_.show() != show_) follow_show(now);
-  for (const routing::Reply& reply : std::exchange(replies_, {})) record_reply(reply, now);
+  for (const control::Reply& reply : std::exchange(replies_, {})) record_reply(reply, now);
   if (!acknowledged_.empty() && now >= tables_due_) record_tables(now);
 }
 
@@ -51,17 +51,17 @@ void RequestRecorder::follow_show(TrueTime now) {
   for (const show::Node& node : show->nodes) {
     if (!node.removed) uids_[node.name] = node.uid;
   }
-  if (show_->version <= routing::kFirstShowVersion) return;
-  sink_.write({now, evidence::Answered{.request = show_->version, .outcome = routing::Outcome::pending}});
+  if (show_->version <= control::kFirstShowVersion) return;
+  sink_.write({now, evidence::Answered{.request = show_->version, .outcome = control::Outcome::pending}});
 }
 
-void RequestRecorder::record_reply(const routing::Reply& reply, TrueTime now) {
-  for (const routing::Progress& progress : reply.receivers) {
+void RequestRecorder::record_reply(const control::Reply& reply, TrueTime now) {
+  for (const control::Progress& progress : reply.receivers) {
     if (!uids_.contains(progress.receiver)) continue;
-    sink_.write({now, evidence::Answered{routing::key_of(reply.id), uids_.at(progress.receiver), reply.outcome,
+    sink_.write({now, evidence::Answered{control::key_of(reply.id), uids_.at(progress.receiver), reply.outcome,
                                          progress.version}});
     const bool final =
-        reply.outcome == routing::Outcome::acknowledged || reply.outcome == routing::Outcome::unprotected;
+        reply.outcome == control::Outcome::acknowledged || reply.outcome == control::Outcome::unprotected;
     if (final) acknowledged_[progress.receiver] = progress.version;
   }
 }
@@ -70,14 +70,14 @@ void RequestRecorder::record_tables(TrueTime now) {
   tables_due_ = now + kTablesInterval;
   const auto acknowledged = std::exchange(acknowledged_, {});
   const std::set<std::string> armed = armed_receivers(desk_);
-  for (const routing::ListedDevice& device : desk_.devices()) {
+  for (const control::ListedDevice& device : desk_.devices()) {
     const auto found = acknowledged.find(device.name);
     if (found == acknowledged.end() || found->second < device.same_routes_since || found->second > device.version)
       continue;
     const bool switching =
-        std::ranges::count(device.routes, routing::Standing::pending, &routing::ListedRoute::standing) > 0;
+        std::ranges::count(device.routes, control::Standing::pending, &control::ListedRoute::standing) > 0;
     if (switching || device.has_queue || armed.contains(device.name)) continue;
-    for (const routing::ListedRoute& listed : device.routes) {
+    for (const control::ListedRoute& listed : device.routes) {
       const media::Route& route = listed.route;
       sink_.write({now, evidence::AcknowledgedRoute{route.output, route.channels, evidence::key_of(route.stream),
                                                     route.first_channel, route.delay_samples}});

@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "control/table/table.hpp"
 #include "platform/network.hpp"
-#include "routing/table.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::nodes {
@@ -13,10 +13,10 @@ namespace corvane::nodes {
 /// It allocates only when the grandmaster changes, which every SDP names.
 class Announcer {
  public:
-  Announcer(std::vector<routing::Source> streams, std::uint8_t ptp_domain, platform::Network& network)
+  Announcer(std::vector<control::Source> streams, std::uint8_t ptp_domain, platform::Network& network)
       : streams_(std::move(streams)), ptp_domain_(ptp_domain), network_(network) {}
 
-  const std::vector<routing::Source>& streams() const { return streams_; }
+  const std::vector<control::Source>& streams() const { return streams_; }
   std::uint8_t ptp_domain() const { return ptp_domain_; }
 
   /// Only while the device has show time, and so is sending. Says when it next needs to run.
@@ -25,7 +25,7 @@ class Announcer {
  private:
   void rewrite(ShowTime time);
 
-  std::vector<routing::Source> streams_;
+  std::vector<control::Source> streams_;
   std::uint8_t ptp_domain_;
   platform::Network& network_;
   timing::ClockIdentity grandmaster_ = 0;

@@ -25,13 +25,13 @@ Controller::Controller(ControllerConfig config, const platform::Platform& platfo
 
 void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   const bool announces = datagram.destination.port == wire::kSapPort;
-  if (!announces && datagram.destination.port != routing::kUdpPort) {
+  if (!announces && datagram.destination.port != control::kUdpPort) {
     return reporter_.discarded(port_of(leg), platform::Discard::unwanted);
   }
   if (announces && controller_.on_announcement(datagram)) return;
   if (!announces) {
     if (is_latency_notice(datagram.payload)) return;
-    const Uid sender = routing::Courier::sender_of(datagram.payload);
+    const Uid sender = control::ControlTransport::sender_of(datagram.payload);
     outlet_.answering = {sender, leg, datagram.source.address};
     const bool accepted = controller_.on_datagram(leg, datagram.payload, arrived, datagram.source.address);
     outlet_.answering.reset();

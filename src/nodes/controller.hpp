@@ -1,13 +1,13 @@
 // The controller as a host. It keeps no show time of its own, and the show runs on without it.
 #pragma once
 
+#include "control/leader/controller.hpp"
 #include "nodes/route_outlet.hpp"
-#include "routing/controller.hpp"
 
 namespace corvane::nodes {
 
 struct ControllerConfig {
-  routing::ControllerSettings routing;
+  control::ControllerSettings routing;
   Peers peers;             ///< whose addresses are fixed. The others' are learned
   bool discovers = false;  ///< listens to SAP
 };
@@ -16,7 +16,7 @@ class Controller final : public platform::Host {
  public:
   Controller(ControllerConfig config, const platform::Platform& platform, platform::Network& network);
 
-  routing::Desk& desk() { return controller_; }
+  control::ControllerApi& desk() { return controller_; }
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   void on_departure(Leg, platform::StampTag, LocalTime) override {}
@@ -30,7 +30,7 @@ class Controller final : public platform::Host {
   platform::Network& network_;
   AddressBook addresses_;
   RouteOutlet outlet_;
-  routing::Controller controller_;
+  control::Controller controller_;
 };
 
 }  // namespace corvane::nodes

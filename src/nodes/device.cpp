@@ -25,18 +25,18 @@ constexpr std::uint64_t kReadingsToAPicture = 4;
 /// A device that has only its file waits for several of these before it plays.
 constexpr Duration kNoticeInterval = 200ms;
 
-bool needs_tag(const routing::Keyring& ring, const media::Stream& stream, Leg leg) {
+bool needs_tag(const control::Keyring& ring, const media::Stream& stream, Leg leg) {
   return ring.is_secret() && stream.flows[leg].source == wire::Ipv4{};
 }
 
 /// A guest can copy a tag, but source guard keeps it from sending from the address that the tag names.
-std::uint32_t source_tag(const routing::KeyGeneration& keys, Uid sender, Leg leg, wire::Ipv4 address) {
+std::uint32_t source_tag(const control::KeyGeneration& keys, Uid sender, Leg leg, wire::Ipv4 address) {
   std::array<std::uint8_t, 15> purpose{
       's', 'o', 'u', 'r', 'c', 'e', leg == Leg::red ? std::uint8_t{0} : std::uint8_t{1}};
   store_be(&purpose[7], sender);
   store_be(&purpose[11], address.bits);
   const std::string_view text(reinterpret_cast<const char*>(purpose.data()), purpose.size());
-  return load_be<std::uint32_t>(routing::derive_key(keys.plant, text).data());
+  return load_be<std::uint32_t>(control::derive_key(keys.plant, text).data());
 }
 
 void pace_catching_up(std::vector<media::Sender>& senders) {
@@ -80,7 +80,7 @@ void Device::reconfigure(const DeviceConfig& config) {
     receiver_.patch(config.routes);
     return;
   }
-  const routing::AgentSettings& agent = config.keeper->routing;
+  const control::RouteClientSettings& agent = config.keeper->routing;
   if (keeper_) {
     keeper_->reconfigure(*config.keeper);
     status_reporter_->set_controllers(agent.controllers);
@@ -124,7 +124,7 @@ void Device::tell_senders() {
 }
 
 void Device::tag_senders() {
-  const routing::Keyring& ring = platform_.keys.ring();
+  const control::Keyring& ring = platform_.keys.ring();
   if (!ring.is_secret()) return;
   const PerLeg<wire::Ipv4> addresses{network_.address(Leg::red), network_.address(Leg::blue)};
   if (tagged_keys_ == platform_.keys.revision() && tagged_addresses_ == addresses) return;
@@ -176,7 +176,7 @@ void Device::hear_notice(const wire::Datagram& datagram) {
 void Device::answer_dispute(LocalTime now) {
   if (!receiver_.take_dispute() || now < next_notice_) return;
   next_notice_ = now + kNoticeInterval;
-  const wire::Endpoint group{routing::kBeaconGroup, routing::kUdpPort};
+  const wire::Endpoint group{control::kBeaconGroup, control::kUdpPort};
   for (const Leg leg : kLegs) {
     const Blob notice =
         latency_notice(receiver_.latency_tracker().own(), show_, network_.address(leg), platform_.keys.ring());
@@ -185,10 +185,10 @@ void Device::answer_dispute(LocalTime now) {
 }
 
 bool Device::admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) {
-  const routing::Keyring& ring = platform_.keys.ring();
+  const control::Keyring& ring = platform_.keys.ring();
   // Earlier builds refuse a key file that has a plant number.
   if (!needs_tag(ring, stream, leg) || (has_earlier_builds_ && ring.plant_id == 0)) return true;
-  return tag && std::ranges::any_of(ring.generations, [&](const routing::KeyGeneration& keys) {
+  return tag && std::ranges::any_of(ring.generations, [&](const control::KeyGeneration& keys) {
            return tag == source_tag(keys, stream.sender, leg, address);
          });
 }
@@ -244,9 +244,9 @@ LocalTime Device::run_herald() {
   if (keeper_->take_glance()) metered_until_ = platform_.clock.now() + kGlanceLasts;
   if (!status_reporter_->has_news(timekeeper_)) return status_reporter_->due();
   if (metered_until_ < platform_.clock.now()) metered_until_.reset();
-  routing::Bulletin& bulletin = status_reporter_->bulletin();
+  control::StatusReport& bulletin = status_reporter_->bulletin();
   meter_.take(bulletin.readings, bulletin.sequence % kReadingsToAPicture == 0);
-  status_reporter_->send(metered_until_ ? kMeterInterval : routing::kBulletinInterval);
+  status_reporter_->send(metered_until_ ? kMeterInterval : control::kStatusReportInterval);
   return status_reporter_->due();
 }
 

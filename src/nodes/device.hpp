@@ -24,7 +24,7 @@ struct DeviceConfig {
   std::vector<media::Stream> streams;  ///< that it sends
   std::vector<media::Route> routes;    ///< that it plays from power-up, unless it has a keeper
   std::optional<RouteKeeperConfig> keeper;
-  std::vector<routing::Source> announced;  ///< by SAP
+  std::vector<control::Source> announced;  ///< by SAP
   Uid uid = 0;
   std::uint64_t show_version = 0;  ///< zero if these come from a file
   media::LatencyChange latency_change{};

@@ -14,18 +14,18 @@ constexpr std::size_t kTag = 8;
 constexpr std::size_t kMostTags = 3;
 constexpr ShowTime kLastStamp = ShowTime{} + 24h * 365 * 97;
 
-std::uint64_t tag_of(Bytes content, Uid show, wire::Ipv4 source, const routing::KeyGeneration& keys) {
+std::uint64_t tag_of(Bytes content, Uid show, wire::Ipv4 source, const control::KeyGeneration& keys) {
   std::array<std::uint8_t, kContent + 8> purpose{};
   std::copy_n(content.begin(), kContent, purpose.begin());
   store_be(&purpose[kContent], show);
   store_be(&purpose[kContent + 4], source.bits);
   const std::string_view text(reinterpret_cast<const char*>(purpose.data()), purpose.size());
-  return load_be<std::uint64_t>(routing::derive_key(keys.plant, text).data());
+  return load_be<std::uint64_t>(control::derive_key(keys.plant, text).data());
 }
 
 }  // namespace
 
-Blob latency_notice(const media::LatencyClaim& claim, Uid show, wire::Ipv4 source, const routing::Keyring& ring) {
+Blob latency_notice(const media::LatencyClaim& claim, Uid show, wire::Ipv4 source, const control::Keyring& ring) {
   const std::size_t tags = std::min(ring.generations.size(), kMostTags);
   Blob notice(kContent + tags * kTag);
   store_be(&notice[0], kMagic);
@@ -44,9 +44,9 @@ bool is_latency_notice(Bytes payload) {
 }
 
 std::optional<media::LatencyClaim> open_latency_notice(const wire::Datagram& datagram, Uid show,
-                                                       const routing::Keyring& ring) {
+                                                       const control::Keyring& ring) {
   const Bytes notice = datagram.payload;
-  const auto has_tagged = [&](const routing::KeyGeneration& keys) {
+  const auto has_tagged = [&](const control::KeyGeneration& keys) {
     const std::uint64_t tag = tag_of(notice, show, datagram.source.address, keys);
     for (std::size_t at = kContent; at < notice.size(); at += kTag) {
       if (load_be<std::uint64_t>(&notice[at]) == tag) return true;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "routing/stored.hpp"
+#include "control/stored.hpp"
 
 namespace corvane::nodes {
 namespace {
@@ -52,7 +52,7 @@ LocalTime LinkStore::serve(timing::PtpClock& clock, LocalTime now) {
   if (!moved && !seated && std::ranges::equal(saved_.links, present_.links, is_saved)) return LocalTime::never();
   saved_ = present_;
   state_ = State::writing;
-  disk_->commit({{kKey, routing::to_stored(saved_)}}, now);
+  disk_->commit({{kKey, control::to_stored(saved_)}}, now);
   return LocalTime::never();
 }
 
@@ -60,7 +60,7 @@ void LinkStore::take(const platform::DiskEvent& event, timing::PtpClock& clock, 
   if (const auto* opened = std::get_if<platform::DiskOpened>(&event)) {
     const auto stored = opened->contents.find(kKey);
     if (stored != opened->contents.end())
-      saved_ = routing::from_stored<timing::LinkMemory>(stored->second).value_or(saved_);
+      saved_ = control::from_stored<timing::LinkMemory>(stored->second).value_or(saved_);
     clock.recall_round_trips(saved_);
   } else if (!std::holds_alternative<platform::DiskCommitted>(event)) {
     saved_.links.clear();

@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kMostControllers = 8;
 
 /// One beacon is overdue. A receiver that has only its file waits longer than this before it plays.
-constexpr Duration kInTouchFor = routing::kBulletinInterval + 200ms;
+constexpr Duration kInTouchFor = control::kStatusReportInterval + 200ms;
 
 /// A controller that has just come back has yet to tell the receivers, and to take the applies that waited for it.
 constexpr Duration kInTouchAfter = 3s;
@@ -51,13 +51,13 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
 }
 
 void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
-  if (datagram.destination.port == routing::kUdpPort) [[unlikely]] {
-    const bool is_beacon = datagram.destination.address == routing::kBeaconGroup;
+  if (datagram.destination.port == control::kUdpPort) [[unlikely]] {
+    const bool is_beacon = datagram.destination.address == control::kBeaconGroup;
     if (is_beacon && (is_latency_notice(datagram.payload) || client_.is_release(datagram.payload))) {
       if (device_) device_->on_datagram(leg, datagram, arrived);
       return;
     }
-    if (is_beacon || routing::Courier::recipient_of(datagram.payload) == client_.address()) {
+    if (is_beacon || control::ControlTransport::recipient_of(datagram.payload) == client_.address()) {
       stirred_ = true;
       if (is_beacon ? on_beacon(leg, datagram, arrived) : client_.on_datagram(datagram.payload)) return;
       return platform_.reporter.discarded(port_of(leg), platform::Discard::malformed);
@@ -86,7 +86,7 @@ bool ManagedHost::on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime a
   return true;
 }
 
-void ManagedHost::note_beacon(const routing::Beacon& beacon, bool has_restarted) {
+void ManagedHost::note_beacon(const control::Beacon& beacon, bool has_restarted) {
   const LocalTime now = platform_.clock.now();
   if (client_.is_answered()) {
     if (has_restarted || contact_.last < now - kInTouchFor) in_touch_since_ = now;
@@ -130,7 +130,7 @@ void ManagedHost::share_seats() {
   device_ ? device_->share_seats(client_.added_seats()) : grandmaster_->timekeeper().share_seats(client_.added_seats());
 }
 
-DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) const {
+DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) const {
   DeviceConfig config{settings.timing, settings.latency, settings.mute_when_unlocked};
   config.uid = settings.uid;
   config.show_version = settings.show.version;
@@ -138,23 +138,23 @@ DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) c
   config.namings = settings.namings;
   config.known_fingerprints = settings.fingerprints;
   config.wrong_inputs = settings.wrong_inputs;
-  for (const routing::Input& input : settings.inputs) {
+  for (const control::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
     config.sent_fingerprints.push_back(input.fingerprints);
     if (announces_) config.announced.push_back(input.source);
   }
-  const routing::Table& table = settings.first_table;
+  const control::Table& table = settings.first_table;
   if (settings.has_controller) {
-    const routing::ShowVersion saved = client_.is_saved() ? settings.show.version : 0;
+    const control::ShowVersion saved = client_.is_saved() ? settings.show.version : 0;
     config.keeper = {{settings.uid, addresses_.peers(), settings.outputs, table, settings.show, saved}, &addresses_};
   } else {
-    for (const routing::Feed& feed : table.feeds)
+    for (const control::Feed& feed : table.feeds)
       config.routes.push_back(route_of(feed, table.source(feed.stream).stream));
   }
   return config;
 }
 
-void ManagedHost::follow(routing::NodeSettings settings) {
+void ManagedHost::follow(control::NodeSettings settings) {
   network_.set_marks(settings.dscp.value_or(wire::kDefaultMarks));
   if (settings.retired) return stop();
   settings.timing.is_from_file = settings.has_controller && settings.show.version == 0;
@@ -193,7 +193,7 @@ void ManagedHost::stop() {
 
 std::string ManagedHost::routes_prefix(Uid show, Uid node) { return fmt::format("{:08x}/{:08x}/", show, node); }
 
-void ManagedHost::start(const routing::NodeSettings& settings) {
+void ManagedHost::start(const control::NodeSettings& settings) {
   stop();
   if (former_) platform_.reporter.place_changed(settings.uid, settings.timing.identity);
   disk_.routes.mount(routes_prefix(settings.show.uid, settings.uid));

@@ -6,18 +6,18 @@
 #include <memory>
 #include <optional>
 
+#include "control/show/show_client.hpp"
 #include "nodes/device.hpp"
 #include "nodes/grandmaster.hpp"
 #include "nodes/shared_disk.hpp"
-#include "routing/show_client.hpp"
 
 namespace corvane::nodes {
 
 struct ManagedHostConfig {
-  routing::ShowClientSettings show;
+  control::ShowClientSettings show;
   std::optional<Peers> controllers;  ///< where addresses are fixed. Otherwise their beacons tell
   bool announces = false;            ///< its streams, by SAP
-  std::function<void(const routing::NodeSettings&)> on_settings{};  ///< its first, and each new version
+  std::function<void(const control::NodeSettings&)> on_settings{};  ///< its first, and each new version
 };
 
 /// Until it has settings it only asks for them.
@@ -38,33 +38,33 @@ class ManagedHost final : public platform::Host {
 
  private:
   bool on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
-  void note_beacon(const routing::Beacon& beacon, bool has_restarted);
-  void follow(routing::NodeSettings settings);
+  void note_beacon(const control::Beacon& beacon, bool has_restarted);
+  void follow(control::NodeSettings settings);
   void share_seats();
   void stop();
-  void start(const routing::NodeSettings& settings);
-  DeviceConfig device_config(const routing::NodeSettings& settings) const;
+  void start(const control::NodeSettings& settings);
+  DeviceConfig device_config(const control::NodeSettings& settings) const;
 
   platform::Network& network_;
   bool is_grandmaster_;
   bool announces_;
   bool has_fixed_addresses_;
-  std::function<void(const routing::NodeSettings&)> on_settings_;
+  std::function<void(const control::NodeSettings&)> on_settings_;
   SharedDisk disk_;
   std::optional<SharedDisk> link_disk_;  ///< shared by one clock after another, as the node is started again
   platform::Platform platform_;          ///< with the part of the disk that holds the routes
   AddressBook addresses_;
-  std::map<Uid, routing::Beacon> beacons_;  ///< the last from each controller
+  std::map<Uid, control::Beacon> beacons_;  ///< the last from each controller
   LocalTime in_touch_since_;
   bool has_been_in_steady_touch_ = false;
   Device::Contact contact_;
   std::optional<LocalTime> earlier_build_heard_;  ///< of which a beacon last told, unless later ones have not
   RouteOutlet outlet_;
-  routing::ShowClient client_;
+  control::ShowClient client_;
 
   PerLeg<bool> carrier_;
   bool stirred_ = true;
-  std::optional<routing::NodeSettings> running_;
+  std::optional<control::NodeSettings> running_;
   std::optional<Device::Hardware> former_;  ///< of the last node that ran since power-up
   std::unique_ptr<Device> device_;
   std::unique_ptr<Grandmaster> grandmaster_;

@@ -24,8 +24,8 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   if (clock) logbook().note_time(clock->show_time(now));
   logbook().note_clock(status);
   outlet_.poll_disk(agent_);
-  if (const routing::Table* table = agent_.take_new_table()) {
-    for (const routing::Source& source : table->sources) reporter_.stream_named(source.stream, source.name);
+  if (const control::Table* table = agent_.take_new_table()) {
+    for (const control::Source& source : table->sources) reporter_.stream_named(source.stream, source.name);
   }
   const LocalTime due = agent_.run(now, clock);
   if (!agent_.plays_its_file()) receiver_.forget_file();

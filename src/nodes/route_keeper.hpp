@@ -3,19 +3,19 @@
 
 #include <optional>
 
+#include "control/table/route_client.hpp"
 #include "media/receiver.hpp"
 #include "nodes/route_outlet.hpp"
-#include "routing/agent.hpp"
 #include "timing/sample_clock.hpp"
 
 namespace corvane::nodes {
 
 struct RouteKeeperConfig {
-  routing::AgentSettings routing;
+  control::RouteClientSettings routing;
   const AddressBook* controllers = nullptr;
 };
 
-class RouteKeeper final : private routing::Playout {
+class RouteKeeper final : private control::Playout {
  public:
   RouteKeeper(const RouteKeeperConfig& config, const platform::Platform& platform, platform::Network& network,
               media::Receiver& receiver);
@@ -27,9 +27,9 @@ class RouteKeeper final : private routing::Playout {
   LocalTime run(const timing::SampleClock& samples, const timing::ClockStatus& status);
 
   bool take_glance() { return agent_.take_glance(); }
-  std::optional<routing::Order> take_order() { return agent_.take_order(); }
-  routing::Outlet& outlet() { return outlet_; }
-  routing::Logbook& logbook() { return agent_.logbook(); }
+  std::optional<control::Order> take_order() { return agent_.take_order(); }
+  control::Outlet& outlet() { return outlet_; }
+  control::IncidentLog& logbook() { return agent_.logbook(); }
 
  private:
   void prepare(std::span<const media::Route> routes) override { receiver_.prepare(routes); }
@@ -53,9 +53,9 @@ class RouteKeeper final : private routing::Playout {
   platform::Reporter& reporter_;
   media::Receiver& receiver_;
   RouteOutlet outlet_;
-  routing::Agent agent_;
+  control::RouteClient agent_;
   Duration renumbering_{};  ///< the agent works in show time, and the receiver in the sample clock's count
-  std::optional<routing::TableStatus> reported_;
+  std::optional<control::TableStatus> reported_;
 };
 
 }  // namespace corvane::nodes

@@ -2,27 +2,27 @@
 #pragma once
 
 #include "base/overloaded.hpp"
+#include "control/transport.hpp"
 #include "nodes/address_book.hpp"
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
-#include "routing/courier.hpp"
 
 namespace corvane::nodes {
 
-class RouteOutlet final : public routing::Outlet {
+class RouteOutlet final : public control::Outlet {
  public:
   RouteOutlet(const AddressBook& peers, const platform::Platform& platform, platform::Network& network)
       : peers_(peers), clock_(platform.clock), disk_(platform.disk), keys_(platform.keys), network_(network) {
-    network.listen(routing::kUdpPort);
+    network.listen(control::kUdpPort);
   }
 
   static constexpr bool wants(const wire::Datagram& datagram) {
     const auto [address, port] = datagram.destination;
-    return port == routing::kUdpPort && (!address.is_multicast() || address == routing::kBeaconGroup);
+    return port == control::kUdpPort && (!address.is_multicast() || address == control::kBeaconGroup);
   }
 
   void join_beacons() {
-    for (const Leg leg : kLegs) network_.join(leg, {routing::kBeaconGroup, routing::kUdpPort}, {});
+    for (const Leg leg : kLegs) network_.join(leg, {control::kBeaconGroup, control::kUdpPort}, {});
   }
 
   void send(Leg leg, Uid to, Bytes datagram) override { send_marked(leg, to, datagram, network_.marks().control); }
@@ -45,7 +45,7 @@ class RouteOutlet final : public routing::Outlet {
     poll_due_ = disk_.next_poll(clock_.now());
   }
 
-  routing::KeyStore& keys() override { return keys_; }
+  control::KeyStore& keys() override { return keys_; }
 
   /// Tells `end` what the disk has done.
   template <class End>
@@ -73,17 +73,17 @@ class RouteOutlet final : public routing::Outlet {
  private:
   /// Nothing is sent to a peer whose address is not known yet.
   void send_marked(Leg leg, Uid to, Bytes datagram, std::uint8_t dscp) {
-    auto address = to == routing::Courier::kEveryone ? routing::kBeaconGroup : peers_.find(to, leg);
+    auto address = to == control::ControlTransport::kEveryone ? control::kBeaconGroup : peers_.find(to, leg);
     if (answering && answering->peer == to && answering->leg == leg) address = answering->address;
     if (!address) return;
-    const wire::Endpoint peer{*address, routing::kUdpPort};
+    const wire::Endpoint peer{*address, control::kUdpPort};
     network_.send(leg, {{.port = peer.port}, peer, dscp, datagram}, platform::kNoStamp);
   }
 
   const AddressBook& peers_;
   platform::Clock& clock_;
   platform::Disk& disk_;
-  routing::KeyStore& keys_;
+  control::KeyStore& keys_;
   platform::Network& network_;
   LocalTime poll_due_;
 };

@@ -22,17 +22,17 @@ constexpr Duration kSoftwareNoise = 1us;
 }  // namespace
 
 StatusReporter::StatusReporter(const StatusReporterConfig& config, PortId ports, const platform::Platform& platform,
-                               routing::Outlet& outlet)
+                               control::Outlet& outlet)
     : clock_(platform.clock),
       keys_(platform.keys),
-      courier_(config.node, outlet, config.show),
+      transport_(config.node, outlet, config.show),
       dark_since_(ports, clock_.now()) {
   Random random(~platform.entropy);
-  courier_.set_life(bulletin().life = random.next() | 1);
+  transport_.set_life(bulletin().life = random.next() | 1);
   bulletin().ports.resize(ports);
   if (keys_.ring().is_secret()) bulletin().echo = 0;
   // A plant powers up all at once, and must not report all at once.
-  first_delay_ = kWarmUp + from_seconds(random.uniform() * seconds(routing::kBulletinInterval));
+  first_delay_ = kWarmUp + from_seconds(random.uniform() * seconds(control::kStatusReportInterval));
   set_controllers(config.controllers);
 }
 
@@ -46,9 +46,9 @@ void StatusReporter::on_carrier(PortId port, bool up) {
   if (!up) dark_since_[port] = clock_.now();
 }
 
-void StatusReporter::obey(const routing::Order& order, Timekeeper& timekeeper) {
+void StatusReporter::obey(const control::Order& order, Timekeeper& timekeeper) {
   if (order.life != bulletin().life || bulletin().sequence - order.sequence > kOldestOrder) return;
-  if (order.button == routing::Order::kChallenge) {
+  if (order.button == control::Order::kChallenge) {
     if (std::exchange(bulletin().echo, order.id) != order.id) hurry();
     return;
   }
@@ -67,12 +67,12 @@ void StatusReporter::obey(const routing::Order& order, Timekeeper& timekeeper) {
 }
 
 bool StatusReporter::on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper) {
-  const routing::Courier::Delivery delivery = courier_.receive(datagram.payload);
+  const control::ControlTransport::Delivery delivery = transport_.receive(datagram.payload);
   const auto* order =
-      delivery.authentic && delivery.message ? std::get_if<routing::Order>(&*delivery.message) : nullptr;
+      delivery.authentic && delivery.message ? std::get_if<control::Order>(&*delivery.message) : nullptr;
   if (order && timekeeper && std::ranges::count(controllers_, delivery.from) > 0) obey(*order, *timekeeper);
   const auto* settings =
-      delivery.authentic && delivery.message ? std::get_if<routing::SwitchSettings>(&*delivery.message) : nullptr;
+      delivery.authentic && delivery.message ? std::get_if<control::SwitchSettings>(&*delivery.message) : nullptr;
   if (settings && std::ranges::count(controllers_, delivery.from) > 0) settings_ = *settings;
   return delivery.authentic;
 }
@@ -86,7 +86,7 @@ bool StatusReporter::look(const Timekeeper& timekeeper) {
   bulletin().software_stamps = true;
   for (PortId port = 0; port < dark_since_.size(); ++port) {
     bulletin().software_stamps &= clock_.stamp_quality(port).noise >= kSoftwareNoise;
-    routing::PortReport& report = bulletin().ports[port];
+    control::PortReport& report = bulletin().ports[port];
     // A lost carrier is told no sooner than a silent cut, so that all the witnesses of one fault speak together.
     if (!report.carrier && now - dark_since_[port] < timing::kLinkTimeout) continue;
     report.untrusted_growth = timekeeper.untrusted_growth(port);
@@ -98,10 +98,10 @@ bool StatusReporter::look(const Timekeeper& timekeeper) {
 
 void StatusReporter::send(Duration interval) {
   ++bulletin().sequence;
-  routing::KeyState& keys = bulletin().keys;
+  control::KeyState& keys = bulletin().keys;
   keys = {keys_.ring().oldest().number, keys_.ring().newest().number, keys.saved, keys_.retired_before()};
   if (keys_.is_saved()) keys.saved = keys.newest;
-  for (const Uid controller : controllers_) courier_.send(controller, message_);
+  for (const Uid controller : controllers_) transport_.send(controller, message_);
   send_at_ = clock_.now() + interval;
   look_at_ = clock_.now() + std::min(interval, kLookInterval);
 }

@@ -7,9 +7,9 @@
 #include <utility>
 #include <vector>
 
+#include "control/transport.hpp"
 #include "nodes/route_outlet.hpp"
 #include "nodes/timekeeper.hpp"
-#include "routing/courier.hpp"
 
 namespace corvane::nodes {
 
@@ -22,19 +22,19 @@ struct StatusReporterConfig {
 class StatusReporter {
  public:
   StatusReporter(const StatusReporterConfig& config, PortId ports, const platform::Platform& platform,
-                 routing::Outlet& outlet);
+                 control::Outlet& outlet);
 
   void set_controllers(std::vector<Uid> controllers);
   void on_carrier(PortId port, bool up);
 
   /// Has `timekeeper` carry out an order, unless it is old or a repeat. The next bulletin confirms it.
-  void obey(const routing::Order& order, Timekeeper& timekeeper);
+  void obey(const control::Order& order, Timekeeper& timekeeper);
 
   /// For a node to which controllers send nothing but keys, orders and a switch's settings.
   /// False if the datagram is not authentic.
   bool on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper);
 
-  std::optional<routing::SwitchSettings> take_settings() { return std::exchange(settings_, std::nullopt); }
+  std::optional<control::SwitchSettings> take_settings() { return std::exchange(settings_, std::nullopt); }
 
   /// Has the next bulletin go at once, unless the node has only just started.
   void hurry() {
@@ -45,10 +45,10 @@ class StatusReporter {
   bool has_news(const Timekeeper& timekeeper) { return clock_.now() >= look_at_ && look(timekeeper); }
 
   /// What the next will say. The node fills in what only it knows.
-  routing::Bulletin& bulletin() { return std::get<routing::Bulletin>(message_); }
+  control::StatusReport& bulletin() { return std::get<control::StatusReport>(message_); }
 
   /// Sends it, and another within `interval`.
-  void send(Duration interval = routing::kBulletinInterval);
+  void send(Duration interval = control::kStatusReportInterval);
 
   LocalTime due() const { return send_at_; }
 
@@ -56,12 +56,12 @@ class StatusReporter {
   bool look(const Timekeeper& timekeeper);
 
   platform::Clock& clock_;
-  routing::KeyStore& keys_;
+  control::KeyStore& keys_;
   Duration first_delay_{};
   std::vector<Uid> controllers_;
-  routing::Courier courier_;
-  routing::Message message_ = routing::Bulletin{};
-  std::optional<routing::SwitchSettings> settings_;
+  control::ControlTransport transport_;
+  control::Message message_ = control::StatusReport{};
+  std::optional<control::SwitchSettings> settings_;
   std::vector<LocalTime> dark_since_;
   std::uint64_t obeyed_after_ = 0;          ///< the last bulletin that was sent before the last order
   std::array<std::uint64_t, 64> obeyed_{};  ///< the ids of the last orders, since a copy of one may come after another

@@ -70,10 +70,10 @@ void Timekeeper::restart(const timing::Settings& settings) {
 }
 
 void Timekeeper::take_keys() {
-  static_assert(routing::Keyring::kMostInABox <= timing::kMostKeys);
+  static_assert(control::Keyring::kMostInABox <= timing::kMostKeys);
   keys_taken_ = keys_.revision();
   std::vector<timing::Key> keys;
-  for (const routing::KeyGeneration& each : keys_.ring().generations) {
+  for (const control::KeyGeneration& each : keys_.ring().generations) {
     if (keys_.ring().is_secret()) keys.push_back(each.plant);
   }
   protocol_.set_keys(std::move(keys));

@@ -88,7 +88,7 @@ class Timekeeper : private timing::Transmitter {
   platform::Clock& clock_;
   platform::Reporter& reporter_;
   platform::Panel* panel_;
-  const routing::KeyStore& keys_;
+  const control::KeyStore& keys_;
   std::uint32_t keys_taken_ = 0;
   TimingPorts& ports_;
   std::uint64_t entropy_;

@@ -10,16 +10,16 @@
 #include <sstream>
 
 #include "base/text.hpp"
+#include "control/codec.hpp"
 #include "os/file_disk.hpp"
-#include "routing/codec.hpp"
 
 namespace corvane::os {
 namespace {
 
 namespace fs = std::filesystem;
-using routing::Key;
-using routing::KeyGeneration;
-using routing::Keyring;
+using control::Key;
+using control::KeyGeneration;
+using control::Keyring;
 
 /// 32 random bytes have about 30 different values, and so do the steps between them. Under 16 happens once in 10^15.
 bool looks_random(const Key& key) {
@@ -52,7 +52,7 @@ Result<> parse_line(std::vector<std::string_view> words, Keyring& ring) {
   if (words.size() == 1) words.insert(words.begin(), {"show", "1"});
   const bool of_box = words[0] == "box" && words.size() == 5;
   const bool of_show = words[0] == "show" && (words.size() == 3 || (words.size() == 4 && words[3] == "retired"));
-  const auto number = whole_number<routing::Generation>(words[1]);
+  const auto number = whole_number<control::Generation>(words[1]);
   if ((!of_box && !of_show) || !number) return fail("this is not a key");
 
   const std::string_view box = of_box ? words[4] : "";
@@ -71,7 +71,7 @@ Result<> parse_line(std::vector<std::string_view> words, Keyring& ring) {
   return {};
 }
 
-class WatchedKeys final : public routing::KeyStore {
+class WatchedKeys final : public control::KeyStore {
  public:
   WatchedKeys(fs::path file, Keyring read) : KeyStore(read), file_(std::move(file)), last_read_(std::move(read)) {}
 
@@ -88,18 +88,18 @@ class WatchedKeys final : public routing::KeyStore {
   Keyring last_read_;
 };
 
-class SavedKeys final : public routing::KeyStore {
+class SavedKeys final : public control::KeyStore {
  public:
   SavedKeys(const std::optional<fs::path>& file, const Keyring& given, bool erased)
-      : KeyStore(given), cipher_(routing::derive_key(given.newest().secret, "saved keys")) {
+      : KeyStore(given), cipher_(control::derive_key(given.newest().secret, "saved keys")) {
     if (!file) return;
     disk_.emplace(*file, erased ? show::DiskState::empty : show::DiskState::kept);
     const platform::DiskEvent event = disk_->poll({}).value_or(platform::DiskFailed{});
     const auto* opened = std::get_if<platform::DiskOpened>(&event);
     if (!opened) disk_.reset();
     if (!opened || !opened->contents.contains(kRecord)) return;
-    const std::optional<Blob> fields = routing::decrypt(opened->contents.at(kRecord), cipher_);
-    auto saved = fields ? routing::decode<Keyring>(*fields) : std::nullopt;
+    const std::optional<Blob> fields = control::decrypt(opened->contents.at(kRecord), cipher_);
+    auto saved = fields ? control::decode<Keyring>(*fields) : std::nullopt;
     const std::size_t count = saved ? saved->generations.size() : 0;
     if (count > 0 && count <= Keyring::kMostInABox) {
       saved->box = given.box;
@@ -107,9 +107,9 @@ class SavedKeys final : public routing::KeyStore {
       KeyStore::replace(std::move(*saved));
     }
     if (const auto record = opened->contents.find(kRetiredRecord); record != opened->contents.end()) {
-      const std::optional<Blob> number = routing::decrypt(record->second, cipher_);
-      if (number && number->size() == sizeof(routing::Generation))
-        note_retired_before(load_be<routing::Generation>(number->data()));
+      const std::optional<Blob> number = control::decrypt(record->second, cipher_);
+      if (number && number->size() == sizeof(control::Generation))
+        note_retired_before(load_be<control::Generation>(number->data()));
     }
     saved_ = revision();
   }
@@ -126,10 +126,10 @@ class SavedKeys final : public routing::KeyStore {
     }
     if (disk_ && !saving_ && saved_ != revision()) {
       saving_ = revision();
-      Blob number(sizeof(routing::Generation));
+      Blob number(sizeof(control::Generation));
       store_be(number.data(), retired_before());
-      disk_->commit({{kRecord, routing::encrypt(routing::encode(ring()), cipher_)},
-                     {kRetiredRecord, routing::encrypt(number, cipher_)}},
+      disk_->commit({{kRecord, control::encrypt(control::encode(ring()), cipher_)},
+                     {kRetiredRecord, control::encrypt(number, cipher_)}},
                     {});
     }
     return saved_ == revision();
@@ -216,11 +216,11 @@ Key random_key() {
   return key;
 }
 
-std::unique_ptr<routing::KeyStore> watch_key_file(fs::path file, Keyring read) {
+std::unique_ptr<control::KeyStore> watch_key_file(fs::path file, Keyring read) {
   return std::make_unique<WatchedKeys>(std::move(file), std::move(read));
 }
 
-std::unique_ptr<routing::KeyStore> keep_box_keys(const std::optional<fs::path>& file, const Keyring& given,
+std::unique_ptr<control::KeyStore> keep_box_keys(const std::optional<fs::path>& file, const Keyring& given,
                                                  bool erased) {
   return std::make_unique<SavedKeys>(given.is_secret() ? file : std::nullopt, given, erased);
 }

@@ -6,33 +6,33 @@
 #include <optional>
 
 #include "base/result.hpp"
-#include "routing/keyring.hpp"
+#include "control/keyring.hpp"
 
 namespace corvane::os {
 
 /// Refuses a file that other users can read or write, and a key that is too short or plainly not random.
-Result<routing::Keyring> read_key_file(const std::filesystem::path& file);
+Result<control::Keyring> read_key_file(const std::filesystem::path& file);
 
 /// The same for the `lines` of a key file that stand inside another `file`.
-Result<routing::Keyring> parse_keys(std::string_view lines, const std::filesystem::path& file);
+Result<control::Keyring> parse_keys(std::string_view lines, const std::filesystem::path& file);
 
-std::string text_of(const routing::Keyring& ring);
+std::string text_of(const control::Keyring& ring);
 
 /// Replaces the file in one step, with mode 600, and syncs it.
 Result<> write_secret_file(const std::filesystem::path& file, const std::string& text);
 
-inline Result<> write_key_file(const std::filesystem::path& file, const routing::Keyring& ring) {
+inline Result<> write_key_file(const std::filesystem::path& file, const control::Keyring& ring) {
   return write_secret_file(file, text_of(ring));
 }
 
-routing::Key random_key();
+control::Key random_key();
 
 /// A controller's keys, which follow `file` as it is edited. A file that has gone bad leaves them as they were.
-std::unique_ptr<routing::KeyStore> watch_key_file(std::filesystem::path file, routing::Keyring read);
+std::unique_ptr<control::KeyStore> watch_key_file(std::filesystem::path file, control::Keyring read);
 
 /// A box's keys. Those that controllers send it are kept in `file`, encrypted with the keys that it was `given`, so
 /// giving it another key file discards them. Without a file they last until the node stops.
-std::unique_ptr<routing::KeyStore> keep_box_keys(const std::optional<std::filesystem::path>& file,
-                                                 const routing::Keyring& given, bool erased = false);
+std::unique_ptr<control::KeyStore> keep_box_keys(const std::optional<std::filesystem::path>& file,
+                                                 const control::Keyring& given, bool erased = false);
 
 }  // namespace corvane::os

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "control/stored.hpp"
 #include "platform/disk_log.pb.h"
-#include "routing/stored.hpp"
 
 namespace corvane::platform {
 namespace {
@@ -37,7 +37,7 @@ void apply_writes(const proto::Transaction& transaction, Contents& contents) {
 std::optional<Bytes> next_copy(Bytes log, std::size_t from) {
   for (Bytes rest = log.subspan(from); rest.size() > sizeof(Length); rest = rest.subspan(1)) {
     const std::size_t size = sizeof(Length) + load_be<Length>(rest.data());
-    if (size <= rest.size() && routing::format_of(rest.first(size).subspan(sizeof(Length)))) return rest.first(size);
+    if (size <= rest.size() && control::format_of(rest.first(size).subspan(sizeof(Length)))) return rest.first(size);
   }
   return std::nullopt;
 }
@@ -45,7 +45,7 @@ std::optional<Bytes> next_copy(Bytes log, std::size_t from) {
 }  // namespace
 
 Blob log_record(const Transaction& transaction, Copies copies) {
-  const Blob stored = routing::wrap_stored(encode(transaction, copies));
+  const Blob stored = control::wrap_stored(encode(transaction, copies));
   const std::size_t size = sizeof(Length) + stored.size();
   Blob record(copies == Copies::two ? 2 * size : size);
   for (std::size_t at = 0; at < record.size(); at += size) {
@@ -59,8 +59,8 @@ Replayed replay_log(Bytes log) {
   Replayed replayed;
   while (const std::optional<Bytes> copy = next_copy(log, replayed.ends.back())) {
     const Bytes stored = copy->subspan(sizeof(Length));
-    if (replayed.format = routing::check_format(stored); !replayed.format) break;
-    const Bytes fields = *routing::unwrap_stored(stored);
+    if (replayed.format = control::check_format(stored); !replayed.format) break;
+    const Bytes fields = *control::unwrap_stored(stored);
     proto::Transaction transaction;
     if (!transaction.ParseFromArray(fields.data(), static_cast<int>(fields.size()))) break;
 

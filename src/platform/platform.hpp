@@ -3,12 +3,12 @@
 
 #include <cstdint>
 
+#include "control/keyring.hpp"
 #include "platform/clock.hpp"
 #include "platform/converters.hpp"
 #include "platform/disk.hpp"
 #include "platform/panel.hpp"
 #include "platform/reporter.hpp"
-#include "routing/keyring.hpp"
 
 namespace corvane::platform {
 
@@ -17,7 +17,7 @@ struct Platform {
   Converters& converters;
   Reporter& reporter;
   Disk& disk;
-  routing::KeyStore& keys;
+  control::KeyStore& keys;
   std::uint64_t entropy;  ///< different at each power-up
   Panel* panel = nullptr;
   Disk* link_disk = nullptr;  ///< for the clock's round trips, apart so that their writes never hold up a route's

@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <string_view>
 
+#include "control/telemetry.hpp"
 #include "media/route.hpp"
 #include "platform/panel.hpp"
-#include "routing/telemetry.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::platform {
@@ -41,7 +41,7 @@ class Reporter {
   virtual void latency_changed(Duration /*latency*/, media::SampleTime /*from*/, bool /*by_sender*/) {}
 
   /// When it first plays a table, and on every change. Never, in a show without a controller.
-  virtual void table_status(const routing::TableStatus& status) = 0;
+  virtual void table_status(const control::TableStatus& status) = 0;
 
   /// A running box has left its place in the show, and then all is zero, or has taken one after that.
   virtual void place_changed(Uid /*node*/, timing::ClockIdentity /*clock*/) {}

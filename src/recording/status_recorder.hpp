@@ -71,7 +71,7 @@ class StatusRecorder final : public platform::Reporter {
     if (std::exchange(latency_, latency) != latency) witness_.write(evidence::LatencyChanged{latency, from, by_sender});
   }
   Duration latency() const { return latency_; }
-  void table_status(const routing::TableStatus& status) override { witness_.write(status); }
+  void table_status(const control::TableStatus& status) override { witness_.write(status); }
   void place_changed(Uid node, timing::ClockIdentity clock) override { witness_.write(evidence::Placed{node, clock}); }
   void obeyed(platform::Button button) override { witness_.write(evidence::Obeyed{button}); }
   void gap_noticed(const media::Gap& gap) override { witness_.write(evidence::Missed{routes_.numbered(gap)}); }

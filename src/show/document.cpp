@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "base/assert.hpp"
-#include "routing/codec.hpp"
+#include "control/codec.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::show {
@@ -56,7 +56,7 @@ bool names_only_what_exists(const Show& show) {
 Blob to_document(const Show& show) {
   Show compact = show;
   for (Route& route : compact.routes) route.media.stream = {.id = route.media.stream.id};
-  const Blob fields = routing::encode(compact);
+  const Blob fields = control::encode(compact);
 
   const std::unique_ptr<libdeflate_compressor, void (*)(libdeflate_compressor*)> compressor(
       libdeflate_alloc_compressor(/*compression_level=*/3), libdeflate_free_compressor);
@@ -80,7 +80,7 @@ Result<Show> from_document(Bytes document) {
                                     nullptr) != LIBDEFLATE_SUCCESS) {
     return damaged();
   }
-  std::optional<Show> show = routing::decode<Show>(fields);
+  std::optional<Show> show = control::decode<Show>(fields);
   if (!show || !names_only_what_exists(*show)) return damaged();
   for (Route& route : show->routes) route.media.stream = show->streams[route.media.stream.id].media;
   return std::move(*show);

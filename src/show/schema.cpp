@@ -1,9 +1,9 @@
 // Pairs each struct of a show with its message in schema.proto.
-#include "routing/shared_schema.hpp"
+#include "control/shared_schema.hpp"
 #include "show/schema.pb.h"
 #include "show/show.hpp"
 
-namespace corvane::routing {
+namespace corvane::control {
 
 CORVANE_FIELDS(show::Oscillator, error_ppm, wander_ppb);
 CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, priority1, priority2, reference, outputs,
@@ -24,4 +24,4 @@ CORVANE_FIELDS(show::Show, name, start, latency, rehearsal_latency, skew_window,
 
 CORVANE_CODEC(show::Show, show::proto::Show);
 
-}  // namespace corvane::routing
+}  // namespace corvane::control

@@ -49,7 +49,7 @@ struct AFloodOfReads : testing::Test {
     router.add({"POST", "/routes", Role::operator_, note});
     router.add({"GET", "/log", Role::viewer, [this](const Call& call, std::string_view) {
                   served.push_back(call.caller.name);
-                  hatch.ask([](routing::Desk& desk) { return desk.log(0, 1); }, [](const auto&) {});
+                  hatch.ask([](control::ControllerApi& desk) { return desk.log(0, 1); }, [](const auto&) {});
                 }});
   }
 
@@ -60,7 +60,7 @@ struct AFloodOfReads : testing::Test {
   }
 
   ManualServer server;
-  ControllerQueue hatch{server, [](const routing::StoredShow&) {}};
+  ControllerQueue hatch{server, [](const control::StoredShow&) {}};
   Router router{anna_and_ben()};
   ReadQueue reads{router, server, hatch};
   std::vector<std::string> served;

@@ -6,12 +6,12 @@
 namespace corvane::checker {
 namespace {
 
-using enum routing::Outcome;
+using enum control::Outcome;
 
 struct Word {
   bool is_asked = false;  ///< the controller recorded the request with it
   std::uint64_t order = 0;
-  routing::Outcome outcome{};
+  control::Outcome outcome{};
 };
 
 /// Of the last try under one id, which had these replies a second apart.

@@ -13,10 +13,10 @@ Blob signed_with_the_key(Bytes datagram) {
   constexpr std::size_t kTagSize = 16;
   Blob forged = blob_of(datagram);
   if (forged.size() <= kHeaderSize + kTagSize) return forged;
-  const routing::Keyring ring = routing::Keyring::none();
-  const routing::Key key = load_be<NodeId>(&forged[8]) == routing::Courier::kEveryone
-                               ? routing::derive_key(ring.newest().plant, "everyone")
-                               : *ring.key_of(load_be<routing::Holder>(&forged[16]), 0);
+  const control::Keyring ring = control::Keyring::none();
+  const control::Key key = load_be<NodeId>(&forged[8]) == control::ControlTransport::kEveryone
+                               ? control::derive_key(ring.newest().plant, "everyone")
+                               : *ring.key_of(load_be<control::Holder>(&forged[16]), 0);
   const std::size_t body = forged.size() - kTagSize;
   crypto_generichash(&forged[body], kTagSize, forged.data(), body, key.data(), key.size());
   return forged;
@@ -27,7 +27,7 @@ Blob mended(Bytes frame) {
   frame = frame.first(std::min(frame.size(), wire::kMaxFrameSize));
   wire::FrameBuffer buffer;
   if (std::optional<wire::Datagram> datagram = wire::peek_udp(frame)) {
-    const bool control = datagram->destination.port == routing::kUdpPort;
+    const bool control = datagram->destination.port == control::kUdpPort;
     const Blob payload = control ? signed_with_the_key(datagram->payload) : blob_of(datagram->payload);
     datagram->payload = payload;
     return blob_of(wire::build_udp_frame(buffer, *datagram));

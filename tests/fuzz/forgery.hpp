@@ -1,8 +1,8 @@
 // What gets mutated bytes past the checks that random bytes never pass: checksums, and the show's key.
 #pragma once
 
+#include "control/transport.hpp"
 #include "fuzz/target.hpp"
-#include "routing/courier.hpp"
 
 namespace corvane::fuzz {
 

@@ -11,7 +11,7 @@ Stand::Stand(std::string_view node, Contents disk)
     : tape_(recording().tapes[recording().node(node)]),
       ports_(static_cast<PortId>(recording().show.nodes[recording().node(node)].ports.size())),
       keys_(worlds::keys_given_to({std::string(node), recording().show.nodes[recording().node(node)].role},
-                                  routing::Keyring::none())),
+                                  control::Keyring::none())),
       now_(tape_.turns.front().now),
       disk_news_(platform::DiskOpened{std::move(disk)}) {
   const platform::Platform platform{*this, *this, *this, *this, keys_, tape_.entropy};

@@ -4,9 +4,9 @@
 
 #include <set>
 
+#include "control/controller_api.hpp"
 #include "fuzz/tape.hpp"
 #include "platform/platform.hpp"
-#include "routing/desk.hpp"
 
 namespace corvane::fuzz {
 
@@ -33,7 +33,7 @@ class Stand final : platform::Clock, platform::Converters, platform::Reporter, p
 
   LocalTime now() const override { return now_; }
   PortId count() const override { return ports_; }
-  routing::Desk& desk() { return *desk_; }
+  control::ControllerApi& desk() { return *desk_; }
   const timing::ClockStatus& clock_status() const { return clock_status_; }
   std::size_t blocks_played() const { return fired_.size(); }
 
@@ -54,7 +54,7 @@ class Stand final : platform::Clock, platform::Converters, platform::Reporter, p
   void clock_status(const timing::ClockStatus& status) override { clock_status_ = status; }
   void route_started(const media::Route&, media::SampleTime) override {}
   void route_stopped(media::OutputId, media::SampleTime) override {}
-  void table_status(const routing::TableStatus&) override {}
+  void table_status(const control::TableStatus&) override {}
   void gap(const media::Gap& gap) override { CORVANE_ASSERT(gap.packets > 0); }
   void route_stats(const media::RouteStats&) override {}
   void discarded(PortId port, platform::Discard) override { CORVANE_ASSERT(port < ports_); }
@@ -62,13 +62,13 @@ class Stand final : platform::Clock, platform::Converters, platform::Reporter, p
   const Tape& tape_;
   PortId ports_;
   std::size_t played_ = 0;
-  routing::KeyStore keys_;
+  control::KeyStore keys_;
   LocalTime now_;
   std::optional<Timeline> timeline_;
   timing::ClockStatus clock_status_;
   std::set<std::pair<media::OutputId, std::int64_t>> fired_;
   std::optional<platform::DiskEvent> disk_news_;
-  routing::Desk* desk_ = nullptr;
+  control::ControllerApi* desk_ = nullptr;
   std::unique_ptr<platform::Node> node_;
 };
 

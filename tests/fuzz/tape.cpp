@@ -40,7 +40,7 @@ bool is_media(Bytes frame) {
 class TapeDeck final : public platform::Node, platform::Ports, platform::Disk {
  public:
   TapeDeck(const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports,
-           routing::Desk** desk, Tape& tape)
+           control::ControllerApi** desk, Tape& tape)
       : real_(real), ports_(ports), tape_(tape) {
     tape.entropy = real.entropy;
     tape.calendar = Duration{real.clock.calendar().ns - real.clock.now().ns};
@@ -105,7 +105,7 @@ Recording record(const std::filesystem::path& folder) {
   made.tapes.resize(made.show.nodes.size());
   worlds::RunOptions options{.out = folder};
   options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports,
-                         routing::Desk** desk) {
+                         control::ControllerApi** desk) {
     return std::make_unique<TapeDeck>(show, node, real, ports, desk, made.tapes[node]);
   };
   CORVANE_ASSERT(worlds::simulate(made.show, show::parse_scenario(kScenario, made.show).value(), options));

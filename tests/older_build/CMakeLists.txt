@@ -1,11 +1,11 @@
 # build/corvane-older: this program as it would be without some fields, for blackbox/test_upgrade.py.
 # Only the schema is compiled again. Its objects come first, so the linker never takes the library's.
-set(routing ${PROJECT_SOURCE_DIR}/src/routing)
-set(older ${CMAKE_CURRENT_BINARY_DIR}/routing)
+set(control ${PROJECT_SOURCE_DIR}/src/control)
+set(older ${CMAKE_CURRENT_BINARY_DIR}/control)
 add_custom_command(OUTPUT ${older}/schema.cpp ${older}/schema.pb.cc VERBATIM
-  DEPENDS remove_fields.cmake ${routing}/schema.proto ${routing}/schema.cpp ${routing}/proto_mapping.hpp
-  COMMAND ${CMAKE_COMMAND} -DFROM=${routing} -DTO=${older} -P ${CMAKE_CURRENT_SOURCE_DIR}/remove_fields.cmake
-  COMMAND ${PROTOC} --proto_path=. --cpp_out=. routing/schema.proto)
+  DEPENDS remove_fields.cmake ${control}/schema.proto ${control}/schema.cpp ${control}/proto_mapping.hpp
+  COMMAND ${CMAKE_COMMAND} -DFROM=${control} -DTO=${older} -P ${CMAKE_CURRENT_SOURCE_DIR}/remove_fields.cmake
+  COMMAND ${PROTOC} --proto_path=. --cpp_out=. control/schema.proto)
 set_source_files_properties(${older}/schema.pb.cc PROPERTIES COMPILE_OPTIONS -w)
 
 add_executable(corvane-older ${PROJECT_SOURCE_DIR}/lab/main.cpp ${older}/schema.cpp ${older}/schema.pb.cc)

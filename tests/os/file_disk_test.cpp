@@ -11,8 +11,8 @@
 #include <thread>
 
 #include "base/synced_folder.hpp"
+#include "control/other_format.hpp"
 #include "platform/disk_log.hpp"
-#include "routing/other_format.hpp"
 #include "worlds/scratch.hpp"
 
 namespace corvane::os {

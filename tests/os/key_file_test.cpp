@@ -10,9 +10,9 @@
 namespace corvane::os {
 namespace {
 
-routing::Keyring file_with(routing::Generation number) {
-  const routing::Key secret{static_cast<std::uint8_t>(number)};
-  return routing::Keyring{"", {routing::KeyGeneration::of_show(number, secret)}}.for_box("amp");
+control::Keyring file_with(control::Generation number) {
+  const control::Key secret{static_cast<std::uint8_t>(number)};
+  return control::Keyring{"", {control::KeyGeneration::of_show(number, secret)}}.for_box("amp");
 }
 
 TEST(BoxKeys, ARetirementIsKeptUntilTheBoxIsGivenAnotherKeyFile) {

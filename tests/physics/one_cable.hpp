@@ -100,7 +100,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
   std::vector<evidence::Harmed> harms_;
   Heard heard_;
   platform::AbsentDisk disk_;
-  routing::KeyStore keys_;
+  control::KeyStore keys_;
   std::optional<Chassis> chassis_;
   TrueTime now_;
   evidence::FaultId last_fault_ = 0;
@@ -126,7 +126,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
   };
 
   platform::Disk& disk() override { return disk_; }
-  routing::KeyStore& keys() override { return keys_; }
+  control::KeyStore& keys() override { return keys_; }
   void carry(PortId, Departure&& departure) override {
     carried_.push_back({departure.frame, departure.arrives, now_, departure.tag});
   }

@@ -49,7 +49,7 @@ struct Night {
 class Watched final : public platform::Node {
  public:
   Watched(const show::Show& show, NodeId node, const platform::Platform& platform, platform::Ports& ports,
-          routing::Desk** desk, Night& night)
+          control::ControllerApi** desk, Night& night)
       : inner_(worlds::assemble_node(show, node, platform, ports, desk)),
         desk_(**desk),
         clock_(platform.clock),
@@ -78,7 +78,7 @@ class Watched final : public platform::Node {
 
  private:
   std::unique_ptr<platform::Node> inner_;
-  routing::Desk& desk_;
+  control::ControllerApi& desk_;
   platform::Clock& clock_;
   LocalTime born_;
   LocalTime due_;
@@ -94,7 +94,7 @@ Night watch(const std::vector<std::string>& events, Duration lasting = 5s,
   Night night;
   worlds::RunOptions options;
   options.assemble = [&](const show::Show& plant, NodeId node, const platform::Platform& platform,
-                         platform::Ports& ports, routing::Desk** desk) -> std::unique_ptr<platform::Node> {
+                         platform::Ports& ports, control::ControllerApi** desk) -> std::unique_ptr<platform::Node> {
     if (plant.nodes[node].role != show::Role::controller || plant.nodes[node].name == "standby")
       return worlds::assemble_node(plant, node, platform, ports, desk);
     return std::make_unique<Watched>(plant, node, platform, ports, desk, night);
@@ -115,10 +115,10 @@ TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceThoughItsAlarmWaitsToBeSure) {
   const show::Show show = load_show("shows/club.toml");
   const auto& [receiver, route] = show.routes.front();
   alarms::Survey survey{{.leading = true}};
-  survey.devices.push_back({.node = receiver, .routes = {{route, "", routing::Standing::acknowledged}}});
+  survey.devices.push_back({.node = receiver, .routes = {{route, "", control::Standing::acknowledged}}});
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     survey.notices.push_back({node, {0s, 0s}});
-    routing::Bulletin& bulletin = survey.notices.back().bulletin;
+    control::StatusReport& bulletin = survey.notices.back().bulletin;
     bulletin.clock = {.state = timing::LockState::locked,
                       .grandmaster = show::identity_of(show.nodes[*find_node(show, "gm-main")])};
     bulletin.ports.assign(show.nodes[node].ports.size(), {true, true});
@@ -350,8 +350,8 @@ TEST(Alarms, GapsInARoutesFirstSecondFailTheShow) {
   const media::RouteStats stats{
       .output = route.media.output, .stream = route.media.stream.id, .played = 600, .gaps = 100};
   const auto gaps_at_first_sight = [&](std::uint64_t played_before) {
-    routing::ListedDevice device{
-        .node = route.receiver, .routes = {{.route = route.media}}, .health = routing::Health{.routes = {stats}}};
+    control::ListedDevice device{
+        .node = route.receiver, .routes = {{.route = route.media}}, .health = control::Health{.routes = {stats}}};
     device.health->routes[0].played += played_before;
     const alarms::Survey survey{.devices = {device}};
     return alarms::Tracer(show).trace(survey, alarms::Hearsay(survey, show.nodes.size()), 1s).at(0).gaps;
@@ -468,7 +468,7 @@ TEST(Alarms, BehindForeignBoundaryClocksAndUnderAForeignGrandmasterAQuietPlantRa
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (show.nodes[node].role != show::Role::device && show.nodes[node].role != show::Role::grandmaster) continue;
     survey.notices.push_back({node, {0s, 0s}});
-    routing::Bulletin& bulletin = survey.notices.back().bulletin;
+    control::StatusReport& bulletin = survey.notices.back().bulletin;
     bulletin.clock = {timing::LockState::unlocked, timing::Reason::bound_too_wide, 40us, kForeign};
     bulletin.software_stamps = true;
     bulletin.ports.assign(2, {.carrier = true, .answered = false});

@@ -73,13 +73,13 @@ class TwoBoxes : public testing::Test {
     show::assign_identities(hall);
     worlds::RunOptions options;
     options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports,
-                           routing::Desk** desk) -> std::unique_ptr<platform::Node> {
+                           control::ControllerApi** desk) -> std::unique_ptr<platform::Node> {
       if (const std::string& place = show.nodes[node].name;
           !desk_returns_as.empty() && (place == "desk" || place == "bench")) {
         const std::string name = place == "desk" && desk_lives++ > 0 ? desk_returns_as : place;
         const bool is_spare = place == "bench" && bench_lives++ > 0;
-        routing::KeyStore& keys = place == "desk" ? desk_keys : bench_keys;
-        keys.replace(routing::Keyring::none().for_box(name));
+        control::KeyStore& keys = place == "desk" ? desk_keys : bench_keys;
+        keys.replace(control::Keyring::none().for_box(name));
         const platform::Platform platform{real.clock, real.converters, real.reporter, real.disk, keys, real.entropy};
         auto stack = std::make_unique<nodes::HostStack>(
             PerLeg<wire::Ipv4>{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)}, platform, ports);
@@ -89,7 +89,7 @@ class TwoBoxes : public testing::Test {
         return stack;
       }
       if (show.nodes[node].name == "bench") {
-        bench_keys.replace(routing::Keyring::none().for_box(name_on_the_bench));
+        bench_keys.replace(control::Keyring::none().for_box(name_on_the_bench));
         const platform::Platform platform{real.clock, real.converters, real.reporter,
                                           real.disk,  bench_keys,      real.entropy};
         const assembly::Boot boot{name_on_the_bench, show::Role::device, has_file ? &show : nullptr};
@@ -102,16 +102,16 @@ class TwoBoxes : public testing::Test {
     run.emplace(hall, "duration = '16s'\nevent = [" + events + "]", options);
   }
 
-  void attend(const show::Show& show, routing::Desk& desk) {
+  void attend(const show::Show& show, control::ControllerApi& desk) {
     strangers.clear();
-    for (const routing::Stranger& each : desk.strangers()) strangers.push_back(each.name);
+    for (const control::Stranger& each : desk.strangers()) strangers.push_back(each.name);
     if (strangers == std::vector<std::string>{"spare"} && desk.show_time() > show.start + 6s) {
-      desk.submit({"replace", "", routing::ApplyShow{to_document(with_spare(show, "desk", "spare").value())}});
+      desk.submit({"replace", "", control::ApplyShow{to_document(with_spare(show, "desk", "spare").value())}});
     }
     if (!renamed.empty() && desk.show_time() > show.start + 3s) {
       show::Show file = load_show(renamed);
       file.any_address = true;
-      desk.submit({"rename", "", routing::ApplyShow{to_document(file)}});
+      desk.submit({"rename", "", control::ApplyShow{to_document(file)}});
       renamed.clear();
     }
     if (each_turn) each_turn(show, desk);
@@ -132,12 +132,12 @@ class TwoBoxes : public testing::Test {
   }
 
   std::string renamed;  ///< a show to apply at 3 s
-  std::function<void(const show::Show&, routing::Desk&)> each_turn;
-  routing::KeyStore bench_keys;
+  std::function<void(const show::Show&, control::ControllerApi&)> each_turn;
+  control::KeyStore bench_keys;
   std::string desk_returns_as;
   int desk_lives = 0;
   int bench_lives = 0;  ///< with `desk_returns_as`, the later ones are on another machine
-  routing::KeyStore desk_keys;
+  control::KeyStore desk_keys;
   std::list<Machine> machines;
   std::vector<std::string> strangers;
   std::set<std::string> alarms;
@@ -248,45 +248,45 @@ TEST_F(TwoBoxes, AReplacedBoxThatComesBackGivesWayAndBecomesASpare) {
 using AnUpgrade = TwoBoxes;
 
 TEST_F(AnUpgrade, LeavesTheRetryOfAnApplyItsWordThoughTheFileIsReadMoreFully) {
-  std::vector<routing::Outcome> outcomes;
-  each_turn = [&](const show::Show& show, routing::Desk& desk) {
+  std::vector<control::Outcome> outcomes;
+  each_turn = [&](const show::Show& show, control::ControllerApi& desk) {
     if (outcomes.size() == 3 || desk.show_time() < show.start + 4s + 2s * std::ssize(outcomes)) return;
     show::Show file = show;
     if (!outcomes.empty()) file.streams.front().wav_name = "mix.wav";
     if (outcomes.size() == 2) file.venue = "another";
-    outcomes.push_back(desk.submit({"once", "", routing::ApplyShow{to_document(file)}}).outcome);
+    outcomes.push_back(desk.submit({"once", "", control::ApplyShow{to_document(file)}}).outcome);
   };
   rehearse("bench", true, "");
-  using enum routing::Outcome;
+  using enum control::Outcome;
   EXPECT_THAT(outcomes, ElementsAre(pending, acknowledged, testing::Ne(acknowledged)));
 }
 
 TEST_F(AnUpgrade, LeavesItToTheRetryOfAFileWhoseVotersWereWrittenOut) {
-  std::vector<routing::Outcome> outcomes;
-  each_turn = [&](const show::Show& show, routing::Desk& desk) {
+  std::vector<control::Outcome> outcomes;
+  each_turn = [&](const show::Show& show, control::ControllerApi& desk) {
     if (outcomes.size() == 2 || desk.show_time() < show.start + 4s + 2s * std::ssize(outcomes)) return;
     show::Show file = show;
     for (show::Node& node : file.nodes) {
       if (outcomes.empty() && show::keeps_time(node.role)) node.voter_in_file = node.voter;
     }
-    outcomes.push_back(desk.submit({"once", "", routing::ApplyShow{to_document(file)}}).outcome);
+    outcomes.push_back(desk.submit({"once", "", control::ApplyShow{to_document(file)}}).outcome);
   };
   rehearse("bench", true, "");
-  EXPECT_THAT(outcomes, ElementsAre(routing::Outcome::pending, routing::Outcome::acknowledged));
+  EXPECT_THAT(outcomes, ElementsAre(control::Outcome::pending, control::Outcome::acknowledged));
 }
 
 TEST_F(AnUpgrade, LeavesItToTheRetryOfAFileWithEqualLatenciesToo) {
-  std::vector<routing::Outcome> outcomes;
-  each_turn = [&](const show::Show& show, routing::Desk& desk) {
+  std::vector<control::Outcome> outcomes;
+  each_turn = [&](const show::Show& show, control::ControllerApi& desk) {
     if (outcomes.size() == 2 || desk.show_time() < show.start + 4s + 2s * std::ssize(outcomes)) return;
     show::Show file = show;
     file.streams.front().wav_name = "mix.wav";
     file.rehearsal_latency = file.latency;
     if (!outcomes.empty()) file.written_latency = file.latency;
-    outcomes.push_back(desk.submit({"once", "", routing::ApplyShow{to_document(file)}}).outcome);
+    outcomes.push_back(desk.submit({"once", "", control::ApplyShow{to_document(file)}}).outcome);
   };
   rehearse("bench", true, "");
-  EXPECT_THAT(outcomes, ElementsAre(routing::Outcome::pending, routing::Outcome::acknowledged));
+  EXPECT_THAT(outcomes, ElementsAre(control::Outcome::pending, control::Outcome::acknowledged));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "plant/intruder.hpp"
 
-#include "routing/outlet.hpp"
+#include "control/outlet.hpp"
 #include "show/addresses.hpp"
 #include "show/tree.hpp"
 #include "wire/igmp.hpp"
@@ -44,7 +44,7 @@ void Intruder::on_frame(PortId port, Bytes frame, LocalTime arrived) {
   if (port != kRed || !heard || heard->content != wire::Content::udp) return;
   const wire::Datagram& datagram = heard->datagram;
   if (datagram.dscp == dscp_of(Traffic::audio) && uses(Attack::media)) forestall(datagram);
-  if (datagram.destination.port == routing::kUdpPort) {
+  if (datagram.destination.port == control::kUdpPort) {
     overheard_control_.assign(datagram.payload.begin(), datagram.payload.end());
   }
   const auto asked = datagram.destination.port == ptp::kEventPort ? ptp::parse(datagram.payload) : std::nullopt;
@@ -109,7 +109,7 @@ void Intruder::forge_control() {
   store_be<std::uint32_t>(&message[20], 1);
   if (!overheard_control_.empty() && random_.below(2) == 0) message = overheard_control_;
   send(random_.below(2) == 0 ? show::address_of(controller, Leg::red) : address_,
-       {show::address_of(victim, Leg::red), routing::kUdpPort}, Traffic::control, message);
+       {show::address_of(victim, Leg::red), control::kUdpPort}, Traffic::control, message);
 }
 
 LocalTime Intruder::run() {

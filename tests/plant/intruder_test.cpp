@@ -35,9 +35,9 @@ class Intrusion : public testing::TestWithParam<Raid> {
  protected:
   void expect_no_harm_from(const std::string& place, bool has_keys) {
     worlds::RunOptions options;
-    if (has_keys) options.keys = {"", {routing::KeyGeneration::of_show(1, routing::derive_key({}, "a secret"))}};
+    if (has_keys) options.keys = {"", {control::KeyGeneration::of_show(1, control::derive_key({}, "a secret"))}};
     options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
-                           platform::Ports& ports, routing::Desk** desk) -> std::unique_ptr<platform::Node> {
+                           platform::Ports& ports, control::ControllerApi** desk) -> std::unique_ptr<platform::Node> {
       auto rightful = worlds::assemble_node(show, node, platform, ports, desk);
       if (show.nodes[node].name != place) return rightful;
       return std::make_unique<Intruder>(show, node, GetParam().attacks, 4s, platform, ports, std::move(rightful));
@@ -47,7 +47,7 @@ class Intrusion : public testing::TestWithParam<Raid> {
     EXPECT_EQ(run.report().media.gaps_true, 0);
 
     const auto replies = run.facts<evidence::Replied>("controller");
-    EXPECT_EQ(std::ranges::count(replies, routing::Outcome::acknowledged, &evidence::Replied::outcome), 24);
+    EXPECT_EQ(std::ranges::count(replies, control::Outcome::acknowledged, &evidence::Replied::outcome), 24);
     EXPECT_LT(run.report().route_ack.value().max, 100ms);
     for (const auto& status : run.facts<timing::ClockStatus>("amp-2")) {
       ASSERT_TRUE(status.when < TrueTime{} + 4s || status.state == timing::LockState::locked);

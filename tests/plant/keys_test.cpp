@@ -1,8 +1,8 @@
 // Keys are changed in mid-show with no gap and no lost lock, and an old key is then of no use.
 #include <gmock/gmock.h>
 
+#include "control/messages.hpp"
 #include "plant/rehearsal.hpp"
-#include "routing/messages.hpp"
 #include "wire/frame.hpp"
 #include "worlds/modelled_node.hpp"
 
@@ -20,7 +20,7 @@ constexpr auto kHall = R"(
   stream = [{ name = "mix-{1..4}", from = "desk" }]
   route = [{ stream = "mix-1", to = "amp-*" }])";
 
-using Generations = std::vector<routing::Generation>;
+using Generations = std::vector<control::Generation>;
 
 /// Records what a node is sent in one life, and plays it to the next.
 class Replayer final : public platform::Node {
@@ -36,7 +36,7 @@ class Replayer final : public platform::Node {
 
   void on_frame(PortId port, Bytes bytes, LocalTime at) override {
     const auto frame = wire::parse_frame(bytes);
-    if (frame && frame->datagram.destination.port == routing::kUdpPort)
+    if (frame && frame->datagram.destination.port == control::kUdpPort)
       tape_.emplace_back(port, Blob(bytes.begin(), bytes.end()));
     node_->on_frame(port, bytes, at);
   }
@@ -62,7 +62,7 @@ class KeyChange : public testing::Test {
   /// Notes the generations that its node holds at each turn.
   class Observer final : public platform::Node {
    public:
-    Observer(std::unique_ptr<platform::Node> node, const routing::KeyStore& keys, Generations& held)
+    Observer(std::unique_ptr<platform::Node> node, const control::KeyStore& keys, Generations& held)
         : node_(std::move(node)), keys_(keys), held_(held) {}
 
     void on_frame(PortId port, Bytes frame, LocalTime at) override { node_->on_frame(port, frame, at); }
@@ -72,13 +72,13 @@ class KeyChange : public testing::Test {
     void on_carrier(PortId port, bool up) override { node_->on_carrier(port, up); }
     LocalTime run() override {
       held_.clear();
-      for (const routing::KeyGeneration& each : keys_.ring().generations) held_.push_back(each.number);
+      for (const control::KeyGeneration& each : keys_.ring().generations) held_.push_back(each.number);
       return node_->run();
     }
 
    private:
     std::unique_ptr<platform::Node> node_;
-    const routing::KeyStore& keys_;
+    const control::KeyStore& keys_;
     Generations& held_;
   };
 
@@ -89,13 +89,13 @@ class KeyChange : public testing::Test {
       if (show.nodes[node].name == gets_new_file && held.contains(gets_new_file))
         platform.keys.replace(show_keys->ring().for_box(std::exchange(gets_new_file, "")));
       if (show.nodes[node].name == gets_newest_only && held.contains(gets_newest_only)) {
-        routing::Keyring file = show_keys->ring().for_box(std::exchange(gets_newest_only, ""));
+        control::Keyring file = show_keys->ring().for_box(std::exchange(gets_newest_only, ""));
         file.generations = {file.newest()};
-        platform.keys = routing::KeyStore(file);
+        platform.keys = control::KeyStore(file);
       }
       if (show.nodes[node].name == is_replayed_to && ++lives_replayed_to > 1) {
         if (!key_file) key_file = platform.keys.ring();
-        platform.keys = routing::KeyStore(*key_file);
+        platform.keys = control::KeyStore(*key_file);
       }
       auto real = worlds::assemble_node(show, node, platform, rest...);
       if (show.nodes[node].role == show::Role::controller) return real;
@@ -126,9 +126,9 @@ class KeyChange : public testing::Test {
   std::string gets_newest_only;  ///< the same, as `key box` writes it, and with an empty disk
   std::string is_replayed_to;    ///< its third life has the key file of its second, and hears all that the second did
   int lives_replayed_to = 0;
-  std::optional<routing::Keyring> key_file;
+  std::optional<control::Keyring> key_file;
   Replayer::Tape tape;
-  const routing::KeyStore* show_keys = nullptr;
+  const control::KeyStore* show_keys = nullptr;
   std::map<std::string, Generations> held;
   std::optional<Rehearsal> run;
 };

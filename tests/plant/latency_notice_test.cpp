@@ -7,17 +7,17 @@ namespace corvane::nodes {
 namespace {
 
 TEST(ALatencyNotice, IsTakenOnlyWholeFromItsOwnAddressShowAndKeys) {
-  const routing::KeyGeneration first = routing::KeyGeneration::of_show(1, {1});
-  const routing::KeyGeneration second = routing::KeyGeneration::of_show(2, {2});
+  const control::KeyGeneration first = control::KeyGeneration::of_show(1, {1});
+  const control::KeyGeneration second = control::KeyGeneration::of_show(2, {2});
   const wire::Ipv4 source = wire::Ipv4::of(10, 1, 0, 1);
   const Blob notice = latency_notice({11ms, 5, ShowTime{} + 1h, 8ms}, 7, source, {"", {first, second}});
-  const auto open = [&](Bytes bytes, wire::Ipv4 from, Uid show, const routing::KeyGeneration& keys) {
+  const auto open = [&](Bytes bytes, wire::Ipv4 from, Uid show, const control::KeyGeneration& keys) {
     return open_latency_notice({{from}, {}, 0, bytes}, show, {"", {keys}});
   };
   const media::LatencyClaim claim = open(notice, source, 7, first).value();
   EXPECT_TRUE(claim.latency == 11ms && claim.version == 5 && claim.from == ShowTime{} + 1h && claim.before == 8ms);
   EXPECT_TRUE(open(notice, source, 7, second));
-  EXPECT_FALSE(open(notice, source, 7, routing::KeyGeneration::of_show(1, {3})));
+  EXPECT_FALSE(open(notice, source, 7, control::KeyGeneration::of_show(1, {3})));
   EXPECT_FALSE(open(notice, source, 8, first));
   EXPECT_FALSE(open(notice, wire::Ipv4::of(10, 1, 0, 2), 7, first));
   for (std::size_t at = 0; at <= 40; ++at) {

@@ -57,7 +57,7 @@ checker::Report rehearse_with(const std::string& device, const Saboteur::Deeds& 
   std::optional<platform::Platform> tampered;
   worlds::RunOptions options;
   options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports,
-                         routing::Desk** desk) {
+                         control::ControllerApi** desk) {
     if (show.nodes[node].name != device) return worlds::assemble_node(show, node, real, ports, desk);
     tampered.emplace(platform::Platform{real.clock, saboteur.emplace(real.converters, deeds, show.start + 6s),
                                         real.reporter, real.disk, real.keys, real.entropy});

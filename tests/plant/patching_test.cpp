@@ -29,7 +29,7 @@ class Patching : public testing::TestWithParam<Duration> {
     ASSERT_TRUE(run->holds({Promise::play, Promise::ack}));
     EXPECT_EQ(run->report().media.gaps_true, 0);
     const auto replies = run->facts<evidence::Replied>("controller");
-    ASSERT_EQ(std::ranges::count(replies, routing::Outcome::acknowledged, &evidence::Replied::outcome), requests);
+    ASSERT_EQ(std::ranges::count(replies, control::Outcome::acknowledged, &evidence::Replied::outcome), requests);
   }
 
   const checker::Percentiles& took() const { return run->report().route_ack.value(); }
@@ -203,7 +203,7 @@ TEST_P(LargeTable, GoesToItsReceiverAndBackAndCostsNoSample) {
   EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
   EXPECT_EQ(run.report().media.gaps_true, 0);
   const auto replies = run.facts<evidence::Replied>("controller");
-  EXPECT_EQ(std::ranges::count(replies, routing::Outcome::acknowledged, &evidence::Replied::outcome), 61);
+  EXPECT_EQ(std::ranges::count(replies, control::Outcome::acknowledged, &evidence::Replied::outcome), 61);
 }
 
 TEST(AScene, WaitsForTheLargestTableToCrossItsLink) {
@@ -227,7 +227,7 @@ TEST(AScene, WaitsForTheLargestTableToCrossItsLink) {
     { at = "4100ms", do = "recall-scene", scene = "song 0" }])");
   EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
   const auto replies = run.facts<evidence::Replied>("controller");
-  EXPECT_EQ(std::ranges::count(replies, routing::Outcome::acknowledged, &evidence::Replied::outcome), 83);
+  EXPECT_EQ(std::ranges::count(replies, control::Outcome::acknowledged, &evidence::Replied::outcome), 83);
   EXPECT_EQ(run.facts<evidence::RouteStarted>("desk").back().from,
             run.facts<evidence::RouteStarted>("amp").back().from);
 }

@@ -1,8 +1,8 @@
 // A recording of a node's bulletins is no sign of its life.
 #include <gmock/gmock.h>
 
+#include "control/transport.hpp"
 #include "plant/rehearsal.hpp"
-#include "routing/courier.hpp"
 #include "show/tree.hpp"
 #include "wire/frame.hpp"
 #include "worlds/modelled_node.hpp"
@@ -29,8 +29,8 @@ struct Tap {
 /// life.
 class Tapped final : public platform::Node {
  public:
-  Tapped(std::unique_ptr<platform::Node> inner, routing::Desk& desk, platform::Clock& clock, Tap& tap, NodeId victim,
-         std::optional<Duration> from)
+  Tapped(std::unique_ptr<platform::Node> inner, control::ControllerApi& desk, platform::Clock& clock, Tap& tap,
+         NodeId victim, std::optional<Duration> from)
       : inner_(std::move(inner)),
         desk_(desk),
         clock_(clock),
@@ -42,8 +42,8 @@ class Tapped final : public platform::Node {
 
   void on_frame(PortId port, Bytes bytes, LocalTime at) override {
     const auto frame = wire::parse_frame(bytes);
-    if (is_recording_ && at - born_ < 4s && frame && frame->datagram.destination.port == routing::kUdpPort &&
-        routing::Courier::sender_of(frame->datagram.payload) == tap_.victim->uid) {
+    if (is_recording_ && at - born_ < 4s && frame && frame->datagram.destination.port == control::kUdpPort &&
+        control::ControlTransport::sender_of(frame->datagram.payload) == tap_.victim->uid) {
       tap_.frames.emplace_back(port, Blob(bytes.begin(), bytes.end()));
     }
     inner_->on_frame(port, bytes, at);
@@ -65,12 +65,12 @@ class Tapped final : public platform::Node {
 
  private:
   bool seems_alive() const {
-    const auto is_alive = [&](const routing::Notice& it) { return it.node == victim_ && it.age.red < 600ms; };
+    const auto is_alive = [&](const control::Notice& it) { return it.node == victim_ && it.age.red < 600ms; };
     return std::ranges::any_of(desk_.notices(victim_), is_alive) || std::ranges::any_of(desk_.colleagues(), is_alive);
   }
 
   std::unique_ptr<platform::Node> inner_;
-  routing::Desk& desk_;
+  control::ControllerApi& desk_;
   platform::Clock& clock_;
   LocalTime born_;
   Tap& tap_;
@@ -87,9 +87,9 @@ class Recordings : public testing::TestWithParam<const char*> {
     Tap tap;
     std::size_t lives = 0;
     worlds::RunOptions options;
-    options.keys = {"", {routing::KeyGeneration::of_show(1, routing::derive_key({}, "a secret"))}};
+    options.keys = {"", {control::KeyGeneration::of_show(1, control::derive_key({}, "a secret"))}};
     options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
-                           platform::Ports& ports, routing::Desk** desk) -> std::unique_ptr<platform::Node> {
+                           platform::Ports& ports, control::ControllerApi** desk) -> std::unique_ptr<platform::Node> {
       auto real = worlds::assemble_node(show, node, platform, ports, desk);
       if (show.nodes[node].name != "controller") return real;
       const NodeId victim = find_node(show, GetParam()).value();

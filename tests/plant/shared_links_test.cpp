@@ -87,7 +87,7 @@ TEST(SharedLinks, ATableGetsPastAudioThatOverfillsBothNetworks) {
              { at = "4s", do = "remove-route", node = "pa", output = 1 }])");
   const auto answers = run.facts<evidence::Replied>("ctl");
   ASSERT_THAT(answers, testing::Not(IsEmpty()));
-  EXPECT_EQ(answers.back().outcome, routing::Outcome::acknowledged);
+  EXPECT_EQ(answers.back().outcome, control::Outcome::acknowledged);
 }
 
 std::string concourse_of(int amplifiers, const std::string& streams = R"("a", "b")") {
@@ -169,7 +169,7 @@ TEST(SharedLinks, DevicesBehindACrowdedTrunkAreHeardThroughAFloodOfAudio) {
              { at = "4s", do = "swap-route", node = "pa", output = 1, stream = "b" }])");
   const auto answers = run.facts<evidence::Replied>("ctl");
   ASSERT_THAT(answers, testing::Not(IsEmpty()));
-  EXPECT_EQ(answers.back().outcome, routing::Outcome::acknowledged);
+  EXPECT_EQ(answers.back().outcome, control::Outcome::acknowledged);
 }
 
 /// Of one sender's streams, from 2 s on.
@@ -268,7 +268,7 @@ TEST(SharedLinks, AChangeOfLatencyIsRefusedOnALinkThatAnEarlierBuildFilled) {
                                                                          R"(" }])");
   const auto replies = run.facts<evidence::Replied>("ctl");
   ASSERT_THAT(replies, testing::Not(IsEmpty()));
-  EXPECT_EQ(replies.back().refusal, routing::Refusal::overload);
+  EXPECT_EQ(replies.back().refusal, control::Refusal::overload);
   for (const auto& gap : run.facts<media::Gap>("rack")) ASSERT_LT(gap.when, TrueTime{} + 4s);
 }
 
@@ -297,7 +297,7 @@ TEST(SharedLinks, APictureWhoseBurstWouldOverflowABufferBesideAnotherIsRefused) 
       event = [{ at = "3s", do = "add-route", node = "wall", output = 2, stream = "v-2" }])");
     EXPECT_TRUE(run.holds({checker::Promise::play}));
     EXPECT_EQ(run.facts<evidence::Replied>("ctl").back().refusal,
-              fits ? routing::Refusal::none : routing::Refusal::overload);
+              fits ? control::Refusal::none : control::Refusal::overload);
   }
 }
 
@@ -318,7 +318,7 @@ TEST(SharedLinks, BurstsThatASlowTrunkSpreadsOutAreAdmittedIfItsOwnBufferHoldsTh
       event = [{ at = "3s", do = "add-route", node = "wall", output = 2, stream = "v-2" }])");
     EXPECT_TRUE(run.holds({checker::Promise::play}));
     EXPECT_EQ(run.facts<evidence::Replied>("ctl").back().refusal,
-              fits ? routing::Refusal::none : routing::Refusal::overload);
+              fits ? control::Refusal::none : control::Refusal::overload);
   }
 }
 

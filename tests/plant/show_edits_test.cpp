@@ -79,8 +79,8 @@ class ShowEdits : public testing::Test {
   const evidence::Scratch files_;
 };
 
-std::vector<routing::Outcome> outcomes(const Rehearsal& run) {
-  std::vector<routing::Outcome> all;
+std::vector<control::Outcome> outcomes(const Rehearsal& run) {
+  std::vector<control::Outcome> all;
   for (const auto& told : run.facts<evidence::Told>("")) all.push_back(told.outcome);
   return all;
 }
@@ -110,7 +110,7 @@ checker::Report with_planted(const Rehearsal& run, const std::string& node, std:
 }
 
 using Names = std::set<std::string>;
-constexpr auto kAcknowledged = routing::Outcome::acknowledged;
+constexpr auto kAcknowledged = control::Outcome::acknowledged;
 
 TEST_F(ShowEdits, AGuestDeskIsAddedAndNothingElseLosesASample) {
   write("guest.toml", kGuest);
@@ -144,7 +144,7 @@ TEST_F(TightTrunk, AnApplyIsNotGivenTheRoomOfARemovalThatIsPending) {
     { at = "3.5s", do = "remove-route", node = "amp", output = 1 },
     { at = "4s", do = "apply-show", file = "moved.toml" },
     { at = "9s", do = "apply-show", file = "moved.toml" })");
-  EXPECT_EQ(outcomes(run), (std::vector{routing::Outcome::refused, kAcknowledged, kAcknowledged}));
+  EXPECT_EQ(outcomes(run), (std::vector{control::Outcome::refused, kAcknowledged, kAcknowledged}));
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
 
@@ -158,7 +158,7 @@ TEST_F(TightTrunk, ARemovedReceiverKeepsItsRoomUntilItHasFallenSilent) {
       { at = "3.5s", do = "apply-show", file = "less.toml", remove_routes = true },
       { at = "7s", do = "add-route", node = "wedge", stream = "talkback", output = 1 },
       { at = "11s", do = "add-route", node = "wedge", stream = "talkback", output = 1 })");
-    EXPECT_EQ(outcomes(run), (std::vector{routing::Outcome::refused, kAcknowledged, kAcknowledged})) << restart;
+    EXPECT_EQ(outcomes(run), (std::vector{control::Outcome::refused, kAcknowledged, kAcknowledged})) << restart;
   }
 }
 
@@ -190,7 +190,7 @@ TEST_F(TightTrunk, ARetryAfterALostStoreDoesNotEndARemovalThatIsPending) {
     { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
     { at = "8.5s", for = "100ms", do = "power-off", node = "control" },
     { at = "10s", do = "add-route", node = "wedge", stream = "talkback", output = 1 })");
-  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, routing::Outcome::superseded, routing::Outcome::refused}));
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, control::Outcome::superseded, control::Outcome::refused}));
 }
 
 TEST_F(TightTrunk, AfterALostStoreAnApplyWaitsForAReceiverThatMayFillIt) {
@@ -199,7 +199,7 @@ TEST_F(TightTrunk, AfterALostStoreAnApplyWaitsForAReceiverThatMayFillIt) {
     { at = "4s", for = "5s", do = "cut", node = "amp", traffic = "control" },
     { at = "4.1s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
     { at = "6s", do = "apply-show", file = "moved.toml" })");
-  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, routing::Outcome::refused}));
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, control::Outcome::refused}));
 }
 
 TEST_F(ShowEdits, AGuestThatIsPluggedInEarlyGoesByItsFileUntilTheApply) {
@@ -314,9 +314,9 @@ class AnOldStoresPatch : public ShowEdits {
                                      later,
                                  {.seed = seed});
       const evidence::NameKey patch = run.facts<evidence::Requested>("control").at(0).request;
-      std::vector<routing::Outcome> words;
+      std::vector<control::Outcome> words;
       for (const auto& reply : run.facts<evidence::Replied>("control")) {
-        if (reply.request == patch && reply.outcome != routing::Outcome::pending) words.push_back(reply.outcome);
+        if (reply.request == patch && reply.outcome != control::Outcome::pending) words.push_back(reply.outcome);
       }
       EXPECT_THAT(words, testing::Each(kAcknowledged)) << seed;
       EXPECT_EQ(run.report().routes.pending, 0) << seed;
@@ -360,7 +360,7 @@ TEST_F(AnOldStoresPatch, DISABLED_KeepsItsWordThoughNoDeviceShowsThatStoreToBeOl
     std::set<evidence::NameKey> acknowledged;
     for (const auto& reply : run.facts<evidence::Replied>("control")) {
       if (reply.outcome == kAcknowledged) acknowledged.insert(reply.request);
-      ASSERT_FALSE(reply.outcome == routing::Outcome::superseded && acknowledged.contains(reply.request)) << seed;
+      ASSERT_FALSE(reply.outcome == control::Outcome::superseded && acknowledged.contains(reply.request)) << seed;
     }
   }
 }
@@ -373,7 +373,7 @@ TEST_F(ShowEdits, APatchForADeadReceiverEndsWithItsRemovalAfterARestartOrALostSt
       {{ at = "3s", for = "100ms", do = "power-off", node = "control", disk = "{}" }},
       {{ at = "7s", do = "apply-show", file = "none.toml", remove_routes = true, switched_off = true }})",
                                            disk));
-    EXPECT_THAT(outcomes(run), testing::UnorderedElementsAre(routing::Outcome::superseded, kAcknowledged)) << disk;
+    EXPECT_THAT(outcomes(run), testing::UnorderedElementsAre(control::Outcome::superseded, kAcknowledged)) << disk;
   }
 }
 
@@ -383,7 +383,7 @@ TEST_F(ShowEdits, ASaveEndsAtAReceiverThatOnlyTheFileOfAControllerWithAnEmptySto
     { at = "3s", for = "100ms", do = "power-off", node = "control", disk = "empty", show = "more.toml" },
     { at = "3s", for = "6s", do = "cut", node = "control", traffic = "control" },
     { at = "3.2s", do = "save-scene", node = ["amp", "fill"], scene = "one" })");
-  EXPECT_EQ(outcomes(run), std::vector{routing::Outcome::superseded});
+  EXPECT_EQ(outcomes(run), std::vector{control::Outcome::superseded});
 }
 
 TEST_F(ShowEdits, ARecallThatARemovedReceiverNeverTookStaysSupersededThoughTheStoreIsLost) {
@@ -400,8 +400,8 @@ TEST_F(ShowEdits, ARecallThatARemovedReceiverNeverTookStaysSupersededThoughTheSt
     const evidence::NameKey recall = run.facts<evidence::Requested>("control").at(1).request;
     for (const auto& reply : run.facts<evidence::Replied>("control")) {
       if (reply.request != recall) continue;
-      EXPECT_NE(reply.outcome, routing::Outcome::acknowledged) << seed;
-      copies += reply.outcome == routing::Outcome::superseded;
+      EXPECT_NE(reply.outcome, control::Outcome::acknowledged) << seed;
+      copies += reply.outcome == control::Outcome::superseded;
     }
   }
   EXPECT_GT(copies, 8) << "no late copy met the empty store";
@@ -412,7 +412,7 @@ TEST_F(ShowEdits, AnApplyRemovesRoutesOnlyWhenToldTo) {
   const std::string apply = std::string(kPatchAndSave) + R"({ at = "5s", do = "apply-show", file = "less.toml")";
   const Rehearsal refused = play(apply + " }");
   EXPECT_TRUE(refused.holds({Promise::play}));
-  EXPECT_EQ(outcomes(refused).back(), routing::Outcome::refused);
+  EXPECT_EQ(outcomes(refused).back(), control::Outcome::refused);
   EXPECT_EQ(ends_playing(refused, "wedge"), Names{"talkback"});
 
   const Rehearsal told = play(apply + ", remove_routes = true }");
@@ -1019,7 +1019,7 @@ TEST_F(ShowEdits, AStoreThatHasHeardOnlyAFewNodesRemovesNoStreamThatItDoesNotKno
     { at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" },
     { at = "8.5s", do = "apply-show", file = "fill.toml" })");
   EXPECT_TRUE(run.holds({Promise::play, Promise::keep}));
-  EXPECT_EQ(outcomes(run).back(), routing::Outcome::refused);
+  EXPECT_EQ(outcomes(run).back(), control::Outcome::refused);
   EXPECT_TRUE(played_throughout(run, "wedge"));
 }
 
@@ -1031,7 +1031,7 @@ TEST_F(ShowEdits, AnApplyThatHasGivenWayDoesNotGoOnToPatchAReceiverThatWasAway) 
     { at = "3s", for = "100ms", do = "power-off", node = ["control", "wedge"], disk = "empty" },
     { at = "8s", do = "power-off", node = "wedge" },
     { at = "8.5s", do = "apply-show", file = "bare.toml", remove_routes = true })");
-  EXPECT_EQ(outcomes(run).back(), routing::Outcome::superseded);
+  EXPECT_EQ(outcomes(run).back(), control::Outcome::superseded);
   EXPECT_THAT(run.facts<evidence::RouteStopped>("amp"), testing::IsEmpty());
 }
 
@@ -1106,7 +1106,7 @@ TEST_F(ShowEdits, ARouteFromAStreamThatMostNodesMissedIsAcknowledgedOnlyWhenItCa
     { at = "8.8s", for = "2s", do = "cut", node = "wedge", traffic = "control" },
     { at = "8.8s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
     { at = "9s", do = "apply-show", file = "fill.toml" })");
-  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, routing::Outcome::refused}));
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, control::Outcome::refused}));
   EXPECT_THAT(told_at(run), testing::Each(testing::Gt(7s)));
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"own"});
 }
@@ -1151,7 +1151,7 @@ TEST_F(ShowEdits, ASpareThatWaitsDoesNotLetAnOldStoreRemoveAStreamThatItDoesNotK
   write("fill.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"}});
   const Rehearsal run =
       play(std::string(kOldStoreAndASpare) + R"({ at = "7s", do = "apply-show", file = "fill.toml" })");
-  EXPECT_EQ(outcomes(run).back(), routing::Outcome::refused);
+  EXPECT_EQ(outcomes(run).back(), control::Outcome::refused);
   EXPECT_TRUE(played_throughout(run, "wedge"));
 }
 
@@ -1179,7 +1179,7 @@ TEST_F(ShowEdits, ConsentOnAStoreThatHasNotHeardMostNodesUndoesNoAcknowledgedVer
       {{ at = "2.6s", for = "100ms", do = "power-off", node = [{}], disk = "empty" }},
       {{ at = "8.5s", do = "apply-show", file = "own.toml", remove_routes = true }})",
                                            emptied));
-    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, routing::Outcome::superseded})) << emptied;
+    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, control::Outcome::superseded})) << emptied;
     EXPECT_EQ(ends_playing(run, "amp"), (Names{"click", "mix"})) << emptied;
   }
 }
@@ -1191,7 +1191,7 @@ TEST_F(ShowEdits, AnApplyThatWaitedOnlyForTheShowGivesWayWithTheOneThatFollowedI
     { at = "2.5s", for = "7s", do = "cut", node = ["desk", "amp", "wedge"], traffic = "control" },
     { at = "2.6s", for = "100ms", do = "power-off", node = ["control", "gm"], disk = "empty" },
     { at = "8.5s", every = "100ms", times = 2, do = "apply-show", file = "clock.toml", remove_routes = true })");
-  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, routing::Outcome::superseded, routing::Outcome::superseded}));
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, control::Outcome::superseded, control::Outcome::superseded}));
 }
 
 TEST_F(ShowEdits, AnApplyOnANewPlantThatIsMostlyOffIsAcknowledgedOnceTheCrewSaysSo) {
@@ -1215,7 +1215,7 @@ TEST_F(ShowEdits, AnApplyThatGivesWayIsNotAcknowledgedForTheSakeOfASpareThatFoll
   const auto told = run.facts<evidence::Told>("");
   const auto renaming = std::ranges::find(told, TrueTime{} + 8500ms, [](auto& it) { return it.when - it.took; });
   ASSERT_NE(renaming, told.end());
-  EXPECT_EQ(renaming->outcome, routing::Outcome::superseded);
+  EXPECT_EQ(renaming->outcome, control::Outcome::superseded);
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
@@ -1295,7 +1295,7 @@ TEST_F(ShowEdits, AnApplyThatGivesWayIsTakenBackFromTheTablesThatItHadChanged) {
       {{ at = "8s", for = "2.5s", do = "cut", node = "amp", traffic = "control" }},
       {{ at = "8.5s", do = "apply-show", file = "{}", remove_routes = true }})",
                                            file));
-    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, routing::Outcome::superseded})) << file;
+    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, control::Outcome::superseded})) << file;
     EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << file;
     EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 48) << file;
   }
@@ -1313,7 +1313,7 @@ TEST_F(ShowEdits, AnApplyThatGivesWayPutsBackWhatItTookOutOfAnArmedChange) {
       {{ at = "6s", do = {}, node = "amp", stream = "talkback", in = "5s" }},
       {{ at = "8.5s", do = "apply-show", file = "less.toml", remove_routes = true }})",
                                            edit));
-    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, routing::Outcome::superseded, kAcknowledged})) << edit;
+    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, control::Outcome::superseded, kAcknowledged})) << edit;
     EXPECT_TRUE(ends_playing(run, "amp").contains("talkback")) << edit;
   }
 }
@@ -2068,7 +2068,7 @@ TEST_F(ShowEdits, AnApplyNeedsConsentForTheStreamOfAnArmedSwapThatFindsNoRouteYe
     { at = "4s", do = "remove-route", node = "amp", output = 1 },
     { at = "5s", do = "apply-show", file = "less.toml" },
     { at = "6s", do = "add-route", node = "amp", output = 1, stream = "mix" })");
-  EXPECT_EQ(outcomes(run).at(1), routing::Outcome::refused);
+  EXPECT_EQ(outcomes(run).at(1), control::Outcome::refused);
   EXPECT_EQ(ends_playing(run, "amp"), Names{"talkback"});
 }
 
@@ -2095,7 +2095,7 @@ TEST_F(ShowEdits, APatchThatWasRefusedForAnUnknownReceiverDoesNotPlayOnceAnApply
   // Only some seeds send a late copy while the new receiver alone is heard.
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     const Rehearsal run = play(night, {.seed = seed, .late_copies_until = 11s});
-    EXPECT_EQ(outcomes(run), (std::vector{routing::Outcome::refused, routing::Outcome::refused, kAcknowledged}))
+    EXPECT_EQ(outcomes(run), (std::vector{control::Outcome::refused, control::Outcome::refused, kAcknowledged}))
         << seed;
     EXPECT_EQ(ends_playing(run, "side"), Names{"mix"}) << seed;
   }
@@ -2105,7 +2105,7 @@ TEST_F(ShowEdits, ARefusalThatWaitsThroughARestartIsInTheEvidenceAsOfWhenItWasJu
   const Rehearsal run = play(R"({ at = "2.9s", for = "3s", do = "cut", node = "wedge", traffic = "control" },
     { at = "3s", do = "swap-route", node = "wedge", stream = "talkback", output = 1 },
     { at = "4s", for = "100ms", do = "power-off", node = "control" })");
-  ASSERT_EQ(outcomes(run), std::vector{routing::Outcome::refused});
+  ASSERT_EQ(outcomes(run), std::vector{control::Outcome::refused});
   const auto requests = run.facts<evidence::Requested>("control");
   ASSERT_EQ(requests.size(), 1u);
   EXPECT_LT(requests.front().when, TrueTime{} + 4s);
@@ -2170,7 +2170,7 @@ TEST_F(ShowEdits, AnEmergencyReplacementMakesDoWithOneNetwork) {
   const Rehearsal run = play(R"({ at = "2s", do = "cut", link = "desk.blue" },
     { at = "4s", for = "1s", do = "power-off", node = "amp", spare = "spare" },
     { at = "7s", do = "replace", node = "amp", emergency = true })");
-  EXPECT_EQ(outcomes(run), std::vector{routing::Outcome::unprotected});
+  EXPECT_EQ(outcomes(run), std::vector{control::Outcome::unprotected});
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
@@ -2210,7 +2210,7 @@ class RetriedApplies : public ShowEdits {
     for (std::uint64_t seed = 1; seed <= 12; ++seed) {
       const Rehearsal run = play(events, {.seed = seed, .late_copies_until = 11s});
       for (const auto& reply : run.facts<evidence::Replied>("control")) {
-        if (reply.outcome == routing::Outcome::pending || reply.outcome == routing::Outcome::unavailable) continue;
+        if (reply.outcome == control::Outcome::pending || reply.outcome == control::Outcome::unavailable) continue;
         EXPECT_EQ(reply.outcome, kAcknowledged) << seed;
         after_the_loss += reply.when > TrueTime{} + 7s;
       }
@@ -2250,8 +2250,8 @@ TEST_F(ShowEdits, AnEmergencyApplyStaysUnprotectedThoughALaterChangeFollowsAndTh
       const Rehearsal run = play(night, {.seed = seed, .late_copies_until = 11s});
       const auto replies = run.facts<evidence::Replied>("control");
       for (const auto& reply : replies) {
-        if (reply.request != replies.front().request || reply.outcome == routing::Outcome::pending) continue;
-        EXPECT_EQ(reply.outcome, routing::Outcome::unprotected) << later << ", " << seed;
+        if (reply.request != replies.front().request || reply.outcome == control::Outcome::pending) continue;
+        EXPECT_EQ(reply.outcome, control::Outcome::unprotected) << later << ", " << seed;
         after_the_loss += reply.when > TrueTime{} + 6s;
       }
     }
@@ -2334,7 +2334,7 @@ TEST_F(ShowEdits, AnApplyTakesNoOutputsFromAReceiverThatAnEmptyStoreHasNotHeard)
     { at = "4s", for = "5s", do = "power-off", node = "wedge" },
     { at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
     { at = "7s", do = "apply-show", file = "fewer.toml" })");
-  EXPECT_EQ(outcomes(run).back(), routing::Outcome::refused);
+  EXPECT_EQ(outcomes(run).back(), control::Outcome::refused);
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
 
@@ -2344,7 +2344,7 @@ TEST_F(ShowEdits, AnApplyPutsNoRouteOverThoseOfAReceiverThatAnEmptyStoreHasNotHe
     { at = "4s", for = "5s", do = "power-off", node = "wedge" },
     { at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
     { at = "7s", do = "apply-show", file = "over.toml" })");
-  EXPECT_EQ(outcomes(run).back(), routing::Outcome::refused);
+  EXPECT_EQ(outcomes(run).back(), control::Outcome::refused);
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
 
@@ -2430,7 +2430,7 @@ TEST_F(ShowEdits, ABoxLineThatWasIgnoredIsIgnoredWhenTheFileIsAppliedAgain) {
 TEST_F(ShowEdits, AFileTakesNoPlaceFromARunningBoxForOneThatCannotBeHeard) {
   write("boxed.toml", {with_wedge_as("name = 'wedge', box = 'nobody'")});
   const Rehearsal run = play(std::string(kPatchAndSave) + R"({ at = "5s", do = "apply-show", file = "boxed.toml" })");
-  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, routing::Outcome::refused}));
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, control::Outcome::refused}));
   EXPECT_TRUE(played_throughout(run, "wedge"));
 }
 

@@ -18,7 +18,7 @@ namespace corvane::test {
 namespace {
 
 using checker::Promise;
-using routing::Outcome;
+using control::Outcome;
 using Replacements = std::vector<std::pair<std::string, std::string>>;
 
 constexpr std::string_view kShow = R"(

@@ -20,7 +20,7 @@ show::Show show_at(const std::string& latency, bool is_real_gear = false) {
 
 /// Once a controller whose file says 4 ms has opened a store with that show.
 Duration latency_of(const show::Show& stored, bool is_real_gear) {
-  const routing::ShowCompiler compiler = assembly::controller_config(show_at("4ms", is_real_gear), 0).routing.compiler;
+  const control::ShowCompiler compiler = assembly::controller_config(show_at("4ms", is_real_gear), 0).routing.compiler;
   Blob document = show::to_document(stored);
   if (compiler.compile(document)->is_from_elsewhere) document = compiler.settle(document, {})->document;
   EXPECT_FALSE(compiler.compile(document)->is_from_elsewhere);

@@ -37,7 +37,7 @@ show::Show random_show(Random& random) {
 }
 
 void use_as_a_controller_does(const show::Show& show) {
-  const routing::CompiledShow compiled = assembly::compile(show);
+  const control::CompiledShow compiled = assembly::compile(show);
   const alarms::Survey nothing_heard;
   const alarms::Hearsay hearsay(nothing_heard, show.nodes.size());
   for (NodeId node = 0; node < show.nodes.size(); ++node) {

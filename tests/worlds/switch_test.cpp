@@ -73,7 +73,7 @@ class OneSwitch : public testing::Test, physics::Surroundings, evidence::Sink {
     if (const auto* latest = std::get_if<evidence::PortCounters>(&record.fact)) counters_[latest->port] = *latest;
   }
   platform::Disk& disk() override { return disk_; }
-  routing::KeyStore& keys() override { return keys_; }
+  control::KeyStore& keys() override { return keys_; }
   TrueTime fresh_time(TrueTime turn_began) override { return turn_began; }
   void tap(PortId, TrueTime, Bytes) override {}
 
@@ -85,7 +85,7 @@ class OneSwitch : public testing::Test, physics::Surroundings, evidence::Sink {
                          .value();
   recording::Sources sources_ = recording::Sources::load(show_).value();
   platform::AbsentDisk disk_;
-  routing::KeyStore keys_;
+  control::KeyStore keys_;
   physics::FramePool pool_;
   std::vector<PortId> passed_;
   std::map<PortId, evidence::PortCounters> counters_;

@@ -51,7 +51,7 @@ void add_route(Outputs& outputs, const auto& route) {
 struct SettledState {
   Span when;
   TrueTime booted;
-  routing::TableStatus table;
+  control::TableStatus table;
   Outputs outputs;
   std::uint64_t life = 0;  ///< the id of that start of the box
   bool has_left = false;   ///< the box had given up this place
@@ -65,7 +65,7 @@ struct Answer {
 struct Acknowledged {
   TrueTime at;
   Uid receiver = 0;
-  routing::Version version = 0;
+  control::Version version = 0;
   Outputs outputs;
 };
 

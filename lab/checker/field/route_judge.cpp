@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kDating = 1s;
 
 bool is_acknowledgement(const evidence::Answered& answer) {
-  return answer.outcome == routing::Outcome::acknowledged || answer.outcome == routing::Outcome::unprotected;
+  return answer.outcome == control::Outcome::acknowledged || answer.outcome == control::Outcome::unprotected;
 }
 
 class RouteJudge {
@@ -159,7 +159,7 @@ class RouteJudge {
     report_.routes.requests = latest.size();
     for (const auto& [request, answer] : latest) {
       report_.routes.acknowledged += is_acknowledgement(answer);
-      report_.routes.pending += answer.outcome == routing::Outcome::pending;
+      report_.routes.pending += answer.outcome == control::Outcome::pending;
     }
   }
 

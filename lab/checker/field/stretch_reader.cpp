@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "checker/words.hpp"
+#include "control/validate.hpp"
 #include "evidence/clock_number.hpp"
-#include "routing/sense.hpp"
 
 namespace corvane::checker::field {
 namespace {
@@ -195,7 +195,7 @@ void StretchReader::take(const evidence::Described& stream) {
   const media::Format format = stream.samples_per_packet > 0
                                    ? media::Format{media::AudioFormat{1, stream.samples_per_packet}}
                                    : media::Format{stream.picture};
-  if (routing::makes_sense(media::Stream{.format = format})) formats_[stream.stream] = format;
+  if (control::makes_sense(media::Stream{.format = format})) formats_[stream.stream] = format;
 }
 
 RouteAccount* StretchReader::route_of(media::OutputId output, StreamId stream) {
@@ -297,7 +297,7 @@ void StretchReader::take(const media::Gap& gap) {
 
 // ---- Routes
 
-void StretchReader::take(const routing::TableStatus& table) {
+void StretchReader::take(const control::TableStatus& table) {
   close_state();
   table_ = table;
 }

@@ -54,7 +54,7 @@ class StretchReader {
   void take(const evidence::Shown& shown);
   void take(const evidence::Muted& muted) { has_muted_ |= muted.on; }
   void take(const media::Gap& gap);
-  void take(const routing::TableStatus& table);
+  void take(const control::TableStatus& table);
   void take(const evidence::Answered& answer) { account_.answers.push_back({now(), answer}); }
   void take(const evidence::AcknowledgedRoute& route) { listed_.push_back(route); }
   void take(const evidence::AcknowledgedTable& table);
@@ -103,7 +103,7 @@ class StretchReader {
   /// Muted, or missed by a sound card. These never fired, even if they were handed over.
   std::map<std::pair<media::OutputId, StreamId>, Spans> unfired_;
 
-  std::optional<routing::TableStatus> table_;
+  std::optional<control::TableStatus> table_;
   TrueTime state_began_;  ///< by `running_`
   std::optional<TrueTime> settled_at_;
   std::vector<evidence::AcknowledgedRoute> listed_;

@@ -94,7 +94,7 @@ void Share::seat_crew(const std::function<bool(MachineId)>& is_there) {
   has_the_crew_ = intercom_ && *first == berth_.here;
 }
 
-void Share::send(routing::Request request, std::optional<Duration> ahead, TrueTime now) {
+void Share::send(control::Request request, std::optional<Duration> ahead, TrueTime now) {
   if (has_the_crew_ && joined_) intercom_->send(std::move(request), ahead, now);
 }
 

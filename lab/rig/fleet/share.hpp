@@ -31,7 +31,7 @@ class Share final : public worlds::Plant, public evidence::Sink, public worlds::
   void seat_crew(const std::function<bool(MachineId)>& is_there);
 
   std::string call_sign() const override { return intercom_ ? intercom_->call_sign() : ""; }
-  void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) override;
+  void send(control::Request request, std::optional<Duration> ahead, TrueTime now) override;
   TrueTime collect(TrueTime now, std::vector<worlds::Answer>& answers) override;
 
  private:

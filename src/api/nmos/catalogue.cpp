@@ -228,10 +228,10 @@ void Catalogue::subscribe(const Terminal& terminal, const Json& subscription, bo
   publish(terminal.kind, resource);
 }
 
-void Catalogue::follow_clocks(const std::vector<routing::ListedDevice>& devices) {
+void Catalogue::follow_clocks(const std::vector<control::ListedDevice>& devices) {
   timing::ClockIdentity grandmaster = 0;
   bool locked = true;
-  for (const routing::ListedDevice& device : devices) {
+  for (const control::ListedDevice& device : devices) {
     if (!device.health || !(device.reachable.red || device.reachable.blue)) continue;
     if (grandmaster == 0) grandmaster = device.health->clock.grandmaster;
     locked = locked && device.health->clock.state == timing::LockState::locked;
@@ -245,12 +245,12 @@ void Catalogue::follow_clocks(const std::vector<routing::ListedDevice>& devices)
   for (auto& [id, sender] : resources_[static_cast<int>(Kind::sender)]) publish(Kind::sender, sender);
 }
 
-void Catalogue::follow_addresses(const std::vector<routing::ListedDevice>& devices) {
+void Catalogue::follow_addresses(const std::vector<control::ListedDevice>& devices) {
   if (!show_.any_address) return;
   for (auto& [id, resource] : resources_[static_cast<int>(Kind::sender)]) {
     Terminal& sender = terminals_.at(id);
     if (show_.streams[sender.index].media.flows.red.source != wire::Ipv4{}) continue;
-    const auto device = std::ranges::find(devices, sender.node, &routing::ListedDevice::node);
+    const auto device = std::ranges::find(devices, sender.node, &control::ListedDevice::node);
     const std::uint16_t port =
         device != devices.end() && device->addresses ? media::pairing_port(*device->addresses) : 0;
     if (std::exchange(sender.pairing_port, port) != port) publish(Kind::sender, resource);

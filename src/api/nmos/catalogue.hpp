@@ -6,7 +6,7 @@
 #include <map>
 
 #include "api/json.hpp"
-#include "routing/desk.hpp"
+#include "control/controller_api.hpp"
 #include "show/show.hpp"
 
 namespace corvane::api::nmos {
@@ -51,10 +51,10 @@ class Catalogue {
   /// Gives it a new version if that is a change, or if it has been `activated`.
   void subscribe(const Terminal& terminal, const Json& subscription, bool activated);
 
-  void follow_clocks(const std::vector<routing::ListedDevice>& devices);
+  void follow_clocks(const std::vector<control::ListedDevice>& devices);
 
   /// Gives a new version to each sender whose source port has changed.
-  void follow_addresses(const std::vector<routing::ListedDevice>& devices);
+  void follow_addresses(const std::vector<control::ListedDevice>& devices);
 
  private:
   Json& add(Kind kind, const std::string& id, std::string_view label, const Json& body);

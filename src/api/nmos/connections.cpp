@@ -11,8 +11,8 @@
 namespace corvane::api::nmos {
 namespace {
 
-using routing::Outcome;
-using routing::Reply;
+using control::Outcome;
+using control::Reply;
 
 /// A request for a given time cannot be withdrawn and an activation can, so it is held here until this long before.
 constexpr Duration kHandOver = 1s;
@@ -29,46 +29,46 @@ constexpr char kRequestPrefix[] = "nmos-";
 constexpr char kNoTime[] = "no device has told the controller the show time yet; try again";
 constexpr char kRemoved[] = "it has been removed from the show";
 
-const media::Route* find_route(const routing::ListedDevice* device, std::uint32_t output) {
+const media::Route* find_route(const control::ListedDevice* device, std::uint32_t output) {
   if (!device) return nullptr;
-  for (const routing::ListedRoute& each : device->routes) {
+  for (const control::ListedRoute& each : device->routes) {
     if (each.route.output <= output && output < 0u + each.route.output + each.route.channels) return &each.route;
   }
   return nullptr;
 }
 
 /// Whether `next` has the channels that follow those of `feed`, on the outputs that follow.
-bool carries_on(const routing::Feed& feed, const routing::Feed& next) {
+bool carries_on(const control::Feed& feed, const control::Feed& next) {
   return next.outputs.first == feed.outputs.end() && next.stream == feed.stream &&
          next.first_channel == feed.first_channel + feed.outputs.count;
 }
 
 /// Whether `feed` is `part`, or the beginning of it, whatever its delay.
-bool is_same_part(const routing::Feed& feed, const routing::Feed& part) {
+bool is_same_part(const control::Feed& feed, const control::Feed& part) {
   return feed.outputs.first == part.outputs.first && feed.outputs.count <= part.outputs.count &&
          feed.stream == part.stream && feed.first_channel == part.first_channel;
 }
 
 /// Whether another request for that output has been armed behind `request`, for the same sample.
-bool is_overruled(const routing::ListedDevice& device, const std::string& request, media::OutputId output) {
-  const auto own = std::ranges::find(device.cues, request, &routing::ListedCue::request);
-  return std::any_of(own, device.cues.end(), [&](const routing::ListedCue& it) {
-    return it.at == own->at && !it.request.starts_with(request) && it.change.touches(routing::Span{output, 1});
+bool is_overruled(const control::ListedDevice& device, const std::string& request, media::OutputId output) {
+  const auto own = std::ranges::find(device.cues, request, &control::ListedCue::request);
+  return std::any_of(own, device.cues.end(), [&](const control::ListedCue& it) {
+    return it.at == own->at && !it.request.starts_with(request) && it.change.touches(control::Span{output, 1});
   });
 }
 
 /// The parts of these additions that nothing armed behind `request` overrules.
-std::vector<routing::Edit> not_overruled(const std::vector<routing::Edit>& edits, const routing::ListedDevice& device,
+std::vector<control::Edit> not_overruled(const std::vector<control::Edit>& edits, const control::ListedDevice& device,
                                          const std::string& request) {
-  std::vector<routing::Edit> kept;
-  for (const routing::Edit& edit : edits) {
+  std::vector<control::Edit> kept;
+  for (const control::Edit& edit : edits) {
     bool goes_on = false;
     for (int channel = 0; channel < *edit.channels; ++channel) {
       const auto output = static_cast<media::OutputId>(edit.output + channel);
       const bool went_on = std::exchange(goes_on, !is_overruled(device, request, output));
       if (!goes_on) continue;
       if (!went_on) {
-        routing::Edit& part = kept.emplace_back(edit);
+        control::Edit& part = kept.emplace_back(edit);
         part.output = output;
         part.first_channel = static_cast<std::uint16_t>(edit.first_channel + channel);
         part.channels = 0;
@@ -87,20 +87,20 @@ std::optional<media::Stream> stream_of(const media::Route* route) {
   return route ? std::optional(route->stream) : std::nullopt;
 }
 
-bool patches(const routing::LogEntry& entry, const routing::ReceiverOutputs& outputs) {
-  return std::ranges::any_of(entry.patched, [&](const routing::ReceiverOutputs& it) {
+bool patches(const control::LogEntry& entry, const control::ReceiverOutputs& outputs) {
+  return std::ranges::any_of(entry.patched, [&](const control::ReceiverOutputs& it) {
     return it.receiver == outputs.receiver && it.outputs.overlaps(outputs.outputs);
   });
 }
 
-using Log = std::vector<routing::LogEntry>;
+using Log = std::vector<control::LogEntry>;
 
 /// Whether the log has a patch of these outputs that took its turn between `due` and `now`, other than the
 /// `activations`. It may have left them as they were before. A new leader's time may be behind the log that it
 /// `inherited`.
-bool is_patched_since(const Log& log, const routing::ReceiverOutputs& outputs, ShowTime due,
+bool is_patched_since(const Log& log, const control::ReceiverOutputs& outputs, ShowTime due,
                       std::optional<ShowTime> now, const std::vector<std::string>& activations, bool inherited) {
-  return std::ranges::any_of(log, [&](const routing::LogEntry& it) {
+  return std::ranges::any_of(log, [&](const control::LogEntry& it) {
     const bool has_failed = it.outcome == Outcome::refused || it.outcome == Outcome::superseded;
     const bool has_come = (inherited && (it.patched_at == it.time || !it.time)) || it.patched_at <= now;
     return it.patched_at > due && has_come && !has_failed && patches(it, outputs) &&
@@ -109,8 +109,8 @@ bool is_patched_since(const Log& log, const routing::ReceiverOutputs& outputs, S
 }
 
 /// Whether the log has a patch of these outputs that took its turn from `first` to `last`.
-bool is_patched_between(const Log& log, const routing::ReceiverOutputs& outputs, ShowTime first, ShowTime last) {
-  return std::ranges::any_of(log, [&](const routing::LogEntry& it) {
+bool is_patched_between(const Log& log, const control::ReceiverOutputs& outputs, ShowTime first, ShowTime last) {
+  return std::ranges::any_of(log, [&](const control::LogEntry& it) {
     return it.patched_at >= first && it.patched_at <= last && it.outcome != Outcome::refused && patches(it, outputs);
   });
 }
@@ -124,7 +124,7 @@ bool is_cancellation(const Json& body) {
 
 Connections::Connections(Service& service, Catalogue& catalogue) : service_(service), catalogue_(catalogue) {
   // The crew may set a delay or patch an output after an activation has been armed.
-  service.hatch.subscribe([this](const routing::Event& event) {
+  service.hatch.subscribe([this](const control::Event& event) {
     const auto* reply = std::get_if<Reply>(&event);
     if (!reply || reply->id.starts_with(kRequestPrefix)) return;
     const auto is_armed = [](const auto& it) { return it.second.under_way && it.second.under_way->edit; };
@@ -138,12 +138,12 @@ void Connections::refresh(std::function<void()> then) {
   if (waiting_.size() > 1) return;
   // Answers come through the hatch in order, so those who join meanwhile miss nothing that they have been told.
   service_.hatch.ask(
-      [known = diary_epoch_](routing::Desk& desk) {
+      [known = diary_epoch_](control::ControllerApi& desk) {
         return std::tuple(desk.leadership(), desk.show_time(), StatusPoller::now(), desk.devices(),
                           desk.leadership().epoch == known ? Diary::Entries() : Diary::read(desk));
       },
       [this](auto seen) {
-        std::vector<routing::ListedDevice> devices;
+        std::vector<control::ListedDevice> devices;
         Diary::Entries scheduled;
         std::tie(leadership_, time_, refreshed_, devices, scheduled) = std::move(seen);
         if (leadership_.leading) take(std::move(devices));
@@ -178,13 +178,13 @@ void Connections::inherit(const Diary::Entries& entries) {
 /// False for a scheduled activation of an earlier spell of leadership. The store still has it, for the next.
 bool Connections::is_under_way(const Ticket& ticket) { return notes_[ticket->terminal->id].under_way == ticket; }
 
-void Connections::take(std::vector<routing::ListedDevice> devices) {
-  const std::vector<routing::ListedDevice> before = std::exchange(devices_, std::move(devices));
+void Connections::take(std::vector<control::ListedDevice> devices) {
+  const std::vector<control::ListedDevice> before = std::exchange(devices_, std::move(devices));
   catalogue_.follow_clocks(devices_);
   catalogue_.follow_addresses(devices_);
   for (std::size_t i = 0; i < devices_.size(); ++i) {
-    const routing::ListedDevice& now = devices_[i];
-    const auto route = &routing::ListedRoute::route;
+    const control::ListedDevice& now = devices_[i];
+    const auto route = &control::ListedRoute::route;
     if (i < before.size() && std::ranges::equal(now.routes, before[i].routes, {}, route, route) &&
         now.plays_instead == before[i].plays_instead)
       continue;
@@ -221,8 +221,8 @@ void Connections::announce(const Terminal& terminal, bool activated) {
   catalogue_.subscribe(terminal, {{peer, has_peer ? now[peer] : Json()}, {"active", now["master_enable"]}}, activated);
 }
 
-const routing::ListedDevice* Connections::device(NodeId node) const {
-  const auto found = std::ranges::find(devices_, node, &routing::ListedDevice::node);
+const control::ListedDevice* Connections::device(NodeId node) const {
+  const auto found = std::ranges::find(devices_, node, &control::ListedDevice::node);
   return found == devices_.end() ? nullptr : &*found;
 }
 
@@ -245,44 +245,44 @@ int Connections::channels_patched(NodeId node, media::OutputId output) const {
 std::optional<media::Route> Connections::whole_route_feeding(const Terminal& terminal) const {
   const media::Route* first = route_feeding(terminal);
   if (!first) return std::nullopt;
-  const routing::ListedDevice* receiver = device(terminal.node);
+  const control::ListedDevice* receiver = device(terminal.node);
   const int own = first->output;
   for (const media::Route* part = first; part->output > 0;) {
     const media::Route* lower = find_route(receiver, part->output - 1U);
-    if (!lower || !carries_on(routing::feed_of(*lower), routing::feed_of(*part))) break;
+    if (!lower || !carries_on(control::feed_of(*lower), control::feed_of(*part))) break;
     part = lower;
     if (part->output + channels_patched(terminal.node, part->output) > own) first = part;
   }
   media::Route whole = *first;
   while (whole.channels < channels_patched(terminal.node, whole.output)) {
     const media::Route* next = find_route(receiver, whole.output + whole.channels);
-    if (!next || !carries_on(routing::feed_of(whole), routing::feed_of(*next))) break;
+    if (!next || !carries_on(control::feed_of(whole), control::feed_of(*next))) break;
     whole.channels += next->channels;
   }
   return whole;
 }
 
 /// What its device will play, once all that is armed before it has switched.
-routing::Feeds Connections::feeds_at_its_time(const Activation& activation) const {
-  const routing::ListedDevice* receiver = device(activation.terminal->node);
+control::Feeds Connections::feeds_at_its_time(const Activation& activation) const {
+  const control::ListedDevice* receiver = device(activation.terminal->node);
   if (!receiver) return {};
-  routing::Feeds feeds;
-  for (const routing::ListedRoute& each : receiver->routes) feeds.push_back(routing::feed_of(each.route));
-  for (const routing::ListedCue& cue : receiver->cues) {
+  control::Feeds feeds;
+  for (const control::ListedRoute& each : receiver->routes) feeds.push_back(control::feed_of(each.route));
+  for (const control::ListedCue& cue : receiver->cues) {
     if (cue.at > media::sample_at(activation.at) || cue.request.starts_with(activation.request)) break;
-    routing::apply(cue.change, feeds);
+    control::apply(cue.change, feeds);
   }
   return feeds;
 }
 
 /// The further parts of its receiver's route, as they will be then.
-routing::Feeds Connections::parts_at_its_time(const Activation& activation) const {
+control::Feeds Connections::parts_at_its_time(const Activation& activation) const {
   const Terminal& terminal = *activation.terminal;
   const media::Route* route = route_of(terminal);
   if (!route) return {};
-  const routing::Feeds feeds = feeds_at_its_time(activation);
+  const control::Feeds feeds = feeds_at_its_time(activation);
   const int end = route->output + channels_patched(terminal.node, route->output);
-  routing::Feeds parts;
+  control::Feeds parts;
   const auto first = std::ranges::find(feeds, route->output, [](const auto& it) { return it.outputs.first; });
   for (auto i = static_cast<std::size_t>(first - feeds.begin()) + 1; i < feeds.size(); ++i) {
     if (feeds[i].outputs.first >= end || !carries_on(feeds[i - 1], feeds[i])) break;
@@ -296,7 +296,7 @@ void Connections::note_disabled(const Activation& activation) {
   const Terminal& terminal = *activation.terminal;
   if (!route_of(terminal)) return;
   const std::optional<media::Route> whole = whole_route_feeding(terminal);
-  const bool disables = activation.edit && activation.edit->verb == routing::Verb::remove;
+  const bool disables = activation.edit && activation.edit->verb == control::Verb::remove;
   notes_[terminal.id].disabled = disables ? whole : std::nullopt;
   for (media::OutputId output = whole->output; disables && output < whole->output + whole->channels; ++output)
     notes_[catalogue_.receiver(terminal.node, output).id].delay = delay_before(activation, output);
@@ -306,7 +306,7 @@ Json Connections::active(const Terminal& terminal) const {
   const auto notes = notes_.find(terminal.id);
   if (notes != notes_.end() && !notes->second.active.is_null())
     return with_present_port(service_.show, terminal, notes->second.active);
-  const routing::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
+  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
   if (!receiver || !receiver->plays_instead)
     return parameters_of(service_.show, catalogue_, terminal, route_of(terminal));
   const auto route = std::ranges::find(*receiver->plays_instead, terminal.index, &media::Route::output);
@@ -315,7 +315,7 @@ Json Connections::active(const Terminal& terminal) const {
 }
 
 bool Connections::knows_active(const Terminal& terminal) const {
-  const routing::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
+  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
   return !receiver || !(receiver->may_lack_edits || receiver->is_in_doubt);
 }
 
@@ -349,7 +349,7 @@ std::optional<media::Route> Connections::route_before(const Terminal& terminal) 
 }
 
 bool Connections::Cut::has_left(const media::Route& route) const {
-  return is_same_part(routing::feed_of(route), left) && route.channels == left.outputs.count;
+  return is_same_part(control::feed_of(route), left) && route.channels == left.outputs.count;
 }
 
 /// If the route that begins at `output` had more `channels` before an activation.
@@ -357,7 +357,7 @@ void Connections::note_cut(NodeId node, media::OutputId output, std::uint16_t ch
   const Terminal& owner = catalogue_.receiver(node, output);
   const std::optional<media::Route> left = whole_route_feeding(owner);
   if (left && left->output == output && left->channels < channels)
-    notes_[owner.id].cut = Cut{routing::feed_of(*left), channels};
+    notes_[owner.id].cut = Cut{control::feed_of(*left), channels};
 }
 
 std::uint16_t Connections::uncut_channels(NodeId node, const media::Route& route) const {
@@ -373,14 +373,14 @@ std::uint16_t Connections::channels_again(const Activation& activation, const me
   const auto* had = std::get_if<media::AudioFormat>(&route.stream.format);
   if (activation.names_stream && had && route.first_channel == 0 && most >= had->channels)
     most = service_.show.nodes[activation.terminal->node].outputs - route.output;
-  const routing::Feeds feeds = feeds_at_its_time(activation);
+  const control::Feeds feeds = feeds_at_its_time(activation);
   std::uint16_t channels = route.channels;
-  while (channels < most && routing::within(feeds, {static_cast<media::OutputId>(route.output + channels), 1}).empty())
+  while (channels < most && control::within(feeds, {static_cast<media::OutputId>(route.output + channels), 1}).empty())
     ++channels;
   return channels;
 }
 
-std::optional<routing::Edit> Connections::edit_of(const Activation& activation) const {
+std::optional<control::Edit> Connections::edit_of(const Activation& activation) const {
   const Terminal& terminal = *activation.terminal;
   if (!is_listed(terminal)) throw BadRequest{kRemoved};
   if (terminal.kind == Kind::sender) return std::nullopt;
@@ -389,8 +389,8 @@ std::optional<routing::Edit> Connections::edit_of(const Activation& activation) 
   if (before && before->output == terminal.index) before->channels = channels_again(activation, *before);
   const Json parameters = resolved(service_.show, terminal, activation.staged);
   const Uid own = activation.stream ? *activation.stream : own_stream_in(service_.show, parameters);
-  routing::Edit edit = edit_for(service_.show, terminal, parameters, own, before ? &*before : nullptr);
-  if (edit.verb != routing::Verb::remove || !whole) return edit;
+  control::Edit edit = edit_for(service_.show, terminal, parameters, own, before ? &*before : nullptr);
+  if (edit.verb != control::Verb::remove || !whole) return edit;
   if (whole->output != terminal.index) return std::nullopt;  // it is a neighbour's
   if (whole->channels > route_feeding(terminal)->channels) edit.channels = whole->channels;
   return edit;
@@ -399,7 +399,7 @@ std::optional<routing::Edit> Connections::edit_of(const Activation& activation) 
 /// The crew's delay of an output, as it will be just before the activation.
 std::optional<std::int32_t> Connections::delay_before(const Activation& activation, media::OutputId output) const {
   const NodeId node = activation.terminal->node;
-  const routing::ListedDevice* receiver = device(node);
+  const control::ListedDevice* receiver = device(node);
   std::optional<std::int32_t> delay;
   if (const media::Route* route = find_route(receiver, output)) {
     delay = route->delay_samples;
@@ -408,10 +408,10 @@ std::optional<std::int32_t> Connections::delay_before(const Activation& activati
       delay = notes->second.delay;
   }
   for (std::size_t i = 0; receiver && i < receiver->cues.size(); ++i) {
-    const routing::ListedCue& cue = receiver->cues[i];
+    const control::ListedCue& cue = receiver->cues[i];
     if (cue.at > media::sample_at(activation.at) || cue.request.starts_with(activation.request)) break;
     if (cue.request.starts_with(kRequestPrefix)) continue;
-    for (const routing::Feed& feed : routing::within(cue.change.added, {output, 1})) delay = feed.delay_samples;
+    for (const control::Feed& feed : control::within(cue.change.added, {output, 1})) delay = feed.delay_samples;
   }
   return delay;
 }
@@ -425,15 +425,15 @@ std::int32_t Connections::delay_for(const Activation& activation, media::OutputI
 }
 
 /// A route has one delay, so an addition is cut wherever its outputs' delays differ.
-std::vector<routing::Edit> Connections::edits_with_delays(const Activation& activation) const {
-  const routing::Edit& whole = *activation.edit;
-  if (whole.verb != routing::Verb::add) return {whole};
-  std::vector<routing::Edit> edits;
+std::vector<control::Edit> Connections::edits_with_delays(const Activation& activation) const {
+  const control::Edit& whole = *activation.edit;
+  if (whole.verb != control::Verb::add) return {whole};
+  std::vector<control::Edit> edits;
   for (std::uint16_t channel = 0; channel < *whole.channels; ++channel) {
     const auto output = static_cast<media::OutputId>(whole.output + channel);
     const std::int32_t delay = delay_for(activation, output);
     if (edits.empty() || edits.back().delay_samples != delay) {
-      routing::Edit& edit = edits.emplace_back(whole);
+      control::Edit& edit = edits.emplace_back(whole);
       edit.output = output;
       edit.first_channel = static_cast<std::uint16_t>(whole.first_channel + channel);
       edit.channels = 0;
@@ -445,12 +445,12 @@ std::vector<routing::Edit> Connections::edits_with_delays(const Activation& acti
 }
 
 bool Connections::has_other_delays_armed(const Activation& activation) const {
-  const routing::ListedDevice* receiver = device(activation.terminal->node);
+  const control::ListedDevice* receiver = device(activation.terminal->node);
   if (!receiver) return false;
   std::map<media::OutputId, std::int32_t> delays;
-  for (const routing::ListedCue& cue : receiver->cues) {
+  for (const control::ListedCue& cue : receiver->cues) {
     if (!cue.request.starts_with(activation.request)) continue;
-    for (const routing::Feed& feed : cue.change.added) {
+    for (const control::Feed& feed : cue.change.added) {
       for (media::OutputId output = feed.outputs.first; output < feed.outputs.end(); ++output)
         delays[output] = feed.delay_samples;
     }
@@ -468,14 +468,14 @@ bool Connections::is_listed(const Terminal& terminal) const {
 }
 
 bool Connections::knows_table(const Activation& activation) const {
-  const routing::ListedDevice* receiver = device(activation.terminal->node);
+  const control::ListedDevice* receiver = device(activation.terminal->node);
   return !activation.inherited || activation.terminal->kind == Kind::sender || (receiver && receiver->reconciled);
 }
 
 /// What plays on the outputs that it would patch.
 Json Connections::outputs_of(const Activation& activation) const try {
   Json outputs = Json::array();
-  const std::optional<routing::Edit> edit = edit_of(activation);
+  const std::optional<control::Edit> edit = edit_of(activation);
   for (int output = edit ? edit->output : 0; edit && output < edit->output + edit->channels.value_or(1); ++output) {
     const media::Route* route = find_route(device(activation.terminal->node), output);
     if (route) outputs.push_back({output, route->stream.id, route->first_channel + output - route->output});
@@ -487,8 +487,8 @@ Json Connections::outputs_of(const Activation& activation) const try {
 
 /// One that fell due while no controller led must not undo a later patch. A version is the microsecond of its table.
 bool Connections::is_overtaken(const Activation& activation) const {
-  const auto due = static_cast<routing::Version>(activation.at.ns / 1000);
-  const routing::ListedDevice* receiver = device(activation.terminal->node);
+  const auto due = static_cast<control::Version>(activation.at.ns / 1000);
+  const control::ListedDevice* receiver = device(activation.terminal->node);
   return activation.inherited && receiver && (receiver->version > due || receiver->has_queue) &&
          outputs_of(activation) != activation.found;
 }
@@ -636,10 +636,10 @@ void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, st
   if (ticket->cuts) ticket->cuts->channels = uncut_channels(ticket->terminal->node, *ticket->cuts);
   const Duration left = std::max<Duration>(until(ticket->at), 0s);
   if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
-  const routing::ReceiverOutputs outputs{service_.show.nodes[ticket->terminal->node].uid,
+  const control::ReceiverOutputs outputs{service_.show.nodes[ticket->terminal->node].uid,
                                          {ticket->edit->output, ticket->edit->channels.value_or(1)}};
-  if (ticket->scheduled && ticket->edit->verb == routing::Verb::remove) ticket->parts = parts_at_its_time(*ticket);
-  submissions.push_back({{ticket->request, ticket->who, routing::Patch{edits_with_delays(*ticket)}},
+  if (ticket->scheduled && ticket->edit->verb == control::Verb::remove) ticket->parts = parts_at_its_time(*ticket);
+  submissions.push_back({{ticket->request, ticket->who, control::Patch{edits_with_delays(*ticket)}},
                          outputs,
                          ticket->at,
                          ticket->found_at,
@@ -652,7 +652,7 @@ void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, st
 }
 
 /// On the controller's thread. `log` is read when it is first needed.
-Reply Connections::submit(routing::Desk& desk, Submission it, std::optional<Log>& log) {
+Reply Connections::submit(control::ControllerApi& desk, Submission it, std::optional<Log>& log) {
   if (const std::optional<Reply> taken = desk.reply(it.request.id)) return *taken;
   const std::optional<ShowTime> now = desk.show_time();
   const bool is_ahead = it.scheduled && it.at > now;
@@ -666,11 +666,11 @@ Reply Connections::submit(routing::Desk& desk, Submission it, std::optional<Log>
   if (!is_ahead) return desk.submit(it.request);
   it.request.at = it.at;
   // Each part has a request of its own, which can be withdrawn if the crew patches its output meanwhile.
-  routing::Edit& edit = std::get<routing::Patch>(it.request.action).edits.front();
-  if (edit.verb == routing::Verb::remove) edit.channels.reset();
+  control::Edit& edit = std::get<control::Patch>(it.request.action).edits.front();
+  if (edit.verb == control::Verb::remove) edit.channels.reset();
   Reply reply = desk.submit(it.request);
   if (reply.outcome != Outcome::pending) return reply;
-  for (const routing::Feed& part : it.parts) {
+  for (const control::Feed& part : it.parts) {
     edit.output = part.outputs.first;
     it.request.id = request_for_part(reply.id, edit.output);
     desk.submit(it.request);
@@ -685,7 +685,7 @@ void Connections::hand_over(const std::vector<Ticket>& due) {
   for (const Ticket& ticket : due) prepare(ticket, tickets, submissions);
   if (tickets.empty()) return;
   service_.hatch.ask(
-      [submissions = std::move(submissions), version = service_.version](routing::Desk& desk) {
+      [submissions = std::move(submissions), version = service_.version](control::ControllerApi& desk) {
         // Its names may have gone to others.
         const Reply stale{{}, Outcome::unavailable, {}, "the show has just changed; try again"};
         std::optional<Log> log;
@@ -710,7 +710,7 @@ void Connections::keep_delays() {
     std::string who;
     NodeId node;
     ShowTime at;
-    std::vector<routing::Edit> edits;
+    std::vector<control::Edit> edits;
   };
   std::vector<FollowUp> follow_ups;
   for (const auto& [id, notes] : notes_) {
@@ -728,14 +728,14 @@ void Connections::keep_delays() {
   }
   if (follow_ups.empty()) return;
   service_.hatch.ask(
-      [follow_ups, version = service_.version](routing::Desk& desk) {
+      [follow_ups, version = service_.version](control::ControllerApi& desk) {
         if (desk.show()->version != version) return false;
-        const std::vector<routing::ListedDevice> devices = desk.devices();
+        const std::vector<control::ListedDevice> devices = desk.devices();
         for (const FollowUp& each : follow_ups) {
-          const auto receiver = std::ranges::find(devices, each.node, &routing::ListedDevice::node);
+          const auto receiver = std::ranges::find(devices, each.node, &control::ListedDevice::node);
           if (receiver == devices.end()) continue;
-          const std::vector<routing::Edit> edits = not_overruled(each.edits, *receiver, each.first);
-          routing::Request request{each.first + "-" + fresh_request_id(), each.who, routing::Patch{edits}};
+          const std::vector<control::Edit> edits = not_overruled(each.edits, *receiver, each.first);
+          control::Request request{each.first + "-" + fresh_request_id(), each.who, control::Patch{edits}};
           if (each.at > desk.show_time()) request.at = each.at;
           if (!edits.empty()) desk.submit(request);
         }
@@ -749,17 +749,17 @@ void Connections::keep_crews_patches() {
   for (const auto& [id, notes] : notes_) {
     const Ticket& ticket = notes.under_way;
     if (!ticket || !ticket->handed_over || !ticket->edit || !is_listed(*ticket->terminal)) continue;
-    if (ticket->edit->verb != routing::Verb::remove || until(ticket->at) <= 0s) continue;
+    if (ticket->edit->verb != control::Verb::remove || until(ticket->at) <= 0s) continue;
     note_disabled(*ticket);
-    const routing::Feeds feeds = feeds_at_its_time(*ticket);
-    for (const routing::Feed& part : std::exchange(ticket->parts, {})) {
-      if (std::ranges::any_of(feeds, [&](const routing::Feed& it) { return is_same_part(it, part); })) {
+    const control::Feeds feeds = feeds_at_its_time(*ticket);
+    for (const control::Feed& part : std::exchange(ticket->parts, {})) {
+      if (std::ranges::any_of(feeds, [&](const control::Feed& it) { return is_same_part(it, part); })) {
         ticket->parts.push_back(part);
         continue;
       }
       const std::string armed = request_for_part(ticket->request, part.outputs.first);
-      const routing::Request request{armed + "-withdrawn", ticket->who, routing::Withdraw{armed}};
-      service_.hatch.ask([request](routing::Desk& desk) { return desk.submit(request); }, [](const Reply&) {});
+      const control::Request request{armed + "-withdrawn", ticket->who, control::Withdraw{armed}};
+      service_.hatch.ask([request](control::ControllerApi& desk) { return desk.submit(request); }, [](const Reply&) {});
     }
   }
 }
@@ -783,7 +783,7 @@ void Connections::follow(const Ticket& ticket, const Reply& reply, Duration dead
 
 void Connections::ask_again(const Ticket& ticket, const Reply& reply, Duration deadline, Duration pause) {
   service_.server->after(pause, [=, this] {
-    service_.hatch.ask([id = reply.id](routing::Desk& desk) { return desk.reply(id); },
+    service_.hatch.ask([id = reply.id](control::ControllerApi& desk) { return desk.reply(id); },
                        [=, this](const std::optional<Reply>& now) {
                          // The request was lost unsaved, with the lead.
                          const Reply lost{reply.id, Outcome::unavailable};
@@ -796,13 +796,13 @@ void Connections::ask_again(const Ticket& ticket, const Reply& reply, Duration d
 /// one.
 bool Connections::has_reached_receiver(const Activation& activation, const Reply& reply) const {
   if (!activation.edit || reply.outcome != Outcome::pending) return true;
-  const routing::ListedDevice* receiver = device(activation.terminal->node);
-  const routing::Version version = reply.receivers.empty() ? 0 : reply.receivers.front().version;
+  const control::ListedDevice* receiver = device(activation.terminal->node);
+  const control::Version version = reply.receivers.empty() ? 0 : reply.receivers.front().version;
   return receiver && version > 0 && receiver->held >= version;
 }
 
 void Connections::await_table(const Ticket& ticket, const Reply& reply, Duration deadline) {
-  const routing::ListedDevice* receiver = device(ticket->terminal->node);
+  const control::ListedDevice* receiver = device(ticket->terminal->node);
   const bool may_come = leadership_.leading && receiver && (receiver->reachable.red || receiver->reachable.blue);
   if (has_reached_receiver(*ticket, reply) || !may_come || StatusPoller::now() >= deadline + kPatienceForTheTable)
     return conclude(ticket, reply);
@@ -811,10 +811,10 @@ void Connections::await_table(const Ticket& ticket, const Reply& reply, Duration
 
 bool Connections::is_applied(const Activation& activation) const {
   if (!activation.edit) return true;
-  const routing::Edit& edit = *activation.edit;
+  const control::Edit& edit = *activation.edit;
   const media::Route* route = route_of(*activation.terminal);
   if (!leadership_.leading) return false;
-  if (edit.verb == routing::Verb::remove) return !route;
+  if (edit.verb == control::Verb::remove) return !route;
   if (!route || edit.foreign) return route && route->stream.flows == edit.foreign->flows;
   return !route->stream.dialect && (activation.stream ? route->stream.uid == *activation.stream
                                                       : service_.show.streams[route->stream.id].name == edit.stream);

@@ -9,7 +9,7 @@ namespace corvane::api::nmos {
 struct Answer {
   int status = 200;
   Json body;             ///< the staged parameters, or the words of an error
-  routing::Reply reply;  ///< has an id if a request was made
+  control::Reply reply;  ///< has an id if a request was made
 };
 
 class Connections {
@@ -24,8 +24,8 @@ class Connections {
   /// After a new show, whose devices may be others.
   void forget_devices() { devices_.clear(); }
 
-  const routing::Leadership& leadership() const { return leadership_; }
-  const std::vector<routing::ListedDevice>& devices() const { return devices_; }
+  const control::Leadership& leadership() const { return leadership_; }
+  const std::vector<control::ListedDevice>& devices() const { return devices_; }
 
   Json staged(const Terminal& terminal) const;
   Json active(const Terminal& terminal) const;
@@ -44,31 +44,31 @@ class Connections {
     bool handed_over = false;    ///< from then on it cannot be withdrawn
     bool was_overtaken = false;  ///< as it was handed over
     bool names_stream = false;   ///< and does not only switch on what was staged
-    std::optional<routing::Edit> edit;
+    std::optional<control::Edit> edit;
     std::optional<media::Route> cuts;  ///< the route that it found on its output, at its full width
     std::vector<std::string>
         earlier;           ///< the requests of activations that are due no later, and so are no later patches
-    routing::Feeds parts;  ///< the further routes whose removal it has armed
+    control::Feeds parts;  ///< the further routes whose removal it has armed
     Done done;
   };
   using Ticket = std::shared_ptr<Activation>;
 
   /// What the controller's thread is told of an activation.
   struct Submission {
-    routing::Request request;
-    routing::ReceiverOutputs outputs;
+    control::Request request;
+    control::ReceiverOutputs outputs;
     ShowTime at;
     ShowTime found_at;
     bool scheduled = false;
     bool inherited = false;
     bool overtaken = false;
     std::vector<std::string> earlier;
-    routing::Feeds parts;
+    control::Feeds parts;
   };
 
   /// A route that the activation of another receiver has cut short, which is no choice of the crew's.
   struct Cut {
-    routing::Feed left;
+    control::Feed left;
     std::uint16_t channels = 0;  ///< that it had
 
     bool has_left(const media::Route& route) const;
@@ -87,32 +87,32 @@ class Connections {
     std::optional<Cut> cut{};
   };
 
-  const routing::ListedDevice* device(NodeId node) const;
+  const control::ListedDevice* device(NodeId node) const;
   const media::Route* route_feeding(const Terminal& terminal) const;
   const media::Route* route_of(const Terminal& terminal) const;
   int channels_patched(NodeId node, media::OutputId output) const;
   std::optional<media::Route> whole_route_feeding(const Terminal& terminal) const;
-  routing::Feeds feeds_at_its_time(const Activation& activation) const;
-  routing::Feeds parts_at_its_time(const Activation& activation) const;
+  control::Feeds feeds_at_its_time(const Activation& activation) const;
+  control::Feeds parts_at_its_time(const Activation& activation) const;
   std::optional<media::Route> route_before(const Terminal& terminal) const;
   std::uint16_t uncut_channels(NodeId node, const media::Route& route) const;
   std::uint16_t channels_again(const Activation& activation, const media::Route& route) const;
-  std::optional<routing::Edit> edit_of(const Activation& activation) const;
+  std::optional<control::Edit> edit_of(const Activation& activation) const;
   std::optional<std::int32_t> delay_before(const Activation& activation, media::OutputId output) const;
   std::int32_t delay_for(const Activation& activation, media::OutputId output) const;
-  std::vector<routing::Edit> edits_with_delays(const Activation& activation) const;
+  std::vector<control::Edit> edits_with_delays(const Activation& activation) const;
   bool has_other_delays_armed(const Activation& activation) const;
   bool is_listed(const Terminal& terminal) const;
   bool knows_table(const Activation& activation) const;
   Json outputs_of(const Activation& activation) const;
   bool is_overtaken(const Activation& activation) const;
   bool awaits_a_neighbour(const Activation& activation) const;
-  bool has_reached_receiver(const Activation& activation, const routing::Reply& reply) const;
+  bool has_reached_receiver(const Activation& activation, const control::Reply& reply) const;
   bool is_applied(const Activation& activation) const;
   Duration until(ShowTime time) const;
   Duration until_hand_over(const Activation& activation) const;
 
-  void take(std::vector<routing::ListedDevice> devices);
+  void take(std::vector<control::ListedDevice> devices);
   void follow_route(const Terminal& receiver);
   void announce(const Terminal& terminal, bool activated);
   void inherit(const Diary::Entries& entries);
@@ -123,17 +123,18 @@ class Connections {
   void hand_over_due(NodeId node);
   void hand_over(const std::vector<Ticket>& due);
   void prepare(const Ticket& ticket, std::vector<Ticket>& tickets, std::vector<Submission>& submissions);
-  static routing::Reply submit(routing::Desk& desk, Submission it, std::optional<std::vector<routing::LogEntry>>& log);
+  static control::Reply submit(control::ControllerApi& desk, Submission it,
+                               std::optional<std::vector<control::LogEntry>>& log);
   void note_disabled(const Activation& activation);
   void note_cut(NodeId node, media::OutputId output, std::uint16_t channels);
   void name_sender(const Terminal& terminal, Json& parameters) const;
   void keep_delays();
   void keep_crews_patches();
   void count_salvos();
-  void follow(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
-  void ask_again(const Ticket& ticket, const routing::Reply& reply, Duration deadline, Duration pause);
-  void await_table(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
-  void conclude(const Ticket& ticket, const routing::Reply& reply);
+  void follow(const Ticket& ticket, const control::Reply& reply, Duration deadline);
+  void ask_again(const Ticket& ticket, const control::Reply& reply, Duration deadline, Duration pause);
+  void await_table(const Ticket& ticket, const control::Reply& reply, Duration deadline);
+  void conclude(const Ticket& ticket, const control::Reply& reply);
   void let_go(const Ticket& ticket);
   void abandon(const Ticket& ticket, const Answer& answer);
 
@@ -141,10 +142,10 @@ class Connections {
   Catalogue& catalogue_;
   Diary diary_{service_};
   std::uint64_t diary_epoch_ = 0;  ///< of the spell of leadership in which it was last read
-  routing::Leadership leadership_;
+  control::Leadership leadership_;
   std::optional<ShowTime> time_;
   Duration refreshed_{};
-  std::vector<routing::ListedDevice> devices_;
+  std::vector<control::ListedDevice> devices_;
   std::vector<std::function<void()>> waiting_;
   std::map<std::string, Notes> notes_;
   std::map<ShowTime, int> salvos_;  ///< how many activations are under way for each time

@@ -19,7 +19,7 @@ void Diary::write(const std::string& terminal, const Entry* entry, const std::fu
     text = text_of(fields);
   }
   service_.hatch.ask(
-      [memo = kPrefix + terminal, text, epoch = epoch_](routing::Desk& desk) {
+      [memo = kPrefix + terminal, text, epoch = epoch_](control::ControllerApi& desk) {
         if (desk.leadership().epoch == epoch) desk.keep_memo(memo, text);
         return epoch;
       },
@@ -30,17 +30,18 @@ void Diary::write(const std::string& terminal, const Entry* entry, const std::fu
 
 void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadline,
                   const std::function<void(bool)>& then) {
-  service_.hatch.ask([memo](routing::Desk& desk) { return std::pair(desk.leadership(), desk.has_saved_memo(memo)); },
-                     [=, this](const std::pair<routing::Leadership, bool>& seen) {
-                       const auto& [leadership, saved] = seen;
-                       // In another spell of leadership, "saved" would speak of whatever the store held.
-                       if (!leadership.leading || leadership.epoch != epoch) return then(false);
-                       if (saved || StatusPoller::now() >= deadline) return then(saved);
-                       service_.server->after(kGlance, [=, this] { await(memo, epoch, deadline, then); });
-                     });
+  service_.hatch.ask(
+      [memo](control::ControllerApi& desk) { return std::pair(desk.leadership(), desk.has_saved_memo(memo)); },
+      [=, this](const std::pair<control::Leadership, bool>& seen) {
+        const auto& [leadership, saved] = seen;
+        // In another spell of leadership, "saved" would speak of whatever the store held.
+        if (!leadership.leading || leadership.epoch != epoch) return then(false);
+        if (saved || StatusPoller::now() >= deadline) return then(saved);
+        service_.server->after(kGlance, [=, this] { await(memo, epoch, deadline, then); });
+      });
 }
 
-Diary::Entries Diary::read(const routing::Desk& desk) {
+Diary::Entries Diary::read(const control::ControllerApi& desk) {
   Entries entries;
   for (const auto& [memo, text] : desk.memos()) {
     if (!memo.starts_with(kPrefix)) continue;

@@ -31,7 +31,7 @@ class Diary {
   void write(const std::string& terminal, const Entry* entry, const std::function<void(bool saved)>& then = {});
 
   /// On the controller's thread.
-  static Entries read(const routing::Desk& desk);
+  static Entries read(const control::ControllerApi& desk);
 
  private:
   void await(const std::string& memo, std::uint64_t epoch, Duration deadline, const std::function<void(bool)>& then);

@@ -3,7 +3,7 @@
 namespace corvane::api::nmos {
 namespace {
 
-using routing::Standing;
+using control::Standing;
 
 constexpr Duration kReportingDelay = 3s;
 constexpr const char* kHealthWords[] = {"Healthy", "PartiallyHealthy", "Unhealthy"};
@@ -13,7 +13,7 @@ std::uint64_t missed(const media::RouteStats& stats) {
   return stats.legs.red.lost + stats.legs.red.late + stats.legs.blue.lost + stats.legs.blue.late;
 }
 
-media::RouteStats stats_of(const routing::ListedDevice& device, const media::Route& route) {
+media::RouteStats stats_of(const control::ListedDevice& device, const media::Route& route) {
   if (device.health) {
     for (const media::RouteStats& stats : device.health->routes) {
       if (stats.output == route.output && stats.stream == route.stream.id) return stats;
@@ -37,11 +37,11 @@ void Monitors::Status::observe(Level seen, Duration now) {
   confirmed = now;
 }
 
-void Monitors::observe(const std::vector<routing::ListedDevice>& devices, Duration now) {
-  for (const routing::ListedDevice& listed : devices) observe(listed, devices_[listed.node], now);
+void Monitors::observe(const std::vector<control::ListedDevice>& devices, Duration now) {
+  for (const control::ListedDevice& listed : devices) observe(listed, devices_[listed.node], now);
 }
 
-void Monitors::observe(const routing::ListedDevice& listed, Device& device, Duration now) {
+void Monitors::observe(const control::ListedDevice& listed, Device& device, Duration now) {
   const bool heard = listed.health && (listed.reachable.red || listed.reachable.blue);
   device.link.observe(heard ? Level(!listed.health->carrier.red + !listed.health->carrier.blue) : Level::unhealthy,
                       now);
@@ -53,7 +53,7 @@ void Monitors::observe(const routing::ListedDevice& listed, Device& device, Dura
   device.sync.observe(clock.state == timing::LockState::unlocked ? Level::unhealthy : in_step, now);
 
   std::map<media::OutputId, Route> before = std::exchange(device.routes, {});
-  for (const routing::ListedRoute& each : listed.routes) {
+  for (const control::ListedRoute& each : listed.routes) {
     const auto known = before.find(each.route.output);
     Route& route = device.routes[each.route.output];
     if (known != before.end() && known->second.stats.stream == each.route.stream.id) route = std::move(known->second);
@@ -61,7 +61,7 @@ void Monitors::observe(const routing::ListedDevice& listed, Device& device, Dura
   }
 }
 
-void Monitors::observe(const routing::ListedRoute& listed, const media::RouteStats& stats, Route& route, Duration now) {
+void Monitors::observe(const control::ListedRoute& listed, const media::RouteStats& stats, Route& route, Duration now) {
   const Standing standing = listed.standing;
   const bool absent = standing == Standing::silent || standing == Standing::unconfirmed ||
                       (standing == Standing::pending && stats.played == 0);

@@ -7,7 +7,7 @@ namespace corvane::api::nmos {
 
 class Monitors {
  public:
-  void observe(const std::vector<routing::ListedDevice>& devices, Duration now);
+  void observe(const std::vector<control::ListedDevice>& devices, Duration now);
 
   Json view(const Terminal& terminal) const;
 
@@ -24,7 +24,7 @@ class Monitors {
 
   struct Route {
     media::RouteStats stats;
-    routing::Standing standing{};
+    control::Standing standing{};
     std::string reason;
     Status connection;
     Status stream;
@@ -37,8 +37,8 @@ class Monitors {
     std::map<media::OutputId, Route> routes;
   };
 
-  static void observe(const routing::ListedDevice& listed, Device& device, Duration now);
-  static void observe(const routing::ListedRoute& listed, const media::RouteStats& stats, Route& route, Duration now);
+  static void observe(const control::ListedDevice& listed, Device& device, Duration now);
+  static void observe(const control::ListedRoute& listed, const media::RouteStats& stats, Route& route, Duration now);
 
   std::map<NodeId, Device> devices_;
 };

@@ -85,8 +85,8 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
     if (catalogue_.follow_show()) registrar_.keep_only(catalogue_);
     connections_.forget_devices();
   });
-  service.hatch.subscribe([this](const routing::Event& event) {
-    if (const auto* now = std::get_if<routing::Leadership>(&event); now && !now->leading) registrar_.lead(false);
+  service.hatch.subscribe([this](const control::Event& event) {
+    if (const auto* now = std::get_if<control::Leadership>(&event); now && !now->leading) registrar_.lead(false);
   });
   watch();
   service.server->start(door_);
@@ -167,8 +167,8 @@ void Node::serve_connections(Kind kind) {
     children.push_back("transportfile/");
     add_terminal("GET", kind, one + "/transportfile", [this](const Call& call, const Terminal& sender, auto) {
       service_.ask_leader(
-          call, [](routing::Desk& desk) { return desk.devices(); },
-          [this, call, &sender](const std::vector<routing::ListedDevice>& devices) {
+          call, [](control::ControllerApi& desk) { return desk.devices(); },
+          [this, call, &sender](const std::vector<control::ListedDevice>& devices) {
             const std::string sdp = sdp_of(service_.show, devices, sender.index);
             call.responder->respond({200, {{"content-type", "application/sdp"}, {"cache-control", "no-cache"}}, sdp});
           });

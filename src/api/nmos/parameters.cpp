@@ -129,7 +129,7 @@ media::Stream presumed_stream(const show::Show& show, bool for_display) {
 
 /// Sets the edit's source, and returns it.
 media::Stream choose_stream(const show::Show& show, const show::Node& device, const Json& parameters, Uid meant,
-                            const media::Route* route, routing::Edit& edit) {
+                            const media::Route* route, control::Edit& edit) {
   for (const show::Stream& own : show.streams) {
     if (own.removed || own.media.uid != meant) continue;
     edit.stream = own.name;
@@ -300,14 +300,14 @@ Uid own_stream_in(const show::Show& show, const Json& parameters) {
   return found;
 }
 
-routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters, Uid own,
+control::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters, Uid own,
                        const media::Route* feeding) {
   const show::Node& device = show.nodes[receiver.node];
   const media::Route* route = feeding && feeding->output == receiver.index ? feeding : nullptr;
-  routing::Edit edit{routing::Verb::remove, device.name, static_cast<media::OutputId>(receiver.index)};
+  control::Edit edit{control::Verb::remove, device.name, static_cast<media::OutputId>(receiver.index)};
   if (parameters["master_enable"] == false) return edit;
 
-  edit.verb = routing::Verb::add;
+  edit.verb = control::Verb::add;
   const media::Stream stream = choose_stream(show, device, parameters, own, route, edit);
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
   require(device.is_display(edit.output) == !audio, "output {} of {} takes {}", edit.output + 1, device.name,

@@ -42,7 +42,7 @@ Json with_present_port(const show::Show& show, const Terminal& terminal, Json pa
 Uid own_stream_in(const show::Show& show, const Json& parameters);
 
 /// The edit that they ask for, where they meant `own` and `feeding` has its output now. Throws BadRequest.
-routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters, Uid own,
+control::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters, Uid own,
                        const media::Route* feeding);
 
 }  // namespace corvane::api::nmos

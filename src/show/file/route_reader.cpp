@@ -1,6 +1,6 @@
 // Reads the routes of a show, and finds each its outputs.
+#include "control/plant.hpp"
 #include "media/description.hpp"
-#include "routing/plant.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/node_keys.hpp"
 
@@ -83,9 +83,9 @@ Stream read_foreign(Table& block, const Value& text, const Show& show) {
   text.put(description);
   const Result<wire::Sdp> sdp = wire::parse_sdp(description);
   if (!sdp) text.reject("{}", sdp.error().message);
-  if (!routing::is_name(stream.name))
-    block.reject("give a foreign stream a name of 1 to {} plain characters", routing::kLongestName);
-  stream.media = routing::foreign_source(stream.name, media::foreign_stream(*sdp)).stream;
+  if (!control::is_name(stream.name))
+    block.reject("give a foreign stream a name of 1 to {} plain characters", control::kLongestName);
+  stream.media = control::foreign_source(stream.name, media::foreign_stream(*sdp)).stream;
   if (const Result<> sound = media::check_foreign(stream.media); !sound) text.reject("{}", sound.error().message);
   for (const Stream& own : show.streams) {
     if (own.name != stream.name && !media::shares_a_group(stream.media, own.media)) continue;

@@ -1,46 +1,46 @@
 // Our own formats: control messages, the rig's bundles, and the datagrams between machines, each before and behind its
 // key.
+#include "control/codec.hpp"
 #include "fuzz/forgery.hpp"
 #include "fuzz/tape.hpp"
 #include "rig/bundle.hpp"
 #include "rig/fleet/agreed_events.hpp"
 #include "rig/fleet/peer.hpp"
-#include "routing/codec.hpp"
 
 namespace corvane::fuzz {
 namespace {
 
 // ---- Control messages
 
-struct Tray final : routing::Outlet {
+struct Tray final : control::Outlet {
   void send(Leg, NodeId, Bytes datagram) override { datagrams.push_back(blob_of(datagram)); }
   void commit(Transaction) override {}
-  routing::KeyStore& keys() override { return key_store; }
+  control::KeyStore& keys() override { return key_store; }
 
-  routing::KeyStore key_store;
+  control::KeyStore key_store;
   Inputs datagrams;
 };
 
 void feed_control(Bytes input) {
   Tray tray;
   Tray stranger;
-  stranger.key_store.replace({"", {routing::KeyGeneration::of_show(0, {1})}});
+  stranger.key_store.replace({"", {control::KeyGeneration::of_show(0, {1})}});
   const NodeId self = input.size() >= 12 ? load_be<NodeId>(&input[8]) : 0;
-  routing::Courier courier(self, tray);
+  control::ControlTransport courier(self, tray);
   for (const Blob& datagram : pieces_of(input)) {
-    CORVANE_ASSERT(!routing::Courier(self, stranger).receive(datagram).authentic);
-    const std::optional<routing::Message> message = courier.receive(signed_with_the_key(datagram)).message;
+    CORVANE_ASSERT(!control::ControlTransport(self, stranger).receive(datagram).authentic);
+    const std::optional<control::Message> message = courier.receive(signed_with_the_key(datagram)).message;
     if (!message) continue;
-    routing::Courier echo(0, tray);
+    control::ControlTransport echo(0, tray);
     echo.send(0, *message, {});
-    std::optional<routing::Message> again;
+    std::optional<control::Message> again;
     for (const Blob& piece : std::exchange(tray.datagrams, {})) again = echo.receive(piece).message;
-    CORVANE_ASSERT(again && routing::encode(*again) == routing::encode(*message));
+    CORVANE_ASSERT(again && control::encode(*again) == control::encode(*message));
   }
 }
 
 Inputs control_messages() {
-  return sample_payloads([](const wire::Frame& it) { return it.datagram.destination.port == routing::kUdpPort; });
+  return sample_payloads([](const wire::Frame& it) { return it.datagram.destination.port == control::kUdpPort; });
 }
 
 // ---- Bundles

@@ -2,10 +2,10 @@
 #include "base/text.hpp"
 #include "checker/check.hpp"
 #include "checker/publish.hpp"
+#include "control/validate.hpp"
 #include "evidence/layout.hpp"
 #include "evidence/line.hpp"
 #include "fuzz/tape.hpp"
-#include "routing/sense.hpp"
 #include "scenario/load.hpp"
 #include "scenario/placement.hpp"
 #include "show/export.hpp"
@@ -37,8 +37,8 @@ Inputs short_ones(Inputs files) {
 void feed_show(Bytes input) {
   const Result<show::Show> show = show::parse_show(text_of(input), "/nowhere/show.toml");
   if (!is_read(show, ".toml") || show->nodes.size() > kSmall || show->routes.size() > kSmall) return;
-  for (const show::Stream& stream : show->streams) CORVANE_ASSERT(routing::makes_sense(stream.media));
-  CORVANE_ASSERT(routing::makes_sense(show->start));
+  for (const show::Stream& stream : show->streams) CORVANE_ASSERT(control::makes_sense(stream.media));
+  CORVANE_ASSERT(control::makes_sense(show->start));
   const show::Plan plan(*show);
   CORVANE_ASSERT(!to_text(plan, false).empty() && !to_json(plan).empty());
   const std::string listed = show::to_toml(*show);

@@ -1,9 +1,9 @@
 // Whole running nodes, fed frames among their real traffic by someone who has the show's key; and woken on forged
 // disks.
+#include "control/stored.hpp"
 #include "fuzz/forgery.hpp"
 #include "fuzz/front_desk.hpp"
 #include "platform/disk_log.hpp"
-#include "routing/stored.hpp"
 #include "wire/classify.hpp"
 
 namespace corvane::fuzz {
@@ -81,7 +81,7 @@ void read_all_about(Stand& controller, FrontDesk& desk) {
 void feed_controller(Bytes input) {
   Stand stand("controller");
   stand.run();
-  stand.desk().submit({"1", "", routing::Patch{{{routing::Verb::remove, "box"}}}});
+  stand.desk().submit({"1", "", control::Patch{{{control::Verb::remove, "box"}}}});
   give_pieces(stand, input);
   FrontDesk desk(stand);
   read_all_about(stand, desk);
@@ -97,9 +97,9 @@ void feed_disks(Bytes input) {
   for (const Blob& piece : pieces_of(input)) {
     const std::size_t space = text_of(piece).find(' ');
     if (space == std::string_view::npos) continue;
-    Blob value = after({routing::kStoredFormat}, Bytes(piece).subspan(space + 1));
+    Blob value = after({control::kStoredFormat}, Bytes(piece).subspan(space + 1));
     Blob checksum(8);
-    store_be(checksum.data(), routing::digest_of(value));
+    store_be(checksum.data(), control::digest_of(value));
     disk[std::string(text_of(piece).substr(0, space))] = after(std::move(value), checksum);
   }
   if (disk.contains("table")) return Stand("amp", disk).play_out();

@@ -4,19 +4,19 @@
 #include <thread>
 
 #include "api/access.hpp"
+#include "control/codec.hpp"
+#include "control/transport.hpp"
 #include "fuzz/tape.hpp"
 #include "os/file_disk.hpp"
 #include "os/key_file.hpp"
-#include "routing/codec.hpp"
-#include "routing/courier.hpp"
 #include "show/document.hpp"
 #include "worlds/scratch.hpp"
 
 namespace corvane::fuzz {
 namespace {
 
-using routing::KeyGeneration;
-using routing::Keyring;
+using control::KeyGeneration;
+using control::Keyring;
 
 std::filesystem::path private_file(const char* name, Bytes bytes) {
   static const evidence::Scratch folder;
@@ -29,7 +29,7 @@ std::filesystem::path private_file(const char* name, Bytes bytes) {
 Keyring show_keys() {
   Keyring ring{.plant_id = 7};
   for (const char* secret : {"one", "two"})
-    ring.generations.push_back(KeyGeneration::of_show(ring.generations.size() + 1, routing::derive_key({}, secret)));
+    ring.generations.push_back(KeyGeneration::of_show(ring.generations.size() + 1, control::derive_key({}, secret)));
   return ring;
 }
 
@@ -56,25 +56,25 @@ void feed_tokens(Bytes input) {
 
 Inputs token_files() { return {blob_of("# crew\noperator anna 0123456789abcdef\nviewer wall fedcba9876543210\n")}; }
 
-struct Box final : routing::Outlet {
+struct Box final : control::Outlet {
   explicit Box(Keyring ring) : key_store(std::move(ring)) {}
   void send(Leg, Uid, Bytes datagram) override { last_sent = blob_of(datagram); }
   void commit(Transaction) override {}
-  routing::KeyStore& keys() override { return key_store; }
+  control::KeyStore& keys() override { return key_store; }
 
-  routing::KeyStore key_store;
+  control::KeyStore key_store;
   Blob last_sent;
 };
 
 /// Each piece is the oldest generation to keep, and then what a KeyUpdate encrypts.
 void feed_key_updates(Bytes input) {
   Box box(show_keys().for_box("amp"));
-  routing::Courier courier(1, box);
+  control::ControlTransport courier(1, box);
   for (const Blob& piece : pieces_of(input)) {
     if (piece.empty()) continue;
     const KeyGeneration present = box.key_store.ring().newest();
-    const routing::KeyUpdate update{routing::encrypt(Bytes(piece).subspan(1), present.secret), piece[0]};
-    routing::Courier(2, box).send(1, update);
+    const control::KeyUpdate update{control::encrypt(Bytes(piece).subspan(1), present.secret), piece[0]};
+    control::ControlTransport(2, box).send(1, update);
     courier.receive(std::exchange(box.last_sent, {}));
     const Keyring& ring = box.key_store.ring();
     CORVANE_ASSERT(!ring.generations.empty() && ring.generations.size() <= Keyring::kMostInABox);
@@ -84,7 +84,7 @@ void feed_key_updates(Bytes input) {
 
 Inputs key_updates() {
   const auto offer = [](std::uint8_t number) {
-    return after({number}, routing::encode(KeyGeneration::of_show(number, {number})));
+    return after({number}, control::encode(KeyGeneration::of_show(number, {number})));
   };
   return {offer(3), joined({offer(3), offer(5), offer(4)})};
 }
@@ -96,14 +96,14 @@ void feed_saved_keys(Bytes input) {
   {
     os::FileDisk disk(file, show::DiskState::empty);
     disk.poll({});
-    disk.commit({{"keys", routing::encrypt(input, routing::derive_key(given.newest().secret, "saved keys"))}}, {});
+    disk.commit({{"keys", control::encrypt(input, control::derive_key(given.newest().secret, "saved keys"))}}, {});
     while (!disk.poll({})) std::this_thread::yield();
   }
   const Keyring ring = os::keep_box_keys(file, given)->ring();
   CORVANE_ASSERT(ring.box == given.box && !ring.generations.empty() && ring.generations.size() <= Keyring::kMostInABox);
 }
 
-Inputs saved_keys() { return {routing::encode(show_keys().for_box("amp"))}; }
+Inputs saved_keys() { return {control::encode(show_keys().for_box("amp"))}; }
 
 /// What a stored show deflates.
 void feed_document(Bytes input) {
@@ -116,7 +116,7 @@ void feed_document(Bytes input) {
   if (show) CORVANE_ASSERT(show::from_document(show::to_document(*show)).has_value());
 }
 
-Inputs documents() { return {routing::encode(recording().show)}; }
+Inputs documents() { return {control::encode(recording().show)}; }
 
 const Enlist keys("keys", {feed_keys, key_files});
 const Enlist tokens("tokens", {feed_tokens, token_files});

@@ -1,10 +1,10 @@
 // The standard formats. What parses must lie inside its input, and must parse the same after it has been written back.
+#include "control/leader/sap_directory.hpp"
+#include "control/validate.hpp"
 #include "fuzz/forgery.hpp"
 #include "fuzz/tape.hpp"
 #include "media/description.hpp"
 #include "media/receiver.hpp"
-#include "routing/directory.hpp"
-#include "routing/sense.hpp"
 #include "timing/extensions.hpp"
 #include "wire/arp.hpp"
 #include "wire/classify.hpp"
@@ -106,7 +106,7 @@ void feed_sdp(Bytes input) {
   CORVANE_ASSERT(again && again->media == sdp->media && again->paths.front().group == sdp->paths.front().group);
   CORVANE_ASSERT(write_sdp(*again) == written);
   const media::Stream stream = media::foreign_stream(*sdp);
-  CORVANE_ASSERT(routing::makes_sense(stream));
+  CORVANE_ASSERT(control::makes_sense(stream));
   if (media::check_foreign(stream)) CORVANE_ASSERT(media::Packetiser(stream).largest_packet() <= kMaxDatagramPayload);
 }
 
@@ -122,7 +122,7 @@ Inputs descriptions() {
 }
 
 void feed_sap(Bytes input) {
-  routing::Directory directory({});
+  control::SapDirectory directory({});
   LocalTime now;
   for (const Blob& packet : pieces_of(input)) {
     const bool taken = directory.hear({{Ipv4::of(10, 1, 9, 9), kSapPort}, kSapGroup, 0, packet}, now += 100s);

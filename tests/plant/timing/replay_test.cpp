@@ -60,9 +60,9 @@ TEST_P(ARecording, OfFourEarlierPowerUpsCostsNoLockAndStopsNoRestart) {
   std::map<NodeId, std::deque<Recorded>> tapes;
   std::map<NodeId, int> lives;
   worlds::RunOptions options{.threads = 1};
-  options.keys = {"", {routing::KeyGeneration::of_show(1, routing::derive_key({}, "a secret"))}};
+  options.keys = {"", {control::KeyGeneration::of_show(1, control::derive_key({}, "a secret"))}};
   options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
-                         platform::Ports& ports, routing::Desk** desk) -> std::unique_ptr<platform::Node> {
+                         platform::Ports& ports, control::ControllerApi** desk) -> std::unique_ptr<platform::Node> {
     const auto playing = [life = ++lives[node], from = platform.clock.now() + 4s, &clock = platform.clock] {
       return life > 5 || (life == 5 && clock.now() >= from);
     };

@@ -5,10 +5,10 @@
 #include <list>
 
 #include "assembly/assemble.hpp"
+#include "control/show/show_client.hpp"
+#include "control/stored.hpp"
 #include "fabric/switch_store.hpp"
 #include "plant/timing/witness.hpp"
-#include "routing/show_client.hpp"
-#include "routing/stored.hpp"
 #include "timing/settings.hpp"
 #include "worlds/modelled_node.hpp"
 
@@ -101,7 +101,7 @@ TEST(ANewVenue, ForgetsEveryRoundTrip) {
   show::Show moved = load_show("venue = \"the next town\"\n" + kTwoRooms);
   for (show::Link& link : moved.links) link.length_m += 6e-6 / show::kSecondsPerMetre;
   options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
-                         platform::Ports& ports, routing::Desk** desk) {
+                         platform::Ports& ports, control::ControllerApi** desk) {
     return worlds::assemble_node(++lives[node] == 1 ? show : moved, node, platform, ports, desk);
   };
   const Rehearsal run(load_show(kTwoRooms), R"(
@@ -119,7 +119,7 @@ Rehearsal with_files(const show::Show& plant, const std::string& scenario, const
   std::size_t lives = 0;
   worlds::RunOptions options{.threads = 1};
   options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
-                         platform::Ports& ports, routing::Desk** desk) {
+                         platform::Ports& ports, control::ControllerApi** desk) {
     return worlds::assemble_node(show.nodes[node].name == "far-1" ? files.at(lives++) : show, node, platform, ports,
                                  desk);
   };
@@ -210,9 +210,9 @@ class EarlierBuildsDisk final : public platform::Disk {
     auto* opened = event ? std::get_if<platform::DiskOpened>(&*event) : nullptr;
     if (!opened || !opened->contents.contains("node/settings")) return event;
     Blob& stored = opened->contents["node/settings"];
-    auto record = routing::from_stored<routing::ShowClient::Record>(stored).value();
+    auto record = control::from_stored<control::ShowClient::Record>(stored).value();
     for (timing::PortSettings& port : record.settings.timing.ports) port.cabling.clear();
-    stored = routing::to_stored(record);
+    stored = control::to_stored(record);
     return event;
   }
 
@@ -224,7 +224,7 @@ TEST(SettingsThatAnEarlierBuildStored, AreReplacedSoThatEveryCableIsHeldToItsLen
   std::list<EarlierBuildsDisk> disks;
   worlds::RunOptions options{.threads = 1};
   options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& given, platform::Ports& ports,
-                         routing::Desk** desk) {
+                         control::ControllerApi** desk) {
     const platform::Platform earlier{given.clock, given.converters, given.reporter, disks.emplace_back(given.disk),
                                      given.keys,  given.entropy,    given.panel,    given.link_disk};
     return worlds::assemble_node(show, node, earlier, ports, desk);
@@ -251,11 +251,11 @@ class DiskThatHolds final : public platform::Disk {
 };
 
 TEST(SettingsThatAnEarlierBuildStored, GiveWayInASwitchToThoseOfTheSameVersion) {
-  routing::SwitchSettings settings;
+  control::SwitchSettings settings;
   settings.version = 7;
   settings.timing.ports.resize(1);
   settings.neighbours.resize(1);
-  DiskThatHolds disk({{"switch-settings", routing::to_stored(settings)}});
+  DiskThatHolds disk({{"switch-settings", control::to_stored(settings)}});
   nodes::SwitchStore store(disk);
   store.run({});
   ASSERT_NE(store.take_news(), nullptr);
@@ -381,7 +381,9 @@ Rehearsal with_a_convicted_leg(std::string_view until, std::string_view more = {
   const show::Show told = overstated(plant);
   worlds::RunOptions options{.threads = 1};
   options.assemble = [&](const show::Show&, NodeId node, const platform::Platform& platform, platform::Ports& ports,
-                         routing::Desk** desk) { return worlds::assemble_node(told, node, platform, ports, desk); };
+                         control::ControllerApi** desk) {
+    return worlds::assemble_node(told, node, platform, ports, desk);
+  };
   return {plant,
           fmt::format(R"(
     duration = "25s"

@@ -1,0 +1,244 @@
+// The controller's front door: what the API, and a scenario's crew, can ask and hear.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/result.hpp"
+#include "control/leader/sap_directory.hpp"
+#include "control/request.hpp"
+#include "control/show/show_messages.hpp"
+#include "control/status_report.hpp"
+#include "control/telemetry.hpp"
+
+namespace corvane::control {
+
+/// How a route stands at this moment.
+enum class Standing : std::uint8_t {
+  unconfirmed,   ///< the receiver has not been heard lately, so this is only what the store says
+  pending,       ///< not yet synced in both places, or not proved on both networks
+  unprotected,   ///< synced, but arriving on one network only: an emergency patch, a stream with one leg, or a fault
+  silent,        ///< it was acknowledged, but arrives on neither network now
+  acknowledged,  ///< synced in both places, and arriving on both networks
+};
+
+constexpr std::string_view name(Standing standing) {
+  constexpr std::string_view kNames[] = {"unconfirmed", "pending", "unprotected", "silent", "acknowledged"};
+  return kNames[static_cast<int>(standing)];
+}
+
+struct ListedRoute {
+  media::Route route;
+  std::string stream;
+  Standing standing = Standing::unconfirmed;
+  std::string reason;
+};
+
+/// What an armed request will do at one receiver.
+struct ListedCue {
+  std::string request;
+  media::SampleTime at;
+  Change change;
+};
+
+struct ListedDevice {
+  NodeId node = 0;
+  std::string name;
+  bool reconciled = false;  ///< until then `routes` may be stale, and must not be exported as the live patch
+  Version version = 0;
+  std::vector<ListedRoute> routes;
+  PerLeg<bool> reachable;
+  std::optional<Health> health;
+  Duration health_age{};
+  bool has_queue = false;         ///< `routes` includes edits that have no version yet
+  Version same_routes_since = 0;  ///< the versions from this one on differ in no route: most only bring receipts
+  Version held = 0;               ///< of the table that the receiver last said it has, once it is reconciled
+  /// What the receiver last said it plays, while `routes` includes edits that it has not been given.
+  std::optional<std::vector<media::Route>> plays_instead{};
+  bool may_have_more = false;       ///< it has not been heard, and nothing shows that the store has all that it holds
+  bool may_lack_edits = false;      ///< it has not been heard, and `routes` includes edits that it has not confirmed
+  bool is_in_doubt = false;         ///< it has not been heard, and the store is known to be old
+  bool has_pending_routes = false;  ///< `routes` differs from what it plays, by requests that are not through yet
+  std::optional<std::vector<ListedRoute>> live{};  ///< what it plays meanwhile, if that is known
+  std::vector<ListedCue> cues{};                   ///< in the order in which they will switch
+  std::optional<PerLeg<wire::Ipv4>> addresses{};   ///< where it was last heard from
+};
+
+struct ListedScene {
+  std::string name;
+  std::vector<std::string> receivers;
+  std::vector<Edit> routes;  ///< as additions
+  std::string unheard{};     ///< a receiver that may hold a share of it which the store has lost, if there is one
+};
+
+/// A patch or a recall that waits for the time that the crew gave.
+struct ArmedChange {
+  std::string id;
+  std::string who;   ///< empty if the log has lost it
+  std::string what;  ///< one line for people
+  media::SampleTime at;
+  std::vector<std::string> armed{};        ///< the receivers whose disks hold it
+  std::vector<std::string> unconfirmed{};  ///< those that are to switch, and have not said that they are armed
+  std::vector<std::string> withdrawing{};  ///< those that have not confirmed its withdrawal, and so may still switch
+};
+
+struct ReceiverOutputs {
+  Uid receiver = 0;
+  Span outputs;
+};
+
+/// Who changed what.
+struct LogEntry {
+  std::uint64_t order = 0;
+  std::optional<ShowTime> time;  ///< when it was accepted, unless no device had told the time yet
+  std::string id;
+  std::string who;
+  std::string what;  ///< one line for people
+  Outcome outcome = Outcome::pending;
+  std::string reason;
+  std::vector<ReceiverOutputs> patched{};  ///< by a patch or a recall
+  std::optional<ShowTime> patched_at{};    ///< the time that the crew gave, or else when it was accepted
+};
+
+struct Leadership {
+  bool leading = false;
+  std::uint64_t epoch = 0;
+  std::string trouble;  ///< with the store, for people. Empty when there is none
+
+  bool operator==(const Leadership&) const = default;
+};
+
+/// How far a change of keys has come.
+struct KeyProgress {
+  Generation newest = 0;            ///< in this controller's key file
+  Generation in_use = 0;            ///< lower than that until the other controllers' files have it too
+  Generation oldest_accepted = 0;   ///< rises once every node has saved `in_use`, or when the file retires a generation
+  std::vector<NodeId> waiting_for;  ///< nodes that have not saved the newest, or have not dropped the retired
+  std::string trouble;              ///< with the key file, for people
+};
+
+/// A receiver's table has a new version in the store.
+struct TableChanged {
+  NodeId node = 0;
+  Version version = 0;
+};
+
+/// ControllerApi::show() has changed, and with it perhaps every list.
+struct ShowChanged {
+  ShowVersion version = 0;
+};
+
+/// A box that has a key of the show, and no place in it.
+struct Stranger {
+  std::string name;
+  bool is_grandmaster = false;
+  Duration age{};  ///< since it was last heard
+};
+
+/// Something that has happened in the last few seconds, and that the crew should know of.
+struct Trouble {
+  enum class Kind : std::uint8_t {
+    other_protocol,  ///< this and the next three are datagrams that the controller dropped
+    other_show,
+    wrong_key,
+    not_understood,
+    directive_not_understood,  ///< this and the next were dropped by the node
+    settings_not_understood,
+    duplicate,  ///< a second box claims the node's place
+    disk,
+    input,   ///< a sender cannot read the file of a stream
+    rival,   ///< a receiver goes on refusing packets beside a stream that it plays
+    forged,  ///< a receiver has had two different copies of one packet
+  };
+
+  Kind kind = Kind::other_protocol;
+  std::optional<NodeId> node;  ///< empty for a sender that is not in the show
+  std::uint64_t count = 0;
+  std::string detail;  ///< for people
+};
+
+struct DeviceIncident {
+  NodeId node = 0;
+  Incident incident;
+};
+
+/// A Reply comes when a request is accepted, and when its last word is saved. What is refused at once makes none.
+/// When leadership is lost, pending requests get no more events here: retry them, by id, at the next leader.
+/// This controller has begun to tell the nodes to drop an old generation of keys.
+struct KeysRetired {};
+
+using Event = std::variant<Reply, TableChanged, DeviceIncident, Leadership, ShowChanged, KeysRetired>;
+
+/// Not for any thread but the controller's. Give the controller a turn after submit().
+class ControllerApi {
+ public:
+  virtual ~ControllerApi() = default;
+
+  /// Answers at once: `pending` if the request is new and fits the show, or how it stands if this is a retry.
+  virtual Reply submit(const Request& request) = 0;
+
+  /// How a request stands now, with what it waits for. Empty if the log does not have it.
+  virtual std::optional<Reply> reply(std::string_view id) const = 0;
+
+  /// The version of the show that the positions in every list here refer to. Never null.
+  virtual std::shared_ptr<const StoredShow> show() const = 0;
+
+  /// Whether the nodes may yet prove show() to be old, as after the loss of the store.
+  virtual bool may_have_old_show() const = 0;
+
+  /// How far the nodes bear show() out. `unheard` is for a store that has served a plant, of which no node is heard.
+  enum class Backing : std::uint8_t { unheard, partial, confirmed };
+  virtual Backing show_backing() const = 0;
+
+  /// The routes for which an apply would be refused at this moment. It changes nothing.
+  virtual Result<std::vector<Loss>> losses(const ApplyShow& apply) const = 0;
+
+  virtual std::vector<Stranger> strangers() const = 0;
+  virtual std::vector<Trouble> troubles() const = 0;
+
+  /// Every device, in the show's order. These lists are empty unless this controller leads.
+  virtual std::vector<ListedDevice> devices() const = 0;
+  virtual std::vector<ListedScene> scenes() const = 0;
+  virtual std::vector<ArmedChange> armed() const = 0;  ///< in order of time
+
+  /// What others announce by SAP.
+  virtual Discoveries discoveries() const = 0;
+
+  /// Up to `most` of the entries whose order is above `after`, oldest first.
+  virtual std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const = 0;
+
+  /// The latest bulletin of every node that has sent one, or of only one.
+  virtual std::vector<Notice> notices(std::optional<NodeId> only) const = 0;
+
+  /// The other controllers that it has heard. Their bulletins say only that they are running.
+  virtual std::vector<Notice> colleagues() const = 0;
+
+  /// Has a device put its meters' readings in its bulletins for the next few seconds.
+  virtual void glance(NodeId device) = 0;
+
+  /// True if `node` has obeyed the order with that id. Otherwise sends it, to be asked again shortly.
+  virtual bool order(NodeId node, Order order) = 0;
+
+  /// Has the store keep `text` for a client, or without one forget it. Give the controller a turn afterwards.
+  virtual void keep_memo(const std::string& name, std::optional<std::string> text) = 0;
+  virtual bool has_saved_memo(const std::string& name) const = 0;
+  virtual std::map<std::string, std::string> memos() const = 0;
+
+  virtual Leadership leadership() const = 0;
+  virtual KeyProgress keys() const = 0;
+
+  /// As the devices tell it, so a little behind. Empty until one has.
+  virtual std::optional<ShowTime> show_time() const = 0;
+
+  /// `listener` is called at the end of the controller's turns, and must not call submit().
+  virtual void subscribe(std::function<void(const Event&)> listener) = 0;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,145 @@
+// The controller's end of the route protocol. It leads while it has the store, and is a standby otherwise.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/random.hpp"
+#include "control/controller_api.hpp"
+#include "control/leader/challenges.hpp"
+#include "control/leader/status_cache.hpp"
+#include "control/leader/trouble_log.hpp"
+#include "control/show/compiled_show.hpp"
+#include "control/show/duplicates.hpp"
+#include "control/show/key_server.hpp"
+
+namespace corvane::control {
+
+class Term;
+
+struct ControllerSettings {
+  Uid uid = 0;
+  CompiledShow show;  ///< from its file. It counts only until the store has one
+  ShowCompiler compiler;
+  bool sends_beacons = false;         ///< because addresses are not fixed
+  bool has_foreign_switches = false;  ///< which have no keys
+};
+
+/// A turn is any number of on_*() and ControllerApi calls, then run().
+class Controller final : public ControllerApi {
+ public:
+  /// The desk is called between turns, so it asks `now` for the time.
+  Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet, std::function<LocalTime()> now);
+  ~Controller() override;
+
+  /// False if it is not from the show's nodes.
+  bool on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::Ipv4 source = {});
+
+  /// Whether the last datagram was shown to be no recording, so that its source is where its sender is now.
+  bool has_proved_source() const { return has_proved_source_; }
+
+  /// This controller's own, which its beacons state.
+  void set_addresses(PerLeg<wire::Ipv4> addresses) { addresses_ = addresses; }
+
+  /// A SAP packet, from anyone. False if it is refused.
+  bool on_announcement(const wire::Datagram& datagram) { return directory_.hear(datagram, now_()); }
+
+  void on_opened(const Contents& contents);
+  void on_committed();
+  void on_failed(std::string why);
+  void on_fenced();
+
+  LocalTime run();
+
+  const wire::Marks& marks() const { return show_.marks; }
+
+  /// It has the store, but cannot use it, or has missed two reports from every device on both networks.
+  bool is_deaf() const { return term_ ? now_() - heard_ > 2s : has_store_; }
+
+  Reply submit(const Request& request) override;
+  std::optional<Reply> reply(std::string_view id) const override;
+  std::shared_ptr<const StoredShow> show() const override { return stored_; }
+  Result<std::vector<Loss>> losses(const ApplyShow& apply) const override;
+  bool may_have_old_show() const override;
+  Backing show_backing() const override;
+  std::vector<Stranger> strangers() const override;
+  std::vector<Trouble> troubles() const override { return troubles_.list(nodes_, now_()); }
+  std::vector<ListedDevice> devices() const override;
+  std::vector<ListedScene> scenes() const override;
+  std::vector<ArmedChange> armed() const override;
+  Discoveries discoveries() const override { return directory_.list(now_()); }
+  std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
+  std::vector<Notice> notices(std::optional<NodeId> only) const override;
+  std::vector<Notice> colleagues() const override { return placed(staff_board_.list(std::nullopt, now_())); }
+  void glance(NodeId device) override;
+  bool order(NodeId node, Order order) override;
+  void keep_memo(const std::string& name, std::optional<std::string> text) override;
+  bool has_saved_memo(const std::string& name) const override;
+  std::map<std::string, std::string> memos() const override;
+  Leadership leadership() const override;
+  KeyProgress keys() const override;
+  std::optional<ShowTime> show_time() const override;
+  void subscribe(std::function<void(const Event&)> listener) override;
+
+ private:
+  Result<StoredShow> open_show(std::optional<StoredShow> stored);
+  bool hear(Leg leg, ControlTransport::Signer signer, ShowReport&& report, LocalTime arrived);
+  void hear(Leg leg, Uid node, StatusReport&& bulletin, LocalTime arrived);
+  void answer(const Order& challenge);
+  void note_rivals(Uid node, const Status& status, LocalTime arrived);
+  void note_drop(const ControlTransport::Delivery& delivery, LocalTime now);
+  Uid node_of(Uid sender) const;
+  void follow_term();
+  void index_show();
+  const Member* member_at(NodeId node) const;
+  std::vector<Notice> placed(std::vector<Notice> notices) const;
+  bool knows_members();
+  void keep_retirement();
+  LocalTime greet();
+
+  Uid uid_;
+  CompiledShow show_;
+  ShowCompiler compiler_;
+  StoredShow file_;
+  std::string file_name_;  ///< of the show
+  std::shared_ptr<const StoredShow> stored_;
+  std::map<Uid, std::size_t> positions_;  ///< in Plant::devices
+  std::map<Uid, NodeId> nodes_;           ///< that are not removed
+  std::map<Holder, Uid> boxes_;           ///< the node that each box of the show fills
+  Random random_;
+  Outlet& outlet_;
+  std::function<LocalTime()> now_;
+  ControlTransport transport_;
+  KeyServer key_server_;
+  StatusCache noticeboard_;
+  SapDirectory directory_;
+  DuplicateDetector duplicates_;  ///< by the name on the box
+  DuplicateDetector duplicates_by_node_;
+  TroubleLog troubles_;
+  std::map<Uid, LocalTime> rivals_since_;  ///< by receiver
+
+  bool sends_beacons_;
+  LocalTime first_heard_ = LocalTime::never();  ///< any member of the show, whether or not this controller led
+  bool has_foreign_switches_;
+  PerLeg<wire::Ipv4> addresses_;
+  std::vector<Uid> colleagues_;
+  StatusCache staff_board_;
+  StatusReport greeting_;
+  LocalTime greet_at_;
+  Challenges challenges_;
+  bool has_proved_source_ = false;
+
+  std::unique_ptr<Term> term_;
+  std::string trouble_;                      ///< why the store does not open
+  std::optional<LocalTime> doubting_since_;  ///< that its show is the latest
+  bool has_store_ = false;
+  LocalTime heard_;
+  Leadership announced_;
+  std::vector<Event> events_;
+  std::vector<std::function<void(const Event&)>> listeners_;
+};
+
+}  // namespace corvane::control

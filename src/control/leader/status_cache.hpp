@@ -1,0 +1,62 @@
+// The latest bulletin from each node, and when each leg last brought one.
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "control/status_report.hpp"
+
+namespace corvane::control {
+
+class StatusCache {
+ public:
+  /// A replay is no sign of life, so it changes nothing.
+  void pin(NodeId node, Leg leg, StatusReport&& bulletin, LocalTime arrived) {
+    Pinned& pinned = pinned_[node];
+    if (bulletin.life == pinned.former_life && bulletin.sequence < pinned.former_sequence + kSignsOfLife) return;
+    if (bulletin.life != pinned.bulletin.life) pinned = {pinned.bulletin.life, pinned.bulletin.sequence};
+    if (bulletin.sequence <= pinned.sequence[leg]) return;
+    pinned.sequence[leg] = bulletin.sequence;
+    pinned.heard[leg] = arrived;
+    if (bulletin.sequence <= pinned.bulletin.sequence) return;
+    keep_pictures(pinned.bulletin, bulletin);
+    pinned.bulletin = std::move(bulletin);
+  }
+
+  std::vector<Notice> list(std::optional<NodeId> only, LocalTime now) const {
+    std::vector<Notice> notices;
+    for (const auto& [node, pinned] : pinned_) {
+      if (only && node != only) continue;
+      Notice& notice = notices.emplace_back(Notice{.node = node, .bulletin = pinned.bulletin});
+      for (const Leg leg : kLegs) {
+        if (pinned.heard[leg]) notice.age[leg] = now - *pinned.heard[leg];
+      }
+    }
+    return notices;
+  }
+
+ private:
+  /// A replay from a life that was never heard here looks like a restart. The true life shows itself by going on.
+  static constexpr std::uint64_t kSignsOfLife = 3;
+
+  struct Pinned {
+    std::uint64_t former_life = 0;
+    std::uint64_t former_sequence = 0;
+    StatusReport bulletin;
+    PerLeg<std::uint64_t> sequence;
+    PerLeg<std::optional<LocalTime>> heard;
+  };
+
+  /// Only some bulletins have room for them, and whoever looks may well miss those.
+  static void keep_pictures(StatusReport& earlier, StatusReport& later) {
+    for (media::Reading& reading : later.readings) {
+      if (reading.picture.width == 0 || !reading.picture.pixels.empty()) continue;
+      const auto same = std::ranges::find(earlier.readings, reading.output, &media::Reading::output);
+      if (same != earlier.readings.end()) reading.picture = std::move(same->picture);
+    }
+  }
+
+  std::map<NodeId, Pinned> pinned_;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,93 @@
+// What the controller knows of the show: its devices and streams, and the links between them.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/table/table.hpp"
+
+namespace corvane::control {
+
+struct Plant {
+  struct Device {
+    NodeId node = 0;
+    std::string name;
+    std::uint16_t outputs = 0;
+    std::int32_t delay_samples = 0;  ///< for routes that name no delay of their own
+    PerLeg<std::vector<LinkId>> to_root;
+    Feeds feeds;  ///< the show file's
+    Uid uid = 0;
+    bool removed = false;  ///< and so it has no outputs
+    Span displays{};       ///< these outputs take video, and all others audio
+    std::string was{};     ///< its name before its last rename
+  };
+
+  struct Stream {
+    Source source;
+    std::optional<std::size_t> sender;  ///< in `devices`, unless it is foreign
+    double bits_per_second = 0;         ///< with any room that it needs for longer headers
+    bool removed = false;
+    std::string was{};       ///< its name before its last rename
+    double burst_bytes = 0;  ///< a whole picture, if it sends each at once
+  };
+
+  struct Link {
+    std::string name;
+    double bits_per_second = 0;  ///< that media may use, each way
+    double buffer_bytes = 0;
+  };
+
+  std::deque<Device> devices;   ///< each stays where it is in memory, for its Ledger
+  std::vector<Stream> streams;  ///< by StreamId
+  std::vector<Link> links;      ///< by LinkId
+
+  /// The foreign streams that requests and tables have named. An id is a digest of all that is said of its stream, so
+  /// this is only a memo: no controller can disagree with another or with a disk, and nothing here needs saving.
+  mutable std::map<StreamId, Stream> foreign{};
+
+  bool knows(StreamId id) const { return id < streams.size() || foreign.contains(id); }
+  const Stream& stream(StreamId id) const { return media::is_foreign(id) ? foreign.at(id) : streams[id]; }
+
+  /// In bits each second.
+  double slowest_link_to(const Device& device) const;
+
+  /// The same, of the links between switches that it shares with others. Infinite if there is none.
+  double slowest_trunk_to(const Device& device) const;
+
+  /// Of the controller's messages to it: 200 Mb/s, or less if that is over a quarter of a trunk, where they go ahead of
+  /// audio.
+  Duration byte_time_to(const Device& device) const;
+  static constexpr Duration kLeastByteTime = 40ns;
+
+  /// Whether the statuses of all the devices, which a scene brings at one instant, could hold up audio on a trunk.
+  bool has_crowded_trunk() const;
+
+  /// Makes the foreign ones among `sources` known.
+  void learn(const std::vector<Source>& sources) const;
+
+  SourceOf source_of() const {
+    return [this](StreamId id) { return stream(id).source; };
+  }
+
+  /// Becomes `next`, but each device keeps its position. Those that `next` does not know are marked removed.
+  void follow(Plant next);
+
+  /// The first channels of a feed that was made for a stream of `format`, as far as they still fit. Empty if none do.
+  std::optional<Feed> part_that_fits(Feed feed, const media::Format& format, const Device& device) const;
+
+  /// The successor of a table that was made under another version of the show: it follows streams by uid, and drops
+  /// what no longer fits. Empty if the table fits as it is.
+  std::optional<Table> refit(const Table& table, const Device& device) const;
+
+  /// Differs when one of the first `count` positions has come to mean another stream.
+  std::uint64_t fingerprint(std::size_t count) const;
+};
+
+/// Gives it its id.
+Source foreign_source(std::string name, media::Stream stream);
+
+}  // namespace corvane::control

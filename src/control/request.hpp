@@ -1,0 +1,184 @@
+// What the crew asks of the controller, in the crew's own names, and what it is told.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/key_value.hpp"
+#include "base/time.hpp"
+#include "media/route.hpp"
+#include "media/sample_time.hpp"
+
+namespace corvane::control {
+
+enum class Verb : std::uint8_t {
+  add,     ///< puts channels of `stream` on the outputs from `output` on, in place of whatever fed them
+  remove,  ///< silences `channels` outputs, or else the whole route that feeds `output`
+  swap,    ///< gives the route that feeds `output` another source, with the same width and delay
+  delay,   ///< gives the route that feeds `output` another delay
+};
+
+/// Outputs and channels count from 0 here, and from 1 in every text for people.
+struct Edit {
+  Verb verb = Verb::add;
+  std::string receiver;
+  media::OutputId output = 0;
+  std::string stream;                         ///< add, swap
+  std::uint16_t first_channel = 0;            ///< add, swap
+  std::optional<std::uint16_t> channels;      ///< add (else the rest of the stream), remove
+  std::optional<std::int32_t> delay_samples;  ///< add (else the receiver's own), delay
+  std::optional<media::Stream> foreign{};     ///< add, swap: somebody else's stream, which `stream` then only labels
+
+  /// `stream` is a name that is announced by SAP. A retry is known by that, since `foreign` may differ or be missing.
+  bool announced = false;
+
+  bool operator==(const Edit&) const = default;
+};
+
+/// Edits, applied in order. Each receiver switches as soon as it can, unless they are to switch `together`.
+struct Patch {
+  std::vector<Edit> edits;
+  bool together = false;  ///< on one sample, as a scene does
+};
+
+/// Saves a whole patch for each receiver, in place of any scene of that name.
+struct SaveScene {
+  std::string name;
+  std::vector<std::string> receivers;       ///< if empty: those that `routes` names, or without `routes` all of them
+  std::optional<std::vector<Edit>> routes;  ///< additions to a blank patch; else the live patch is saved
+};
+
+/// Gives each of the scene's receivers exactly its saved patch, all on one sample.
+struct RecallScene {
+  std::string name;
+};
+
+struct DeleteScene {
+  std::string name;
+};
+
+/// Takes back a patch or a recall that is armed for a given time. That request then ends as `superseded`.
+struct Withdraw {
+  std::string request;  ///< the id of the armed request
+};
+
+/// Zero is a file that no controller has stored, and one is a show's first stored version. After an apply it is the
+/// show time in microseconds, as a table's version is, so that the later of two histories wins.
+using ShowVersion = std::uint64_t;
+inline constexpr ShowVersion kFirstShowVersion = 1;
+
+/// Makes an edited show file the next version of the show.
+struct ApplyShow {
+  static constexpr std::string_view kEverything = "*";
+
+  Blob file;                              ///< from show::to_document()
+  ShowVersion base = 0;                   ///< unless zero, it is refused if the show is at another version
+  std::vector<std::string> may_remove{};  ///< streams and receivers, by their present names, whose routes may go
+
+  /// For the log, if `file` was made from the running show. A retry is then known by this, since its file differs.
+  std::string purpose{};
+  std::string needs_box{};  ///< unless this is empty, it is refused if no stranger of that name can be heard
+
+  /// Receivers that the crew knows to be off, or kEverything. A change of latency does not need them to be heard,
+  /// and no apply waits for them to save it.
+  std::vector<std::string> switched_off{};
+
+  std::string mistake{};  ///< why no `file` could be made for its purpose. It is refused for that, unless it is a retry
+
+  /// Unless it is empty, it may remove routes only if they are the list that has this digest_of().
+  std::string if_removals{};
+};
+
+/// A route that an apply would remove.
+struct Loss {
+  std::string receiver;
+  media::OutputId output = 0;
+  std::uint16_t channels = 0;
+  std::string stream;
+  std::string scene;   ///< empty if it is live or armed
+  bool armed = false;  ///< it waits for its sample
+  std::string why;
+};
+
+using Action = std::variant<Patch, SaveScene, RecallScene, DeleteScene, ApplyShow, Withdraw>;
+
+inline constexpr std::size_t kLongestName = 64;  ///< of a request's id, of `who` and of a scene
+inline constexpr std::size_t kMostEdits = 50'000;
+
+constexpr bool is_name(std::string_view text) {
+  return !text.empty() && text.size() <= kLongestName &&
+         std::ranges::none_of(text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; });
+}
+
+struct Request {
+  std::string id;   ///< chosen by the client, and the same in a retry, which then takes effect only once
+  std::string who;  ///< for the log
+  Action action;
+  std::optional<ShowTime> at;  ///< a patch or a recall switches together at this time, not at the earliest safe one
+  bool emergency = false;      ///< one network is enough: it ends as `unprotected`, never as `acknowledged`
+
+  /// How far ahead `at` was asked to be, if the client worked it out. A retry is known by this, since its `at` may
+  /// differ.
+  std::optional<Duration> offset{};
+};
+
+/// All but `pending` are final, though a request that was `unavailable` is worth trying again.
+enum class Outcome : std::uint8_t {
+  pending,       ///< accepted, and may be playing already. It completes by itself
+  acknowledged,  ///< synced at the controller and at every receiver, and in force on red and on blue
+  unprotected,   ///< an emergency or one-legged patch: synced in both places, and in force on a network
+  superseded,    ///< withdrawn, or a later change overtook some of it before that was proved. The rest stands
+  refused,       ///< it changed nothing, except at any receivers that are listed with a version
+  unavailable,   ///< this controller does not lead, has not caught up, or cannot save. It did not take the request
+};
+
+constexpr std::string_view name(Outcome outcome) {
+  constexpr std::string_view kNames[] = {"pending",    "acknowledged", "unprotected",
+                                         "superseded", "refused",      "unavailable"};
+  return kNames[static_cast<int>(outcome)];
+}
+
+/// The reason given when only a device still remembers a refusal.
+inline constexpr char kRefusedBefore[] = "an earlier try was refused";
+
+/// Begins the reason of a reply whose refusal waits for a disk.
+inline constexpr char kAboutToBeRefused[] = "it will be refused once";
+
+enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused, would_remove };
+
+/// Orders one receiver's tables: a later one is greater. Zero is the show file's.
+using Version = std::uint64_t;
+
+/// How a request stands at one of its receivers.
+struct Progress {
+  /// In place of a receiver, for the part of an apply that is to store the show and hand it out.
+  static constexpr std::string_view kTheShow = "the show";
+
+  std::string receiver;
+  Outcome outcome = Outcome::pending;
+  std::string reason;                     ///< what it waits for, or why it was not acknowledged
+  Version version = 0;                    ///< of the table that took it in. Zero until there is one
+  std::optional<media::SampleTime> from;  ///< the stamp from which it is in force, if it changed anything
+  bool late = false;                      ///< a straggler: it switched after the others
+};
+
+struct Reply {
+  std::string id;
+  Outcome outcome = Outcome::pending;
+  Refusal refusal = Refusal::none;
+  std::string reason;                   ///< one line for people. Empty when acknowledged without stragglers
+  std::uint64_t order = 0;              ///< its place in the log. At each receiver, requests take effect in this order
+  std::optional<media::SampleTime> at;  ///< the stamp at which its receivers switch together
+  std::vector<Progress> receivers;
+  std::vector<Loss> losses{};  ///< of an apply that was refused for them
+
+  /// Whether `at` is the sample of a cue in the receivers' tables. An apply's is that of its change of latency.
+  bool has_cue() const { return at && (receivers.empty() || receivers.front().receiver != Progress::kTheShow); }
+};
+
+}  // namespace corvane::control

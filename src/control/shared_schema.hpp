@@ -1,0 +1,23 @@
+// The structs that both control messages and a show's document contain. Include it only in a schema.cpp.
+#pragma once
+
+#include "control/proto_mapping.hpp"
+#include "media/latency.hpp"
+#include "media/stream.hpp"
+#include "timing/settings.hpp"
+
+namespace corvane::control {
+
+CORVANE_FIELDS(wire::Endpoint, address, port);
+CORVANE_FIELDS(wire::Marks, timing, control, audio, video);
+CORVANE_FIELDS(media::AudioFormat, channels, samples_per_packet);
+CORVANE_FIELDS(media::VideoFormat, width, height, rate_numerator, rate_denominator, pacing);
+CORVANE_CHOICES(media::Format, audio, video);
+CORVANE_FIELDS(media::Flow, source, group);
+CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset);
+CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender);
+CORVANE_FIELDS(media::LatencyChange, version, from, before);
+CORVANE_FIELDS(timing::Profile, election, servo, filter, domain, venue, uncalibrated, wander_ppb, drift_ppb, grace,
+               standard, log_announce_interval, time_zone_minutes, frame_rate_numerator, frame_rate_denominator);
+
+}  // namespace corvane::control

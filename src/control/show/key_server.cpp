@@ -1,0 +1,179 @@
+#include "control/show/key_server.hpp"
+
+#include <algorithm>
+
+#include "control/codec.hpp"
+
+namespace corvane::control {
+namespace {
+
+constexpr Duration kReviewInterval = 250ms;
+
+/// Another controller that has missed three bulletins does not hold up a change.
+constexpr Duration kSilence = 3 * kStatusReportInterval + 100ms;
+
+/// A node keeps its old keys for this long beside the new, so that its neighbours have time to get the new ones too.
+constexpr Duration kOverlap = 6 * kStatusReportInterval;
+
+std::string mark_of(const KeyGeneration& generation) {
+  return std::to_string(load_be<std::uint64_t>(derive_key(generation.secret, "retirement").data()));
+}
+
+}  // namespace
+
+KeyServer::KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now)
+    : keys_(keys), transport_(courier), in_use_(keys.ring().oldest().number), started_(now), review_at_(now) {}
+
+void KeyServer::set_members(const Members& members) {
+  std::erase_if(peers_, [&](const auto& peer) { return !members.contains(peer.first); });
+  for (const auto& [node, member] : members) {
+    Peer& peer = peers_[node];
+    if (!peer.heard || std::ranges::count(member.holders, peer.signer.holder) == 0) {
+      peer = {.signer = {member.holders.front()}};
+    }
+    peer.member = member;
+  }
+}
+
+KeyServer::Standing KeyServer::hear(Leg leg, const ControlTransport::Delivery& delivery, bool is_stale, LocalTime now) {
+  const auto found = peers_.find(delivery.from);
+  if (found == peers_.end() || std::ranges::count(found->second.member.holders, delivery.signer.holder) == 0) {
+    return Standing::stranger;
+  }
+  Peer& peer = found->second;
+  peer.signer = delivery.signer;
+  peer.leg = leg;
+  peer.heard = now;
+  const StatusReport* bulletin = delivery.message ? std::get_if<StatusReport>(&*delivery.message) : nullptr;
+  const Status* status = delivery.message ? std::get_if<Status>(&*delivery.message) : nullptr;
+  if (status) peer.life = status->device;
+  if (bulletin && !peer.member.is_device) peer.life = bulletin->life;
+  if (is_stale) bulletin = nullptr;
+  if (bulletin && bulletin->keys.newest != peer.reported.newest) peer.newest_since = now;
+  if (bulletin) peer.reported = bulletin->keys;
+
+  if (peer.signer.generation > in_use_) use(peer.signer.generation);
+  // The boxes remember a retirement that the store has lost.
+  if (bulletin && !peer.member.is_removed)
+    retire_before(std::min(peer.reported.retired_before, peer.signer.generation));
+  const bool may_drop = bulletin && peer.reported.newest >= oldest_accepted_ && now - peer.newest_since >= kOverlap;
+  if (peer.signer.generation < in_use_) {
+    update(delivery.from, peer, {peer.signer.generation, in_use_});
+  } else if (may_drop && peer.reported.oldest < oldest_accepted_) {
+    update(delivery.from, peer, {peer.signer.generation, oldest_accepted_, oldest_accepted_});
+  } else if (bulletin && should_be_given_oldest(peer)) {
+    update(delivery.from, peer, {peer.reported.oldest, oldest_accepted_});
+  }
+  return peer.signer.generation < oldest_accepted_ ? Standing::retired : Standing::member;
+}
+
+/// A new key file has only the newest generations, and a box that is away may have none of those. The store and the
+/// boxes that knew of a retirement may all have lost it, so only a generation that most boxes still hold is given out.
+bool KeyServer::should_be_given_oldest(const Peer& peer) const {
+  if (peer.reported.oldest <= oldest_accepted_) return false;
+  int margin = 0;
+  for (const auto& [node, each] : peers_) {
+    if (each.member.is_controller() || !is_waited_for(each)) continue;
+    margin += each.reported.oldest == oldest_accepted_ ? 1 : -1;
+  }
+  return margin > 0;
+}
+
+void KeyServer::update(Uid node, const Peer& peer, const Offer& offer) {
+  const Keyring& ring = keys_.ring();
+  const Generation given = ring.find(offer.given) ? offer.given : in_use_;
+  const std::optional<Key> present = ring.key_of(peer.signer.holder, offer.signed_with);
+  const std::optional<Key> next = ring.key_of(peer.signer.holder, given);
+  if (!serving_ || peer.member.is_removed || peer.member.is_controller() || !present || !next || peer.life == 0) return;
+  const Blob fields = encode(KeyGeneration{given, *next, ring.find(given)->plant});
+  transport_.send(node, KeyUpdate{encrypt(fields, *present), offer.oldest, peer.life},
+                  {peer.signer.holder, offer.signed_with}, peer.leg);
+}
+
+std::size_t KeyServer::send(Uid to, const Message& message) {
+  if (to != ControlTransport::kEveryone) {
+    // A node that only a lost version of the show had is nobody now.
+    const auto peer = peers_.find(to);
+    if (peer == peers_.end()) return 0;
+    // A node's new key may have been lost on the way, so the one that it last used serves until that is retired.
+    const auto [holder, last] = peer->second.signer;
+    const bool keeps_last = peer->second.heard && last >= oldest_accepted_ && keys_.ring().find(last);
+    return transport_.send(to, message, {holder, keeps_last ? last : in_use_});
+  }
+  // A box from the shelf must find the controllers before it can be given a newer key.
+  std::size_t sent = 0;
+  for (const KeyGeneration& each : keys_.ring().generations) {
+    sent += transport_.send(to, message, {kControllers, each.number});
+  }
+  return sent;
+}
+
+void KeyServer::use(Generation generation) {
+  in_use_ = generation;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.heard && peer.signer.generation < in_use_) update(node, peer, {peer.signer.generation, in_use_});
+  }
+}
+
+/// A standby that lacked the generation in use could not take over.
+Generation KeyServer::common_to_controllers(LocalTime now) const {
+  Generation common = keys_.ring().newest().number;
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.member.is_controller() || now - peer.heard.value_or(started_) > kSilence) continue;
+    common = std::min(common, peer.reported.newest);
+  }
+  return common;
+}
+
+void KeyServer::run(LocalTime now) {
+  if (now < review_at_) return;
+  review_at_ = now + kReviewInterval;
+  trouble_ = keys_.reload();
+  const Keyring& ring = keys_.ring();
+  if (!ring.find(in_use_)) {
+    oldest_accepted_ = 0;
+    use(ring.newest().number);
+  }
+  if (const Generation common = common_to_controllers(now); common > in_use_ && ring.find(common)) use(common);
+
+  const bool all_have_it = std::ranges::all_of(peers_, [&](const auto& each) {
+    const Peer& peer = each.second;
+    return peer.member.is_controller() || !is_waited_for(peer) || peer.reported.saved >= in_use_;
+  });
+  const auto first_kept = std::ranges::find(ring.generations, false, &KeyGeneration::retired);
+  const Generation in_file = first_kept == ring.generations.end() ? in_use_ : std::min(first_kept->number, in_use_);
+  const Generation oldest = all_have_it ? in_use_ : in_file;
+  has_retired_ |= oldest > std::max(oldest_accepted_, ring.oldest().number);
+  oldest_accepted_ = std::max(oldest_accepted_, oldest);
+}
+
+std::string KeyServer::retirement() const {
+  const Keyring& ring = keys_.ring();
+  const KeyGeneration* oldest = ring.find(oldest_accepted_);
+  return oldest && oldest != &ring.oldest() ? mark_of(*oldest) : "";
+}
+
+void KeyServer::restore_retirement(const std::string& stored) {
+  for (const KeyGeneration& each : keys_.ring().generations) {
+    if (mark_of(each) == stored) retire_before(each.number);
+  }
+}
+
+void KeyServer::retire_before(Generation oldest) {
+  if (oldest <= oldest_accepted_ || !keys_.ring().find(oldest)) return;
+  oldest_accepted_ = oldest;
+  if (oldest > in_use_) use(oldest);
+  has_retired_ = true;
+}
+
+KeyProgress KeyServer::progress() const {
+  KeyProgress progress{keys_.ring().newest().number, in_use_, oldest_accepted_, {}, trouble_};
+  for (const auto& [node, peer] : peers_) {
+    const bool lacks = peer.reported.saved < progress.newest;
+    const bool keeps_retired = !peer.member.is_controller() && peer.reported.oldest < oldest_accepted_;
+    if (is_waited_for(peer) && (lacks || keeps_retired)) progress.waiting_for.push_back(node);
+  }
+  return progress;
+}
+
+}  // namespace corvane::control

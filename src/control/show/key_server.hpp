@@ -1,0 +1,99 @@
+// The controller's part in keys: which box may speak for which node, and moving the plant to a new generation.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "control/controller_api.hpp"
+#include "control/transport.hpp"
+
+namespace corvane::control {
+
+/// All but retirement() follows from the key file and from the nodes' bulletins.
+class KeyServer {
+ public:
+  struct Member {
+    std::vector<Holder> holders;  ///< the boxes that may speak for it, the likeliest first
+    bool is_optional = false;     ///< it may never speak, so it is waited for only once it has been heard
+    bool is_removed = false;      ///< it may have been stolen, so it is neither sent new keys nor waited for
+    bool is_device = false;       ///< its keys come by way of its routes' agent, which has a life of its own
+
+    bool is_controller() const { return holders.front() == kControllers; }
+  };
+  using Members = std::map<Uid, Member>;
+
+  KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now);
+
+  /// Every other node of the show.
+  void set_members(const Members& members);
+
+  /// Keys are handed out only while the members are known to be those of the latest show.
+  void set_serving(bool serving) { serving_ = serving; }
+
+  Generation oldest_accepted() const { return oldest_accepted_; }
+
+  enum class Standing : std::uint8_t {
+    member,    ///< the signer may speak for the node that it names
+    retired,   ///< the same, but with a retired key. It is sent the new one, unless it was removed
+    stranger,  ///< the box has a key of this show, but fills no such place in it
+  };
+
+  /// Call it for every authentic delivery, before acting on it. It sends the box whatever keys it lacks.
+  /// Of a bulletin that `is_stale`, only the life is used.
+  Standing hear(Leg leg, const ControlTransport::Delivery& delivery, bool is_stale, LocalTime now);
+
+  /// To a member, with the key of the box that last spoke for it; or to everyone. Returns the bytes sent on each leg.
+  std::size_t send(Uid to, const Message& message);
+
+  void run(LocalTime now);
+  KeyProgress progress() const;
+
+  /// Whether a generation has been retired since the last call.
+  bool take_retirement() { return std::exchange(has_retired_, false); }
+
+  /// For the store: names the key before which all are retired, and does not give it away. Empty if there is none.
+  std::string retirement() const;
+  void restore_retirement(const std::string& stored);
+
+ private:
+  struct Peer {
+    Member member;
+    ControlTransport::Signer signer;  ///< of its last datagram
+    Leg leg = Leg::red;
+    std::optional<LocalTime> heard{};
+    Life life = 0;  ///< that its updates name
+    KeyState reported{};
+    LocalTime newest_since{};  ///< when it first reported its newest generation
+  };
+
+  struct Offer {
+    Generation signed_with = 0;
+    Generation given = 0;
+    Generation oldest = 0;  ///< that the box is to keep
+  };
+
+  void use(Generation generation);
+  void retire_before(Generation oldest);
+  Generation common_to_controllers(LocalTime now) const;
+  bool should_be_given_oldest(const Peer& peer) const;
+  void update(Uid node, const Peer& peer, const Offer& offer);
+  static bool is_waited_for(const Peer& peer) {
+    return !peer.member.is_removed && (peer.heard || !peer.member.is_optional);
+  }
+
+  KeyStore& keys_;
+  ControlTransport& transport_;
+  std::map<Uid, Peer> peers_;
+  Generation in_use_;
+  Generation oldest_accepted_ = 0;
+  bool serving_ = false;
+  bool has_retired_ = false;
+  LocalTime started_;
+  LocalTime review_at_;
+  std::string trouble_;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,139 @@
+// A node's end of the show protocol: it gets its settings from the controller, and keeps them on its disk.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/random.hpp"
+#include "control/transport.hpp"
+
+namespace corvane::control {
+
+struct ShowClientSettings {
+  std::string box;  ///< the name that the node was started with
+  bool is_grandmaster = false;
+  std::optional<NodeSettings> from_file;
+};
+
+/// The controller's word outranks the disk, and the disk outranks the file, unless it served another show or box.
+/// A turn is any number of on_*() calls, then run(). A run() with nothing due is cheap.
+class ShowClient {
+ public:
+  ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outlet& outlet);
+
+  /// The settings on a disk whose keys have that prefix, if they outrank those that the node was `given`.
+  static std::optional<NodeSettings> stored_settings(const ShowClientSettings& given, const Contents& disk,
+                                                     const std::string& prefix = {});
+
+  /// The place and the name of the box that wrote such a disk.
+  static std::optional<std::pair<Uid, std::string>> stored_box(const Contents& disk, const std::string& prefix);
+
+  /// The copy of the show on such a disk, still encrypted. Empty if it keeps none.
+  static Blob stored_copy(const Contents& disk, const std::string& prefix);
+
+  /// It is addressed by its box's name, since it may have no uid yet.
+  Holder address() const { return holder_of(report().box); }
+
+  void set_controllers(std::vector<Uid> controllers);
+  void set_cards(PerLeg<std::uint64_t> cards) {
+    report().red_card = cards.red;
+    report().blue_card = cards.blue;
+  }
+  /// Has it report soon, for a controller that has just started.
+  void prompt(LocalTime now);
+
+  /// False if it is not from a controller.
+  bool on_datagram(Bytes datagram);
+  /// The controller that sent it, if it is a beacon.
+  std::optional<std::pair<Uid, Beacon>> open_beacon(Bytes datagram);
+
+  /// Whether a datagram to everyone is a Release, which is for the device's routes.
+  bool is_release(Bytes datagram);
+
+  void on_opened(const Contents& contents);
+  void on_committed();
+
+  /// For the controller to raise an alarm.
+  /// Others share the disk, and their success does not mend a failure to save the settings.
+  void note_disk_trouble(std::string trouble) {
+    if (report().has_disk || !trouble.empty()) report().disk_trouble = std::move(trouble);
+  }
+  void note_input_trouble(std::string_view trouble) {
+    if (report().input_trouble != trouble) report().input_trouble = trouble;
+  }
+  void on_failed(const std::string& why);
+  void on_fenced() { on_failed({}); }
+
+  LocalTime run(LocalTime now) { return stirred_ || now >= due_ ? attend(now) : due_; }
+
+  /// Empty until it has any.
+  const std::optional<NodeSettings>& settings() const { return settings_; }
+  bool is_answered() const { return report().answered; }
+  bool is_saved() const { return report().saved; }
+
+  /// What it reports of them, for its clock to read and add to.
+  timing::AddedSeats& added_seats() { return report().added_seats; }
+
+  /// Another box of its name has the place, so the node must not run.
+  bool stands_by() const { return report().stands_by; }
+
+  /// Whether settings(), is_saved() or stands_by() has changed since the last call.
+  bool take_news() { return std::exchange(news_, false); }
+
+  /// What its disk holds.
+  struct Record {
+    std::string box;
+    NodeSettings settings;
+  };
+  struct Copy {
+    CopyId id;
+    Blob bytes;
+  };
+
+ private:
+  enum class Disk : std::uint8_t { opening, broken, open };
+
+  struct Saving {
+    ShowId settings;
+    CopyId copy;
+  };
+
+  ShowReport& report() { return std::get<ShowReport>(message_); }
+  const ShowReport& report() const { return std::get<ShowReport>(message_); }
+  bool may_take(const ShowId& offered) const;
+  void hold(NodeSettings settings);
+  void hear(ShowDirective&& directive);
+  void obey(ShowDirective&& directive);
+  void take(const CopyChunk& chunk);
+  LocalTime attend(LocalTime now);
+  LocalTime save(LocalTime now);
+
+  Random random_;
+  Outlet& outlet_;
+  ControlTransport transport_;
+  std::vector<Uid> controllers_;
+  Message message_;  ///< kept up to date, and reused so that a report allocates nothing
+
+  std::optional<NodeSettings> settings_;
+  Copy copy_;
+  Blob incoming_;
+  bool must_erase_settings_ = false;
+  std::optional<LocalTime> in_service_since_;
+  std::uint64_t obeys_from_ =
+      0;  ///< a directive that answers an earlier report is from before it last stopped or began
+
+  Disk disk_ = Disk::opening;
+  std::optional<Saving> saving_;
+  bool save_failed_ = false;
+  std::optional<LocalTime> save_after_;
+
+  bool news_ = false;
+  bool stirred_ = true;
+  bool owes_report_ = true;
+  LocalTime report_at_ = LocalTime::never();
+  LocalTime due_;
+};
+
+}  // namespace corvane::control

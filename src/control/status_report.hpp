@@ -1,0 +1,81 @@
+// What every switch, grandmaster and device tells the controllers about its cables and its clock, unasked.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "control/keyring.hpp"
+#include "media/meter.hpp"
+#include "timing/status.hpp"
+
+namespace corvane::control {
+
+inline constexpr Duration kStatusReportInterval = 500ms;
+
+struct PortReport {
+  bool carrier = false;
+  bool answered = false;      ///< a clock at the far end hears this one and is heard, which a silent cut ends too
+  std::uint64_t bits_in = 0;  ///< each second, on the wire. Only switches measure these
+  std::uint64_t bits_out = 0;
+  Duration untrusted_growth{};  ///< of the round trip, which waits for the crew to accept it
+};
+
+/// Which generations of keys a node has.
+struct KeyState {
+  Generation oldest = 0;
+  Generation newest = 0;
+  Generation saved = 0;           ///< the newest that it would still have after a power cut
+  Generation retired_before = 0;  ///< as a controller last told it
+};
+
+/// Why a control datagram was dropped.
+enum class Drop : std::uint8_t {
+  other_protocol,  ///< its header is of another version
+  other_show,
+  wrong_key,
+  not_understood,  ///< it is authentic, but needs a later build or makes no sense
+};
+
+/// Sent on both legs, twice a second and on a change. Nothing acknowledges it, and no route depends on it.
+struct StatusReport {
+  std::uint64_t life = 0;
+  std::uint64_t sequence = 0;
+  timing::ClockStatus clock;
+  std::optional<Duration> calendar_error;  ///< of a grandmaster: its time of day, less show time
+  std::vector<PortReport> ports;
+  std::vector<media::Reading> readings;  ///< only for a while after a Glance
+  KeyState keys{};
+  std::uint64_t last_order = 0;  ///< the id of the latest Order that the node obeyed
+  timing::ReferenceStatus reference{};
+  bool software_stamps = false;      ///< on every port, so that the clock cannot lock
+  std::uint64_t saved_settings = 0;  ///< of a switch: the version of its SwitchSettings. Zero if it has only its file
+  std::optional<std::uint64_t> echo{};  ///< the last challenge, or zero. Empty in a plant without keys
+};
+
+/// From a controller to a device: somebody is looking at its meters.
+struct Glance {};
+
+/// From a controller to a clock: an operator presses a button of its panel from afar. It names a recent bulletin, so a
+/// recording of it cannot be played again later.
+struct Order {
+  /// In place of a button: the node is only to echo the id, which shows that its bulletins are no recording.
+  static constexpr std::uint8_t kChallenge = 0xff;
+
+  std::uint64_t id = 0;
+  std::uint8_t button = 0;  ///< a platform::Button
+  PortId port = 0;          ///< for a button that concerns one port
+  std::uint64_t life = 0;
+  std::uint64_t sequence = 0;
+};
+
+/// A node's latest bulletin, as a controller has it.
+struct Notice {
+  NodeId node = 0;
+  PerLeg<Duration> age{Duration::max(), Duration::max()};  ///< since one last came on each leg
+  StatusReport bulletin;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,80 @@
+#include "control/table/feed.hpp"
+
+#include <algorithm>
+
+namespace corvane::control {
+namespace {
+
+Feed part_of(Feed feed, int first, int end) {
+  feed.first_channel = static_cast<std::uint16_t>(feed.first_channel + first - feed.outputs.first);
+  feed.outputs = {static_cast<media::OutputId>(first), static_cast<std::uint16_t>(end - first)};
+  return feed;
+}
+
+Feeds without(const Feeds& feeds, Span cleared) {
+  Feeds kept;
+  for (const Feed& feed : feeds) {
+    if (!feed.outputs.overlaps(cleared)) {
+      kept.push_back(feed);
+      continue;
+    }
+    if (feed.outputs.first < cleared.first) kept.push_back(part_of(feed, feed.outputs.first, cleared.first));
+    if (feed.outputs.end() > cleared.end()) kept.push_back(part_of(feed, cleared.end(), feed.outputs.end()));
+  }
+  return kept;
+}
+
+/// Two patches sound the same exactly when they are equal in this form.
+Feeds joined(const Feeds& feeds) {
+  Feeds whole;
+  for (const Feed& feed : feeds) {
+    if (!whole.empty() && part_of(whole.back(), whole.back().outputs.end(), feed.outputs.end()) == feed) {
+      whole.back().outputs.count += feed.outputs.count;
+    } else {
+      whole.push_back(feed);
+    }
+  }
+  return whole;
+}
+
+}  // namespace
+
+Feed feed_of(const media::Route& route) {
+  return {{route.output, route.channels}, route.stream.id, route.first_channel, route.delay_samples};
+}
+
+media::Route route_of(const Feed& feed, const media::Stream& stream) {
+  return {stream, feed.first_channel, feed.outputs.count, feed.outputs.first, feed.delay_samples};
+}
+
+bool Change::touches(Span outputs) const {
+  return std::ranges::any_of(cleared, [&](Span span) { return span.overlaps(outputs); });
+}
+
+bool Change::touches(const Change& other) const {
+  return std::ranges::any_of(other.cleared, [&](Span span) { return touches(span); });
+}
+
+void apply(const Change& change, Feeds& feeds) {
+  for (const Span span : change.cleared) feeds = without(feeds, span);
+  feeds.insert(feeds.end(), change.added.begin(), change.added.end());
+  std::ranges::sort(feeds, {}, [](const Feed& feed) { return feed.outputs.first; });
+}
+
+Feeds within(const Feeds& feeds, Span outputs) {
+  Feeds parts;
+  for (const Feed& feed : feeds) {
+    if (!feed.outputs.overlaps(outputs)) continue;
+    parts.push_back(
+        part_of(feed, std::max(feed.outputs.first, outputs.first), std::min(feed.outputs.end(), outputs.end())));
+  }
+  return parts;
+}
+
+bool holds(const Change& change, const Feeds& feeds) {
+  Feeds changed = feeds;
+  apply(change, changed);
+  return joined(changed) == joined(feeds);
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,104 @@
+#include "control/table/incident_log.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace corvane::control {
+namespace {
+
+constexpr std::size_t kIncidentsAtOnce = 32;
+
+bool is_gap(const Incident& incident) { return std::holds_alternative<media::Gap>(incident.what); }
+
+}  // namespace
+
+IncidentLog::IncidentLog(std::size_t outputs) {
+  health_.routes.reserve(outputs);
+  incidents_.reserve(kCapacity);
+  add({{}, PoweredUp{}});
+}
+
+void IncidentLog::note_clock(const timing::ClockStatus& status) {
+  const bool changed = status.state != health_.clock.state || status.grandmaster != health_.clock.grandmaster;
+  health_.clock = status;
+  if (changed) add({time_, status});
+}
+
+void IncidentLog::note_carrier(Leg leg, bool up) {
+  if (std::exchange(health_.carrier[leg], up) != up) add({time_, CarrierChanged{leg, up}});
+}
+
+void IncidentLog::note_gap(const media::Gap& gap) {
+  // A long outage is reported piece by piece, and must not fill the book.
+  for (std::size_t i = incidents_.size(); i > told_; --i) {
+    auto* earlier = std::get_if<media::Gap>(&incidents_[i - 1].what);
+    if (!earlier || earlier->output != gap.output) continue;
+    if (earlier->stream != gap.stream || earlier->cause != gap.cause ||
+        earlier->first + earlier->packets != gap.first) {
+      break;
+    }
+    earlier->packets += gap.packets;
+    ++gaps_revision_;
+    return;
+  }
+  gaps_revision_ += incidents_.size() < kCapacity;
+  add({time_, gap});
+}
+
+void IncidentLog::note_stats(const media::RouteStats& stats) {
+  const auto known = std::ranges::find(health_.routes, stats.output, &media::RouteStats::output);
+  if (known == health_.routes.end()) {
+    health_.routes.push_back(stats);
+  } else {
+    *known = stats;
+  }
+}
+
+void IncidentLog::add(const Incident& incident) {
+  if (incidents_.size() == kCapacity) {
+    ++lost_;
+  } else {
+    incidents_.push_back(incident);
+  }
+}
+
+std::vector<Incident> IncidentLog::gaps() const {
+  std::vector<Incident> gaps;
+  std::ranges::copy_if(incidents_, std::back_inserter(gaps), is_gap);
+  return gaps;
+}
+
+bool IncidentLog::has_gaps() const { return std::ranges::any_of(incidents_, is_gap); }
+
+void IncidentLog::restore(const std::vector<Incident>& gaps) {
+  const auto first = static_cast<std::ptrdiff_t>(incidents_.size());
+  for (const Incident& gap : gaps) add(gap);
+  std::rotate(incidents_.begin() + static_cast<std::ptrdiff_t>(told_), incidents_.begin() + first, incidents_.end());
+}
+
+void IncidentLog::describe(Status& status) {
+  std::erase_if(health_.routes, [&](const media::RouteStats& stats) {
+    return std::ranges::none_of(status.playing, [&](const Playing& each) {
+      return each.feed.outputs.first == stats.output && each.feed.stream == stats.stream;
+    });
+  });
+  status.health = health_;
+  status.differing_copies = differing_copies_;
+  told_ = std::min(incidents_.size(), kIncidentsAtOnce);
+  status.first_incident = forgotten_;
+  status.incidents.assign(incidents_.begin(), incidents_.begin() + static_cast<std::ptrdiff_t>(told_));
+}
+
+void IncidentLog::taken(std::uint64_t count) {
+  if (count <= forgotten_) return;
+  const std::size_t more = std::min<std::uint64_t>(count - forgotten_, told_);
+  const auto end = incidents_.begin() + static_cast<std::ptrdiff_t>(more);
+  gaps_revision_ += std::any_of(incidents_.begin(), end, is_gap);
+  incidents_.erase(incidents_.begin(), end);
+  forgotten_ += more;
+  told_ -= more;
+  if (lost_ > 0 && more > 0) add({time_, IncidentsLost{std::exchange(lost_, 0)}});
+}
+
+}  // namespace corvane::control

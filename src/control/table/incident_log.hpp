@@ -1,0 +1,56 @@
+// What a device has to tell about its health, kept until a controller has taken it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "control/messages.hpp"
+
+namespace corvane::control {
+
+/// The note_*() calls are safe in real time.
+class IncidentLog {
+ public:
+  static constexpr std::size_t kCapacity = 512;
+
+  explicit IncidentLog(std::size_t outputs);
+
+  /// Incidents from now on happen at this time.
+  void note_time(std::optional<ShowTime> time) { time_ = time; }
+  void note_clock(const timing::ClockStatus& status);
+  void note_carrier(Leg leg, bool up);
+  void note_gap(const media::Gap& gap);
+  void note_stats(const media::RouteStats& stats);
+  void note_differing_copy() { ++differing_copies_; }
+
+  bool has_incidents() const { return !incidents_.empty(); }
+
+  /// The gaps that no controller has taken, and a number that changes whenever they do.
+  std::vector<Incident> gaps() const;
+  bool has_gaps() const;
+  std::uint64_t gaps_revision() const { return gaps_revision_; }
+
+  /// Takes back the gaps that an earlier life saved.
+  void restore(const std::vector<Incident>& gaps);
+
+  /// Fills in the oldest incidents, and the health of the routes in `status.playing`.
+  void describe(Status& status);
+
+  /// Forgets the first `count` incidents of this life.
+  void taken(std::uint64_t count);
+
+ private:
+  void add(const Incident& incident);
+
+  std::optional<ShowTime> time_;
+  Health health_;
+  std::vector<Incident> incidents_;
+  std::uint64_t forgotten_ = 0;
+  std::size_t told_ = 0;  ///< a controller may have these already, so they no longer change
+  std::uint64_t lost_ = 0;
+  std::uint64_t gaps_revision_ = 0;
+  std::uint64_t differing_copies_ = 0;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,155 @@
+#include "control/validate.hpp"
+
+#include <algorithm>
+
+#include "media/packetiser.hpp"
+#include "timing/settings.hpp"
+
+namespace corvane::control {
+namespace {
+
+constexpr Duration kLongest = 24h * 365 * 60;
+/// In April 2067. Soon after, a count of samples overflows.
+constexpr ShowTime kLastShowTime{3'070'000'000'000'000'000};
+
+bool is_playable(const media::AudioFormat& audio) {
+  return audio.channels >= 1 && audio.channels <= media::kMaxChannels && audio.samples_per_packet >= 6 &&
+         48 % audio.samples_per_packet == 0;
+}
+
+bool is_playable(const media::VideoFormat& video) {
+  return video.width >= 2 && video.width % 2 == 0 && video.width <= 7680 && video.height >= 1 && video.height <= 4320 &&
+         video.rate_denominator >= 1 && video.rate_numerator >= video.rate_denominator &&
+         video.rate_numerator <= std::uint64_t{240} * video.rate_denominator;
+}
+
+bool are_apart(Feeds feeds) {
+  std::ranges::sort(feeds, {}, [](const Feed& feed) { return feed.outputs.first; });
+  const auto overlap = [](const Feed& one, const Feed& next) { return one.outputs.overlaps(next.outputs); };
+  return std::ranges::adjacent_find(feeds, overlap) == feeds.end();
+}
+
+bool are_described(const Feeds& feeds, const std::vector<Source>& sources) {
+  return are_apart(feeds) && std::ranges::all_of(feeds, [&](const Feed& feed) {
+           const auto source =
+               std::ranges::lower_bound(sources, feed.stream, {}, [](auto& it) { return it.stream.id; });
+           if (source == sources.end() || source->stream.id != feed.stream) return false;
+           const auto* audio = std::get_if<media::AudioFormat>(&source->stream.format);
+           return feed.first_channel + feed.outputs.count <= (audio ? audio->channels : 1);
+         });
+}
+
+}  // namespace
+
+// These switches have no default, so that the compiler asks for each word that is added.
+// clang-format off
+bool makes_sense(Leg leg) { return leg == Leg::red || leg == Leg::blue; }
+
+bool makes_sense(Verb verb) {
+  using enum Verb;
+  switch (verb) { case add: case remove: case swap: case delay: return true; }
+  return false;
+}
+
+bool makes_sense(Outcome outcome) {
+  using enum Outcome;
+  switch (outcome) {
+    case pending: case acknowledged: case unprotected: case superseded: case refused: case unavailable: return true;
+  }
+  return false;
+}
+
+bool makes_sense(media::GapCause cause) {
+  using enum media::GapCause;
+  switch (cause) { case lost: case late: case overrun: case muted: case wrong_stream: case realigned: return true; }
+  return false;
+}
+
+bool makes_sense(timing::LockState state) {
+  using enum timing::LockState;
+  switch (state) { case unlocked: case holdover: case locked: return true; }
+  return false;
+}
+
+bool makes_sense(timing::Reason reason) {
+  using enum timing::Reason;
+  switch (reason) {
+    case in_step: case no_show_time: case no_source: case no_majority: case bound_too_wide: case slewing:
+    case no_grandmaster: case legs_disagree: case provisional_time: return true;
+  }
+  return false;
+}
+// clang-format on
+
+// An error bound may be the greatest of all, which means that there is none.
+bool makes_sense(Duration span) { return span > -kLongest && (span < kLongest || span == Duration::max()); }
+
+bool makes_sense(ShowTime time) { return time > ShowTime{} - kLongest && time < kLastShowTime; }
+
+bool makes_sense(media::SampleTime time) {
+  return time.n > -media::samples_in(kLongest) && time < media::sample_at(kLastShowTime);
+}
+
+bool makes_sense(const media::Gap& gap) { return gap.first >= 0 && gap.first < kLastShowTime.ns; }
+
+bool makes_sense(const media::Stream& stream) {
+  if (!std::visit([](const auto& format) { return is_playable(format); }, stream.format)) return false;
+  if (!stream.dialect) return true;
+  const int bits = stream.dialect->bits;
+  return std::holds_alternative<media::AudioFormat>(stream.format) ? bits == 16 || bits == 24 : bits == 8 || bits == 10;
+}
+
+bool makes_sense(const media::Thumbnail& picture) {
+  return picture.pixels.empty() || picture.pixels.size() == 3u * picture.width * picture.height;
+}
+
+bool makes_sense(const Feed& feed) {
+  return feed.outputs.end() <= kAllOutputs.end() && feed.delay_samples >= 0 &&
+         feed.delay_samples <= media::kMaxDelaySamples;
+}
+
+bool makes_sense(const Change& change) {
+  Feeds left = change.added;
+  apply({change.cleared, {}}, left);
+  return left.empty();
+}
+
+bool makes_sense(const Table& table) {
+  const auto described = [&](const Feeds& feeds) {
+    return are_described(feeds, table.sources) &&
+           std::ranges::none_of(feeds, [](const Feed& feed) { return feed.outputs.count == 0; });
+  };
+  for (const Cue& cue : table.cues) {
+    for (const Step& step : cue.steps) {
+      if (step.names_stream() && !are_described({{{}, step.feed.stream}}, table.sources)) return false;
+    }
+  }
+  return std::ranges::is_sorted(table.sources, {}, [](const Source& it) { return it.stream.id; }) &&
+         described(table.feeds) && std::ranges::all_of(table.shares, described, &Share::feeds) &&
+         std::ranges::all_of(table.cues, described, [](const Cue& cue) { return cue.change.added; });
+}
+
+bool makes_sense(const Keyring& ring) { return !ring.generations.empty(); }
+
+bool makes_sense(Refusal refusal) { return refusal <= Refusal::would_remove; }
+
+bool makes_sense(const NodeSettings& settings) {
+  const timing::Settings& timing = settings.timing;
+  const auto is_own = [](const Input& input) { return !input.source.stream.dialect; };
+  const std::int8_t log_announce = timing.profile.log_announce();
+  if (log_announce < timing::kLogInterval || log_announce > timing::kLongestLogAnnounceInterval) return false;
+  return timing.ports.size() == kLegs.size() && timing.voters <= timing::kMostVoters &&
+         (!timing.voter || *timing.voter < timing::room_for_seats(timing.voters)) && settings.latency >= 0s &&
+         settings.latency <= 1min && settings.latency_change.before >= 0s && settings.latency_change.before <= 1min &&
+         std::ranges::all_of(settings.inputs, is_own);
+}
+
+bool makes_sense(const SwitchSettings& settings) {
+  const std::int8_t log_announce = settings.timing.profile.log_announce();
+  return log_announce >= timing::kLogInterval && log_announce <= timing::kLongestLogAnnounceInterval &&
+         settings.neighbours.size() == settings.timing.ports.size();
+}
+
+bool makes_sense(const Page& page) { return !page.requests.empty() && page.number < 1ull << 40; }
+
+}  // namespace corvane::control

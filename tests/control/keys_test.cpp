@@ -1,0 +1,125 @@
+// What someone can do with the keys of one box.
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+class Keys : public AtTheDesk {
+ protected:
+  /// Sends whatever it likes, under any name, with the keys that it has.
+  struct Forger final : Outlet {
+    Forger(Model& its_model, Keyring ring) : model(its_model), key_store(std::move(ring)) {}
+    void send(Leg leg, NodeId to, Bytes datagram) override {
+      model.inject({leg, 0, to == ControlTransport::kEveryone ? 0 : to, {datagram.begin(), datagram.end()}});
+    }
+    void commit(Transaction) override {}
+    KeyStore& keys() override { return key_store; }
+
+    Model& model;
+    KeyStore key_store;
+  };
+
+  /// What an eavesdropper learns from the last status of rack 0.
+  Status overheard() {
+    Forger ear(model, model.controller().key_store.ring());
+    ControlTransport courier(model.controller().id, ear);
+    std::optional<Status> last;
+    for (const Model::Datagram& datagram : model.wiretap) {
+      const std::optional<Message> message =
+          datagram.from == 0 ? courier.receive(datagram.bytes).message : std::nullopt;
+      if (message && std::holds_alternative<Status>(*message)) last = std::get<Status>(*message);
+    }
+    return last.value();
+  }
+
+  /// Tells rack 0 to fall silent, in every way that `ring` can sign. True if it does.
+  bool can_command(const Keyring& ring) {
+    const Status status = overheard();
+    const Table silence{.receiver = 0, .version = status.table.version + 1};
+    const Directive directive{{status.leader.epoch + 1, 1}, 1, status.device, silence, false, silence.id()};
+    Forger forger(model, ring);
+    ControlTransport courier(model.controller().id, forger);
+    for (const Holder holder : {holder_of(rack(0)), holder_of(rack(1)), kControllers}) {
+      for (const NodeId to : {NodeId{0}, ControlTransport::kEveryone})
+        courier.send(to, directive, {holder, ring.newest().number});
+    }
+    model.run_for(50ms);
+    return playing(0).empty();
+  }
+};
+
+TEST_F(Keys, TheShowsKeyCommandsADeviceAndAnotherDevicesKeyDoesNot) {
+  EXPECT_FALSE(can_command(show_keys().for_box(rack(1))));
+  EXPECT_TRUE(can_command(show_keys()));
+}
+
+TEST_F(Keys, ADeviceCannotSpeakToTheControllerAsAnother) {
+  Status status = overheard();
+  status.sequence += 1000;
+  status.table.version += 1000;
+  Forger forger(model, show_keys().for_box(rack(1)));
+  ControlTransport(0, forger).send(model.controller().id, status);
+  model.run_for(5ms);
+  EXPECT_TRUE(desk().devices()[0].reconciled);
+
+  forger.key_store.replace(show_keys().for_box(rack(0)));
+  ControlTransport(0, forger).send(model.controller().id, status);
+  model.run_for(5ms);
+  EXPECT_FALSE(desk().devices()[0].reconciled) << "with its own key, the same status is believed";
+}
+
+TEST_F(Keys, ARetiredShowKeyCommandsNothing) {
+  model.controller().key_store.replace(show_keys({"secret", "another"}));
+  model.run_for(500ms);
+  ASSERT_EQ(model.node(0).key_store.ring().newest().number, 2);
+  Forger controller(model, model.controller().key_store.ring());
+  ControlTransport(model.controller().id, controller).send(0, KeyUpdate{.oldest = 2}, {holder_of(rack(0)), 2});
+  model.run_for(1s);
+  EXPECT_FALSE(can_command(show_keys()));
+  EXPECT_TRUE(can_command(show_keys({"secret", "another"})));
+}
+
+TEST_F(Keys, NoKeyCrossesTheNetworkInTheClear) {
+  model.controller().key_store.replace(show_keys({"secret", "another"}));
+  model.run_for(500ms);
+  const KeyGeneration received = model.node(0).key_store.ring().newest();
+  ASSERT_EQ(received, show_keys({"secret", "another"}).for_box(rack(0)).newest());
+  for (const Model::Datagram& datagram : model.wiretap) {
+    for (const Key& key : {received.secret, received.plant}) {
+      EXPECT_EQ(std::search(datagram.bytes.begin(), datagram.bytes.end(), key.begin(), key.end()),
+                datagram.bytes.end());
+    }
+  }
+}
+
+TEST_F(Keys, OneDevicesEpochCannotMakeTheControllersWrap) {
+  Status status = overheard();
+  status.sequence += 1000;
+  status.leader = {~std::uint64_t{1}, 1};
+  Forger forger(model, show_keys().for_box(rack(0)));
+  ControlTransport(0, forger).send(model.controller().id, status);
+  model.run_for(1s);
+  model.controller().reboot();
+  model.run_for(2s);
+  EXPECT_EQ(ask(add(1, 2, 1)).outcome, Outcome::acknowledged);
+
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  EXPECT_EQ(ask(add(1, 4, 1)).outcome, Outcome::acknowledged) << "an empty store climbs back to that epoch";
+}
+
+TEST_F(Keys, AStatusThatNamesAnUnknownStreamAcknowledgesNothingAndCrashesNothing) {
+  model.silent_streams = {1};
+  const Reply reply = ask(add(0, 2, 1));
+  ASSERT_EQ(reply.outcome, Outcome::pending);
+  Status status = overheard();
+  status.sequence += 1000;
+  status.playing.push_back({.feed = stereo(2, 1), .proved_on_both = 1000});
+  status.playing.insert(status.playing.begin(), {.feed = stereo(2, ~StreamId{1})});
+  Forger forger(model, show_keys().for_box(rack(0)));
+  ControlTransport(0, forger).send(model.controller().id, status);
+  EXPECT_EQ(outcome_after(50ms, reply), Outcome::pending);
+}
+
+}  // namespace
+}  // namespace corvane::control::test

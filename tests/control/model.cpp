@@ -1,0 +1,201 @@
+#include "control/model.hpp"
+#include "control/stored.hpp"
+
+#include <fmt/core.h>
+
+namespace corvane::control::test {
+namespace {
+
+constexpr Duration kTick = 1ms;
+constexpr Duration kLease = 300ms;
+constexpr Duration kTimeToLock = 100ms;
+
+/// The model has no documents, so its show is always the first version of an empty one.
+const ShowId kShow{1, kFirstShowVersion, digest_of({})};
+
+}  // namespace
+
+Keyring show_keys(std::initializer_list<std::string_view> secrets) {
+  Keyring ring;
+  for (const std::string_view secret : secrets) {
+    const auto number = static_cast<Generation>(ring.generations.size() + 1);
+    ring.generations.push_back(KeyGeneration::of_show(number, derive_key({}, secret)));
+  }
+  return ring;
+}
+
+Plant small_plant(std::size_t racks, std::uint16_t outputs) {
+  Plant plant;
+  for (NodeId node = 0; node <= racks; ++node) {
+    Plant::Device device{node, fmt::format("rack-{}", node), outputs, 0, {{2 * node}, {2 * node + 1}}, {{{0, 2}}}};
+    if (node == racks) device = {node, "desk", 0, 0, device.to_root};
+    for (const Leg leg : kLegs) plant.links.push_back({fmt::format("{}.{}", device.name, name(leg)), 1e9});
+    device.uid = node;
+    plant.devices.push_back(device);
+  }
+  for (StreamId id = 0; id < 8; ++id)
+    plant.streams.push_back({{fmt::format("mix-{}", id), {.id = id, .uid = 100 + id}}, racks, 10e6});
+  return plant;
+}
+
+Model::Model(Plant plant, std::size_t controllers, std::uint64_t seed) : plant_(std::move(plant)), random_(seed) {
+  for (NodeId id = 0; id < plant_.devices.size() + controllers; ++id) {
+    const bool controls = id >= plant_.devices.size();
+    if (controls) controllers_.push_back(id);
+    nodes_.push_back(std::make_unique<Node>(*this, id, controls ? &store_ : nullptr));
+  }
+  for (const auto& each : nodes_) each->power_on();
+}
+
+Model::~Model() = default;
+
+void Model::run_for(Duration span) {
+  for (const Duration end = elapsed_ + span; elapsed_ < end;) {
+    elapsed_ += kTick;
+    while (!in_flight_.empty() && in_flight_.begin()->first <= elapsed_) {
+      const Datagram datagram = std::move(in_flight_.extract(in_flight_.begin()).mapped());
+      nodes_[datagram.to]->receive(datagram);
+    }
+    for (const auto& each : nodes_) each->take_turn();
+    if (on_tick) on_tick();
+  }
+}
+
+void Model::carry(Datagram datagram) {
+  wiretap.push_back(datagram);
+  for (int copies = random_.chance(duplication) ? 2 : 1; copies > 0; --copies) {
+    if (random_.chance(loss)) continue;
+    in_flight_.emplace(elapsed_ + from_seconds(seconds(jitter) * random_.uniform()), datagram);
+  }
+}
+
+Model::Node::Node(Model& model, NodeId its_id, Storage* shared)
+    : id(its_id),
+      disk(shared ? *shared : own_disk),
+      key_store(shared ? show_keys() : show_keys().for_box(model.plant_.devices[id].name)),
+      model_(model) {}
+
+void Model::Node::power_on() {
+  powered_at_ = model_.elapsed_;
+  disk_due_ = model_.elapsed_ + 3ms;
+  const Plant& plant = model_.plant_;
+  if (id < plant.devices.size()) {
+    const Plant::Device& device = plant.devices[id];
+    agent.emplace(RouteClientSettings{id, model_.controllers_, device.outputs,
+                                      first_table(device.uid, device.feeds, plant.source_of()), kShow, kShow.version},
+                  model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
+    return;
+  }
+  CompiledShow show{.uid = kShow.uid, .plant = plant};
+  for (const Plant::Device& it : plant.devices)
+    show.members.push_back({it.uid, it.node, Member::Role::device, {it.name}});
+  desk.emplace(ControllerSettings{id, show, {}, model_.learns_addresses}, model_.random_.next(),
+               static_cast<Outlet&>(*this), [this] { return now(); });
+  desk->subscribe([this](const Event& event) {
+    if (const auto* reply = std::get_if<Reply>(&event)) model_.replies_[reply->id] = *reply;
+    if (model_.on_event) model_.on_event(event);
+  });
+}
+
+void Model::Node::power_off() {
+  if (writing_ && !disk.full && (agent || model_.holder_ == this) && model_.random_.chance(0.5)) finish_write();
+  if (model_.holder_ == this) model_.holder_ = nullptr;
+  agent.reset();
+  desk.reset();
+  opened_ = frozen = has_played = false;
+  writing_.reset();
+  inbox_.clear();
+  playing_.clear();
+  patches_.clear();
+  arrived_ = {};
+}
+
+void Model::Node::receive(const Datagram& datagram) {
+  if (has_power() && !cut[datagram.leg]) inbox_.emplace_back(datagram, now());
+}
+
+void Model::Node::take_turn() {
+  if (!has_power() || frozen) return;
+  for (const auto& [datagram, arrived] : std::exchange(inbox_, {})) {
+    rejected += agent ? !agent->on_datagram(datagram.bytes) : !desk->on_datagram(datagram.leg, datagram.bytes, arrived);
+  }
+  if (desk) {
+    serve_disk(*desk);
+    desk->run();
+    return;
+  }
+  for (const Leg leg : kLegs) {
+    if (!cut[leg]) arrived_[leg] = now();
+  }
+  serve_disk(*agent);
+  const bool has_time = now() >= LocalTime{} + kTimeToLock;
+  agent->run(now(), has_time ? std::optional(Timeline{now(), model_.show_time()}) : std::nullopt);
+}
+
+template <class End>
+void Model::Node::serve_disk(End& end) {
+  if (model_.elapsed_ < disk_due_) return;
+  const bool shared = &disk == &model_.store_;
+  if (!opened_) {
+    if (shared && model_.holder_ && model_.elapsed_ < model_.lease_ends_) return;
+    if (shared) model_.holder_ = this;
+    opened_ = true;
+    end.on_opened(disk.contents);
+  } else if (shared && model_.holder_ != this) {
+    // The worst store: it tells a deposed leader only when that tries to write.
+    if (!std::exchange(writing_, std::nullopt)) return;
+    opened_ = false;
+    return end.on_fenced();
+  } else if (writing_ && disk.full) {
+    writing_.reset();
+    end.on_failed("the disk is full");
+  } else if (writing_) {
+    finish_write();
+    end.on_committed();
+  }
+  if (shared) model_.lease_ends_ = model_.elapsed_ + kLease;
+}
+
+void Model::Node::finish_write() {
+  if (disk.keeps_past) disk.past.push_back(disk.contents);
+  corvane::apply(*std::exchange(writing_, std::nullopt), disk.contents);
+  if (model_.on_synced) model_.on_synced(id);
+}
+
+void Model::Node::commit(Transaction transaction) {
+  writing_ = std::move(transaction);
+  disk_due_ = model_.elapsed_ + kTick * (1 + model_.random_.below(8)) + disk.slowness;
+}
+
+void Model::Node::send(Leg leg, NodeId to, Bytes datagram) {
+  if (cut[leg]) return;
+  if (to != ControlTransport::kEveryone) return model_.carry({leg, id, to, {datagram.begin(), datagram.end()}});
+  for (const Plant::Device& device : model_.plant_.devices) send(leg, device.node, datagram);
+}
+
+void Model::Node::prepare(std::span<const media::Route>) {}
+
+media::SampleTime Model::Node::patch(std::span<const media::Route> routes, media::SampleTime from) {
+  from = std::max({from, model_.stamp() + 1, patches_.empty() ? from : patches_.back().first});
+  Feeds feeds;
+  for (const media::Route& route : routes) feeds.push_back(feed_of(route));
+  if (feeds != (patches_.empty() ? playing_ : patches_.back().second)) last_switch = from;
+  patches_.emplace_back(from, std::move(feeds));
+  return from;
+}
+
+const Feeds& Model::Node::playing() {
+  for (; !patches_.empty() && patches_.front().first <= model_.stamp(); patches_.pop_front()) {
+    playing_ = patches_.front().second;
+    has_played = true;
+  }
+  return playing_;
+}
+
+bool Model::Node::patched() const { return patches_.empty() || patches_.back().first <= model_.stamp(); }
+
+std::optional<LocalTime> Model::Node::last_arrival(const media::Stream& stream, Leg leg) const {
+  return model_.silent_streams.contains(stream.id) ? std::nullopt : arrived_[leg];
+}
+
+}  // namespace corvane::control::test

@@ -1,0 +1,218 @@
+// What devices tell the controller of their health, and what that costs.
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+class Telemetry : public AtTheDesk {
+ protected:
+  Telemetry() {
+    model.on_event = [this](const Event& event) {
+      const auto* told = std::get_if<DeviceIncident>(&event);
+      if (!told) return;
+      if (const auto* gap = std::get_if<media::Gap>(&told->incident.what)) gaps.push_back(*gap);
+      if (const auto* more = std::get_if<IncidentsLost>(&told->incident.what)) lost += more->count;
+    };
+  }
+
+  IncidentLog& logbook() { return model.node(0).agent->logbook(); }
+
+  std::vector<media::Gap> gaps;
+  std::uint64_t lost = 0;
+};
+
+TEST_F(Telemetry, HealthReachesTheListWithinASecond) {
+  logbook().note_clock({.state = timing::LockState::holdover});
+  logbook().note_stats({.played = 1000, .skew = 2ms});
+  model.run_for(1010ms);
+  const Health health = desk().devices()[0].health.value();
+  EXPECT_EQ(health.clock.state, timing::LockState::holdover);
+  EXPECT_EQ(health.routes.at(0).skew, 2ms);
+}
+
+/// What the first few racks send takes 3 s, and everything else no time.
+class SlowReports : public Telemetry, public testing::WithParamInterface<NodeId> {
+ protected:
+  SlowReports() {
+    for (NodeId node = 0; node < 3; ++node)
+      model.node(node).agent->logbook().note_clock({.state = timing::LockState::locked});
+    model.run_for(1s);
+    model.wiretap.clear();
+    model.loss = 1;
+    model.on_tick = [this] {
+      for (Model::Datagram& each : std::exchange(model.wiretap, {}))
+        held_.emplace(model.show_time() + (each.from < GetParam() ? 3s : 0s), std::move(each));
+      while (!held_.empty() && held_.begin()->first <= model.show_time())
+        model.inject(held_.extract(held_.begin()).mapped());
+    };
+  }
+
+ private:
+  std::multimap<ShowTime, Model::Datagram> held_;
+};
+
+TEST_P(SlowReports, AreAsOldAsWhatTheySay) {
+  model.run_for(8s);
+  for (int look = 0; look < 10; ++look) {
+    model.run_for(300ms);
+    for (const ListedDevice& device : desk().devices()) {
+      const double journey = device.node < GetParam() ? 3 : 0;
+      EXPECT_NEAR(seconds(device.health_age), journey + 0.5, 0.52) << device.name;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FromNoRackOneOrAll, SlowReports, testing::Values(0, 1, 3));
+
+TEST_F(Telemetry, GapsWaitForAControllerAndArriveOnceAndInOrder) {
+  model.controller().power_off();
+  for (media::PacketNumber i = 0; i < 300; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
+  model.run_for(3s);
+  model.loss = model.duplication = 0.3;
+  model.controller().power_on();
+  model.run_for(3s);
+  ASSERT_EQ(gaps.size(), 300);
+  for (std::size_t i = 0; i < gaps.size(); ++i) EXPECT_EQ(gaps[i].first, 10 * i);
+}
+
+TEST_F(Telemetry, GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce) {
+  model.controller().power_off();
+  for (media::PacketNumber i = 0; i < 50; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
+  model.run_for(400ms);
+  for (int restart = 0; restart < 3; ++restart) {
+    model.node(0).power_off();
+    model.node(0).power_on();
+    if (restart == 1) model.controller().power_on();
+    model.run_for(3s);
+  }
+  ASSERT_EQ(gaps.size(), 50);
+  for (std::size_t i = 0; i < gaps.size(); ++i) EXPECT_EQ(gaps[i].first, 10 * i);
+}
+
+TEST_F(Telemetry, AFullBookOfGapsThatAnOlderDiskBringsBackArrivesOnce) {
+  model.controller().power_off();
+  for (media::PacketNumber i = 0; i < 500; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
+  model.run_for(400ms);
+  const Contents older = model.node(0).disk.contents;
+  model.controller().power_on();
+  model.run_for(5s);
+  ASSERT_EQ(gaps.size(), 500);
+  model.node(0).power_off();
+  model.node(0).disk.contents = older;
+  model.node(0).power_on();
+  model.run_for(5s);
+  EXPECT_EQ(gaps.size(), 500);
+}
+
+TEST_F(Telemetry, AFullBookIsNotSavedAgainAndAgain) {
+  model.controller().power_off();
+  auto saves_after = [&, first = 0](int count) mutable {
+    for (int n = 0; n < count; ++n) {
+      logbook().note_gap({.first = first += 10, .packets = 1});
+      model.run_for(5ms);
+    }
+    model.run_for(1s);
+    return model.node(0).disk.past.size();
+  };
+  const std::size_t saves = saves_after(600);
+  EXPECT_EQ(saves_after(600), saves);
+}
+
+TEST_F(Telemetry, TheEndOfALongOutageReachesAControllerThatWasAwayAtThePowerCut) {
+  model.controller().power_off();
+  for (media::PacketNumber first = 0; first < 2000; first += 10) {
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  model.node(0).reboot();
+  model.controller().power_on();
+  model.run_for(3s);
+  EXPECT_EQ(gaps.back().first + gaps.back().packets, 2000);
+}
+
+// An open bug: see journal/bug-gap-reports-died-with-the-power.md.
+TEST_F(Telemetry, DISABLED_TheEndOfAnOutageOfAMinuteReachesAControllerThatWasAwayAtThePowerCut) {
+  model.controller().power_off();
+  for (media::PacketNumber first = 0; first < 60'100; first += 10) {
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  model.node(0).reboot();
+  model.controller().power_on();
+  model.run_for(3s);
+  EXPECT_EQ(gaps.back().first + gaps.back().packets, 60'100);
+}
+
+TEST_F(Telemetry, AnOutageWithNoEndIsSavedOnlyAFewTimesASecond) {
+  model.controller().power_off();
+  std::size_t saves = 0;
+  for (media::PacketNumber first = 0; first < 25'000; first += 10) {
+    if (first == 15'000) saves = model.node(0).disk.past.size();
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  EXPECT_LE(model.node(0).disk.past.size() - saves, 55);
+}
+
+TEST_F(Telemetry, TheSavesOfAnOutageSendNoStatuses) {
+  model.controller().power_off();
+  for (media::PacketNumber first = 0; first < 3000; first += 10) {
+    if (first == 1000) model.wiretap.clear();
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  // For 2 s on both legs: its five reminders a second, and each device's regular report.
+  EXPECT_LE(model.wiretap.size(), 2 * 2 * (5 + 4));
+}
+
+TEST_F(Telemetry, GapsThatAControllerTakesAreNeverSaved) {
+  const std::size_t saves = model.node(0).disk.past.size();
+  for (media::PacketNumber first = 0; first < 2000; first += 10) {
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  EXPECT_EQ(model.node(0).disk.past.size(), saves);
+}
+
+TEST_F(Telemetry, AGapFromJustBeforeAPowerCutReachesAControllerThatWasAway) {
+  model.controller().power_off();
+  logbook().note_gap({.first = 10, .packets = 1});
+  model.run_for(200ms);
+  model.node(0).reboot();
+  model.controller().power_on();
+  model.run_for(3s);
+  EXPECT_EQ(gaps.size(), 1);
+}
+
+TEST_F(Telemetry, AGapReachesTheControllerAtOnce) {
+  for (media::PacketNumber i = 1; i <= 5; ++i) {
+    logbook().note_gap({.first = 10 * i, .packets = 1});
+    model.run_for(10ms);
+    EXPECT_EQ(gaps.size(), i);
+    model.run_for(1130ms);
+  }
+}
+
+TEST_F(Telemetry, OneCopyThatDiffersIsATrouble) {
+  logbook().note_differing_copy();
+  model.run_for(1010ms);
+  EXPECT_EQ(std::ranges::count(desk().troubles(), Trouble::Kind::forged, &Trouble::kind), 1);
+}
+
+TEST_F(Telemetry, ALongOutageIsOneIncidentAndAnOverflowIsCounted) {
+  for (media::PacketNumber i = 0; i < 5000; ++i) logbook().note_gap({.first = 40 * i, .packets = 40});
+  for (media::PacketNumber i = 0; i < 1000; ++i) logbook().note_gap({.output = 1, .first = 10 * i, .packets = 1});
+  model.run_for(2s);
+  EXPECT_EQ(gaps.at(0).packets, 200'000);
+  EXPECT_EQ(gaps.size() + lost, 1001);
+}
+
+TEST_F(Telemetry, AQuietDeviceSendsOneSmallDatagramASecondOnEachLegAndGetsNone) {
+  model.wiretap.clear();
+  model.run_for(10s);
+  EXPECT_EQ(model.wiretap.size(), 4 * 2 * 10);
+  for (const Model::Datagram& datagram : model.wiretap) EXPECT_LT(datagram.bytes.size(), 200);
+}
+
+}  // namespace
+}  // namespace corvane::control::test
