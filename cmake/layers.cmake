@@ -12,7 +12,7 @@ function(add_schemas name)
     add_custom_command(OUTPUT ${stem}.pb.cc ${stem}.pb.h VERBATIM DEPENDS src/${schema}
       COMMAND ${PROTOC} --proto_path=${PROJECT_SOURCE_DIR}/src --cpp_out=${generated} ${schema})
     target_sources(corvane_${name} PRIVATE ${stem}.pb.cc)
-    target_include_directories(corvane_${name} SYSTEM PRIVATE ${generated})
+    target_include_directories(corvane_${name} SYSTEM PUBLIC ${generated})
     set_source_files_properties(${stem}.pb.cc PROPERTIES COMPILE_OPTIONS -w)
   endforeach()
 endfunction()

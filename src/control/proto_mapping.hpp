@@ -69,6 +69,8 @@ constexpr Field<T...> field(T... accessors) {
 /// Defines encode() and decode() for a type.
 #define CORVANE_CODEC(Type, Proto)                                                                         \
   template <> struct mapping::Root<Type> : std::type_identity<Proto> {};                                   \
+  template Proto to_mapped(const Type&);                                                                   \
+  template std::optional<Type> from_mapped(const Proto&);                                                  \
   template void encode(const Type&, Blob&);                                                                \
   template std::optional<Type> decode(Bytes)
 // clang-format on
@@ -93,12 +95,6 @@ struct Schema<PerLeg<T>> {
 template <class T>
 struct Root;
 
-/// True for a type that is refused if it has, at any depth, a field that this build does not know.
-template <class T>
-inline constexpr bool kMustUnderstand = false;
-
-template <class T>
-concept Generated = std::derived_from<T, google::protobuf::MessageLite>;
 template <class T>
 concept Repeated = requires(T list) {
   list.Add();
@@ -152,7 +148,9 @@ void write_field(const T& value, Proto& proto, auto field, bool even_if_empty = 
 
 template <class T, class Wire>
 void write(const T& value, Wire& wire) {
-  if constexpr (Number<Wire>) {
+  if constexpr (Generated<T>) {
+    wire = value;
+  } else if constexpr (Number<Wire>) {
     wire = to_wire<Wire>(value);
   } else if constexpr (std::same_as<T, std::filesystem::path>) {
     wire = value.native();
@@ -176,7 +174,9 @@ class Reader {
 
   template <class T, class Wire>
   void read(T& value, const Wire& wire) {
-    if constexpr (Number<Wire>) {
+    if constexpr (Generated<T>) {
+      value = wire;
+    } else if constexpr (Number<Wire>) {
       const auto number = static_cast<decltype(number_in(value))>(wire);
       ok_ &= static_cast<Wire>(number) == wire;
       value = T{number};
@@ -186,21 +186,12 @@ class Reader {
       value.clear();
       for (const auto& each : wire) read(value.emplace_back(), each);
     } else {
-      const bool was_strict = std::exchange(strict_, strict_ || kMustUnderstand<T>);
-      if (strict_ && Unknown<Wire>::in(wire)) ok_ = false;
       read_message(value, wire);
-      strict_ = was_strict;
     }
     ok_ = ok_ && makes_sense(value);
   }
 
  private:
-  /// Lite proto3 classes keep their unknown fields in a protected member, and have no accessor for them.
-  template <Generated Proto>
-  struct Unknown : google::protobuf::MessageLite {
-    static bool in(const MessageLite& proto) { return (proto.*&Unknown::_internal_metadata_).have_unknown_fields(); }
-  };
-
   void read_bytes(auto& bytes, const std::string& wire) { bytes.assign(wire.begin(), wire.end()); }
 
   template <std::size_t Size>
@@ -234,7 +225,6 @@ class Reader {
   }
 
   bool ok_ = true;
-  bool strict_ = false;
 };
 
 /// A generated message that lives on the stack, until it outgrows the status of a device with 64 routes.
@@ -267,9 +257,21 @@ template <class T>
 std::optional<T> decode(Bytes bytes) {
   mapping::OnStack<typename mapping::Root<T>::type> proto;
   if (!proto->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
+  return from_mapped<T>(*proto);
+}
+
+template <Generated Proto, class T>
+Proto to_mapped(const T& value) {
+  Proto proto;
+  mapping::write(value, proto);
+  return proto;
+}
+
+template <class T, Generated Proto>
+std::optional<T> from_mapped(const Proto& proto) {
   T value{};
   mapping::Reader reader;
-  reader.read(value, *proto);
+  reader.read(value, proto);
   if (!reader.ok()) return std::nullopt;
   return value;
 }

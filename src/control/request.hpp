@@ -16,6 +16,16 @@
 
 namespace corvane::control {
 
+/// Orders the states of one receiver's table: a later one is greater. Zero is the show file's.
+using Version = std::uint64_t;
+
+/// The digest of a request's id.
+using RequestKey = std::uint64_t;
+RequestKey key_of(std::string_view request_id);
+
+/// A leader's random number, which it draws again whenever it may have forgotten a request. Never zero.
+using Ticket = std::uint64_t;
+
 enum class Verb : std::uint8_t {
   add,     ///< puts channels of `stream` on the outputs from `output` on, in place of whatever fed them
   remove,  ///< silences `channels` outputs, or else the whole route that feeds `output`
@@ -36,6 +46,9 @@ struct Edit {
 
   /// `stream` is a name that is announced by SAP. A retry is known by that, since `foreign` may differ or be missing.
   bool announced = false;
+
+  /// The request is refused if the receiver's routes have changed since this version of its table.
+  std::optional<Version> if_version{};
 
   bool operator==(const Edit&) const = default;
 };
@@ -125,7 +138,16 @@ struct Request {
   /// How far ahead `at` was asked to be, if the client worked it out. A retry is known by this, since its `at` may
   /// differ.
   std::optional<Duration> offset{};
+
+  /// From any earlier reply. Under another than the leader's, the request starts nothing, so no late copy can run.
+  std::optional<Ticket> ticket{};
 };
+
+/// Of what is asked, to tell a retry from a reused id. It leaves out the author, so a colleague's retry is one too.
+std::uint64_t digest_of_request(Request request);
+
+/// One line for the log.
+std::string describe(const Request& request);
 
 /// All but `pending` are final, though a request that was `unavailable` is worth trying again.
 enum class Outcome : std::uint8_t {
@@ -146,13 +168,7 @@ constexpr std::string_view name(Outcome outcome) {
 /// The reason given when only a device still remembers a refusal.
 inline constexpr char kRefusedBefore[] = "an earlier try was refused";
 
-/// Begins the reason of a reply whose refusal waits for a disk.
-inline constexpr char kAboutToBeRefused[] = "it will be refused once";
-
-enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused, would_remove };
-
-/// Orders one receiver's tables: a later one is greater. Zero is the show file's.
-using Version = std::uint64_t;
+enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused, would_remove, changed };
 
 /// How a request stands at one of its receivers.
 struct Progress {
@@ -170,15 +186,19 @@ struct Progress {
 struct Reply {
   std::string id;
   Outcome outcome = Outcome::pending;
-  Refusal refusal = Refusal::none;
+  Refusal refusal = Refusal::none;      ///< also in a `pending` reply, if that is a refusal which waits for a disk
   std::string reason;                   ///< one line for people. Empty when acknowledged without stragglers
   std::uint64_t order = 0;              ///< its place in the log. At each receiver, requests take effect in this order
   std::optional<media::SampleTime> at;  ///< the stamp at which its receivers switch together
   std::vector<Progress> receivers;
   std::vector<Loss> losses{};  ///< of an apply that was refused for them
+  Ticket ticket = 0;  ///< for the client's next try, or its next request. Zero from a controller that does not lead
 
   /// Whether `at` is the sample of a cue in the receivers' tables. An apply's is that of its change of latency.
   bool has_cue() const { return at && (receivers.empty() || receivers.front().receiver != Progress::kTheShow); }
 };
+
+/// Gives a reply the outcome and the reason that its receivers' add up to.
+void sum_up(Reply& reply);
 
 }  // namespace corvane::control

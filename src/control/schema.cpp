@@ -1,32 +1,18 @@
 // Pairs each struct that is sent or stored with its message in schema.proto. docs/formats.md says how to add a field.
-#include "control/history.hpp"
-#include "control/ledger.hpp"
+#include "control/leader/request_log.hpp"
 #include "control/messages.hpp"
-#include "control/refusals.hpp"
-#include "control/schema.pb.h"
+#include "control/messages.pb.h"
 #include "control/shared_schema.hpp"
-#include "control/show/show_client.hpp"
 #include "timing/round_trip.hpp"
 #include "timing/settings.hpp"
 
 namespace corvane::control {
 
-// ---- Tables
+// ---- Routes
 
 CORVANE_FIELDS(Source, name, stream);
 CORVANE_FIELDS(Span, first, count);
 CORVANE_FIELDS(Feed, outputs, stream, first_channel, delay_samples);
-CORVANE_FIELDS(Change, cleared, added);
-CORVANE_FIELDS(Step, verb, feed, only_if_playing, cut);
-CORVANE_FIELDS(Cue, at, scheduled, request, change, id, scene, steps);
-CORVANE_FIELDS(Withdrawal, request, at);
-CORVANE_FIELDS(FiredCues, requests);
-CORVANE_FIELDS(Share, scene, feeds);
-CORVANE_FIELDS(TableId, version, hash);
-CORVANE_FIELDS(Table, receiver, version, parent, feeds, cues, shares, sources, recent, withdrawn);
-CORVANE_FIELDS(Page, number, requests);
-CORVANE_FIELDS(Edited, version, request, outputs);
-CORVANE_FIELDS(EditsMade, table, since, edits, folded);
 
 // ---- Telemetry
 
@@ -72,10 +58,6 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
                added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
                is_catching_up, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
-CORVANE_FIELDS(Prelude, apply, last_ended, open, cues);
-CORVANE_FIELDS(AppliedPart, receiver, operation, prelude);
-CORVANE_FIELDS(Quorum, nodes, needed);
-CORVANE_FIELDS(Removal, receiver, request, version, streams, boxes);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on, ancestors, quorums, altered,
                spares, earlier_parts, refused, removals);
 CORVANE_FIELDS(media::NameFilter, low, high);
@@ -91,33 +73,28 @@ CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved
                outdated, sends_tags, added_seats, red_card, blue_card);
 CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release,
                added_seats);
-CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, hears_earlier_build);
+CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, claim);
 CORVANE_FIELDS(ShowClient::Record, box, settings);
 CORVANE_FIELDS(ShowClient::Copy, id, bytes);
 
 // ---- Control messages
 
-CORVANE_FIELDS(Leader, epoch, life);
 CORVANE_FIELDS(Challenge, life, count);
-CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, incidents_taken, pages, wants_pages,
-               batch, is_crowded, edits, outgoing, has_all_outgoing);
-CORVANE_FIELDS(Release, leader, batch);
-CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
+CORVANE_FIELDS(Poll, challenge, device, incidents_taken, is_crowded);
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);
-CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
-               playing, health, first_incident, incidents, show, saved_show, not_understood, confirmed_under,
-               held_aside, fired, differing_copies);
-CORVANE_FIELDS(Handover, controller, device, table, pages, edits);
+CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
+               incidents, show, saved_show, not_understood, differing_copies);
 CORVANE_FIELDS(StatusReport, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest, life);
-CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order, show_report, show_directive,
-                beacon, switch_settings, release);
+CORVANE_CHOICES(Message, poll, status, status_report, glance, key_update, order, beacon, switch_settings, show_report,
+                show_directive, invite, hello, grant, table_report, ops, release);
 
 // ---- Requests
 
-CORVANE_FIELDS(Edit, verb, receiver, output, stream, first_channel, channels, delay_samples, foreign, announced);
+CORVANE_FIELDS(Edit, verb, receiver, output, stream, first_channel, channels, delay_samples, foreign, announced,
+               if_version);
 CORVANE_FIELDS(Patch, edits, together);
 CORVANE_FIELDS(SaveScene, name, receivers, routes);
 CORVANE_FIELDS(RecallScene, name);
@@ -125,58 +102,33 @@ CORVANE_FIELDS(DeleteScene, name);
 CORVANE_FIELDS(Withdraw, request);
 CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
-CORVANE_FIELDS(Request, id, who, action, at, emergency, offset);
+CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late);
 CORVANE_FIELDS(Loss, receiver, output, channels, stream, scene, armed, why);
-CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses);
+CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses, ticket);
 
 // ---- The controller's store
 
-CORVANE_FIELDS(Receipt, request, outcome, digest, parts);
-CORVANE_FIELDS(Steps, list);
-CORVANE_FIELDS(SaveShare, scene, feeds);
-CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency, show, digest, parts);
-CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, delete_scene, withdrawal, lost);
-CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id, accepted);
-CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline, proved);
-CORVANE_FIELDS(Ledger::Undo, apply, show, table);
-CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts, in_service_under,
-               undos, taken, may_be_old, unedited_since, folded, fired, preludes, listed_since, edits,
-               ends_with_removal, outgoing, has_all_outgoing);
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
-CORVANE_FIELDS(History::Entry, reply, time, who, what, digest, patched, patched_at);
-CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);
-CORVANE_FIELDS(UnsaidWord, reply, digest, receipt, quorums, or_else);
-
-// These decide what is played. A build that skipped part of one would play something else, and report success.
-template <>
-inline constexpr bool mapping::kMustUnderstand<Table> = true;
-template <>
-inline constexpr bool mapping::kMustUnderstand<Operation> = true;
+CORVANE_FIELDS(RequestLog::Entry, reply, time, who, what, digest, patched, patched_at, receivers, awaits_all);
 
 // ---- What is sent, stored or digested as a whole
 
-CORVANE_CODEC(Message, proto::Message);
-CORVANE_CODEC(Table, proto::Table);
-CORVANE_CODEC(FiredCues, proto::FiredCues);
-CORVANE_CODEC(EditsMade, proto::EditsMade);
-CORVANE_CODEC(Page, proto::Page);
-CORVANE_CODEC(SavedGaps, proto::SavedGaps);
-CORVANE_CODEC(Source, proto::Source);
-CORVANE_CODEC(Request, proto::Request);
-CORVANE_CODEC(Ledger::Record, proto::LedgerRecord);
-CORVANE_CODEC(History::Entry, proto::LogEntry);
-CORVANE_CODEC(Refusals::Entry, proto::RefusalEntry);
-CORVANE_CODEC(UnsaidWord, proto::UnsaidWord);
-CORVANE_CODEC(SwitchSettings, proto::SwitchSettings);
-CORVANE_CODEC(StoredShow, proto::StoredShow);
-CORVANE_CODEC(ShowClient::Record, proto::SettingsRecord);
-CORVANE_CODEC(ShowClient::Copy, proto::CopyRecord);
-CORVANE_CODEC(KeyGeneration, proto::KeyGeneration);
-CORVANE_CODEC(timing::AddedSeats, proto::AddedSeats);
-CORVANE_CODEC(timing::LinkMemory, proto::LinkMemory);
-CORVANE_CODEC(Keyring, proto::Keyring);
-CORVANE_CODEC(std::uint64_t, proto::Number);
-CORVANE_CODEC(std::string, proto::Text);
+CORVANE_CODEC(Message, mapped::Message);
+CORVANE_CODEC(SavedGaps, mapped::SavedGaps);
+CORVANE_CODEC(Source, mapped::Source);
+CORVANE_CODEC(Request, mapped::Request);
+CORVANE_CODEC(Reply, mapped::Reply);
+CORVANE_CODEC(RequestLog::Entry, mapped::LogEntry);
+CORVANE_CODEC(SwitchSettings, mapped::SwitchSettings);
+CORVANE_CODEC(StoredShow, mapped::StoredShow);
+CORVANE_CODEC(ShowClient::Record, mapped::SettingsRecord);
+CORVANE_CODEC(ShowClient::Copy, mapped::CopyRecord);
+CORVANE_CODEC(KeyGeneration, mapped::KeyGeneration);
+CORVANE_CODEC(timing::AddedSeats, mapped::AddedSeats);
+CORVANE_CODEC(timing::LinkMemory, mapped::LinkMemory);
+CORVANE_CODEC(Keyring, mapped::Keyring);
+CORVANE_CODEC(std::uint64_t, mapped::Number);
+CORVANE_CODEC(std::string, mapped::Text);
 
 }  // namespace corvane::control

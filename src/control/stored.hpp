@@ -12,7 +12,7 @@
 namespace corvane::control {
 
 /// Adding a field does not raise this. Formats 1 and 2 were positional, and are refused.
-inline constexpr std::uint8_t kStoredFormat = 3;
+inline constexpr std::uint8_t kStoredFormat = 4;
 
 inline std::uint64_t digest_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 

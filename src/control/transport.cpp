@@ -13,7 +13,7 @@ namespace corvane::control {
 namespace {
 
 /// "CVR", and the version of the header. Adding a field to a message does not change it.
-constexpr std::uint32_t kMagic = 0x43'56'52'02;
+constexpr std::uint32_t kMagic = 0x43'56'52'03;
 constexpr std::size_t kHeaderSize = 36;
 constexpr std::size_t kTagSize = crypto_verify_16_BYTES;
 constexpr std::size_t kPieceSize = wire::kMaxDatagramPayload - kHeaderSize - kTagSize;

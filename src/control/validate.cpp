@@ -131,7 +131,7 @@ bool makes_sense(const Table& table) {
 
 bool makes_sense(const Keyring& ring) { return !ring.generations.empty(); }
 
-bool makes_sense(Refusal refusal) { return refusal <= Refusal::would_remove; }
+bool makes_sense(Refusal refusal) { return refusal <= Refusal::changed; }
 
 bool makes_sense(const NodeSettings& settings) {
   const timing::Settings& timing = settings.timing;

@@ -209,7 +209,7 @@ struct Beacon {
   std::uint64_t sequence = 0;
   std::uint32_t red_address = 0;  ///< both are zero from an earlier build
   std::uint32_t blue_address = 0;
-  bool hears_earlier_build = false;  ///< a device of the show may be sending with no tags
+  Blob claim{};  ///< a proto::Claim that only controllers can read or make
 
   bool has_addresses() const { return red_address != 0 || blue_address != 0; }
 

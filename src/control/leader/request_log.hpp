@@ -1,0 +1,84 @@
+// The log of who changed what, which is also the leader's memory of each request's outcome.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/key_value.hpp"
+#include "control/controller_api.hpp"
+
+namespace corvane::control {
+
+/// A leader has two: one of the requests that it accepted, and one of those that it refused.
+class RequestLog {
+ public:
+  enum class Kind : std::uint8_t { accepted, refused };
+
+  struct Entry {
+    Reply reply;  ///< with no reasons for the receivers that are still pending
+    std::optional<ShowTime> time;
+    std::string who;
+    std::string what;
+    std::uint64_t digest = 0;
+    std::vector<ReceiverOutputs> patched{};  ///< by a patch or a recall
+    std::optional<ShowTime> patched_at{};    ///< the time that the crew gave, or else when it was accepted
+    std::vector<Uid> receivers{};            ///< one for each of the reply's, while it is pending
+    bool awaits_all = false;                 ///< no answer until every receiver has been live under this leader
+  };
+
+  explicit RequestLog(Kind kind) : kind_(kind) {}
+
+  /// The store's key for an entry. They count from 1, and an accepted request's number is its order.
+  std::string key(std::uint64_t number) const;
+
+  /// Returns how many records were damaged.
+  std::size_t load(const Contents& store);
+
+  /// Appends the entry. Finished requests are evicted when the log is full.
+  Entry& add(Entry entry);
+
+  /// The latest with that id and, if it is given, that digest.
+  const Entry* find(RequestKey request, std::optional<std::uint64_t> digest = {}) const;
+
+  /// Gives an entry from find() or pending() to be changed, and has the next commit save it.
+  Entry& edit(const Entry& entry);
+
+  /// Those that have no outcome yet, oldest first.
+  std::vector<const Entry*> pending() const;
+
+  /// An outcome is told only once the store holds it. Until then the request reads as pending.
+  Reply as_told(const Entry& entry) const;
+
+  /// Gives `time` to the patches that were accepted before the controller knew the time.
+  void date_patches(ShowTime time);
+
+  std::vector<LogEntry> list(std::uint64_t after, std::size_t most) const;
+
+  /// Adds what has changed since the last end_save().
+  void begin_save(Transaction& transaction);
+
+  /// The outcomes that may now be told.
+  std::vector<Reply> end_save();
+
+ private:
+  std::uint64_t number_of(const Entry& entry) const;
+  bool is_unsaved(std::uint64_t number) const { return unsaved_.contains(number) || saving_.contains(number); }
+  Entry& insert(std::uint64_t number, Entry entry);
+
+  struct Weighed {
+    Entry entry;
+    std::size_t weight = 0;
+  };
+
+  Kind kind_;
+  std::map<std::uint64_t, Weighed> entries_;
+  std::set<std::pair<RequestKey, std::uint64_t>> numbers_;
+  mutable std::set<std::uint64_t> maybe_pending_;
+  std::size_t weight_ = 0;
+  std::set<std::uint64_t> unsaved_;
+  std::set<std::uint64_t> saving_;
+};
+
+}  // namespace corvane::control
