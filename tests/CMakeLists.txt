@@ -61,6 +61,7 @@ foreach(target fake_clock fake_clock_preload)
                                              LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 endforeach()
 
+add_subdirectory(models)
 add_subdirectory(older_build)
 
 # The fuzz targets. Every build replays their corpus, and the instrumented one also makes the fuzzer.

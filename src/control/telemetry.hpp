@@ -22,6 +22,26 @@ struct TableStatus {
   bool operator==(const TableStatus&) const = default;
 };
 
+enum class TableCause : std::uint8_t {
+  loaded,     ///< from the receiver's disk, or empty: at power-up, and when it gets a place
+  restored,   ///< from the store's mirror
+  took,       ///< a request
+  took_show,  ///< a version of the show
+  fired,      ///< a cue's sample came
+  folded,     ///< a cue that had fired can no longer be withdrawn
+  other,      ///< only its stamp or its receipts changed
+};
+
+/// One step of a receiver's table. Together they give the order in which the receiver took its requests.
+struct TableChange {
+  TableCause cause = TableCause::other;
+  std::uint64_t table = 0;            ///< after the step: a digest of its stamp and session. Zero for an empty table
+  std::uint64_t key = 0;              ///< of the request, or the digest of the show's version
+  bool done = false;                  ///< the request was carried out or armed, rather than refused
+  std::optional<std::int64_t> cue{};  ///< the sample that it is armed for
+  std::optional<std::int64_t> accepted{};  ///< the sample that gives it its place among the cues
+};
+
 struct Health {
   timing::ClockStatus clock;
   PerLeg<bool> carrier;

@@ -56,6 +56,16 @@ inline auto form(control::TableStatus& r){ return Form("table", r.version, r.con
 inline auto form(Requested& r)           { return Form("request", r.request, r.deed, r.scene, r.emergency, r.ahead); }
 inline auto form(Edited& r)              { return Form("edit", r.verb, r.receiver, r.output, r.channels, r.stream,
                                                        r.first_channel, r.delay_samples); }
+inline auto form(control::TableChange& r){ return Form("table-step", r.cause, r.table, r.key, r.done, r.cue, r.accepted); }
+inline auto form(Runs& r)                { return Form("runs", r.version, r.node); }
+inline auto form(Asked& r)               { return Form("asked", r.digest, r.ticket, r.switched_off); }
+inline auto form(KeepsDelay&)            { return Form("keeps-delay"); }
+inline auto form(Leads& r)               { return Form("leads", r.version, r.show, r.request, r.birth); }
+inline auto form(Descends& r)            { return Form("descends", r.version, r.ancestor); }
+inline auto form(Born& r)                { return Form("born", r.version, r.is_stream, r.number, r.birth); }
+inline auto form(Ordered& r)             { return Form("ordered", r.node, r.button, r.port); }
+inline auto form(ShowDelay& r)           { return Form("show-delay", r.show, r.node, r.delay_samples); }
+inline auto form(SeparateStores&)        { return Form("separate-stores"); }
 inline auto form(Named& r)               { return Form("named", r.receiver, r.stream); }
 inline auto form(Included& r)            { return Form("include", r.receiver); }
 inline auto form(Replied& r)             { return Form("reply", r.request, r.order, r.outcome, r.refusal, r.stamp); }
@@ -120,13 +130,15 @@ constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show
 constexpr auto words(platform::Button)   { return platform::kButtonWords; }
 constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream", "realigned"}; }
 constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete",
-                                                             "apply", "apply-removing", "withdraw"}; }
+                                                             "apply", "apply-removing", "withdraw", "keep", "reset"}; }
+constexpr auto words(control::TableCause){ return std::array{"loaded", "restored", "took", "took-show", "fired", "folded",
+                                                             "other"}; }
 constexpr auto words(BootKind)           { return std::array{"file", "other-show", "spare"}; }
 constexpr auto words(control::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }
 constexpr auto words(control::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",
                                                              "refused", "unavailable"}; }
 constexpr auto words(control::Refusal)   { return std::array{"-", "invalid", "unknown-name", "overload", "id-reused",
-                                                                     "would-remove"}; }
+                                                                     "would-remove", "changed"}; }
 constexpr auto words(show::Direction)    { return std::array{"down", "up"}; }
 constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older", "foreign"}; }
 // clang-format on

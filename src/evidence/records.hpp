@@ -186,6 +186,15 @@ struct Placed {
   timing::ClockIdentity clock = 0;
 };
 
+/// The digest by which the product names one version of the show. Zero for a file that no controller has stored.
+using VersionId = std::uint64_t;
+
+/// The version that a box runs from now on.
+struct Runs {
+  VersionId version = 0;
+  Uid node = 0;  ///< zero if the box has no place
+};
+
 /// Routes that start after this record have this latency. Until a life has one, they have the manifest's.
 struct LatencyChanged {
   Duration latency{};
@@ -199,7 +208,18 @@ struct LatencyChanged {
 using NameKey = std::uint64_t;
 
 /// An `apply_removing` was told that it may remove routes.
-enum class Deed : std::uint8_t { patch, save_live, save_routes, recall, forget, apply, apply_removing, withdraw };
+enum class Deed : std::uint8_t {
+  patch,
+  save_live,
+  save_routes,
+  recall,
+  forget,
+  apply,
+  apply_removing,
+  withdraw,
+  keep,
+  reset
+};
 
 /// Its Edited and Included records follow it, and then its first Replied.
 struct Requested {
@@ -208,6 +228,13 @@ struct Requested {
   NameKey scene = 0;  ///< of an apply, its show; of a withdrawal, the request that it takes back
   bool emergency = false;
   std::optional<Duration> ahead;  ///< of the show time that it asks for, if it does
+};
+
+/// Follows each Requested.
+struct Asked {
+  std::uint64_t digest = 0;   ///< of the contents, which tells a retry from a reused id
+  bool ticket = false;        ///< the client sent one
+  bool switched_off = false;  ///< an apply that need not wait for some nodes
 };
 
 struct Edited {
@@ -219,6 +246,9 @@ struct Edited {
   std::uint16_t first_channel = 0;
   std::int32_t delay_samples = 0;
 };
+
+/// The Edited before this names no delay, so its outputs keep their own.
+struct KeepsDelay {};
 
 /// The names that the client gave in the Edited before it, which holds what the controller took them to mean.
 struct Named {
@@ -299,6 +329,13 @@ struct AddedVoter {
   NodeId node = 0;
 };
 
+/// The delay of a node's outputs until they are given another, if that is not zero.
+struct ShowDelay {
+  NameKey show = 0;
+  NodeId node = 0;
+  std::int32_t delay_samples = 0;
+};
+
 struct ShowStream {
   NameKey show = 0;
   StreamId stream = 0;
@@ -341,6 +378,35 @@ struct ShowRoute {
   std::int32_t delay_samples = 0;
 };
 
+/// In a controller's file: it runs this version from now on. In the conductor's: an earlier run has left it.
+struct Leads {
+  VersionId version = 0;  ///< zero if the controller has none, or does not lead
+  NameKey show = 0;
+  NameKey request = 0;      ///< that made it
+  std::uint64_t birth = 0;  ///< of each node and stream that has no Born
+};
+
+/// Ancestors that follow from other such records may be left out.
+struct Descends {
+  VersionId version = 0;
+  VersionId ancestor = 0;
+};
+
+/// A node or a stream is the same thing in two versions only if it has the same birth in both.
+struct Born {
+  VersionId version = 0;
+  bool is_stream = false;
+  std::uint32_t number = 0;  ///< of the node, or of the stream's original
+  std::uint64_t birth = 0;
+};
+
+/// A client has ordered a node's clock to do something.
+struct Ordered {
+  NodeId node = 0;
+  platform::Button button{};
+  std::optional<PortId> port{};
+};
+
 /// A controller has begun to tell the nodes to drop an old generation of keys.
 struct KeysRetired {};
 
@@ -377,6 +443,9 @@ struct KeptRoute {
 
 /// The store is etcd, so a controller that restarts must wait out its own lease.
 struct LeasedStore {};
+
+/// Each controller has a store of its own.
+struct SeparateStores {};
 
 /// The last word that the scenario's crew had on a request.
 struct Told {
@@ -430,7 +499,8 @@ using Fact =
                  ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
                  Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
                  ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed,
-                 AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore>;
+                 AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange, Runs, Asked, KeepsDelay,
+                 ShowDelay, Leads, Descends, Born, Ordered, SeparateStores>;
 
 struct Record {
   TrueTime at;

@@ -43,6 +43,12 @@ class Reporter {
   /// When it first plays a table, and on every change. Never, in a show without a controller.
   virtual void table_status(const control::TableStatus& status) = 0;
 
+  /// At every step of the receiver's table, before any output acts on it.
+  virtual void table_changed(const control::TableChange& /*change*/) {}
+
+  /// At power-up and on every change. `version` is a digest, or zero for a file. `node` is zero if it has no place.
+  virtual void show_running(std::uint64_t /*version*/, Uid /*node*/) {}
+
   /// A running box has left its place in the show, and then all is zero, or has taken one after that.
   virtual void place_changed(Uid /*node*/, timing::ClockIdentity /*clock*/) {}
 
