@@ -5,34 +5,11 @@
 #include <unordered_map>
 #include <utility>
 
-#include "base/random.hpp"
 #include "control/stored.hpp"
-#include "control/table/operation.hpp"
 #include "media/packetiser.hpp"
 #include "wire/frame.hpp"
 
 namespace corvane::control {
-namespace {
-
-/// A step whose stream is gone still silences the outputs that it was to feed.
-void refit_step(Step& step, const media::Format& old, std::optional<StreamId> successor, const Plant::Device& device,
-                const Plant& plant) {
-  const auto channels = [](const media::Format& format) {
-    const auto* audio = std::get_if<media::AudioFormat>(&format);
-    return audio ? audio->channels : 1;
-  };
-  const Plant::Stream* present = successor ? &plant.stream(*successor) : nullptr;
-  if (!present || present->removed || present->source.stream.format.index() != old.index()) {
-    const Span outputs = step.verb == Verb::add ? step.feed.outputs : Span{step.feed.outputs.first, 0};
-    step = {.verb = Verb::remove, .feed = {.outputs = outputs, .delay_samples = step.feed.delay_samples}, .cut = true};
-    return;
-  }
-  step.feed.stream = *successor;
-  step.cut |= step.verb == Verb::add ? !check_fit(step.feed, device, plant)
-                                     : channels(present->source.stream.format) < channels(old);
-}
-
-}  // namespace
 
 Source foreign_source(std::string name, media::Stream stream) {
   Source source{std::move(name), stream};
@@ -115,49 +92,21 @@ std::optional<Feed> Plant::part_that_fits(Feed feed, const media::Format& format
   return check_fit(feed, device, *this) ? std::optional(feed) : std::nullopt;
 }
 
-std::optional<Table> Plant::refit(const Table& table, const Device& device) const {
-  learn(table.sources);
-  const auto successor_of = [&](const media::Stream& old) -> std::optional<StreamId> {
-    if (knows(old.id) && stream(old.id).source.stream.uid == old.uid) return old.id;
-    const auto found = std::ranges::find(streams, old.uid, [](const Stream& each) { return each.source.stream.uid; });
-    return found == streams.end() ? std::nullopt : std::optional(found->source.stream.id);
-  };
-
-  Table fitted = table;
-  fitted.for_each_list([&](Feeds& feeds) {
-    for (Feed feed : std::exchange(feeds, {})) {
-      const media::Stream& old = table.source(feed.stream).stream;
-      const std::optional<StreamId> successor = successor_of(old);
-      if (!successor) continue;
-      feed.stream = *successor;
-      if (const auto part = part_that_fits(feed, old.format, device)) feeds.push_back(*part);
-    }
-  });
-  for (Cue& cue : fitted.cues) {
-    for (Step& step : cue.steps) {
-      if (!step.names_stream()) continue;
-      const media::Stream& old = table.source(step.feed.stream).stream;
-      refit_step(step, old.format, successor_of(old), device, *this);
-    }
-  }
-  if (device.outputs == 0) fitted.shares.clear();
-  fitted.describe_sources(source_of());
-
-  const TableId before = table.id();
-  if (fitted.id() == before) return std::nullopt;
-  if (table.version == 0) return fitted;
-  // One step only, so that it outranks its parent and nothing that was issued after its parent.
-  fitted.parent = before;
-  ++fitted.version;
-  return fitted;
+const Plant::Stream* Plant::find(StreamKey key) const {
+  if (is_foreign_key(key)) return knows(static_cast<StreamId>(key)) ? &stream(static_cast<StreamId>(key)) : nullptr;
+  const auto found = std::ranges::find_if(
+      streams, [&](const Stream& it) { return !it.removed && stream_key(it.source.stream) == key; });
+  return found == streams.end() ? nullptr : &*found;
 }
 
-std::uint64_t Plant::fingerprint(std::size_t count) const {
-  std::uint64_t digest = 0;
-  for (std::size_t id = 0; id < std::min(count, streams.size()); ++id) {
-    digest = Random(digest).fork(streams[id].source.stream.uid).next();
-  }
-  return digest;
+Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& plant) {
+  const Plant::Stream& stream = plant.stream(feed.stream);
+  if (stream.removed) return fail("{} has been removed from the show", stream.source.name);
+  if (Result<> fits = check_fit(feed, stream.source, device.name, device.displays); !fits) return fits;
+  if (feed.outputs.count == 0) return fail("a route needs at least one channel");
+  if (feed.outputs.end() > device.outputs)
+    return fail("{} has no output {}: it has {}", device.name, feed.outputs.end(), device.outputs);
+  return check_delay(feed.delay_samples);
 }
 
 }  // namespace corvane::control

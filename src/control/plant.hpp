@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "control/table/table.hpp"
+#include "control/table/feed.hpp"
 
 namespace corvane::control {
 
@@ -52,6 +52,9 @@ struct Plant {
   bool knows(StreamId id) const { return id < streams.size() || foreign.contains(id); }
   const Stream& stream(StreamId id) const { return media::is_foreign(id) ? foreign.at(id) : streams[id]; }
 
+  /// Null if it is unknown, or has been removed.
+  const Stream* find(StreamKey key) const;
+
   /// In bits each second.
   double slowest_link_to(const Device& device) const;
 
@@ -69,23 +72,15 @@ struct Plant {
   /// Makes the foreign ones among `sources` known.
   void learn(const std::vector<Source>& sources) const;
 
-  SourceOf source_of() const {
-    return [this](StreamId id) { return stream(id).source; };
-  }
-
   /// Becomes `next`, but each device keeps its position. Those that `next` does not know are marked removed.
   void follow(Plant next);
 
   /// The first channels of a feed that was made for a stream of `format`, as far as they still fit. Empty if none do.
   std::optional<Feed> part_that_fits(Feed feed, const media::Format& format, const Device& device) const;
-
-  /// The successor of a table that was made under another version of the show: it follows streams by uid, and drops
-  /// what no longer fits. Empty if the table fits as it is.
-  std::optional<Table> refit(const Table& table, const Device& device) const;
-
-  /// Differs when one of the first `count` positions has come to mean another stream.
-  std::uint64_t fingerprint(std::size_t count) const;
 };
+
+/// Whether `device` can play `feed`.
+Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& plant);
 
 /// Gives it its id.
 Source foreign_source(std::string name, media::Stream stream);

@@ -23,22 +23,6 @@ bool is_playable(const media::VideoFormat& video) {
          video.rate_numerator <= std::uint64_t{240} * video.rate_denominator;
 }
 
-bool are_apart(Feeds feeds) {
-  std::ranges::sort(feeds, {}, [](const Feed& feed) { return feed.outputs.first; });
-  const auto overlap = [](const Feed& one, const Feed& next) { return one.outputs.overlaps(next.outputs); };
-  return std::ranges::adjacent_find(feeds, overlap) == feeds.end();
-}
-
-bool are_described(const Feeds& feeds, const std::vector<Source>& sources) {
-  return are_apart(feeds) && std::ranges::all_of(feeds, [&](const Feed& feed) {
-           const auto source =
-               std::ranges::lower_bound(sources, feed.stream, {}, [](auto& it) { return it.stream.id; });
-           if (source == sources.end() || source->stream.id != feed.stream) return false;
-           const auto* audio = std::get_if<media::AudioFormat>(&source->stream.format);
-           return feed.first_channel + feed.outputs.count <= (audio ? audio->channels : 1);
-         });
-}
-
 }  // namespace
 
 // These switches have no default, so that the compiler asks for each word that is added.
@@ -108,27 +92,6 @@ bool makes_sense(const Feed& feed) {
          feed.delay_samples <= media::kMaxDelaySamples;
 }
 
-bool makes_sense(const Change& change) {
-  Feeds left = change.added;
-  apply({change.cleared, {}}, left);
-  return left.empty();
-}
-
-bool makes_sense(const Table& table) {
-  const auto described = [&](const Feeds& feeds) {
-    return are_described(feeds, table.sources) &&
-           std::ranges::none_of(feeds, [](const Feed& feed) { return feed.outputs.count == 0; });
-  };
-  for (const Cue& cue : table.cues) {
-    for (const Step& step : cue.steps) {
-      if (step.names_stream() && !are_described({{{}, step.feed.stream}}, table.sources)) return false;
-    }
-  }
-  return std::ranges::is_sorted(table.sources, {}, [](const Source& it) { return it.stream.id; }) &&
-         described(table.feeds) && std::ranges::all_of(table.shares, described, &Share::feeds) &&
-         std::ranges::all_of(table.cues, described, [](const Cue& cue) { return cue.change.added; });
-}
-
 bool makes_sense(const Keyring& ring) { return !ring.generations.empty(); }
 
 bool makes_sense(Refusal refusal) { return refusal <= Refusal::changed; }
@@ -149,7 +112,5 @@ bool makes_sense(const SwitchSettings& settings) {
   return log_announce >= timing::kLogInterval && log_announce <= timing::kLongestLogAnnounceInterval &&
          settings.neighbours.size() == settings.timing.ports.size();
 }
-
-bool makes_sense(const Page& page) { return !page.requests.empty() && page.number < 1ull << 40; }
 
 }  // namespace corvane::control

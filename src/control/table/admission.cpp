@@ -16,9 +16,13 @@ void Admission::reset() {
   claims_.assign(plant_.devices.size(), {});
   load_.assign(2 * plant_.links.size(), 0);
   takers_.clear();
+  devices_.clear();
+  streams_.clear();
+  for (std::size_t each = 0; each < plant_.devices.size(); ++each) devices_[plant_.devices[each].uid] = each;
   // A sender sends whether or not anybody listens.
   for (const Plant::Stream& stream : plant_.streams) {
     if (stream.removed) continue;
+    streams_[stream_key(stream.source.stream)] = stream.source.stream.id;
     for (const Leg leg : kLegs) {
       count(2 * plant_.devices[*stream.sender].to_root[leg].front() + 1, stream.source.stream.id, 1);
     }
@@ -56,8 +60,26 @@ void Admission::count(Lane lane, StreamId stream, int step) {
   if (takers == 0) takers_.erase(crossing(lane, stream));
 }
 
-void Admission::claim(std::size_t device, const Streams& streams) {
-  const auto count_those = [&](const Streams& in, const Streams& but_not_in, int step) {
+Admission::Wanted Admission::positions_of(const std::map<Uid, Streams>& streams) const {
+  Wanted wanted;
+  for (const auto& [uid, keys] : streams) {
+    const auto device = devices_.find(uid);
+    if (device == devices_.end()) continue;
+    StreamIds& ids = wanted[device->second];
+    for (const StreamKey key : keys) {
+      if (const auto own = streams_.find(key); own != streams_.end()) ids.insert(own->second);
+      if (is_foreign_key(key) && plant_.find(key)) ids.insert(static_cast<StreamId>(key));
+    }
+  }
+  return wanted;
+}
+
+void Admission::claim(Uid device, const Streams& streams) {
+  for (const auto& [position, ids] : positions_of({{device, streams}})) claim_at(position, ids);
+}
+
+void Admission::claim_at(std::size_t device, const StreamIds& streams) {
+  const auto count_those = [&](const StreamIds& in, const StreamIds& but_not_in, int step) {
     for (const StreamId stream : in) {
       if (but_not_in.contains(stream)) continue;
       for (const Lane lane : path(stream, device)) count(lane, stream, step);
@@ -69,7 +91,7 @@ void Admission::claim(std::size_t device, const Streams& streams) {
 }
 
 /// Only of the lanes that would gain a stream.
-std::map<Admission::Lane, double> Admission::loads_with(const std::map<std::size_t, Streams>& more) const {
+std::map<Admission::Lane, double> Admission::loads_with(const Wanted& more) const {
   std::set<std::uint64_t> counted;
   std::map<Lane, double> loads;
   for (const auto& [device, streams] : more) {
@@ -83,8 +105,9 @@ std::map<Admission::Lane, double> Admission::loads_with(const std::map<std::size
   return loads;
 }
 
-Result<> Admission::admit(const std::map<std::size_t, Streams>& more) const {
-  return check(loads_with(more)).and_then([&] { return check_bursts(more); });
+Result<> Admission::admit(const std::map<Uid, Streams>& more) const {
+  const Wanted wanted = positions_of(more);
+  return check(loads_with(wanted)).and_then([&] { return check_bursts(wanted); });
 }
 
 /// The slowest link that a sender's packets cross before `lane`, which is on their way to `receiver`. Of equals it is
@@ -107,11 +130,11 @@ LinkId Admission::slowest_before(Lane lane, std::size_t sender, std::size_t rece
 
 /// Pictures that are sent at once begin on the same instant, and a buffer must hold what its link cannot carry
 /// meanwhile. A lone stream can spoil only itself.
-Result<> Admission::check_bursts(const std::map<std::size_t, Streams>& more) const {
+Result<> Admission::check_bursts(const Wanted& more) const {
   const auto is_video = [&](StreamId id) {
     return std::holds_alternative<media::VideoFormat>(plant_.stream(id).source.stream.format);
   };
-  std::map<Lane, Streams> pictures;
+  std::map<Lane, StreamIds> pictures;
   std::map<Lane, std::size_t> receivers;  // any one beyond each
   for (const auto& [device, streams] : more) {
     for (const StreamId stream : streams) {
@@ -176,20 +199,21 @@ double Admission::most_on(Lane lane, std::size_t sounds, std::size_t pictures) c
   return most + static_cast<double>(sounds) * foreign_sound + static_cast<double>(pictures) * foreign_pictures;
 }
 
-Result<> Admission::admit_beside(const std::vector<std::size_t>& unheard,
-                                 const std::map<std::size_t, Streams>& more) const {
+Result<> Admission::admit_beside(const std::vector<Uid>& unheard, const std::map<Uid, Streams>& more) const {
   if (unheard.empty()) return {};
   Admission after = *this;
-  for (auto [device, streams] : more) {
+  const Wanted wanted = positions_of(more);
+  for (auto [device, streams] : wanted) {
     streams.insert(claims_[device].begin(), claims_[device].end());
-    after.claim(device, streams);
+    after.claim_at(device, streams);
   }
-  for (const auto& [lane, load] : loads_with(more)) {
+  for (const auto& [lane, load] : loads_with(wanted)) {
     const Plant::Device* first = nullptr;
     std::size_t outputs = 0;
     std::size_t displays = 0;
-    for (const std::size_t each : unheard) {
-      const Plant::Device& device = plant_.devices[each];
+    for (const Uid each : unheard) {
+      if (!devices_.contains(each)) continue;
+      const Plant::Device& device = plant_.devices[devices_.at(each)];
       if (is_behind(device, lane / 2) == (lane % 2 == 1)) continue;
       if (!first) first = &device;
       outputs += device.outputs;

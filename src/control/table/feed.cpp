@@ -47,6 +47,31 @@ media::Route route_of(const Feed& feed, const media::Stream& stream) {
   return {stream, feed.first_channel, feed.outputs.count, feed.outputs.first, feed.delay_samples};
 }
 
+std::uint32_t channels_of(const media::Stream& stream) {
+  const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
+  return audio ? audio->channels : 1;
+}
+
+Result<> check_fit(const Feed& feed, const Source& source, std::string_view receiver, Span displays) {
+  const bool is_audio = std::holds_alternative<media::AudioFormat>(source.stream.format);
+  const bool to_display = displays.count > 0 && displays.overlaps(feed.outputs);
+  if (is_audio && to_display) {
+    return fail("{} is audio, and output {} of {} is a display", source.name,
+                std::max(feed.outputs.first, displays.first) + 1, receiver);
+  }
+  if (!is_audio && !to_display)
+    return fail("{} is video, and output {} of {} is audio", source.name, feed.outputs.first + 1, receiver);
+  if (const std::uint32_t last = feed.first_channel + std::max<int>(feed.outputs.count, 1);
+      last > channels_of(source.stream))
+    return fail("{} has no channel {}: it has {}", source.name, last, channels_of(source.stream));
+  return {};
+}
+
+Result<> check_delay(std::int32_t samples) {
+  if (samples >= 0 && samples <= media::kMaxDelaySamples) return {};
+  return fail("a delay of {} samples is out of range: give 0 to {}", samples, media::kMaxDelaySamples);
+}
+
 bool Change::touches(Span outputs) const {
   return std::ranges::any_of(cleared, [&](Span span) { return span.overlaps(outputs); });
 }

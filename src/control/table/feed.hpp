@@ -2,11 +2,40 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/result.hpp"
 #include "media/route.hpp"
 
 namespace corvane::control {
+
+/// Switches fall on whole milliseconds where they can, because packets do.
+constexpr media::SampleTime whole_millisecond_after(ShowTime time) {
+  constexpr std::int64_t kSamples = media::samples_in(1ms);
+  return {(media::sample_at(time).n / kSamples + 1) * kSamples};
+}
+
+/// The earliest safe sample is never this far ahead, unless show time has since been founded afresh, and earlier.
+inline constexpr Duration kLongestLead = 10s;
+
+struct Source {
+  std::string name;
+  media::Stream stream;
+
+  bool operator==(const Source&) const = default;
+};
+
+/// Names a stream in every version of the show: by its uid, or a foreign one by its id. Never zero.
+using StreamKey = std::uint64_t;
+constexpr StreamKey stream_key(const media::Stream& stream) {
+  return media::is_foreign(stream.id) ? StreamKey{2} << 32 | stream.id : StreamKey{1} << 32 | stream.uid;
+}
+constexpr bool is_foreign_key(StreamKey key) { return key >> 32 == 2; }
+
+/// A picture is one channel.
+std::uint32_t channels_of(const media::Stream& stream);
 
 /// Consecutive outputs.
 struct Span {
@@ -35,6 +64,10 @@ using Feeds = std::vector<Feed>;
 
 Feed feed_of(const media::Route& route);
 media::Route route_of(const Feed& feed, const media::Stream& stream);
+
+/// Whether `source` has those channels, and is of the kind that those outputs of the receiver take.
+Result<> check_fit(const Feed& feed, const Source& source, std::string_view receiver, Span displays);
+Result<> check_delay(std::int32_t samples);
 
 /// Says what some outputs are to play, whatever they played before. So to apply it twice is to apply it once.
 struct Change {

@@ -3,493 +3,443 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/overloaded.hpp"
 #include "control/stored.hpp"
+#include "control/table/edit.hpp"
+#include "control/table/step.hpp"
 
 namespace corvane::control {
 namespace {
 
-constexpr char kTableKey[] = "table";
-constexpr char kLeaderKey[] = "leader";
-constexpr char kFiredKey[] = "fired";
-/// A Table of the old routes that play until their successors come, and of the requests that were open. Each request's
-/// cue clears the outputs that it may be about.
-constexpr char kOutgoingKey[] = "outgoing";
-/// A Table of all such old routes, whether or not a request is open. They are not played from here.
-constexpr char kWaitsKey[] = "waits";
-constexpr char kEditsKey[] = "edits";
-constexpr char kGapsKey[] = "gaps";
-/// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
-/// log.
-constexpr Duration kSaveGapsAfter = 250ms;
-/// The first pieces of an outage are saved sooner: as soon as a controller's answer is this overdue.
-constexpr Duration kAnswerTime = 20ms;
-/// While no controller takes them, each further piece is saved at once. That would wear a disk out if a sender were off
-/// all night, so there are only so many such saves, and then one a second.
-constexpr int kMostQuickSaves = 1000;
-constexpr Duration kQuickSaveCosts = 1s;
-constexpr Duration kHealthInterval = 1s;
-/// While it is unconfirmed, or has incidents that no controller has taken.
-constexpr Duration kReminderInterval = 200ms;
+using Kind = Table::Kind;
+
 constexpr Duration kSaveRetry = 500ms;
+/// An edit gives one that it would overwrite this long to be proved, so a burst is acknowledged edit by edit.
+constexpr Duration kProofWait = 150ms;
+/// When so many reports in a row have missed a network, no proof is likely.
+constexpr std::uint64_t kMostReportsOnOneLeg = 8;
+/// How far the leader's idea of show time may be ahead of a receiver's.
+constexpr Duration kClockDoubt = 1s;
+/// The leader answers each report, so the same held operations are not reported again within this.
+constexpr Duration kHeldRepeat = 10ms;
 
-std::vector<RequestKey> open_requests(const Table& table) {
-  std::vector<RequestKey> requests;
-  for (const Receipt& open : open_receipts(table.recent)) requests.push_back(open.request);
-  return requests;
-}
+bool is_blank(const Table& table) { return table.find(Kind::kShow, 0) == nullptr; }
 
-/// The parts of `feeds` on whose outputs `others` have the same stream.
-Feeds still_in(const Feeds& others, const Feeds& feeds) {
-  Feeds parts;
-  for (const Feed& other : others) {
-    for (const Feed& part : within(feeds, other.outputs)) {
-      if (part.stream == other.stream) parts.push_back(part);
+Table table_of(const RouteClientSettings& settings) {
+  proto::Op op;
+  proto::ShowPart& show = *op.mutable_show();
+  show.set_id(1);
+  show.set_outputs(settings.outputs);
+  Table table;
+  step(table, op);
+  Outputs outputs(settings.outputs);
+  for (const auto& [name, route] : settings.file_routes) {
+    if (!table.source(stream_key(route.stream))) table.put(Source{name, route.stream});
+    for (int each = 0; each < route.channels && route.output + each < settings.outputs; ++each) {
+      proto::Output& output = outputs[route.output + each];
+      output.set_stream(stream_key(route.stream));
+      output.set_channel(route.first_channel + each);
+      output.set_continues(each > 0);
+      output.set_delay(route.delay_samples);
     }
   }
-  return parts;
+  table.put_pages(Kind::kOutputs, outputs);
+  return table;
 }
 
-Feeds without_outputs_of(const Feeds& others, Feeds feeds) {
-  for (const Feed& other : others) apply({{other.outputs}, {}}, feeds);
-  return feeds;
+std::vector<RequestKey> scheduled_cues(const Table& table) {
+  std::vector<RequestKey> requests;
+  for (const proto::Cue* cue : table.cues()) {
+    if (cue->scheduled()) requests.push_back(cue->request());
+  }
+  return requests;
 }
 
 }  // namespace
 
-RouteClient::RouteClient(const RouteClientSettings& settings, std::uint64_t entropy, Outlet& outlet, Playout& playout)
-    : controllers_(settings.controllers),
-      random_(entropy),
+RouteClient::RouteClient(const RouteClientSettings& settings, std::uint64_t entropy, Outlet& outlet, Playout& playout,
+                         Observer* observer)
+    : random_(entropy),
       outlet_(outlet),
+      observer_(observer),
       transport_(settings.node, outlet, settings.show.uid),
+      attachment_(table_, random_.next()),
       switcher_(playout),
-      logbook_(settings.outputs),
-      archive_(settings.first_table.receiver) {
+      prover_(switcher_),
+      health_(settings.node, settings.outputs, random_.uniform(), transport_, switcher_) {
   transport_.pace_long_messages();
   transport_.set_life(status().device = random_.next() | 1);
   reconfigure(settings);
 }
 
 std::optional<Table> RouteClient::stored_table(const Contents& disk, const std::string& prefix) {
-  const auto found = disk.find(prefix + kTableKey);
-  return found == disk.end() ? std::nullopt : from_stored<Table>(found->second);
-}
-
-std::vector<RequestKey> RouteClient::stored_fired_cues(const Contents& disk, const std::string& prefix) {
-  const auto found = disk.find(prefix + kFiredKey);
-  if (found == disk.end()) return {};
-  return from_stored<FiredCues>(found->second).value_or(FiredCues{}).requests;
+  Table table;
+  if (!table.load(disk, prefix + kTablePrefix) || is_blank(table)) return std::nullopt;
+  return table;
 }
 
 void RouteClient::reconfigure(const RouteClientSettings& settings) {
-  controllers_ = settings.controllers;
-  // Once it is confirmed, every table comes from the controller.
-  if (table_.version == 0 && !status().confirmed && settings.first_table.id() != status().table) {
+  health_.controllers = settings.controllers;
+  if (Table file = table_of(settings); file.head().checksum() != file_table_.head().checksum()) {
+    file_table_ = std::move(file);
     // The controller that sent these settings is about to send the real table, so the outputs wait for that.
-    if (table_followed_) patience_ends_.reset();
-    hold(settings.first_table);
+    if (is_blank(table_) && !std::exchange(must_follow_, true)) patience_ends_.reset();
   }
-  if (std::exchange(has_outputs_, settings.outputs > 0) != has_outputs_) table_followed_ = false;
+  must_follow_ |= std::exchange(has_outputs_, settings.outputs > 0) != has_outputs_;
   status().show = settings.show;
   status().saved_show = settings.saved_show;
-  stirred_ = changed_ = true;
-}
-
-void RouteClient::hold(Table table, std::optional<EditsMade> edits) {
-  note_reach(table);
-  edits_ = std::move(edits);
-  table_ = std::move(table);
-  table_is_new_ = true;
-  table_followed_ = false;
-  status().table = table_.id();
-  check_outgoing();
-}
-
-/// A request that opens in the very next table is about what that changes, and about what it takes over from others.
-void RouteClient::note_reach(const Table& next) {
-  const std::vector<RequestKey> before = open_requests(table_);
-  const std::vector<RequestKey> after = open_requests(next);
-  Change reach;
-  if (next.parent == table_.id() && after != before) {
-    for (const Feed& feed : next.feeds) {
-      if (within(table_.feeds, feed.outputs) != Feeds{feed}) reach.cleared.push_back(feed.outputs);
-    }
-    for (const Feed& feed : table_.feeds) {
-      if (within(next.feeds, feed.outputs) != Feeds{feed}) reach.cleared.push_back(feed.outputs);
-    }
-  }
-  const bool is_known = !reach.cleared.empty();
-  for (const RequestKey request : before) {
-    if (std::ranges::count(after, request) > 0) continue;
-    std::ranges::copy(reach_of(request).cleared, std::back_inserter(reach.cleared));
-    reach_.erase(request);
-  }
-  std::ranges::sort(reach.cleared, {}, [](Span it) { return std::pair(it.first, it.count); });
-  reach.cleared.erase(std::unique(reach.cleared.begin(), reach.cleared.end()), reach.cleared.end());
-  for (const RequestKey request : after) {
-    if (is_known && !next.cue(request) && std::ranges::count(before, request) == 0) reach_[request] = reach;
-  }
-}
-
-Change RouteClient::reach_of(RequestKey request) const {
-  const auto known = reach_.find(request);
-  return known == reach_.end() ? Change{{kAllOutputs}, {}} : known->second;
-}
-
-/// The store may not have heard that a route has given way.
-void RouteClient::keep(const Table& outgoing) {
-  for (const Feed& feed : without_outputs_of(taken_over_, outgoing.feeds))
-    switcher_.keep(route_of(feed, outgoing.source(feed.stream).stream));
-}
-
-void RouteClient::restore_outgoing(Bytes record) {
-  const std::optional<Table> old = from_stored<Table>(record);
-  if (!old || old->receiver != table_.receiver || old->recent.empty()) return;
-  keep(*old);
-  for (const Cue& cue : old->cues) reach_[cue.request] = cue.change;
-  for (const RequestKey request : old->recent) restored_for_[request] = reach_of(request);
-  check_outgoing();
-}
-
-/// The disk may be an old one, and the change that replaces those routes may have been acknowledged since.
-void RouteClient::check_outgoing() {
-  if (restored_for_.empty()) return;
-  if (table_status_ && !stale_until_) return restored_for_.clear();
-  const std::vector<RequestKey> open = open_requests(table_);
-  for (const auto& [request, reach] : restored_for_) {
-    if (std::ranges::count(open, request) == 0) switcher_.drop_kept(reach);
-  }
-}
-
-void RouteClient::save_outgoing(Transaction& transaction) {
-  const std::vector<media::Route> routes = switcher_.outgoing(table_);
-  Table old{.receiver = table_.receiver};
-  old.recent = open_requests(table_);
-  for (const RequestKey request : old.recent) old.cues.push_back({.request = request, .change = reach_of(request)});
-  Table all{.receiver = table_.receiver};
-  for (const media::Route& route : routes) {
-    all.feeds.push_back(feed_of(route));
-    const auto waits = [&](const Cue& cue) { return cue.change.touches(feed_of(route).outputs); };
-    if (std::ranges::any_of(old.cues, waits)) old.feeds.push_back(feed_of(route));
-  }
-  const auto source_of = [&](StreamId id) {
-    return Source{{}, std::ranges::find(routes, id, [](const media::Route& it) { return it.stream.id; })->stream};
-  };
-  old.describe_sources(source_of);
-  all.describe_sources(source_of);
-  saving_outgoing_ = !all.feeds.empty();
-  disk_has_outgoing_ |= saving_outgoing_;
-  if (!disk_has_outgoing_) return;
-  transaction[kOutgoingKey] = old.feeds.empty() ? std::nullopt : std::optional(to_stored(old));
-  transaction[kWaitsKey] = all.feeds.empty() ? std::nullopt : std::optional(to_stored(all));
-}
-
-void RouteClient::take_if_released() {
-  if (!held_aside_ || held_aside_->batch > released_) return;
-  if (held_aside_->table.version > table_.version || table_.version == 0)
-    hold(std::move(held_aside_->table), std::move(held_aside_->edits));
-  held_aside_.reset();
-  changed_ |= std::exchange(status().held_aside, 0) != 0;
+  health_.hurry();
   stirred_ = true;
 }
 
-void RouteClient::on_opened(const Contents& contents) {
-  const auto found = contents.find(kTableKey);
-  if (const Result<> understood = check_understood<Table>(found == contents.end() ? Blob{} : found->second);
-      !understood) {
-    return on_failed("its disk: " + understood.error().message);
-  }
-  auto stored = found == contents.end() ? std::nullopt : from_stored<Table>(found->second);
-  const auto edits = contents.find(kEditsKey);
-  disk_has_edits_ = edits != contents.end();
-  // A spare's disk may come from another rack.
-  if (stored && stored->receiver == table_.receiver && stored->version > table_.version) {
-    hold(std::move(*stored), disk_has_edits_ ? from_stored<EditsMade>(edits->second) : std::nullopt);
-    status().synced = table_.version;
-    taken_over_ = table_.feeds;
-    // If it has answered with another table, it must be reconciled afresh.
-    transport_.set_life(status().device = random_.next() | 1);
-    status().confirmed = false;
-  }
-  if (const auto fired = contents.find(kFiredKey); fired != contents.end()) {
-    saved_fired_ = from_stored<FiredCues>(fired->second).value_or(FiredCues{}).requests;
-    for (const RequestKey request : saved_fired_) {
-      if (table_.cue(request)) switcher_.note_applied(request);
+// ---- Messages
+
+bool RouteClient::on_datagram(Bytes datagram) {
+  ControlTransport::Delivery delivery = transport_.receive(datagram);
+  const Uid from = delivery.from;
+  if (!delivery.authentic || std::ranges::count(health_.controllers, from) == 0) return false;
+  if (delivery.dropped == Drop::not_understood) ++status().not_understood;
+  // To answer before it has read its disk would be to deny holding what may be the only current copy.
+  if (!delivery.message || disk_ == Disk::opening) return true;
+  stirred_ = true;
+  std::visit(Overloaded{
+                 [&](Glance&) { glanced_ = true; },
+                 [&](Order& order) { order_ = order; },
+                 [&](Poll& poll) { health_.hear(from, poll); },
+                 [&](proto::Invite& invite) {
+                   if (const auto hello = attachment_.answer(invite)) transport_.send(from, *hello, health_.place());
+                 },
+                 [&](proto::Grant& grant) { hear(from, grant); },
+                 [&](proto::Ops& ops) { hear(std::move(ops)); },
+                 [&](proto::Release& release) {
+                   if (release.leader() == inbox_.leader) inbox_.released = std::max(inbox_.released, release.batch());
+                 },
+                 [](auto&) {},
+             },
+             *delivery.message);
+  return true;
+}
+
+void RouteClient::hear(Uid controller, const proto::Grant& grant) {
+  const Attachment::Verdict verdict = attachment_.consider(grant);
+  if (verdict == Attachment::Verdict::ignored) return;
+  if (verdict == Attachment::Verdict::took_mirror) note_new_table(TableCause::restored);
+  attachment_.attach(grant);
+  tell({TableCause::other});
+  inbox_ = {.leader = grant.leader(), .heard_on_both = inbox_.heard_on_both};
+  health_.leader = controller;
+  status().session = attachment_.session();
+  health_.hurry();
+}
+
+void RouteClient::hear(proto::Ops&& ops) {
+  if (ops.session() == 0 || ops.session() != attachment_.session()) return;
+  attachment_.note_mirrored(ops.mirrored());
+  must_prove_ |= ops.heard_on_both() > inbox_.heard_on_both && prover_.wants_report();
+  inbox_.heard_on_both = std::max(inbox_.heard_on_both, ops.heard_on_both());
+  if (ops.sequence() < inbox_.sequence) return;
+  inbox_.sequence = ops.sequence();
+  inbox_.released = std::max(inbox_.released, ops.released());
+  inbox_.is_new = true;
+  inbox_.ops.clear();
+  for (proto::Op& op : *ops.mutable_ops()) {
+    if (!is_valid(op)) {
+      ++status().not_understood;
+      break;
     }
+    if (op.batch() > 0) attachment_.set_held(op.batch());
+    inbox_.ops.push_back(std::move(op));
   }
-  for (const char* key : {kOutgoingKey, kWaitsKey}) {
-    const auto waits = contents.find(key);
-    if (waits == contents.end()) continue;
-    disk_has_outgoing_ = true;
-    taken_over_ = without_outputs_of(from_stored<Table>(waits->second).value_or(table_).feeds, taken_over_);
+}
+
+// ---- Changing the table
+
+void RouteClient::tell(TableChange change) const {
+  if (!observer_) return;
+  const bool is_empty = table_.stamp().ByteSizeLong() == 0;
+  change.table = is_empty ? 0 : digest_of(encode(table_.stamp()));
+  observer_->table_changed(change);
+}
+
+void RouteClient::note_new_table(TableCause cause) {
+  tell({cause});
+  prover_.reset();
+  unsaved_receipts_.clear();
+  must_follow_ = must_name_ = true;
+}
+
+/// Follows every change of the table's rows.
+void RouteClient::note_change(TableChange change) {
+  table_.collect_garbage();
+  const std::set<Table::Key> keys = attachment_.stamp_changes();
+  for (const auto& [kind, id] : keys) {
+    if (kind == Kind::kReceipt) unsaved_receipts_[id] = false;
+    if (kind == Kind::kReceipt && !table_.find(kind, id)) unsaved_receipts_.erase(id);
+    must_name_ |= kind == Kind::kSource;
   }
-  if (const auto old = contents.find(kOutgoingKey); old != contents.end()) restore_outgoing(old->second);
-  if (const auto leader = contents.find(kLeaderKey); leader != contents.end() && !status().confirmed)
-    status().confirmed_under = saved_leader_ = from_stored<Life>(leader->second).value_or(0);
-  if (const auto saved = contents.find(kGapsKey); saved != contents.end()) {
-    const std::optional<SavedGaps> gaps = from_stored<SavedGaps>(saved->second);
-    disk_has_gaps_ = gaps && gaps->receiver == table_.receiver;
-    if (disk_has_gaps_) logbook_.restore(gaps->gaps);
+  if (!keys.empty()) tell(change);
+}
+
+/// Settings come first, since they bring the latency.
+bool RouteClient::has_settings_of(const proto::ShowPart& show) const {
+  return health_.status().show.version >= show.number() || health_.status().show.digest == show.id();
+}
+
+LocalTime RouteClient::run_ops(LocalTime now, std::optional<media::SampleTime> sample) {
+  while (!inbox_.ops.empty()) {
+    const proto::Op& first = inbox_.ops.front();
+    // A receiver that was away must fire its cues in the order of their samples, as the others did.
+    const bool is_cue = first.has_at() && first.has_accepted();
+    if (sample && !is_cue) fire_cues_until(*sample);
+    const LocalTime ready = has_run(table_, first) ? now : ready_at(first, now, sample);
+    // Nothing that only waits may make a withdrawal late.
+    const auto is_urgent = [&](const proto::Op& op) {
+      return op.has_withdraw() && op.batch() <= inbox_.released && table_.cue(op.withdraw().request()) &&
+             ready_at(op, now, sample) <= now;
+    };
+    const auto next = ready <= now ? inbox_.ops.begin() : std::ranges::find_if(inbox_.ops, is_urgent);
+    if (next == inbox_.ops.end()) return ready;
+    take(std::move(*next), sample);
+    inbox_.ops.erase(next);
   }
-  archive_.load(contents);
-  status().pages = archive_.end();
+  return LocalTime::never();
+}
+
+/// never() if it waits for a message, or for show time.
+LocalTime RouteClient::ready_at(const proto::Op& op, LocalTime now, std::optional<media::SampleTime> sample) const {
+  const bool lacks_list = op.receivers() != 0 && !op.has_list() && !table_.find(Kind::kReceivers, op.receivers());
+  if (op.batch() > inbox_.released || lacks_list || !has_settings_of(op.show())) return LocalTime::never();
+  const std::vector<bool> outputs = outputs_set_by(table_, op);
+  for (const proto::Cue* cue : table_.cues()) {
+    if (cue->fired() > 0 || op.has_withdraw()) continue;
+    if (!sample) return LocalTime::never();
+    const Duration ahead = media::time_of({cue->at()}) - media::time_of(*sample);
+    const proto::Receipt* receipt = table_.receipt(cue->request());
+    // Requests take effect in the order of the log, except that one with a given time takes effect at that time.
+    const bool would_overtake =
+        cue->scheduled()
+            ? !op.has_at() && op.has_accepted() && cue->at() <= op.accepted() && ahead < kLongestLead
+            : !op.scheduled() && (!op.has_at() || cue->at() > op.at()) && receipt && lists_any(*receipt, outputs);
+    if (would_overtake) return now + std::max<Duration>(ahead, 1ms);
+  }
+  const bool is_patient = attachment_.reports_sent() <= inbox_.heard_on_both + kMostReportsOnOneLeg &&
+                          std::ranges::none_of(inbox_.ops, &proto::Op::has_at);
+  const std::optional<LocalTime> unproved = prover_.last_unproved(table_, outputs, now);
+  return is_patient && unproved && sample && table_status_ && health_.status().confirmed ? *unproved + kProofWait : now;
+}
+
+void RouteClient::take(proto::Op op, std::optional<media::SampleTime> sample) {
+  if (has_run(table_, op)) return;
+  // What fired before show time went back came before this, whatever its sample.
+  for (const proto::Cue* cue : table_.cues()) {
+    const bool is_ahead = sample && cue->fired() > 0 && cue->at() > sample->n;
+    if (is_ahead && op.accepted() <= sample->n + media::samples_in(kClockDoubt)) op.clear_accepted();
+  }
+  std::vector<RequestKey> cues = scheduled_cues(table_);
+  std::erase(cues, op.withdraw().request());
+  step(table_, op);
+
+  TableChange change{op.has_show() ? TableCause::took_show : op.has_close() ? TableCause::other : TableCause::took};
+  const proto::Receipt* receipt = table_.receipt(op.request(), op.digest());
+  change.key = op.has_show() ? op.show().id() : op.request();
+  change.done = op.has_show() || (receipt && !op.has_end() && receipt->result() != proto::Receipt::REFUSED &&
+                                  receipt->result() != proto::Receipt::NO_PART);
+  if (change.done && op.has_at() && table_.cue(op.request())) change.cue = op.at();
+  if (op.has_accepted()) change.accepted = op.accepted();
+  note_change(change);
+  tell_folded(cues);
+  must_follow_ |= change.done && !op.has_save() && !op.has_erase() && !op.has_close();
+}
+
+void RouteClient::tell_folded(const std::vector<RequestKey>& cues) const {
+  for (const RequestKey request : cues) {
+    if (!table_.cue(request)) tell({.cause = TableCause::folded, .key = request, .done = true});
+  }
+}
+
+void RouteClient::fire_cues_until(media::SampleTime sample) {
+  while (table_.has_rows(Kind::kCue)) {
+    const std::optional<RequestKey> request = fire_next_cue(table_, sample);
+    if (!request) return;
+    note_change({.cause = TableCause::fired, .key = *request, .done = true});
+    const proto::Receipt* receipt = table_.receipt(*request);
+    must_follow_ |= !receipt || receipt->at() > switcher_.last().cues_until.n;
+    must_prove_ = true;
+  }
+}
+
+/// A cue that is now past fires late, and one that the outputs have been given stays so.
+void RouteClient::renumber(Duration by) {
+  if (by < 0ns && switcher_.last().cues_until != media::SampleTime{} && table_.has_rows(Kind::kCue)) {
+    fire_cues_until(switcher_.last().cues_until);
+    must_follow_ = true;
+  }
+  switcher_.renumber(media::samples_in(by));
+  health_.hurry();
+  stirred_ = true;
+}
+
+// ---- Turns
+
+LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) {
+  next_run_ = std::min(next_run_, health_.watch_gaps(now));
+  if (!stirred_ && now < next_run_ && clock.has_value() == had_time_) return next_run_;
+  stirred_ = false;
+  had_time_ = clock.has_value();
+  if (disk_ == Disk::opening) return next_run_ = LocalTime::never();
+
+  const auto sample = clock ? std::optional(media::sample_at(clock->show_time(now))) : std::nullopt;
+  next_run_ = run_ops(now, sample);
+  next_run_ = std::min(next_run_, follow_table(now, sample));
+  next_run_ = std::min(next_run_, switcher_.run(now, clock));
+  note_switches(now, sample);
+  next_run_ = std::min(next_run_, save(now));
+  if (inbox_.is_new && !table_.open_receipts().empty()) health_.refresh(now);
+  next_run_ = std::min(next_run_, health_.run(now, clock));
+  next_run_ = std::min(next_run_, report(now));
+  if (stirred_) next_run_ = std::min(next_run_, now + 100us);
+  return next_run_ = std::min(next_run_, transport_.run(now));
+}
+
+/// A stored table may be stale, so it plays unconfirmed only when no controller answers.
+LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTime> sample) {
+  const bool is_current = inbox_.sequence && std::ranges::none_of(inbox_.ops, &proto::Op::has_show) &&
+                          (!is_blank(table_) || !has_outputs_) && has_settings_of(table_.show());
+  if (is_current && !std::exchange(status().confirmed, true)) health_.hurry();
+  if (sample && !patience_ends_) patience_ends_ = now + kPatience;
+  if (!status().confirmed && !(patience_ends_ && now >= *patience_ends_))
+    return patience_ends_.value_or(LocalTime::never());
+
+  if (sample) fire_cues_until(*sample);
+  if (!std::exchange(must_follow_, false)) return LocalTime::never();
+  // A new leader does not call a device that has left the show, so that device falls silent by its settings alone.
+  const Table& played = is_blank(table_) || !has_outputs_ ? file_table_ : table_;
+  if (observer_ && (&played == &file_table_ || std::exchange(must_name_, false))) {
+    for (const auto& [key, source] : played.sources()) observer_->stream_named(source);
+  }
+  switcher_.follow(played);
+  must_prove_ = true;
+  return LocalTime::never();
+}
+
+void RouteClient::note_switches(LocalTime now, std::optional<media::SampleTime> sample) {
+  if (switcher_.take_change()) health_.hurry();
+  const std::vector<Span> takeovers = switcher_.take_takeovers();
+  if (must_follow_) return;
+  if (!takeovers.empty()) {
+    Outputs outgoing = table_.outgoing();
+    for (const Span span : takeovers) std::fill_n(outgoing.begin() + span.first, span.count, proto::Output{});
+    table_.put_pages(Kind::kOutgoing, outgoing);
+    note_change();
+  }
+  must_prove_ |= switcher_.take_news();
+  if (sample && std::exchange(must_prove_, false)) {
+    prover_.run(table_, {attachment_.reports_sent(), inbox_.heard_on_both}, now, *sample);
+    note_change();
+    if (prover_.wanted_report() > attachment_.reports_sent()) attachment_.hurry();
+    stirred_ |= !inbox_.ops.empty();
+  }
+
+  // Routes that were played unconfirmed keep that mark until the outputs have left them.
+  if (!status().confirmed) {
+    stale_until_ = std::numeric_limits<std::uint64_t>::max();
+  } else if (stale_until_) {
+    stale_until_ = std::min(*stale_until_, switcher_.revision());
+    if (switcher_.held().revision >= *stale_until_) stale_until_.reset();
+  }
+  table_status_ = {table_.head().version(), !stale_until_};
+}
+
+LocalTime RouteClient::report(LocalTime now) {
+  const auto is_held = [&](const proto::Op& op) { return op.batch() > inbox_.released; };
+  if (std::exchange(inbox_.is_new, false) && now >= held_told_at_ + kHeldRepeat &&
+      std::ranges::any_of(inbox_.ops, is_held)) {
+    held_told_at_ = now;
+    attachment_.hurry();
+  }
+  if (now >= attachment_.report_due(prover_.wants_report()))
+    transport_.send(health_.leader, attachment_.report(now), health_.place());
+  return attachment_.report_due(prover_.wants_report());
+}
+
+// ---- The disk
+
+void RouteClient::on_opened(const Contents& contents) {
+  Table stored;
+  if (const Result<bool> loaded = stored.load(contents, kTablePrefix); !loaded)
+    return on_failed("its disk: " + loaded.error().message);
+  // A disk that opens late may be behind what the leader has given meanwhile.
+  const bool is_behind = compare(stored.stamp(), table_.stamp()) < 0 && stored.merge(table_.whole());
+  table_ = std::move(stored);
+  if (!is_behind) {
+    attachment_.detach();
+    inbox_ = {};
+    status().session = 0;
+    status().confirmed = false;
+    note_new_table(TableCause::loaded);
+  }
+  health_.load(contents);
   disk_ = Disk::open;
   status().disk_trouble.clear();
-  stirred_ = changed_ = true;
+  health_.hurry();
+  stirred_ = true;
 }
 
 void RouteClient::on_committed() {
-  // In an outage many devices save gaps a hundred times a second, and a status for each save would fill a trunk.
-  changed_ |= !saving_gaps_ || status().synced != *saving_ || !status().disk_trouble.empty();
-  status().synced = *std::exchange(saving_, std::nullopt);
-  saved_leader_ = saving_leader_;
-  saved_fired_ = saving_fired_;
-  saved_waits_ = saving_waits_;
-  disk_has_outgoing_ = saving_outgoing_;
-  archive_.end_save();
-  saving_gaps_ = false;
-  status().disk_trouble.clear();
+  is_saving_ = false;
+  save_after_.reset();
+  table_.end_save();
+  health_.end_save(true);
+  attachment_.publish();
+  std::erase_if(unsaved_receipts_, [](const auto& each) { return each.second; });
+  for (const std::uint64_t id : std::set(table_.open_receipts())) {
+    if (!unsaved_receipts_.contains(id)) mark_unsaved(id, false);
+  }
+  note_change();
+  if (!std::exchange(status().disk_trouble, {}).empty()) health_.hurry();
   stirred_ = true;
 }
 
 void RouteClient::on_failed(std::string why) {
-  if (disk_ == Disk::opening) disk_ = Disk::broken;
-  save_failed_ = saving_.has_value();
-  saving_.reset();
-  if (std::exchange(saving_gaps_, false)) {
-    disk_has_gaps_ = true;
-    save_gaps_at_ = {};
+  if (disk_ == Disk::opening) {
+    disk_ = Disk::broken;
+    tell({TableCause::loaded});
   }
+  save_failed_ = std::exchange(is_saving_, false);
+  health_.end_save(false);
   status().disk_trouble = std::move(why);
-  stirred_ = changed_ = true;
-}
-
-bool RouteClient::on_datagram(Bytes datagram) {
-  ControlTransport::Delivery delivery = transport_.receive(datagram);
-  if (!delivery.authentic || std::ranges::count(controllers_, delivery.from) == 0) return false;
-  if (delivery.dropped == Drop::not_understood) ++status().not_understood;
-  // To answer before it has read its disk would be to deny holding what may be the only current copy.
-  if (!delivery.message || disk_ == Disk::opening) return true;
-  if (std::holds_alternative<Glance>(*delivery.message)) return glanced_ = true;
-  if (const auto* order = std::get_if<Order>(&*delivery.message)) {
-    order_ = *order;
-    return true;
-  }
-  if (const auto* release = std::get_if<Release>(&*delivery.message)) {
-    if (release->leader == status().leader.life) released_ = release->batch;
-    take_if_released();
-    return true;
-  }
-  auto* directive = std::get_if<Directive>(&*delivery.message);
-  if (!directive) return false;
-  is_crowded_ = directive->is_crowded;
-
+  health_.hurry();
   stirred_ = true;
-  const Leader& leader = status().leader;
-  if (directive->device == status().device && (directive->leader == leader || directive->leader.epoch > leader.epoch)) {
-    obey(delivery.from, std::move(*directive));
-  } else {
-    const Challenge challenge{directive->leader.life, directive->count};
-    strangers_[delivery.from] = challenge;
-    changed_ |= std::exchange(last_challenge_, challenge) != challenge;
-  }
-  return true;
 }
 
-void RouteClient::obey(Uid controller, Directive&& directive) {
-  if (directive.leader != status().leader) last_count_ = 0;
-  if (directive.leader.life != status().leader.life) {
-    held_aside_.reset();
-    status().held_aside = released_ = 0;
-  }
-  if (directive.count < last_count_) return;
-  // The same directive again means that the answer was lost. Obeying it twice changes nothing.
-  changed_ |= std::exchange(last_count_, directive.count) != directive.count;
-  status().leader = directive.leader;
-  leader_node_ = controller;
-  owes_status_ = true;
-  owes_table_ = directive.wants_table;
-  owes_pages_ = directive.wants_pages;
-  archive_.merge(directive.pages);
-  status().pages = archive_.end();
-
-  // Two show files can disagree about version zero, and then the controller's is right.
-  if (directive.table && (directive.table->version > table_.version || table_.version == 0)) {
-    taken_over_ = still_in(directive.table->feeds, taken_over_);
-    changed_ |= std::exchange(status().held_aside, directive.table->version) != directive.table->version;
-    held_aside_ = {std::move(*directive.table), directive.batch, std::move(directive.edits)};
-    take_if_released();
-  }
-  if (!table_followed_ && directive.has_all_outgoing) {
-    switcher_.drop_kept({{kAllOutputs}, {}});
-    restored_for_.clear();
-  }
-  if (!table_followed_ && directive.outgoing) keep(*directive.outgoing);
-  if (directive.current == status().table) status().confirmed = true;
-  if (status().confirmed) status().confirmed_under = directive.leader.life;
-  logbook_.taken(directive.incidents_taken);
-}
-
-LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) {
-  if (std::exchange(gaps_revision_, logbook_.gaps_revision()) != logbook_.gaps_revision()) watch_gaps(now);
-  if (!stirred_ && now < next_run_ && clock.has_value() == had_time_) return next_run_;
-  stirred_ = false;
-  had_time_ = clock.has_value();
-
-  next_run_ = release(now, had_time_);
-  next_run_ = std::min(next_run_, switcher_.run(now, clock));
-  next_run_ = std::min(next_run_, save(now));
-  changed_ |= switcher_.take_news();
-  mark_table();
-  if (disk_ != Disk::opening) next_run_ = std::min(next_run_, report(now, clock));
-  return next_run_ = std::min(next_run_, transport_.run(now));
-}
-
-void RouteClient::renumber(Duration by) {
-  switcher_.renumber(media::samples_in(by));
-  stirred_ = changed_ = true;
-}
-
-/// A stored table may be stale, so it plays unconfirmed only when no controller answers.
-LocalTime RouteClient::release(LocalTime now, bool has_time) {
-  if (has_time && !patience_ends_) patience_ends_ = now + kPatience;
-  if (!status().confirmed && !(patience_ends_ && now >= *patience_ends_)) {
-    return patience_ends_.value_or(LocalTime::never());
-  }
-  if (disk_ == Disk::opening) return LocalTime::never();
-  if (std::exchange(table_followed_, true)) return LocalTime::never();
-  // A new leader does not call a device that has left the show, so that device falls silent by its settings alone.
-  switcher_.follow(has_outputs_ ? table_ : Table{table_.receiver, table_.version}, stale_until_.has_value());
-  return LocalTime::never();
-}
-
-/// Routes that were played unconfirmed keep that mark until the outputs have left them.
-void RouteClient::mark_table() {
-  if (!table_followed_) return;
-  if (table_.version == 0 && status().show.version == 0 && !status().confirmed) {
-    plays_its_file_ = true;
-  } else if (switcher_.has_reached(0)) {
-    plays_its_file_ = false;
-  }
-  if (!status().confirmed) {
-    stale_until_ = std::numeric_limits<Version>::max();
-  } else if (stale_until_) {
-    stale_until_ = std::min(*stale_until_, table_.version);
-    if (switcher_.has_reached(*stale_until_)) stale_until_.reset();
-  }
-  table_status_ = {table_.version, !stale_until_};
-}
-
-/// An outage's first piece is told at once, and the later ones ever more seldom.
-void RouteClient::watch_gaps(LocalTime now) {
-  if (logbook_.has_gaps()) {
-    if (!last_gap_ || now - *last_gap_ > kHealthInterval) gaps_since_ = now;
-    last_gap_ = now;
-    tell_gaps_at_ = std::min(tell_gaps_at_, now + (now - gaps_since_));
-    save_gaps_at_ = std::min(save_gaps_at_, now + std::min(now - gaps_since_ + kAnswerTime, kSaveGapsAfter));
-    if (disk_has_gaps_ && save_gaps_at_ > now && quick_saves_paid_at_ < now + kMostQuickSaves * kQuickSaveCosts) {
-      quick_saves_paid_at_ = std::max(quick_saves_paid_at_, now) + kQuickSaveCosts;
-      save_gaps_at_ = now;
-    }
-  } else {
-    tell_gaps_at_ = LocalTime::never();
-    save_gaps_at_ = disk_has_gaps_ ? now : LocalTime::never();
-  }
-  next_run_ = std::min({next_run_, tell_gaps_at_, save_gaps_at_, last_report_ + kReminderInterval});
-}
-
-/// Show time may be earlier after a power cut, and then only the disk can tell that these have switched.
-std::vector<RequestKey> RouteClient::fired_cues() const {
-  std::vector<RequestKey> fired;
-  for (const Cue& cue : table_.cues) {
-    if (cue.scheduled && switcher_.has_switched(cue)) fired.push_back(cue.request);
-  }
-  return fired;
+void RouteClient::mark_unsaved(std::uint64_t id, bool unsaved) {
+  const proto::Row* row = table_.find(Kind::kReceipt, id);
+  if (!row || row->receipt().unsaved() == unsaved) return;
+  proto::Row marked = *row;
+  marked.mutable_receipt()->set_unsaved(unsaved);
+  table_.put(std::move(marked));
 }
 
 LocalTime RouteClient::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
-  const bool lacks_leader = saved_leader_ != status().confirmed_under;
-  const bool lacks_waits =
-      saved_waits_ != switcher_.last_change_of_waits() && (disk_has_outgoing_ || !switcher_.outgoing(table_).empty());
-  const bool is_saved = status().synced == table_.version && archive_.is_saved() && !lacks_leader && !lacks_waits;
-  if (disk_ != Disk::open || saving_) return LocalTime::never();
-  saving_fired_ = fired_cues();
-  if (is_saved && saving_fired_ == saved_fired_ && now < save_gaps_at_) return save_gaps_at_;
-  if (save_after_ && now < *save_after_) return *save_after_;
-  saving_ = table_.version;
-  saving_leader_ = status().confirmed_under;
+  // With no working disk it still takes and plays changes, and the store keeps them, but none gets an outcome.
+  if ((disk_ == Disk::broken || save_after_) && attachment_.has_news()) {
+    for (const auto& [id, is_being_saved] : unsaved_receipts_) mark_unsaved(id, true);
+    note_change();
+    attachment_.snapshot();
+    attachment_.publish();
+  }
+  if (disk_ != Disk::open || is_saving_) return LocalTime::never();
+  if (table_.is_saved() && now < health_.save_due()) return health_.save_due();
+  if (now < save_after_) return *save_after_;
   Transaction transaction;
-  if (status().synced != table_.version) {
-    transaction[kTableKey] = to_stored(table_);
-    // A list names its table, so one that outlasts a failed write does no harm.
-    if (std::exchange(disk_has_edits_, edits_.has_value()) || edits_)
-      transaction[kEditsKey] = edits_ ? std::optional(to_stored(*edits_)) : std::nullopt;
-  }
-  if (lacks_leader) transaction[kLeaderKey] = to_stored(saving_leader_);
-  if (saving_fired_ != saved_fired_)
-    transaction[kFiredKey] = saving_fired_.empty() ? std::nullopt : std::optional(to_stored(FiredCues{saving_fired_}));
-  saving_waits_ = switcher_.last_change_of_waits();
-  save_outgoing(transaction);
-  archive_.begin_save(transaction);
-  if (now >= save_gaps_at_) {
-    const SavedGaps saved{table_.receiver, logbook_.gaps()};
-    transaction[kGapsKey] = saved.gaps.empty() ? std::nullopt : std::optional(to_stored(saved));
-    disk_has_gaps_ = !saved.gaps.empty();
-    saving_gaps_ = true;
-    save_gaps_at_ = LocalTime::never();
-  }
+  table_.begin_save(transaction, kTablePrefix);
+  health_.begin_save(transaction, now);
+  attachment_.snapshot();
+  for (auto& [id, is_being_saved] : unsaved_receipts_) is_being_saved = true;
+  is_saving_ = true;
   outlet_.commit(std::move(transaction));
   return LocalTime::never();
-}
-
-LocalTime RouteClient::report(LocalTime now, const std::optional<Timeline>& clock) {
-  // A plant powers up all at once, and must not report all at once.
-  if (!next_health_) next_health_ = now + from_seconds(random_.uniform() * seconds(kHealthInterval));
-  const auto next_report = [&] {
-    const bool reminds = !status().confirmed || logbook_.has_incidents();
-    return reminds ? std::min({*next_health_, last_report_ + kReminderInterval, tell_gaps_at_}) : *next_health_;
-  };
-  changed_ |= now >= tell_gaps_at_;
-  owes_status_ |= changed_ || now >= next_report();
-  if (!owes_status_ && strangers_.empty()) return next_report();
-
-  if (std::exchange(changed_, false) || now >= *next_health_ || !status().is_large()) {
-    status().time = clock ? std::optional(clock->show_time(now)) : std::nullopt;
-    ++status().sequence;
-    switcher_.describe(status(), now);
-    logbook_.describe(status());
-    tell_gaps_at_ = LocalTime::never();
-  }
-  // What many devices send at one instant waits behind audio. Their regular reports do not, so a flood hides none.
-  const bool is_regular = now >= *next_health_;
-  place_ = is_crowded_ && !is_regular ? ControlTransport::Place::behind : ControlTransport::Place::ahead;
-  if (is_regular) next_health_ = now + kHealthInterval;
-  for (const auto& [controller, challenge] : std::exchange(strangers_, {})) send_status(controller, challenge);
-  if (std::exchange(owes_status_, false)) {
-    last_report_ = now;
-    tell_controllers();
-  }
-  return next_report();
-}
-
-/// Its leader, and until it is confirmed any other that may lead by now.
-void RouteClient::tell_controllers() {
-  for (const Uid controller : controllers_) {
-    const bool leads = status().leader.life != 0 && controller == leader_node_;
-    if (leads) send_status(controller, {status().leader.life, last_count_});
-    if (!leads && !status().confirmed) send_status(controller, {});
-  }
-  if (std::exchange(owes_table_, false)) {
-    transport_.send(
-        leader_node_,
-        Handover{status().leader.life, status().device, table_, archive_.pages(owes_pages_, archive_.end()), edits_},
-        ControlTransport::Place::behind);
-  }
-}
-
-void RouteClient::send_status(Uid controller, Challenge echo) {
-  status().echo = echo;
-  transport_.send(controller, status_, place_);
 }
 
 }  // namespace corvane::control

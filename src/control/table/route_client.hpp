@@ -1,15 +1,16 @@
-// The device's end of the route protocol: it keeps the table on its disk, plays it, and says how it stands.
+// The device's end of the route protocol. It is the only writer of its table: it runs the leader's operations, fires
+// its cues, saves the table, and plays it.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/random.hpp"
-#include "control/table/incident_log.hpp"
-#include "control/table/switcher.hpp"
-#include "control/transport.hpp"
+#include "control/table/attachment.hpp"
+#include "control/table/health_reporter.hpp"
+#include "control/table/receipt_prover.hpp"
 
 namespace corvane::control {
 
@@ -17,7 +18,7 @@ struct RouteClientSettings {
   Uid node = 0;
   std::vector<Uid> controllers;
   std::uint16_t outputs = 0;
-  Table first_table;  ///< the show file's, for a disk that has none
+  std::vector<FileRoute> file_routes;  ///< played, and never saved, while the table is blank
   ShowId show{};
   ShowVersion saved_show = 0;
 };
@@ -27,8 +28,19 @@ class RouteClient {
  public:
   /// With show time but no word from a controller for this long, it plays what its disk holds.
   static constexpr Duration kPatience = 1s;
+  /// Of the table's keys on the disk.
+  static constexpr char kTablePrefix[] = "t/";
 
-  RouteClient(const RouteClientSettings& settings, std::uint64_t entropy, Outlet& outlet, Playout& playout);
+  /// For the evidence.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void table_changed(const TableChange& change) = 0;
+    virtual void stream_named(const Source& source) = 0;
+  };
+
+  RouteClient(const RouteClientSettings& settings, std::uint64_t entropy, Outlet& outlet, Playout& playout,
+              Observer* observer = nullptr);
 
   /// Its uid and its show are the same as before.
   void reconfigure(const RouteClientSettings& settings);
@@ -50,109 +62,74 @@ class RouteClient {
   bool take_glance() { return std::exchange(glanced_, false); }
   std::optional<Order> take_order() { return std::exchange(order_, std::nullopt); }
 
-  IncidentLog& logbook() { return logbook_; }
-
-  /// The table that it holds, if that is new since the last call.
-  const Table* take_new_table() { return std::exchange(table_is_new_, false) ? &table_ : nullptr; }
-
-  /// True from when it follows its file's routes until the outputs have a controller's.
-  bool plays_its_file() const { return plays_its_file_; }
+  IncidentLog& logbook() { return health_.incidents; }
 
   /// Empty while it plays nothing, because it waits for its disk or for a controller.
   const std::optional<TableStatus>& table_status() const { return table_status_; }
 
-  /// From the contents of a whole disk, on which an agent's keys have that prefix.
+  /// From the contents of a whole disk, on which a client's keys have that prefix. Empty if it is blank.
   static std::optional<Table> stored_table(const Contents& disk, const std::string& prefix);
-  static std::vector<RequestKey> stored_fired_cues(const Contents& disk, const std::string& prefix);
 
  private:
   enum class Disk : std::uint8_t { opening, broken, open };
 
-  void obey(Uid controller, Directive&& directive);
-  void hold(Table table, std::optional<EditsMade> edits = {});
-  void take_if_released();
-  LocalTime release(LocalTime now, bool has_time);
-  void mark_table();
-  void watch_gaps(LocalTime now);
-  std::vector<RequestKey> fired_cues() const;
-  void note_reach(const Table& next);
-  Change reach_of(RequestKey request) const;
-  void keep(const Table& outgoing);
-  void restore_outgoing(Bytes record);
-  void check_outgoing();
-  void save_outgoing(Transaction& transaction);
+  void hear(Uid controller, const proto::Grant& grant);
+  void hear(proto::Ops&& ops);
+  void note_new_table(TableCause cause);
+  void note_change(TableChange change = {TableCause::other});
+  void tell(TableChange change) const;
+  bool has_settings_of(const proto::ShowPart& show) const;
+  LocalTime run_ops(LocalTime now, std::optional<media::SampleTime> sample);
+  LocalTime ready_at(const proto::Op& op, LocalTime now, std::optional<media::SampleTime> sample) const;
+  void take(proto::Op op, std::optional<media::SampleTime> sample);
+  void fire_cues_until(media::SampleTime sample);
+  void tell_folded(const std::vector<RequestKey>& cues) const;
+  LocalTime follow_table(LocalTime now, std::optional<media::SampleTime> sample);
+  void note_switches(LocalTime now, std::optional<media::SampleTime> sample);
   LocalTime save(LocalTime now);
-  LocalTime report(LocalTime now, const std::optional<Timeline>& clock);
-  void tell_controllers();
-  void send_status(Uid controller, Challenge echo);
-  Status& status() { return std::get<Status>(status_); }
+  void mark_unsaved(std::uint64_t id, bool unsaved);
+  LocalTime report(LocalTime now);
+  Status& status() { return health_.status(); }
 
-  std::vector<Uid> controllers_;
   Random random_;
   Outlet& outlet_;
+  Observer* observer_;
   ControlTransport transport_;
+  Table table_;
+  Attachment attachment_;
   Switcher switcher_;
-  IncidentLog logbook_;
+  ReceiptProver prover_;
+  HealthReporter health_;
   bool glanced_ = false;
   std::optional<Order> order_;
 
-  struct HeldAside {
-    Table table;
-    std::uint64_t batch = 0;
-    std::optional<EditsMade> edits;
+  /// What the leader has said in this session.
+  struct Inbox {
+    Life leader = 0;
+    std::optional<std::uint64_t> sequence{};
+    std::deque<proto::Op> ops{};
+    std::uint64_t released = 0;
+    std::uint64_t heard_on_both = 0;
+    bool is_new = false;  ///< an Ops has come in this turn
   };
-  std::optional<HeldAside> held_aside_;  ///< from its present leader
-  std::uint64_t released_ = 0;           ///< the batch of that leader's last Release
+  Inbox inbox_;
+  LocalTime held_told_at_;
 
-  Table table_;
-  std::optional<EditsMade> edits_;  ///< that came with it
-  Archive archive_;
+  Table file_table_;
   bool has_outputs_ = false;
-  bool table_is_new_ = true;
-  bool table_followed_ = false;
-  bool plays_its_file_ = false;
+  bool must_follow_ = true;  ///< the switcher has yet to be told of a change
+  bool must_prove_ = false;
+  bool must_name_ = true;  ///< the observer has yet to be told of the table's streams
   std::optional<TableStatus> table_status_;
-  std::optional<Version> stale_until_;  ///< it has played unconfirmed, and this is the first version that was not
+  /// It has played unconfirmed, and this is the switcher's first revision that was not.
+  std::optional<std::uint64_t> stale_until_;
   std::optional<LocalTime> patience_ends_;
 
   Disk disk_ = Disk::opening;
-  std::optional<Version> saving_;
-  Life saving_leader_ = 0;  ///< of Status::confirmed_under
-  Life saved_leader_ = 0;
-  std::vector<RequestKey> saving_fired_;
-  std::vector<RequestKey> saved_fired_;
-  std::map<RequestKey, Change> reach_;  ///< clears the outputs that an open request may be about, where that is known
-  std::map<RequestKey, Change> restored_for_;  ///< the requests that were open when its outgoing routes were saved
-  bool disk_has_outgoing_ = false;             ///< or may have
-  bool saving_outgoing_ = false;
-  Feeds taken_over_;  ///< the routes from its disk under which no old route played, while they stay in the table
-  bool disk_has_edits_ = false;  ///< or may have
-  Serial saving_waits_ = 0;      ///< of Switcher::last_change_of_waits()
-  Serial saved_waits_ = 0;
+  bool is_saving_ = false;
   bool save_failed_ = false;
   std::optional<LocalTime> save_after_;
-  std::uint64_t gaps_revision_ = 0;  ///< the logbook's, when it was last looked at
-  bool disk_has_gaps_ = false;       ///< or may have
-  bool saving_gaps_ = false;
-  LocalTime save_gaps_at_ = LocalTime::never();
-  LocalTime quick_saves_paid_at_;
-  LocalTime tell_gaps_at_ = LocalTime::never();
-  std::optional<LocalTime> last_gap_;
-  LocalTime gaps_since_;  ///< with no long pause between them
-
-  Message status_{Status{}};  ///< kept up to date, and reused so that a report allocates nothing
-  Uid leader_node_ = 0;
-  std::uint64_t last_count_ = 0;
-  std::map<Uid, Challenge> strangers_;  ///< who asked in this turn, without being obeyed
-  Challenge last_challenge_;
-  bool changed_ = true;  ///< since the last status
-  bool owes_status_ = false;
-  bool owes_table_ = false;
-  bool is_crowded_ = false;
-  ControlTransport::Place place_ = ControlTransport::Place::ahead;  ///< of the report that is being sent
-  PageNumber owes_pages_ = 0;                                       ///< with it, from this one on
-  std::optional<LocalTime> next_health_;
-  LocalTime last_report_;
+  std::map<std::uint64_t, bool> unsaved_receipts_;  ///< by id, and whether the commit that is under way has it
 
   bool stirred_ = true;
   bool had_time_ = false;

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "control/table/step.hpp"
+
 namespace corvane::control {
 namespace {
 
 constexpr Duration kPoll = 1ms;
 constexpr Duration kSlowPoll = 50ms;
-constexpr std::size_t kSwitchesKept = 8;
-constexpr std::ptrdiff_t kMostFiredTold = 16;
 
 /// A patch cannot be taken back, so a cue's is made only this far ahead: enough to outlast a stall of the host.
 constexpr Duration kCueAhead = 60ms;
@@ -28,166 +28,114 @@ Duration lately(const media::Stream& stream) {
                : kLately;
 }
 
-/// An old route, with its stream as `table` has it since an apply, and with the channels that are left.
-std::optional<media::Route> refitted(media::Route route, const Table& table) {
-  const auto is_its = [&](const Source& it) {
-    return it.stream.id == route.stream.id && it.stream.uid == route.stream.uid;
-  };
-  const auto source = std::ranges::find_if(table.sources, is_its);
-  if (source == table.sources.end() || media::is_foreign(route.stream.id)) return route;
-  const auto* audio = std::get_if<media::AudioFormat>(&source->stream.format);
-  const int room = (audio ? audio->channels : 1) - route.first_channel;
-  if (room <= 0 || source->stream.format.index() != route.stream.format.index()) return std::nullopt;
-  route.stream = source->stream;
-  route.channels = static_cast<std::uint16_t>(std::min<int>(route.channels, room));
-  return route;
-}
-
-bool replaces_any(const Feed& feed, const std::vector<media::Route>& routes) {
-  return std::ranges::any_of(routes, [&](const media::Route& route) {
-    return route.stream.id != feed.stream && feed_of(route).outputs.overlaps(feed.outputs);
-  });
-}
-
 }  // namespace
 
-void Switcher::follow(const Table& table, bool stale) {
-  keeps_old_ = !stale;
-  new_cues_.clear();
-  for (const Cue& cue : table.cues) {
-    if (!table_ || !table_->cue(cue.request)) new_cues_.push_back(cue.request);
-  }
-  table_ = table;
-  unfolded_.clear();
-  table_is_new_ = true;
+void Switcher::follow(const Table& table) {
+  table_ = &table;
+  ++revision_;
   joining_since_.reset();
-  fold_applied_cues();
-}
-
-bool Switcher::has_reached(Version version) const {
-  if (held_.empty()) return false;
-  const Switch& made = held_.back().made;
-  // Every show file has its own version zero.
-  return made.version > 0 ? made.version >= version : version == 0 && !table_is_new_ && made.serial == last_.serial;
+  const std::vector<Armed> before = std::exchange(armed_, {});
+  for (const proto::Cue* cue : table.cues()) {
+    const media::SampleTime at{cue->at()};
+    if (cue->fired() == 0) armed_.push_back({at, !std::ranges::binary_search(before, at, {}, &Armed::at)});
+  }
 }
 
 void Switcher::renumber(std::int64_t samples) {
-  if (!table_ || last_.from == media::SampleTime{}) return;
+  if (last_.from == media::SampleTime{}) return;
   last_.from = last_.from + samples;
-  if (samples > 0) return;
-  for (const Cue& cue : table_->cues) {
-    if (cue.at <= last_.cues_until) applied_.push_back(cue.request);
-  }
-  fold_applied_cues();
-  last_.cues_until = last_.cues_until + samples;
-  reached_ = reached_ + samples;
-}
-
-bool Switcher::has_switched(const Cue& cue) const {
-  return cue.at <= std::min(reached_, last_.cues_until) || std::ranges::count(applied_, cue.request) > 0;
-}
-
-void Switcher::fold_applied_cues() {
-  const auto is_applied = [this](const Cue& cue) { return std::ranges::count(applied_, cue.request) > 0; };
-  for (const Cue& cue : table_->cues) {
-    if (!is_applied(cue)) continue;
-    apply(cue.change, table_->feeds);
-    unfolded_.push_back(cue.request);
-  }
-  std::erase_if(table_->cues, is_applied);
+  if (samples < 0) last_.cues_until = last_.cues_until + samples;
 }
 
 LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!table_) return LocalTime::never();
   if (!clock) {
     // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
-    keeps_old_ = false;  // nothing new has sounded, so there is nothing more to keep
-    if (table_is_new_ && table_->cues.empty()) patch({}, now);
+    if (table_is_new() && armed_.empty()) patch({}, now);
     return LocalTime::never();
   }
-  const auto taking_hold = [this] { return last_.serial != (held_.empty() ? 0 : held_.back().made.serial); };
-  if (taking_hold() && playout_.patched()) take_hold(now);
-  LocalTime next = advance(now, *clock, taking_hold());
-  if (taking_hold()) next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), now + kPoll));
-  reached_ = std::max(reached_, std::min(last_.cues_until, media::sample_at(clock->show_time(now))));
-  const auto cue = std::ranges::upper_bound(table_->cues, reached_, {}, &Cue::at);
-  if (cue != table_->cues.end() && cue->at <= last_.cues_until)
-    next = std::min(next, std::max(clock->local_time(media::time_of(cue->at)), now + kPoll));
+  if (held_.serial != last_.serial && playout_.patched()) take_hold(now);
+  LocalTime next = advance(now, *clock);
+  if (held_.serial != last_.serial)
+    next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), now + kPoll));
   return std::min(next, prove(now));
 }
 
-const Cue* Switcher::next_cue() const {
-  const auto cue = std::ranges::upper_bound(table_->cues, last_.cues_until, {}, &Cue::at);
-  return cue == table_->cues.end() ? nullptr : &*cue;
-}
-
-LocalTime Switcher::advance(LocalTime now, const Timeline& clock, bool taking_hold) {
+LocalTime Switcher::advance(LocalTime now, const Timeline& clock) {
+  const bool taking_hold = held_.serial != last_.serial;
   const ShowTime time = clock.show_time(now);
   const media::SampleTime earliest = std::max(whole_millisecond_after(time), last_.cues_until);
-  const Cue* cue = next_cue();
-  const Duration to_cue = cue ? media::time_of(cue->at) - time : Duration::max();
+  const auto cue = std::ranges::upper_bound(armed_, last_.cues_until, {}, &Armed::at);
+  const Duration to_cue = cue != armed_.end() ? media::time_of(cue->at) - time : Duration::max();
 
   if (to_cue > 0ns && to_cue <= kCueAhead) {
-    if (!joining_since_) join(table_->feeds_at(cue->at), now);
+    join(cue->at, now);
     // A table switches with a cue that is near, unless that would make its wait longer than any other's.
-    if (table_is_new_ && !taking_hold && to_cue > kCueLatest && now + to_cue - changed_at_ > kFirstLegWait) {
-      new_cues_.clear();  // their streams were joined with the table's
+    if (table_is_new() && !taking_hold && to_cue > kCueLatest && now + to_cue - changed_at_ > kFirstLegWait) {
+      cue->is_new = false;
       patch(earliest, now);
       return now + kPoll;
     }
-    const bool ready = !taking_hold && new_streams_arrive(table_->feeds_at(cue->at), now);
+    const bool ready = !taking_hold && new_streams_arrive(now);
     // A cue that came too late for its streams to be joined switches late, rather than with a gap.
-    const bool has_joined = now - *joining_since_ >= kCueLatest || std::ranges::count(new_cues_, cue->request) == 0;
+    const bool has_joined = now - *joining_since_ >= kCueLatest || !cue->is_new;
     if (ready || (to_cue <= kCueLatest && has_joined)) patch(cue->at, now);
     return now + kPoll;
   }
-  const auto is_here = [&](const Feed& feed) { return has_come(feed, now); };
-  if (table_is_new_ || to_cue <= 0ns || std::ranges::any_of(last_.deferred, is_here)) {
-    const Feeds target = table_->feeds_at(earliest);
-    if (!joining_since_) join(target, now);
-    if (!taking_hold && new_streams_arrive(target, now) && !awaits_next_packet(target, earliest, now))
-      patch(earliest, now);
+  const auto is_here = [&](const auto& awaited) { return has_come(awaited.second, now); };
+  if (table_is_new() || to_cue <= 0ns || std::ranges::any_of(awaited_, is_here)) {
+    join(earliest, now);
+    if (!taking_hold && new_streams_arrive(now) && !awaits_next_packet(now)) patch(earliest, now);
     return now + kPoll;
   }
-  if (!last_.deferred.empty()) return now + std::clamp<Duration>(to_cue - kCueAhead, kPoll, kSecondLegWait);
-  return cue ? now + std::max(std::min<Duration>(to_cue - kCueAhead, 1s), kPoll) : LocalTime::never();
+  if (!awaited_.empty()) return now + std::clamp<Duration>(to_cue - kCueAhead, kPoll, kSecondLegWait);
+  return cue != armed_.end() ? now + std::clamp<Duration>(to_cue - kCueAhead, kPoll, 1s) : LocalTime::never();
 }
 
-void Switcher::join(const Feeds& target, LocalTime now) {
-  prepare(target);
-  joining_since_ = now;
-  if (table_is_new_) changed_at_ = now;
-  one_leg_since_.reset();
+/// Joins the streams that are to play from `at` on, unless it has already.
+void Switcher::join(media::SampleTime at, LocalTime now) {
+  const std::ptrdiff_t cues = std::ranges::upper_bound(armed_, at, {}, &Armed::at) - armed_.begin();
+  if (std::exchange(joined_cues_, cues) == cues && joining_since_) return;
+  if (!joining_since_) {
+    joining_since_ = now;
+    if (table_is_new()) changed_at_ = now;
+    one_leg_since_.reset();
+  }
+  const Forecast then = forecast(*table_, at);
+  std::vector<media::Route> routes = table_->routes(then.outputs);
   // Each new table must not begin the wait for a stream again, or a run of edits would put off every switch.
-  std::vector<Joined> joined;
-  for (const Feed& feed : target) {
-    const media::Stream& stream = table_->source(feed.stream).stream;
-    const auto earlier = std::ranges::find(joined_, stream, &Joined::stream);
-    joined.push_back(earlier == joined_.end() ? Joined{stream, now} : *earlier);
+  const std::map<StreamKey, Joined> before = std::exchange(joined_, {});
+  for (const media::Route& route : routes) {
+    const auto earlier = before.find(stream_key(route.stream));
+    const Joined first{route.stream, earlier == before.end() ? now : earlier->second.at};
+    joined_.try_emplace(stream_key(route.stream), first).first->second.replaces |=
+        std::ranges::any_of(std::span(then.outgoing).subspan(route.output, route.channels), &proto::Output::stream);
   }
-  joined_ = std::move(joined);
+  prepare(std::move(routes));
 }
 
-/// Joins the streams of `target`, of what is deferred, and of every cue to come.
-void Switcher::prepare(Feeds target) {
-  if (!table_is_new_) target.insert(target.end(), last_.deferred.begin(), last_.deferred.end());
-  for (const Cue& cue : table_->cues) {
-    if (cue.at > last_.cues_until) target.insert(target.end(), cue.change.added.begin(), cue.change.added.end());
+/// Joins the streams of `routes`, of what is deferred, and of every cue to come.
+void Switcher::prepare(std::vector<media::Route> routes) {
+  std::map<StreamKey, media::Stream> streams;
+  if (!table_is_new()) streams = awaited_;
+  for (const proto::Cue* cue : table_->cues()) {
+    if (cue->fired() > 0 || cue->at() <= last_.cues_until.n) continue;
+    for (const proto::Edit& edit : cue->edits()) {
+      if (const Source* source = table_->source(edit.route().stream()))
+        streams.try_emplace(edit.route().stream(), source->stream);
+    }
   }
-  playout_.prepare(routes_of(target));
+  for (const auto& [key, stream] : streams) routes.push_back({stream});
+  playout_.prepare(routes);
 }
 
-bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
+bool Switcher::new_streams_arrive(LocalTime now) {
   int fewest_legs = 2;
-  for (const Feed& feed : target) {
-    const media::Stream& stream = table_->source(feed.stream).stream;
-    if (std::ranges::count(patched_, stream, &media::Route::stream) > 0 &&
-        std::ranges::count(last_.deferred, feed) == 0)
-      continue;
-    const int legs = arriving(stream, Leg::red, now) + arriving(stream, Leg::blue, now);
-    if (legs == 0 && std::ranges::count(last_.deferred, feed.stream, &Feed::stream) > 0) continue;
-    const auto joined = std::ranges::find(joined_, stream, &Joined::stream);
-    if (joined != joined_.end() && now - joined->at >= kFirstLegWait) continue;
+  for (const auto& [key, joined] : joined_) {
+    const auto watched = watched_.find(key);
+    const bool is_playing = watched != watched_.end() && watched->second.stream == joined.stream;
+    const int legs = legs_arriving(joined.stream, now);
+    if ((awaited_.contains(key) ? legs == 0 : is_playing) || now - joined.at >= kFirstLegWait) continue;
     fewest_legs = std::min(fewest_legs, legs);
   }
   if (fewest_legs == 1 && !one_leg_since_) one_leg_since_ = now;
@@ -195,118 +143,88 @@ bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
          now - *joining_since_ >= kFirstLegWait;
 }
 
-/// Those that would put silence in place of another stream. A cue is never among them: a scene keeps its sample.
-Feeds Switcher::must_wait(const Feeds& target, media::SampleTime from, LocalTime now) const {
-  Feeds waiting;
-  for (const Feed& feed : target) {
-    const auto cued = [&](const Cue& cue) { return cue.at <= from && cue.gives_a_source(feed.outputs); };
-    if (!has_come(feed, now) && replaces_any(feed, old_routes()) && std::ranges::none_of(table_->cues, cued))
-      waiting.push_back(feed);
-  }
-  return waiting;
-}
-
 /// A stream that was arriving a moment ago is about to show whether its sender is still there.
-bool Switcher::awaits_next_packet(const Feeds& target, media::SampleTime from, LocalTime now) const {
-  if (now - *joining_since_ >= kFirstLegWait) return false;
-  return std::ranges::any_of(must_wait(target, from, now), [&](const Feed& feed) { return arriving(feed, now); });
-}
-
-/// The table may no longer describe the streams that are kept, so they are taken from the last patch.
-std::vector<media::Route> Switcher::old_routes_under(const Feeds& feeds, const Table& table) const {
-  std::vector<media::Route> routes;
-  for (const media::Route& old : old_routes()) {
-    for (const Feed& feed : feeds) {
-      for (const Feed& part : within({feed_of(old)}, feed.outputs)) {
-        if (const auto route = refitted(route_of(part, old.stream), table)) routes.push_back(*route);
-      }
-    }
-  }
-  return routes;
-}
-
-std::vector<media::Route> Switcher::outgoing(const Table& table) const {
-  Feeds successors;
-  for (const Feed& feed : table.feeds) {
-    if (replaces_any(feed, old_routes())) successors.push_back(feed);
-  }
-  return old_routes_under(successors, table);
+bool Switcher::awaits_next_packet(LocalTime now) const {
+  return now - *joining_since_ < kFirstLegWait && std::ranges::any_of(joined_, [&](const auto& each) {
+           const Joined& joined = each.second;
+           return joined.replaces && !has_come(joined.stream, now) && legs_arriving(joined.stream, now) > 0;
+         });
 }
 
 void Switcher::patch(media::SampleTime from, LocalTime now) {
-  Feeds come = table_->feeds_at(from);
-  Feeds deferred = must_wait(come, from, now);
-  kept_ = old_routes_under(deferred, *table_);
-  if (deferred != last_.deferred) waits_changed_ = last_.serial + 1;
-  last_ = {last_.serial + 1, table_->version, from, from, std::move(deferred)};
-  patched_ = kept_;
-  for (const Feed& feed : come) {
-    if (std::ranges::count(last_.deferred, feed) == 0)
-      patched_.push_back(route_of(feed, table_->source(feed.stream).stream));
+  Forecast then = forecast(*table_, from);
+  last_ = {last_.serial + 1, revision_, from, from, std::vector<bool>(then.outputs.size())};
+  awaited_.clear();
+  std::vector<media::Route> routes = table_->routes(then.outputs);
+  for (const media::Route& route : routes) {
+    const auto old = std::span(then.outgoing).subspan(route.output, route.channels);
+    if (std::ranges::none_of(old, &proto::Output::stream)) continue;
+    if (has_come(route.stream, now)) {
+      takeovers_.push_back(feed_of(route).outputs);
+      continue;
+    }
+    std::ranges::copy(old, then.outputs.begin() + route.output);
+    std::fill_n(last_.deferred.begin() + route.output, route.channels, true);
+    awaited_[stream_key(route.stream)] = route.stream;
   }
-  std::ranges::sort(patched_, {}, &media::Route::output);
+  patched_ = table_->routes(then.outputs);
 
   // A route whose stream has stopped begins with its next packet, rather than with a gap, if it is not prepared.
-  std::erase_if(come, [&](const Feed& feed) {
-    const media::Stream& stream = table_->source(feed.stream).stream;
-    return !arriving(feed, now) &&
-           (playout_.last_arrival(stream, Leg::red) || playout_.last_arrival(stream, Leg::blue));
+  std::erase_if(routes, [&](const media::Route& it) {
+    return legs_arriving(it.stream, now) == 0 &&
+           (playout_.last_arrival(it.stream, Leg::red) || playout_.last_arrival(it.stream, Leg::blue));
   });
-  table_is_new_ = false;
-  prepare(come);
+  prepare(std::move(routes));
   last_.from = playout_.patch(patched_, from);
   prepare({});
+  // The crew expects sound from a scene's very sample, so silence from then on is a gap.
+  for (const media::Route& route : patched_) {
+    if (then.cued[route.output]) playout_.begin_regardless(route);
+  }
   joining_since_.reset();
   joined_.clear();
-  keep_to_cues(from);
-}
-
-/// The crew expects sound from a scene's very sample, so silence from then on is a gap.
-void Switcher::keep_to_cues(media::SampleTime from) {
-  for (const media::Route& route : patched_) {
-    const auto cued = [&](const Cue& cue) { return cue.at == from && cue.change.touches(feed_of(route).outputs); };
-    if (std::ranges::any_of(table_->cues, cued)) playout_.begin_regardless(route);
-  }
+  news_ = true;
 }
 
 void Switcher::take_hold(LocalTime now) {
-  std::vector<Watched> watched;
+  const std::map<StreamKey, Watched> before = std::exchange(watched_, {});
   for (const media::Route& route : patched_) {
-    const auto before = std::ranges::find(watched_, route, &Watched::route);
-    watched.push_back(before == watched_.end()
-                          ? Watched{route, {feed_of(route)}, DualLegProof(route.stream), last_.serial}
-                          : *before);
+    const auto old = before.find(stream_key(route.stream));
+    const bool is_same = old != before.end() && old->second.stream == route.stream;
+    watched_.try_emplace(stream_key(route.stream),
+                         is_same ? old->second : Watched{route.stream, DualLegProof(route.stream)});
   }
-  watched_ = std::move(watched);
-  if (held_.size() == kSwitchesKept) held_.erase(held_.begin());
-  held_.push_back({last_, now + kPoll});
+  changed_ |= playing_ != patched_;
+  playing_ = patched_;
+  held_ = last_;
+  proof_from_ = now + kPoll;
   news_ = true;
 }
 
 LocalTime Switcher::prove(LocalTime now) {
-  if (held_.empty()) return LocalTime::never();
-  const auto raise = [this](Serial& proved, Serial born, LocalTime arrival) {
-    for (const Held& held : held_) {
-      if (held.made.serial <= proved || held.made.serial < born || arrival < held.proof_from) continue;
-      proved = held.made.serial;
-      news_ = true;
-    }
+  const auto raise = [this](std::optional<LocalTime>& proof, Serial& serial, std::optional<LocalTime> seen) {
+    if (proof >= proof_from_ || seen <= proof) return;
+    proof = seen;
+    news_ = true;
+    if (proof >= proof_from_) changed_ |= std::exchange(serial, held_.serial) == 0;
   };
-  const auto& [latest, since] = held_.back();
   LocalTime next = LocalTime::never();
-  for (auto& [route, playing, overlap, born] : watched_) {
-    if (playing.proved_on_both == latest.serial) continue;
-    const media::Stream& stream = route.stream;
-    const PerLeg<std::optional<LocalTime>> last{playout_.last_arrival(stream, Leg::red),
-                                                playout_.last_arrival(stream, Leg::blue)};
-    if (const auto either = std::max(last.red, last.blue)) raise(playing.proved_on_one, born, *either);
-    if (const auto both = overlap.see(last, playout_.has_same_last_packet(stream)))
-      raise(playing.proved_on_both, born, *both);
-    if (playing.proved_on_both == latest.serial) continue;
-    const bool hopeful = now - since < kLately || (arriving(stream, Leg::red, now) && arriving(stream, Leg::blue, now));
+  for (auto& [key, each] : watched_) {
+    if (each.proof.on_both >= proof_from_) continue;
+    const PerLeg<std::optional<LocalTime>> last{playout_.last_arrival(each.stream, Leg::red),
+                                                playout_.last_arrival(each.stream, Leg::blue)};
+    raise(each.proof.on_one, each.proved_on_one, std::max(last.red, last.blue));
+    raise(each.proof.on_both, each.proved_on_both, each.legs.see(last, playout_.has_same_last_packet(each.stream)));
+    if (each.proof.on_both >= proof_from_) continue;
+    const bool hopeful = now - proof_from_ < kLately || legs_arriving(each.stream, now) == 2;
     next = std::min(next, now + (hopeful ? kPoll : kSlowPoll));
   }
   return next;
+}
+
+Switcher::Proof Switcher::proof_of(StreamKey stream) const {
+  const auto found = watched_.find(stream);
+  return found == watched_.end() ? Proof{} : found->second.proof;
 }
 
 bool Switcher::arriving(const media::Stream& stream, Leg leg, LocalTime now) const {
@@ -314,38 +232,26 @@ bool Switcher::arriving(const media::Stream& stream, Leg leg, LocalTime now) con
   return last && now - *last <= lately(stream);
 }
 
-bool Switcher::arriving(const Feed& feed, LocalTime now) const {
-  const media::Stream& stream = table_->source(feed.stream).stream;
-  return arriving(stream, Leg::red, now) || arriving(stream, Leg::blue, now);
+int Switcher::legs_arriving(const media::Stream& stream, LocalTime now) const {
+  return arriving(stream, Leg::red, now) + arriving(stream, Leg::blue, now);
 }
 
 /// Its sender may have died just before the change, so only a later packet counts.
-bool Switcher::has_come(const Feed& feed, LocalTime now) const {
-  const media::Stream& stream = table_->source(feed.stream).stream;
+bool Switcher::has_come(const media::Stream& stream, LocalTime now) const {
   const auto last = std::max(playout_.last_arrival(stream, Leg::red), playout_.last_arrival(stream, Leg::blue));
   return last >= changed_at_ && now - *last <= lately(stream);
 }
 
-std::vector<media::Route> Switcher::routes_of(const Feeds& feeds) const {
-  std::vector<media::Route> routes;
-  for (const Feed& feed : feeds) routes.push_back(route_of(feed, table_->source(feed.stream).stream));
-  return routes;
-}
-
-void Switcher::describe(Status& status, LocalTime now) const {
-  status.fired.assign(applied_.end() - std::min(std::ssize(applied_), kMostFiredTold), applied_.end());
-  // A controller that folded only the later cues would leave the earlier ones to be applied over them.
-  for (const RequestKey request : unfolded_) {
-    if (std::ranges::count(status.fired, request) == 0) status.fired.push_back(request);
-  }
-  status.switches.clear();
-  for (const Held& held : held_) status.switches.push_back(held.made);
-  status.playing.clear();
-  for (const Watched& each : watched_) {
-    Playing& playing = status.playing.emplace_back(each.playing);
-    for (const Leg leg : kLegs) playing.arriving[leg] = arriving(each.route.stream, leg, now);
-    const std::optional<LocalTime> refused = playout_.last_refusal(each.route.stream);
-    playing.wrong_stream = refused && now - *refused <= lately(each.route.stream);
+void Switcher::describe(std::vector<Playing>& playing, LocalTime now) const {
+  playing.clear();
+  for (const media::Route& route : playing_) {
+    const Watched& watched = watched_.at(stream_key(route.stream));
+    const std::optional<LocalTime> refused = playout_.last_refusal(route.stream);
+    playing.push_back({feed_of(route),
+                       {arriving(route.stream, Leg::red, now), arriving(route.stream, Leg::blue, now)},
+                       watched.proved_on_both,
+                       watched.proved_on_one,
+                       refused && now - *refused <= lately(route.stream)});
   }
 }
 

@@ -1,6 +1,7 @@
-// Makes a device's outputs follow its table without a click, and gathers the proof that they do.
+// Makes a device's outputs follow its table without a click, and watches their streams arrive.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <utility>
@@ -9,128 +10,111 @@
 #include "base/timeline.hpp"
 #include "control/messages.hpp"
 #include "control/table/dual_leg_proof.hpp"
+#include "control/table/playout.hpp"
+#include "control/table/table.hpp"
 
 namespace corvane::control {
-
-/// What the switcher needs of a media::Receiver, which documents each call.
-class Playout {
- public:
-  virtual ~Playout() = default;
-
-  virtual void prepare(std::span<const media::Route> routes) = 0;
-  virtual media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) = 0;
-  virtual void begin_regardless(const media::Route& route) = 0;
-  virtual bool patched() const = 0;
-  virtual std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const = 0;
-  /// True if both legs are known to have brought the same packet last.
-  virtual bool has_same_last_packet(const media::Stream& /*stream*/) const { return false; }
-  virtual std::optional<LocalTime> last_refusal(const media::Stream& stream) const = 0;
-};
 
 /// A switch goes: join the new streams, see them arrive, patch at a stamp, see the patch take hold, prove each leg.
 class Switcher {
  public:
+  struct Switch {
+    Serial serial = 0;
+    std::uint64_t revision = 0;
+    media::SampleTime cues_until;
+    media::SampleTime from;
+    std::vector<bool> deferred{};  ///< the outputs that kept what they had, because their new streams had not come
+  };
+
+  /// The latest times after which a stream is known to have come on one leg, and on both at once.
+  struct Proof {
+    std::optional<LocalTime> on_one;
+    std::optional<LocalTime> on_both;
+  };
+
   explicit Switcher(Playout& playout) : playout_(playout) {}
 
-  /// Nothing plays until the first call.
-  /// An old route plays on until its successor's stream comes, unless what is playing is `stale`.
-  void follow(const Table& table, bool stale);
+  /// Nothing plays until the first call. Call it again after each change of the table, which it goes on reading.
+  void follow(const Table& table);
+  /// Counts the calls of follow().
+  std::uint64_t revision() const { return revision_; }
 
   /// Says when it next needs to run.
   LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
 
-  /// Show time has jumped. A cue that is now past is applied late, and one that has been applied stays so.
+  /// Show time has jumped.
   void renumber(std::int64_t samples);
 
-  /// Whether the outputs have been given a cue, and its sample has come. Until then a power cut would take it back.
-  bool has_switched(const Cue& cue) const;
+  const Switch& last() const { return last_; }
+  /// The last switch that has taken hold.
+  const Switch& held() const { return held_; }
+  /// What arrives earlier may have been sent before that switch.
+  LocalTime proof_from() const { return proof_from_; }
+  Proof proof_of(StreamKey stream) const;
 
-  /// The cue was applied before the power went, so it stays applied whatever the time is now. Call it before follow().
-  void note_applied(RequestKey request) { applied_.push_back(request); }
+  /// The routes that have taken over from outgoing ones since the last call.
+  std::vector<Span> take_takeovers() { return std::exchange(takeovers_, {}); }
 
-  /// The old routes that would play on in place of `table`'s, if their successors did not come.
-  std::vector<media::Route> outgoing(const Table& table) const;
-
-  /// It was outgoing before the power went, so it plays until its successor comes. Call it before follow().
-  void keep(const media::Route& route) {
-    drop_kept({{feed_of(route).outputs}, {}});
-    kept_.push_back(route);
-  }
-
-  /// Gives up those that `change` touches.
-  void drop_kept(const Change& change) {
-    std::erase_if(kept_, [&](const media::Route& route) { return change.touches(feed_of(route).outputs); });
-  }
-
-  /// The last patch that began or ended the wait of some old route.
-  Serial last_change_of_waits() const { return waits_changed_; }
-
-  /// Whether a switch has taken hold or a proof has come since the last call.
+  /// Whether a switch has been made or has taken hold, or a proof has come, since the last call.
   bool take_news() { return std::exchange(news_, false); }
-
-  /// Whether the outputs play this version or a later one.
-  bool has_reached(Version version) const;
-
-  /// Fills in `switches` and `playing`.
-  void describe(Status& status, LocalTime now) const;
+  /// Whether describe() has anything new to say since the last call.
+  bool take_change() { return std::exchange(changed_, false); }
+  void describe(std::vector<Playing>& playing, LocalTime now) const;
 
  private:
-  struct Held {
-    Switch made;
-    LocalTime proof_from;  ///< what arrives earlier may have been sent before the switch
-  };
-
-  struct Watched {
-    media::Route route;  ///< an apply may alter its stream, and the new one proves nothing of this
-    Playing playing;
-    DualLegProof overlap;
-    Serial born = 0;  ///< its stream may have arrived before, but it was not playing
-  };
-
   struct Joined {
     media::Stream stream;
     LocalTime at;
+    bool replaces = false;  ///< an outgoing route plays until it comes
   };
 
-  void fold_applied_cues();
-  LocalTime advance(LocalTime now, const Timeline& clock, bool taking_hold);
-  void join(const Feeds& target, LocalTime now);
-  bool new_streams_arrive(const Feeds& target, LocalTime now);
-  void prepare(Feeds target);
-  Feeds must_wait(const Feeds& target, media::SampleTime from, LocalTime now) const;
-  const std::vector<media::Route>& old_routes() const { return keeps_old_ && last_.serial > 0 ? patched_ : kept_; }
-  std::vector<media::Route> old_routes_under(const Feeds& feeds, const Table& table) const;
+  struct Watched {
+    media::Stream stream;  ///< an apply may alter it, and the old one proves nothing of the new
+    DualLegProof legs;
+    Proof proof{};
+    Serial proved_on_one = 0;
+    Serial proved_on_both = 0;
+  };
+
+  struct Armed {
+    media::SampleTime at;
+    bool is_new = false;  ///< its streams were not joined before the present table
+  };
+
+  bool table_is_new() const { return last_.revision != revision_; }
+  LocalTime advance(LocalTime now, const Timeline& clock);
+  void join(media::SampleTime at, LocalTime now);
+  void prepare(std::vector<media::Route> routes);
+  bool new_streams_arrive(LocalTime now);
+  bool awaits_next_packet(LocalTime now) const;
   void patch(media::SampleTime from, LocalTime now);
-  void keep_to_cues(media::SampleTime from);
   void take_hold(LocalTime now);
   LocalTime prove(LocalTime now);
+  int legs_arriving(const media::Stream& stream, LocalTime now) const;
   bool arriving(const media::Stream& stream, Leg leg, LocalTime now) const;
-  bool arriving(const Feed& feed, LocalTime now) const;
-  bool has_come(const Feed& feed, LocalTime now) const;
-  bool awaits_next_packet(const Feeds& target, media::SampleTime from, LocalTime now) const;
-  std::vector<media::Route> routes_of(const Feeds& feeds) const;
-  const Cue* next_cue() const;
+  bool has_come(const media::Stream& stream, LocalTime now) const;
 
   Playout& playout_;
-  std::optional<Table> table_;
-  std::vector<RequestKey> applied_;   ///< cues that were applied before show time went back, or the power went
-  std::vector<RequestKey> unfolded_;  ///< those of them that the controller's table still has as cues
-  std::vector<RequestKey> new_cues_;  ///< that the table before did not have
-  bool table_is_new_ = false;         ///< no patch has been made from it
-  bool keeps_old_ = false;
+  const Table* table_ = nullptr;
+  std::uint64_t revision_ = 0;
+  std::vector<Armed> armed_;  ///< in order of time
+
   std::optional<LocalTime> joining_since_;
   std::optional<LocalTime> one_leg_since_;
-  std::vector<Joined> joined_;  ///< for the next patch
-  LocalTime changed_at_;        ///< when it began to follow the present table
+  std::map<StreamKey, Joined> joined_;  ///< for the next patch
+  std::ptrdiff_t joined_cues_ = 0;      ///< how many of `armed_` that patch has
+  LocalTime changed_at_;                ///< when it began to follow the present table
 
-  media::SampleTime reached_;  ///< by the clock, as far as the last patch
-  Switch last_;                ///< the last patch, which may not have taken hold
+  Switch last_;
+  Switch held_;
+  LocalTime proof_from_;
   std::vector<media::Route> patched_;
-  std::vector<media::Route> kept_;  ///< those of them that play in place of what is deferred
-  Serial waits_changed_ = 0;
-  std::vector<Held> held_;
-  std::vector<Watched> watched_;
+  std::map<StreamKey, media::Stream> awaited_;  ///< the streams of what the last patch deferred
+  std::vector<Span> takeovers_;
+  std::vector<media::Route> playing_;
+  std::map<StreamKey, Watched> watched_;
   bool news_ = false;
+  bool changed_ = false;
 };
 
 }  // namespace corvane::control

@@ -1,0 +1,148 @@
+#include "control/table/edit.hpp"
+
+#include <algorithm>
+
+namespace corvane::control {
+namespace {
+
+/// Holds the place of channels that a version of the show has cut, since a later edit of that cue may swap them.
+constexpr StreamKey kCut = 1;
+
+Span span_of(std::size_t first, std::size_t end) {
+  return {static_cast<media::OutputId>(first), static_cast<std::uint16_t>(end - first)};
+}
+
+/// A route has one delay, so outputs whose delays differ are in different routes.
+bool continues(const Outputs& outputs, std::size_t index) {
+  if (index == 0 || index >= outputs.size()) return false;
+  const proto::Output& before = outputs[index - 1];
+  const proto::Output& output = outputs[index];
+  return output.continues() && output.stream() != 0 && output.stream() == before.stream() &&
+         output.channel() == before.channel() + 1 && output.delay() == before.delay();
+}
+
+Span route_at(const Outputs& outputs, std::size_t index) {
+  std::size_t end = index + 1;
+  while (continues(outputs, index)) --index;
+  while (continues(outputs, end)) ++end;
+  return span_of(index, end);
+}
+
+/// The outputs that `edit` acts on, if it can be carried out.
+Result<Span> check(const proto::Edit& edit, const Table& table, const Outputs& outputs) {
+  const proto::Route& route = edit.route();
+  const proto::ShowPart& show = table.show();
+  if (edit.verb() == proto::Edit::CLEAR) return span_of(0, outputs.size());
+  const std::size_t end = std::size_t{route.output()} + std::max(route.count(), 1U);
+  if (end > outputs.size()) return fail("{} has no output {}: it has {}", show.name(), end, outputs.size());
+  const Span span = route.count() > 0 ? span_of(route.output(), end) : route_at(outputs, route.output());
+
+  const bool alters_a_route = edit.verb() == proto::Edit::SWAP || edit.verb() == proto::Edit::DELAY;
+  for (int index = span.first; alters_a_route && index < span.end(); ++index) {
+    if (outputs[index].stream() == 0) return fail("nothing feeds output {} of {}: add a route", index + 1, show.name());
+  }
+  Result<> fits = check_delay(static_cast<std::int32_t>(route.delay()));
+  if (fits && !edit.has_cut_to() && names_stream(edit)) {
+    const Source* source = table.source(route.stream());
+    if (!source) return fail("its stream has been removed from the show");
+    const auto channel = static_cast<std::uint16_t>(std::min(route.channel(), 0xffffU));
+    fits = check_fit({span, 0, channel}, *source, show.name(),
+                     span_of(show.first_display(), show.first_display() + show.displays()));
+  }
+  return fits.map([&] { return span; });
+}
+
+void run(const proto::Edit& edit, Span span, Outputs& outputs) {
+  const proto::Route& route = edit.route();
+  for (int index = span.first; index < span.end(); ++index) {
+    proto::Output& output = outputs[index];
+    const bool is_fed = names_stream(edit);
+    if (route.has_delay()) output.set_delay(route.delay());
+    if (edit.verb() == proto::Edit::DELAY) continue;
+    const std::uint32_t channel = route.channel() + index - span.first;
+    output.set_stream(!is_fed ? 0 : edit.has_cut_to() && channel >= edit.cut_to() ? kCut : route.stream());
+    output.set_channel(is_fed ? channel : 0);
+    output.set_continues(is_fed && index > span.first);
+  }
+  if (edit.verb() != proto::Edit::DELAY && span.end() < std::ssize(outputs)) outputs[span.end()].set_continues(false);
+}
+
+}  // namespace
+
+EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
+  EditResult result{std::vector<bool>(outputs.size()), std::vector<bool>(outputs.size())};
+  for (const proto::Edit& edit : edits) {
+    const Result<Span> span = check(edit, table, outputs);
+    if (result.trouble.empty() && (!span || edit.has_cut_to()))
+      result.trouble = span ? "an edit of the show took away some of what it was to play" : span.error().message;
+    if (!span) continue;
+    run(edit, *span, outputs);
+    std::fill_n(result.set.begin() + span->first, span->count, true);
+    if (edit.verb() != proto::Edit::DELAY) std::fill_n(result.sourced.begin() + span->first, span->count, true);
+  }
+  for (proto::Output& output : outputs) {
+    if (output.stream() == kCut) silence(output);
+  }
+  return result;
+}
+
+void silence(proto::Output& output) {
+  output.clear_stream();
+  output.clear_channel();
+  output.clear_continues();
+}
+
+proto::Route make_route(Span outputs, StreamKey stream, std::uint32_t channel) {
+  proto::Route route;
+  route.set_output(outputs.first);
+  route.set_count(outputs.count);
+  route.set_stream(stream);
+  route.set_channel(channel);
+  return route;
+}
+
+proto::Edit make_edit(proto::Edit::Verb verb, const proto::Route& route) {
+  proto::Edit edit;
+  edit.set_verb(verb);
+  *edit.mutable_route() = route;
+  return edit;
+}
+
+std::vector<Span> route_spans(const Outputs& outputs) {
+  std::vector<Span> spans;
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    if (outputs[index].stream() != 0 && !continues(outputs, index)) spans.push_back(route_at(outputs, index));
+  }
+  return spans;
+}
+
+bool lists_any(const proto::Receipt& receipt, const std::vector<bool>& marked) {
+  for (const proto::OutputRange& range : receipt.outputs()) {
+    const std::size_t end = std::min(std::size_t{range.first()} + range.count(), marked.size());
+    for (std::size_t index = range.first(); index < end; ++index) {
+      if (marked[index]) return true;
+    }
+  }
+  return false;
+}
+
+std::vector<Span> spans_of(const std::vector<bool>& marked) {
+  std::vector<Span> spans;
+  for (std::size_t index = 0; index < marked.size(); ++index) {
+    if (!marked[index]) continue;
+    if (index == 0 || !marked[index - 1]) spans.push_back(span_of(index, index));
+    ++spans.back().count;
+  }
+  return spans;
+}
+
+void list_outputs(proto::Receipt& receipt, const std::vector<bool>& marked) {
+  receipt.clear_outputs();
+  for (const Span span : spans_of(marked)) {
+    proto::OutputRange& range = *receipt.add_outputs();
+    range.set_first(span.first);
+    range.set_count(span.count);
+  }
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,45 @@
+// What a list of edits does to a receiver's outputs.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/table/table.hpp"
+
+namespace corvane::control {
+
+using Edits = google::protobuf::RepeatedPtrField<proto::Edit>;
+
+struct EditResult {
+  std::vector<bool> set;      ///< for each output, whether an edit set it, even to what it had
+  std::vector<bool> sourced;  ///< the same, leaving out changes of delay
+  std::string trouble{};      ///< for people: why the first edit that could not be carried out in full could not
+};
+
+/// Runs them in order, leaving out those that cannot be carried out. `table` only describes the streams and the device.
+EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs);
+
+inline bool names_stream(const proto::Edit& edit) {
+  return edit.verb() == proto::Edit::ADD || edit.verb() == proto::Edit::SWAP;
+}
+
+/// The output keeps its settings.
+void silence(proto::Output& output);
+
+proto::Route make_route(Span outputs, StreamKey stream = 0, std::uint32_t channel = 0);
+proto::Edit make_edit(proto::Edit::Verb verb, const proto::Route& route);
+
+/// The outputs of each route, in order.
+std::vector<Span> route_spans(const Outputs& outputs);
+
+inline bool same_source(const proto::Output& one, const proto::Output& other) {
+  return one.stream() == other.stream() && one.channel() == other.channel();
+}
+
+std::vector<Span> spans_of(const std::vector<bool>& marked);
+
+/// Whether any output that the receipt lists is marked.
+bool lists_any(const proto::Receipt& receipt, const std::vector<bool>& marked);
+void list_outputs(proto::Receipt& receipt, const std::vector<bool>& marked);
+
+}  // namespace corvane::control

@@ -1,0 +1,113 @@
+#include "control/table/health_reporter.hpp"
+
+#include <algorithm>
+
+#include "control/stored.hpp"
+
+namespace corvane::control {
+namespace {
+
+constexpr char kGapsKey[] = "gaps";
+/// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
+/// log.
+constexpr Duration kSaveGapsAfter = 250ms;
+/// The first pieces of an outage are saved sooner: as soon as a controller's answer is this overdue.
+constexpr Duration kAnswerTime = 20ms;
+/// While no controller takes them, each further piece is saved at once. That would wear a disk out if a sender were off
+/// all night, so there are only so many such saves, and then one a second.
+constexpr int kMostQuickSaves = 1000;
+constexpr Duration kQuickSaveCosts = 1s;
+constexpr Duration kHealthInterval = 1s;
+/// While it is unconfirmed, or has incidents that no controller has taken.
+constexpr Duration kReminderInterval = 200ms;
+
+}  // namespace
+
+HealthReporter::HealthReporter(Uid node, std::size_t outputs, double phase, ControlTransport& transport,
+                               const Switcher& switcher)
+    : incidents(outputs), node_(node), phase_(phase), transport_(transport), switcher_(switcher) {}
+
+void HealthReporter::refresh(LocalTime now) { changed_ |= now - last_report_ >= kReminderInterval / 2; }
+
+void HealthReporter::hear(Uid controller, const Poll& poll) {
+  Asker& asker = askers_[controller];
+  // The same poll again means that the answer was lost.
+  changed_ |= std::exchange(asker.challenge, poll.challenge) != poll.challenge;
+  asker.awaits_answer = is_asked_ = true;
+  is_crowded_ = poll.is_crowded;
+  last_asker_ = controller;
+  if (poll.device == status().device) incidents.taken(poll.incidents_taken);
+}
+
+/// An outage's first piece is told at once, and the later ones ever more seldom.
+LocalTime HealthReporter::note_gaps(LocalTime now) {
+  gaps_revision_ = incidents.gaps_revision();
+  if (incidents.has_gaps()) {
+    if (!last_gap_ || now - *last_gap_ > kHealthInterval) gaps_since_ = now;
+    last_gap_ = now;
+    tell_gaps_at_ = std::min(tell_gaps_at_, now + (now - gaps_since_));
+    save_gaps_at_ = std::min(save_gaps_at_, now + std::min(now - gaps_since_ + kAnswerTime, kSaveGapsAfter));
+    if (disk_has_gaps_ && save_gaps_at_ > now && quick_saves_paid_at_ < now + kMostQuickSaves * kQuickSaveCosts) {
+      quick_saves_paid_at_ = std::max(quick_saves_paid_at_, now) + kQuickSaveCosts;
+      save_gaps_at_ = now;
+    }
+  } else {
+    tell_gaps_at_ = LocalTime::never();
+    save_gaps_at_ = disk_has_gaps_ ? now : LocalTime::never();
+  }
+  return std::min({tell_gaps_at_, save_gaps_at_, last_report_ + kReminderInterval});
+}
+
+LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& clock) {
+  if (!next_health_) next_health_ = now + from_seconds(phase_ * seconds(kHealthInterval));
+  const auto next_report = [&] {
+    const bool reminds = !status().confirmed || incidents.has_incidents();
+    return reminds ? std::min({*next_health_, last_report_ + kReminderInterval, tell_gaps_at_}) : *next_health_;
+  };
+  changed_ |= now >= tell_gaps_at_;
+  if (!std::exchange(is_asked_, false) && !changed_ && now < next_report()) return next_report();
+
+  const bool is_regular = now >= *next_health_;
+  if (std::exchange(changed_, false) || is_regular || !status().is_large()) {
+    status().time = clock ? std::optional(clock->show_time(now)) : std::nullopt;
+    ++status().sequence;
+    switcher_.describe(status().playing, now);
+    incidents.describe(status());
+    tell_gaps_at_ = LocalTime::never();
+  }
+  if (is_regular) next_health_ = now + kHealthInterval;
+  last_report_ = now;
+  for (const Uid controller : controllers) {
+    Asker& asker = askers_[controller];
+    const bool may_lead = controller == leader || controller == last_asker_ || !status().confirmed;
+    if (!std::exchange(asker.awaits_answer, false) && !may_lead) continue;
+    status().echo = asker.challenge;
+    // What many devices send at one instant waits behind audio. Their regular reports do not, so a flood hides none.
+    transport_.send(controller, message_, is_regular ? ControlTransport::Place::ahead : place());
+  }
+  return next_report();
+}
+
+void HealthReporter::load(const Contents& disk) {
+  const auto saved = disk.find(kGapsKey);
+  const std::optional<SavedGaps> gaps = saved == disk.end() ? std::nullopt : from_stored<SavedGaps>(saved->second);
+  disk_has_gaps_ = gaps && gaps->receiver == node_;
+  if (disk_has_gaps_) incidents.restore(gaps->gaps);
+}
+
+void HealthReporter::begin_save(Transaction& transaction, LocalTime now) {
+  if (now < save_gaps_at_) return;
+  const SavedGaps saved{node_, incidents.gaps()};
+  transaction[kGapsKey] = saved.gaps.empty() ? std::nullopt : std::optional(to_stored(saved));
+  disk_has_gaps_ = !saved.gaps.empty();
+  saving_gaps_ = true;
+  save_gaps_at_ = LocalTime::never();
+}
+
+void HealthReporter::end_save(bool succeeded) {
+  if (!std::exchange(saving_gaps_, false) || succeeded) return;
+  disk_has_gaps_ = true;
+  save_gaps_at_ = {};
+}
+
+}  // namespace corvane::control

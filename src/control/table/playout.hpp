@@ -1,0 +1,26 @@
+// What the control plane needs of a device's media engine.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "media/route.hpp"
+
+namespace corvane::control {
+
+/// media::Receiver documents each call.
+class Playout {
+ public:
+  virtual ~Playout() = default;
+
+  virtual void prepare(std::span<const media::Route> routes) = 0;
+  virtual media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) = 0;
+  virtual void begin_regardless(const media::Route& route) = 0;
+  virtual bool patched() const = 0;
+  virtual std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const = 0;
+  /// True if both legs are known to have brought the same packet last.
+  virtual bool has_same_last_packet(const media::Stream& /*stream*/) const { return false; }
+  virtual std::optional<LocalTime> last_refusal(const media::Stream& stream) const = 0;
+};
+
+}  // namespace corvane::control

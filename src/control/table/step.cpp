@@ -1,0 +1,487 @@
+// A scheduled cue that has fired stays a cue until the leader closes it, and so does every change made on top of it.
+// So a withdrawal only has to erase it, and a request that was accepted earlier can still go underneath.
+#include "control/table/step.hpp"
+
+#include <algorithm>
+
+#include "control/stored.hpp"
+#include "control/table/edit.hpp"
+#include "control/table/take_show.hpp"
+#include "control/validate.hpp"
+
+namespace corvane::control {
+namespace {
+
+using Kind = Table::Kind;
+using proto::Receipt;
+
+constexpr std::size_t kMostShares = 256;
+constexpr std::ptrdiff_t kMostCues = 256;
+
+bool is_imminent(const proto::Cue& cue) { return cue.fired() == 0 && !cue.scheduled(); }
+
+/// The rank of a change that belongs at that sample: above all that have fired, but for scheduled cues of later ones.
+std::uint64_t rank_at(const Table& table, std::optional<std::int64_t> sample) {
+  std::uint64_t rank = 1;
+  for (const proto::Cue* cue : table.cues()) {
+    if (cue->fired() > 0 && !(sample && cue->scheduled() && cue->at() > *sample)) rank = cue->fired() + 1;
+  }
+  return rank;
+}
+
+std::uint64_t rank_of(const Table& table, const proto::Op& op) {
+  if (op.has_at()) return rank_at(table, op.at());
+  return rank_at(table, op.has_accepted() ? std::optional(op.accepted()) : std::nullopt);
+}
+
+/// The outputs as `op` will find them.
+Outputs outputs_for(const Table& table, const proto::Op& op) {
+  Outputs outputs = table.outputs_before(rank_of(table, op));
+  for (const proto::Cue* cue : table.cues()) {
+    if (op.scheduled() ? cue->fired() == 0 && cue->at() <= op.at() : is_imminent(*cue))
+      run_edits(cue->edits(), table, outputs);
+  }
+  return outputs;
+}
+
+/// What is heard: in place of a route that waits for its stream, the outgoing ones.
+Outputs sounding(Outputs outputs, const Outputs& outgoing) {
+  for (const Span span : route_spans(outputs)) {
+    const auto old = std::span(outgoing).subspan(span.first, span.count);
+    if (std::ranges::any_of(old, &proto::Output::stream)) std::ranges::copy(old, outputs.begin() + span.first);
+  }
+  return outputs;
+}
+
+/// A route that replaces another stream waits for its own. One that is `cued` does not: a scene keeps its sample.
+Outputs outgoing_under(const Outputs& outputs, const Outputs& heard, const std::vector<bool>& cued) {
+  Outputs outgoing(outputs.size());
+  for (const Span span : route_spans(outputs)) {
+    const auto old = std::span(heard).subspan(span.first, span.count);
+    const auto is_replaced = [&](const proto::Output& it) {
+      return it.stream() != 0 && it.stream() != outputs[span.first].stream();
+    };
+    if ((cued.empty() || !cued[span.first]) && std::ranges::any_of(old, is_replaced))
+      std::ranges::copy(old, outgoing.begin() + span.first);
+  }
+  return outgoing;
+}
+
+std::vector<bool> differences(const Outputs& one, const Outputs& other) {
+  std::vector<bool> differs(std::max(one.size(), other.size()));
+  for (std::size_t index = 0; index < differs.size(); ++index) {
+    const proto::Output& a = index < one.size() ? one[index] : proto::Output::default_instance();
+    const proto::Output& b = index < other.size() ? other[index] : proto::Output::default_instance();
+    differs[index] = !same_source(a, b) || (a.stream() != 0 && a.delay() != b.delay());
+  }
+  return differs;
+}
+
+void supersede(Receipt& receipt, std::string reason = "a later change overtook it") {
+  receipt.set_result(Receipt::SUPERSEDED);
+  receipt.set_reason(std::move(reason));
+}
+
+/// Moves the fired cues that can no longer be taken back into the outputs.
+void fold(Table& table) {
+  for (const proto::Cue* cue : table.cues()) {
+    const Receipt* receipt = table.receipt(cue->request());
+    if (cue->fired() == 0 || (receipt && receipt->revocable())) return;
+    Outputs outputs = table.pages(Kind::kOutputs);
+    run_edits(cue->edits(), table, outputs);
+    table.put_pages(Kind::kOutputs, outputs);
+    table.erase(Kind::kCue, cue->request());
+  }
+}
+
+/// The outputs before a change.
+struct Before {
+  explicit Before(const Table& table) : outputs(table.outputs()), heard(sounding(outputs, table.outgoing())) {}
+
+  Outputs outputs;
+  Outputs heard;
+};
+
+/// Follows any change of the outputs. Returns which of them changed.
+std::vector<bool> settle(Table& table, const Before& before, const std::vector<bool>& cued = {}) {
+  fold(table);
+  const Outputs outputs = table.outputs();
+  table.put_pages(Kind::kOutgoing, outgoing_under(outputs, before.heard, cued));
+  std::vector<bool> changed = differences(before.outputs, outputs);
+  if (std::ranges::count(changed, true) == 0) return changed;
+  table.edit_head().set_routes_version(table.head().version());
+  for (const std::uint64_t id : std::set(table.open_receipts())) {
+    const Receipt& open = table.find(Kind::kReceipt, id)->receipt();
+    const proto::Cue* cue = table.cue(id);
+    if (open.result() != Receipt::PENDING || open.withdraws() != 0 || (cue && cue->fired() == 0)) continue;
+    if (!lists_any(open, changed)) continue;
+    Receipt overtaken = open;
+    supersede(overtaken);
+    table.put(overtaken);
+  }
+  return changed;
+}
+
+/// Makes a change at that rank. The caller puts `receipt` into the table afterwards.
+void fire(Table& table, proto::Cue cue, std::uint64_t rank, const Before& before, Receipt& receipt) {
+  Outputs own = table.outputs_before(rank);
+  const EditResult result = run_edits(cue.edits(), table, own);
+  for (const proto::Cue* later : table.cues()) {
+    if (later->fired() < rank) continue;
+    proto::Cue moved = *later;
+    moved.set_fired(moved.fired() + 1);
+    table.put(moved);
+  }
+  cue.set_fired(rank);
+  table.put(cue);
+  settle(table, before, receipt.has_at() ? result.sourced : std::vector<bool>{});
+  list_outputs(receipt, result.set);
+  if (lists_any(receipt, differences(own, table.outputs()))) supersede(receipt);
+  if (!result.trouble.empty()) supersede(receipt, result.trouble);
+}
+
+void fire_armed(Table& table, RequestKey request, std::uint64_t rank) {
+  table.edit_head().set_version(table.head().version() + 1);
+  const Receipt* armed = table.receipt(request);
+  const bool is_open = armed && armed->result() == Receipt::PENDING;
+  Receipt receipt = is_open ? *armed : Receipt{};
+  receipt.set_at(table.cue(request)->at());
+  fire(table, *table.cue(request), rank, Before(table), receipt);
+  if (is_open) table.put(receipt);
+  table.collect_garbage();
+}
+
+Edits edits_of(const Table& table, const proto::Op& op) {
+  Edits edits = op.patch().edits();
+  const proto::Share* share = op.has_recall() ? table.share(op.recall()) : nullptr;
+  if (!share) return edits;
+  edits.Add(make_edit(proto::Edit::CLEAR, {}));
+  for (const proto::Route& route : share->routes()) edits.Add(make_edit(proto::Edit::ADD, route));
+  return edits;
+}
+
+Result<> change(Table& table, const proto::Op& op, Receipt& receipt) {
+  if (op.has_if_version() && table.head().routes_version() > op.if_version()) {
+    receipt.set_refusal(static_cast<std::uint32_t>(Refusal::changed));
+    return fail("the routes of {} have changed since; check the patch, and edit again", table.show().name());
+  }
+  proto::Cue cue;
+  cue.set_request(op.request());
+  cue.set_version(receipt.version());
+  *cue.mutable_edits() = edits_of(table, op);
+  if (cue.edits().empty()) {
+    receipt.set_result(Receipt::NO_PART);
+    return {};
+  }
+  Outputs outputs = outputs_for(table, op);
+  const EditResult result = run_edits(cue.edits(), table, outputs);
+  // Others are armed for a scheduled change, and by its time it may be possible here too.
+  if (!result.trouble.empty() && !(op.scheduled() && table.receivers(receipt).size() > 1))
+    return fail("{}", result.trouble);
+  if (!op.has_at()) {
+    fire(table, std::move(cue), rank_of(table, op), Before(table), receipt);
+    return {};
+  }
+  if (std::ranges::count(table.cues(), 0U, &proto::Cue::fired) >= kMostCues)
+    return fail("{} has {} cues waiting already", table.show().name(), kMostCues);
+  cue.set_at(op.at());
+  cue.set_scheduled(op.scheduled());
+  cue.set_id(op.id());
+  if (op.scheduled()) cue.set_scene(op.recall());
+  table.put(cue);
+  receipt.set_at(op.at());
+  receipt.set_revocable(op.scheduled());
+  list_outputs(receipt, result.set);
+  return {};
+}
+
+/// An armed recall has its own copy of the scene, so it would fire what the crew believes to be gone.
+Result<> check_unarmed(const Table& table, const std::string& scene) {
+  for (const proto::Cue* cue : table.cues()) {
+    if (cue->fired() > 0 || cue->scene() != scene) continue;
+    return fail("scene \"{}\" is armed by request {}: withdraw that first, or wait until it has switched", scene,
+                cue->id());
+  }
+  return {};
+}
+
+Result<> save(Table& table, const proto::Op& op, Receipt& receipt) {
+  const std::string& scene = op.save().scene();
+  if (Result<> unarmed = check_unarmed(table, scene); !unarmed) return unarmed;
+  if (!table.share(scene) && table.shares().size() >= kMostShares)
+    return fail("{} is in {} scenes already: delete one", table.show().name(), kMostShares);
+
+  constexpr std::uint32_t kUnnamed = ~std::uint32_t{};
+  Outputs outputs = outputs_for(table, op);
+  if (op.save().has_routes()) {
+    Edits edits;
+    edits.Add(make_edit(proto::Edit::CLEAR, {}));
+    for (const proto::Route& route : op.save().routes().routes()) edits.Add(make_edit(proto::Edit::ADD, route));
+    for (proto::Output& output : outputs) output.set_delay(kUnnamed);
+    if (const EditResult result = run_edits(edits, table, outputs); !result.trouble.empty())
+      return fail("{}", result.trouble);
+  }
+  proto::Row row;
+  row.set_id(key_of(scene));
+  row.mutable_share()->set_scene(scene);
+  for (const Span span : route_spans(outputs)) {
+    const proto::Output& first = outputs[span.first];
+    proto::Route& route = *row.mutable_share()->add_routes() = make_route(span, first.stream(), first.channel());
+    if (first.delay() != kUnnamed) route.set_delay(first.delay());
+  }
+  table.put(std::move(row));
+  receipt.set_result(Receipt::DONE);
+  return {};
+}
+
+Result<> erase(Table& table, const std::string& scene, Receipt& receipt) {
+  return check_unarmed(table, scene).map([&] {
+    receipt.set_result(table.share(scene) ? Receipt::DONE : Receipt::NO_PART);
+    table.erase(Kind::kShare, key_of(scene));
+  });
+}
+
+/// The target's receipt stays open until the outputs are rid of its cue too.
+Result<> withdraw(Table& table, const proto::Op& op, Receipt& receipt) {
+  const RequestKey request = op.withdraw().request();
+  const Receipt* known = table.receipt(request);
+  Receipt target = known ? *known : Receipt{};
+  const bool has_cue = table.cue(request) && target.revocable();
+  const bool was_made = !target.outputs().empty() || target.result() == Receipt::DONE;
+  if (!has_cue && was_made && target.withdrawn_by() == 0) return fail("it has switched already");
+
+  receipt.set_withdraws(request);
+  if (target.has_at() || op.withdraw().has_at()) receipt.set_at(target.has_at() ? target.at() : op.withdraw().at());
+  if (known && !has_cue) return {};
+  if (!known) {
+    target.set_request(request);
+    target.set_receivers(op.receivers());
+    target.set_version(receipt.version());
+  }
+  receipt.set_late(has_cue && table.cue(request)->fired() > 0);
+  const Before before(table);
+  table.erase(Kind::kCue, request);
+  supersede(target, "it was withdrawn");
+  target.set_withdrawn_by(op.request());
+  table.put(target);
+  list_outputs(receipt, settle(table, before));
+  return {};
+}
+
+void put_sources(Table& table, const proto::Op& op) {
+  for (const mapped::Source& each : op.sources()) {
+    // Only a version of the show alters a stream, since it cuts the routes to fit.
+    const std::optional<Source> source = from_mapped<Source>(each);
+    if (source && (op.has_show() || !table.source(stream_key(source->stream)))) table.put(*source);
+  }
+}
+
+void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
+  Before before(table);
+  const proto::ShowPart old = fit_to_show(table, op, before.heard);
+  put_sources(table, op);
+  proto::Cue cue;
+  cue.set_request(op.request() != 0 ? op.request() : op.show().id() ^ receipt.version());
+  cue.set_version(receipt.version());
+  const std::uint64_t rank = rank_of(table, op);
+  *cue.mutable_edits() = edits_between(old, op.show(), table.outputs_before(rank));
+  fire(table, std::move(cue), rank, before, receipt);
+}
+
+Result<> run(Table& table, const proto::Op& op, Receipt& receipt) {
+  if (op.has_show()) {
+    take_show(table, op, receipt);
+    return {};
+  }
+  if (table.receipt(op.request())) {
+    receipt.set_refusal(static_cast<std::uint32_t>(Refusal::id_reused));
+    return fail("its id has been used for another request; give each request an id of its own");
+  }
+  if (op.has_end()) {
+    receipt.set_result(op.end().result());
+    receipt.set_refusal(op.end().refusal());
+    receipt.set_reason(op.end().reason());
+    return {};
+  }
+  put_sources(table, op);
+  if (op.has_save()) return save(table, op, receipt);
+  if (op.has_erase()) return erase(table, op.erase(), receipt);
+  return op.has_withdraw() ? withdraw(table, op, receipt) : change(table, op, receipt);
+}
+
+}  // namespace
+
+bool is_valid(const proto::Op& op) {
+  const auto is_sample = [](std::int64_t sample) { return makes_sense(media::SampleTime{sample}); };
+  const bool ends_well = Receipt::Result_IsValid(op.end().result()) && op.end().result() != Receipt::PENDING &&
+                         op.end().refusal() <= static_cast<std::uint32_t>(Refusal::changed);
+  return op.kind_case() != proto::Op::KIND_NOT_SET && (op.request() != 0 || op.has_show()) && is_sample(op.at()) &&
+         is_sample(op.accepted()) && is_sample(op.withdraw().at()) && (!op.has_end() || ends_well) &&
+         op.show().outputs() <= kAllOutputs.count && op.show().delay() <= media::kMaxDelaySamples &&
+         std::ranges::all_of(op.patch().edits(), proto::Edit::Verb_IsValid, &proto::Edit::verb);
+}
+
+bool has_run(const Table& table, const proto::Op& op) {
+  if (op.request() == 0) return table.show().id() == op.show().id();
+  const Receipt* receipt = table.receipt(op.request(), op.digest());
+  if (op.has_close()) return !receipt || !receipt->revocable();
+  return receipt && (receipt->digest() == op.digest() || receipt->digest() == 0 || op.digest() == 0 ||
+                     receipt->has_legacy_parts());
+}
+
+void step(Table& table, const proto::Op& op) {
+  if (!is_valid(op) || has_run(table, op)) return;
+  if (op.has_close()) {
+    Receipt receipt = *table.receipt(op.request(), op.digest());
+    receipt.set_revocable(false);
+    table.put(receipt);
+    fold(table);
+    return table.collect_garbage();
+  }
+  // Version zero is the file's routes. Later ones follow show time, so that they rise even if both copies were lost.
+  if (op.request() != 0 || table.show().id() != 0) {
+    const std::int64_t microseconds = media::time_of({std::max<std::int64_t>(op.accepted(), 0)}).ns / 1000;
+    table.edit_head().set_version(std::max<std::uint64_t>(table.head().version() + 1, microseconds));
+  }
+  if (op.has_list()) {
+    proto::Row row;
+    row.set_id(op.receivers());
+    *row.mutable_receivers() = op.list();
+    table.put(std::move(row));
+  }
+  Receipt receipt;
+  receipt.set_request(op.request());
+  receipt.set_digest(op.digest());
+  receipt.set_receivers(op.receivers());
+  receipt.set_version(table.head().version());
+  receipt.set_emergency(op.emergency());
+  if (const Result<> done = run(table, op, receipt); !done) {
+    receipt.set_result(Receipt::REFUSED);
+    if (receipt.refusal() == 0) receipt.set_refusal(static_cast<std::uint32_t>(Refusal::invalid));
+    receipt.set_reason(done.error().message);
+  }
+  if (op.request() != 0) table.put(receipt);
+  table.collect_garbage();
+}
+
+std::optional<RequestKey> fire_next_cue(Table& table, media::SampleTime until) {
+  const std::vector<const proto::Cue*> cues = table.cues();
+  const bool time_went_back = std::ranges::any_of(cues, [&](const proto::Cue* cue) {
+    return is_imminent(*cue) && cue->at() > until.n + media::samples_in(kLongestLead);
+  });
+  for (const proto::Cue* cue : cues) {
+    if (cue->fired() > 0 || (cue->at() > until.n && (cue->scheduled() || !time_went_back))) continue;
+    // What fired before show time went back was earlier, whatever its sample.
+    const auto is_ahead = [&](const proto::Cue* it) { return it->fired() > 0 && it->at() > until.n; };
+    const RequestKey request = cue->request();
+    fire_armed(table, request,
+               rank_at(table, std::ranges::any_of(cues, is_ahead) ? std::nullopt : std::optional(cue->at())));
+    return request;
+  }
+  return std::nullopt;
+}
+
+bool fire_cues(Table& table, media::SampleTime until) {
+  bool any = false;
+  while (fire_next_cue(table, until)) any = true;
+  return any;
+}
+
+void fire_imminent_cues(Table& table) {
+  std::vector<RequestKey> imminent;
+  for (const proto::Cue* cue : table.cues()) {
+    if (is_imminent(*cue)) imminent.push_back(cue->request());
+  }
+  for (const RequestKey request : imminent) fire_armed(table, request, rank_at(table, table.cue(request)->at()));
+}
+
+std::vector<std::pair<const proto::Cue*, Change>> armed_changes(const Table& table) {
+  std::vector<std::pair<const proto::Cue*, Change>> changes;
+  Outputs outputs;
+  for (const proto::Cue* cue : table.cues()) {
+    if (cue->fired() > 0) continue;
+    if (changes.empty()) outputs = table.outputs();
+    const EditResult result = run_edits(cue->edits(), table, outputs);
+    Outputs added(outputs.size());
+    for (std::size_t index = 0; index < outputs.size(); ++index) {
+      if (result.set[index]) added[index] = outputs[index];
+    }
+    changes.emplace_back(cue, Change{spans_of(result.set), table.feeds(added)});
+  }
+  return changes;
+}
+
+std::set<StreamKey> joined_streams(const Table& table) {
+  std::set<StreamKey> streams;
+  // A withdrawal would bring back what a fired cue has replaced, so that keeps its room until the cue is closed.
+  for (const Kind kind : {Kind::kOutputs, Kind::kOutgoing, Kind::kCue}) {
+    for (const proto::Row* row : table.rows(kind)) {
+      for (const proto::Output& output : row->outputs().outputs()) streams.insert(output.stream());
+      for (const proto::Output& output : row->outgoing().outputs()) streams.insert(output.stream());
+      for (const proto::Edit& edit : row->cue().edits()) streams.insert(edit.route().stream());
+    }
+  }
+  streams.erase(0);
+  return streams;
+}
+
+Forecast forecast(const Table& table, media::SampleTime at) {
+  Forecast then{table.outputs(), table.outgoing(), std::vector<bool>(table.show().outputs())};
+  for (const proto::Cue* cue : table.cues()) {
+    if (cue->fired() > 0 || cue->at() > at.n) continue;
+    const Outputs heard = sounding(then.outputs, then.outgoing);
+    const EditResult result = run_edits(cue->edits(), table, then.outputs);
+    then.outgoing = outgoing_under(then.outputs, heard, result.sourced);
+    for (std::size_t index = 0; cue->at() == at.n && index < result.set.size(); ++index) {
+      if (result.set[index]) then.cued[index] = true;
+    }
+  }
+  return then;
+}
+
+std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
+  Outputs outputs = outputs_for(table, op);
+  return run_edits(op.has_show() ? edits_between(table.show(), op.show(), outputs) : edits_of(table, op), table,
+                   outputs)
+      .set;
+}
+
+void set_receivers(proto::Op& op, std::vector<Uid> receivers) {
+  std::ranges::sort(receivers);
+  op.mutable_list()->mutable_receivers()->Assign(receivers.begin(), receivers.end());
+  op.set_receivers(key_of(op.list().SerializeAsString()));
+}
+
+StreamKey name_source(proto::Op& op, const Source& source) {
+  const auto is_it = [&](const mapped::Source& it) { return it.stream().id() == source.stream.id; };
+  if (std::ranges::none_of(op.sources(), is_it)) *op.add_sources() = to_mapped<mapped::Source>(source);
+  return stream_key(source.stream);
+}
+
+void set_show(proto::Op& op, std::uint64_t id, std::uint64_t number, const Plant& plant, const Plant::Device& device,
+              const std::set<StreamKey>& streams) {
+  op.clear_sources();
+  proto::ShowPart& show = *op.mutable_show() = {};
+  show.set_id(id);
+  show.set_number(number);
+  show.set_name(device.name);
+  show.set_birth(device.birth);
+  show.set_outputs(device.outputs);
+  show.set_first_display(device.displays.first);
+  show.set_displays(device.displays.count);
+  show.set_delay(device.delay_samples);
+  std::set<StreamKey> named = streams;
+  for (const Feed& feed : device.feeds) {
+    const Source& source = plant.stream(feed.stream).source;
+    if (media::is_foreign(feed.stream)) name_source(op, source);
+    named.insert(stream_key(source.stream));
+    proto::Route& route = *show.add_routes() = make_route(feed.outputs, stream_key(source.stream), feed.first_channel);
+    route.set_delay(feed.delay_samples);
+  }
+  for (const Plant::Stream& each : plant.streams) {
+    if (!each.removed && named.contains(stream_key(each.source.stream)))
+      *op.add_sources() = to_mapped<mapped::Source>(each.source);
+  }
+}
+
+}  // namespace corvane::control

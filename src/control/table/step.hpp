@@ -1,0 +1,64 @@
+// What operations and the passing of time do to a table. All of it is pure: the leader runs it on drafts.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "control/messages.hpp"
+#include "control/plant.hpp"
+#include "control/table/table.hpp"
+
+namespace corvane::control {
+
+/// False if only a later build could run `op`, or none.
+bool is_valid(const proto::Op& op);
+
+/// Whether `op` has nothing left to do in this table, so that its entry can leave the mailbox.
+bool has_run(const Table& table, const proto::Op& op);
+
+/// Runs `op` unless it has run, and leaves its receipt: a refusal if it cannot be carried out. Fire the cues first.
+void step(Table& table, const proto::Op& op);
+
+/// Fires the cues whose sample is not after `until`. True if there were any.
+bool fire_cues(Table& table, media::SampleTime until);
+std::optional<RequestKey> fire_next_cue(Table& table, media::SampleTime until);
+
+/// Fires the cues for the earliest safe sample, as they will before a later edit of their outputs. For drafts.
+void fire_imminent_cues(Table& table);
+
+/// What each armed cue will do, in order of time.
+std::vector<std::pair<const proto::Cue*, Change>> armed_changes(const Table& table);
+
+/// The streams that the receiver joins: those of its routes, its outgoing routes and its cues.
+std::set<StreamKey> joined_streams(const Table& table);
+
+/// The table's routes as they will be once the cues up to some sample have fired.
+struct Forecast {
+  Outputs outputs;
+  Outputs outgoing;
+  std::vector<bool> cued;  ///< the outputs that a cue sets on that very sample
+};
+Forecast forecast(const Table& table, media::SampleTime at);
+
+/// The outputs that `op` would set.
+std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op);
+
+/// What an open receipt waits for, for people. `status` is the receiver's latest, and `silent_leg` the network on which
+/// it was heard less lately.
+std::string waits_for(const Table& table, const proto::Receipt& receipt, const Status& status, Leg silent_leg);
+
+// ---- Making operations
+
+void set_receivers(proto::Op& op, std::vector<Uid> receivers);
+
+/// Adds `source` to those that `op` describes, and returns its key.
+StreamKey name_source(proto::Op& op, const Source& source);
+
+/// Gives `op` a version of the show, for a table that will have at most these streams when it runs.
+void set_show(proto::Op& op, std::uint64_t id, std::uint64_t number, const Plant& plant, const Plant::Device& device,
+              const std::set<StreamKey>& streams);
+
+}  // namespace corvane::control

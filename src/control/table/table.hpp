@@ -1,0 +1,137 @@
+// A receiver's table, as rows. The receiver holds the original and the store a mirror; only changed rows move.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/key_value.hpp"
+#include "base/result.hpp"
+#include "control/request.hpp"
+#include "control/table/feed.hpp"
+#include "control/table/table.pb.h"
+
+namespace corvane::control {
+
+std::strong_ordering compare(const proto::TableStamp& one, const proto::TableStamp& other);
+
+/// A closed receipt never changes. In a mirror, it is on the receiver's disk too.
+inline bool is_closed(const proto::Receipt& receipt) {
+  return receipt.result() != proto::Receipt::PENDING && !receipt.revocable() && !receipt.unsaved();
+}
+
+/// One for each output of the receiver.
+using Outputs = std::vector<proto::Output>;
+
+class Table {
+ public:
+  using Kind = proto::Row::KindCase;
+  using Key = std::pair<Kind, std::uint64_t>;
+
+  static constexpr std::size_t kMostReceipts = 4224;
+
+  // ---- Reading. A pointer lasts until its row changes.
+
+  const proto::TableHead& head() const { return head_; }
+  const proto::TableStamp& stamp() const { return head_.stamp(); }
+
+  /// The version of the show that it last took in. Its id is zero if there is none.
+  const proto::ShowPart& show() const;
+
+  /// What the outputs are to play now.
+  Outputs outputs() const { return outputs_before(~std::uint64_t{}); }
+  /// The same, with only the fired cues of a lower rank.
+  Outputs outputs_before(std::uint64_t rank) const;
+  /// The old routes that play on until the streams of their successors come.
+  Outputs outgoing() const { return pages(Kind::kOutgoing); }
+  std::vector<media::Route> routes(const Outputs& outputs) const;
+  Feeds feeds(const Outputs& outputs) const;
+
+  /// Those that have fired, in that order, and then the armed ones in order of time.
+  std::vector<const proto::Cue*> cues() const;
+  const proto::Cue* cue(RequestKey request) const;
+  std::vector<const proto::Share*> shares() const;
+  const proto::Share* share(std::string_view scene) const;
+
+  /// The refusal of this id with these contents, or else the receipt that the id stands for, whatever its contents.
+  const proto::Receipt* receipt(RequestKey request, std::uint64_t digest = 0) const;
+  std::span<const Uid> receivers(const proto::Receipt& receipt) const;
+  const std::set<std::uint64_t>& open_receipts() const { return open_; }  ///< by their rows' ids
+
+  /// Every stream that any row names.
+  const std::map<StreamKey, Source>& sources() const { return sources_; }
+  const Source* source(StreamKey stream) const;
+
+  const proto::Row* find(Kind kind, std::uint64_t id) const;
+  std::vector<const proto::Row*> rows(Kind kind) const;
+  bool has_rows(Kind kind) const;
+
+  /// A copy to try operations on. It is cheap, because it lacks the closed receipts.
+  Table draft() const;
+
+  // ---- Writing: for step(), the receiver's own events and the migration.
+
+  proto::TableHead& edit_head();
+  void put(proto::Row row);
+  void put(const proto::Receipt& receipt);
+  void put(const proto::Cue& cue);
+  void put(const Source& source);
+  void erase(Kind kind, std::uint64_t id);
+  Outputs pages(Kind kind) const;
+  void put_pages(Kind kind, const Outputs& outputs);
+
+  /// Drops the oldest closed receipts if there are too many, and the sources and lists that no row names.
+  void collect_garbage();
+
+  // ---- Mirroring
+
+  /// The rows that were put or erased since the last call. merge() and load() do not count.
+  std::set<Key> take_changes() { return std::exchange(changed_, {}); }
+  proto::TableDelta whole() const;
+  void add_to(proto::TableDelta& delta, Key key) const;
+
+  /// Becomes the table that `delta` describes. False, with no change, if that does not follow from this one or is not
+  /// valid. It does not compare stamps.
+  bool merge(const proto::TableDelta& delta);
+
+  // ---- Saving
+
+  /// Reads the keys that begin with `prefix`. Gives false if any row is damaged or missing: the stamp is then zero, so
+  /// that any other copy wins. It is an error if a later build wrote them.
+  Result<bool> load(const Contents& disk, const std::string& prefix);
+
+  bool is_saved() const { return unsaved_.empty() && saving_.empty(); }
+  /// Adds what has changed since the last end_save().
+  void begin_save(Transaction& transaction, const std::string& prefix);
+  void end_save() { saving_.clear(); }
+
+ private:
+  struct Stored {
+    proto::Row row;
+    std::uint64_t digest = 0;
+  };
+
+  bool set(Key key, std::shared_ptr<const Stored> stored);
+  void index(const Stored& stored, int step);
+
+  proto::TableHead head_;
+  std::map<Key, std::shared_ptr<const Stored>> rows_;
+  std::map<StreamKey, Source> sources_;
+  std::map<Key, int> references_;  ///< to sources and lists of receivers
+  std::set<Key> maybe_unused_;
+  std::set<std::uint64_t> open_;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> receipts_by_age_;  ///< version and id
+  std::set<Key> changed_;
+  std::set<Key> unsaved_;
+  std::set<Key> saving_;
+};
+
+}  // namespace corvane::control

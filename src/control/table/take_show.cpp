@@ -1,0 +1,192 @@
+#include "control/table/take_show.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "control/codec.hpp"
+
+namespace corvane::control {
+namespace {
+
+using Kind = Table::Kind;
+
+/// What is left of a table's streams and outputs in the next version of the show.
+class Remains {
+ public:
+  Remains(const Table& table, const proto::Op& op) : show_(op.show()) {
+    for (const auto& [key, source] : table.sources()) {
+      if (is_foreign_key(key)) streams_[key] = source.stream;
+    }
+    for (const mapped::Source& each : op.sources()) {
+      const std::optional<Source> next = from_mapped<Source>(each);
+      const Source* old = next ? table.source(stream_key(next->stream)) : nullptr;
+      if (!old || old->stream.birth != next->stream.birth) continue;
+      if (old->stream.format.index() != next->stream.format.index()) continue;
+      streams_[stream_key(old->stream)] = next->stream;
+      if (channels_of(next->stream) < channels_of(old->stream)) narrowed_.insert(stream_key(old->stream));
+    }
+  }
+
+  /// How many of a route's first channels still fit.
+  std::uint32_t fitting(const proto::Route& route, std::uint32_t most) const {
+    std::uint32_t count = 0;
+    while (count < most && fits(route.stream(), route.channel() + count, route.output() + count)) ++count;
+    return count;
+  }
+
+  void cut(Outputs& outputs) const {
+    outputs.resize(show_.outputs());
+    for (std::uint32_t index = 0; index < outputs.size(); ++index) {
+      if (!fits(outputs[index].stream(), outputs[index].channel(), index)) silence(outputs[index]);
+    }
+  }
+
+  void cut(proto::Share& share) const {
+    auto& routes = *share.mutable_routes();
+    for (proto::Route& route : routes) route.set_count(fitting(route, route.count()));
+    routes.erase(std::remove_if(routes.begin(), routes.end(), [](const proto::Route& it) { return it.count() == 0; }),
+                 routes.end());
+  }
+
+  /// An edit whose stream is gone still silences the outputs that it was to feed.
+  void cut(proto::Edit& edit) const {
+    proto::Route& route = *edit.mutable_route();
+    if (names_stream(edit)) {
+      const std::uint32_t count = fitting(route, media::kMaxChannels);
+      const std::uint32_t end = route.channel() + count;
+      if (count == 0 || count < route.count() || (route.count() == 0 && narrowed_.contains(route.stream())))
+        edit.set_cut_to(edit.has_cut_to() ? std::min(edit.cut_to(), end) : end);
+      if (count == 0) route.clear_stream();
+    }
+    if (route.output() < show_.outputs()) route.set_count(std::min(route.count(), show_.outputs() - route.output()));
+  }
+
+ private:
+  bool fits(StreamKey key, std::uint32_t channel, std::uint32_t output) const {
+    const auto found = streams_.find(key);
+    if (found == streams_.end() || channel >= channels_of(found->second) || output >= show_.outputs()) return false;
+    const bool is_display = output >= show_.first_display() && output < show_.first_display() + show_.displays();
+    return is_display == std::holds_alternative<media::VideoFormat>(found->second.format);
+  }
+
+  const proto::ShowPart& show_;
+  std::map<StreamKey, media::Stream> streams_;
+  std::set<StreamKey> narrowed_;
+};
+
+/// The receipts stay, so that no request runs twice.
+void empty(Table& table) {
+  for (const proto::Cue* cue : table.cues()) {
+    const proto::Receipt* open = table.receipt(cue->request());
+    if (!open || is_closed(*open)) continue;
+    proto::Receipt receipt = *open;
+    receipt.set_result(proto::Receipt::SUPERSEDED);
+    receipt.set_reason("the show was begun afresh");
+    receipt.set_revocable(false);
+    table.put(receipt);
+  }
+  for (const Kind kind : {Kind::kOutputs, Kind::kOutgoing, Kind::kCue, Kind::kShare, Kind::kShow}) {
+    for (const proto::Row* row : table.rows(kind)) table.erase(kind, row->id());
+  }
+}
+
+auto fields_of(const proto::Route& it) {
+  return std::tuple(it.output(), it.count(), it.stream(), it.channel(), it.delay());
+}
+
+std::vector<proto::Route> only_in(const proto::ShowPart& one, const proto::ShowPart& other) {
+  std::set<decltype(fields_of({}))> others;
+  for (const proto::Route& route : other.routes()) others.insert(fields_of(route));
+  std::vector<proto::Route> routes;
+  for (const proto::Route& route : one.routes()) {
+    if (!others.contains(fields_of(route))) routes.push_back(route);
+  }
+  return routes;
+}
+
+bool plays(const proto::Route& route, const Outputs& outputs, std::size_t index) {
+  return outputs[index].stream() == route.stream() &&
+         outputs[index].channel() == route.channel() + index - route.output();
+}
+
+std::uint32_t end_of(const proto::Route& route, const Outputs& outputs) {
+  return static_cast<std::uint32_t>(std::min(std::size_t{route.output()} + route.count(), outputs.size()));
+}
+
+proto::Route one_output(std::uint32_t index) { return make_route({static_cast<media::OutputId>(index), 1}); }
+
+}  // namespace
+
+proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding) {
+  const proto::ShowPart& next = op.show();
+  if (next.birth() != table.show().birth()) {
+    empty(table);
+    sounding.clear();
+  }
+  proto::ShowPart old = table.show();
+  const Remains remains(table, op);
+  // A stream that has been born again under its old key is new to the file too.
+  for (proto::Route& route : *old.mutable_routes()) {
+    if (table.source(route.stream()) && remains.fitting(route, 1) == 0) route.clear_stream();
+  }
+  Outputs outputs = table.pages(Kind::kOutputs);
+  remains.cut(outputs);
+  remains.cut(sounding);
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    const bool has_default = outputs[index].stream() == 0 && outputs[index].delay() == old.delay();
+    if (has_default || index >= old.outputs()) outputs[index].set_delay(next.delay());
+  }
+  table.put_pages(Kind::kOutputs, outputs);
+  for (const Kind kind : {Kind::kCue, Kind::kShare}) {
+    for (const proto::Row* each : table.rows(kind)) {
+      proto::Row row = *each;
+      if (row.has_share()) remains.cut(*row.mutable_share());
+      for (int index = 0; index < row.cue().edits_size(); ++index)
+        remains.cut(*row.mutable_cue()->mutable_edits(index));
+      row.has_share() && next.outputs() == 0 ? table.erase(kind, row.id()) : table.put(std::move(row));
+    }
+  }
+  proto::Row row;
+  *row.mutable_show() = next;
+  table.put(std::move(row));
+  return old;
+}
+
+Edits edits_between(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs) {
+  Edits edits;
+  std::vector<std::uint32_t> old_delays(outputs.size(), old.delay());
+  for (const proto::Route& route : old.routes()) {
+    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index)
+      old_delays[index] = route.delay();
+  }
+  std::vector<bool> removed(outputs.size());
+  for (const proto::Route& route : only_in(old, next)) {
+    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
+      if (route.stream() == 0 || !plays(route, outputs, index)) continue;
+      edits.Add(make_edit(proto::Edit::REMOVE, one_output(index)));
+      removed[index] = true;
+    }
+  }
+  for (proto::Route route : only_in(next, old)) {
+    const std::uint32_t delay = route.delay();
+    route.clear_delay();
+    // A file's route that plays already, as a part of a wider one, leaves that whole.
+    bool is_playing = true;
+    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index)
+      is_playing &= !removed[index] && plays(route, outputs, index);
+    if (!is_playing) edits.Add(make_edit(proto::Edit::ADD, route));
+    // A route that has only the device's default names no delay, so one that the crew has set stays.
+    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
+      if (outputs[index].delay() == delay) continue;
+      if (delay == next.delay() && outputs[index].delay() != old_delays[index]) continue;
+      proto::Route output = one_output(index);
+      output.set_delay(delay);
+      edits.Add(make_edit(proto::Edit::DELAY, output));
+    }
+  }
+  return edits;
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,16 @@
+// How a version of the show reaches a table.
+#pragma once
+
+#include "control/table/edit.hpp"
+
+namespace corvane::control {
+
+/// Makes the operation's version the table's own, and cuts whatever no longer fits out of routes, cues and shares.
+/// `sounding` is cut likewise. Returns the version before.
+proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding);
+
+/// Patches the routes that the file has gained, and removes those that it has lost where they still play. So the
+/// crew's other edits stay.
+Edits edits_between(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs);
+
+}  // namespace corvane::control
