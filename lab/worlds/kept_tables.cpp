@@ -10,6 +10,7 @@
 #include "control/show_server.hpp"
 #include "control/stored.hpp"
 #include "control/table/route_client.hpp"
+#include "control/table/step.hpp"
 #include "evidence/stream_numbers.hpp"
 #include "nodes/managed_host.hpp"
 #include "platform/disk_log.hpp"
@@ -78,41 +79,24 @@ KeptShows find_kept_shows(const show::Show& hardware, const std::filesystem::pat
   return found;
 }
 
-/// Show time can go back, so a later table must also have a request that the other lacks.
-bool is_later(const control::Table& table, const control::Table& other) {
-  return table.version > other.version && !table.recent.empty() &&
-         std::ranges::count(other.recent, table.recent.back()) == 0 &&
-         (table.feeds != other.feeds ||
-          !std::ranges::equal(table.cues, other.cues, {}, &control::Cue::request, &control::Cue::request) ||
-          !std::ranges::equal(table.shares, other.shares, {}, &control::Share::feeds, &control::Share::feeds));
-}
-
-void write_table(NodeId id, const control::Table& table, const std::vector<control::RequestKey>& fired, bool from_store,
-                 const evidence::StreamNumbers& numbers, evidence::Sink& evidence) {
-  const auto write = [&](const evidence::KeptTable& head, const control::Feeds& feeds) {
+void write_table(NodeId id, control::Table table, bool from_store, const evidence::StreamNumbers& numbers,
+                 evidence::Sink& evidence) {
+  const auto write = [&](const evidence::KeptTable& head, const control::Outputs& outputs) {
     evidence.write({{}, head});
-    for (const control::Feed& feed : feeds) {
-      const media::Route route = route_of(feed, table.source(feed.stream).stream);
+    for (const media::Route& route : table.routes(outputs)) {
       evidence.write({{},
                       evidence::KeptRoute{route.output, route.channels, numbers.of(route.stream), route.first_channel,
                                           route.delay_samples}});
     }
   };
-  // A change for the earliest safe sample switched long ago. The disk remembers those for a given time that did.
-  control::Feeds live = table.feeds;
-  media::SampleTime switched;
-  std::set<media::SampleTime> armed;
-  for (const control::Cue& cue : table.cues) {
-    if (!cue.scheduled || std::ranges::count(fired, cue.request) > 0) {
-      live = table.feeds_at(switched = cue.at);
-    } else {
-      armed.insert(cue.at);
-    }
-  }
-  write({.receiver = id, .from_store = from_store}, live);
-  for (const media::SampleTime at : armed)
-    write({.receiver = id, .stamp = at.n}, table.feeds_at(std::max(at, switched)));
-  for (const control::Share& share : table.shares) write({id, key_of(share.scene)}, share.feeds);
+  // A change for the earliest safe sample switched long ago.
+  control::fire_imminent_cues(table);
+  write({.receiver = id, .from_store = from_store}, table.outputs());
+  std::set<std::int64_t> armed;
+  for (const auto& [cue, change] : control::armed_changes(table)) armed.insert(cue->at());
+  for (const std::int64_t at : armed) write({.receiver = id, .stamp = at}, control::forecast(table, {at}).outputs);
+  for (const control::proto::Share* share : table.shares())
+    write({id, key_of(share->scene())}, control::outputs_of(table, *share));
 }
 
 }  // namespace
@@ -126,12 +110,12 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
     if (node.role != show::Role::device) continue;
     const Contents disk = contents_of(disks / (node.name + ".disk"));
     const std::string prefix = nodes::ManagedHost::routes_prefix(hardware.uid, node.uid);
-    const std::vector<control::RequestKey> fired = control::RouteClient::stored_fired_cues(disk, prefix);
     const std::optional<control::Table> own = control::RouteClient::stored_table(disk, prefix);
     const std::optional<control::Table> stored =
         is_its_store ? control::Ledger::stored_table(store, node.uid) : std::nullopt;
-    if (own) write_table(id, *own, fired, false, numbers, evidence);
-    if (stored && (!own || is_later(*stored, *own))) write_table(id, *stored, fired, true, numbers, evidence);
+    if (own) write_table(id, *own, false, numbers, evidence);
+    if (stored && (!own || control::compare(stored->stamp(), own->stamp()) > 0))
+      write_table(id, *stored, true, numbers, evidence);
   }
 }
 

@@ -10,7 +10,7 @@ RouteKeeper::RouteKeeper(const RouteKeeperConfig& config, const platform::Platfo
       reporter_(platform.reporter),
       receiver_(receiver),
       outlet_(*config.controllers, platform, network),
-      agent_(config.routing, platform.entropy, outlet_, *this) {}
+      agent_(config.routing, platform.entropy, outlet_, *this, this) {}
 
 void RouteKeeper::on_datagram(Leg leg, const wire::Datagram& datagram) {
   if (!agent_.on_datagram(datagram.payload)) reporter_.discarded(port_of(leg), platform::Discard::malformed);
@@ -24,11 +24,7 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   if (clock) logbook().note_time(clock->show_time(now));
   logbook().note_clock(status);
   outlet_.poll_disk(agent_);
-  if (const control::Table* table = agent_.take_new_table()) {
-    for (const control::Source& source : table->sources) reporter_.stream_named(source.stream, source.name);
-  }
   const LocalTime due = agent_.run(now, clock);
-  if (!agent_.plays_its_file()) receiver_.forget_file();
   if (agent_.table_status() != reported_) reporter_.table_status(*(reported_ = agent_.table_status()));
   return std::min(due, outlet_.poll_due());
 }

@@ -15,7 +15,7 @@ struct RouteKeeperConfig {
   const AddressBook* controllers = nullptr;
 };
 
-class RouteKeeper final : private control::Playout {
+class RouteKeeper final : private control::Playout, private control::RouteClient::Observer {
  public:
   RouteKeeper(const RouteKeeperConfig& config, const platform::Platform& platform, platform::Network& network,
               media::Receiver& receiver);
@@ -48,6 +48,8 @@ class RouteKeeper final : private control::Playout {
   std::optional<LocalTime> last_refusal(const media::Stream& stream) const override {
     return receiver_.last_refusal(stream);
   }
+  void table_changed(const control::TableChange& change) override { reporter_.table_changed(change); }
+  void stream_named(const control::Source& source) override { reporter_.stream_named(source.stream, source.name); }
 
   platform::Clock& clock_;
   platform::Reporter& reporter_;

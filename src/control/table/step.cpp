@@ -7,7 +7,6 @@
 #include "control/stored.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/take_show.hpp"
-#include "control/validate.hpp"
 
 namespace corvane::control {
 namespace {
@@ -311,16 +310,6 @@ Result<> run(Table& table, const proto::Op& op, Receipt& receipt) {
 
 }  // namespace
 
-bool is_valid(const proto::Op& op) {
-  const auto is_sample = [](std::int64_t sample) { return makes_sense(media::SampleTime{sample}); };
-  const bool ends_well = Receipt::Result_IsValid(op.end().result()) && op.end().result() != Receipt::PENDING &&
-                         op.end().refusal() <= static_cast<std::uint32_t>(Refusal::changed);
-  return op.kind_case() != proto::Op::KIND_NOT_SET && (op.request() != 0 || op.has_show()) && is_sample(op.at()) &&
-         is_sample(op.accepted()) && is_sample(op.withdraw().at()) && (!op.has_end() || ends_well) &&
-         op.show().outputs() <= kAllOutputs.count && op.show().delay() <= media::kMaxDelaySamples &&
-         std::ranges::all_of(op.patch().edits(), proto::Edit::Verb_IsValid, &proto::Edit::verb);
-}
-
 bool has_run(const Table& table, const proto::Op& op) {
   if (op.request() == 0) return table.show().id() == op.show().id();
   const Receipt* receipt = table.receipt(op.request(), op.digest());
@@ -437,6 +426,14 @@ Forecast forecast(const Table& table, media::SampleTime at) {
     }
   }
   return then;
+}
+
+Outputs outputs_of(const Table& table, const proto::Share& share) {
+  proto::Op op;
+  op.set_recall(share.scene());
+  Outputs outputs = table.outputs();
+  run_edits(edits_of(table, op), table, outputs);
+  return outputs;
 }
 
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {

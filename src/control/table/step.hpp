@@ -13,9 +13,6 @@
 
 namespace corvane::control {
 
-/// False if only a later build could run `op`, or none.
-bool is_valid(const proto::Op& op);
-
 /// Whether `op` has nothing left to do in this table, so that its entry can leave the mailbox.
 bool has_run(const Table& table, const proto::Op& op);
 
@@ -42,6 +39,9 @@ struct Forecast {
   std::vector<bool> cued;  ///< the outputs that a cue sets on that very sample
 };
 Forecast forecast(const Table& table, media::SampleTime at);
+
+/// What the outputs would play if that scene were recalled now.
+Outputs outputs_of(const Table& table, const proto::Share& share);
 
 /// The outputs that `op` would set.
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op);

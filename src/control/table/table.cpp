@@ -8,7 +8,6 @@
 
 #include "control/stored.hpp"
 #include "control/table/edit.hpp"
-#include "control/validate.hpp"
 
 namespace corvane::control {
 namespace {
@@ -28,26 +27,6 @@ std::optional<Table::Key> parse_disk_key(std::string_view text) {
   std::from_chars(slash + 1, text.end(), id, 16);
   const Table::Key key{static_cast<Kind>(kind), id};
   return disk_key(key) == text ? std::optional(key) : std::nullopt;
-}
-
-bool is_valid(const proto::OutputPage& page) {
-  return std::ranges::all_of(page.outputs(), [](const proto::Output& output) {
-    return output.delay() <= media::kMaxDelaySamples && output.channel() < media::kMaxChannels;
-  });
-}
-
-bool is_valid(const proto::Row& row) {
-  const auto is_sample = [](std::int64_t sample) { return makes_sense(media::SampleTime{sample}); };
-  const proto::Receipt& receipt = row.receipt();
-  if (row.has_source()) {
-    const std::optional<Source> source = from_mapped<Source>(row.source());
-    return source && stream_key(source->stream) == row.id();
-  }
-  return row.kind_case() != Kind::KIND_NOT_SET && is_valid(row.outputs()) && is_valid(row.outgoing()) &&
-         row.show().outputs() <= kAllOutputs.count && row.show().delay() <= media::kMaxDelaySamples &&
-         (!row.has_cue() || row.cue().request() == row.id()) && is_sample(row.cue().at()) && is_sample(receipt.at()) &&
-         is_sample(receipt.from()) && proto::Receipt::Result_IsValid(receipt.result()) &&
-         receipt.refusal() <= static_cast<std::uint32_t>(Refusal::changed);
 }
 
 }  // namespace

@@ -23,6 +23,10 @@ namespace corvane::control {
 
 std::strong_ordering compare(const proto::TableStamp& one, const proto::TableStamp& other);
 
+/// False if it could do harm, or has a field that only a later build knows.
+bool is_valid(const proto::Row& row);
+bool is_valid(const proto::Op& op);
+
 /// A closed receipt never changes. In a mirror, it is on the receiver's disk too.
 inline bool is_closed(const proto::Receipt& receipt) {
   return receipt.result() != proto::Receipt::PENDING && !receipt.revocable() && !receipt.unsaved();
