@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "control/codec.hpp"
+#include "media/packetiser.hpp"
 
 namespace corvane::control {
 namespace {

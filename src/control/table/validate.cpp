@@ -5,6 +5,7 @@
 
 #include "control/codec.hpp"
 #include "control/table/table.hpp"
+#include "media/packetiser.hpp"
 
 namespace corvane::control {
 namespace {
