@@ -483,8 +483,18 @@ components:
           type: array
           items:
             type: object
-            required: [receiver, outcome, reason, version, from_sample, late]
-            properties: { receiver: *text, outcome: *outcome, reason: *text, version: *count, from_sample: *sample, late: &flag { type: boolean } }
+            required: [receiver, outcome, reason, version, from_sample, late, outputs]
+            properties:
+              receiver: *text
+              outcome: *outcome
+              reason: *text
+              version: *count
+              from_sample: *sample
+              late: &flag { type: boolean }
+              outputs:
+                description: Every output that the request set there
+                type: array
+                items: { type: object, required: [output, channels], properties: { output: *ordinal, channels: *ordinal } }
     SceneRoute:
       type: object
       required: [receiver, output, stream]

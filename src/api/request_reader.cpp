@@ -113,7 +113,7 @@ control::Edit read_edit(Object object, bool has_verb) {
     edit.announced = has_verb && object.flag("sap");
     edit.first_channel = static_cast<std::uint16_t>(object.number("first_channel", 1, kMostChannels).value_or(1) - 1);
   }
-  if (edit.verb == add || edit.verb == remove) edit.channels = object.number("channels", 1, kMostChannels);
+  edit.channels = object.number("channels", 1, kMostChannels);
   if (edit.verb == add || edit.verb == delay) {
     edit.delay_samples = object.number("delay_samples", 0, media::kMaxDelaySamples);
   }

@@ -12,8 +12,16 @@ Json sample_of(std::optional<media::SampleTime> sample) { return sample ? Json(s
 Json view_of(PerLeg<bool> legs) { return {{"red", legs.red}, {"blue", legs.blue}}; }
 
 Json view_of(const control::Progress& progress) {
-  return {{"receiver", progress.receiver}, {"outcome", name(progress.outcome)},       {"reason", progress.reason},
-          {"version", progress.version},   {"from_sample", sample_of(progress.from)}, {"late", progress.late}};
+  Json outputs = Json::array();
+  for (const control::Span span : progress.outputs)
+    outputs.push_back({{"output", span.first + 1}, {"channels", span.count}});
+  return {{"receiver", progress.receiver},
+          {"outcome", name(progress.outcome)},
+          {"reason", progress.reason},
+          {"version", progress.version},
+          {"from_sample", sample_of(progress.from)},
+          {"late", progress.late},
+          {"outputs", outputs}};
 }
 
 Json counters_of(const control::ListedDevice& device, const media::Route& route) {

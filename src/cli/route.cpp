@@ -22,6 +22,7 @@ struct Place {
   std::string name;
   int first = 1;
   Json count;
+  bool is_range = false;
 
   static Result<Place> parse(const std::string& text) {
     const std::size_t colon = text.rfind(':');
@@ -33,7 +34,7 @@ struct Place {
     if (!first || !last || *first == 0 || *last < *first) {
       return fail("{}: write NAME, NAME:3 or NAME:3-4, counting from 1", text);
     }
-    return Place{text.substr(0, colon), *first, *last - *first + 1};
+    return Place{text.substr(0, colon), *first, *last - *first + 1, dash != span.npos};
   }
 };
 
@@ -64,8 +65,7 @@ Result<Json> edit_of(const EditArguments& arguments) {
   if (!output) return tl::unexpected(output.error());
   Json edit{{"action", arguments.action}, {"receiver", output->name}, {"output", output->first}};
   // One number names where a route is. Only a range says how wide.
-  Json width =
-      output->count == 1 && !arguments.output.ends_with(fmt::format("-{}", output->first)) ? Json() : output->count;
+  Json width = output->is_range ? output->count : Json();
   if (!arguments.source.empty()) {
     const Result<Place> source = Place::parse(arguments.source);
     if (!source) return tl::unexpected(source.error());
@@ -75,10 +75,10 @@ Result<Json> edit_of(const EditArguments& arguments) {
     }
     if (width.is_null()) width = source->count;
   }
-  if (arguments.action == "add" || arguments.action == "remove") {
+  if (arguments.action == "add" || output->is_range) {
     edit["channels"] = width;
   } else if (width > 1) {
-    return fail("a {} keeps the route's width: name only the first output and channel, or use `add`", arguments.action);
+    return fail("a swap keeps the route's width: name only the first channel, or give a range of outputs too");
   }
   if (arguments.delay.empty()) return edit;
   return parse_delay(arguments.delay).and_then([&](std::int64_t samples) -> Result<Json> {
@@ -199,12 +199,13 @@ void print_routes(const Json& routes) {
 }
 
 Action declare_route(CLI::App& options) {
-  return declare_commands(options, {{"add", "Put a stream, or some of its channels, on outputs", declare_edit},
-                                    {"remove", "Silence the route on an output, or a range of outputs", declare_edit},
-                                    {"swap", "Give the route on an output another source", declare_edit},
-                                    {"delay", "Give the route on an output another delay", declare_edit},
-                                    {"list", "Show the live patch, and how each route stands", declare_list},
-                                    {"export", "Write the show with its live patch as a show file", declare_export}});
+  return declare_commands(options,
+                          {{"add", "Put a stream, or some of its channels, on outputs", declare_edit},
+                           {"remove", "Silence the route on an output, or a range of outputs", declare_edit},
+                           {"swap", "Give the route on an output, or a range of outputs, another source", declare_edit},
+                           {"delay", "Give the route on an output, or a range of outputs, another delay", declare_edit},
+                           {"list", "Show the live patch, and how each route stands", declare_list},
+                           {"export", "Write the show with its live patch as a show file", declare_export}});
 }
 
 }  // namespace corvane::cli

@@ -1,6 +1,7 @@
 #include "control/plant.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <unordered_map>
 #include <utility>
@@ -10,6 +11,11 @@
 #include "wire/frame.hpp"
 
 namespace corvane::control {
+
+Duration queueing_time(double audio_bytes, double line_rate) {
+  constexpr double kLargestFrameBytes = 1538;
+  return from_seconds((audio_bytes + kLargestFrameBytes) * 8 / line_rate);
+}
 
 Source foreign_source(std::string name, media::Stream stream) {
   Source source{std::move(name), stream};
@@ -62,7 +68,10 @@ void Plant::learn(const std::vector<Source>& sources) const {
     // As if it were cut as ours are, which is near enough.
     const media::Packetiser packetiser(source.stream);
     const auto bytes = static_cast<double>(wire::line_size(wire::kUdpFrameOverhead + packetiser.largest_packet()));
-    foreign.try_emplace(source.stream.id, Stream{source, {}, 8 * bytes * packetiser.cadence().packets_per_second()});
+    const double rate = packetiser.cadence().packets_per_second();
+    const double audio_bytes = packetiser.cadence().is_video() ? 0 : bytes * std::ceil(rate / 1000);
+    foreign.try_emplace(source.stream.id,
+                        Stream{.source = source, .bits_per_second = 8 * bytes * rate, .audio_bytes = audio_bytes});
   }
 }
 
@@ -80,6 +89,9 @@ void Plant::follow(Plant next) {
   for (Stream& each : next.streams) each.sender = positions.at(next.devices[*each.sender].uid);
   streams = std::move(next.streams);
   links = std::move(next.links);
+  latency = next.latency;
+  packet_time = next.packet_time;
+  skew_window = next.skew_window;
   foreign.merge(next.foreign);
 }
 

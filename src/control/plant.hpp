@@ -12,6 +12,10 @@
 
 namespace corvane::control {
 
+/// The longest that audio waits at a link: last in a millisecond's burst of `audio_bytes`, and behind one frame of
+/// video.
+Duration queueing_time(double audio_bytes, double line_rate);
+
 struct Plant {
   struct Device {
     NodeId node = 0;
@@ -33,17 +37,25 @@ struct Plant {
     bool removed = false;
     std::string was{};       ///< its name before its last rename
     double burst_bytes = 0;  ///< a whole picture, if it sends each at once
+    double audio_bytes = 0;  ///< in each millisecond's burst
   };
 
   struct Link {
     std::string name;
     double bits_per_second = 0;  ///< that media may use, each way
     double buffer_bytes = 0;
+    double line_rate = 1e9;  ///< in bits each second
+    Duration cable{};
   };
 
   std::deque<Device> devices;   ///< each stays where it is in memory, for its Ledger
   std::vector<Stream> streams;  ///< by StreamId
   std::vector<Link> links;      ///< by LinkId
+
+  /// The latency holds the wait for a packet's last sample, the way across the network, and the later leg's skew.
+  Duration latency = 1s;
+  Duration packet_time{};
+  Duration skew_window{};
 
   /// The foreign streams that requests and tables have named. An id is a digest of all that is said of its stream, so
   /// this is only a memo: no controller can disagree with another or with a disk, and nothing here needs saving.

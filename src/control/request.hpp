@@ -11,6 +11,7 @@
 
 #include "base/key_value.hpp"
 #include "base/time.hpp"
+#include "control/table/feed.hpp"
 #include "media/route.hpp"
 #include "media/sample_time.hpp"
 
@@ -29,8 +30,8 @@ using Ticket = std::uint64_t;
 enum class Verb : std::uint8_t {
   add,     ///< puts channels of `stream` on the outputs from `output` on, in place of whatever fed them
   remove,  ///< silences `channels` outputs, or else the whole route that feeds `output`
-  swap,    ///< gives the route that feeds `output` another source, with the same width and delay
-  delay,   ///< gives the route that feeds `output` another delay
+  swap,    ///< likewise gives them another source
+  delay,   ///< likewise gives them another delay, which they keep whatever they play later
 };
 
 /// Outputs and channels count from 0 here, and from 1 in every text for people.
@@ -38,10 +39,11 @@ struct Edit {
   Verb verb = Verb::add;
   std::string receiver;
   media::OutputId output = 0;
-  std::string stream;                         ///< add, swap
-  std::uint16_t first_channel = 0;            ///< add, swap
-  std::optional<std::uint16_t> channels;      ///< add (else the rest of the stream), remove
-  std::optional<std::int32_t> delay_samples;  ///< add (else the receiver's own), delay
+  std::string stream;               ///< add, swap
+  std::uint16_t first_channel = 0;  ///< add, swap
+  std::optional<std::uint16_t>
+      channels;  ///< else the rest of the stream for an add, and the whole route for the others
+  std::optional<std::int32_t> delay_samples;  ///< add (else each output keeps its own), delay
   std::optional<media::Stream> foreign{};     ///< add, swap: somebody else's stream, which `stream` then only labels
 
   /// `stream` is a name that is announced by SAP. A retry is known by that, since `foreign` may differ or be missing.
@@ -181,6 +183,7 @@ struct Progress {
   Version version = 0;                    ///< of the table that took it in. Zero until there is one
   std::optional<media::SampleTime> from;  ///< the stamp from which it is in force, if it changed anything
   bool late = false;                      ///< a straggler: it switched after the others
+  std::vector<Span> outputs{};            ///< that it set
 };
 
 struct Reply {

@@ -23,7 +23,8 @@ CORVANE_FIELDS(media::RouteStats, output, stream, legs, played, gaps, damaged_fr
 CORVANE_FIELDS(media::Gap, output, stream, first, packets, cause);
 CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
 CORVANE_FIELDS(media::Reading, output, peaks, picture);
-CORVANE_FIELDS(Health, clock, carrier, routes);
+CORVANE_FIELDS(SoundSystem, input, output);
+CORVANE_FIELDS(Health, clock, carrier, routes, sound_system);
 CORVANE_FIELDS(CarrierChanged, leg, up);
 CORVANE_FIELDS(IncidentsLost, count);
 CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);
@@ -103,7 +104,7 @@ CORVANE_FIELDS(Withdraw, request);
 CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
 CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket);
-CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late);
+CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late, outputs);
 CORVANE_FIELDS(Loss, receiver, output, channels, stream, scene, armed, why);
 CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses, ticket);
 

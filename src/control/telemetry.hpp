@@ -42,10 +42,17 @@ struct TableChange {
   std::optional<std::int64_t> accepted{};  ///< the sample that gives it its place among the cues
 };
 
+/// What a device's sound system takes of the latency. Zero if it has none.
+struct SoundSystem {
+  Duration input{};
+  Duration output{};
+};
+
 struct Health {
   timing::ClockStatus clock;
   PerLeg<bool> carrier;
   std::vector<media::RouteStats> routes;
+  SoundSystem sound_system{};
 };
 
 struct PoweredUp {};

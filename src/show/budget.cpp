@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/plant.hpp"
 #include "media/sample_time.hpp"
 #include "show/traffic.hpp"
 
@@ -9,20 +10,23 @@ namespace corvane::show {
 namespace {
 
 constexpr double kMostSecondsPerMetre = 5e-9;
-constexpr double kLargestFrameBytes = 1538;
 
 Budget transit(const Show& show, const std::vector<Hop>& path, const std::vector<LinkLoad>& loads) {
   Budget budget{.hops = path.size()};
   for (const Hop hop : path) {
     const Link& link = show.links[hop.link];
-    const double bytes = static_cast<double>(loads[hop.link][hop.direction].audio_bytes) + kLargestFrameBytes;
-    budget.cable += from_seconds(link.length_m * kMostSecondsPerMetre) + std::chrono::abs(link.asymmetry);
-    budget.queueing += from_seconds(bytes * 8 / static_cast<double>(link.bits_per_second));
+    const auto bytes = static_cast<double>(loads[hop.link][hop.direction].audio_bytes);
+    budget.cable += cable_time(link);
+    budget.queueing += control::queueing_time(bytes, static_cast<double>(link.bits_per_second));
   }
   return budget;
 }
 
 }  // namespace
+
+Duration cable_time(const Link& link) {
+  return from_seconds(link.length_m * kMostSecondsPerMetre) + std::chrono::abs(link.asymmetry);
+}
 
 Duration packet_time(const Show& show) {
   std::int64_t samples = 0;

@@ -20,6 +20,9 @@ struct Budget {
   Duration needed() const { return packet + skew + cable + queueing; }
 };
 
+/// At most, either way.
+Duration cable_time(const Link& link);
+
 /// The longest of any audio stream.
 Duration packet_time(const Show& show);
 

@@ -6,6 +6,8 @@
 namespace corvane::control {
 namespace {
 
+double in_ms(Duration span) { return seconds(span) * 1e3; }
+
 bool is_behind(const Plant::Device& device, LinkId link) {
   return std::ranges::count(device.to_root.red, link) + std::ranges::count(device.to_root.blue, link) > 0;
 }
@@ -15,6 +17,7 @@ bool is_behind(const Plant::Device& device, LinkId link) {
 void Admission::reset() {
   claims_.assign(plant_.devices.size(), {});
   load_.assign(2 * plant_.links.size(), 0);
+  audio_bytes_ = load_;
   takers_.clear();
   devices_.clear();
   streams_.clear();
@@ -29,26 +32,28 @@ void Admission::reset() {
   }
 }
 
+template <class Visit>
+void Admission::walk(StreamId stream, std::size_t receiver, Leg leg, const Visit& visit) const {
+  const auto& down = plant_.devices[receiver].to_root[leg];
+  const Plant::Stream& its = plant_.stream(stream);
+  if (its.removed || down.empty()) return;
+  if (!its.sender) {
+    // Nobody knows where a foreign stream comes in, so it is counted from the root down.
+    if (!its.source.stream.flows[leg].exists()) return;
+    for (const LinkId link : down) visit(2 * link);
+    return;
+  }
+  const auto& up = plant_.devices[*its.sender].to_root[leg];
+  auto [rising, falling] = std::mismatch(up.rbegin(), up.rend(), down.rbegin(), down.rend());
+  // A device hears its own streams through its switch.
+  if (rising == up.rend() && falling == down.rend()) --falling;
+  for (; rising != up.rend(); ++rising) visit(2 * *rising + 1);
+  for (; falling != down.rend(); ++falling) visit(2 * *falling);
+}
+
 std::vector<Admission::Lane> Admission::path(StreamId stream, std::size_t receiver) const {
   std::vector<Lane> lanes;
-  if (plant_.stream(stream).removed) return lanes;
-  for (const Leg leg : kLegs) {
-    const auto& down = plant_.devices[receiver].to_root[leg];
-    if (down.empty()) continue;
-    const std::optional<std::size_t> sender = plant_.stream(stream).sender;
-    if (!sender) {
-      // Nobody knows where a foreign stream comes in, so it is counted from the root down.
-      if (!plant_.stream(stream).source.stream.flows[leg].exists()) continue;
-      for (const LinkId link : down) lanes.push_back(2 * link);
-      continue;
-    }
-    const auto& up = plant_.devices[*sender].to_root[leg];
-    auto [rising, falling] = std::mismatch(up.rbegin(), up.rend(), down.rbegin(), down.rend());
-    // A device hears its own streams through its switch.
-    if (rising == up.rend() && falling == down.rend()) --falling;
-    for (; rising != up.rend(); ++rising) lanes.push_back(2 * *rising + 1);
-    for (; falling != down.rend(); ++falling) lanes.push_back(2 * *falling);
-  }
+  for (const Leg leg : kLegs) walk(stream, receiver, leg, [&](Lane lane) { lanes.push_back(lane); });
   return lanes;
 }
 
@@ -56,7 +61,10 @@ void Admission::count(Lane lane, StreamId stream, int step) {
   int& takers = takers_[crossing(lane, stream)];
   const bool crossed = takers > 0;
   takers += step;
-  if (crossed != (takers > 0)) load_[lane] += step * plant_.stream(stream).bits_per_second;
+  if (crossed != (takers > 0)) {
+    load_[lane] += step * plant_.stream(stream).bits_per_second;
+    audio_bytes_[lane] += step * plant_.stream(stream).audio_bytes;
+  }
   if (takers == 0) takers_.erase(crossing(lane, stream));
 }
 
@@ -107,7 +115,91 @@ std::map<Admission::Lane, double> Admission::loads_with(const Wanted& more) cons
 
 Result<> Admission::admit(const std::map<Uid, Streams>& more) const {
   const Wanted wanted = positions_of(more);
-  return check(loads_with(wanted)).and_then([&] { return check_bursts(wanted); });
+  return check(loads_with(wanted)).and_then([&] { return check_bursts(wanted); }).and_then([&] {
+    return check_latency(wanted);
+  });
+}
+
+void Admission::set_sound_system(Uid device, SoundSystem delays) {
+  if (delays.input + delays.output > 0ns) {
+    sound_systems_[device] = delays;
+  } else {
+    sound_systems_.erase(device);
+  }
+}
+
+Admission::Needs Admission::needs(StreamId stream, std::size_t receiver, const std::vector<double>& audio_bytes) const {
+  const auto sound_system = [&](std::optional<std::size_t> device) {
+    const auto found = device ? sound_systems_.find(plant_.devices[*device].uid) : sound_systems_.end();
+    return found == sound_systems_.end() ? SoundSystem{} : found->second;
+  };
+  Needs most{{}, {sound_system(plant_.stream(stream).sender).input, sound_system(receiver).output}};
+  for (const Leg leg : kLegs) {
+    Duration time = plant_.packet_time;
+    walk(stream, receiver, leg, [&](Lane lane) {
+      const Plant::Link& link = plant_.links[lane / 2];
+      time += link.cable + queueing_time(audio_bytes[lane], link.line_rate);
+    });
+    most.network = std::max(most.network, time);
+  }
+  return most;
+}
+
+Result<> Admission::check_sound_systems(StreamId stream, std::size_t receiver, const Needs& needs) const {
+  const Duration ends = needs.ends.input + needs.ends.output;
+  if (ends == 0ns || needs.network + ends <= plant_.latency) return {};
+  return fail(
+      "{} cannot play at {} within the latency of {:.1f} ms: the sound systems take {:.1f} ms coming in and {:.1f} ms "
+      "going "
+      "out, and the packets {:.1f} ms; shorten their periods, or raise `latency` to {:.1f} ms",
+      plant_.stream(stream).source.name, plant_.devices[receiver].name, in_ms(plant_.latency), in_ms(needs.ends.input),
+      in_ms(needs.ends.output), in_ms(needs.network), in_ms(needs.network + ends + 50us));
+}
+
+/// A show may choose a latency that holds no whole skew window, and `plan` warns of that. So routes are refused only
+/// if it is the queues that take the window from one of them, or from a route that has it now.
+Result<> Admission::check_latency(const Wanted& more) const {
+  const auto is_audio = [&](StreamId stream) { return plant_.stream(stream).audio_bytes > 0; };
+  std::vector<double> after = audio_bytes_;
+  std::set<std::uint64_t> counted;
+  Wanted added;
+  for (const auto& [device, streams] : more) {
+    for (const StreamId stream : streams) {
+      if (!is_audio(stream) || claims_[device].contains(stream)) continue;
+      added[device].insert(stream);
+      for (const Lane lane : path(stream, device)) {
+        if (!takers_.contains(crossing(lane, stream)) && counted.insert(crossing(lane, stream)).second)
+          after[lane] += plant_.stream(stream).audio_bytes;
+      }
+    }
+  }
+  const auto check_window = [&](StreamId stream, std::size_t device, const std::vector<double>& before) -> Result<> {
+    const Duration most = plant_.latency - plant_.skew_window;
+    const Duration needed = needs(stream, device, after).network;
+    if (needed <= most) return {};
+    const Duration had = needs(stream, device, before).network;
+    if (had > plant_.latency || (had > most && needed <= plant_.latency)) return {};
+    return fail(
+        "{} would need {:.1f} ms to reach {} through the queues on its way, with the skew window, and the latency is "
+        "{:.1f} ms: "
+        "remove a route that shares its links first, or raise `latency`",
+        plant_.stream(stream).source.name, in_ms(needed + plant_.skew_window + 50us), plant_.devices[device].name,
+        in_ms(plant_.latency));
+  };
+  const std::vector<double> idle(after.size());
+  for (const auto& [device, streams] : added) {
+    for (const StreamId stream : streams) {
+      if (Result<> fits = check_sound_systems(stream, device, needs(stream, device, after)); !fits) return fits;
+      if (Result<> fits = check_window(stream, device, idle); !fits) return fits;
+    }
+  }
+  for (std::size_t device = 0; device < claims_.size() && !counted.empty(); ++device) {
+    for (const StreamId stream : claims_[device]) {
+      if (Result<> fits = is_audio(stream) ? check_window(stream, device, audio_bytes_) : Result<>(); !fits)
+        return fits;
+    }
+  }
+  return {};
 }
 
 /// The slowest link that a sender's packets cross before `lane`, which is on their way to `receiver`. Of equals it is
@@ -232,7 +324,14 @@ Result<> Admission::admit_beside(const std::vector<Uid>& unheard, const std::map
 Result<> Admission::check() const {
   std::map<Lane, double> loads;
   for (Lane lane = 0; lane < load_.size(); ++lane) loads.emplace_hint(loads.end(), lane, load_[lane]);
-  return check(loads);
+  Result<> fits = check(loads);
+  for (std::size_t device = 0; device < claims_.size() && !sound_systems_.empty(); ++device) {
+    for (const StreamId stream : claims_[device]) {
+      if (fits && plant_.stream(stream).audio_bytes > 0)
+        fits = check_sound_systems(stream, device, needs(stream, device, audio_bytes_));
+    }
+  }
+  return fits;
 }
 
 Result<> Admission::check(const std::map<Lane, double>& loads) const {
@@ -243,6 +342,16 @@ Result<> Admission::check(const std::map<Lane, double>& loads) const {
   const Plant::Link& link = plant_.links[fullest->first / 2];
   return fail("link {} would carry {:.1f} Mb/s {}, and has room for {:.1f}: remove a route that crosses it first",
               link.name, fullest->second / 1e6, fullest->first % 2 == 1 ? "up" : "down", link.bits_per_second / 1e6);
+}
+
+Result<> admit_file(const Plant& plant) {
+  Admission admission(plant);
+  for (const Plant::Device& device : plant.devices) {
+    Streams streams;
+    for (const Feed& feed : device.feeds) streams.insert(stream_key(plant.stream(feed.stream).source.stream));
+    admission.claim(device.uid, streams);
+  }
+  return admission.check();
 }
 
 }  // namespace corvane::control

@@ -1,4 +1,4 @@
-// Counts what the receivers' streams put on every link, so that a route that would overload one can be refused.
+// Decides whether routes can play: for `plan`, for start-up, for an apply and for each live edit.
 #pragma once
 
 #include <map>
@@ -8,6 +8,7 @@
 
 #include "base/result.hpp"
 #include "control/plant.hpp"
+#include "control/telemetry.hpp"
 
 namespace corvane::control {
 
@@ -25,15 +26,19 @@ class Admission {
   /// All that `device` takes or is about to, old and new alike: during a switch it has both.
   void claim(Uid device, const Streams& streams);
 
-  /// Whether there is room for these devices to take these streams too. If not, it names the fullest link, or one whose
-  /// buffer would overflow.
+  /// As the device last reported. reset() does not forget it.
+  void set_sound_system(Uid device, SoundSystem delays);
+
+  /// Whether there is room for these devices to take these streams too. If not, it names the fullest link, one whose
+  /// buffer would overflow, or a route that the latency would no longer hold.
   Result<> admit(const std::map<Uid, Streams>& more) const;
 
   /// Whether there is room for them even if the `unheard` devices take more than they claim: two of the show's streams
   /// for each output, the one that plays and one that is armed. If not, it names a link and a device.
   Result<> admit_beside(const std::vector<Uid>& unheard, const std::map<Uid, Streams>& more) const;
 
-  /// Whether every link has room for what is claimed. If not, it names the fullest.
+  /// Whether every link has room for what is claimed. If not, it names the fullest, or a route for which its sound
+  /// systems leave no time.
   Result<> check() const;
 
  private:
@@ -41,6 +46,16 @@ class Admission {
   using Lane = std::uint32_t;
   using StreamIds = std::set<StreamId>;
   using Wanted = std::map<std::size_t, StreamIds>;  ///< by position in Plant::devices
+
+  /// What an audio route needs of the latency on its slower network.
+  struct Needs {
+    Duration network{};
+    SoundSystem ends{};
+  };
+  Needs needs(StreamId stream, std::size_t receiver, const std::vector<double>& audio_bytes) const;
+  Result<> check_sound_systems(StreamId stream, std::size_t receiver, const Needs& needs) const;
+  template <class Visit>
+  void walk(StreamId stream, std::size_t receiver, Leg leg, const Visit& visit) const;
 
   Wanted positions_of(const std::map<Uid, Streams>& streams) const;
   void claim_at(std::size_t device, const StreamIds& streams);
@@ -51,6 +66,7 @@ class Admission {
   Result<> check(const std::map<Lane, double>& loads) const;
   LinkId slowest_before(Lane lane, std::size_t sender, std::size_t receiver) const;
   Result<> check_bursts(const Wanted& more) const;
+  Result<> check_latency(const Wanted& more) const;
   void count(Lane lane, StreamId stream, int step);
 
   const Plant& plant_;
@@ -58,7 +74,12 @@ class Admission {
   std::unordered_map<StreamKey, StreamId> streams_;
   std::vector<StreamIds> claims_;
   std::vector<double> load_;
+  std::vector<double> audio_bytes_;
+  std::unordered_map<Uid, SoundSystem> sound_systems_;
   std::unordered_map<std::uint64_t, int> takers_;  ///< by crossing
 };
+
+/// Whether the routes of the show file can play.
+Result<> admit_file(const Plant& plant);
 
 }  // namespace corvane::control

@@ -22,6 +22,7 @@ class IncidentLog {
   void note_carrier(Leg leg, bool up);
   void note_gap(const media::Gap& gap);
   void note_stats(const media::RouteStats& stats);
+  void note_sound_system(SoundSystem delays) { health_.sound_system = delays; }
   void note_differing_copy() { ++differing_copies_; }
 
   bool has_incidents() const { return !incidents_.empty(); }
