@@ -82,8 +82,8 @@ struct Withdraw {
   std::string request;  ///< the id of the armed request
 };
 
-/// Zero is a file that no controller has stored, and one is a show's first stored version. After an apply it is the
-/// show time in microseconds, as a table's version is, so that the later of two histories wins.
+/// Zero is a file that no controller has stored, and one is a show's first version. Any other is one more than its
+/// parents'.
 using ShowVersion = std::uint64_t;
 inline constexpr ShowVersion kFirstShowVersion = 1;
 
@@ -107,6 +107,14 @@ struct ApplyShow {
 
   /// Unless it is empty, it may remove routes only if they are the list that has this digest_of().
   std::string if_removals{};
+
+  enum class Kind : std::uint8_t {
+    apply,
+    keep,   ///< ends every fork, and needs no `file`
+    reset,  ///< ends every fork too, and gives everything in `file` a new id, so no route or scene of the crew's stays
+  };
+  Kind kind = Kind::apply;
+  std::string side{};  ///< of `keep`: a box that runs the side to keep. If empty, the side that most boxes run
 };
 
 /// A route that an apply would remove.

@@ -59,24 +59,13 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
                added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
                is_catching_up, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
-CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on, ancestors, quorums, altered,
-               spares, earlier_parts, refused, removals);
-CORVANE_FIELDS(media::NameFilter, low, high);
-CORVANE_FIELDS(media::Naming, stream, name, reused, siblings, fingerprints, is_displaced);
-CORVANE_FIELDS(Input, source, wav, wav_name, fingerprints, card_inputs);
+CORVANE_FIELDS(Input, source, wav, wav_name, card_inputs);
+CORVANE_FIELDS(FileRoute, name, route);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
-               inputs, first_table, retired, latency_change, namings, dscp, start, fingerprints, wrong_inputs);
+               inputs, file_routes, retired, latency_change, dscp, start);
 CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency);
-CORVANE_FIELDS(CopyId, show, digest, size);
-CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
-CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,
-               received, chunk, in_service, stands_by, echo, not_understood, disk_trouble, file_show, input_trouble,
-               outdated, sends_tags, added_seats, red_card, blue_card);
-CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release,
-               added_seats);
 CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, claim);
-CORVANE_FIELDS(ShowClient::Record, box, settings);
-CORVANE_FIELDS(ShowClient::Copy, id, bytes);
+CORVANE_FIELDS(SettingsRecord, box, settings);
 
 // ---- Control messages
 
@@ -101,7 +90,7 @@ CORVANE_FIELDS(SaveScene, name, receivers, routes);
 CORVANE_FIELDS(RecallScene, name);
 CORVANE_FIELDS(DeleteScene, name);
 CORVANE_FIELDS(Withdraw, request);
-CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals);
+CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals, kind, side);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
 CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late, outputs);
@@ -122,9 +111,8 @@ CORVANE_CODEC(Request, mapped::Request);
 CORVANE_CODEC(Reply, mapped::Reply);
 CORVANE_CODEC(RequestLog::Entry, mapped::LogEntry);
 CORVANE_CODEC(SwitchSettings, mapped::SwitchSettings);
-CORVANE_CODEC(StoredShow, mapped::StoredShow);
-CORVANE_CODEC(ShowClient::Record, mapped::SettingsRecord);
-CORVANE_CODEC(ShowClient::Copy, mapped::CopyRecord);
+CORVANE_CODEC(NodeSettings, mapped::NodeSettings);
+CORVANE_CODEC(SettingsRecord, mapped::SettingsRecord);
 CORVANE_CODEC(KeyGeneration, mapped::KeyGeneration);
 CORVANE_CODEC(timing::AddedSeats, mapped::AddedSeats);
 CORVANE_CODEC(timing::LinkMemory, mapped::LinkMemory);

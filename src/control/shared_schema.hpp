@@ -15,7 +15,8 @@ CORVANE_FIELDS(media::VideoFormat, width, height, rate_numerator, rate_denominat
 CORVANE_CHOICES(media::Format, audio, video);
 CORVANE_FIELDS(media::Flow, source, group);
 CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset);
-CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender);
+CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender, birth, ssrc_salt);
+CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samples);
 CORVANE_FIELDS(media::LatencyChange, version, from, before);
 CORVANE_FIELDS(timing::Profile, election, servo, filter, domain, venue, uncalibrated, wander_ppb, drift_ppb, grace,
                standard, log_announce_interval, time_zone_minutes, frame_rate_numerator, frame_rate_denominator);

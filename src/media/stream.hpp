@@ -60,6 +60,9 @@ struct Dialect {
 inline constexpr StreamId kForeignBit = 0x8000'0000;
 constexpr bool is_foreign(StreamId stream) { return stream >= kForeignBit; }
 
+/// The other bits of an SSRC follow from a show file alone, so with its group they tell a stream in a capture.
+inline constexpr std::uint32_t kSaltedBits = 0xffff'f000;
+
 struct Stream {
   StreamId id = 0;
   Format format;
@@ -67,6 +70,9 @@ struct Stream {
   std::optional<Dialect> dialect{};  ///< of a foreign stream
   Uid uid = 0;                       ///< of one of the show's own streams
   Uid sender = 0;                    ///< and of the device that sends it
+  std::uint32_t birth = 0;  ///< with `uid`, its id. It follows from the version of the show that added the stream
+  /// The bits that are flipped in its SSRC, within kSaltedBits. They follow from `birth` and from its card's inputs.
+  std::uint32_t ssrc_salt = 0;
 
   bool is_foreign_on_show_time() const { return dialect && dialect->clock_offset; }
   bool has_two_legs() const { return flows.red.exists() && flows.blue.exists() && flows.red != flows.blue; }

@@ -19,10 +19,12 @@ struct Member {
   Uid uid = 0;
   NodeId node = 0;
   Role role = Role::device;
-  std::vector<std::string> names;  ///< the present one first. A box keeps the name that it was started with
+  std::string name;
+  std::vector<std::string> boxes;  ///< of the boxes that may fill it, the likeliest first. No two nodes share one
   bool removed = false;
-  std::vector<std::string> replaced{};  ///< the names of boxes that filled it before a spare did
-  bool may_never_speak = false;         ///< a switch that is no boundary clock, or a network of somebody else's
+  std::vector<std::string> former_names{};  ///< its own, and those of the boxes that have filled it
+  bool is_keeper = false;
+  bool may_never_speak = false;  ///< a switch that is no boundary clock, or a network of somebody else's
 
   bool has_settings() const { return role == Role::device || role == Role::grandmaster; }
 };
@@ -39,6 +41,7 @@ struct CompiledShow {
   std::function<SwitchSettings(NodeId)> switch_settings_of{};  ///< but for the version
   /// It was stored in another kind of run than this controller's, such as a rehearsal. See ShowCompiler::settle.
   bool is_from_elsewhere = false;
+  bool reuses_a_name = false;  ///< the apply that made it gave a name to another thing than had it before
 
   /// The switch of the present show that `member` is, if any. A switch that was removed and added again has a new uid
   /// in the show, and goes on speaking under its first.
@@ -47,7 +50,7 @@ struct CompiledShow {
     if (!member.removed) return &member;
     for (const Member& other : members) {
       if (other.role != member.role || other.removed) continue;
-      if (std::ranges::count(other.names, member.names.front()) > 0) return &other;
+      if (other.name == member.name || std::ranges::count(other.former_names, member.name) > 0) return &other;
     }
     return nullptr;
   }
@@ -55,16 +58,16 @@ struct CompiledShow {
   /// Becomes `next`, but for the positions in Plant::devices.
   void follow(CompiledShow next) {
     plant.follow(std::move(next.plant));
-    uid = next.uid;
-    name = std::move(next.name);
-    document = std::move(next.document);
-    members = std::move(next.members);
-    settings_of = std::move(next.settings_of);
-    switch_settings_of = std::move(next.switch_settings_of);
-    latency_change = next.latency_change;
-    marks = next.marks;
-    is_from_elsewhere = next.is_from_elsewhere;
+    next.plant = std::move(plant);
+    *this = std::move(next);
   }
+};
+
+/// What a new version owes to the moment of its making.
+struct Revision {
+  ShowVersion number = 0;
+  ShowTime latency_from{};  ///< the first stamp of a new latency
+  std::uint64_t random = 0;
 };
 
 /// The show's model is in a later layer, so a controller is handed the means to read it.
@@ -72,20 +75,19 @@ struct ShowCompiler {
   std::function<Result<CompiledShow>(Bytes document)> compile;
 
   /// The version that follows `current` when `file` is applied. Everything in `current` keeps its position.
-  /// If the latency changes, it does so with the version and on the stamp of `when`.
-  std::function<Result<CompiledShow>(Bytes current, Bytes file, const media::LatencyChange& when)> revise;
+  std::function<Result<CompiledShow>(Bytes current, Bytes file, const Revision& revision)> revise;
 
-  /// A file for revise(): `current`, with these nodes filled by the boxes that fill them in `other`.
-  std::function<Result<Blob>(Bytes current, Bytes other, const std::vector<Uid>& nodes)> with_boxes{};
+  /// The same, but everything in `file` gets a new id, and only the boxes are kept from `current`.
+  std::function<Result<CompiledShow>(Bytes current, Bytes file, const Revision& revision)> reset;
 
-  /// The same for one node and the box of this name.
-  std::function<Result<Blob>(Bytes current, Uid node, const std::string& box)> with_box{};
+  /// The version that ends a fork in favour of `kept`. `others` are the documents of the other sides.
+  std::function<Result<CompiledShow>(Bytes kept, const std::vector<Bytes>& others, const Revision& revision)> keep;
 
   /// The version that follows one from elsewhere: the same show, with the addresses and the latency that it has here.
-  std::function<Result<CompiledShow>(Bytes current, const media::LatencyChange& when)> settle{};
+  std::function<Result<CompiledShow>(Bytes current, const Revision& revision)> settle{};
 
-  /// A file for revise(), once for each earlier build, without what that did not derive from its text.
-  std::function<std::vector<Blob>(Bytes file)> as_earlier_builds_read{};
+  /// Of a first file. It is the same in every build, and wherever the file lies.
+  std::function<std::uint64_t(Bytes document)> digest{};
 
   bool is_rehearsal = false;  ///< the switches and the converters are stand-ins, which keep to their first file
 };

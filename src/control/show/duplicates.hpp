@@ -6,8 +6,9 @@
 #include <optional>
 
 #include "base/random.hpp"
+#include "base/time.hpp"
 #include "control/keyring.hpp"
-#include "control/show/show_messages.hpp"
+#include "control/show/show.pb.h"
 
 namespace corvane::control {
 
@@ -19,11 +20,11 @@ class DuplicateDetector {
 
   struct Verdict {
     bool has_the_place = false;
-    bool is_duplicate = false;              ///< another box of that name is known to be running, and has the place
-    std::optional<ShowDirective> answer{};  ///< for the box that sent this very report
+    bool is_duplicate = false;  ///< another box of that name is known to be running, and has the place
+    std::optional<proto::ShowDirective> answer{};  ///< for the box that sent this very report
   };
 
-  Verdict judge(Holder holder, const ShowReport& report, LocalTime now);
+  Verdict judge(Holder holder, const proto::ShowReport& report, LocalTime now);
 
  private:
   struct Place {

@@ -24,14 +24,32 @@ std::string mark_of(const KeyGeneration& generation) {
 KeyServer::KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now)
     : keys_(keys), transport_(courier), in_use_(keys.ring().oldest().number), started_(now), review_at_(now) {}
 
-void KeyServer::set_members(const Members& members) {
-  std::erase_if(peers_, [&](const auto& peer) { return !members.contains(peer.first); });
-  for (const auto& [node, member] : members) {
-    Peer& peer = peers_[node];
-    if (!peer.heard || std::ranges::count(member.holders, peer.signer.holder) == 0) {
-      peer = {.signer = {member.holders.front()}};
-    }
-    peer.member = member;
+void KeyServer::set_members(const CompiledShow& show, Uid own, bool has_foreign_switches) {
+  std::map<Uid, Peer> before = std::exchange(peers_, {});
+  for (const Member& member : show.members) {
+    const bool controls = member.role == Member::Role::controller;
+    if (member.uid == own || (controls ? member.removed : member.boxes.empty())) continue;
+    Speaker speaker{
+        .is_optional = member.may_never_speak || (has_foreign_switches && member.role == Member::Role::network_switch),
+        .is_removed = member.removed && !show.switch_behind(member),
+        .is_device = member.role == Member::Role::device};
+    std::ranges::transform(member.boxes, std::back_inserter(speaker.holders), holder_of);
+    if (controls) speaker.holders = {kControllers};
+    Peer& peer = peers_[member.uid] = before[member.uid];
+    if (!peer.heard || std::ranges::count(speaker.holders, peer.signer.holder) == 0)
+      peer = {.signer = {speaker.holders.front()}};
+    peer.member = std::move(speaker);
+  }
+}
+
+void KeyServer::serve(Generations committed) {
+  serving_ = true;
+  // The key file may have been made afresh.
+  const bool is_known = keys_.ring().find(committed.in_use);
+  in_use_ = is_known ? committed.in_use : keys_.ring().oldest().number;
+  if (is_known) retire_before(committed.oldest_accepted);
+  for (const auto& [node, peer] : peers_) {
+    if (peer.heard && peer.signer.generation < in_use_) update(node, peer, {peer.signer.generation, in_use_});
   }
 }
 
@@ -52,7 +70,6 @@ KeyServer::Standing KeyServer::hear(Leg leg, const ControlTransport::Delivery& d
   if (bulletin && bulletin->keys.newest != peer.reported.newest) peer.newest_since = now;
   if (bulletin) peer.reported = bulletin->keys;
 
-  if (peer.signer.generation > in_use_) use(peer.signer.generation);
   // The boxes remember a retirement that the store has lost.
   if (bulletin && !peer.member.is_removed)
     retire_before(std::min(peer.reported.retired_before, peer.signer.generation));
@@ -84,7 +101,9 @@ void KeyServer::update(Uid node, const Peer& peer, const Offer& offer) {
   const Generation given = ring.find(offer.given) ? offer.given : in_use_;
   const std::optional<Key> present = ring.key_of(peer.signer.holder, offer.signed_with);
   const std::optional<Key> next = ring.key_of(peer.signer.holder, given);
-  if (!serving_ || peer.member.is_removed || peer.member.is_controller() || !present || !next || peer.life == 0) return;
+  if (!serving_ || given > in_use_ || peer.member.is_removed || peer.member.is_controller() || !present || !next ||
+      peer.life == 0)
+    return;
   const Blob fields = encode(KeyGeneration{given, *next, ring.find(given)->plant});
   transport_.send(node, KeyUpdate{encrypt(fields, *present), offer.oldest, peer.life},
                   {peer.signer.holder, offer.signed_with}, peer.leg);
@@ -108,13 +127,6 @@ std::size_t KeyServer::send(Uid to, const Message& message) {
   return sent;
 }
 
-void KeyServer::use(Generation generation) {
-  in_use_ = generation;
-  for (const auto& [node, peer] : peers_) {
-    if (peer.heard && peer.signer.generation < in_use_) update(node, peer, {peer.signer.generation, in_use_});
-  }
-}
-
 /// A standby that lacked the generation in use could not take over.
 Generation KeyServer::common_to_controllers(LocalTime now) const {
   Generation common = keys_.ring().newest().number;
@@ -129,45 +141,35 @@ void KeyServer::run(LocalTime now) {
   if (now < review_at_) return;
   review_at_ = now + kReviewInterval;
   trouble_ = keys_.reload();
-  const Keyring& ring = keys_.ring();
-  if (!ring.find(in_use_)) {
-    oldest_accepted_ = 0;
-    use(ring.newest().number);
-  }
-  if (const Generation common = common_to_controllers(now); common > in_use_ && ring.find(common)) use(common);
+  if (keys_.ring().find(in_use_)) return;
+  in_use_ = keys_.ring().oldest().number;
+  oldest_accepted_ = 0;
+}
 
+std::optional<KeyServer::Generations> KeyServer::wanted(LocalTime now) const {
+  const Keyring& ring = keys_.ring();
+  const Generation common = common_to_controllers(now);
+  const Generation next = common > in_use_ && ring.find(common) ? common : in_use_;
   const bool all_have_it = std::ranges::all_of(peers_, [&](const auto& each) {
     const Peer& peer = each.second;
-    return peer.member.is_controller() || !is_waited_for(peer) || peer.reported.saved >= in_use_;
+    return peer.member.is_controller() || !is_waited_for(peer) || peer.reported.saved >= next;
   });
   const auto first_kept = std::ranges::find(ring.generations, false, &KeyGeneration::retired);
-  const Generation in_file = first_kept == ring.generations.end() ? in_use_ : std::min(first_kept->number, in_use_);
-  const Generation oldest = all_have_it ? in_use_ : in_file;
-  has_retired_ |= oldest > std::max(oldest_accepted_, ring.oldest().number);
-  oldest_accepted_ = std::max(oldest_accepted_, oldest);
-}
-
-std::string KeyServer::retirement() const {
-  const Keyring& ring = keys_.ring();
-  const KeyGeneration* oldest = ring.find(oldest_accepted_);
-  return oldest && oldest != &ring.oldest() ? mark_of(*oldest) : "";
-}
-
-void KeyServer::restore_retirement(const std::string& stored) {
-  for (const KeyGeneration& each : keys_.ring().generations) {
-    if (mark_of(each) == stored) retire_before(each.number);
-  }
+  const Generation in_file = first_kept == ring.generations.end() ? next : std::min(first_kept->number, next);
+  const Generation oldest = all_have_it ? next : in_file;
+  if (next == in_use_ && oldest <= std::max(oldest_accepted_, ring.oldest().number)) return std::nullopt;
+  return Generations{next, std::max(oldest, oldest_accepted_)};
 }
 
 void KeyServer::retire_before(Generation oldest) {
   if (oldest <= oldest_accepted_ || !keys_.ring().find(oldest)) return;
   oldest_accepted_ = oldest;
-  if (oldest > in_use_) use(oldest);
-  has_retired_ = true;
+  has_retired_ |= oldest > keys_.ring().oldest().number;
 }
 
 KeyProgress KeyServer::progress() const {
-  KeyProgress progress{keys_.ring().newest().number, in_use_, oldest_accepted_, {}, trouble_};
+  KeyProgress progress{
+      keys_.ring().newest().number, in_use_, std::max(oldest_accepted_, keys_.ring().oldest().number), {}, trouble_};
   for (const auto& [node, peer] : peers_) {
     const bool lacks = peer.reported.saved < progress.newest;
     const bool keeps_retired = !peer.member.is_controller() && peer.reported.oldest < oldest_accepted_;

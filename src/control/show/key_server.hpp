@@ -8,30 +8,32 @@
 #include <vector>
 
 #include "control/controller_api.hpp"
+#include "control/show/compiled_show.hpp"
 #include "control/transport.hpp"
 
 namespace corvane::control {
 
-/// All but retirement() follows from the key file and from the nodes' bulletins.
+/// The generations in use are those of the running version, so a box that it has removed never gets a later one.
 class KeyServer {
  public:
-  struct Member {
-    std::vector<Holder> holders;  ///< the boxes that may speak for it, the likeliest first
-    bool is_optional = false;     ///< it may never speak, so it is waited for only once it has been heard
-    bool is_removed = false;      ///< it may have been stolen, so it is neither sent new keys nor waited for
-    bool is_device = false;       ///< its keys come by way of its routes' agent, which has a life of its own
+  struct Generations {
+    Generation in_use = 0;
+    Generation oldest_accepted = 0;
 
-    bool is_controller() const { return holders.front() == kControllers; }
+    bool operator==(const Generations&) const = default;
   };
-  using Members = std::map<Uid, Member>;
 
   KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now);
 
-  /// Every other node of the show.
-  void set_members(const Members& members);
+  /// `own` is this controller. Other makers' switches have no keys.
+  void set_members(const CompiledShow& show, Uid own, bool has_foreign_switches);
 
-  /// Keys are handed out only while the members are known to be those of the latest show.
-  void set_serving(bool serving) { serving_ = serving; }
+  /// Hands out the generations of the version that set_members() was given, until stop_serving().
+  void serve(Generations committed);
+  void stop_serving() { serving_ = false; }
+
+  /// What the key file and the nodes' reports call for, if that is more than is served.
+  std::optional<Generations> wanted(LocalTime now) const;
 
   Generation oldest_accepted() const { return oldest_accepted_; }
 
@@ -54,13 +56,18 @@ class KeyServer {
   /// Whether a generation has been retired since the last call.
   bool take_retirement() { return std::exchange(has_retired_, false); }
 
-  /// For the store: names the key before which all are retired, and does not give it away. Empty if there is none.
-  std::string retirement() const;
-  void restore_retirement(const std::string& stored);
-
  private:
+  struct Speaker {
+    std::vector<Holder> holders;  ///< the boxes that may speak for it, the likeliest first
+    bool is_optional = false;     ///< it may never speak, so it is waited for only once it has been heard
+    bool is_removed = false;      ///< it may have been stolen, so it is neither sent new keys nor waited for
+    bool is_device = false;       ///< its keys come by way of its RouteClient, which has a life of its own
+
+    bool is_controller() const { return holders.front() == kControllers; }
+  };
+
   struct Peer {
-    Member member;
+    Speaker member;
     ControlTransport::Signer signer;  ///< of its last datagram
     Leg leg = Leg::red;
     std::optional<LocalTime> heard{};
@@ -75,7 +82,6 @@ class KeyServer {
     Generation oldest = 0;  ///< that the box is to keep
   };
 
-  void use(Generation generation);
   void retire_before(Generation oldest);
   Generation common_to_controllers(LocalTime now) const;
   bool should_be_given_oldest(const Peer& peer) const;

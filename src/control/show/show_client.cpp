@@ -7,9 +7,6 @@
 namespace corvane::control {
 namespace {
 
-constexpr char kSettingsKey[] = "settings";
-constexpr char kCopyKey[] = "show";
-
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kReminderInterval = 200ms;  // until a controller has answered
 constexpr Duration kSaveRetry = 500ms;
@@ -29,20 +26,21 @@ ShowClient::ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outle
     : random_(Random(entropy).fork(holder_of(settings.box))),
       outlet_(outlet),
       transport_(holder_of(settings.box), outlet),
-      message_(ShowReport{.life = random_.next() | 1, .box = settings.box, .is_grandmaster = settings.is_grandmaster}) {
-  transport_.set_life(report().life);
-  report().sends_tags = true;
+      message_(proto::ShowReport{}) {
+  report().set_life(random_.next() | 1);
+  report().set_box(settings.box);
+  report().set_is_grandmaster(settings.is_grandmaster);
+  transport_.set_life(report().life());
   if (!settings.from_file) return;
-  report().file_show = settings.from_file->show.uid;
+  report().set_file_show(settings.from_file->show.uid);
   hold(std::move(*settings.from_file));
 }
 
 void ShowClient::hold(NodeSettings settings) {
-  if (settings.show.uid != report().show.uid || settings.timing.voter_list != added_seats().voter_list)
-    added_seats() = {};
-  report().uid = settings.uid;
-  report().show = settings.show;
-  report().saved = report().outdated = false;
+  if (settings.show.uid != runs().uid || settings.timing.voter_list != added_seats_.voter_list) added_seats_ = {};
+  report().set_node(settings.uid);
+  *report().mutable_runs() = to_proto(settings.show);
+  report().set_saved(false);
   settings_ = std::move(settings);
   news_ = true;
 }
@@ -57,7 +55,7 @@ void ShowClient::prompt(LocalTime now) {
 /// Without a controller nothing could ever replace the disk's settings, so such a file outranks them.
 std::optional<NodeSettings> ShowClient::stored_settings(const ShowClientSettings& given, const Contents& disk,
                                                         const std::string& prefix) {
-  const std::optional<Record> record = read<Record>(disk, prefix + kSettingsKey);
+  const std::optional<SettingsRecord> record = read<SettingsRecord>(disk, prefix + kSettingsKey);
   if (!record || record->box != given.box) return std::nullopt;
   const NodeSettings& stored = record->settings;
   const std::optional<NodeSettings>& file = given.from_file;
@@ -67,40 +65,44 @@ std::optional<NodeSettings> ShowClient::stored_settings(const ShowClientSettings
   return std::nullopt;
 }
 
-std::optional<std::pair<Uid, std::string>> ShowClient::stored_box(const Contents& disk, const std::string& prefix) {
-  const std::optional<Record> record = read<Record>(disk, prefix + kSettingsKey);
-  return record ? std::optional(std::pair(record->settings.uid, record->box)) : std::nullopt;
-}
-
 Blob ShowClient::stored_copy(const Contents& disk, const std::string& prefix) {
-  return read<Copy>(disk, prefix + kCopyKey).value_or(Copy{}).bytes;
+  const proto::Copy copy = read<proto::Copy>(disk, prefix + kCopyKey).value_or(proto::Copy{});
+  return {copy.bytes().begin(), copy.bytes().end()};
 }
 
 void ShowClient::on_opened(const Contents& contents) {
-  if (auto stored = stored_settings({report().box, report().is_grandmaster, settings_}, contents)) {
+  if (auto stored = stored_settings({report().box(), report().is_grandmaster(), settings_}, contents)) {
     hold(std::move(*stored));
-    report().saved = true;
-    report().outdated = is_outdated(settings_->timing);
+    report().set_saved(true);
   }
-  if (auto copy = read<Copy>(contents, kCopyKey); copy && copy->bytes.size() == copy->id.size) {
-    copy_ = std::move(*copy);
-    report().copy = copy_.id;
-  }
+  copy_ = read<proto::Copy>(contents, kCopyKey).value_or(proto::Copy{});
+  *report().mutable_copy() = copy_.id();
+  saved_copy_ = copy_.id().digest();
+  // Another box's disk, or a damaged one, counts as empty.
+  const auto keeper = read<proto::KeeperState>(contents, kKeeperKey);
+  accepted_ = read<proto::Copy>(contents, kAcceptedKey).value_or(proto::Copy{});
+  if (keeper && keeper->box() == address() && keeper->value().digest() == accepted_.id().digest())
+    *report().mutable_keeper() = keeper_ = *keeper;
   disk_ = Disk::open;
-  report().has_disk = stirred_ = owes_report_ = true;
+  report().set_disk_works(true);
+  stirred_ = owes_report_ = true;
 }
 
 void ShowClient::on_committed() {
   const Saving done = *std::exchange(saving_, std::nullopt);
-  report().saved = done.settings == report().show;
-  report().copy = done.copy;
-  report().has_disk = news_ = stirred_ = owes_report_ = true;
+  report().set_saved(done.settings == runs());
+  *report().mutable_copy() = done.copy;
+  saved_copy_ = done.copy.digest();
+  if (done.keeper.has_promise()) *report().mutable_keeper() = done.keeper;
+  report().set_disk_works(true);
+  news_ = stirred_ = owes_report_ = true;
 }
 
 void ShowClient::on_failed(const std::string& /*why*/) {
   if (disk_ == Disk::opening) disk_ = Disk::broken;
   save_failed_ = std::exchange(saving_, std::nullopt).has_value();
-  owes_report_ |= std::exchange(report().has_disk, false);
+  owes_report_ |= report().disk_works();
+  report().set_disk_works(false);
   stirred_ = true;
 }
 
@@ -112,92 +114,121 @@ std::optional<std::pair<Uid, Beacon>> ShowClient::open_beacon(Bytes datagram) {
 
 bool ShowClient::is_release(Bytes datagram) {
   const ControlTransport::Delivery delivery = transport_.receive(datagram);
-  return delivery.message && std::holds_alternative<Release>(*delivery.message);
+  return delivery.message && std::holds_alternative<proto::Release>(*delivery.message);
 }
 
 bool ShowClient::on_datagram(Bytes datagram) {
-  ControlTransport::Delivery delivery = transport_.receive(datagram);
-  auto* directive = delivery.message ? std::get_if<ShowDirective>(&*delivery.message) : nullptr;
-  if (delivery.dropped == Drop::not_understood) ++report().not_understood;
-  if (directive) hear(std::move(*directive));
+  const ControlTransport::Delivery delivery = transport_.receive(datagram);
+  const auto* directive = delivery.message ? std::get_if<proto::ShowDirective>(&*delivery.message) : nullptr;
+  if (delivery.dropped == Drop::not_understood) report().set_not_understood(report().not_understood() + 1);
+  if (directive) hear(*directive);
   return delivery.authentic;
 }
 
-void ShowClient::hear(ShowDirective&& directive) {
-  if (directive.life != report().life || directive.challenge != 0) {
+void ShowClient::hear(const proto::ShowDirective& directive) {
+  if (directive.life() != report().life() || directive.challenge() != 0) {
     // The controller may have taken a second box of this name for a restart of this one.
-    if (directive.life == report().life) report().echo = directive.challenge;
+    if (directive.life() == report().life()) report().set_echo(directive.challenge());
     stirred_ = owes_report_ = true;
     return;
   }
-  if (directive.sequence < obeys_from_ || !(directive.stand_by || may_take(directive.show))) return;
-  if (std::exchange(report().stands_by, directive.stand_by) != directive.stand_by || directive.release) {
-    obeys_from_ = report().sequence + 1;
+  if (directive.sequence() < obeys_from_ || !(directive.stand_by() || may_take(id_of(directive.version())))) return;
+  stirred_ = owes_report_ = true;
+  if (directive.has_fetch()) {
+    if (const proto::Copy* copy = held(directive.fetch().id()))
+      *report().mutable_chunk() = chunk_of(*copy, directive.fetch().offset());
+    return;
+  }
+  if (report().stands_by() != directive.stand_by() || directive.release()) {
+    report().set_stands_by(directive.stand_by());
+    obeys_from_ = report().sequence() + 1;
     in_service_since_.reset();
-    news_ = stirred_ = owes_report_ = true;
+    news_ = true;
   }
-  if (directive.release && directive.show.version >= report().show.version && directive.show != report().show) {
-    hold({});
-    settings_.reset();
-    must_erase_settings_ = true;
-  }
-  if (!directive.stand_by && !directive.release) obey(std::move(directive));
+  if (!directive.stand_by()) obey(directive);
 }
 
 /// A controller that was started with the wrong file must not take over a node that is sure of its show. But a node
 /// that such a controller did take over returns to the show of its own file.
 bool ShowClient::may_take(const ShowId& offered) const {
-  const ShowId& own = report().show;
-  if (offered.uid == own.uid || offered.uid == report().file_show || own.version == 0) return true;
-  return !report().answered && own.uid != report().file_show;
+  if (offered.uid == runs().uid || offered.uid == report().file_show() || runs().version == 0) return true;
+  return !report().answered() && runs().uid != report().file_show();
 }
 
-void ShowClient::obey(ShowDirective&& directive) {
-  const ShowId own = report().show;
-  const bool is_behind = directive.show.uid == own.uid && directive.show.version < own.version;
-  if (directive.settings && !is_behind &&
-      (directive.show != own || directive.settings->uid != report().uid || report().outdated)) {
-    hold(std::move(*directive.settings));
+void ShowClient::obey(const proto::ShowDirective& directive) {
+  const bool has_promised = directive.has_prepare() && promise(directive);
+  if (const proto::Copy* whole = directive.has_chunk() ? take(directive.chunk()) : nullptr) {
+    if (!directive.has_accept()) {
+      copy_ = *whole;
+    } else if (has_promised && rank_of(directive.accept()) >= rank_of(keeper_.stamp())) {
+      accepted_ = *whole;
+      *keeper_.mutable_stamp() = directive.accept();
+      *keeper_.mutable_value() = accepted_.id();
+    }
+    incoming_.Clear();
   }
-  report().answered |= directive.show.uid == report().show.uid;
-  if (directive.show == report().show)
-    added_seats().take(directive.added_seats.voter_list, directive.added_seats.seats);
-  if (directive.chunk && !is_behind) take(*directive.chunk);
-  if (directive.wants_chunk && *directive.wants_chunk < copy_.bytes.size()) {
-    const Bytes rest = Bytes(copy_.bytes).subspan(*directive.wants_chunk);
-    const Bytes bytes = rest.first(std::min<std::size_t>(rest.size(), CopyChunk::kLargest));
-    report().chunk = {copy_.id, *directive.wants_chunk, {bytes.begin(), bytes.end()}};
+  report().set_receiving(incoming_.id().digest());
+  report().set_received(static_cast<std::uint32_t>(incoming_.bytes().size()));
+
+  // The leader vouches that its version descends from the one that it names.
+  if (!directive.has_replaces() || directive.replaces() != runs().digest) return;
+  if (directive.release()) {
+    hold({});
+    settings_.reset();
+    must_erase_settings_ = true;
+    return;
   }
-  stirred_ = owes_report_ = true;
+  if (!directive.settings().empty()) {
+    std::optional<NodeSettings> settings = decode<NodeSettings>(bytes_in(directive.settings()));
+    settings ? hold(std::move(*settings)) : report().set_not_understood(report().not_understood() + 1);
+  }
+  if (directive.version().show() == runs().uid) report().set_answered(true);
+  if (directive.added_seats().empty() || id_of(directive.version()) != runs()) return;
+  if (const auto seats = decode<timing::AddedSeats>(bytes_in(directive.added_seats())))
+    added_seats_.take(seats->voter_list, seats->seats);
 }
 
-void ShowClient::take(const CopyChunk& chunk) {
-  if (chunk.copy == copy_.id) return;
-  if (std::exchange(report().receiving, chunk.copy) != chunk.copy) incoming_.clear();
-  if (chunk.offset == incoming_.size()) incoming_.insert(incoming_.end(), chunk.bytes.begin(), chunk.bytes.end());
-  report().received = static_cast<std::uint32_t>(incoming_.size());
-  if (incoming_.size() < chunk.copy.size) return;
-  Blob whole = std::exchange(incoming_, {});
-  if (digest_of(whole) == chunk.copy.digest) {
-    copy_ = {chunk.copy, std::move(whole)};
-  } else {
-    report().received = 0;
+/// True if the keeper's promise is now to this round.
+bool ShowClient::promise(const proto::ShowDirective& directive) {
+  if (keeper_.show() != directive.version().show()) {
+    keeper_.Clear();
+    accepted_.Clear();
+    keeper_.set_show(directive.version().show());
+    keeper_.set_box(address());
   }
+  if (directive.prepare().epoch() > keeper_.promise().epoch()) *keeper_.mutable_promise() = directive.prepare();
+  return keeper_.promise().nonce() == directive.prepare().nonce();
+}
+
+const proto::Copy* ShowClient::held(const proto::CopyId& id) const {
+  return id.digest() == copy_.id().digest() ? &copy_ : id.digest() == accepted_.id().digest() ? &accepted_ : nullptr;
+}
+
+/// The whole copy, once the box has it.
+const proto::Copy* ShowClient::take(const proto::Copy& chunk) {
+  if (const proto::Copy* copy = held(chunk.id())) return copy;
+  return assemble(incoming_, chunk) ? &incoming_ : nullptr;
 }
 
 LocalTime ShowClient::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
-  const bool lacks_settings = report().show.version > 0 && !report().saved;
-  const bool lacks_copy = copy_.id != report().copy;
-  const bool has_work = lacks_settings || lacks_copy || must_erase_settings_;
+  const proto::KeeperState& kept = std::as_const(*this).report().keeper();
+  const bool lacks_settings = runs().version > 0 && !report().saved();
+  const bool lacks_copy = copy_.id().digest() != saved_copy_;
+  const bool lacks_state =
+      keeper_.promise().nonce() != kept.promise().nonce() || rank_of(keeper_.stamp()) != rank_of(kept.stamp());
+  const bool has_work = lacks_settings || lacks_copy || lacks_state || must_erase_settings_;
   if (disk_ != Disk::open || saving_ || !has_work) return LocalTime::never();
   if (save_after_ && now < *save_after_) return *save_after_;
 
   Transaction transaction;
   if (std::exchange(must_erase_settings_, false)) transaction[kSettingsKey] = std::nullopt;
-  if (lacks_settings) transaction[kSettingsKey] = to_stored(Record{report().box, *settings_});
+  if (lacks_settings) transaction[kSettingsKey] = to_stored(SettingsRecord{report().box(), *settings_});
   if (lacks_copy) transaction[kCopyKey] = to_stored(copy_);
-  saving_ = {report().show, copy_.id};
+  if (lacks_state) transaction[kKeeperKey] = to_stored(keeper_);
+  if (lacks_state && (!kept.has_value() || keeper_.value().digest() != kept.value().digest()))
+    transaction[kAcceptedKey] = to_stored(accepted_);
+  saving_ = {runs(), copy_.id(), keeper_};
   outlet_.commit(std::move(transaction));
   return LocalTime::never();
 }
@@ -207,12 +238,16 @@ LocalTime ShowClient::attend(LocalTime now) {
   // To report before it has read its disk would be to deny holding what may be the only current copy.
   if (disk_ == Disk::opening) return due_ = LocalTime::never();
   if (std::exchange(owes_report_, false) || now >= report_at_) {
-    ++report().sequence;
-    if (!in_service_since_ && report().answered && !report().stands_by) in_service_since_ = now - 1ns;
-    report().in_service = now - in_service_since_.value_or(now);
+    report().set_sequence(report().sequence() + 1);
+    if (!in_service_since_ && report().answered() && !report().stands_by()) in_service_since_ = now - 1ns;
+    report().set_in_service((now - in_service_since_.value_or(now)).count());
+    // A copy in memory is better than none.
+    if (!report().disk_works() && report().copy().digest() != copy_.id().digest())
+      *report().mutable_copy() = copy_.id();
+    if (reported_seats_ != added_seats_) report().set_added_seats(field_of(encode(reported_seats_ = added_seats_)));
     for (const Uid controller : controllers_) transport_.send(controller, message_);
-    report().chunk.reset();
-    const Duration interval = report().answered || report().stands_by ? kReportInterval : kReminderInterval;
+    report().clear_chunk();
+    const Duration interval = report().answered() || report().stands_by() ? kReportInterval : kReminderInterval;
     report_at_ = now + from_seconds(seconds(interval) * (1 - random_.uniform() / 4));
     if (controllers_.empty()) report_at_ = LocalTime::never();
   }

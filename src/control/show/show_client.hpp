@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "control/show/version.hpp"
 #include "control/transport.hpp"
 
 namespace corvane::control {
@@ -21,25 +22,27 @@ struct ShowClientSettings {
 /// A turn is any number of on_*() calls, then run(). A run() with nothing due is cheap.
 class ShowClient {
  public:
+  static constexpr char kSettingsKey[] = "settings";  ///< a SettingsRecord
+  static constexpr char kCopyKey[] = "show";          ///< a proto::Copy of a committed version
+  static constexpr char kKeeperKey[] = "keeper";      ///< a proto::KeeperState
+  static constexpr char kAcceptedKey[] = "accepted";  ///< the proto::Copy that the KeeperState names
+
   ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outlet& outlet);
 
   /// The settings on a disk whose keys have that prefix, if they outrank those that the node was `given`.
   static std::optional<NodeSettings> stored_settings(const ShowClientSettings& given, const Contents& disk,
                                                      const std::string& prefix = {});
 
-  /// The place and the name of the box that wrote such a disk.
-  static std::optional<std::pair<Uid, std::string>> stored_box(const Contents& disk, const std::string& prefix);
-
   /// The copy of the show on such a disk, still encrypted. Empty if it keeps none.
   static Blob stored_copy(const Contents& disk, const std::string& prefix);
 
   /// It is addressed by its box's name, since it may have no uid yet.
-  Holder address() const { return holder_of(report().box); }
+  Holder address() const { return holder_of(report().box()); }
 
   void set_controllers(std::vector<Uid> controllers);
   void set_cards(PerLeg<std::uint64_t> cards) {
-    report().red_card = cards.red;
-    report().blue_card = cards.blue;
+    report().set_red_card(cards.red);
+    report().set_blue_card(cards.blue);
   }
   /// Has it report soon, for a controller that has just started.
   void prompt(LocalTime now);
@@ -58,10 +61,10 @@ class ShowClient {
   /// For the controller to raise an alarm.
   /// Others share the disk, and their success does not mend a failure to save the settings.
   void note_disk_trouble(std::string trouble) {
-    if (report().has_disk || !trouble.empty()) report().disk_trouble = std::move(trouble);
+    if (report().disk_works() || !trouble.empty()) report().set_disk_trouble(std::move(trouble));
   }
   void note_input_trouble(std::string_view trouble) {
-    if (report().input_trouble != trouble) report().input_trouble = trouble;
+    if (report().input_trouble() != trouble) report().set_input_trouble(std::string(trouble));
   }
   void on_failed(const std::string& why);
   void on_fenced() { on_failed({}); }
@@ -70,43 +73,37 @@ class ShowClient {
 
   /// Empty until it has any.
   const std::optional<NodeSettings>& settings() const { return settings_; }
-  bool is_answered() const { return report().answered; }
-  bool is_saved() const { return report().saved; }
+  bool is_answered() const { return report().answered(); }
+  bool is_saved() const { return report().saved(); }
 
   /// What it reports of them, for its clock to read and add to.
-  timing::AddedSeats& added_seats() { return report().added_seats; }
+  timing::AddedSeats& added_seats() { return added_seats_; }
 
   /// Another box of its name has the place, so the node must not run.
-  bool stands_by() const { return report().stands_by; }
+  bool stands_by() const { return report().stands_by(); }
 
   /// Whether settings(), is_saved() or stands_by() has changed since the last call.
   bool take_news() { return std::exchange(news_, false); }
-
-  /// What its disk holds.
-  struct Record {
-    std::string box;
-    NodeSettings settings;
-  };
-  struct Copy {
-    CopyId id;
-    Blob bytes;
-  };
 
  private:
   enum class Disk : std::uint8_t { opening, broken, open };
 
   struct Saving {
     ShowId settings;
-    CopyId copy;
+    proto::CopyId copy;
+    proto::KeeperState keeper;
   };
 
-  ShowReport& report() { return std::get<ShowReport>(message_); }
-  const ShowReport& report() const { return std::get<ShowReport>(message_); }
+  proto::ShowReport& report() { return std::get<proto::ShowReport>(message_); }
+  const proto::ShowReport& report() const { return std::get<proto::ShowReport>(message_); }
   bool may_take(const ShowId& offered) const;
   void hold(NodeSettings settings);
-  void hear(ShowDirective&& directive);
-  void obey(ShowDirective&& directive);
-  void take(const CopyChunk& chunk);
+  void hear(const proto::ShowDirective& directive);
+  void obey(const proto::ShowDirective& directive);
+  bool promise(const proto::ShowDirective& directive);
+  const proto::Copy* take(const proto::Copy& chunk);
+  const proto::Copy* held(const proto::CopyId& id) const;
+  ShowId runs() const { return id_of(report().runs()); }
   LocalTime attend(LocalTime now);
   LocalTime save(LocalTime now);
 
@@ -117,8 +114,13 @@ class ShowClient {
   Message message_;  ///< kept up to date, and reused so that a report allocates nothing
 
   std::optional<NodeSettings> settings_;
-  Copy copy_;
-  Blob incoming_;
+  timing::AddedSeats added_seats_;
+  timing::AddedSeats reported_seats_;
+  proto::Copy copy_;
+  proto::KeeperState keeper_;  ///< it is reported only once it is on the disk
+  proto::Copy accepted_;
+  proto::Copy incoming_;
+  std::uint64_t saved_copy_ = 0;  ///< its digest
   bool must_erase_settings_ = false;
   std::optional<LocalTime> in_service_since_;
   std::uint64_t obeys_from_ =

@@ -20,7 +20,7 @@ void SwitchServer::follow(ShowVersion version) {
     const Member* present = show_.switch_behind(member);
     if (!present || !show_.switch_settings_of) continue;
     Entry& entry = switches_[member.uid] = std::move(before[member.uid]);
-    entry.name = present->names.front();
+    entry.name = present->name;
     entry.settings = show_.switch_settings_of(present->node);
     const std::uint64_t digest = digest_of(encode(entry.settings));
     if (std::exchange(entry.digest, digest) != digest) entry.changed_in = version;

@@ -1,0 +1,124 @@
+// The requests whose outcomes are in the register: applies, and whatever is refused on the show's word.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/show/apply_checks.hpp"
+#include "control/show/apply_progress.hpp"
+#include "control/show/other_versions.hpp"
+#include "control/show/switch_server.hpp"
+
+namespace corvane::control {
+
+/// What the show's side needs from the rest of the leader.
+class ShowHost {
+ public:
+  virtual ~ShowHost() = default;
+
+  virtual const Mirrors& mirrors() const = 0;
+  virtual std::optional<ShowTime> show_time(LocalTime now) const = 0;
+
+  /// Whether any mirror has a receipt, or any mailbox a request.
+  virtual bool has_requests() const = 0;
+
+  /// The running version has changed, or has been founded. If it `is_from_nodes`, the store lacked it.
+  virtual void on_show_changed(bool is_from_nodes) = 0;
+
+  /// A request that was `pending` here has its final outcome, or is `unavailable` because its write was lost.
+  /// `reply` has no id. The key may be one that the log does not have.
+  virtual void on_outcome(RequestKey request, std::uint64_t digest, Reply reply) = 0;
+};
+
+/// Makes the keepers of `show` those of `version`.
+void set_keepers(proto::ShowVersion& version, const CompiledShow& show, bool every_host = false);
+
+class Applies {
+ public:
+  struct Context {
+    const CompiledShow& show;
+    const ShowCompiler& compiler;
+    Uid own_uid = 0;
+    ShowHost& host;
+    Outlet& outlet;
+    Register& shared;
+    const BoxDirectory& boxes;
+    const OtherVersions& others;
+    const Distributor& distributor;
+    const SwitchServer& switches;
+  };
+
+  Applies(const Context& context, Random random) : context_(context), random_(random) {}
+
+  /// How the request stands, if the register has its id. The reply has no id. If an apply has that id with another
+  /// digest, it is a refusal for Refusal::id_reused.
+  std::optional<Reply> lookup(RequestKey request, std::uint64_t digest, LocalTime now) const;
+
+  /// For an ApplyShow, and for each retry of one that is pending, since that renews its `switched_off`.
+  Reply submit(const Request& request, std::uint64_t digest, LocalTime now);
+
+  /// Commits a final outcome, which must have its id. Until then it is `pending`; or `unavailable` if not attached.
+  Reply record(Reply outcome, std::uint64_t digest);
+
+  Result<std::vector<Loss>> losses(const ApplyShow& apply, LocalTime now) const;
+
+  /// Whether a version that has yet to commit removes or narrows this stream or device.
+  bool is_being_removed(Uid uid) const { return being_removed_.contains(uid); }
+
+  /// Whether a removed receiver may still be playing, and so keeps its room on the links.
+  bool is_leaving(Uid receiver) const;
+
+  // ---- For the ShowLeader
+
+  bool is_attached() const;
+  std::string why_behind(LocalTime now) const;
+  /// Whether the crew has said that this keeper is off, for the write in hand.
+  bool excuses(const proto::Keeper& keeper) const;
+  /// The crew has asked to keep or reset a show that an empty store cannot fetch.
+  bool insists() const { return insists_; }
+  /// Closes the applies that are through, and tells the host of the outcomes that have committed.
+  LocalTime run(LocalTime now);
+
+ private:
+  using Key = std::pair<RequestKey, std::uint64_t>;
+
+  /// A receipt that is not final in the running value.
+  struct Waiting {
+    ApplyProgress progress;
+    std::optional<Reply> outcome;  ///< in full, while its receipt is being closed
+    bool was_asked = false;        ///< of this leader, so its `switched_off` holds for keepers
+  };
+
+  struct Proposal {
+    CompiledShow next;
+    proto::ShowVersion version;
+    ApplyPlan plan;
+  };
+
+  Verdict check_ready(const ApplyShow& apply, LocalTime now);
+  Verdict check_keepers(const proto::ShowVersion& version, bool is_merge) const;
+  Result<Proposal> propose(const ApplyShow& apply, std::uint64_t random, LocalTime now) const;
+  Result<const OtherVersion*> side_to_keep(const ApplyShow& apply, LocalTime now) const;
+  tl::expected<Proposal, Reply> judge(const Request& request, LocalTime now);
+  void write(const Request& request, std::uint64_t digest, Proposal proposal);
+  ApplyFacts facts(LocalTime now) const;
+  Reply progress_of(const proto::ShowReceipt& receipt, LocalTime now) const;
+  std::string show_waits_for(const proto::ShowReceipt& receipt, LocalTime now) const;
+  void note_removals();
+
+  Context context_;
+  Random random_;
+  mutable std::map<Key, Waiting> waiting_;
+  std::map<RequestKey, LocalTime> first_asked_;
+  std::set<Uid> being_removed_;
+  ShowId removals_of_;
+  /// The `switched_off` that counts while a request is being judged, or while is_attached() is.
+  mutable const std::vector<std::string>* judged_off_ = nullptr;
+  std::vector<std::string> forced_off_;  ///< that of a request which waits for the open write
+  bool insists_ = false;
+};
+
+}  // namespace corvane::control

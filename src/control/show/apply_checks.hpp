@@ -1,0 +1,27 @@
+// The reasons for which an apply is refused, or must wait, once its next version is known.
+#pragma once
+
+#include "control/show/apply_plan.hpp"
+
+namespace corvane::control {
+
+/// The error is a reply that is `refused` or `unavailable`, with no id.
+using Verdict = tl::expected<void, Reply>;
+
+tl::unexpected<Reply> must_wait(std::string reason);
+tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vector<Loss> losses = {});
+
+struct ApplyCase {
+  const Request& request;
+  const CompiledShow& next;
+  const ApplyPlan& plan;
+  LocalTime first_asked;
+  Uid leader = 0;
+  bool is_rehearsal = false;
+};
+
+Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked);
+
+bool latency_is_changing(const ApplyFacts& facts);
+
+}  // namespace corvane::control

@@ -1,0 +1,46 @@
+// Works out what the next version of a show does to the routes and scenes, and what each receiver must prove.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/leader/mirror.hpp"
+#include "control/show/box_directory.hpp"
+#include "control/show/losses.hpp"
+
+namespace corvane::control {
+
+/// What an apply is judged by.
+struct ApplyFacts {
+  const CompiledShow& show;
+  const Mirrors& mirrors;
+  const BoxDirectory& boxes;
+  std::optional<ShowTime> time;
+  LocalTime now;
+};
+
+struct ApplyPlan {
+  proto::ShowReceipt receipt;  ///< its parts and altered streams
+  std::vector<Loss> losses;
+  Result<> room;                 ///< on every link
+  Result<> room_beside_unheard;  ///< even for the routes that the store may have lost
+};
+
+/// It changes nothing. The removed receivers that are `leaving` keep their room on the links.
+ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next,
+                     const std::vector<std::string>& switched_off = {}, const std::set<Uid>& leaving = {});
+
+/// What `next` takes from the routes that the receivers on another side of a fork say they play.
+std::vector<Loss> losses_on_fork(const ApplyFacts& facts, const ShowId& fork, const CompiledShow& theirs,
+                                 const CompiledShow& next);
+
+/// The same thing in another version: null if that has removed it, or has given its uid to another.
+const Plant::Device* same_in(const Plant& plant, const Plant::Device& device);
+const Plant::Stream* same_in(const Plant& plant, const media::Stream& stream);
+
+/// Whether some route that fits the thing at present would not fit it in `next`.
+bool shrinks(const Plant::Device& device, const Plant& next);
+bool shrinks(const Plant::Stream& stream, const Plant& next);
+
+}  // namespace corvane::control

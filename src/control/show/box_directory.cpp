@@ -1,0 +1,85 @@
+#include "control/show/box_directory.hpp"
+
+#include <algorithm>
+
+namespace corvane::control {
+namespace {
+
+constexpr std::size_t kMostStrangers = 1024;
+
+}  // namespace
+
+void BoxDirectory::index_members() {
+  by_uid_.clear();
+  by_box_.clear();
+  places_ = 0;
+  for (const Member& member : show_.members) {
+    if (!member.has_settings()) continue;
+    by_uid_[member.uid] = &member;
+    places_ += !member.removed;
+    for (const std::string& box : member.boxes) by_box_[box] = &member;
+  }
+  for (auto& [holder, box] : boxes_) box.member = member_for(box.report);
+}
+
+const Member* BoxDirectory::member(Uid node) const {
+  const auto found = by_uid_.find(node);
+  return found == by_uid_.end() ? nullptr : found->second;
+}
+
+const Member* BoxDirectory::member_for(const proto::ShowReport& report) const {
+  const auto found = by_box_.find(report.box());
+  if (found == by_box_.end()) return nullptr;
+  return report.is_grandmaster() == (found->second->role == Member::Role::grandmaster) ? found->second : nullptr;
+}
+
+const Box* BoxDirectory::hear(ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now) {
+  const Member* member = member_for(report);
+  const bool is_new = !boxes_.contains(signer.holder);
+  if (is_new && !member && boxes_.size() >= by_box_.size() + kMostStrangers) return nullptr;
+  Box& box = boxes_[signer.holder];
+  if (report.life() == box.report.life() && report.sequence() <= box.report.sequence()) return nullptr;
+  if (!first_heard_) first_heard_ = now;
+  box = {std::move(report), signer, now, is_new || now - box.heard >= kListening ? now : box.steady_since, member};
+  return &box;
+}
+
+const Box* BoxDirectory::find(Holder box) const {
+  const auto found = boxes_.find(box);
+  return found == boxes_.end() ? nullptr : &found->second;
+}
+
+const Box* BoxDirectory::box_of(Uid node) const {
+  const Member* place = member(node);
+  if (!place) return nullptr;
+  const Box* last = nullptr;
+  for (const std::string& name : place->boxes) {
+    const Box* box = find(holder_of(name));
+    if (box && box->member == place && (!last || box->heard > last->heard)) last = box;
+  }
+  return last;
+}
+
+bool BoxDirectory::is_absent(Uid node, Uid witness, LocalTime now) const {
+  const Box* heard = box_of(witness);
+  const Box* missed = box_of(node);
+  return heard && now - heard->heard < kListening && heard->heard - heard->steady_since >= kListening &&
+         !(missed && missed->is_in_reach(now));
+}
+
+bool BoxDirectory::has_heard_all() const {
+  return boxes_.size() >= places_ &&
+         std::ranges::all_of(by_uid_, [&](const auto& each) { return each.second->removed || box_of(each.first); });
+}
+
+std::vector<Stranger> BoxDirectory::strangers(LocalTime now) const {
+  std::vector<Stranger> listed;
+  for (const auto& [holder, box] : boxes_) {
+    if (!box.has_place() && box.is_in_reach(now))
+      listed.push_back({box.report.box(), box.report.is_grandmaster(), now - box.heard});
+  }
+  std::ranges::sort(listed, {}, &Stranger::name);
+  return listed;
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,79 @@
+// The boxes that the leader has heard, and the node that each fills.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "control/controller_api.hpp"
+#include "control/show/compiled_show.hpp"
+#include "control/show/version.hpp"
+#include "control/transport.hpp"
+
+namespace corvane::control {
+
+/// Long enough for every running box to hear a beacon and to report.
+inline constexpr Duration kListening = 1200ms;
+
+struct Box {
+  proto::ShowReport report;  ///< its last
+  ControlTransport::Signer signer;
+  LocalTime heard;
+  LocalTime steady_since;          ///< it has missed no report since then
+  const Member* member = nullptr;  ///< the node that it fills, which may be a removed one
+
+  ShowId runs() const { return id_of(report.runs()); }
+  bool has_place() const { return member && !member->removed; }
+  /// Until it has missed three reports.
+  bool is_in_reach(LocalTime now) const { return now - heard < 3200ms; }
+  bool was_given_a_disk() const { return report.disk_works() || !report.disk_trouble().empty(); }
+  bool owes_save() const { return !report.saved() && was_given_a_disk(); }
+};
+
+class BoxDirectory {
+ public:
+  BoxDirectory(const CompiledShow& show, LocalTime now) : show_(show), opened_(now) { index_members(); }
+
+  /// To be called whenever the show has changed.
+  void index_members();
+
+  /// Null if the report is an old one, or if there are too many strangers.
+  const Box* hear(ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now);
+
+  const std::map<Holder, Box>& all() const { return boxes_; }
+  const Box* find(Holder box) const;
+
+  const Member* member(Uid node) const;
+  const Member* member_for(const proto::ShowReport& report) const;
+
+  /// Of the boxes that may fill the node, the one that was heard last. Null if none has been.
+  const Box* box_of(Uid node) const;
+
+  /// Whether the node is out of reach, though the leader has been hearing `witness` for long enough to hear it too.
+  bool is_absent(Uid node, Uid witness, LocalTime now) const;
+
+  /// The devices and grandmasters that are not removed.
+  std::size_t places() const { return places_; }
+  bool has_heard_all() const;
+  bool has_just_opened(LocalTime now) const { return now - opened_ < kListening; }
+
+  /// Whether every box that is running has had time to report, since the first did.
+  bool has_listened(LocalTime now) const {
+    return (first_heard_ && now - *first_heard_ >= kListening) || has_heard_all();
+  }
+
+  std::vector<Stranger> strangers(LocalTime now) const;
+
+ private:
+  const CompiledShow& show_;
+  LocalTime opened_;
+  std::optional<LocalTime> first_heard_;
+  std::unordered_map<Uid, const Member*> by_uid_;
+  std::unordered_map<std::string_view, const Member*> by_box_;
+  std::map<Holder, Box> boxes_;
+  std::size_t places_ = 0;
+};
+
+}  // namespace corvane::control

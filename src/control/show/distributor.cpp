@@ -1,0 +1,169 @@
+#include "control/show/distributor.hpp"
+
+#include <algorithm>
+
+#include "control/codec.hpp"
+
+namespace corvane::control {
+namespace {
+
+constexpr Duration kFirstRepeat = 20ms;
+constexpr Duration kSlowestRepeat = 400ms;
+constexpr Duration kLongestBurst = 250us;
+constexpr Duration kSlowestSource = 100ms;
+
+/// So many boxes are given a copy, and so many must have it before the others are given their settings.
+constexpr std::size_t kCopies = 16;
+constexpr std::size_t kCopiesNeeded = 3;
+
+}  // namespace
+
+bool may_follow(const Box& box, const proto::ShowVersion& version) {
+  return box.runs().version == 0 || box.runs().uid != version.id().show() || includes(version, box.runs());
+}
+
+void Distributor::publish(LocalTime now) {
+  if (published() == id_of(register_.running())) return;
+  copy_ = encrypt_copy(register_.running(), keys_.ring());
+  is_copied_ = has_enough_copies();
+  byte_time_ = Plant::kLeastByteTime;
+  for (const Plant::Device& device : show_.plant.devices) {
+    if (!device.removed) byte_time_ = std::max(byte_time_, show_.plant.byte_time_to(device));
+  }
+  schedule_all(now);
+}
+
+void Distributor::hear(const Box& box, bool has_progressed, LocalTime now) {
+  // A report that shows no progress must not restart the back-off, or a box and the leader would never rest.
+  Timer& timer = timers_[box.signer.holder];
+  if (has_progressed) timer.backoff = {};
+  if (timer.backoff == 0ns || timer.due == LocalTime::never()) schedule(box.signer.holder, now);
+
+  const auto can_hold = [&](const Box& it) {
+    const bool is_forked = register_.is_founded() && !may_follow(it, register_.running().version());
+    return it.has_place() && it.is_in_reach(now) && !is_forked;
+  };
+  // A box with no disk holds a copy only while no box with a disk is heard.
+  const bool has_disk = box.report.disk_works() && can_hold(box);
+  std::erase_if(copy_holders_, [&](Holder holder) {
+    const Box& it = *boxes_.find(holder);
+    return !can_hold(it) || (has_disk && !it.report.disk_works());
+  });
+  if (can_hold(box) && (has_disk ? copy_holders_.size() < kCopies : copy_holders_.empty()))
+    copy_holders_.insert(box.signer.holder);
+  if (!is_copied_ && has_enough_copies()) {
+    is_copied_ = true;
+    schedule_all(now);
+  }
+}
+
+bool Distributor::has_enough_copies() const {
+  const auto has_copy = [&](Holder it) { return id_of(boxes_.find(it)->report.copy().version()) == published(); };
+  return std::cmp_greater_equal(std::ranges::count_if(copy_holders_, has_copy),
+                                std::min(kCopiesNeeded, copy_holders_.size()));
+}
+
+void Distributor::fetch(const std::optional<Register::Fetch>& wanted, LocalTime now) {
+  if (wanted && (!fetch_ || fetch_->box != wanted->box || fetch_->copy.digest() != wanted->copy.digest())) {
+    fetched_at_ = now;
+    timers_[wanted->box].backoff = {};
+    schedule(wanted->box, now);
+  }
+  fetch_ = wanted;
+}
+
+std::optional<proto::Copy> Distributor::take(Holder box, const proto::Copy& chunk, LocalTime now) {
+  if (!fetch_ || fetch_->box != box || fetch_->copy.digest() != chunk.id().digest()) return std::nullopt;
+  fetched_at_ = now;
+  if (!assemble(fetched_, chunk)) return std::nullopt;
+  fetch_.reset();
+  return std::exchange(fetched_, {});
+}
+
+std::optional<Holder> Distributor::source(LocalTime now) const {
+  return fetch_ && now - fetched_at_ < kSlowestSource ? std::optional(fetch_->box) : std::nullopt;
+}
+
+std::string Distributor::waits_for(LocalTime now) const {
+  if (!boxes_.has_listened(now)) return "the controller has not heard from the nodes yet";
+  for (const auto& [holder, box] : boxes_.all()) {
+    if (!box.member || !box.is_in_reach(now) || !may_follow(box, register_.running().version())) continue;
+    if (box.runs() != id_of(register_.running())) return box.member->name + " has not received it yet";
+    if (box.owes_save())
+      return box.member->name + (box.report.disk_works() ? " has not saved it yet" : ": " + box.report.disk_trouble());
+  }
+  return is_copied_ ? "" : "nodes are saving copies of it";
+}
+
+/// False if the box lacks nothing of the published version.
+bool Distributor::add_version(const Box& box, proto::ShowDirective& directive) const {
+  const proto::ShowReport& report = box.report;
+  directive.set_replaces(box.runs().digest);
+  if (!box.member) {
+    directive.set_release(box.runs().uid == show_.uid && box.runs().version > 0);
+    return directive.release();
+  }
+  // Copies go first: a version of which no copy survived would leave an old store waiting for the crew.
+  const bool lacks_copy = copy_holders_.contains(box.signer.holder) && report.copy().digest() != copy_.id().digest();
+  if (lacks_copy && !directive.has_chunk())
+    *directive.mutable_chunk() = chunk_of(copy_, report.receiving() == copy_.id().digest() ? report.received() : 0);
+  const bool lacks_settings = box.runs() != published() || report.node() != box.member->uid;
+  if (lacks_settings && (is_copied_ || id_of(report.copy().version()) == published())) {
+    NodeSettings settings = show_.settings_of(box.member->node);
+    settings.show = published();
+    directive.set_settings(field_of(encode(settings)));
+    return true;
+  }
+  if (!lacks_settings && !added_seats_.seats.empty()) {
+    directive.set_added_seats(field_of(encode(added_seats_)));
+    if (directive.added_seats() != report.added_seats()) return true;
+  }
+  return lacks_copy || !report.answered() || report.stands_by();
+}
+
+std::optional<proto::ShowDirective> Distributor::directive_for(const Box& box) const {
+  proto::ShowDirective directive;
+  directive.set_life(box.report.life());
+  directive.set_sequence(box.report.sequence());
+  *directive.mutable_version() = to_proto({show_.uid, published().version, published().digest});
+  if (fetch_ && fetch_->box == box.signer.holder) {
+    *directive.mutable_fetch()->mutable_id() = fetch_->copy;
+    if (fetched_.id().digest() == fetch_->copy.digest())
+      directive.mutable_fetch()->set_offset(static_cast<std::uint32_t>(fetched_.bytes().size()));
+    return directive;
+  }
+  bool has_news = register_.direct(box.signer.holder, box.report, directive);
+  if (register_.is_founded() && published() == id_of(register_.running()) &&
+      may_follow(box, register_.running().version()))
+    has_news |= add_version(box, directive);
+  return has_news ? std::optional(std::move(directive)) : std::nullopt;
+}
+
+LocalTime Distributor::send(LocalTime now) {
+  line_free_ = std::max(line_free_, now);
+  while (!agenda_.empty() && agenda_.begin()->first <= now && line_free_ < now + kLongestBurst) {
+    const Holder holder = agenda_.begin()->second;
+    const Box& box = *boxes_.find(holder);
+    std::optional<proto::ShowDirective> directive = box.is_in_reach(now) ? directive_for(box) : std::nullopt;
+    Duration& backoff = timers_[holder].backoff;
+    backoff = directive ? std::clamp<Duration>(2 * backoff, kFirstRepeat, kSlowestRepeat) : 0ns;
+    schedule(holder, directive ? now + backoff : LocalTime::never());
+    if (directive)
+      line_free_ += byte_time_ * static_cast<std::int64_t>(transport_.send(holder, std::move(*directive), box.signer));
+  }
+  return agenda_.empty() ? LocalTime::never() : std::max(agenda_.begin()->first, line_free_);
+}
+
+void Distributor::schedule_all(LocalTime now) {
+  for (auto& [holder, timer] : timers_) {
+    timer.backoff = {};
+    schedule(holder, now);
+  }
+}
+
+void Distributor::schedule(Holder box, LocalTime when) {
+  agenda_.erase({std::exchange(timers_[box].due, when), box});
+  if (when != LocalTime::never()) agenda_.insert({when, box});
+}
+
+}  // namespace corvane::control

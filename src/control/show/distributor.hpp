@@ -1,0 +1,78 @@
+// Sends each box what it lacks: its settings, a copy of the show, or the register's messages. It also fetches copies.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "control/show/box_directory.hpp"
+#include "control/show/register.hpp"
+
+namespace corvane::control {
+
+/// Whether the box is blank, or runs `version` or one of its ancestors. Only such a box may be given `version`.
+bool may_follow(const Box& box, const proto::ShowVersion& version);
+
+class Distributor {
+ public:
+  Distributor(const CompiledShow& show, const BoxDirectory& boxes, const Register& shared, ControlTransport& transport,
+              const KeyStore& keys)
+      : show_(show), boxes_(boxes), register_(shared), transport_(transport), keys_(keys) {}
+
+  /// Hands out the register's running value, which the store now holds.
+  void publish(LocalTime now);
+
+  /// `has_progressed` unless the report says what the last one did.
+  void hear(const Box& box, bool has_progressed, LocalTime now);
+  void schedule_all(LocalTime now);
+
+  /// Asks for that copy until it is whole, or for none.
+  void fetch(const std::optional<Register::Fetch>& wanted, LocalTime now);
+  /// The whole copy, if `chunk` completes the one that is being fetched.
+  std::optional<proto::Copy> take(Holder box, const proto::Copy& chunk, LocalTime now);
+  /// The box that is being asked, unless it has sent nothing for a while.
+  std::optional<Holder> source(LocalTime now) const;
+
+  /// Which box in reach has yet to save the published version, for people. Empty if none has.
+  std::string waits_for(LocalTime now) const;
+
+  /// The clocks' seats that applies have added. The leader passes them from box to box.
+  timing::AddedSeats& added_seats() { return added_seats_; }
+
+  LocalTime send(LocalTime now);
+
+ private:
+  struct Timer {
+    LocalTime due = LocalTime::never();
+    Duration backoff{};
+  };
+
+  ShowId published() const { return id_of(copy_.id().version()); }
+  bool has_enough_copies() const;
+  std::optional<proto::ShowDirective> directive_for(const Box& box) const;
+  bool add_version(const Box& box, proto::ShowDirective& directive) const;
+  void schedule(Holder box, LocalTime when);
+
+  const CompiledShow& show_;
+  const BoxDirectory& boxes_;
+  const Register& register_;
+  ControlTransport& transport_;
+  const KeyStore& keys_;
+
+  proto::Copy copy_;
+  std::set<Holder> copy_holders_;
+  bool is_copied_ = false;
+  timing::AddedSeats added_seats_;
+
+  std::optional<Register::Fetch> fetch_;
+  proto::Copy fetched_;
+  LocalTime fetched_at_;  ///< when its source was chosen, or last sent a chunk
+
+  std::map<Holder, Timer> timers_;
+  std::set<std::pair<LocalTime, Holder>> agenda_;
+  Duration byte_time_ = Plant::kLeastByteTime;
+  LocalTime line_free_;
+};
+
+}  // namespace corvane::control

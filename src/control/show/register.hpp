@@ -1,0 +1,138 @@
+// The leader's end of the register that holds the show. Its quorum is the store and most keepers.
+// models/register.cpp checks these rules: change the model before you change one.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/random.hpp"
+#include "control/show/version.hpp"
+
+namespace corvane::control {
+
+/// What the leader knows of one keeper.
+struct KeeperView {
+  enum class Standing : std::uint8_t {
+    silent,   ///< it counts against a quorum, unless it has answered already
+    present,  ///< it is in reach
+    forked,   ///< it runs a version that the leader's does not include, so its answers count for nothing
+    excused,  ///< it is left out of the count: it was given no disk, or it is silent and the crew says that it is off
+  };
+
+  Standing standing = Standing::silent;
+  Holder box = 0;
+  const proto::KeeperState* state = nullptr;  ///< null if it has not reported any for this show
+};
+
+class Register {
+ public:
+  using Keepers = std::function<KeeperView(const proto::Keeper&)>;
+
+  /// `record` has no running version if the store is empty.
+  Register(proto::RegisterRecord record, Keepers keepers, const KeyStore& keys, Random random);
+
+  bool is_founded() const { return running_.has_version(); }
+
+  /// The value that acts. A write shows here only once the store has recorded its commit.
+  const proto::RegisterValue& running() const { return running_; }
+
+  /// The same, with every write that has been asked for.
+  const proto::RegisterValue& latest() const { return latest_; }
+
+  /// Runs a first version, or one that is known to have committed, and attaches again.
+  void start_from(const proto::RegisterValue& value);
+
+  /// Takes the next step that the keepers' answers allow.
+  void update();
+
+  /// The same for a write that is to have the forks as parents, so that their keepers count.
+  void update_for_merge();
+
+  /// Whether latest() is known to follow every commit, so that it may be edited.
+  bool may_write() const { return has_chosen_; }
+
+  /// The edit is written when the write before it has committed.
+  proto::RegisterValue& edit();
+
+  /// Takes back a version that has not committed.
+  void abandon_version();
+
+  bool is_changing_version() const { return id_of(latest_) != id_of(running_); }
+
+  /// Whether a write of this round has committed.
+  bool has_committed() const { return has_committed_; }
+
+  /// The keepers of `version` or of its parent, if too few are in reach for a commit. Otherwise empty.
+  std::vector<std::string> missing_keepers(const proto::ShowVersion& version, bool is_merge = false) const;
+
+  /// Versions that keepers have accepted, and that neither include the running one nor are included in it.
+  std::vector<ShowId> forked_values() const;
+
+  // ---- What is to be sent
+
+  struct Fetch {
+    Holder box = 0;
+    proto::CopyId copy;
+  };
+  /// A keeper's value, which must be read before the leader can choose.
+  const std::optional<Fetch>& wanted() const { return wanted_; }
+  /// `value` is empty if no key opens it.
+  void take_wanted(std::optional<proto::RegisterValue> value);
+
+  /// Adds a Prepare or an Accept, if that box is a keeper and lacks one. `report` is the box's last.
+  bool direct(Holder box, const proto::ShowReport& report, proto::ShowDirective& directive) const;
+
+  /// Changes whenever direct() may have something new to say.
+  std::uint64_t revision() const { return saved_revision_ + choices_; }
+
+  // ---- The store
+
+  const proto::RegisterRecord& record() const { return record_; }
+  void dispute(const ShowId& version);
+  bool is_saved() const { return saved_revision_ == revision_; }
+  void begin_save();
+  /// True if running() has changed.
+  bool end_save();
+
+ private:
+  using Test = std::function<bool(const KeeperView&)>;
+
+  void begin_round(std::uint64_t highest_promise);
+  void choose(bool is_merge);
+  void merge_receipts();
+  void begin_write();
+  void for_each_keeper(const std::function<void(const KeeperView&)>& visit) const;
+  KeeperView view_of(const proto::Keeper& keeper) const;
+  bool has_promised(const KeeperView& keeper) const;
+  std::vector<std::string> short_of_quorum(const proto::ShowVersion& version, const Test& counts) const;
+
+  Keepers keepers_;
+  const KeyStore& keys_;
+  Random random_;
+
+  proto::RegisterRecord record_;
+  proto::RegisterValue running_;
+  proto::RegisterValue latest_;
+  proto::RegisterStamp highest_;  ///< before the choice: the stamp that `latest_` had
+  proto::Copy written_;           ///< the value of the last write
+  std::uint64_t nonce_ = 0;
+  bool has_chosen_ = false;
+  bool has_committed_ = false;
+  bool is_edited_ = false;
+  std::optional<Fetch> wanted_;
+  proto::RegisterStamp wanted_stamp_;
+  std::map<std::uint64_t, ShowId> forked_values_;  ///< by the digest of the version
+  std::uint64_t choices_ = 0;
+
+  std::uint64_t revision_ = 0;  ///< of `record_`
+  std::uint64_t saving_revision_ = 0;
+  std::uint64_t saved_revision_ = 0;
+  std::uint64_t sendable_from_ = 0;  ///< the revision that has the present promise and stamp
+  bool has_unsaved_commit_ = false;
+  std::optional<proto::RegisterValue> saving_commit_;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,131 @@
+// The leader's side of the show: it founds or fetches the running version, commits the next, and hands each out.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/leader/trouble_log.hpp"
+#include "control/show/applies.hpp"
+#include "control/show/duplicates.hpp"
+
+namespace corvane::control {
+
+/// One for each life of a leader. It sends only from run().
+class ShowLeader {
+ public:
+  static constexpr char kRegisterKey[] = "show";      ///< a proto::RegisterRecord
+  static constexpr char kSeatsKey[] = "added-seats";  ///< a timing::AddedSeats
+
+  using Host = ShowHost;
+
+  struct Context {
+    CompiledShow& show;  ///< the controller's, which the ShowLeader keeps at the running version
+    const ShowCompiler& compiler;
+    const StoredShow& file;  ///< the uid and the document of the controller's own
+    Uid own_uid = 0;
+    bool has_foreign_switches = false;
+    ControlTransport& transport;
+    KeyServer& key_server;
+    Outlet& outlet;
+    TroubleLog& troubles;
+  };
+
+  /// The show that the store holds, or else the file's. It is an error if that is another show than `file_name`.
+  /// Make it `Context::show` before constructing a ShowLeader.
+  static Result<CompiledShow> open(const Contents& store, const ShowCompiler& compiler, const StoredShow& file,
+                                   const std::string& file_name);
+
+  /// It does not call `host` yet.
+  ShowLeader(const Context& context, Host& host, const Contents& store, std::uint64_t entropy, LocalTime now);
+  ShowLeader(const ShowLeader&) = delete;
+  ShowLeader& operator=(const ShowLeader&) = delete;
+  ~ShowLeader() { context_.key_server.stop_serving(); }
+
+  /// False for a second box of the same name, whose address must not be taken for the first's.
+  bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now);
+  void hear(Uid node, const StatusReport& report, LocalTime now) { switches_.hear(node, report.saved_settings, now); }
+  LocalTime run(LocalTime now);
+
+  bool has_unsaved() const { return !register_.is_saved() || has_unsaved_seats_; }
+  void begin_save(Transaction& transaction);
+  void end_save(LocalTime now);
+
+  // ---- The running version
+
+  /// Of the file until is_founded(). It is another pointer whenever the version changes.
+  const std::shared_ptr<const StoredShow>& stored() const { return stored_; }
+  ShowId id() const { return stored_->id(); }
+
+  /// Until then the file is listed unconfirmed, requests are queued, and no receiver is attached.
+  bool is_founded() const { return register_.is_founded(); }
+
+  enum class Relation : std::uint8_t { same, behind, ahead, fork };
+  /// Of the version that a node runs. One that has only a file is behind.
+  Relation relation(const ShowId& theirs) const;
+
+  /// Why a new request is `unavailable`. Empty if it is not.
+  std::string why_no_requests(LocalTime now) const { return applies_.why_behind(now); }
+
+  /// Whether most keepers vouch that no later version exists. Only then may a request be refused on the show's word.
+  bool is_attached() const { return applies_.is_attached(); }
+  std::uint64_t promise() const { return register_.record().promise(); }
+
+  /// Whether a box that is running may yet show that the version is an old one.
+  bool may_be_old(LocalTime now) const;
+  ControllerApi::Backing backing(LocalTime now) const;
+  std::vector<Fork> forks(LocalTime now) const;
+
+  const BoxDirectory& boxes() const { return boxes_; }
+
+  // ---- Requests
+
+  Applies& applies() {
+    is_stirred_ = true;
+    return applies_;
+  }
+  const Applies& applies() const { return applies_; }
+
+ private:
+  struct Answer {
+    proto::ShowDirective directive;
+    ControlTransport::Signer signer;
+    Leg leg;
+  };
+
+  KeeperView view_of(const proto::Keeper& keeper) const;
+  void note_troubles(const Box& box, LocalTime now);
+  void note_forks(LocalTime now);
+  void review(LocalTime now);
+  void found(LocalTime now);
+  void weigh(LocalTime now);
+  void change_keys(LocalTime now);
+  proto::RegisterValue first_version() const;
+  void start_from(proto::RegisterValue value);
+  bool complete(proto::RegisterValue& value, CompiledShow& compiled) const;
+  void follow(CompiledShow next, bool is_from_nodes);
+  void index();
+
+  Context context_;
+  Host& host_;
+  LocalTime now_;  ///< of the last turn
+  BoxDirectory boxes_;
+  Register register_;
+  Distributor distributor_;
+  SwitchServer switches_;
+  OtherVersions others_;
+  Applies applies_;
+  DuplicateDetector duplicates_;  ///< by the name on the box
+  DuplicateDetector duplicates_by_node_;
+  std::map<Holder, Answer> answers_;
+
+  std::shared_ptr<const StoredShow> stored_;
+  ShowId first_;  ///< the version that the file would found
+  bool has_unsaved_seats_ = false;
+  bool is_stirred_ = true;
+  LocalTime review_at_;
+  std::uint64_t sent_revision_ = 0;
+};
+
+}  // namespace corvane::control
