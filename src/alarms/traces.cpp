@@ -25,6 +25,13 @@ const media::RouteStats* stats_of(const control::ListedDevice& device, const med
   return nullptr;
 }
 
+/// A foreign stream with one leg may be joined on both networks, and then only its packets tell which it is on.
+bool comes_on(Leg leg, const control::ListedDevice& device, const media::Route& route) {
+  if (route.stream.flows.red != route.stream.flows.blue) return route.stream.flows[leg].exists();
+  const media::RouteStats* stats = stats_of(device, route);
+  return stats && stats->legs[leg].received > 0;
+}
+
 bool is_listed(const control::ListedDevice& device, const media::Route& route) {
   return std::ranges::any_of(device.routes, [&](const control::ListedRoute& it) {
     return it.route.output == route.output && it.route.stream.id == route.stream.id;
@@ -79,7 +86,7 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
       if (auto known = earlier.extract(key)) memories_.insert(std::move(known));
       Memory& memory = memories_[key];
       for (const Leg leg : kLegs) {
-        if (!memory.path[leg].empty() || (foreign && !listed.route.stream.has_two_legs())) continue;
+        if (!memory.path[leg].empty() || (foreign && !comes_on(leg, device, listed.route))) continue;
         memory.path[leg] = show::path_between(show_, sender, device.node, leg);
         // Of the cables that a foreign stream crosses, only its receiver's own is known.
         if (foreign)
