@@ -3,6 +3,7 @@
 
 #include <xxhash.h>
 
+#include <charconv>
 #include <cstdint>
 #include <optional>
 
@@ -65,6 +66,15 @@ template <class T>
 Result<> check_understood(Bytes bytes) {
   if (!unwrap_stored(bytes) || from_stored<T>(bytes)) return {};
   return fail("it has a record that only a later corvane understands, and has been left as it is; run that build");
+}
+
+/// Visits the records whose keys are `prefix` and a decimal number, in the order of their keys.
+void for_each_numbered(const Contents& disk, std::string_view prefix, auto visit) {
+  for (auto each = disk.lower_bound(std::string(prefix)); each != disk.end() && each->first.starts_with(prefix); ++each) {
+    std::uint64_t number = 0;
+    std::from_chars(each->first.data() + prefix.size(), each->first.data() + each->first.size(), number);
+    visit(number, Bytes(each->second));
+  }
 }
 
 }  // namespace corvane::control

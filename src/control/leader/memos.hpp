@@ -31,6 +31,8 @@ class Memos {
   const std::map<std::string, std::string>& all() const { return texts_; }
   bool is_saved(const std::string& name) const { return !unsaved_.contains(name) && !saving_.contains(name); }
 
+  bool has_unsaved() const { return !unsaved_.empty() || !saving_.empty(); }
+
   /// Adds what has changed since the last end_save().
   void begin_save(Transaction& transaction) {
     saving_.merge(unsaved_);

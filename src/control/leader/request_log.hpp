@@ -56,6 +56,8 @@ class RequestLog {
 
   std::vector<LogEntry> list(std::uint64_t after, std::size_t most) const;
 
+  bool has_unsaved() const { return !unsaved_.empty() || !saving_.empty(); }
+
   /// Adds what has changed since the last end_save().
   void begin_save(Transaction& transaction);
 
@@ -63,17 +65,17 @@ class RequestLog {
   std::vector<Reply> end_save();
 
  private:
-  std::uint64_t number_of(const Entry& entry) const;
-  bool is_unsaved(std::uint64_t number) const { return unsaved_.contains(number) || saving_.contains(number); }
-  Entry& insert(std::uint64_t number, Entry entry);
-
-  struct Weighed {
-    Entry entry;
+  struct Numbered : Entry {
+    std::uint64_t number = 0;
     std::size_t weight = 0;
   };
 
+  static std::uint64_t number_of(const Entry& entry) { return static_cast<const Numbered&>(entry).number; }
+  bool is_unsaved(std::uint64_t number) const { return unsaved_.contains(number) || saving_.contains(number); }
+  Entry& insert(std::uint64_t number, Entry entry);
+
   Kind kind_;
-  std::map<std::uint64_t, Weighed> entries_;
+  std::map<std::uint64_t, Numbered> entries_;
   std::set<std::pair<RequestKey, std::uint64_t>> numbers_;
   mutable std::set<std::uint64_t> maybe_pending_;
   std::size_t weight_ = 0;

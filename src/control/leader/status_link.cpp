@@ -1,4 +1,4 @@
-#include "control/session.hpp"
+#include "control/leader/status_link.hpp"
 
 #include <algorithm>
 
@@ -7,8 +7,6 @@
 namespace corvane::control {
 namespace {
 
-constexpr Duration kFirstRepeat = 20ms;
-constexpr Duration kSlowestRepeat = 400ms;
 /// Three reports missed.
 constexpr Duration kSilence = 3500ms;
 /// As many as a device's disk can bring back.
@@ -16,51 +14,41 @@ constexpr std::size_t kGapsRemembered = IncidentLog::kCapacity;
 
 }  // namespace
 
-Session::News Session::hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now) {
+StatusLink::News StatusLink::hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now) {
   const bool new_life = !status_ || status.device != status_->device;
   if (new_life) {
     if (status.echo.life != controller_ || status.echo.count <= count_at_binding_) {
-      prompted_ = true;
+      is_prompted_ = true;
+      repeat_.hurry();
       return News::doubtful;
     }
     const std::uint64_t count = count_;
     auto gaps_taken = std::move(gaps_taken_);
-    *this = Session(controller_);
+    *this = StatusLink(controller_);
     gaps_taken_ = std::move(gaps_taken);
     count_at_binding_ = count_ = count;
+    // The first Poll may have been repeated for long, so only the answer to a second bounds the time of a journey.
+    is_prompted_ = true;
   }
 
-  if (status.sequence < copies_[leg].back().sequence) return News::old;
-  note_copy(leg, status, arrived);
+  if (status.sequence <= sequence_[leg]) return News::old;
+  sequence_[leg] = status.sequence;
+  heard_[leg] = arrived;
   if (status_ && status.sequence <= status_->sequence) return News::old;
 
-  prompted_ |= !status.incidents.empty();
+  if (!status.incidents.empty()) {
+    is_prompted_ = true;
+    repeat_.hurry();
+  }
   status_ = std::move(status);
   status_at_ = arrived;
   status_read_at_ = now;
   return new_life ? News::new_life : News::fresh;
 }
 
-void Session::note_copy(Leg leg, const Status& status, LocalTime arrived) {
-  auto& copies = copies_[leg];
-  if (status.sequence > copies.back().sequence) {
-    std::shift_left(copies.begin(), copies.end(), 1);
-    heard_[leg] = arrived;
-  }
-  copies.back() = {status.sequence, arrived};
+bool StatusLink::reachable(Leg leg, LocalTime now) const { return heard_[leg] && now - *heard_[leg] < kSilence; }
 
-  const auto twin = std::ranges::find(copies_[other(leg)], status.sequence, &Copy::sequence);
-  if (twin == copies_[other(leg)].end() || status.switches.empty()) return;
-  // The twin of a large one may be from an earlier sending.
-  if (status.is_large() && arrived - twin->arrived > kFirstRepeat / 2) return;
-  heard_on_both_ = std::max(heard_on_both_, status.switches.back().serial);
-}
-
-void Session::hurry() { backoff_ = kFirstRepeat; }
-
-bool Session::reachable(Leg leg, LocalTime now) const { return heard_[leg] && now - *heard_[leg] < kSilence; }
-
-std::optional<ShowTime> Session::device_time(LocalTime now) const {
+std::optional<ShowTime> StatusLink::device_time(LocalTime now) const {
   if (!status_ || !status_->time) return std::nullopt;
   // Less 100 ppm, for the two oscillators: to guess ahead of the device would fire its cues early.
   // A bad arrival stamp could do that too, so the age is counted from when the status was read.
@@ -68,18 +56,18 @@ std::optional<ShowTime> Session::device_time(LocalTime now) const {
   return *status_->time + age - age / 10'000;
 }
 
-std::optional<LocalTime> Session::take_answered() {
+std::optional<LocalTime> StatusLink::take_answered() {
   if (status_->echo != Challenge{controller_, count_}) return std::nullopt;
   return std::exchange(unanswered_since_, std::nullopt);
 }
 
-std::vector<Incident> Session::take_incidents() {
+std::vector<Incident> StatusLink::take_incidents() {
   std::vector<Incident> taken;
   std::uint64_t number = status_->first_incident;
   for (const Incident& incident : status_->incidents) {
     if (++number <= incidents_taken_) continue;
     incidents_taken_ = number;
-    wished_.reset();
+    is_new_poll_ = true;
     if (const auto* gap = std::get_if<media::Gap>(&incident.what)) {
       const std::tuple key{incident.at, gap->output, gap->first};
       if (std::ranges::count(gaps_taken_, key) > 0) continue;
@@ -91,31 +79,20 @@ std::vector<Incident> Session::take_incidents() {
   return taken;
 }
 
-LocalTime Session::due(const Wish& wish, LocalTime now) const {
-  const bool content = status_ && status_->leader == wish.leader && status_->confirmed && !wish.offered &&
-                       !wish.offered_pages && !wish.wants_table && !wish.wants_news;
-  if (content && !prompted_) return LocalTime::never();
-  if (wished_ != wish) return now;
-  return sent_at_ + (prompted_ || lacks_pieces_ ? kFirstRepeat : backoff_);
+LocalTime StatusLink::due(bool wants_news) const {
+  if (status_ && !is_prompted_ && !wants_news) return LocalTime::never();
+  return is_new_poll_ ? Backoff::kAtOnce : repeat_.due();
 }
 
-Directive Session::direct(const Wish& wish, LocalTime now) {
-  const bool repeat = wished_ == wish;
-  if (!repeat) {
+Poll StatusLink::poll(LocalTime now) {
+  if (std::exchange(is_new_poll_, false)) {
     ++count_;
     unanswered_since_ = now;
+    repeat_.restart();
   }
-  backoff_ = repeat ? std::min(2 * backoff_, kSlowestRepeat) : kFirstRepeat;
-  wished_ = wish;
-  sent_at_ = now;
-  prompted_ = lacks_pieces_ = false;
-  return {.leader = wish.leader,
-          .count = count_,
-          .device = status_ ? status_->device : 0,
-          .wants_table = wish.wants_table,
-          .current = wish.current,
-          .incidents_taken = incidents_taken_,
-          .wants_pages = wish.wants_pages};
+  repeat_.note_sent(now);
+  is_prompted_ = false;
+  return {{controller_, count_}, status_ ? status_->device : 0, incidents_taken_};
 }
 
 }  // namespace corvane::control

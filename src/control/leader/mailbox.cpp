@@ -1,0 +1,71 @@
+#include "control/leader/mailbox.hpp"
+
+#include "control/stored.hpp"
+
+namespace corvane::control {
+
+Result<std::size_t> Mailbox::load(const Contents& store, LocalTime now) {
+  bool is_understood = true;
+  for_each_numbered(store, prefix_, [&](std::uint64_t number, Bytes value) {
+    saved_end_ = end_ = number + 1;
+    const auto stored = from_stored<proto::MailEntry>(value);
+    if (!stored) return void(unsaved_.insert(number));
+    is_understood &= is_valid(stored->op());
+    numbers_[identity(stored->op())] = number;
+    entries_[number] = {.op = stored->op(), .admitted = stored->admitted(), .inherited = true};
+    if (!stored->op().has_accepted()) entries_[number].undated = now;
+  });
+  if (!is_understood) return fail("{}", kOnlyALaterBuild);
+  return unsaved_.size();
+}
+
+const Mailbox::Entry* Mailbox::find(RequestKey request, std::uint64_t digest) const {
+  const auto number = numbers_.find({request, digest});
+  return number == numbers_.end() ? nullptr : &entries_.at(number->second);
+}
+
+void Mailbox::push(Entry entry) {
+  numbers_[identity(entry.op)] = end_;
+  // Any leader can tell from the mirror that a cue is to be closed.
+  if (!entry.op.has_close()) unsaved_.insert(end_);
+  entries_[end_++] = std::move(entry);
+}
+
+Mailbox::Entry& Mailbox::edit(std::uint64_t number) {
+  unsaved_.insert(number);
+  return entries_.at(number);
+}
+
+Mailbox::Entry* Mailbox::edit(RequestKey request, std::uint64_t digest) {
+  const auto number = numbers_.find({request, digest});
+  return number == numbers_.end() ? nullptr : &edit(number->second);
+}
+
+Mailbox::Entries::iterator Mailbox::erase(Entries::iterator entry) {
+  numbers_.erase(identity(entry->second.op));
+  if (!entry->second.op.has_close()) unsaved_.insert(entry->first);
+  return entries_.erase(entry);
+}
+
+void Mailbox::begin_save(Transaction& transaction) {
+  saving_.merge(unsaved_);
+  unsaved_.clear();
+  saving_end_ = end_;
+  for (const std::uint64_t number : saving_) {
+    std::optional<Blob>& value = transaction[fmt::format("{}{:012}", prefix_, number)];
+    const auto entry = entries_.find(number);
+    if (entry == entries_.end()) continue;
+    proto::MailEntry stored;
+    *stored.mutable_op() = entry->second.op;
+    stored.mutable_op()->clear_batch();
+    stored.set_admitted(entry->second.admitted);
+    value = to_stored(stored);
+  }
+}
+
+void Mailbox::end_save() {
+  saving_.clear();
+  saved_end_ = saving_end_;
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,79 @@
+// The operations that wait for one receiver, first in, first out. The store has each before the receiver is sent it.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "control/leader/leader.pb.h"
+#include "control/table/table.hpp"
+
+namespace corvane::control {
+
+class Mailbox {
+ public:
+  /// Requests that one receiver can have waiting.
+  static constexpr std::size_t kCapacity = 1000;
+
+  struct Entry {
+    proto::Op op;
+    bool admitted = false;               ///< the links were found to have room for it while its receiver was live
+    bool awaits_timer = false;           ///< the SceneTimer has yet to let it go
+    bool inherited = false;              ///< this leader found it in the store
+    std::optional<LocalTime> undated{};  ///< when it came, if show time was not known then
+  };
+  using Entries = std::map<std::uint64_t, Entry>;
+
+  explicit Mailbox(std::string prefix) : prefix_(std::move(prefix)) {}
+
+  /// Returns how many records were damaged. It is an error if a later build wrote one.
+  Result<std::size_t> load(const Contents& store, LocalTime now);
+
+  const Entries& entries() const { return entries_; }
+  bool empty() const { return entries_.empty(); }
+
+  /// Null if that request has no entry. The closing of its cue does not count as one.
+  const Entry* find(RequestKey request, std::uint64_t digest) const;
+  bool is_closing(RequestKey request) const { return numbers_.contains({request, kClosing}); }
+
+  void push(Entry entry);
+
+  /// The next commit saves the change, but the entry does not wait for that.
+  Entry& edit(std::uint64_t number);
+  Entry* edit(RequestKey request, std::uint64_t digest);
+
+  /// Looks only at those before the number `end`. Returns how many it erased.
+  std::size_t erase_if(auto chosen, std::uint64_t end = ~std::uint64_t{}) {
+    const std::size_t before = entries_.size();
+    for (auto each = entries_.begin(); each != entries_.end() && each->first < end;)
+      each = chosen(each->second) ? erase(each) : std::next(each);
+    return before - entries_.size();
+  }
+
+  bool is_saved(std::uint64_t number) const { return number < saved_end_; }
+  bool has_unsaved() const { return !unsaved_.empty() || !saving_.empty(); }
+
+  /// Adds what has changed since the last end_save().
+  void begin_save(Transaction& transaction);
+  void end_save();
+
+ private:
+  static constexpr std::uint64_t kClosing = 0;  ///< in place of a digest
+
+  static std::pair<RequestKey, std::uint64_t> identity(const proto::Op& op) {
+    return {op.request(), op.has_close() ? kClosing : op.digest()};
+  }
+  Entries::iterator erase(Entries::iterator entry);
+
+  std::string prefix_;
+  Entries entries_;
+  std::map<std::pair<RequestKey, std::uint64_t>, std::uint64_t> numbers_;
+  std::uint64_t end_ = 1;  ///< the next entry's number
+  std::uint64_t saving_end_ = 1;
+  std::uint64_t saved_end_ = 1;
+  std::set<std::uint64_t> unsaved_;
+  std::set<std::uint64_t> saving_;
+};
+
+}  // namespace corvane::control

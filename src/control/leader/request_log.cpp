@@ -1,0 +1,138 @@
+#include "control/leader/request_log.hpp"
+
+#include <utility>
+
+#include "control/stored.hpp"
+
+namespace corvane::control {
+namespace {
+
+constexpr std::string_view kPrefixes[] = {"log/", "refused/"};
+
+/// About 10,000 single edits, or 200 scenes of 500 receivers: a few megabytes. A tenth as many refusals.
+constexpr std::size_t kMostWeight[] = {110'000, 11'000};
+
+/// A request whose entries were forgotten may yet be answered from its receipts.
+bool is_open(const RequestLog::Entry& entry) {
+  return entry.reply.outcome == Outcome::pending || !entry.receivers.empty();
+}
+
+}  // namespace
+
+std::string RequestLog::key(std::uint64_t number) const {
+  return fmt::format("{}{:012}", kPrefixes[static_cast<int>(kind_)], number);
+}
+
+std::size_t RequestLog::load(const Contents& store) {
+  std::size_t damaged = 0;
+  for_each_numbered(store, kPrefixes[static_cast<int>(kind_)], [&](std::uint64_t number, Bytes value) {
+    std::optional<Entry> entry = from_stored<Entry>(value);
+    if (entry && entry->receivers.size() <= entry->reply.receivers.size()) {
+      insert(number, std::move(*entry));
+    } else {
+      unsaved_.insert(number);
+      ++damaged;
+    }
+  });
+  return damaged;
+}
+
+RequestLog::Entry& RequestLog::insert(std::uint64_t number, Entry entry) {
+  const std::size_t weight = 10 + std::max<std::size_t>(entry.reply.receivers.size(), 1);
+  numbers_.insert({key_of(entry.reply.id), number});
+  if (is_open(entry)) maybe_pending_.insert(number);
+  weight_ += weight;
+  return entries_[number] = Numbered{std::move(entry), number, weight};
+}
+
+RequestLog::Entry& RequestLog::add(Entry entry) {
+  const std::uint64_t number = entries_.empty() ? 1 : entries_.rbegin()->first + 1;
+  if (kind_ == Kind::accepted) entry.reply.order = number;
+  for (auto old = entries_.begin(); old != entries_.end() && weight_ > kMostWeight[static_cast<int>(kind_)];) {
+    if (old->second.reply.outcome == Outcome::pending || is_unsaved(old->first)) {
+      ++old;
+      continue;
+    }
+    weight_ -= old->second.weight;
+    numbers_.erase({key_of(old->second.reply.id), old->first});
+    maybe_pending_.erase(old->first);
+    unsaved_.insert(old->first);
+    old = entries_.erase(old);
+  }
+  unsaved_.insert(number);
+  return insert(number, std::move(entry));
+}
+
+const RequestLog::Entry* RequestLog::find(RequestKey request, std::optional<std::uint64_t> digest) const {
+  const auto first = numbers_.lower_bound({request, 0});
+  for (auto each = numbers_.upper_bound({request, ~std::uint64_t{}}); each != first;) {
+    const Entry& entry = entries_.at((--each)->second);
+    if (digest ? entry.digest == *digest : entry.reply.refusal != Refusal::id_reused || kind_ == Kind::accepted)
+      return &entry;
+  }
+  return nullptr;
+}
+
+RequestLog::Entry& RequestLog::edit(const Entry& entry) {
+  unsaved_.insert(number_of(entry));
+  return entries_.at(number_of(entry));
+}
+
+std::vector<const RequestLog::Entry*> RequestLog::pending() const {
+  std::erase_if(maybe_pending_, [this](std::uint64_t number) { return !is_open(entries_.at(number)); });
+  std::vector<const Entry*> pending;
+  pending.reserve(maybe_pending_.size());
+  for (const std::uint64_t number : maybe_pending_) pending.push_back(&entries_.at(number));
+  return pending;
+}
+
+Reply RequestLog::as_told(const Entry& entry) const {
+  const Reply& reply = entry.reply;
+  if (reply.outcome == Outcome::pending || !is_unsaved(number_of(entry))) return reply;
+  Reply told{reply.id, Outcome::pending, reply.refusal, "the controller is saving its answer", reply.order, reply.at};
+  if (reply.outcome == Outcome::refused) told.reason = "the controller is saving its refusal: " + reply.reason;
+  for (const Progress& each : reply.receivers)
+    told.receivers.push_back({.receiver = each.receiver, .version = each.version});
+  return told;
+}
+
+void RequestLog::date_patches(ShowTime time) {
+  for (auto each = entries_.rbegin(); each != entries_.rend() && !each->second.time; ++each) {
+    if (each->second.patched.empty() || each->second.patched_at) continue;
+    each->second.patched_at = time;
+    unsaved_.insert(each->first);
+  }
+}
+
+std::vector<LogEntry> RequestLog::list(std::uint64_t after, std::size_t most) const {
+  std::vector<LogEntry> lines;
+  for (auto each = entries_.upper_bound(after); each != entries_.end() && lines.size() < most; ++each) {
+    const auto& [number, entry] = *each;
+    const bool is_told = !is_unsaved(number);
+    lines.push_back({number, entry.time, entry.reply.id, entry.who, entry.what,
+                     is_told ? entry.reply.outcome : Outcome::pending, is_told ? entry.reply.reason : "", entry.patched,
+                     entry.patched_at});
+  }
+  return lines;
+}
+
+void RequestLog::begin_save(Transaction& transaction) {
+  saving_.merge(unsaved_);
+  unsaved_.clear();
+  for (const std::uint64_t number : saving_) {
+    const auto entry = entries_.find(number);
+    transaction[key(number)] = entry == entries_.end() ? std::nullopt : std::optional(to_stored<Entry>(entry->second));
+  }
+}
+
+std::vector<Reply> RequestLog::end_save() {
+  std::vector<Reply> outcomes;
+  for (const std::uint64_t number : std::exchange(saving_, {})) {
+    const auto entry = entries_.find(number);
+    if (entry != entries_.end() && entry->second.reply.outcome != Outcome::pending && !is_unsaved(number))
+      outcomes.push_back(entry->second.reply);
+  }
+  return outcomes;
+}
+
+}  // namespace corvane::control

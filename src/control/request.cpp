@@ -1,0 +1,123 @@
+#include "control/request.hpp"
+
+#include <functional>
+
+#include "base/overloaded.hpp"
+#include "control/stored.hpp"
+
+namespace corvane::control {
+namespace {
+
+constexpr std::size_t kMostNamed = 3;
+
+std::string describe_source(const Edit& edit) {
+  const int first = edit.first_channel + 1;
+  if (!edit.channels) return first == 1 ? edit.stream : fmt::format("{} from channel {}", edit.stream, first);
+  if (*edit.channels == 1) return fmt::format("{} channel {}", edit.stream, first);
+  return fmt::format("{} channels {}-{}", edit.stream, first, first + *edit.channels - 1);
+}
+
+std::string describe(const Edit& edit) {
+  const std::string output = fmt::format("{} output {}", edit.receiver, edit.output + 1);
+  const std::string source = describe_source(edit);
+  switch (edit.verb) {
+    case Verb::add:
+      return fmt::format("add {} to {}", source, output);
+    case Verb::remove:
+      return "remove the route on " + output;
+    case Verb::swap:
+      return fmt::format("swap {} to {}", output, source);
+    case Verb::delay:
+      break;
+  }
+  return fmt::format("set the delay of {} to {} samples", output, edit.delay_samples.value_or(0));
+}
+
+std::string describe(const std::vector<Edit>& edits) {
+  constexpr std::size_t kMostTold = 8;
+  std::string text;
+  for (std::size_t i = 0; i < std::min(edits.size(), kMostTold); ++i) text += (i > 0 ? "; " : "") + describe(edits[i]);
+  return edits.size() > kMostTold ? fmt::format("{}; and {} more", text, edits.size() - kMostTold) : text;
+}
+
+template <class Chosen, class Describe>
+std::string some_of(const std::vector<Progress>& receivers, std::string_view separator, Chosen chosen,
+                    Describe describe) {
+  std::string text;
+  std::size_t count = 0;
+  for (const Progress& each : receivers) {
+    if (chosen(each) && ++count <= kMostNamed) text += fmt::format("{}{}", count > 1 ? separator : "", describe(each));
+  }
+  return count > kMostNamed ? fmt::format("{}{}and {} more", text, separator, count - kMostNamed) : text;
+}
+
+/// A store that has lost a request gives its retry a new sample, but receivers that were armed keep to the first.
+void correct_sample(Reply& reply) {
+  for (const Progress& each : reply.receivers) {
+    if (!each.late && each.from > media::SampleTime{}) reply.at = std::min(reply.at, each.from);
+  }
+  for (Progress& each : reply.receivers) each.late |= each.from && each.from != reply.at;
+}
+
+}  // namespace
+
+RequestKey key_of(std::string_view request_id) { return digest_of(encode(std::string(request_id))); }
+
+std::uint64_t digest_of_request(Request request) {
+  request.who.clear();
+  request.ticket.reset();
+  if (request.offset) request.at.reset();
+  const auto forget_what_may_differ = [](Edit& edit) {
+    if (edit.announced) edit.foreign.reset();
+    if (edit.foreign) edit.foreign->uid = 0;
+  };
+  if (auto* patch = std::get_if<Patch>(&request.action)) std::ranges::for_each(patch->edits, forget_what_may_differ);
+  if (auto* save = std::get_if<SaveScene>(&request.action); save && save->routes)
+    std::ranges::for_each(*save->routes, forget_what_may_differ);
+  if (auto* apply = std::get_if<ApplyShow>(&request.action); apply && !apply->purpose.empty()) {
+    *apply = {.purpose = apply->purpose};
+  }
+  return digest_of(encode(request));
+}
+
+std::string describe(const Request& request) {
+  const auto action =
+      std::visit(Overloaded{
+                     [](const Patch& patch) { return describe(patch.edits); },
+                     [](const SaveScene& save) { return "save scene " + save.name; },
+                     [](const RecallScene& recall) { return "recall scene " + recall.name; },
+                     [](const DeleteScene& deletion) { return "delete scene " + deletion.name; },
+                     [](const Withdraw& withdraw) { return fmt::format("withdraw request {:.64}", withdraw.request); },
+                     [](const ApplyShow& apply) { return apply.purpose.empty() ? "apply a show file" : apply.purpose; },
+                 },
+                 request.action);
+  return request.emergency ? "emergency: " + action : action;
+}
+
+void sum_up(Reply& reply) {
+  reply.outcome = Outcome::acknowledged;
+  for (const Outcome worse : {Outcome::unprotected, Outcome::superseded, Outcome::refused, Outcome::pending}) {
+    if (std::ranges::count(reply.receivers, worse, &Progress::outcome) > 0) reply.outcome = worse;
+  }
+  // A refusal says that no part has taken effect.
+  const auto is_refused = [](const Progress& each) { return each.outcome == Outcome::refused; };
+  if (reply.outcome == Outcome::refused && !std::ranges::all_of(reply.receivers, is_refused))
+    reply.outcome = Outcome::superseded;
+  if (reply.has_cue() && reply.outcome != Outcome::pending) correct_sample(reply);
+  if (reply.outcome == Outcome::refused && reply.refusal == Refusal::none) reply.refusal = Refusal::invalid;
+  reply.reason = some_of(
+      reply.receivers, "; ",
+      [&](const Progress& each) {
+        const bool failed_too = reply.outcome == Outcome::superseded && is_refused(each);
+        return (each.outcome == reply.outcome || failed_too) && !each.reason.empty();
+      },
+      [](const Progress& each) { return each.receiver + ": " + each.reason; });
+  if (!reply.reason.empty()) return;
+
+  const std::string late =
+      some_of(reply.receivers, ", ", std::mem_fn(&Progress::late), std::mem_fn(&Progress::receiver));
+  if (!late.empty()) reply.reason = "switched late: " + late;
+  if (reply.outcome == Outcome::unprotected) reply.reason = "an emergency patch, which may rest on one network";
+}
+
+}  // namespace corvane::control
