@@ -26,7 +26,7 @@ class Armed : public AtTheDesk {
 
 TEST_F(Armed, ARecallIsNotCalledSupersededBecauseTheStoreLostItsTables) {
   Contents damaged = model.store().contents;
-  std::erase_if(damaged, [](const auto& record) { return record.first.starts_with("table/"); });
+  std::erase_if(damaged, [](const auto& record) { return record.first.starts_with("receiver/"); });
   reboot_with(model.controller(), damaged);
   model.run_for(1s);
   EXPECT_EQ(outcome_of_recall(), Outcome::pending);

@@ -4,37 +4,62 @@
 
 #include "base/random.hpp"
 #include "control/messages.hpp"
-#include "control/stored.hpp"
+#include "control/model.hpp"
+#include "control/table/step.hpp"
+#include "control/validate.hpp"
 
 namespace corvane::control {
 namespace {
 
-Table a_table() {
-  const media::Stream stream{3, media::VideoFormat{}, {{{1}, {{2}, 5004}}, {{3}, {{4}, 5004}}}};
-  const Feed feed{{1, 2}, 3, 4, -5};
-  return {3, 6, {5, 77}, {feed}, {{{8}, true, 9, {{{1, 2}}, {feed}}}}, {{"encore", {feed}}}, {{"mix", stream}}, {9}};
+proto::Op a_show() {
+  Plant plant = test::small_plant(1);
+  proto::Op op;
+  set_show(op, 1, 1, plant, plant.devices[0], {});
+  return op;
 }
 
-Table a_playable_table() {
-  Table table = a_table();
-  table.for_each_list([](Feeds& feeds) { feeds = {{{1, 2}, 3, 4, 5}}; });
-  table.sources[0].stream.format = media::AudioFormat{8};
-  return table;
+proto::Grant a_grant() {
+  Table table;
+  step(table, a_show());
+  proto::Op op;
+  op.set_request(1);
+  op.mutable_save()->set_scene("encore");
+  step(table, op);
+  op.set_request(2);
+  op.set_recall("encore");
+  op.set_at(8);
+  step(table, op);
+  proto::Grant grant;
+  *grant.mutable_mirror() = table.whole();
+  return grant;
 }
 
-TEST(Codec, ATableThatNoDeviceCouldPlayIsRefused) {
-  const auto survives = [](void (*spoil)(Table&)) {
-    Table table = a_playable_table();
-    spoil(table);
-    return decode<Table>(encode(table)).has_value();
+void expect_playable(const Table& table) {
+  int end = 0;
+  for (const media::Route& route : table.routes(forecast(table, {100}).outputs)) {
+    ASSERT_TRUE(makes_sense(route.stream) && makes_sense(feed_of(route)));
+    ASSERT_LE(route.first_channel + route.channels, channels_of(route.stream));
+    ASSERT_LE(std::exchange(end, route.output + route.channels), route.output);
+  }
+}
+
+TEST(Codec, NoMangledRowOrOperationGivesARouteThatNoDeviceCouldPlay) {
+  Random random(1);
+  const auto mangled = [&]<class T>(const T& message) {
+    Blob bytes = encode(message);
+    bytes[random.below(bytes.size())] = static_cast<std::uint8_t>(random.next());
+    return decode<T>(bytes).value_or(message);
   };
-  EXPECT_TRUE(survives([](Table&) {}));
-  EXPECT_FALSE(survives([](Table& it) { it.sources.clear(); }));
-  EXPECT_FALSE(survives([](Table& it) { it.feeds[0].first_channel = 7; }));
-  EXPECT_FALSE(survives([](Table& it) { it.feeds.push_back(it.feeds[0]); }));
-  EXPECT_FALSE(survives([](Table& it) { it.cues[0].change.cleared.clear(); }));
-  EXPECT_FALSE(survives([](Table& it) { it.cues[0].at.n = ~0ULL >> 1; }));
-  EXPECT_FALSE(survives([](Table& it) { it.sources[0].stream.format = media::AudioFormat{8, 0}; }));
+  const proto::Grant grant = a_grant();
+  const proto::Op show = a_show();
+  for (int i = 0; i < 3000; ++i) {
+    Table table;
+    for (const proto::Row& row : grant.mirror().rows()) table.put(random.chance(0.3) ? mangled(row) : row);
+    expect_playable(table);
+    step(table, mangled(show));
+    fire_cues(table, {100});
+    expect_playable(table);
+  }
 }
 
 TEST(Codec, AWordThatIsNotInTheListIsRefused) {
@@ -47,15 +72,16 @@ TEST(Codec, AWordThatIsNotInTheListIsRefused) {
 }
 
 TEST(Codec, AMessageSurvivesTheTripAndNoShorterOneParses) {
-  const Blob bytes = encode(Message{Directive{{1, ~0ull}, 2, 3, a_playable_table()}});
+  const Blob bytes = encode(Message{a_grant()});
   EXPECT_EQ(encode(decode<Message>(bytes).value()), bytes);
   for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode<Message>(Bytes(bytes).first(size)));
 }
 
 TEST(Codec, MangledBytesDoNoHarm) {
   Random random(1);
+  const Blob sound = encode(Message{a_grant()});
   for (int i = 0; i < 20'000; ++i) {
-    Blob bytes = encode(Message{Handover{1, 2, a_playable_table()}});
+    Blob bytes = sound;
     for (int flips = 0; flips < 3; ++flips)
       bytes[random.below(bytes.size())] = static_cast<std::uint8_t>(random.next());
     decode<Message>(bytes);
@@ -71,12 +97,14 @@ Blob with_unknown_field(Blob bytes) {
 }
 
 TEST(Codec, AFieldFromALaterBuildIsSkipped) {
-  const Blob bytes = encode(Message{Directive{{1, 2}, 3, 4, a_playable_table()}});
+  const Blob bytes = encode(Message{a_grant()});
   EXPECT_EQ(encode(decode<Message>(with_unknown_field(bytes)).value()), bytes);
 }
 
 TEST(Codec, ATableWithAFieldFromALaterBuildIsRefused) {
-  EXPECT_FALSE(decode<Table>(with_unknown_field(encode(a_playable_table()))));
+  const proto::Grant grant = a_grant();
+  for (const proto::Row& row : grant.mirror().rows())
+    EXPECT_FALSE(is_valid(decode<proto::Row>(with_unknown_field(encode(row))).value()));
 }
 
 TEST(Codec, ANumberTooLargeForItsMemberIsRefused) {

@@ -32,7 +32,7 @@ inline Feed stereo(media::OutputId output, StreamId mix) { return {{output, 2}, 
 class AtTheDesk : public testing::Test {
  protected:
   explicit AtTheDesk(Plant plant = small_plant(3), std::size_t controllers = 1) : model(std::move(plant), controllers) {
-    model.run_for(500ms);
+    model.run_for(2s);
   }
 
   ControllerApi& desk() { return *model.controller(leader).desk; }

@@ -284,10 +284,9 @@ TEST_F(Admitting, ARefusalIsInTheStoreBeforeItIsGivenAndOutlivesTheController) {
 TEST_F(Admitting, TheStoreKeepsOnlyTheLatestRefusals) {
   for (int i = 0; i < 2500; ++i) ask(swap(0, 6, 1), 1ms);
   model.run_for(50ms);
-  const auto is_page = [](const auto& record) { return record.first.starts_with("archive/"); };
-  const auto pages = static_cast<std::size_t>(std::ranges::count_if(model.store().contents, is_page));
-  EXPECT_LE(pages, 2500 / Page::kLength) << "they hold the rack's own copy";
-  EXPECT_LT(model.store().contents.size() - pages, 1010);
+  const auto is_refusal = [](const auto& record) { return record.first.starts_with("refused/"); };
+  EXPECT_LE(std::ranges::count_if(model.store().contents, is_refusal), 1000);
+  EXPECT_LT(model.store().contents.size(), 1000 + 2500 + 40) << "the mirror holds the rack's own receipts";
 }
 
 TEST_F(Admitting, ASwapCountsTheOldStreamAndTheNew) {

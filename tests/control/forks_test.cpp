@@ -80,8 +80,7 @@ TEST_F(Forks, AStoreOfAnEarlierNightIsNotVouchedForByARestart) {
 
 TEST_F(Forks, RefusalsThatFillTheTableDoNotHideWhatWasAcknowledgedBeforeThem) {
   const Contents first_night = fork();
-  for (std::size_t i = 0; i < 2 * Table::kMostRecent; ++i)
-    ASSERT_EQ(ask(swap(0, 6, 1), 50ms).outcome, Outcome::refused);
+  for (std::size_t i = 0; i < 2 * 128; ++i) ASSERT_EQ(ask(swap(0, 6, 1), 50ms).outcome, Outcome::refused);
   reboot_with(model.node(0), first_night);
   expect_settled_on(2);
   EXPECT_THAT(desk().leadership().trouble, HasSubstr("mix-1"));

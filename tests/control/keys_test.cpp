@@ -10,7 +10,8 @@ class Keys : public AtTheDesk {
   struct Forger final : Outlet {
     Forger(Model& its_model, Keyring ring) : model(its_model), key_store(std::move(ring)) {}
     void send(Leg leg, NodeId to, Bytes datagram) override {
-      model.inject({leg, 0, to == ControlTransport::kEveryone ? 0 : to, {datagram.begin(), datagram.end()}});
+      model.inject(
+          {leg, 0, to == ControlTransport::kEveryone ? 0 : to - uid_of(0), {datagram.begin(), datagram.end()}});
     }
     void commit(Transaction) override {}
     KeyStore& keys() override { return key_store; }
@@ -19,31 +20,36 @@ class Keys : public AtTheDesk {
     KeyStore key_store;
   };
 
-  /// What an eavesdropper learns from the last status of rack 0.
-  Status overheard() {
+  /// What an eavesdropper learns from the last such message of rack 0.
+  template <class Kind = Status>
+  std::optional<Kind> overheard() {
     Forger ear(model, model.controller().key_store.ring());
-    ControlTransport courier(model.controller().id, ear);
-    std::optional<Status> last;
+    ControlTransport courier(uid_of(model.controller().id), ear);
+    std::optional<Kind> last;
     for (const Model::Datagram& datagram : model.wiretap) {
       const std::optional<Message> message =
           datagram.from == 0 ? courier.receive(datagram.bytes).message : std::nullopt;
-      if (message && std::holds_alternative<Status>(*message)) last = std::get<Status>(*message);
+      if (message && std::holds_alternative<Kind>(*message)) last = std::get<Kind>(*message);
     }
-    return last.value();
+    return last;
   }
 
   /// Tells rack 0 to fall silent, in every way that `ring` can sign. True if it does.
   bool can_command(const Keyring& ring) {
-    const Status status = overheard();
-    const Table silence{.receiver = 0, .version = status.table.version + 1};
-    const Directive directive{{status.leader.epoch + 1, 1}, 1, status.device, silence, false, silence.id()};
     Forger forger(model, ring);
-    ControlTransport courier(model.controller().id, forger);
-    for (const Holder holder : {holder_of(rack(0)), holder_of(rack(1)), kControllers}) {
-      for (const NodeId to : {NodeId{0}, ControlTransport::kEveryone})
-        courier.send(to, directive, {holder, ring.newest().number});
-    }
-    model.run_for(50ms);
+    const auto say = [&](const Message& message) {
+      for (const Holder holder : {holder_of(rack(0)), holder_of(rack(1)), kControllers}) {
+        for (const Uid to : {uid_of(0), ControlTransport::kEveryone})
+          ControlTransport(uid_of(model.controller().id), forger).send(to, message, {holder, ring.newest().number});
+      }
+      model.run_for(50ms);
+    };
+    proto::Ops ops;
+    ops.set_session(overheard().value().session);
+    ops.set_sequence(1'000'000);
+    ops.add_ops()->set_request(1);
+    ops.mutable_ops(0)->mutable_patch()->add_edits()->set_verb(proto::Edit::CLEAR);
+    say(ops);
     return playing(0).empty();
   }
 };
@@ -54,16 +60,16 @@ TEST_F(Keys, TheShowsKeyCommandsADeviceAndAnotherDevicesKeyDoesNot) {
 }
 
 TEST_F(Keys, ADeviceCannotSpeakToTheControllerAsAnother) {
-  Status status = overheard();
+  Status status = overheard().value();
   status.sequence += 1000;
-  status.table.version += 1000;
+  status.session = 0;
   Forger forger(model, show_keys().for_box(rack(1)));
-  ControlTransport(0, forger).send(model.controller().id, status);
+  ControlTransport(uid_of(0), forger).send(uid_of(model.controller().id), status);
   model.run_for(5ms);
   EXPECT_TRUE(desk().devices()[0].reconciled);
 
   forger.key_store.replace(show_keys().for_box(rack(0)));
-  ControlTransport(0, forger).send(model.controller().id, status);
+  ControlTransport(uid_of(0), forger).send(uid_of(model.controller().id), status);
   model.run_for(5ms);
   EXPECT_FALSE(desk().devices()[0].reconciled) << "with its own key, the same status is believed";
 }
@@ -73,7 +79,8 @@ TEST_F(Keys, ARetiredShowKeyCommandsNothing) {
   model.run_for(500ms);
   ASSERT_EQ(model.node(0).key_store.ring().newest().number, 2);
   Forger controller(model, model.controller().key_store.ring());
-  ControlTransport(model.controller().id, controller).send(0, KeyUpdate{.oldest = 2}, {holder_of(rack(0)), 2});
+  ControlTransport(uid_of(model.controller().id), controller)
+      .send(uid_of(0), KeyUpdate{.oldest = 2}, {holder_of(rack(0)), 2});
   model.run_for(1s);
   EXPECT_FALSE(can_command(show_keys()));
   EXPECT_TRUE(can_command(show_keys({"secret", "another"})));
@@ -93,11 +100,13 @@ TEST_F(Keys, NoKeyCrossesTheNetworkInTheClear) {
 }
 
 TEST_F(Keys, OneDevicesEpochCannotMakeTheControllersWrap) {
-  Status status = overheard();
-  status.sequence += 1000;
-  status.leader = {~std::uint64_t{1}, 1};
-  Forger forger(model, show_keys().for_box(rack(0)));
-  ControlTransport(0, forger).send(model.controller().id, status);
+  Contents disk = model.node(0).disk.contents;
+  Table table = RouteClient::stored_table(disk, "").value();
+  table.edit_head().mutable_stamp()->set_epoch(~std::uint64_t{1});
+  Transaction transaction;
+  table.begin_save(transaction, RouteClient::kTablePrefix);
+  corvane::apply(transaction, disk);
+  reboot_with(model.node(0), disk);
   model.run_for(1s);
   model.controller().reboot();
   model.run_for(2s);
@@ -112,12 +121,12 @@ TEST_F(Keys, AStatusThatNamesAnUnknownStreamAcknowledgesNothingAndCrashesNothing
   model.silent_streams = {1};
   const Reply reply = ask(add(0, 2, 1));
   ASSERT_EQ(reply.outcome, Outcome::pending);
-  Status status = overheard();
+  Status status = overheard().value();
   status.sequence += 1000;
   status.playing.push_back({.feed = stereo(2, 1), .proved_on_both = 1000});
   status.playing.insert(status.playing.begin(), {.feed = stereo(2, ~StreamId{1})});
   Forger forger(model, show_keys().for_box(rack(0)));
-  ControlTransport(0, forger).send(model.controller().id, status);
+  ControlTransport(uid_of(0), forger).send(uid_of(model.controller().id), status);
   EXPECT_EQ(outcome_after(50ms, reply), Outcome::pending);
 }
 

@@ -899,7 +899,7 @@ TEST_F(Words, AnIdIsNotFreeForOtherContentsAfterTheStoreIsLost) {
 }
 
 TEST_F(Words, ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame) {
-  ASSERT_TRUE(is_same_request(key_of("4371439"), key_of("5207940")));
+  ASSERT_EQ(key_of("4371439") << 20, key_of("5207940") << 20);
   ASSERT_EQ(ask(Request{"4371439", "crew", Patch{{add(0, 4, 1)}}}).outcome, Outcome::acknowledged);
   const Request second{"5207940", "crew", Patch{{delay(0, 4, 7)}}};
   EXPECT_EQ(ask(second).outcome, Outcome::acknowledged);
@@ -967,7 +967,7 @@ class WordsOfFourRacks : public Words {
 
   /// Enough to move what came before to the archive.
   void edit_many_times() {
-    for (std::size_t i = 0; i < 2 * Table::kMostRecent; ++i) ask(add(0, 6, 2), 30ms);
+    for (std::size_t i = 0; i < 2 * 128; ++i) ask(add(0, 6, 2), 30ms);
     model.run_for(1s);
   }
 

@@ -10,8 +10,41 @@ constexpr Duration kTick = 1ms;
 constexpr Duration kLease = 300ms;
 constexpr Duration kTimeToLock = 100ms;
 
-/// The model has no documents, so its show is always the first version of an empty one.
-const ShowId kShow{1, kFirstShowVersion, digest_of({})};
+constexpr Uid kShow = 1;
+constexpr char kSettingsPrefix[] = "node/";
+
+NodeSettings settings_of(const Plant& plant, NodeId node) {
+  const Plant::Device& device = plant.devices.at(node);
+  NodeSettings settings{.show = {kShow}, .uid = device.uid, .name = device.name, .outputs = device.outputs};
+  settings.timing.ports.resize(kLegs.size());
+  for (const Feed& feed : device.feeds) {
+    const Source& source = plant.stream(feed.stream).source;
+    settings.file_routes.push_back({source.name, route_of(feed, source.stream)});
+  }
+  return settings;
+}
+
+/// The model has one document, which stands for whatever its plant is as a controller starts.
+ControllerSettings settings_of_controller(const Plant& plant, NodeId id, bool sends_beacons) {
+  CompiledShow show{.uid = kShow, .document = {1}, .plant = plant};
+  show.settings_of = [plant](NodeId node) { return settings_of(plant, node); };
+  for (const Plant::Device& it : plant.devices) {
+    show.members.push_back({it.uid, it.node, Member::Role::device, it.name, {it.name}});
+    show.members.back().is_keeper = it.node + 3 >= plant.devices.size();
+  }
+  ShowCompiler compiler{.compile = [show](Bytes) { return Result<CompiledShow>(show); }};
+  compiler.revise = [show](Bytes, Bytes, const Revision&) { return Result<CompiledShow>(show); };
+  compiler.digest = [](Bytes document) { return digest_of(document); };
+  return {uid_of(id), std::move(show), std::move(compiler), sends_beacons};
+}
+
+Contents settings_in(const Contents& disk) {
+  Contents part;
+  for (const auto& [key, value] : disk) {
+    if (key.starts_with(kSettingsPrefix)) part[key.substr(std::size(kSettingsPrefix) - 1)] = value;
+  }
+  return part;
+}
 
 }  // namespace
 
@@ -30,7 +63,7 @@ Plant small_plant(std::size_t racks, std::uint16_t outputs) {
     Plant::Device device{node, fmt::format("rack-{}", node), outputs, 0, {{2 * node}, {2 * node + 1}}, {{{0, 2}}}};
     if (node == racks) device = {node, "desk", 0, 0, device.to_root};
     for (const Leg leg : kLegs) plant.links.push_back({fmt::format("{}.{}", device.name, name(leg)), 1e9});
-    device.uid = node;
+    device.uid = uid_of(node);
     plant.devices.push_back(device);
   }
   for (StreamId id = 0; id < 8; ++id)
@@ -41,7 +74,7 @@ Plant small_plant(std::size_t racks, std::uint16_t outputs) {
 Model::Model(Plant plant, std::size_t controllers, std::uint64_t seed) : plant_(std::move(plant)), random_(seed) {
   for (NodeId id = 0; id < plant_.devices.size() + controllers; ++id) {
     const bool controls = id >= plant_.devices.size();
-    if (controls) controllers_.push_back(id);
+    if (controls) controllers_.push_back(uid_of(id));
     nodes_.push_back(std::make_unique<Node>(*this, id, controls ? &store_ : nullptr));
   }
   for (const auto& each : nodes_) each->power_on();
@@ -80,16 +113,13 @@ void Model::Node::power_on() {
   disk_due_ = model_.elapsed_ + 3ms;
   const Plant& plant = model_.plant_;
   if (id < plant.devices.size()) {
-    const Plant::Device& device = plant.devices[id];
-    agent.emplace(RouteClientSettings{id, model_.controllers_, device.outputs,
-                                      first_table(device.uid, device.feeds, plant.source_of()), kShow, kShow.version},
-                  model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
+    box.emplace(ShowClientSettings{key_store.ring().box, false, settings_of(plant, id)}, model_.random_.next(),
+                box_outlet_);
+    box->set_controllers(model_.controllers_);
+    agent.emplace(route_settings(), model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
     return;
   }
-  CompiledShow show{.uid = kShow.uid, .plant = plant};
-  for (const Plant::Device& it : plant.devices)
-    show.members.push_back({it.uid, it.node, Member::Role::device, {it.name}});
-  desk.emplace(ControllerSettings{id, show, {}, model_.learns_addresses}, model_.random_.next(),
+  desk.emplace(settings_of_controller(plant, id, model_.learns_addresses), model_.random_.next(),
                static_cast<Outlet&>(*this), [this] { return now(); });
   desk->subscribe([this](const Event& event) {
     if (const auto* reply = std::get_if<Reply>(&event)) model_.replies_[reply->id] = *reply;
@@ -97,9 +127,16 @@ void Model::Node::power_on() {
   });
 }
 
+RouteClientSettings Model::Node::route_settings() const {
+  const NodeSettings& it = box->settings().value();
+  return {it.uid, model_.controllers_, it.outputs, it.file_routes, it.show, box->is_saved() ? it.show.version : 0};
+}
+
 void Model::Node::power_off() {
   if (writing_ && !disk.full && (agent || model_.holder_ == this) && model_.random_.chance(0.5)) finish_write();
   if (model_.holder_ == this) model_.holder_ = nullptr;
+  box.reset();
+  box_outlet_.writing.reset();
   agent.reset();
   desk.reset();
   opened_ = frozen = has_played = false;
@@ -117,7 +154,13 @@ void Model::Node::receive(const Datagram& datagram) {
 void Model::Node::take_turn() {
   if (!has_power() || frozen) return;
   for (const auto& [datagram, arrived] : std::exchange(inbox_, {})) {
-    rejected += agent ? !agent->on_datagram(datagram.bytes) : !desk->on_datagram(datagram.leg, datagram.bytes, arrived);
+    if (desk) {
+      rejected += !desk->on_datagram(datagram.leg, datagram.bytes, arrived);
+    } else if (ControlTransport::recipient_of(datagram.bytes) == box->address()) {
+      rejected += !box->on_datagram(datagram.bytes);
+    } else {
+      rejected += !agent->on_datagram(datagram.bytes);
+    }
   }
   if (desk) {
     serve_disk(*desk);
@@ -127,9 +170,22 @@ void Model::Node::take_turn() {
   for (const Leg leg : kLegs) {
     if (!cut[leg]) arrived_[leg] = now();
   }
+  serve_box();
   serve_disk(*agent);
   const bool has_time = now() >= LocalTime{} + kTimeToLock;
   agent->run(now(), has_time ? std::optional(Timeline{now(), model_.show_time()}) : std::nullopt);
+}
+
+void Model::Node::serve_box() {
+  if (!opened_ && model_.elapsed_ >= disk_due_) box->on_opened(settings_in(disk.contents));
+  if (const std::optional<Transaction> written = std::exchange(box_outlet_.writing, std::nullopt)) {
+    for (const auto& [key, value] : disk.full ? Transaction{} : *written)
+      corvane::apply({{kSettingsPrefix + key, value}}, disk.contents);
+    box->note_disk_trouble(disk.full ? "the disk is full" : "");
+    disk.full ? box->on_failed("the disk is full") : box->on_committed();
+  }
+  if (box->take_news() && box->settings()) agent->reconfigure(route_settings());
+  box->run(now());
 }
 
 template <class End>
@@ -167,10 +223,15 @@ void Model::Node::commit(Transaction transaction) {
   disk_due_ = model_.elapsed_ + kTick * (1 + model_.random_.below(8)) + disk.slowness;
 }
 
-void Model::Node::send(Leg leg, NodeId to, Bytes datagram) {
+void Model::Node::send(Leg leg, Uid to, Bytes datagram) {
   if (cut[leg]) return;
-  if (to != ControlTransport::kEveryone) return model_.carry({leg, id, to, {datagram.begin(), datagram.end()}});
-  for (const Plant::Device& device : model_.plant_.devices) send(leg, device.node, datagram);
+  for (const auto& node : model_.nodes_) {
+    const bool is_box = node->id < model_.plant_.devices.size();
+    const bool is_to_box = to - uid_of(0) >= model_.nodes_.size();
+    if (to == uid_of(node->id) ||
+        (is_box && is_to_box && (to == ControlTransport::kEveryone || to == holder_of(node->key_store.ring().box))))
+      model_.carry({leg, id, node->id, {datagram.begin(), datagram.end()}});
+  }
 }
 
 void Model::Node::prepare(std::span<const media::Route>) {}

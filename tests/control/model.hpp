@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "control/leader/controller.hpp"
+#include "control/show/show_client.hpp"
 #include "control/table/route_client.hpp"
 
 namespace corvane::control::test {
@@ -17,6 +18,8 @@ namespace corvane::control::test {
 /// Devices "rack-0" and up, with 8 outputs each unless told, and a sender of "mix-0" to "mix-7", of 2 channels and
 /// 10 Mb/s each. All hang from one switch on each network. Every rack starts with mix-0 on its first two outputs.
 Plant small_plant(std::size_t racks, std::uint16_t outputs = 8);
+
+constexpr Uid uid_of(NodeId node) { return 1000 + node; }
 
 /// The keys of a show, one generation for each secret.
 Keyring show_keys(std::initializer_list<std::string_view> secrets = {"secret"});
@@ -32,7 +35,8 @@ struct Storage {
 
 class Model {
  public:
-  /// Its nodes are the plant's devices and then the controllers, which share one store. All have power.
+  /// Its nodes are the plant's devices and then the controllers, which share one store. All have power. The
+  /// last three devices are the keepers.
   explicit Model(Plant plant, std::size_t controllers = 1, std::uint64_t seed = 1);
   ~Model();
 
@@ -77,7 +81,7 @@ class Model {
   Random random_;
   Duration elapsed_{};
   std::vector<std::unique_ptr<Node>> nodes_;
-  std::vector<NodeId> controllers_;
+  std::vector<Uid> controllers_;
   std::multimap<Duration, Datagram> in_flight_;
   std::map<std::string, Reply> replies_;
 
@@ -110,16 +114,30 @@ struct Model::Node final : private Outlet, private Playout {
   std::size_t rejected = 0;
   media::SampleTime last_switch;
   bool has_played = false;  ///< in this life, if only silence
+  std::optional<ShowClient> box;
   std::optional<RouteClient> agent;
   std::optional<Controller> desk;
 
  private:
+  /// The settings share the device's disk, and each of their commits takes one turn.
+  struct BoxOutlet final : Outlet {
+    explicit BoxOutlet(Node& its_node) : node(its_node) {}
+    void send(Leg leg, Uid to, Bytes datagram) override { node.send(leg, to, datagram); }
+    void commit(Transaction transaction) override { writing = std::move(transaction); }
+    KeyStore& keys() override { return node.key_store; }
+
+    Node& node;
+    std::optional<Transaction> writing;
+  };
+
+  RouteClientSettings route_settings() const;
+  void serve_box();
   LocalTime now() const { return LocalTime{} + (model_.elapsed_ - powered_at_); }
   template <class End>
   void serve_disk(End& end);
   void finish_write();
 
-  void send(Leg leg, NodeId to, Bytes datagram) override;
+  void send(Leg leg, Uid to, Bytes datagram) override;
   void commit(Transaction transaction) override;
   KeyStore& keys() override { return key_store; }
   void prepare(std::span<const media::Route> routes) override;
@@ -130,6 +148,7 @@ struct Model::Node final : private Outlet, private Playout {
   std::optional<LocalTime> last_refusal(const media::Stream&) const override { return std::nullopt; }
 
   Model& model_;
+  BoxOutlet box_outlet_{*this};
   Duration powered_at_{};
   std::vector<std::pair<Datagram, LocalTime>> inbox_;
   bool opened_ = false;

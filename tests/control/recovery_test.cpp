@@ -3,7 +3,6 @@
 
 #include "control/desk_fixture.hpp"
 #include "control/other_format.hpp"
-#include "control/show_server.hpp"
 
 namespace corvane::control::test {
 namespace {
@@ -80,7 +79,7 @@ TEST_F(Recovery, AStoreOfAnotherFormatIsNamedAndLeftAsItIs) {
   for (auto& [key, value] : other) value = corvane::test::in_format(1, value);
   reboot_with(model.controller(), other);
   model.run_for(1s);
-  EXPECT_THAT(ask(add(0, 6, 3)).reason, HasSubstr("is in stored format 1, and this corvane reads only format 3"));
+  EXPECT_THAT(ask(add(0, 6, 3)).reason, HasSubstr("is in stored format 1, and this corvane reads only format 4"));
   EXPECT_EQ(model.store().contents, other);
 }
 
@@ -117,7 +116,6 @@ TEST_F(Recovery, AnEmptyStoreThatHasHeardNobodyDoesNotVouchForItsFile) {
 
 TEST_F(Recovery, AStoreThatHasServedAPlantDoesNotVouchForItsShowUntilItHearsOne) {
   Contents store = model.store().contents;
-  store.erase(ShowServer::kProvisionalKey);  // the model's nodes send no reports, which would have removed it
   model.controller().cut = {true, true};
   reboot_with(model.controller(), store);
   model.run_for(6s);
@@ -164,7 +162,7 @@ TEST_F(Recovery, AnOldStoresQueueIsNotRunAgainAfterTheRackHasForgottenIt) {
   ask(add(0, 4, 7));
   const Contents with_queue = model.store().contents;
   model.node(0).power_on();
-  for (std::size_t i = 0; i <= Table::kMostRecent; ++i) ask(add(0, 4, 2), 30ms);
+  for (std::size_t i = 0; i <= 128; ++i) ask(add(0, 4, 2), 30ms);
   model.run_for(1s);
 
   reboot_with(model.controller(), with_queue);

@@ -119,26 +119,5 @@ TEST_F(LateRetries, AreNotRefusedAsAWholeWhenOneRackTookTheFirstTry) {
   EXPECT_EQ(again.receivers[1].outcome, Outcome::refused);
 }
 
-TEST(Archive, KeepsOnlyItsNewestPagesInMemoryAndOnTheDisk) {
-  Archive archive(7);
-  Table table;
-  Contents disk;
-  constexpr RequestKey kKept = Archive::kMostPages * Page::kLength;
-  for (RequestKey request = 0; request < 2 * kKept; ++request) {
-    table.recent.push_back(request);
-    archive.relieve(table);
-    Transaction transaction;
-    archive.begin_save(transaction);
-    corvane::apply(transaction, disk);
-    archive.end_save();
-  }
-  EXPECT_EQ(disk.size(), Archive::kMostPages);
-  Archive loaded(7);
-  EXPECT_EQ(loaded.load(disk), 0);
-  EXPECT_EQ(loaded.end(), archive.end());
-  EXPECT_TRUE(loaded.has(kKept));
-  EXPECT_FALSE(loaded.has(0));
-}
-
 }  // namespace
 }  // namespace corvane::control::test

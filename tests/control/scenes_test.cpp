@@ -45,8 +45,14 @@ TEST_F(Scenes, ARetryOfASaveThatAnOlderBuildDidNotCountGoesToNoOtherRack) {
   for (const NodeId node : {0, 1}) {
     Contents disk = model.node(node).disk.contents;
     Table table = RouteClient::stored_table(disk, "").value();
-    table.recent.push_back(key_of(retry.id));  // as that build noted a request
-    disk["table"] = to_stored(table);
+    proto::Receipt converted;
+    converted.set_request(key_of(retry.id));
+    converted.set_result(proto::Receipt::SUPERSEDED);
+    converted.set_legacy_parts(0);
+    table.put(converted);
+    Transaction transaction;
+    table.begin_save(transaction, RouteClient::kTablePrefix);
+    corvane::apply(transaction, disk);
     reboot_with(model.node(node), disk);
   }
   for (int lost = 0; lost < 2; ++lost) {

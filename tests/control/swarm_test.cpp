@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/seeds.hpp"
-#include "control/ledger.hpp"
 #include "control/model.hpp"
 #include "control/stored.hpp"
 
@@ -18,10 +17,10 @@ constexpr NodeId kRacks = 2;
 constexpr media::OutputId kOutputs = 3;
 constexpr int kSilence = -1;
 
-Table table_in(const Contents& contents, const std::string& key) {
-  if (!contents.contains(key)) return {};
-  if (key == "table") return from_stored<Table>(contents.at(key)).value();
-  return from_stored<Ledger::Record>(contents.at(key)).value().table;
+Table table_in(const Contents& contents, const std::string& prefix) {
+  Table table;
+  EXPECT_TRUE(table.load(contents, prefix).value());
+  return table;
 }
 
 int value_on(const Feeds& feeds, media::OutputId output) {
@@ -80,8 +79,10 @@ class Swarm {
 
   static NodeId rack_of(const Edit& edit) { return static_cast<NodeId>(edit.receiver.back() - '0'); }
   static int value_of(const Edit& edit) { return edit.delay_samples.value_or(kSilence); }
-  Table disk_of(NodeId rack) { return table_in(model_.node(rack).disk.contents, "table"); }
-  Table store_of(NodeId rack) { return table_in(model_.store().contents, fmt::format("table/{:08x}", rack)); }
+  Table disk_of(NodeId rack) { return table_in(model_.node(rack).disk.contents, RouteClient::kTablePrefix); }
+  Table store_of(NodeId rack) {
+    return table_in(model_.store().contents, fmt::format("receiver/{:08x}/table/", uid_of(rack)));
+  }
   Call& recent_call() {
     return calls_[calls_.size() - 1 - random_.below(std::min<std::size_t>(calls_.size() - 1, 30))];
   }
@@ -143,7 +144,7 @@ class Swarm {
       if (node != rack && node <= kRacks) continue;
       const Table table = node == rack ? disk_of(rack) : store_of(rack);
       for (Call& call : calls_) {
-        if (!table.took(key_of(call.request.id))) continue;
+        if (!table.receipt(key_of(call.request.id))) continue;
         (node == rack ? call.on_disk : call.in_store).insert(rack);
         if (node == rack) call.lost.erase(rack);
       }
@@ -201,7 +202,8 @@ class Swarm {
         if (each.standing != Standing::acknowledged) complain("a route stays unsettled: " + each.reason);
       }
       if (feeds != model_.node(rack).playing() || !plays_confirmed(model_.node(rack))) complain("the two ends differ");
-      if (listed.version > 0 && disk_of(rack).id() != store_of(rack).id()) complain("the two disks differ");
+      if (listed.version > 0 && encode(disk_of(rack).whole()) != encode(store_of(rack).whole()))
+        complain("the two disks differ");
     }
   }
 
@@ -271,7 +273,7 @@ class Swarm {
     for (Call& call : calls_) {
       for (const Edit& edit : call.edits()) {
         const RequestKey key = key_of(call.request.id);
-        if (disk_of(rack_of(edit)).took(key) || store_of(rack_of(edit)).took(key)) continue;
+        if (disk_of(rack_of(edit)).receipt(key) || store_of(rack_of(edit)).receipt(key)) continue;
         call.lost.insert(rack_of(edit));
         call.acknowledged = false;
         call.last_sent = call.last_retried;
@@ -280,8 +282,8 @@ class Swarm {
   }
 
   bool is_current(const Table& table, NodeId rack) const {
-    return table.version >= kept_version_[rack] &&
-           std::ranges::all_of(kept_[rack], [&](RequestKey key) { return table.took(key); });
+    return table.head().version() >= kept_version_[rack] &&
+           std::ranges::all_of(kept_[rack], [&](RequestKey key) { return table.receipt(key); });
   }
 
   void mend() {

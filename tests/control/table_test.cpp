@@ -196,6 +196,65 @@ TEST_F(OneTable, AnEditWritesAFewRowsHoweverManyScenesAndOutputsThereAre) {
   EXPECT_LT(commit(), 1000);
 }
 
+TEST_F(OneTable, ItKeepsOnlyItsNewestReceiptsInMemoryAndOnTheDisk) {
+  const proto::Op unproved = add({2, 2}, 1);
+  const proto::Op first = save("one");
+  run(unproved);
+  run(first);
+  for (std::size_t n = 1; n < Table::kMostReceipts; ++n) run(save("one"));
+  EXPECT_TRUE(has_run(table, first));
+  commit();
+  const std::size_t full = disk.size();
+  run(save("one"));
+  commit();
+  EXPECT_FALSE(has_run(table, first));
+  EXPECT_TRUE(has_run(table, unproved));
+  EXPECT_EQ(disk.size(), full);
+}
+
+TEST_F(OneTable, ACueThatOnlyDelaysARouteLeavesTheOldOneUnderItPlaying) {
+  run(swap({0, 0}, 1));
+  run(armed(delay({0, 0}, 48), 1000));
+  run(armed(swap({0, 0}, 2), 2000));
+  fire_cues(table, {1000});
+  EXPECT_THAT(table.feeds(table.outgoing()), ElementsAre(Feed{{0, 2}, 0}));
+  fire_cues(table, {2000});
+  EXPECT_THAT(table.feeds(table.outgoing()), IsEmpty());
+}
+
+TEST_F(OneTable, ACueThatAddsARouteAndSwapsItOutlivesTheFirstStream) {
+  proto::Op op = edit(proto::Edit::ADD, {2, 2}, 1, 7);
+  op.MergeFrom(swap({2, 0}, 2));
+  op.MergeFrom(add({0, 2}, 1));
+  run(armed(op, 1000));
+  plant.streams[1].removed = true;
+  take_show();
+  fire_cues(table, {1000});
+  EXPECT_THAT(feeds(), ElementsAre(Feed{{2, 2}, 2, 0, 7}));
+}
+
+TEST_F(OneTable, ACueThatIsTooFarAheadTakesTheNearerOnesWithItButNotThoseForAGivenTime) {
+  const proto::Op scheduled = armed(add({2, 2}, 1), media::samples_in(5s));
+  run(scheduled);
+  for (const Duration ahead : {kLongestLead - 100ms, kLongestLead + 100ms}) {
+    proto::Op op = add({4, 2}, 2);
+    op.set_at(media::samples_in(ahead));
+    run(op);
+  }
+  fire_cues(table, {});
+  ASSERT_EQ(table.cues().size(), 1);
+  EXPECT_EQ(table.cues().front()->request(), scheduled.request());
+}
+
+TEST_F(OneTable, AFilesRouteIsPatchedOnceWhateverFollows) {
+  device.feeds = {{{0, 2}, 2}};
+  take_show();
+  run(add({0, 2}, 1));
+  for (std::size_t n = 0; n <= Table::kMostReceipts; ++n) run(swap({6, 0}, 1));
+  take_show();
+  EXPECT_THAT(feeds(), ElementsAre(Feed{{0, 2}, 1}));
+}
+
 TEST_F(OneTable, ATableThatLacksARowRanksBelowEveryOtherCopy) {
   run(save("one"));
   table.edit_head().mutable_stamp()->set_epoch(7);

@@ -37,11 +37,10 @@ class Troubles : public AtTheDesk {
     return datagram;
   }
 
-  /// Field 1000, in the table or in a record that begins with one.
-  static Blob with_later_field(Bytes stored, bool is_nested) {
+  /// Field 1000, in a row of a table.
+  static Blob with_later_field(Bytes stored) {
     const Bytes fields = unwrap_stored(stored).value();
     Blob more(fields.begin(), fields.end());
-    if (is_nested) more.insert(more.end(), {0x0a, 3});
     more.insert(more.end(), {0xc0, 0x3e, 1});
     return wrap_stored(more);
   }
@@ -71,17 +70,17 @@ TEST_F(Troubles, ANodeWithTheWrongKeyIsNamed) {
 TEST_F(Troubles, ATableFromALaterBuildIsLeftOnADevicesDisk) {
   ASSERT_EQ(ask(add(0, 4, 2)).outcome, Outcome::acknowledged);
   Contents later = model.node(0).disk.contents;
-  later.at("table") = with_later_field(later.at("table"), false);
+  later.at("t/2/0") = with_later_field(later.at("t/2/0"));
   reboot_with(model.node(0), later);
   EXPECT_THAT(ask(add(0, 6, 3), 2s).reason, HasSubstr("only a later corvane understands"));
-  EXPECT_EQ(model.node(0).disk.contents.at("table"), later.at("table"));
+  EXPECT_EQ(model.node(0).disk.contents.at("t/2/0"), later.at("t/2/0"));
 }
 
 TEST_F(Troubles, AStoreWithATableFromALaterBuildIsLeftAsItIs) {
   ASSERT_EQ(ask(add(0, 4, 2)).outcome, Outcome::acknowledged);
   Contents later = model.store().contents;
-  Blob& record = later.lower_bound("table/")->second;
-  record = with_later_field(record, true);
+  Blob& record = later.at(fmt::format("receiver/{:08x}/table/2/0", uid_of(0)));
+  record = with_later_field(record);
   reboot_with(model.controller(), later);
   model.run_for(1s);
   EXPECT_THAT(ask(add(0, 6, 3)).reason, HasSubstr("only a later corvane understands"));

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "control/leader/show_time_estimator.hpp"
-#include "control/table/table.hpp"
 
 namespace corvane::control {
 namespace {
@@ -23,16 +22,6 @@ TEST(TwoTimes, ALockedDeviceAtOnceDisplacesASurvivorThatIsAhead) {
   teller.hear(status_of(2, kNoon, timing::LockState::locked), {});
   teller.hear(status_of(1, kNoon + 9s, timing::LockState::unlocked), {});
   EXPECT_EQ(teller.show_time({}), kNoon);
-}
-
-TEST(TwoTimes, ACueThatIsTooFarAheadTakesTheNearerOnesWithItButNotThoseForAGivenTime) {
-  Table table;
-  table.cues = {{.at = media::sample_at(kNoon + 5s), .scheduled = true, .request = 1, .change = {}},
-                {.at = media::sample_at(kNoon + kLongestLead - 100ms), .request = 2, .change = {}},
-                {.at = media::sample_at(kNoon + kLongestLead + 100ms), .request = 3, .change = {}}};
-  table.fold_cues(media::sample_at(kNoon));
-  ASSERT_EQ(table.cues.size(), 1);
-  EXPECT_EQ(table.cues.front().request, 1);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ TEST(ControlTransport, ALongMessageArrivesOnceByEachLegThoughItsPiecesAlternate)
   Cables cables;
   ControlTransport sender(1, cables);
   ControlTransport receiver(2, cables);
-  sender.send(2, Handover{.table = {.shares = {{std::string(2000, 'x')}}}});
+  sender.send(2, Status{.disk_trouble = std::string(2000, 'x')});
 
   std::vector<bool> whole;
   for (const Blob& datagram : cables.sent) whole.push_back(receiver.receive(datagram).message.has_value());
@@ -32,7 +32,7 @@ class AFloodOfPieces : public testing::Test {
   static std::vector<Blob> pieces(const std::string& box, Uid from, std::size_t bytes = 2000, char letter = 'x') {
     Cables cables;
     cables.key_store.replace(Keyring::none().for_box(box));
-    const Handover message{.table = {.shares = {{std::string(bytes, letter)}}}};
+    const Status message{.disk_trouble = std::string(bytes, letter)};
     ControlTransport(from, cables).send(2, message, {holder_of(box)}, Leg::red);
     return cables.sent;
   }
