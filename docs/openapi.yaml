@@ -378,6 +378,7 @@ components:
         sap: { type: boolean, description: "`stream` is an announced name, and never the show's own. A retry may have another `sdp`, or none" }
         first_channel: { type: integer, minimum: 1, default: 1, description: For add and swap }
         channels: { type: integer, minimum: 1, description: Exactly so many outputs; else the rest of the stream or the whole route }
+        if_version: { type: integer, minimum: 0, description: Refuse it if the routes have changed since the receiver had this version }
         delay_samples: { type: integer, minimum: 0, description: For delay; and for add instead of the receiver's own }
     Save:
       type: object

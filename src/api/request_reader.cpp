@@ -117,6 +117,7 @@ control::Edit read_edit(Object object, bool has_verb) {
   if (edit.verb == add || edit.verb == delay) {
     edit.delay_samples = object.number("delay_samples", 0, media::kMaxDelaySamples);
   }
+  if (has_verb) edit.if_version = object.number("if_version", 0, std::numeric_limits<std::int64_t>::max());
   object.finish();
   if (edit.verb == delay) object.need("delay_samples", edit.delay_samples);
   return edit;

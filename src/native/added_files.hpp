@@ -36,6 +36,7 @@ class AddedFiles final : public platform::Converters {
   bool has_lost_capture() const override { return rest_.has_lost_capture(); }
   bool has_source(const media::Stream& stream) const override;
   std::string_view source_trouble() const override;
+  control::SoundSystem sound_system() const override { return rest_.sound_system(); }
   Duration capture_delay(const media::Stream& stream) const override { return rest_.capture_delay(stream); }
   bool play(const media::Block& block) override { return rest_.play(block); }
   media::SampleTime set_muted(bool muted, media::SampleTime from) override { return rest_.set_muted(muted, from); }

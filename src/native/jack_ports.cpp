@@ -281,6 +281,8 @@ void JackPorts::report_delays() {
   for (std::size_t channel = 0; channel < inputs_.size(); ++channel) in = std::max(in, bridge_->input_wait(channel));
   for (std::size_t channel = 0; channel < outputs_.size(); ++channel)
     out = std::max(out, bridge_->output_lead(channel));
+  input_wait_ = in;
+  output_lead_ = out;
   if (const std::array delays{in, out, latency_}; std::exchange(delays_told_, delays) == delays) return;
   const bool fits = std::max(in, out) + 1ms < latency_;
   spdlog::log(

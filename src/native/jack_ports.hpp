@@ -47,6 +47,7 @@ class JackPorts {
   bool has_starved_inputs() const { return has_starved_inputs_; }
 
   Duration capture_delay(const media::Stream& stream) const;
+  control::SoundSystem sound_system() const { return {input_wait_, output_lead_}; }
 
   /// False when the server has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
@@ -104,6 +105,8 @@ class JackPorts {
 
   CardOptions options_;
   Duration latency_{};
+  std::atomic<Duration> input_wait_{};
+  std::atomic<Duration> output_lead_{};
   std::array<Duration, 3> delays_told_{};  ///< the inputs' wait, the outputs' lead and the latency
   InputPorts input_ports_;
   bool is_from_file_ = true;
@@ -150,6 +153,9 @@ class JackConverters final : public platform::Converters {
     return ports_ && ports_->has_starved_inputs() ? "its sound server has stalled or gone" : "";
   }
 
+  control::SoundSystem sound_system() const override {
+    return ports_ ? ports_->sound_system() : control::SoundSystem{};
+  }
   Duration capture_delay(const media::Stream& stream) const override {
     return ports_ ? ports_->capture_delay(stream) : 0ns;
   }

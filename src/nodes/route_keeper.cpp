@@ -8,6 +8,7 @@ RouteKeeper::RouteKeeper(const RouteKeeperConfig& config, const platform::Platfo
                          platform::Network& network, media::Receiver& receiver)
     : clock_(platform.clock),
       reporter_(platform.reporter),
+      converters_(platform.converters),
       receiver_(receiver),
       outlet_(*config.controllers, platform, network),
       agent_(config.routing, platform.entropy, outlet_, *this, this) {}
@@ -23,6 +24,7 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   renumbering_ = samples.renumbering();
   if (clock) logbook().note_time(clock->show_time(now));
   logbook().note_clock(status);
+  logbook().note_sound_system(converters_.sound_system());
   outlet_.poll_disk(agent_);
   const LocalTime due = agent_.run(now, clock);
   if (agent_.table_status() != reported_) reporter_.table_status(*(reported_ = agent_.table_status()));

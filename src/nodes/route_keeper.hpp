@@ -53,6 +53,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
 
   platform::Clock& clock_;
   platform::Reporter& reporter_;
+  const platform::Converters& converters_;
   media::Receiver& receiver_;
   RouteOutlet outlet_;
   control::RouteClient agent_;

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/bytes.hpp"
+#include "control/telemetry.hpp"
 #include "media/block.hpp"
 #include "media/route.hpp"
 
@@ -29,6 +30,9 @@ class Converters {
 
   /// How long after their time this stream's samples can be captured. A sound card delivers them late.
   virtual Duration capture_delay(const media::Stream& /*stream*/) const { return {}; }
+
+  /// What the sound system takes of the latency, at its slowest input and output. Safe on any thread.
+  virtual control::SoundSystem sound_system() const { return {}; }
 
   /// Writes into the outputs' ring, in any order. False when the block's time has come already: it is not played.
   virtual bool play(const media::Block& block) = 0;

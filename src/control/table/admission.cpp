@@ -264,7 +264,7 @@ Result<> Admission::check_bursts(const Wanted& more) const {
   return {};
 }
 
-/// The most that so many streams could add to a lane.
+/// The most that so many of the show's streams could add to a lane.
 double Admission::most_on(Lane lane, std::size_t sounds, std::size_t pictures) const {
   std::multimap<double, bool, std::greater<>> candidates;  // each rate, and whether it is of pictures
   for (const Plant::Stream& each : plant_.streams) {
@@ -273,22 +273,14 @@ double Admission::most_on(Lane lane, std::size_t sounds, std::size_t pictures) c
     if (is_behind(plant_.devices[*each.sender], lane / 2) != (lane % 2 == 1)) continue;
     candidates.emplace(each.bits_per_second, std::holds_alternative<media::VideoFormat>(stream.format));
   }
-  double foreign_sound = 0;
-  double foreign_pictures = 0;
-  // Nobody knows which foreign streams they have, so each output may have one like the largest that is known.
-  for (const auto& [id, each] : plant_.foreign) {
-    const bool is_video = std::holds_alternative<media::VideoFormat>(each.source.stream.format);
-    double& largest = is_video ? foreign_pictures : foreign_sound;
-    if (lane % 2 == 0) largest = std::max(largest, each.bits_per_second);
-  }
   double most = 0;
   for (const auto& [rate, is_video] : candidates) {
     std::size_t& left = is_video ? pictures : sounds;
     if (left == 0) continue;
     --left;
-    most += std::max(rate, is_video ? foreign_pictures : foreign_sound);
+    most += rate;
   }
-  return most + static_cast<double>(sounds) * foreign_sound + static_cast<double>(pictures) * foreign_pictures;
+  return most;
 }
 
 Result<> Admission::admit_beside(const std::vector<Uid>& unheard, const std::map<Uid, Streams>& more) const {
@@ -303,19 +295,29 @@ Result<> Admission::admit_beside(const std::vector<Uid>& unheard, const std::map
     const Plant::Device* first = nullptr;
     std::size_t outputs = 0;
     std::size_t displays = 0;
+    double foreign = 0;
     for (const Uid each : unheard) {
       if (!devices_.contains(each)) continue;
       const Plant::Device& device = plant_.devices[devices_.at(each)];
       if (is_behind(device, lane / 2) == (lane % 2 == 1)) continue;
       if (!first) first = &device;
+      // Nobody knows which foreign streams it has, so they may fill the links between it and this one.
+      for (const Leg leg : kLegs) {
+        const auto& way = device.to_root[leg];
+        const auto here = std::ranges::find(way, lane / 2);
+        const auto rate = [&](LinkId it) { return plant_.links[it].bits_per_second; };
+        if (here != way.end() && here != way.begin())
+          foreign += rate(*std::ranges::min_element(way.begin(), here, {}, rate));
+      }
       outputs += device.outputs;
       displays += std::min(device.displays.count, device.outputs);
     }
     const Plant::Link& link = plant_.links[lane / 2];
-    if (!first || load + after.most_on(lane, 2 * (outputs - displays), 2 * displays) <= link.bits_per_second) continue;
+    const double most = std::max(foreign, after.most_on(lane, 2 * (outputs - displays), 2 * displays));
+    if (!first || load + most <= link.bits_per_second) continue;
     return fail(
         "{} has not been heard, and may have routes that the store has lost, which leave no room on link {}; switch it "
-        "on, or send this as an emergency",
+        "on, or remove it from the show with --switched-off",
         first->name, link.name);
   }
   return {};

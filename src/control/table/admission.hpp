@@ -34,7 +34,8 @@ class Admission {
   Result<> admit(const std::map<Uid, Streams>& more) const;
 
   /// Whether there is room for them even if the `unheard` devices take more than they claim: two of the show's streams
-  /// for each output, the one that plays and one that is armed. If not, it names a link and a device.
+  /// for each output, the one that plays and one that is armed, or as many foreign ones as their links carry. If not,
+  /// it names a link and a device.
   Result<> admit_beside(const std::vector<Uid>& unheard, const std::map<Uid, Streams>& more) const;
 
   /// Whether every link has room for what is claimed. If not, it names the fullest, or a route for which its sound
