@@ -48,13 +48,14 @@ class Object {
     return value && value->get<bool>();
   }
 
-  std::optional<int> number(const char* key, int least, int most) {
+  template <class Whole = int>
+  std::optional<Whole> number(const char* key, int least, std::type_identity_t<Whole> most) {
     const Value* value = find(key, &Value::is_number_integer, "must be a whole number");
     if (!value) return std::nullopt;
-    if (value->get<double>() < least || value->get<double>() > most) {
+    if (value->get<double>() < least || value->get<double>() > static_cast<double>(most)) {
       reject(key, fmt::format("must be from {} to {}", least, most));
     }
-    return value->get<int>();
+    return value->get<Whole>();
   }
 
   const Value* list(const char* key) { return find(key, &Value::is_array, "must be a list"); }
@@ -117,7 +118,7 @@ control::Edit read_edit(Object object, bool has_verb) {
   if (edit.verb == add || edit.verb == delay) {
     edit.delay_samples = object.number("delay_samples", 0, media::kMaxDelaySamples);
   }
-  if (has_verb) edit.if_version = object.number("if_version", 0, std::numeric_limits<std::int64_t>::max());
+  if (has_verb) edit.if_version = object.number<control::Version>("if_version", 0, control::Version{1} << 53);
   object.finish();
   if (edit.verb == delay) object.need("delay_samples", edit.delay_samples);
   return edit;
