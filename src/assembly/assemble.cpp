@@ -7,30 +7,17 @@
 #include "base/assert.hpp"
 #include "nodes/managed_host.hpp"
 #include "show/addresses.hpp"
-#include "show/card_inputs.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::assembly {
-namespace {
-
-/// The file's order may not be the show's. A receiver that a controller has told may know that it is not.
-void add_fingerprints_of_inputs(const show::Show& file, control::NodeSettings& settings) {
-  const std::vector<show::CardInputs> inputs = show::card_inputs_of(file);
-  for (control::Input& input : settings.inputs) {
-    const StreamId stream = input.source.stream.id;
-    if (input.fingerprints.empty() || inputs[stream].empty()) continue;
-    input.fingerprints.push_back(show::fingerprint_of(file.streams[stream], inputs[stream]));
-  }
-}
-
-}  // namespace
+namespace {}  // namespace
 
 control::ShowClientSettings client_settings(const Boot& boot) {
   control::ShowClientSettings settings{boot.name, boot.role == show::Role::grandmaster};
   if (!boot.file) return settings;
-  const std::optional<NodeId> node = show::find_box(*boot.file, boot.place.empty() ? boot.name : boot.place);
+  const std::optional<NodeId> node =
+      boot.place.empty() ? show::find_box(*boot.file, boot.name) : show::find_node(*boot.file, boot.place);
   if (node && boot.file->nodes[*node].role == boot.role) settings.from_file = node_settings(*boot.file, *node);
-  if (settings.from_file && boot.has_card) add_fingerprints_of_inputs(*boot.file, *settings.from_file);
   return settings;
 }
 

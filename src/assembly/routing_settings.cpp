@@ -10,7 +10,10 @@
 
 #include "assembly/timing_settings.hpp"
 #include "base/random.hpp"
+#include "control/stored.hpp"
 #include "show/addresses.hpp"
+#include "show/box_names.hpp"
+#include "show/budget.hpp"
 #include "show/card_inputs.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
@@ -27,27 +30,30 @@ using Role = control::Member::Role;
 
 std::vector<control::Member> members_of(const show::Show& show) {
   std::vector<control::Member> members;
+  const auto boxes = show::box_names_of(show);
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const show::Node& node = show.nodes[id];
     if (node.role == show::Role::wall_socket) continue;
-    control::Member& member =
-        members.emplace_back(control::Member{node.uid, id, Role::device, {node.name}, node.removed});
+    control::Member& member = members.emplace_back(control::Member{
+        node.uid, id, Role::device, node.name, boxes[id], node.removed, show::every_name_of(node), node.keeper});
     if (node.role == show::Role::grandmaster) member.role = Role::grandmaster;
     if (node.role == show::Role::controller) member.role = Role::controller;
     if (node.role == show::Role::network_switch) member.role = Role::network_switch;
     member.may_never_speak = node.undescribed || (member.role == Role::network_switch && node.forwards_ptp());
-    if (!node.was.empty()) member.names.push_back(node.was);
-    member.names.insert(member.names.end(), node.earlier_names.begin(), node.earlier_names.end());
-    if (node.box.empty()) continue;
-    member.replaced = std::exchange(member.names, {node.box});
-    std::erase(member.replaced, node.box);
+    // A switch speaks under its first uid, though it may have been removed and added again.
+    if (member.role == Role::network_switch) member.boxes = member.former_names;
   }
   return members;
 }
 
 control::Plant::Device device_of(const show::Show& show, NodeId node) {
   const show::Node& facts = show.nodes[node];
-  control::Plant::Device device{.node = node, .name = facts.name, .uid = facts.uid, .removed = facts.removed};
+  control::Plant::Device device{.node = node,
+                                .name = facts.name,
+                                .uid = facts.uid,
+                                .removed = facts.removed,
+                                .birth = facts.birth,
+                                .placed = facts.placed};
   for (const Leg leg : kLegs) device.to_root[leg] = show::links_to_root(show, node, leg);
   if (facts.removed) return device;
   device.outputs = facts.outputs;
@@ -74,6 +80,7 @@ control::Plant plant_of(const show::Show& show) {
                              show::load_of(stream.media).reserved,
                              stream.removed,
                              stream.was});
+    plant.streams.back().audio_bytes = static_cast<double>(show::load_of(stream.media).audio_bytes);
     const auto* video = std::get_if<media::VideoFormat>(&stream.media.format);
     if (video && video->pacing == media::Pacing::burst)
       plant.streams.back().burst_bytes = static_cast<double>(show::load_of(stream.media).video_bytes);
@@ -81,32 +88,25 @@ control::Plant plant_of(const show::Show& show) {
   for (const auto& [name, route] : show.foreign_routes) plant.learn({{name, route.media.stream}});
   for (const show::Link& link : show.links) {
     plant.links.push_back({link.name, show::kMostLinkShare * static_cast<double>(link.bits_per_second),
-                           static_cast<double>(link.buffer_bytes)});
+                           static_cast<double>(link.buffer_bytes), static_cast<double>(link.bits_per_second),
+                           show::cable_time(link)});
   }
+  plant.latency = show.latency;
+  plant.skew_window = show.skew_window;
+  plant.packet_time = show::packet_time(show);
   return plant;
 }
 
 /// Gathers each node's streams and routes once, so that the settings of all the nodes cost one pass over them.
 class SettingsSource {
  public:
-  explicit SettingsSource(const show::Show& show)
-      : show_(show), namings_(show::namings_of(show)), sent_(show.nodes.size()), feeds_(show.nodes.size()) {
-    std::ranges::copy_if(namings_, std::back_inserter(renamed_), [&](const media::Naming& it) {
-      return it.is_renamed() && !show.streams[static_cast<std::size_t>(&it - namings_.data())].removed;
-    });
+  explicit SettingsSource(const show::Show& show) : show_(show), sent_(show.nodes.size()), routes_(show.nodes.size()) {
     for (const show::Stream& stream : show.streams) {
       if (!stream.removed) sent_[stream.sender].push_back(stream.media.id);
     }
-    // Where addresses follow from positions, every node has the same file.
-    fingerprints_.resize(show.streams.size());
-    if (show.any_address && has_controller_) fingerprints_ = show::fingerprints_of(show);
-    for (const auto& each : fingerprints_) all_fingerprints_.insert(each.begin(), each.end());
-    for (const show::Stream& stream : show.streams) {
-      if (!stream.removed) wrong_inputs_.insert(stream.wrong_inputs.begin(), stream.wrong_inputs.end());
-    }
-    for (const show::Route& route : show.routes) feeds_[route.receiver].push_back(control::feed_of(route.media));
-    for (const auto& [name, route] : show.foreign_routes)
-      feeds_[route.receiver].push_back(control::feed_of(route.media));
+    for (const auto& [receiver, route] : show.routes)
+      routes_[receiver].push_back({show.name_of(route.stream.id), route});
+    for (const auto& [name, route] : show.foreign_routes) routes_[route.receiver].push_back({name, route.media});
   }
 
   control::NodeSettings of(NodeId id) const {
@@ -122,59 +122,23 @@ class SettingsSource {
                                    .mute_when_unlocked = node.mute_when_unlocked,
                                    .outputs = node.removed ? std::uint16_t{0} : node.outputs,
                                    .retired = node.removed && node.role == show::Role::grandmaster};
-    for (const StreamId stream : sent_[id])
-      settings.inputs.push_back({source_of(stream), show_.streams[stream].wav, show_.streams[stream].wav_name,
-                                 fingerprints_[stream], card_inputs_[stream]});
+    for (const StreamId sent : sent_[id]) {
+      const show::Stream& stream = show_.streams[sent];
+      settings.inputs.push_back({{stream.name, stream.media}, stream.wav, stream.wav_name, card_inputs_[sent]});
+    }
     if (std::ranges::any_of(settings.inputs, [](const auto& it) { return !it.wav.empty(); }))
       settings.start = show_.start;
-    settings.first_table = control::first_table(node.uid, feeds_[id], [this](StreamId it) { return source_of(it); });
+    settings.file_routes = routes_[id];
     settings.latency_change = show_.latency_change;
-    if (node.role == show::Role::device) settings.namings = renamed_;
-    if (settings.outputs > 0) settings.fingerprints.assign(all_fingerprints_.begin(), all_fingerprints_.end());
-    if (settings.outputs > 0) settings.wrong_inputs.assign(wrong_inputs_.begin(), wrong_inputs_.end());
-    return settings;
-  }
-
-  /// For a node that reads the show from a file, and so cannot be sure of any stream's uid.
-  control::NodeSettings from_file(NodeId id) const {
-    control::NodeSettings settings = of(id);
-    settings.timing = timing_settings_from_file(show_, id);
-    std::vector<StreamId> streams = sent_[id];
-    for (const control::Feed& feed : feeds_[id]) streams.push_back(feed.stream);
-    std::erase_if(streams, media::is_foreign);
-    settings.namings.clear();
-    settings.fingerprints.clear();
-    for (const StreamId stream : streams) {
-      media::NameFilter& siblings = settings.namings.emplace_back(namings_[stream]).siblings.emplace();
-      settings.namings.back().fingerprints = fingerprints_[stream];
-      settings.namings.back().is_displaced =
-          show_.streams[stream].was.empty() &&
-          std::ranges::count(show_.streams, show_.streams[stream].name, &show::Stream::was) > 0;
-      for (const StreamId sibling : sent_[show_.streams[stream].sender]) {
-        if (sibling != stream) siblings.add(namings_[sibling].name);
-      }
-    }
     return settings;
   }
 
  private:
-  control::Source source_of(StreamId stream) const {
-    if (!media::is_foreign(stream)) return {show_.streams[stream].name, show_.streams[stream].media};
-    const auto foreign =
-        std::ranges::find(show_.foreign_routes, stream, [](auto& it) { return it.route.media.stream.id; });
-    return {foreign->name, foreign->route.media.stream};
-  }
-
   const show::Show& show_;
   bool has_controller_ = std::ranges::count(show_.nodes, show::Role::controller, &show::Node::role) > 0;
-  std::vector<std::vector<media::Fingerprint>> fingerprints_;  ///< by StreamId
   std::vector<show::CardInputs> card_inputs_ = show::unusual_card_inputs(show_);
-  std::set<media::Fingerprint> all_fingerprints_;
-  std::set<media::Fingerprint> wrong_inputs_;
-  std::vector<media::Naming> namings_;  ///< by StreamId
-  std::vector<media::Naming> renamed_;
   std::vector<std::vector<StreamId>> sent_;
-  std::vector<control::Feeds> feeds_;
+  std::vector<std::vector<control::FileRoute>> routes_;
 };
 
 control::SwitchSettings switch_settings(const show::Show& show, NodeId node) {
@@ -235,13 +199,13 @@ class KindOfRun {
     });
   }
 
-  Result<control::CompiledShow> settle(Bytes document, const media::LatencyChange& when) const {
+  Result<control::CompiledShow> settle(Bytes document, const control::Revision& revision) const {
     return show::from_document(document).map([&](show::Show&& show) {
       const Duration before = show.latency;
       if (std::exchange(show.is_wall_clock_rehearsal, is_wall_clock_rehearsal_) != is_wall_clock_rehearsal_ ||
           is_unmarked_rehearsal(show))
         settle_latency(show);
-      if (show.latency != before) show.latency_change = {when.version, when.from, before};
+      if (show.latency != before) show.latency_change = {revision.number, revision.latency_from, before};
       // allowing_for() cannot be undone, so these come from the file.
       if (std::exchange(show.has_kernel_stamps, has_kernel_stamps_) != has_kernel_stamps_) {
         show.stamp_noise = stamp_noise_;
@@ -281,91 +245,70 @@ class KindOfRun {
   timing::Profile timing_;
 };
 
-/// A node that started from such a file alone would leave both streams silent, so the crew is told now.
-Result<> check_uids(const show::Show& next, const show::Show& file) {
-  std::map<Uid, std::string_view> names;
-  for (const show::Stream& stream : next.streams) {
-    if (!stream.removed) names[stream.media.uid] = stream.name;
-  }
-  for (const show::Stream& stream : file.streams) {
-    const auto owner = names.find(stream.media.uid);
-    if (owner == names.end() || owner->second == stream.name) continue;
-    // The file has not lost a `was`: it knows that the name's own uid is taken. Receivers tell the two apart by name.
-    if (stream.media.uid == show::uid_from(stream.name, file.uid + 1)) continue;
-    return fail(
-        "this file gives \"{0}\" the identity of \"{1}\", which once had that name; write id = {2:#010x} for \"{1}\"",
-        stream.name, owner->second, stream.media.uid);
-  }
-  return {};
-}
-
 /// The box that a spare replaces may still be voting beyond a cut, so the spare must know that it is one.
 /// A new name may mean new hardware too.
-void mark_replaced_voters(const show::Show& current, const media::LatencyChange& when, show::Show& next) {
-  for (NodeId id = 0; id < current.nodes.size(); ++id) {
+void mark_replaced_voters(const show::Show& current, const control::Revision& revision, show::Show& next) {
+  for (NodeId id = 0; id < std::min(current.nodes.size(), next.nodes.size()); ++id) {
     show::Node& node = next.nodes[id];
+    if (node.uid != current.nodes[id].uid) continue;
     const bool to_spare = show::gives_vote_to_spare(current.nodes[id], node);
     if (!to_spare && (!node.voter || node.name == current.nodes[id].name)) continue;
     const std::uint64_t number = timing::spare_number(node.replacement);
-    const std::uint64_t apply = Random(when.version).fork(when.from.ns).fork(node.uid).next() | 1;
+    const std::uint64_t apply = Random(revision.number).fork(revision.random).fork(node.uid).next() | 1;
     node.replacement = apply << 2 | (to_spare ? number % 3 + 1 : number);
   }
 }
 
-Result<control::CompiledShow> compile_revision(Bytes current_document, Bytes file_document,
-                                               const media::LatencyChange& when) {
+/// Notes what `next` changes for the nodes that run `earlier`: the latency, and which box has a place.
+void mark_changes(const show::Show& earlier, const control::Revision& revision, show::Show& next) {
+  if (next.latency != earlier.latency) next.latency_change = {revision.number, revision.latency_from, earlier.latency};
+  const auto before = show::box_names_of(earlier);
+  const auto after = show::box_names_of(next);
+  std::map<Uid, NodeId> positions;
+  for (NodeId id = 0; id < earlier.nodes.size(); ++id) positions[earlier.nodes[id].uid] = id;
+  for (NodeId id = 0; id < next.nodes.size(); ++id) {
+    show::Node& node = next.nodes[id];
+    const auto old = positions.find(node.uid);
+    if (old == positions.end() || node.removed) continue;
+    const auto stays = [&](const std::string& box) { return std::ranges::count(after[id], box) > 0; };
+    const bool has_new_box = !after[id].empty() && std::ranges::none_of(before[old->second], stays);
+    node.placed = has_new_box ? revision.number : std::max(node.placed, earlier.nodes[old->second].placed);
+  }
+}
+
+Result<control::CompiledShow> compile_revision(bool is_reset, Bytes current_document, Bytes file_document,
+                                               const control::Revision& revision) {
   const Result<show::Show> current = show::from_document(current_document);
   const Result<show::Show> file = show::from_document(file_document);
   if (!current || !file) return tl::unexpected(current ? file.error() : current.error());
   if (std::ranges::count(file->nodes, show::Role::controller, &show::Node::role) == 0) {
     return fail("the file has no [[controller]], so nothing could ever change the show again");
   }
-  Result<show::Show> next = show::revise(*current, *file);
+  Result<show::Show> next = (is_reset ? show::reset : show::revise)(*current, *file, show::birth_from(revision.random));
   if (!next) return tl::unexpected(next.error());
-  mark_replaced_voters(*current, when, *next);
-  if (next->latency != current->latency) next->latency_change = {when.version, when.from, current->latency};
-  return check_uids(*next, *file).map([&] { return compile(std::move(*next)); });
+  mark_replaced_voters(*current, revision, *next);
+  mark_changes(*current, revision, *next);
+  const bool reuses_a_name = show::reuses_a_name(*current, *next);
+  control::CompiledShow compiled = compile(std::move(*next));
+  compiled.reuses_a_name = reuses_a_name;
+  return compiled;
 }
 
-Result<Blob> with_boxes(Bytes current_document, Bytes other_document, const std::vector<Uid>& nodes) {
-  const Result<show::Show> current = show::from_document(current_document);
-  const Result<show::Show> other = show::from_document(other_document);
-  if (!current || !other) return tl::unexpected(current ? other.error() : current.error());
-  show::Show file = show::without_removed(*current);
-  for (const Uid uid : nodes) {
-    const auto place = std::ranges::find(file.nodes, uid, &show::Node::uid);
-    const auto filled = std::ranges::find(other->nodes, uid, &show::Node::uid);
-    if (place != file.nodes.end() && filled != other->nodes.end()) place->box = filled->box;
-  }
-  return show::to_document(file);
-}
-
-Result<Blob> with_box(Bytes document, Uid uid, const std::string& box) {
-  return show::from_document(document).map([&](const show::Show& current) {
-    show::Show file = show::without_removed(current);
-    for (show::Node& node : file.nodes) {
-      if (node.uid == uid) node.box = box;
+Result<control::CompiledShow> compile_kept(Bytes kept, const std::vector<Bytes>& sides,
+                                           const control::Revision& revision) {
+  return show::from_document(kept).map([&](show::Show&& next) {
+    for (const Bytes side : sides) {
+      if (const Result<show::Show> other = show::from_document(side)) mark_changes(*other, revision, next);
     }
-    return show::to_document(file);
+    return compile(std::move(next));
   });
 }
 
-std::vector<Blob> as_earlier_builds_read(Bytes document) {
-  Result<show::Show> file = show::from_document(document);
-  if (!file) return {};
-  if (file->written_latency == file->latency) file->written_latency.reset();
-  std::vector<Blob> readings{show::to_document(*file)};
-  for (show::Stream& stream : file->streams) stream.wav_name.clear();
-  file->is_wall_clock_rehearsal = false;
-  file->written_latency.reset();
-  file->voters_in_file.reset();
-  readings.push_back(show::to_document(*file));
-  // The command line used to write out who votes.
-  for (show::Node& node : file->nodes) {
-    if (show::keeps_time(node.role)) node.voter_in_file = node.voter;
-  }
-  readings.push_back(show::to_document(*file));
-  return readings;
+/// Protocol Buffers leave out what is zero, so a field that a later build adds does not change this.
+std::uint64_t digest_of_first_file(Bytes document) {
+  show::Show file = show::from_document(document).value();
+  for (show::Stream& stream : file.streams) stream.wav.clear();
+  return control::digest_of(control::encode(file));
 }
 
 PerLeg<wire::Ipv4> addresses_of(NodeId node) {
@@ -380,7 +323,9 @@ control::CompiledShow compile(show::Show show) {
 }
 
 control::NodeSettings node_settings(const show::Show& show, NodeId node) {
-  return SettingsSource(show).from_file(node);
+  control::NodeSettings settings = SettingsSource(show).of(node);
+  settings.timing = timing_settings_from_file(show, node);
+  return settings;
 }
 
 nodes::Peers controllers_of(const show::Show& show) {
@@ -399,8 +344,9 @@ nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
   const KindOfRun here(show);
   nodes::ControllerConfig config{{show.nodes[node].uid,
                                   compile(show),
-                                  {std::bind_front(&KindOfRun::compile_document, here), compile_revision, with_boxes,
-                                   with_box, std::bind_front(&KindOfRun::settle, here), as_earlier_builds_read},
+                                  {std::bind_front(&KindOfRun::compile_document, here),
+                                   std::bind_front(compile_revision, false), std::bind_front(compile_revision, true),
+                                   compile_kept, std::bind_front(&KindOfRun::settle, here), digest_of_first_file},
                                   show.any_address}};
   for (NodeId peer = 0; peer < show.nodes.size() && !show.any_address; ++peer) {
     config.peers[show.nodes[peer].uid] = addresses_of(peer);

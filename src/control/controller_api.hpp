@@ -156,6 +156,8 @@ struct Trouble {
     input,   ///< a sender cannot read the file of a stream
     rival,   ///< a receiver goes on refusing packets beside a stream that it plays
     forged,  ///< a receiver has had two different copies of one packet
+    fork,    ///< a box runs a version of the show that the controller's does not include
+    keeper,  ///< a keeper of the show was given no disk
   };
 
   Kind kind = Kind::other_protocol;

@@ -47,6 +47,13 @@ struct Playing {
   bool wrong_stream = false;  ///< packets have lately come to its group, and proved to be something else
 };
 
+/// The first switch that took hold under the table's present version of the show.
+struct ShowSwitch {
+  ShowVersion version = 0;
+  Serial serial = 0;
+  media::SampleTime from;
+};
+
 /// From a device: on every change, in answer to a Poll, and once a second.
 struct Status {
   Challenge echo;
@@ -64,6 +71,7 @@ struct Status {
 
   ShowId show{};  ///< that its settings are from
   ShowVersion saved_show = 0;
+  ShowSwitch show_switch{};
   std::uint64_t not_understood = 0;    ///< messages, since power-up
   std::uint64_t differing_copies = 0;  ///< of media packets, whose content was not that of an earlier copy
 

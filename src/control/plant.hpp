@@ -25,9 +25,11 @@ struct Plant {
     PerLeg<std::vector<LinkId>> to_root;
     Feeds feeds;  ///< the show file's
     Uid uid = 0;
-    bool removed = false;  ///< and so it has no outputs
-    Span displays{};       ///< these outputs take video, and all others audio
-    std::string was{};     ///< its name before its last rename
+    bool removed = false;      ///< and so it has no outputs
+    Span displays{};           ///< these outputs take video, and all others audio
+    std::string was{};         ///< its name before its last rename
+    std::uint32_t birth = 0;   ///< with `uid`, its id
+    std::uint64_t placed = 0;  ///< the version of the show that gave its box the place
   };
 
   struct Stream {

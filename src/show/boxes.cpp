@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "show/box_names.hpp"
 #include "show/export.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
@@ -13,9 +14,11 @@ namespace corvane::show {
 namespace {
 
 Result<> check_unused(const Show& show, std::string_view box) {
-  const auto filled =
-      std::ranges::find(show.nodes, box, [](const Node& it) { return it.box.empty() ? it.name : it.box; });
-  if (filled != show.nodes.end()) return fail("{} is in the show already, as {}", box, filled->name);
+  const auto boxes = box_names_of(show);
+  for (NodeId id = 0; id < boxes.size(); ++id) {
+    if (std::ranges::count(boxes[id], box) > 0)
+      return fail("{} is in the show already, as {}", box, show.nodes[id].name);
+  }
   return {};
 }
 

@@ -6,13 +6,9 @@
 
 #include "base/text.hpp"
 #include "media/packetiser.hpp"
-#include "show/identity.hpp"
 
 namespace corvane::show {
 namespace {
-
-/// For one stream. A box most likely starts from a recent file.
-constexpr std::size_t kMostWrongInputs = 8;
 
 /// The inputs of one card that are in use.
 class Card {
@@ -129,35 +125,6 @@ void keep_card_inputs(const Show& current, Show& next) {
     Stream& stream = next.streams[each];
     stream.card_inputs = with_remembered(all[each], former[each]);
     if (in_order[stream.sender] && stream.card_inputs == all[each]) stream.card_inputs.clear();
-  }
-}
-
-std::uint32_t fingerprint_of(const Stream& stream, const CardInputs& inputs) {
-  return uid_from("inputs " + format_card_inputs(inputs), stream.media.uid) << 2;
-}
-
-void note_wrong_inputs(const Show& current, const Show& file, std::span<const std::uint32_t> positions, Show& next) {
-  const std::vector<CardInputs> before = card_inputs_of(current);
-  const std::vector<CardInputs> in_file = card_inputs_of(file);
-  const std::vector<CardInputs> right = card_inputs_of(next);
-  for (std::size_t each = 0; each < positions.size(); ++each) {
-    const std::size_t position = positions[each];
-    Stream& stream = next.streams[position];
-    std::vector<std::uint32_t> wrong;
-    const auto note = [&](const CardInputs& inputs) {
-      // A stream of another width has another SSRC, and is not played anyway.
-      if (inputs.size() != right[position].size()) return;
-      std::erase(wrong, fingerprint_of(stream, inputs));
-      wrong.push_back(fingerprint_of(stream, inputs));
-    };
-    if (position < before.size()) {
-      wrong = current.streams[position].wrong_inputs;
-      note(before[position]);
-    }
-    note(in_file[each]);
-    std::erase(wrong, fingerprint_of(stream, right[position]));
-    while (wrong.size() > kMostWrongInputs) wrong.erase(wrong.begin());
-    stream.wrong_inputs = std::move(wrong);
   }
 }
 

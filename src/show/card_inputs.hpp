@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,12 +23,6 @@ std::vector<CardInputs> unusual_card_inputs(const Show& show);
 
 /// Gives each channel of `next` the input that it has in `current`, unless the file has named another.
 void keep_card_inputs(const Show& current, Show& next);
-
-/// What a sender with a card and only a file says of a stream's inputs, beside its other fingerprints.
-std::uint32_t fingerprint_of(const Stream& stream, const CardInputs& inputs);
-
-/// Lists the `wrong_inputs` of each stream of `next` that `file` has. `positions` are those streams' places in `next`.
-void note_wrong_inputs(const Show& current, const Show& file, std::span<const std::uint32_t> positions, Show& next);
 
 /// Fails if two channels have one input.
 Result<> check_card_inputs(const Show& show);

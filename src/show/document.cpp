@@ -7,7 +7,11 @@
 
 #include "base/assert.hpp"
 #include "control/codec.hpp"
+#include "show/addresses.hpp"
+#include "show/box_names.hpp"
+#include "show/identity.hpp"
 #include "show/tree.hpp"
+#include "show/voters.hpp"
 
 namespace corvane::show {
 namespace {
@@ -34,7 +38,7 @@ bool reaches_a_root(const Show& show, NodeId node, Leg leg) {
 
 bool names_only_what_exists(const Show& show) {
   const auto is_device = [&](NodeId node) { return node < show.nodes.size() && show.nodes[node].role == Role::device; };
-  bool sound = true;
+  bool sound = show.streams.size() <= kGroups;
   for (const Link& link : show.links) sound &= std::max(link.upper.node, link.lower.node) < show.nodes.size();
   for (NodeId id = 0; sound && id < show.nodes.size(); ++id) {
     const Node& node = show.nodes[id];
@@ -49,6 +53,14 @@ bool names_only_what_exists(const Show& show) {
   for (const Route& route : show.routes) sound &= route.media.stream.id < show.streams.size();
   for (const Route& route : show.all_routes()) sound &= is_device(route.receiver);
   return sound;
+}
+
+/// A document of stored format 3 has no keepers. Its boxes keep their places, and its streams their SSRCs.
+void convert_format_3(Show& show) {
+  choose_keepers(show);
+  infer_box_names(show);
+  assign_identities(show);
+  for (Stream& stream : show.streams) stream.ssrc_offset ^= std::exchange(stream.media.ssrc_salt, 0);
 }
 
 }  // namespace
@@ -82,6 +94,7 @@ Result<Show> from_document(Bytes document) {
   }
   std::optional<Show> show = control::decode<Show>(fields);
   if (!show || !names_only_what_exists(*show)) return damaged();
+  if (std::ranges::none_of(show->nodes, &Node::keeper)) convert_format_3(*show);
   for (Route& route : show->routes) route.media.stream = show->streams[route.media.stream.id].media;
   return std::move(*show);
 }

@@ -41,11 +41,11 @@ class Listing {
     text_ << '\n';
   }
 
-  /// `id` is left out where the names give it.
-  void put_identity(const std::string& name, const std::string& was, Uid uid, Uid scope) {
+  /// `id` is left out if it is zero.
+  void put_identity(const std::string& name, const std::string& was, Uid uid, std::uint32_t birth = 0) {
     put("name", name);
     if (!was.empty()) put("was", was);
-    if (uid != uid_from(was.empty() ? name : was, scope)) text_ << fmt::format("id = {:#010x}\n", uid);
+    if (uid != 0) text_ << fmt::format("id = {:#010x}\n", std::uint64_t{birth} << 32 | uid);
   }
 
   /// A name has only plain characters.
@@ -81,13 +81,15 @@ void list_cabling(Listing& out, const Show& show, NodeId id) {
   }
 }
 
-void list_node(Listing& out, const Show& show, NodeId id, bool fixes_voters) {
+void list_node(Listing& out, const Show& show, NodeId id, bool is_export) {
   const Node& node = show.nodes[id];
   out.block(word_for(node.role, kRoleWords));
-  out.put_identity(node.name, node.was, node.uid, show.uid);
+  out.put_identity(node.name, node.was, is_export || node.has_written_id ? node.uid : 0, node.birth);
   if (!node.box.empty()) out.put("box", node.box);
   const bool is_box = node.role != Role::network_switch && node.role != Role::wall_socket;
   if (is_box && node.box.empty() && !node.earlier_names.empty()) out.put_names("earlier_names", node.earlier_names);
+  if (is_box && !node.box_names.empty()) out.put_names("box_names", node.box_names);
+  if (node.keeper_in_file) out.put("keeper", *node.keeper_in_file);
   if (node.role == Role::device) out.put("kind", word_for(node.kind, kKindWords));
   if (!node.zone.empty()) out.put("zone", node.zone);
   list_cabling(out, show, id);
@@ -115,7 +117,7 @@ void list_node(Listing& out, const Show& show, NodeId id, bool fixes_voters) {
       out.put("displays", node.displays);
     out.put("mute_when_unlocked", node.mute_when_unlocked);
   }
-  if (keeps_time(node.role) && (fixes_voters || node.voter_in_file)) out.put("voter", node.voter);
+  if (keeps_time(node.role) && (is_export || node.voter_in_file)) out.put("voter", node.voter);
 }
 
 void list_link(Listing& out, const Link& link) {
@@ -128,9 +130,11 @@ void list_link(Listing& out, const Link& link) {
   out.put("calibration", link.calibration);
 }
 
-void list_stream(Listing& out, const Show& show, const Stream& stream, const CardInputs& card_inputs) {
+void list_stream(Listing& out, const Show& show, const Stream& stream, const CardInputs& card_inputs, bool is_export) {
   out.block("stream");
-  out.put_identity(stream.name, stream.was, stream.media.uid, show.uid);
+  out.put_identity(stream.name, stream.was, is_export || stream.has_written_id ? stream.media.uid : 0,
+                   stream.media.birth);
+  if (stream.ssrc_offset != 0) out.put("ssrc_offset", stream.ssrc_offset);
   if (!has_natural_group(stream)) out.put("group", wire::dotted(stream.media.flows.red.group.address));
   out.put("from", show.nodes[stream.sender].name);
   if (const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format)) {
@@ -158,10 +162,11 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
     out.put_lines("sdp", wire::write_sdp(media::describe_foreign(stream, route.media.stream)));
 }
 
-std::string listing_of(const Show& revised, bool fixes_voters) {
+std::string listing_of(const Show& revised, bool is_export) {
   const Show show = without_removed(revised);
   Listing out;
-  out.put_identity(show.name, show.was, show.uid, 0);
+  out.put_identity(show.name, show.was,
+                   show.uid == uid_from(show.was.empty() ? show.name : show.was, 0) ? 0 : show.uid);
   out.put("start", show.start);
   out.put("latency", show.latency);
   if (show.rehearsal_latency) out.put("rehearsal_latency", *show.rehearsal_latency);
@@ -172,7 +177,7 @@ std::string listing_of(const Show& revised, bool fixes_voters) {
   if (show.timing.log_announce_interval) out.put("log_announce_interval", int{show.timing.log_announce()});
   if (show.timing.time_zone_minutes != 0) out.put("time_zone_minutes", show.timing.time_zone_minutes);
   out.put("election", word_for(show.timing.election, kElectionWords));
-  if (!fixes_voters && show.voters_in_file) out.put("voters", word_for(*show.voters_in_file, kVotersWords));
+  if (!is_export && show.voters_in_file) out.put("voters", word_for(*show.voters_in_file, kVotersWords));
   out.put("servo", word_for(show.timing.servo, kServoWords));
   out.put("delay_filter", word_for(show.timing.filter, kFilterWords));
   out.put("ptp_domain", show.timing.domain);
@@ -187,13 +192,13 @@ std::string listing_of(const Show& revised, bool fixes_voters) {
     out.put("defaults.switch.timing_priority", network->timing_priority);
   }
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (!show.nodes[node].undescribed) list_node(out, show, node, fixes_voters);
+    if (!show.nodes[node].undescribed) list_node(out, show, node, is_export);
   }
   for (const Link& link : show.links) list_link(out, link);
   const std::vector<CardInputs> card_inputs = unusual_card_inputs(show);
   for (const Stream& stream : show.streams) {
     // To an apply, a stream that names none keeps those that it has.
-    list_stream(out, show, stream, fixes_voters ? card_inputs[stream.media.id] : stream.card_inputs);
+    list_stream(out, show, stream, is_export ? card_inputs[stream.media.id] : stream.card_inputs, is_export);
   }
   for (const Route& route : show.routes) list_route(out, show, route, show.name_of(route.media.stream.id));
   for (const auto& [label, route] : show.foreign_routes) list_route(out, show, route, label);

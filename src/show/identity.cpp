@@ -8,7 +8,9 @@
 #include <unordered_set>
 
 #include "base/assert.hpp"
+#include "media/packetiser.hpp"
 #include "show/addresses.hpp"
+#include "show/card_inputs.hpp"
 
 namespace corvane::show {
 namespace {
@@ -71,6 +73,19 @@ void assign_groups(Show& show) {
   }
 }
 
+bool has_controller(const Show& show) { return std::ranges::count(show.nodes, Role::controller, &Node::role) > 0; }
+
+/// In a show that has no controller, the name is the identity.
+void salt_ssrcs(Show& show) {
+  const std::vector<CardInputs> inputs = card_inputs_of(show);
+  const std::uint32_t salted = has_controller(show) ? media::kSaltedBits : 0;
+  for (std::size_t each = 0; each < inputs.size(); ++each) {
+    Stream& stream = show.streams[each];
+    stream.media.ssrc_salt =
+        (uid_from(format_card_inputs(inputs[each]), stream.media.birth) ^ stream.ssrc_offset) & salted;
+  }
+}
+
 }  // namespace
 
 Uid uid_from(std::string_view name, Uid scope) {
@@ -83,45 +98,30 @@ void assign_identities(Show& show) {
   assign_uids(show.nodes, show.uid);
   assign_uids(show.streams, show.uid);
   assign_groups(show);
+  salt_ssrcs(show);
   for (Route& route : show.routes) route.media.stream = show.streams[route.media.stream.id].media;
 }
 
-std::vector<media::Naming> namings_of(const Show& show) {
-  std::vector<media::Naming> namings;
-  std::unordered_set<Uid> reused;  // the uids that follow from a name which a stream with another uid has, or had
-  for (const Stream& stream : show.streams) {
-    namings.push_back({stream.media.uid, uid_from(stream.name, show.uid)});
-    for (const Uid name : {namings.back().name, uid_from(stream.was, show.uid)}) {
-      if (name != stream.media.uid) reused.insert(name);
-    }
-  }
-  for (media::Naming& naming : namings) naming.reused = naming.is_renamed() && reused.contains(naming.stream);
-  return namings;
-}
-
-std::vector<std::vector<media::Fingerprint>> fingerprints_of(const Show& show) {
-  // Sums, so that the order of the file plays no part.
-  std::vector<Uid> sent(show.nodes.size());
-  std::vector<Uid> routed(show.streams.size());
-  for (const Stream& stream : show.streams) {
-    if (!stream.removed) sent[stream.sender] += uid_from("stream", stream.media.uid);
+void assign_first_births(Show& show) {
+  // A sum, so that the order of the file plays no part. No build may change these lines: they decide the SSRCs.
+  std::uint64_t sum = show.uid;
+  const auto add = [&](const std::string& line) { sum += XXH3_64bits(line.data(), line.size()); };
+  const std::vector<CardInputs> inputs = card_inputs_of(show);
+  for (const Stream& it : show.streams) {
+    add(fmt::format("stream {} {} {} {} {}", it.name, it.media.birth, media::ssrc_of(it.media),
+                    std::filesystem::path(it.wav_name).filename().string(), format_card_inputs(inputs[it.media.id])));
   }
   for (const auto& [receiver, route] : show.routes)
-    routed[route.stream.id] += uid_from("route", show.nodes[receiver].uid + route.output);
-
-  std::vector<std::vector<media::Fingerprint>> all;
-  for (const Stream& stream : show.streams) {
-    const Uid routes = routed[all.size()];
-    std::vector<media::Fingerprint>& its = all.emplace_back(stream.fingerprints);
-    if (!its.empty() || stream.removed) continue;
-    its.push_back(sent[stream.sender] << 2);
-    if (!stream.wav_name.empty()) {
-      its.push_back(uid_from(stream.wav_name, stream.media.uid) << 2);
-    } else if (routes != 0) {
-      its.push_back(uid_from("routes", routes + stream.media.uid) << 2 | media::kOfRoutes);
-    }
+    add(fmt::format("route {} {} {} {} {}", route.stream.uid, route.first_channel, route.channels,
+                    show.nodes[receiver].uid, route.output));
+  const std::uint32_t birth = has_controller(show) ? birth_from(sum) : 0;
+  for (Node& node : show.nodes) {
+    if (!node.has_written_id && node.role == Role::device) node.birth = birth;
   }
-  return all;
+  for (Stream& stream : show.streams) {
+    if (!stream.has_written_id) stream.media.birth = birth;
+  }
+  assign_identities(show);
 }
 
 bool has_natural_group(const Stream& stream) { return group_of(stream) == stream.media.uid % kGroups; }

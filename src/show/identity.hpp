@@ -5,7 +5,6 @@
 #include <string_view>
 #include <vector>
 
-#include "media/naming.hpp"
 #include "show/show.hpp"
 #include "timing/status.hpp"
 
@@ -20,15 +19,21 @@ Uid uid_from(std::string_view name, Uid scope);
 
 /// Gives a uid to the show and to each node and stream that has none, and groups to each stream that has none.
 /// They follow from `was`, or else from the name, so two files agree on them whatever their order. Only when one is
-/// taken does another follow instead. Then it describes each route's stream afresh.
+/// taken does another follow instead. Then it salts the SSRCs, and describes each route's stream afresh.
 void assign_identities(Show& show);
 
-/// By StreamId, and without their siblings.
-std::vector<media::Naming> namings_of(const Show& show);
+/// An id is a birth and a uid. A TOML integer has room for 31 bits of the birth.
+inline constexpr std::uint32_t kGreatestBirth = 0x7fff'ffff;
 
-/// By StreamId, and oldest first. A file gives each stream one for its sender's streams, and one for its `wav` or else
-/// for its routes, if it has any.
-std::vector<std::vector<media::Fingerprint>> fingerprints_of(const Show& show);
+/// The birth that a version of the show gives to the things that it adds. Never zero, which is that of a thing from
+/// stored format 3, and of everything in a show that has no controller.
+constexpr std::uint32_t birth_from(std::uint64_t digest) {
+  return static_cast<std::uint32_t>(1 + digest % kGreatestBirth);
+}
+
+/// Gives a birth to each stream and device of a file that has no `id`. It follows from all that the file says of
+/// streams and routes, so two files that may mean other sounds by a name share no SSRC.
+void assign_first_births(Show& show);
 
 /// Whether the stream has the groups that its uid gives when none is taken.
 bool has_natural_group(const Stream& stream);

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <map>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
 
-#include "media/sender_info.hpp"
 #include "show/addresses.hpp"
+#include "show/box_names.hpp"
 #include "show/card_inputs.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"
@@ -26,6 +27,9 @@ constexpr std::uint32_t kUnmatched = ~std::uint32_t{};
 bool can_become(const Node& old, const Node& next) { return old.role == next.role && old.network == next.network; }
 bool can_become(const Stream& /*old*/, const Stream& /*next*/) { return true; }
 
+std::pair<Uid, std::uint32_t> id_of(const Node& node) { return {node.uid, node.birth}; }
+std::pair<Uid, std::uint32_t> id_of(const Stream& stream) { return {stream.media.uid, stream.media.birth}; }
+
 /// Where each of the file's things goes in the next version.
 template <class Thing>
 Positions match(const std::vector<Thing>& current, const std::vector<Thing>& file) {
@@ -34,6 +38,13 @@ Positions match(const std::vector<Thing>& current, const std::vector<Thing>& fil
     if (!current[position].removed) unclaimed[current[position].name] = position;
   }
   Positions positions(file.size(), kUnmatched);
+  std::map<std::pair<Uid, std::uint32_t>, std::uint32_t> by_id;
+  for (const auto& [name, position] : unclaimed) by_id[id_of(current[position])] = position;
+  for (std::size_t each = 0; each < file.size(); ++each) {
+    const auto found = by_id.find(id_of(file[each]));
+    if (!file[each].has_written_id || found == by_id.end() || !can_become(current[found->second], file[each])) continue;
+    unclaimed.erase(current[positions[each] = found->second].name);
+  }
   const auto claim_by = [&](std::string Thing::*name, bool only_if_renamed_already) {
     for (std::size_t each = 0; each < file.size(); ++each) {
       const Thing& next = file[each];
@@ -88,7 +99,9 @@ bool names_a_former_box(const Node& in_file, const Node& old) {
 
 /// Whether `box` is only a name of a renamed node that has no spare. The box that fills it may have any of its names.
 bool names_the_node(const std::string& box, const Node& old) {
-  return old.box.empty() && !old.was.empty() && (box == old.name || std::ranges::count(old.earlier_names, box) > 0);
+  return old.box.empty() && !old.was.empty() &&
+         (old.box_names.empty() ? box == old.name
+                                : box != old.box_names.front() && std::ranges::count(old.box_names, box) > 0);
 }
 
 /// Which of the file's nodes keep their present box, whatever the file says. The crew's file may not know of a
@@ -118,7 +131,7 @@ std::vector<bool> keep_their_boxes(const Show& file, const Positions& positions,
   return keeps;
 }
 
-void revise_nodes(const Show& file, const Positions& positions, std::vector<Node>& nodes) {
+void revise_nodes(const Show& file, const Positions& positions, std::uint32_t birth, std::vector<Node>& nodes) {
   const std::vector<bool> keeps_box = keep_their_boxes(file, positions, nodes);
   std::unordered_set<Uid> taken;
   for (const Node& node : nodes) taken.insert(node.uid);
@@ -127,6 +140,9 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
     if (positions[each] < nodes.size()) {
       Node& old = nodes[positions[each]];
       next.uid = old.uid;
+      next.birth = old.birth;
+      next.placed = old.placed;
+      next.keeper = old.keeper;
       next.was = old.name == next.name ? old.was : old.name;
       next.earlier_names = old.earlier_names;
       if (next.was != old.was && !old.was.empty()) next.earlier_names.push_back(old.was);
@@ -145,9 +161,10 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       old = std::move(next);
       continue;
     }
+    if (next.role == Role::device && (!next.has_written_id || taken.contains(next.uid))) next.birth = birth;
     if (taken.contains(next.uid)) next.uid = 0;
     next.ports.assign(next.role == Role::network_switch ? 0 : 2, kUnmatched);
-    next.voter = false;
+    next.voter = next.keeper = false;
     nodes.push_back(std::move(next));
   }
 }
@@ -184,7 +201,7 @@ void revise_links(const Show& current, const Show& file, const Positions& nodes,
   }
 }
 
-void revise_streams(const Show& file, const Positions& positions, const Positions& nodes,
+void revise_streams(const Show& file, const Positions& positions, const Positions& nodes, std::uint32_t birth,
                     std::vector<Stream>& streams) {
   std::unordered_set<Uid> taken;
   for (const Stream& stream : streams) taken.insert(stream.media.uid);
@@ -195,6 +212,8 @@ void revise_streams(const Show& file, const Positions& positions, const Position
     if (positions[each] < streams.size()) {
       Stream& old = streams[positions[each]];
       next.media.uid = old.media.uid;
+      next.media.birth = old.media.birth;
+      next.ssrc_offset = old.ssrc_offset;
       next.media.flows = old.media.flows;
       next.was = old.name == next.name ? old.was : old.name;
       next.earlier_names = old.earlier_names;
@@ -204,6 +223,7 @@ void revise_streams(const Show& file, const Positions& positions, const Position
       continue;
     }
     if (taken.contains(next.media.uid)) next.media = {next.media.id, next.media.format};
+    if (!next.has_written_id || next.media.uid == 0) next.media.birth = birth;
     streams.push_back(std::move(next));
   }
 }
@@ -215,26 +235,6 @@ void move_routes(const Positions& nodes, const Positions& streams, Show& show) {
   }
   for (ForeignRoute& foreign : show.foreign_routes) foreign.route.receiver = nodes[foreign.route.receiver];
   assign_identities(show);
-}
-
-/// A node may still start from any of the files, and most likely from the first or from a recent one.
-void remember_fingerprints(const Show& current, const Show& file, const Positions& streams, Show& next) {
-  auto known = fingerprints_of(current);
-  known.resize(next.streams.size());
-  const auto in_file = fingerprints_of(file);
-  for (Stream& stream : next.streams) stream.fingerprints.clear();
-  const auto present = fingerprints_of(next);
-  for (StreamId each = 0; each < file.streams.size(); ++each) {
-    std::vector<media::Fingerprint>& its = known[streams[each]];
-    for (const media::Fingerprint fingerprint : in_file[each]) {
-      const auto old = std::ranges::find(its, fingerprint);
-      if (old != its.end() && old - its.begin() < 2) continue;
-      std::erase(its, fingerprint);
-      its.push_back(fingerprint);
-      if (its.size() > media::Fingerprints::kMost) its.erase(its.begin() + 2);
-    }
-    if (its != present[streams[each]]) next.streams[streams[each]].fingerprints = its;
-  }
 }
 
 template <class Thing>
@@ -258,20 +258,6 @@ Result<> check_quorum(const Show& current, const Show& next) {
         "this file leaves {1} of the show's {2} voters, too few for a lock; keep \"{0}\", or write was = \"{0}\" on "
         "the node that takes its place",
         current.nodes[id].name, left, seats);
-  }
-  return {};
-}
-
-/// A file need not know of a replacement, and so may give that spare another place.
-Result<> check_boxes(const Show& show) {
-  std::unordered_map<std::string_view, std::string_view> filled;
-  for (const Node& node : show.nodes) {
-    if (node.removed) continue;
-    const auto [earlier, is_new] = filled.try_emplace(node.box.empty() ? node.name : node.box, node.name);
-    if (!is_new) {
-      return fail("the box {} would be both {} and {}; give one of them another `box`", earlier->first, earlier->second,
-                  node.name);
-    }
   }
   return {};
 }
@@ -432,9 +418,31 @@ Result<> check_lasting_keys(const Show& current, const Show& file, const Positio
   });
 }
 
+void keep_kind_of_run(const Show& current, Show& next) {
+  next.latency_change = current.latency_change;
+  next.any_address = current.any_address;
+  next.is_wall_clock_rehearsal = current.is_wall_clock_rehearsal;
+  next.has_kernel_stamps = current.has_kernel_stamps;
+}
+
+template <class Thing>
+bool reuses_a_name(const std::vector<Thing>& current, const std::vector<Thing>& next) {
+  std::unordered_multimap<std::string_view, const Thing*> holders;
+  for (const Thing& thing : current) {
+    for (const std::string* name : {&thing.name, &thing.was}) holders.emplace(*name, &thing);
+    for (const std::string& name : thing.earlier_names) holders.emplace(name, &thing);
+  }
+  return std::ranges::any_of(next, [&](const Thing& thing) {
+    const auto [first, last] = holders.equal_range(thing.name);
+    const auto is_another = [&](const auto& it) { return id_of(*it.second) != id_of(thing); };
+    const auto has_it_already = [&](const auto& it) { return !is_another(it) && it.second->name == thing.name; };
+    return !thing.removed && std::any_of(first, last, is_another) && std::none_of(first, last, has_it_already);
+  });
+}
+
 }  // namespace
 
-Result<Show> revise(const Show& current, const Show& file) {
+Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) {
   if (file.uid != current.uid && file.name != current.name && file.was != current.name) {
     return fail("this file is of the show \"{0}\", and the plant runs \"{1}\"; to rename the show, write was = \"{1}\"",
                 file.name, current.name);
@@ -442,10 +450,7 @@ Result<Show> revise(const Show& current, const Show& file) {
   Show next = file;
   next.uid = current.uid;
   next.was = current.name == file.name ? current.was : current.name;
-  next.latency_change = current.latency_change;
-  next.any_address = current.any_address;
-  next.is_wall_clock_rehearsal = current.is_wall_clock_rehearsal;
-  next.has_kernel_stamps = current.has_kernel_stamps;
+  keep_kind_of_run(current, next);
   if (!next.voters_in_file) next.voters_in_file = current.voters_in_file;
   next.nodes = all_removed(current.nodes);
   next.links = all_removed(current.links);
@@ -453,9 +458,10 @@ Result<Show> revise(const Show& current, const Show& file) {
 
   const Positions nodes = match(current.nodes, file.nodes);
   const Positions streams = match(current.streams, file.streams);
-  revise_nodes(file, nodes, next.nodes);
+  revise_nodes(file, nodes, birth, next.nodes);
+  keep_box_names(current, next);
   revise_links(current, file, nodes, next);
-  revise_streams(file, streams, nodes, next.streams);
+  revise_streams(file, streams, nodes, birth, next.streams);
   if (std::max(next.streams.size(), next.nodes.size()) > kGroups) {
     return fail("a show can have {} streams and as many nodes in all its life; start a new show", kGroups);
   }
@@ -468,11 +474,9 @@ Result<Show> revise(const Show& current, const Show& file) {
         voter.name);
   }
   if (const Result<> enough = check_quorum(current, next); !enough) return tl::unexpected(enough.error());
-  if (const Result<> apart = check_boxes(next); !apart) return tl::unexpected(apart.error());
-  move_routes(nodes, streams, next);
-  remember_fingerprints(current, file, streams, next);
+  if (const Result<> apart = check_box_names(current, next); !apart) return tl::unexpected(apart.error());
   keep_card_inputs(current, next);
-  note_wrong_inputs(current, file, streams, next);
+  move_routes(nodes, streams, next);
   return check_lasting_keys(current, file, nodes, streams)
       .and_then([&] { return check_renames(current.nodes, file.nodes, nodes); })
       .and_then([&] { return check_renames(current.streams, file.streams, streams); })
@@ -481,7 +485,34 @@ Result<Show> revise(const Show& current, const Show& file) {
       .and_then([&] { return add_voters(current, file, nodes, next); })
       .and_then([&] { return check_votes(current, file, nodes, next); })
       .and_then([&] { return check_groups(file, streams, next); })
-      .map([&] { return std::move(next); });
+      .map([&] {
+        choose_keepers(next);
+        return std::move(next);
+      });
+}
+
+Result<Show> reset(const Show& current, const Show& file, std::uint32_t birth) {
+  Result<Show> next = revise(current, file, birth);
+  if (!next && file.uid != current.uid) return next;
+  if (!next) {
+    next = file;
+    keep_kind_of_run(current, *next);
+    for (Node& node : next->nodes) {
+      const std::optional<NodeId> old = find_node(current, node.name);
+      if (old && node.box.empty()) node.box = current.nodes[*old].box;
+      if (old) node.box_names = current.nodes[*old].box_names;
+    }
+  }
+  for (Node& node : next->nodes) {
+    if (node.role == Role::device) node.birth = birth;
+  }
+  for (Stream& stream : next->streams) stream.media.birth = birth;
+  assign_identities(*next);
+  return next;
+}
+
+bool reuses_a_name(const Show& current, const Show& next) {
+  return reuses_a_name(current.nodes, next.nodes) || reuses_a_name(current.streams, next.streams);
 }
 
 Show without_removed(const Show& show) {

@@ -69,13 +69,19 @@ struct Node {
   bool refuse_clock = false;
   Uid uid = 0;
   std::string was;                         ///< the name before its last rename, if any
-  std::vector<std::string> earlier_names;  ///< before that. A box keeps the name that it was started with
+  std::vector<std::string> earlier_names;  ///< before that, and those of its former spares
   std::string box;                         ///< the name on the box that fills it, if that is none of its own: a spare's
   bool removed = false;  ///< by an edit of the show. It keeps its position and its uid, so that nothing else gets them
   std::uint16_t first_display = 0;
   std::uint16_t displays = 0;     ///< so many outputs take video. All others take audio
   PerLeg<wire::Ipv4> addresses;   ///< on real gear, if the file fixes them
   std::uint64_t replacement = 0;  ///< of a voter: names the last apply that gave its place to another box
+  std::uint32_t birth = 0;        ///< of a device: with `uid`, its id
+  bool has_written_id = false;
+  std::vector<std::string> box_names{};  ///< of its first box, unless that is just `name`. See box_names_of()
+  std::uint64_t placed = 0;              ///< the version of the show that last gave its place to another box
+  std::optional<bool> keeper_in_file{};  ///< overrules choose_keepers()
+  bool keeper = false;
 
   bool is_display(int output) const { return output >= first_display && output < first_display + displays; }
   bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }
@@ -117,12 +123,10 @@ struct Stream {
   std::string was;
   bool removed = false;
   std::string wav_name{};  ///< `wav` as the show file writes it. `wav` is where the file's reader would find that
-  /// Each media::Fingerprint of the files that have been applied, if they are not just those of this show.
-  std::vector<std::uint32_t> fingerprints{};
   std::vector<std::uint16_t> card_inputs{};  ///< those that are fixed. See card_inputs_of()
   std::vector<std::string> earlier_names{};  ///< before `was`
-  /// Each fingerprint_of() other card inputs than its own, which a file that has been applied would give it.
-  std::vector<std::uint32_t> wrong_inputs{};
+  bool has_written_id = false;
+  std::uint32_t ssrc_offset = 0;  ///< keeps the SSRC that it had in stored format 3
 };
 
 struct Route {

@@ -4,6 +4,8 @@
 
 #include "base/assert.hpp"
 
+#include "show/box_names.hpp"
+
 namespace corvane::show {
 namespace {
 
@@ -77,15 +79,14 @@ std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg netw
 
 std::optional<NodeId> find_node(const Show& show, std::string_view name) { return position_of(show.nodes, name); }
 std::optional<NodeId> find_box(const Show& show, std::string_view name) {
-  if (const std::optional<NodeId> named = find_node(show, name)) return named;
-  auto found = std::ranges::find_if(show.nodes, [&](const Node& node) { return node.was == name && !node.removed; });
-  if (found == show.nodes.end()) {
-    found = std::ranges::find_if(show.nodes, [&](const Node& node) {
-      return !node.removed && node.box.empty() && std::ranges::count(node.earlier_names, name) > 0;
-    });
+  const auto boxes = box_names_of(show);
+  for (NodeId id = 0; id < boxes.size(); ++id) {
+    if (!show.nodes[id].removed && std::ranges::count(boxes[id], name) > 0) return id;
   }
-  if (found == show.nodes.end()) return std::nullopt;
-  return static_cast<NodeId>(found - show.nodes.begin());
+  const std::optional<NodeId> named = find_node(show, name);
+  const bool is_anothers =
+      named && show.nodes[*named].role != Role::controller && !show.nodes[*named].box_names.empty();
+  return is_anothers ? std::nullopt : named;
 }
 
 std::optional<LinkId> find_link(const Show& show, std::string_view name) { return position_of(show.links, name); }

@@ -21,7 +21,7 @@ std::vector<NodeId> nodes_where(const Show& show, auto passes) {
 }
 
 std::vector<NodeId> nodes_of(const Show& show, Role role) {
-  return nodes_where(show, [role](const Node& node) { return node.role == role; });
+  return nodes_where(show, [role](const Node& node) { return node.role == role && !node.removed; });
 }
 
 /// Calls `visit` with each switch above `node`, from the nearest to the root.
@@ -53,13 +53,14 @@ std::string area_of(const Show& show, NodeId host) {
 
 /// A witness should fail apart from the grandmasters and from the other witness. It should be at the centre of the
 /// plant, so that the larger side of a split keeps the lock. A console is best, as it is on whenever its stage is.
-std::optional<NodeId> best_witness(const Show& show) {
+std::optional<NodeId> best_witness(const Show& show, bool Node::*is_chosen, std::optional<bool> Node::*in_file) {
   std::set<std::string> grandmaster_areas;
   std::set<NodeId> taken_switches;
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const Node& node = show.nodes[id];
+    if (node.removed) continue;
     if (node.role == Role::grandmaster) grandmaster_areas.insert(area_of(show, id));
-    if (node.role != Role::grandmaster && !(node.role == Role::device && node.voter)) continue;
+    if (node.role != Role::grandmaster && !(node.role == Role::device && node.*is_chosen)) continue;
     for (const Leg leg : kLegs) taken_switches.insert(switch_of(show, id, leg));
   }
   std::vector<NodeId> devices = nodes_of(show, Role::device);
@@ -69,7 +70,7 @@ std::optional<NodeId> best_witness(const Show& show) {
     std::int64_t& least = area_remoteness.try_emplace(area_of(show, id), remoteness[id]).first->second;
     least = std::min(least, remoteness[id]);
   }
-  std::erase_if(devices, [&](NodeId id) { return show.nodes[id].voter || show.nodes[id].voter_in_file; });
+  std::erase_if(devices, [&](NodeId id) { return show.nodes[id].*is_chosen || show.nodes[id].*in_file; });
   if (devices.empty()) return std::nullopt;
   return std::ranges::min(devices, {}, [&](NodeId id) {
     const std::string area = area_of(show, id);
@@ -92,7 +93,7 @@ void add_witnesses(Show& show) {
       std::ranges::any_of(show.nodes, [](const Node& node) { return node.voter && node.role == Role::network_switch; });
   const std::int64_t wanted = others == 0 ? 1 : std::min(others - 1, has_voting_switch ? 1 + others % 2 : others);
   while (count(true) < wanted) {
-    const std::optional<NodeId> witness = best_witness(show);
+    const std::optional<NodeId> witness = best_witness(show, &Node::voter, &Node::voter_in_file);
     if (!witness) return;
     show.nodes[*witness].voter = true;
   }
@@ -166,6 +167,31 @@ void choose_voters(Show& show, Voters rule) {
     return std::pair<std::string_view, std::string_view>(node.was.empty() ? node.name : node.was, node.name);
   });
   for (std::uint16_t seat = 0; const NodeId id : voters) show.nodes[id].seat = seat++;
+}
+
+void choose_keepers(Show& show) {
+  const auto is_named = [](const Node& node) { return !node.removed && node.keeper_in_file == true; };
+  const bool names_any = std::ranges::any_of(show.nodes, is_named);
+  for (Node& node : show.nodes)
+    node.keeper = names_any ? is_named(node) : node.keeper && !node.removed && !node.keeper_in_file;
+  if (names_any) return;
+
+  std::vector<NodeId> first = nodes_where(show, [](const Node& node) {
+    return !node.removed && !node.keeper_in_file &&
+           (node.role == Role::grandmaster || (node.role == Role::device && node.voter));
+  });
+  std::ranges::sort(first, {},
+                    [&](NodeId id) { return std::pair(show.nodes[id].role == Role::device, show.nodes[id].name); });
+  const std::ptrdiff_t wanted = nodes_of(show, Role::grandmaster).size() < 3 ? 3 : 5;
+  const auto lacks = [&] { return std::ranges::count_if(show.nodes, &Node::keeper) < wanted; };
+  // Where every device votes, a vote does not mark a witness.
+  for (const NodeId id : first)
+    show.nodes[id].keeper |= lacks() && (show.nodes[id].role == Role::grandmaster || std::ssize(first) <= wanted);
+  while (lacks()) {
+    const std::optional<NodeId> witness = best_witness(show, &Node::keeper, &Node::keeper_in_file);
+    if (!witness) return;
+    show.nodes[*witness].keeper = true;
+  }
 }
 
 LockLoss lock_loss(const Show& show, const Failure& failure) {

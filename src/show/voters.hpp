@@ -11,6 +11,9 @@ namespace corvane::show {
 /// Sets `voter` and `seat` on every node. The result does not depend on the order of the show's lists.
 void choose_voters(Show& show, Voters rule);
 
+/// Sets `keeper` on every node, once the voters are chosen. Those that have it already stay keepers where they can.
+void choose_keepers(Show& show);
+
 /// Whether an edit of a node puts another box in a voter's place.
 inline bool gives_vote_to_spare(const Node& before, const Node& after) {
   return after.voter && after.box != before.box && !(before.box.empty() && after.box == before.name);

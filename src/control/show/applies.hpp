@@ -89,7 +89,8 @@ class Applies {
   struct Waiting {
     ApplyProgress progress;
     std::optional<Reply> outcome;  ///< in full, while its receipt is being closed
-    bool was_asked = false;        ///< of this leader, so its `switched_off` holds for keepers
+    ShowVersion version = 0;
+    std::vector<std::string> switched_off;  ///< as this leader was told. Only that excuses a keeper
   };
 
   struct Proposal {
@@ -105,6 +106,8 @@ class Applies {
   tl::expected<Proposal, Reply> judge(const Request& request, LocalTime now);
   void write(const Request& request, std::uint64_t digest, Proposal proposal);
   ApplyFacts facts(LocalTime now) const;
+  const proto::ShowReceipt* find(RequestKey request, std::uint64_t digest) const;
+  Reply while_committing(Reply outcome) const;
   Reply progress_of(const proto::ShowReceipt& receipt, LocalTime now) const;
   std::string show_waits_for(const proto::ShowReceipt& receipt, LocalTime now) const;
   void note_removals();
@@ -119,6 +122,7 @@ class Applies {
   mutable const std::vector<std::string>* judged_off_ = nullptr;
   std::vector<std::string> forced_off_;  ///< that of a request which waits for the open write
   bool insists_ = false;
+  bool has_read_store_ = false;
 };
 
 }  // namespace corvane::control

@@ -22,6 +22,9 @@ struct ApplyCase {
 
 Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked);
 
+/// For every device of a large plant to get its settings, with a few repeats.
+inline constexpr Duration kLatencyLead = 600ms;
+
 bool latency_is_changing(const ApplyFacts& facts);
 
 }  // namespace corvane::control

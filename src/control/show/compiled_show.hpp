@@ -89,6 +89,9 @@ struct ShowCompiler {
   /// Of a first file. It is the same in every build, and wherever the file lies.
   std::function<std::uint64_t(Bytes document)> digest{};
 
+  /// Turns what a copy of stored format 3 holds into an encoded proto::RegisterValue.
+  std::function<Blob(Bytes decrypted)> read_old_copy{};
+
   bool is_rehearsal = false;  ///< the switches and the converters are stand-ins, which keep to their first file
 };
 

@@ -16,6 +16,8 @@ struct OtherVersion {
   std::optional<proto::RegisterValue> value{};  ///< once a copy has been fetched
   std::vector<const Box*> boxes{};              ///< those in reach that run it
   const Box* source = nullptr;                  ///< a box in reach that has a copy which has not been tried
+
+  bool is_being_fetched(LocalTime now) const { return !value && (source || now - since < kListening); }
 };
 
 class OtherVersions {

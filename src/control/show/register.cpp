@@ -138,6 +138,7 @@ void Register::take_wanted(std::optional<proto::RegisterValue> value) {
   wanted_.reset();
   ++choices_;
   if (value && includes(value->version(), id_of(running))) {
+    if (theirs != id_of(record_.open())) learnt_ = theirs;
     latest_ = std::move(*value);
   } else if (includes(running.version(), theirs)) {
     latest_ = running;
@@ -211,6 +212,7 @@ bool Register::direct(Holder box, const proto::ShowReport& report, proto::ShowDi
 }
 
 void Register::dispute(const ShowId& version) {
+  if (std::ranges::count(record_.disputed(), version.digest) > 0) return;
   record_.add_disputed(version.digest);
   ++revision_;
 }

@@ -62,6 +62,9 @@ class Register {
 
   bool is_changing_version() const { return id_of(latest_) != id_of(running_); }
 
+  /// False if the running version was learnt from a keeper.
+  bool is_own_version() const { return id_of(running_) != learnt_; }
+
   /// Whether a write of this round has committed.
   bool has_committed() const { return has_committed_; }
 
@@ -92,6 +95,7 @@ class Register {
 
   const proto::RegisterRecord& record() const { return record_; }
   void dispute(const ShowId& version);
+  void abandon_first_version() { record_.set_abandoned(id_of(running_).digest); }
   bool is_saved() const { return saved_revision_ == revision_; }
   void begin_save();
   /// True if running() has changed.
@@ -118,6 +122,7 @@ class Register {
   proto::RegisterValue latest_;
   proto::RegisterStamp highest_;  ///< before the choice: the stamp that `latest_` had
   proto::Copy written_;           ///< the value of the last write
+  ShowId learnt_;
   std::uint64_t nonce_ = 0;
   bool has_chosen_ = false;
   bool has_committed_ = false;

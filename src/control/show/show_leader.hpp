@@ -76,6 +76,8 @@ class ShowLeader {
   bool may_be_old(LocalTime now) const;
   ControllerApi::Backing backing(LocalTime now) const;
   std::vector<Fork> forks(LocalTime now) const;
+  /// Those that end at once with their cause. The others go to the TroubleLog.
+  std::vector<Trouble> troubles(LocalTime now) const;
 
   const BoxDirectory& boxes() const { return boxes_; }
 
@@ -96,20 +98,19 @@ class ShowLeader {
 
   KeeperView view_of(const proto::Keeper& keeper) const;
   void note_troubles(const Box& box, LocalTime now);
-  void note_forks(LocalTime now);
   void review(LocalTime now);
-  void found(LocalTime now);
+  void find_a_show(LocalTime now);
+  void found();
   void weigh(LocalTime now);
-  void change_keys(LocalTime now);
-  proto::RegisterValue first_version() const;
-  void start_from(proto::RegisterValue value);
-  bool complete(proto::RegisterValue& value, CompiledShow& compiled) const;
+  void maintain(LocalTime now);
+  void start_from(proto::RegisterValue value, bool is_from_nodes);
   void follow(CompiledShow next, bool is_from_nodes);
   void index();
 
   Context context_;
   Host& host_;
   LocalTime now_;  ///< of the last turn
+  Random random_;
   BoxDirectory boxes_;
   Register register_;
   Distributor distributor_;
@@ -122,6 +123,10 @@ class ShowLeader {
 
   std::shared_ptr<const StoredShow> stored_;
   ShowId first_;  ///< the version that the file would found
+  ShowId saving_;
+  ShowId saved_;  ///< nothing of a version reaches a node before the store has it
+  ShowId published_;
+  bool was_vouched_for_ = false;  ///< it has been attached since it last took a version from the nodes
   bool has_unsaved_seats_ = false;
   bool is_stirred_ = true;
   LocalTime review_at_;

@@ -24,8 +24,8 @@ void trim_ancestors(proto::ShowVersion& version) {
 
 bool is_refusal(const proto::ShowReceipt& receipt) { return outcome_of(receipt) == Outcome::refused; }
 
-Key copy_key(const Keyring& keys, Generation generation) {
-  return derive_key(keys.key_of(kControllers, generation).value(), "show copy");
+Key copy_key(const Keyring& keys, Generation generation, std::string_view purpose = "show value") {
+  return derive_key(keys.key_of(kControllers, generation).value(), purpose);
 }
 
 }  // namespace
@@ -108,9 +108,12 @@ proto::Copy encrypt_copy(const proto::RegisterValue& value, const Keyring& keys)
   return copy;
 }
 
-std::optional<proto::RegisterValue> decrypt_copy(Bytes copy, const Keyring& keys) {
+std::optional<proto::RegisterValue> decrypt_copy(Bytes copy, const Keyring& keys,
+                                                 const std::function<Blob(Bytes)>& read_old) {
   for (const KeyGeneration& generation : keys.generations) {
-    const std::optional<Blob> plain = decrypt(copy, copy_key(keys, generation.number));
+    std::optional<Blob> plain = decrypt(copy, copy_key(keys, generation.number));
+    if (const auto old = decrypt(copy, copy_key(keys, generation.number, "show copy")); old && read_old)
+      plain = read_old(*old);
     if (proto::RegisterValue value; plain && value.ParseFromString(field_of(*plain)) && value.has_version())
       return value;
   }

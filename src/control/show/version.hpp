@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -46,8 +47,9 @@ inline bool is_open(const proto::ShowReceipt& receipt) { return outcome_of(recei
 proto::ShowReceipt closed(proto::ShowReceipt receipt, Outcome outcome);
 
 proto::Copy encrypt_copy(const proto::RegisterValue& value, const Keyring& keys);
-/// Empty unless one of these keys opens it.
-std::optional<proto::RegisterValue> decrypt_copy(Bytes copy, const Keyring& keys);
+/// Empty unless one of these keys opens it. `read_old` converts what stored format 3 had in a copy.
+std::optional<proto::RegisterValue> decrypt_copy(Bytes copy, const Keyring& keys,
+                                                 const std::function<Blob(Bytes)>& read_old = {});
 
 /// So as to fill no queue, a copy travels in chunks, each sent when the last has been answered.
 proto::Copy chunk_of(const proto::Copy& copy, std::uint32_t offset);

@@ -72,6 +72,7 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
     status().time = clock ? std::optional(clock->show_time(now)) : std::nullopt;
     ++status().sequence;
     switcher_.describe(status().playing, now);
+    status().show_switch = switcher_.show_switch();
     incidents.describe(status());
     tell_gaps_at_ = LocalTime::never();
   }

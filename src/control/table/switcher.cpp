@@ -159,7 +159,7 @@ bool Switcher::awaits_next_packet(LocalTime now) const {
 
 void Switcher::patch(media::SampleTime from, LocalTime now) {
   Forecast then = forecast(*table_, from);
-  last_ = {last_.serial + 1, revision_, from, from, std::vector<bool>(then.outputs.size())};
+  last_ = {last_.serial + 1, revision_, from, from, std::vector<bool>(then.outputs.size()), table_->show().number()};
   awaited_.clear();
   std::vector<media::Route> routes = table_->routes(then.outputs);
   for (const media::Route& route : routes) {
@@ -205,7 +205,8 @@ void Switcher::take_hold(LocalTime now) {
   for (const auto& [key, old] : before) {
     if (!watched_.contains(key)) left_[key] = now;
   }
-  changed_ |= playing_ != patched_;
+  changed_ |= playing_ != patched_ || last_.show != show_switch_.version;
+  if (last_.show != show_switch_.version) show_switch_ = {last_.show, last_.serial, last_.from};
   playing_ = patched_;
   held_ = last_;
   proof_from_ = now + kPoll;
@@ -217,7 +218,8 @@ LocalTime Switcher::prove(LocalTime now) {
     if (proof >= proof_from_ || seen <= proof) return;
     proof = seen;
     news_ = true;
-    if (proof >= proof_from_) changed_ |= std::exchange(serial, held_.serial) == 0;
+    if (proof >= proof_from_)
+      changed_ |= std::exchange(serial, held_.serial) < std::max<Serial>(show_switch_.serial, 1);
   };
   LocalTime next = LocalTime::never();
   for (auto& [key, each] : watched_) {

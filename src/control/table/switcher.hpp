@@ -24,6 +24,7 @@ class Switcher {
     media::SampleTime cues_until;
     media::SampleTime from;
     std::vector<bool> deferred{};  ///< the outputs that kept what they had, because their new streams had not come
+    ShowVersion show = 0;
   };
 
   /// The latest times after which a stream is known to have come on one leg, and on both at once.
@@ -50,6 +51,7 @@ class Switcher {
   const Switch& held() const { return held_; }
   /// What arrives earlier may have been sent before that switch.
   LocalTime proof_from() const { return proof_from_; }
+  const ShowSwitch& show_switch() const { return show_switch_; }
   Proof proof_of(StreamKey stream) const;
 
   /// The routes that have taken over from outgoing ones since the last call.
@@ -107,6 +109,7 @@ class Switcher {
 
   Switch last_;
   Switch held_;
+  ShowSwitch show_switch_;
   LocalTime proof_from_;
   std::vector<media::Route> patched_;
   std::map<StreamKey, media::Stream> awaited_;  ///< the streams of what the last patch deferred

@@ -75,12 +75,16 @@ std::vector<std::string> former_names(Table& block, std::size_t count) {
   return names;
 }
 
-Uid read_uid(Table& block, std::unordered_set<Uid>& taken) {
+bool read_id(Table& block, std::unordered_set<Uid>& taken, Uid& uid, std::uint32_t& birth) {
   const auto given = block.find("id");
-  if (!given) return 0;
-  const auto uid = static_cast<Uid>(given->integer(kLeastUid, kGreatestUid));
+  if (!given) return false;
+  const std::int64_t id = given->integer(kLeastUid, INT64_MAX);
+  uid = static_cast<Uid>(id);
+  birth = static_cast<std::uint32_t>(id >> 32);
+  if (uid < kLeastUid || uid > kGreatestUid)
+    given->reject("nothing can have this id; leave `id` out, and it gets a new one");
   if (!taken.insert(uid).second) given->reject("something else has this id; leave `id` out, and it gets a new one");
-  return uid;
+  return true;
 }
 
 }  // namespace corvane::show::file

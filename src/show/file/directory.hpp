@@ -53,8 +53,8 @@ std::vector<std::string> names_defined(Table& block);
 /// From its `was`, what each of the `count` things that a block defines used to be called. Empty names without one.
 std::vector<std::string> former_names(Table& block, std::size_t count);
 
-/// From its `id`, or zero. It must be none of `taken`, to which it is added.
-Uid read_uid(Table& block, std::unordered_set<Uid>& taken);
+/// False if the block has no `id`. Its uid must be none of `taken`, to which it is added.
+bool read_id(Table& block, std::unordered_set<Uid>& taken, Uid& uid, std::uint32_t& birth);
 
 /// Shares `members` out over `over` in order and as evenly as can be, and gives the one that falls to `member`.
 template <class T>

@@ -33,9 +33,14 @@ void read_node_keys(Table& table, Node& node) {
     table.read("timing_priority", node.timing_priority);
   }
   if (keeps_time(node.role)) table.read("voter", node.voter_in_file);
-  if (node.role == Role::device || node.role == Role::grandmaster) table.read("box", node.box);
-  if (node.role != Role::network_switch && node.role != Role::wall_socket)
+  if (node.role == Role::device || node.role == Role::grandmaster) {
+    table.read("box", node.box);
+    table.read("keeper", node.keeper_in_file);
+  }
+  if (node.role != Role::network_switch && node.role != Role::wall_socket) {
     table.read("earlier_names", node.earlier_names);
+    table.read("box_names", node.box_names);
+  }
   if (node.role == Role::wall_socket) table.read("refuse_clock", node.refuse_clock);
   if (node.role == Role::grandmaster) {
     table.read("priority1", node.priority1, 0, 255);

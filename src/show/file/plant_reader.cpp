@@ -110,7 +110,8 @@ class PlantReader {
       Defaults settings = read_member(part, role, block, member);
       settings.node.name = names[member];
       settings.node.was = former[member];
-      if (groups.size() == 1 || !is_switch) settings.node.uid = read_uid(block, draft_.node_uids);
+      if (groups.size() == 1 || !is_switch)
+        settings.node.has_written_id = read_id(block, draft_.node_uids, settings.node.uid, settings.node.birth);
       settings.node.zone = dealt(zones, member, names.size());
       is_switch ? add_switches(settings, groups, block) : add_host(settings, groups, block);
     }

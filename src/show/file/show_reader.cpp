@@ -128,6 +128,7 @@ void read_settings(Table& top, Show& show) {
 void check_boxes(Table& top, const Show& show) {
   std::unordered_map<std::string_view, std::string_view> filled;
   for (const Node& node : show.nodes) {
+    if (node.box.empty() && !node.box_names.empty()) continue;
     const auto [earlier, is_new] = filled.try_emplace(node.box.empty() ? node.name : node.box, node.name);
     if (!is_new)
       top.reject("the box {} cannot be both {} and {}; change a `box`", earlier->first, earlier->second, node.name);
@@ -182,6 +183,11 @@ Show read_show(Table& top, const LoadOptions& options) {
   }
   choose_voters(draft.show, options.voters.value_or(voters));
   check_voters(top, draft.show);
+  choose_keepers(draft.show);
+  const auto is_host = [](const Node& it) { return it.role == Role::device || it.role == Role::grandmaster; };
+  if (std::ranges::any_of(draft.show.nodes, is_host) && std::ranges::none_of(draft.show.nodes, &Node::keeper))
+    top.reject("the show has no keeper; leave `keeper = false` out of a grandmaster or a device");
+  assign_first_births(draft.show);
   check_boxes(top, draft.show);
   if (const Result<> apart = check_card_inputs(draft.show); !apart) top.reject("{}", apart.error().message);
   check_latency(top, draft.show, options.latency.has_value());

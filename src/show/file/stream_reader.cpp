@@ -162,7 +162,8 @@ void read_streams(std::span<Table> blocks, Draft& draft) {
       } else {
         stream.media.format = read_audio(block, draft, stream);
       }
-      stream.media.uid = read_uid(block, draft.stream_uids);
+      stream.has_written_id = read_id(block, draft.stream_uids, stream.media.uid, stream.media.birth);
+      block.read("ssrc_offset", stream.ssrc_offset, 0, UINT32_MAX);
       read_group(block, stream);
       draft.streams.add(stream.name, stream.media.id, block);
       draft.show.streams.push_back(std::move(stream));

@@ -1,0 +1,413 @@
+#include "control/show/applies.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace corvane::control {
+namespace {
+
+using Kind = ApplyShow::Kind;
+
+constexpr Duration kPoll = 5ms;
+constexpr Duration kLongestRetry = 60s;
+
+Reply reply_of(const proto::ShowReceipt& receipt) {
+  Reply reply{.outcome = outcome_of(receipt), .refusal = static_cast<Refusal>(receipt.refusal())};
+  if (reply.outcome == Outcome::refused) reply.reason = kRefusedBefore;
+  if (reply.outcome == Outcome::superseded) reply.reason = "a later change of the show or of its routes overtook it";
+  if (receipt.version() > 0)
+    reply.receivers.push_back({std::string(Progress::kTheShow), reply.outcome, reply.reason, receipt.version()});
+  if (receipt.has_at()) reply.at = media::SampleTime{receipt.at()};
+  return reply;
+}
+
+}  // namespace
+
+void set_keepers(proto::ShowVersion& version, const CompiledShow& show, bool every_host) {
+  version.clear_keepers();
+  for (const Member& member : show.members) {
+    if (member.removed || !(every_host ? member.has_settings() : member.is_keeper)) continue;
+    proto::Keeper& keeper = *version.add_keepers();
+    keeper.set_name(member.name);
+    keeper.mutable_boxes()->Add(member.boxes.begin(), member.boxes.end());
+  }
+}
+
+ApplyFacts Applies::facts(LocalTime now) const {
+  return {context_.show, context_.host.mirrors(), context_.boxes, context_.host.show_time(now), now};
+}
+
+// ---- The quorum
+
+bool Applies::excuses(const proto::Keeper& keeper) const {
+  const auto is_in = [&](const auto& names) {
+    return covers(names, keeper.name()) ||
+           std::ranges::any_of(keeper.boxes(), [&](const std::string& box) { return covers(names, box); });
+  };
+  if (judged_off_) return is_in(*judged_off_);
+  if (is_in(forced_off_)) return true;
+  const Register& shared = context_.shared;
+  return std::ranges::any_of(waiting_, [&](const auto& each) {
+    const bool is_in_hand = !shared.is_changing_version() || each.second.version == id_of(shared.latest()).version;
+    return is_in_hand && is_in(each.second.switched_off);
+  });
+}
+
+bool Applies::is_attached() const {
+  const std::vector<std::string> none;
+  const auto* before = std::exchange(judged_off_, &none);
+  const bool has_quorum =
+      context_.shared.has_committed() && context_.shared.missing_keepers(context_.shared.running().version()).empty();
+  judged_off_ = before;
+  return has_quorum;
+}
+
+std::string Applies::why_behind(LocalTime now) const {
+  const Register& shared = context_.shared;
+  for (const auto& [digest, other] : context_.others.all()) {
+    if (shared.is_founded() && (other.value || other.id.version <= id_of(shared.running()).version)) continue;
+    const std::string behind = fmt::format("{} has a later version of the show than the controller's store",
+                                           other.boxes.empty() ? "a node" : other.boxes.front()->report.box());
+    if (other.value || other.is_being_fetched(now)) return behind + ", which is catching up";
+    if (!is_attached())
+      return behind + ", and no node that has a copy can be reached; switch more on, or run `corvane show keep`";
+  }
+  return {};
+}
+
+Verdict Applies::check_keepers(const proto::ShowVersion& version, bool is_merge) const {
+  const std::vector<std::string> missing = context_.shared.missing_keepers(version, is_merge);
+  if (missing.empty()) return {};
+  if (!is_merge && !context_.others.all().empty())
+    return must_wait(
+        "the show has forked, and too few of its keepers run the controller's side; run `corvane show keep`");
+  constexpr std::size_t kMostTold = 5;
+  return must_wait(
+      fmt::format("most keepers of the show are needed, and {} cannot be reached; switch on what is off, or name it "
+                  "with --switched-off",
+                  fmt::join(std::span(missing).first(std::min(missing.size(), kMostTold)), ", ")));
+}
+
+// ---- Taking a request
+
+/// The list of losses is only as good as the tables that it is made from, and the next version as the present one.
+Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
+  Register& shared = context_.shared;
+  const bool is_merge = apply.kind != Kind::apply;
+  const bool is_alone = shared.is_founded() && context_.boxes.all().empty() && !context_.boxes.has_just_opened(now);
+  if (!is_alone && !context_.boxes.has_listened(now))
+    return must_wait("the controller has not heard from the nodes yet");
+  const auto is_coming = [&](const auto& each) { return each.second.is_being_fetched(now); };
+  if (std::string behind = why_behind(now); !behind.empty() && !is_merge) return must_wait(std::move(behind));
+  if (is_merge && std::ranges::any_of(context_.others.all(), is_coming))
+    return must_wait("the controller is fetching the nodes' show");
+  insists_ = is_merge && !shared.is_founded();
+  if (!shared.is_founded()) return must_wait("the controller has not founded the show yet");
+
+  if (Verdict enough = check_keepers(shared.running().version(), is_merge); !enough) return enough;
+  is_merge ? shared.update_for_merge() : shared.update();
+  if (!shared.may_write()) {
+    if (Verdict enough = check_keepers(shared.latest().version(), is_merge); !enough) return enough;
+    return must_wait("the controller is asking the show's keepers");
+  }
+  if (shared.is_changing_version()) {
+    // A change of keys is never forced, and must not stand in the way.
+    const bool is_by_apply = shared.latest().version().request() != shared.running().version().request();
+    if (is_by_apply || apply.switched_off.empty()) {
+      forced_off_ = apply.switched_off;
+      if (Verdict enough = check_keepers(shared.latest().version(), is_merge); !enough) return enough;
+      return must_wait("the last change of the show is being committed; send it again");
+    }
+    shared.abandon_version();
+  }
+  if (shared.is_changing_version()) return must_wait("the last change of the show is being committed; send it again");
+  for (const auto& [uid, mirror] : context_.host.mirrors()) {
+    const Box* box = context_.boxes.box_of(uid);
+    if (mirror.has_been_live() || !box || !box->has_place() || !box->is_in_reach(now) ||
+        !may_follow(*box, shared.running().version()))
+      continue;
+    return must_wait("the controller is catching up with " + mirror.device().name);
+  }
+  return {};
+}
+
+/// Null for the leader's own.
+Result<const OtherVersion*> Applies::side_to_keep(const ApplyShow& apply, LocalTime now) const {
+  if (context_.others.all().empty()) return fail("the show has no fork to end");
+  if (apply.side.empty()) return context_.others.preferred(now);
+  const Box* box = context_.boxes.find(holder_of(apply.side));
+  for (const Member& member : context_.show.members) {
+    if (member.name == apply.side && member.uid == context_.own_uid) return nullptr;
+    if (member.name == apply.side && !box) box = context_.boxes.box_of(member.uid);
+  }
+  if (!box || !box->is_in_reach(now)) return fail("no box \"{:.64}\" can be heard", apply.side);
+  const auto side = context_.others.all().find(box->runs().digest);
+  if (side == context_.others.all().end()) return nullptr;
+  if (!side->second.value)
+    return fail("no node that has a copy of the show that {} runs can be reached; switch more on", apply.side);
+  return &side->second;
+}
+
+Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t random, LocalTime now) const {
+  const ApplyFacts known = facts(now);
+  const proto::ShowVersion& running = context_.shared.running().version();
+  const ShowCompiler& compiler = context_.compiler;
+  Revision revision{running.id().number() + 1, {}, random};
+  if (known.time) revision.latency_from = media::time_of(whole_millisecond_after(*known.time + kLatencyLead));
+  std::vector<const OtherVersion*> forks;
+  std::vector<Bytes> sides{context_.show.document};
+  for (const auto& [digest, other] : context_.others.all()) {
+    if (apply.kind == Kind::apply) break;
+    forks.push_back(&other);
+    revision.number = std::max(revision.number, other.id.version + 1);
+    if (other.value) sides.push_back(bytes_in(other.value->version().document()));
+  }
+  const auto keep = [&](const OtherVersion* side) {
+    return compiler.keep(side ? bytes_in(side->value->version().document()) : sides.front(), sides, revision);
+  };
+  Result<CompiledShow> next = apply.kind == Kind::keep ? side_to_keep(apply, now).and_then(keep)
+                                                       : (apply.kind == Kind::reset ? compiler.reset : compiler.revise)(
+                                                             context_.show.document, apply.file, revision);
+  if (!next) return tl::unexpected(next.error());
+
+  std::set<Uid> leaving;
+  for (const Plant::Device& device : context_.show.plant.devices) {
+    if (device.removed && is_leaving(device.uid)) leaving.insert(device.uid);
+  }
+  ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving);
+  proto::ShowVersion version = child_of(running, revision.number, next->document, random);
+  set_keepers(version, *next);
+  for (const OtherVersion* fork : forks) {
+    proto::ShowVersion parent = fork->value ? fork->value->version() : proto::ShowVersion{};
+    *parent.mutable_id() = to_proto(fork->id);
+    add_parent(version, parent);
+    if (const Result<CompiledShow> theirs = compiler.compile(bytes_in(parent.document())))
+      std::ranges::copy(losses_on_fork(known, fork->id, *theirs, *next), std::back_inserter(plan.losses));
+  }
+  return Proposal{std::move(*next), std::move(version), std::move(plan)};
+}
+
+Result<std::vector<Loss>> Applies::losses(const ApplyShow& apply, LocalTime now) const {
+  return propose(apply, 1, now).map([&](Proposal&& it) {
+    return not_allowed(std::move(it.plan.losses), apply.may_remove);
+  });
+}
+
+tl::expected<Applies::Proposal, Reply> Applies::judge(const Request& request, LocalTime now) {
+  const ApplyShow& apply = std::get<ApplyShow>(request.action);
+  if (const Verdict ready = check_ready(apply, now); !ready) return tl::unexpected(ready.error());
+  if (request.at) return must_refuse(Refusal::invalid, "only a patch or a recall can be given a time");
+  if (!apply.mistake.empty()) return must_refuse(Refusal::invalid, apply.mistake);
+  if (apply.base != 0 && apply.base != id_of(context_.shared.running()).version)
+    return must_refuse(Refusal::invalid, "the show has changed since the file was compared with it; compare it again");
+  const std::vector<Stranger> free = context_.boxes.strangers(now);
+  if (!apply.needs_box.empty() && std::ranges::count(free, apply.needs_box, &Stranger::name) == 0) {
+    return must_refuse(Refusal::unknown_name,
+                       fmt::format("no free box \"{:.64}\" can be heard; {}", apply.needs_box,
+                                   free.empty() ? "none is waiting"
+                                                : free.front().name + (free.size() == 1 ? " can" : " and others can")));
+  }
+  Result<Proposal> proposal = propose(apply, random_.next(), now);
+  if (!proposal) return must_refuse(Refusal::invalid, proposal.error().message);
+
+  std::erase_if(first_asked_, [&](const auto& each) { return now - each.second > kLongestRetry; });
+  const LocalTime first_asked = first_asked_.try_emplace(key_of(request.id), now).first->second;
+  return check_apply(facts(now), {request, proposal->next, proposal->plan, first_asked, context_.own_uid,
+                                  context_.compiler.is_rehearsal})
+      .and_then([&] { return check_keepers(proposal->version, apply.kind != Kind::apply); })
+      .map([&] { return std::move(*proposal); });
+}
+
+void Applies::write(const Request& request, std::uint64_t digest, Proposal proposal) {
+  const ApplyShow& apply = std::get<ApplyShow>(request.action);
+  proto::RegisterValue& value = context_.shared.edit();
+  for (const auto& [id, other] : context_.others.all()) {
+    if (apply.kind == Kind::apply || !other.value) continue;
+    for (const proto::ShowReceipt& theirs : other.value->receipts()) {
+      if (!find_receipt(value, theirs.request(), theirs.digest())) put_receipt(value, theirs);
+    }
+  }
+  proto::ShowReceipt& receipt = proposal.plan.receipt;
+  receipt.set_request(key_of(request.id));
+  receipt.set_digest(digest);
+  receipt.set_version(proposal.version.id().number());
+  receipt.set_emergency(request.emergency);
+  if (const media::LatencyChange& change = proposal.next.latency_change;
+      change.version == receipt.version() && change.from > ShowTime{})
+    receipt.set_at(media::sample_at(change.from).n);
+  put_receipt(value, receipt);
+  // What is off is off for the earlier applies too.
+  for (proto::ShowReceipt& each : *value.mutable_receipts()) {
+    for (const std::string& name : apply.switched_off) {
+      if (is_open(each) && !covers(each.switched_off(), name)) each.add_switched_off(name);
+    }
+  }
+  proposal.version.set_request(receipt.request());
+  *value.mutable_version() = std::move(proposal.version);
+  note_removals();
+}
+
+Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime now) {
+  const ApplyShow& apply = std::get<ApplyShow>(request.action);
+  const RequestKey key = key_of(request.id);
+  if (!lookup(key, digest, now)) {
+    judged_off_ = &apply.switched_off;
+    tl::expected<Proposal, Reply> proposal = judge(request, now);
+    judged_off_ = nullptr;
+    // The keepers may just have told of an earlier try.
+    const bool is_new = !find_receipt(context_.shared.latest(), key, digest);
+    if (!proposal && (is_new || !context_.shared.may_write())) {
+      proposal.error().id = request.id;
+      return proposal.error().outcome == Outcome::refused ? record(proposal.error(), digest) : proposal.error();
+    }
+    if (is_new) write(request, digest, std::move(*proposal));
+  }
+  if (const proto::ShowReceipt* receipt = find(key, digest); receipt->version() > 0) {
+    Waiting& waiting = waiting_[{key, receipt->digest()}];
+    waiting.version = receipt->version();
+    if (context_.boxes.has_listened(now) || context_.shared.may_write()) waiting.switched_off = apply.switched_off;
+  }
+  Reply reply = lookup(key, digest, now).value();
+  reply.id = request.id;
+  return reply;
+}
+
+Reply Applies::record(Reply outcome, std::uint64_t digest) {
+  if (!is_attached()) {
+    return {outcome.id, Outcome::unavailable,
+            {},         outcome.reason + "; but that is not final, as most keepers of the show cannot be reached",
+            0,          {},
+            {},         outcome.losses};
+  }
+  proto::ShowReceipt receipt;
+  receipt.set_request(key_of(outcome.id));
+  receipt.set_digest(digest);
+  receipt.set_refusal(static_cast<std::uint32_t>(outcome.refusal));
+  put_receipt(context_.shared.edit(), closed(receipt, outcome.outcome));
+  waiting_[{receipt.request(), digest}].outcome = outcome;
+  return while_committing(std::move(outcome));
+}
+
+// ---- How a request stands
+
+Reply Applies::while_committing(Reply outcome) const {
+  const Verdict enough = check_keepers(context_.shared.latest().version(), false);
+  const std::string waits = enough ? "the show's keepers are saving its outcome" : enough.error().reason;
+  if (!outcome.receivers.empty() && outcome.receivers.front().receiver == Progress::kTheShow)
+    outcome.receivers.front() = {std::string(Progress::kTheShow), Outcome::pending, waits};
+  outcome.outcome = Outcome::pending;
+  outcome.reason = waits;
+  return outcome;
+}
+
+/// Until the leader has chosen, only the store's own write is known to be going ahead or to be answered for.
+const proto::ShowReceipt* Applies::find(RequestKey request, std::uint64_t digest) const {
+  const Register& shared = context_.shared;
+  const proto::ShowReceipt* committed = find_receipt(shared.running(), request, digest);
+  if (committed) return committed;
+  return find_receipt(shared.may_write()           ? shared.latest()
+                      : shared.record().has_open() ? shared.record().open()
+                                                   : shared.record().running(),
+                      request, digest);
+}
+
+std::optional<Reply> Applies::lookup(RequestKey request, std::uint64_t digest, LocalTime now) const {
+  const proto::ShowReceipt* receipt = find(request, digest);
+  if (!receipt) return std::nullopt;
+  const bool has_committed = receipt == find_receipt(context_.shared.running(), request, digest);
+  if (receipt->digest() != digest && receipt->digest() != 0) {
+    constexpr auto kReused = "its id has been used for another request; give each request an id of its own";
+    return has_committed ? must_refuse(Refusal::id_reused, kReused).value() : must_wait(kReused).value();
+  }
+  const auto waiting = waiting_.find({request, receipt->digest()});
+  const std::optional<Reply> in_full = waiting == waiting_.end() ? std::nullopt : waiting->second.outcome;
+  if (is_open(*receipt)) {
+    Reply reply = in_full ? *in_full : progress_of(*receipt, now);
+    return reply.outcome == Outcome::pending ? reply : while_committing(std::move(reply));
+  }
+  Reply reply = in_full && in_full->outcome == outcome_of(*receipt) ? *in_full : reply_of(*receipt);
+  return has_committed ? reply : while_committing(std::move(reply));
+}
+
+std::string Applies::show_waits_for(const proto::ShowReceipt& receipt, LocalTime now) const {
+  if (!find_receipt(context_.shared.running(), receipt.request(), receipt.digest())) {
+    const Verdict enough = check_keepers(context_.shared.latest().version(), false);
+    return enough ? "its keepers have not saved it yet" : enough.error().reason;
+  }
+  if (std::string reason = context_.distributor.waits_for(now); !reason.empty()) return reason;
+  if (std::string reason = context_.switches.waits_for(now); !reason.empty()) return reason;
+  return latency_is_changing(facts(now)) ? "the change of latency waits for its sample" : "";
+}
+
+Reply Applies::progress_of(const proto::ShowReceipt& receipt, LocalTime now) const {
+  Reply reply = reply_of(receipt);
+  reply.receivers = {
+      {std::string(Progress::kTheShow), Outcome::pending, show_waits_for(receipt, now), receipt.version()}};
+  if (reply.receivers.front().reason.empty()) reply.receivers.front().outcome = Outcome::acknowledged;
+  const bool has_committed = find_receipt(context_.shared.running(), receipt.request(), receipt.digest());
+  ApplyProgress& progress = waiting_[{receipt.request(), receipt.digest()}].progress;
+  const ApplyFacts known = facts(now);
+  for (const proto::ApplyPart& part : receipt.parts())
+    reply.receivers.push_back(has_committed ? progress.of(receipt, part, known, context_.outlet)
+                                            : Progress{part.name()});
+  sum_up(reply);
+  return reply;
+}
+
+bool Applies::is_leaving(Uid receiver) const {
+  for (const proto::ShowReceipt& receipt : context_.shared.running().receipts()) {
+    for (const proto::ApplyPart& part : receipt.parts()) {
+      if (part.receiver() == receiver && part.proof() == proto::ApplyPart::SILENT) return true;
+    }
+  }
+  return false;
+}
+
+void Applies::note_removals() {
+  const Register& shared = context_.shared;
+  const ShowId coming = shared.is_changing_version() ? id_of(shared.latest()) : ShowId{};
+  if (std::exchange(removals_of_, coming) == coming) return;
+  being_removed_.clear();
+  forced_off_.clear();
+  if (!shared.is_changing_version()) return;
+  const Result<CompiledShow> next = context_.compiler.compile(bytes_in(shared.latest().version().document()));
+  if (!next) return;
+  for (const Plant::Device& device : context_.show.plant.devices) {
+    if (shrinks(device, next->plant)) being_removed_.insert(device.uid);
+  }
+  for (const Plant::Stream& stream : context_.show.plant.streams) {
+    if (shrinks(stream, next->plant)) being_removed_.insert(stream.source.stream.uid);
+  }
+}
+
+LocalTime Applies::run(LocalTime now) {
+  Register& shared = context_.shared;
+  note_removals();
+  for (const proto::ShowReceipt& receipt : shared.record().open().receipts()) {
+    if (!has_read_store_) waiting_.try_emplace({receipt.request(), receipt.digest()});
+  }
+  has_read_store_ = true;
+  for (const proto::ShowReceipt& receipt : shared.running().receipts()) {
+    if (!is_open(receipt)) continue;
+    Reply reply = progress_of(receipt, now);
+    const proto::ShowReceipt* latest = find_receipt(shared.latest(), receipt.request(), receipt.digest());
+    if (reply.outcome == Outcome::pending || !shared.may_write() || !latest || !is_open(*latest)) continue;
+    put_receipt(shared.edit(), closed(receipt, reply.outcome));
+    waiting_[{receipt.request(), receipt.digest()}].outcome = std::move(reply);
+  }
+  std::vector<std::pair<Key, Reply>> ended;
+  for (const auto& [key, waiting] : waiting_) {
+    const proto::ShowReceipt* committed = find_receipt(shared.running(), key.first, key.second);
+    if (committed ? is_open(*committed) : find(key.first, key.second) != nullptr) continue;
+    ended.emplace_back(key, lookup(key.first, key.second, now)
+                                .value_or(must_wait("the show's keepers did not save it; send it again").value()));
+  }
+  for (auto& [key, reply] : ended) {
+    waiting_.erase(key);
+    context_.host.on_outcome(key.first, key.second, std::move(reply));
+  }
+  return waiting_.empty() ? LocalTime::never() : now + kPoll;
+}
+
+}  // namespace corvane::control

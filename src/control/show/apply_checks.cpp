@@ -1,0 +1,235 @@
+#include "control/show/apply_checks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "media/description.hpp"
+
+namespace corvane::control {
+namespace {
+
+/// The controller has the time only from devices' reports.
+constexpr Duration kTimeDoubt = 200ms;
+constexpr std::size_t kMostReceiversTold = 10;
+constexpr std::size_t kMostLossesTold = 1000;
+
+const ApplyShow& apply_of(const ApplyCase& asked) { return std::get<ApplyShow>(asked.request.action); }
+
+bool may_be_playing(const Mirror& mirror) {
+  return mirror.device().outputs > 0 && (!mirror.has_been_live() || !mirror.streams().empty());
+}
+
+Verdict check_leader(const ApplyFacts& facts, const ApplyCase& asked) {
+  const auto is_it = [&](const Member& member) { return member.uid == asked.leader && !member.removed; };
+  if (apply_of(asked).kind == ApplyShow::Kind::keep || std::ranges::none_of(facts.show.members, is_it) ||
+      std::ranges::any_of(asked.next.members, is_it))
+    return {};
+  return must_refuse(Refusal::invalid,
+                     "this file removes the controller that leads; add the new controller first, and remove this one "
+                     "once the new one leads");
+}
+
+/// A patch of a foreign stream is refused for the same clash, and an export that had one would not load.
+Verdict check_foreign_streams(const ApplyFacts& facts, const ApplyCase& asked) {
+  for (const auto& [uid, mirror] : facts.mirrors) {
+    if (!same_in(asked.next.plant, mirror.device())) continue;
+    for (const Table* table : {&mirror.table(), &mirror.outlook()}) {
+      for (const auto& each : table->sources()) {
+        const Source& source = each.second;
+        // The last file's own foreign routes go with that file.
+        if (!is_foreign_key(each.first) ||
+            std::ranges::count(mirror.device().feeds, source.stream.id, &Feed::stream) > 0)
+          continue;
+        const auto is_rival = [&](const Plant::Stream& own) {
+          return !own.removed &&
+                 (own.source.name == source.name || media::shares_a_group(source.stream, own.source.stream));
+        };
+        const auto rival = std::ranges::find_if(asked.next.plant.streams, is_rival);
+        if (rival == asked.next.plant.streams.end() || std::ranges::any_of(facts.show.plant.streams, is_rival))
+          continue;
+        return must_refuse(Refusal::invalid, fmt::format("the stream \"{}\" has the name or a group of the foreign "
+                                                         "stream \"{}\" on {}; change it, or first remove "
+                                                         "that stream's routes, in scenes too",
+                                                         rival->source.name, source.name, mirror.device().name));
+      }
+    }
+  }
+  return {};
+}
+
+/// A rehearsal's stand-ins keep to the first file that told of them.
+Verdict check_rehearsal(const ApplyFacts& facts, const ApplyCase& asked) {
+  if (!asked.is_rehearsal) return {};
+  if (asked.next.marks != facts.show.marks) {
+    return must_refuse(
+        Refusal::invalid,
+        "a rehearsal's switches keep the `dscp` that they were started with; start it again from this file");
+  }
+  std::map<Uid, Input> before;
+  for (const Plant::Device& device : facts.show.plant.devices) {
+    if (device.removed) continue;
+    for (Input& input : facts.show.settings_of(device.node).inputs) before[input.source.stream.uid] = std::move(input);
+  }
+  for (const Plant::Device& device : asked.next.plant.devices) {
+    for (const Input& input : asked.next.settings_of(device.node).inputs) {
+      const auto old = before.find(input.source.stream.uid);
+      if (old == before.end() || old->second.source.stream.format != input.source.stream.format ||
+          old->second.source.stream.sender != input.source.stream.sender)
+        continue;
+      if (old->second.wav == input.wav || (!input.wav_name.empty() && old->second.wav_name == input.wav_name)) continue;
+      return must_refuse(
+          Refusal::invalid,
+          fmt::format("in a rehearsal \"{}\" keeps the `wav` that it was started with; start it again from this file",
+                      input.source.name));
+    }
+  }
+  return {};
+}
+
+/// Clocks that all start again at once leave no time to play by, so that is for between shows.
+Verdict check_clocks(const ApplyFacts& facts, const ApplyCase& asked) {
+  const auto timing_of = [](const CompiledShow& show) {
+    const auto host = std::ranges::find_if(show.members, &Member::has_settings);
+    return host == show.members.end() ? timing::Settings{} : show.settings_of(host->node).timing;
+  };
+  const auto keys = timing::keys_that_restart(timing_of(facts.show).profile, timing_of(asked.next).profile);
+  if (keys.empty()) return {};
+  for (const auto& [uid, mirror] : facts.mirrors) {
+    if (!may_be_playing(mirror)) continue;
+    if (!mirror.link().reachable(facts.now) && covers(apply_of(asked).switched_off, mirror.device().name)) continue;
+    return must_refuse(
+        Refusal::invalid,
+        fmt::format("a change of `{}` restarts every clock, and {} may be playing; between shows, switch off "
+                    "every device, and apply this file with --switched-off '*'",
+                    fmt::join(keys, "`, `"), mirror.device().name));
+  }
+  return {};
+}
+
+Verdict check_consent(const ApplyFacts& /*facts*/, const ApplyCase& asked) {
+  const ApplyShow& apply = apply_of(asked);
+  if (apply.kind == ApplyShow::Kind::reset) return {};
+  const std::vector<Loss>& all = asked.plan.losses;
+  if (!apply.if_removals.empty() && !all.empty() && digest_of(all) != apply.if_removals)
+    return must_refuse(Refusal::would_remove,
+                       "it would now remove other routes than were listed; compare the file again", all);
+  const std::vector<Loss> losses = not_allowed(all, apply.may_remove);
+  if (losses.empty()) return {};
+  return must_refuse(Refusal::would_remove, describe(losses), losses);
+}
+
+/// A receiver that this leader has not heard may hold routes that the store has lost, from any stream.
+Verdict check_unheard(const ApplyFacts& facts, const ApplyCase& asked) {
+  const ApplyShow& apply = apply_of(asked);
+  if (apply.kind != ApplyShow::Kind::apply) return {};
+  const auto narrowed = std::ranges::find_if(facts.show.plant.streams, [&](const Plant::Stream& it) {
+    return shrinks(it, asked.next.plant) && !covers(apply.may_remove, it.source.name);
+  });
+  for (const auto& [uid, mirror] : facts.mirrors) {
+    const Plant::Device& device = mirror.device();
+    if (device.outputs == 0 || mirror.has_been_live() || covers(apply.may_remove, device.name)) continue;
+    const bool is_patched = std::ranges::any_of(asked.plan.receipt.parts(), [&](const proto::ApplyPart& it) {
+      return it.receiver() == device.uid && !it.added().empty();
+    });
+    if (const bool loses = shrinks(device, asked.next.plant); loses || is_patched) {
+      return must_wait(fmt::format(
+          "{} has not been heard, and may have routes on the outputs that {}; switch it on, or allow their removal",
+          device.name, loses ? "it loses" : "the file patches"));
+    }
+    if (narrowed != facts.show.plant.streams.end()) {
+      return must_wait(
+          fmt::format("{} has not been heard, and may have routes from {}; switch it on, or allow their removal",
+                      device.name, narrowed->source.name));
+    }
+  }
+  return {};
+}
+
+Verdict check_room(const ApplyFacts& /*facts*/, const ApplyCase& asked) {
+  // A spare adds nothing to a link, even to one that is too full already.
+  const auto& parts = asked.plan.receipt.parts();
+  const auto is_spare = [](const proto::ApplyPart& it) { return it.proof() == proto::ApplyPart::ALL; };
+  if (!apply_of(asked).needs_box.empty() && !parts.empty() && std::ranges::all_of(parts, is_spare)) return {};
+  if (!asked.plan.room) return must_refuse(Refusal::overload, asked.plan.room.error().message);
+  if (!asked.plan.room_beside_unheard && !asked.request.emergency)
+    return must_wait(asked.plan.room_beside_unheard.error().message);
+  return {};
+}
+
+/// A running box loses its place only to one that can be heard. But it may have died just before the crew asked.
+Verdict check_boxes(const ApplyFacts& facts, const ApplyCase& asked) {
+  for (const Member& place : asked.next.members) {
+    const Box* box = place.removed || place.boxes.empty() ? nullptr : facts.boxes.box_of(place.uid);
+    if (!box || !box->has_place() || !box->is_in_reach(facts.now)) continue;
+    const auto can_fill = [&](const std::string& name) {
+      const Box* other = facts.boxes.find(holder_of(name));
+      return other && other->is_in_reach(facts.now) && other->report.is_grandmaster() == box->report.is_grandmaster();
+    };
+    if (std::ranges::any_of(place.boxes, can_fill)) continue;
+    if (box->heard <= asked.first_asked) {
+      return must_wait(fmt::format("no box \"{:.64}\" can be heard, and {} may still be running; send it again",
+                                   place.boxes.front(), box->report.box()));
+    }
+    return must_refuse(
+        Refusal::unknown_name,
+        fmt::format("no box \"{:.64}\" can be heard to take the place of {}, which is running; switch it on, "
+                    "or delete that `box` line",
+                    place.boxes.front(), box->report.box()));
+  }
+  return {};
+}
+
+/// A receiver that plays on at the old latency echoes the rest, so each must have been heard since the crew asked.
+Verdict check_latency(const ApplyFacts& facts, const ApplyCase& asked) {
+  if (facts.show.plant.latency == asked.next.plant.latency) return {};
+  if (latency_is_changing(facts)) return must_wait("the last change of latency waits for its sample; send it again");
+  std::vector<std::string> away;
+  bool all_heard = true;
+  for (const auto& [uid, mirror] : facts.mirrors) {
+    if (!may_be_playing(mirror) || covers(apply_of(asked).switched_off, mirror.device().name)) continue;
+    if (!mirror.link().reachable(facts.now)) away.push_back(mirror.device().name);
+    all_heard &= mirror.link().heard_since(asked.first_asked);
+  }
+  if (away.empty()) {
+    if (all_heard) return {};
+    return must_wait("a change of latency waits a second to hear from every receiver; send it again");
+  }
+  std::ranges::sort(away);
+  if (away.size() > kMostReceiversTold) {
+    away[kMostReceiversTold] = fmt::format("and {} more", away.size() - kMostReceiversTold);
+    away.resize(kMostReceiversTold + 1);
+  }
+  return must_refuse(Refusal::invalid, fmt::format("{} cannot be heard, and would echo at the old latency; restore "
+                                                   "contact, or name what is off with --switched-off",
+                                                   fmt::join(away, ", ")));
+}
+
+}  // namespace
+
+tl::unexpected<Reply> must_wait(std::string reason) {
+  return tl::unexpected(Reply{.outcome = Outcome::unavailable, .reason = std::move(reason)});
+}
+
+tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vector<Loss> losses) {
+  losses.resize(std::min(losses.size(), kMostLossesTold));
+  return tl::unexpected(
+      Reply{.outcome = Outcome::refused, .refusal = refusal, .reason = std::move(reason), .losses = std::move(losses)});
+}
+
+Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked) {
+  for (const auto check : {check_leader, check_foreign_streams, check_rehearsal, check_clocks, check_consent,
+                           check_unheard, check_room, check_boxes, check_latency}) {
+    if (Verdict verdict = check(facts, asked); !verdict) return verdict;
+  }
+  return {};
+}
+
+bool latency_is_changing(const ApplyFacts& facts) {
+  const ShowTime from = facts.show.latency_change.from;
+  // A controller that has just started cannot tell the time, and may have made the change a moment before.
+  if (!facts.time) return from > ShowTime{} && facts.boxes.has_just_opened(facts.now);
+  return *facts.time < from + kTimeDoubt && from < *facts.time + 2 * kLatencyLead;
+}
+
+}  // namespace corvane::control

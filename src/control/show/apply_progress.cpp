@@ -1,0 +1,150 @@
+#include "control/show/apply_progress.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace corvane::control {
+namespace {
+
+/// A foreign stream that has not come in this time is not being sent.
+constexpr Duration kLongestJoin = 3s;
+
+constexpr char kOutOfReach[] = "it cannot be reached";
+
+bool is_said_to_be_off(const proto::ShowReceipt& apply, const proto::ApplyPart& part, const Member* member) {
+  const auto is_named = [&](const std::string& name) { return covers(apply.switched_off(), name); };
+  return is_named(part.name()) || (member && (is_named(member->name) || std::ranges::any_of(member->boxes, is_named)));
+}
+
+/// A removed receiver's box has saved that, has taken another place, or has been released.
+bool has_left(const proto::ShowReceipt& apply, const proto::ApplyPart& part, const ApplyFacts& facts) {
+  return std::ranges::any_of(part.boxes(), [&](const std::string& name) {
+    const Box* box = facts.boxes.find(holder_of(name));
+    if (box && !box->member && box->runs().version == 0) return box->report.node() == 0;
+    return box && box->runs().uid == facts.show.uid && box->runs().version >= apply.version() && !box->owes_save();
+  });
+}
+
+std::string silence_waits_for(const proto::ShowReceipt& apply, const proto::ApplyPart& part, const ApplyFacts& facts,
+                              Outlet& outlet) {
+  const auto mirror = facts.mirrors.find(part.receiver());
+  const Member* member = facts.boxes.member(part.receiver());
+  // A device falls silent by its settings alone, and sends no status that counts once its key is retired.
+  const bool is_heard = member && mirror != facts.mirrors.end() && mirror->second.link().reachable(facts.now);
+  if (is_heard && !mirror->second.link().status().value().playing.empty()) return "it has not fallen silent yet";
+  if (has_left(apply, part, facts)) return {};
+  const Box* box = facts.boxes.box_of(part.receiver());
+  if (is_heard || (box && box->is_in_reach(facts.now))) return "it has not saved its removal yet";
+  const PerLeg<std::uint64_t> cards{box ? box->report.red_card() : 0, box ? box->report.blue_card() : 0};
+  if (is_said_to_be_off(apply, part, member) || outlet.has_stopped(part.receiver(), cards)) return {};
+  return "it cannot be reached, and plays on until it hears of its removal; if it is off, say so with --switched-off";
+}
+
+std::string save_waits_for(const proto::ShowReceipt& apply, const proto::ApplyPart& part, const ApplyFacts& facts) {
+  const Box* box = facts.boxes.box_of(part.receiver());
+  if (box && box->runs().uid == facts.show.uid && box->runs().version >= apply.version() && !box->owes_save())
+    return {};
+  if (box && box->is_in_reach(facts.now)) return "it has not saved it yet";
+  if (is_said_to_be_off(apply, part, facts.boxes.member(part.receiver()))) return {};
+  return "it cannot be reached, and must learn that a name has a new meaning; if it is off, say so with --switched-off";
+}
+
+std::string_view missing_legs(PerLeg<bool> arriving) {
+  return arriving.red == arriving.blue ? "red and blue" : name(arriving.red ? Leg::blue : Leg::red);
+}
+
+}  // namespace
+
+Progress ApplyProgress::of(const proto::ShowReceipt& apply, const proto::ApplyPart& part, const ApplyFacts& facts,
+                           Outlet& outlet) {
+  if (const auto ended = ended_.find(part.receiver()); ended != ended_.end()) return ended->second;
+  const Member* member = facts.boxes.member(part.receiver());
+  Progress progress{member ? member->name : part.name(), Outcome::acknowledged};
+  if (part.proof() == proto::ApplyPart::SILENT) {
+    progress.reason = silence_waits_for(apply, part, facts, outlet);
+  } else if (!member || member->removed) {
+    if (part.proof() != proto::ApplyPart::SAVED)
+      progress = {part.name(), Outcome::superseded, "it has been removed from the show"};
+  } else if (part.proof() == proto::ApplyPart::SAVED) {
+    progress.reason = save_waits_for(apply, part, facts);
+  } else {
+    prove(apply, part, facts, progress);
+  }
+  if (progress.outcome == Outcome::acknowledged && !progress.reason.empty()) progress.outcome = Outcome::pending;
+  if (progress.outcome != Outcome::pending) ended_[part.receiver()] = progress;
+  return progress;
+}
+
+/// Leaves the outcome `acknowledged` if the part is to wait for the reason that it gives.
+void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPart& part, const ApplyFacts& facts,
+                          Progress& progress) {
+  const Mirror& mirror = facts.mirrors.at(part.receiver());
+  const Table& table = mirror.table();
+  const std::optional<Status>& status = mirror.link().status();
+  const auto wait = [&](std::string reason) {
+    progress = {progress.receiver, Outcome::acknowledged, std::move(reason)};
+  };
+  if (!status || !mirror.link().reachable(facts.now)) return wait(kOutOfReach);
+  if (!mirror.is_live()) return wait("the controller is catching up with it");
+  if (!status->disk_trouble.empty()) return wait(status->disk_trouble);
+  if (table.show().number() < apply.version() || !mirror.is_saved()) return wait("it has not saved it yet");
+  const ShowSwitch& made = status->show_switch;
+  const Outputs outputs = table.outputs();
+  const bool is_silent = status->playing.empty() && std::ranges::none_of(outputs, &proto::Output::stream);
+  if (made.version < apply.version() && !is_silent)
+    return wait(status->time ? "it has not switched yet" : "it has no show time yet");
+  if (apply.emergency()) progress.outcome = Outcome::unprotected;
+
+  std::vector<bool> is_added(outputs.size());
+  bool was_overtaken = false;
+  for (const proto::ApplyPart::Route& route : part.added()) {
+    for (std::uint32_t output = route.output(); output < route.output() + route.count(); ++output) {
+      const bool stands = output < outputs.size() && outputs[output].stream() == route.stream() &&
+                          outputs[output].channel() == route.channel() + output - route.output();
+      stands ? void(is_added[output] = true) : void(was_overtaken = true);
+    }
+  }
+  const bool is_spare = part.proof() == proto::ApplyPart::ALL;
+  for (const media::Route& route : table.routes(outputs)) {
+    const StreamKey key = stream_key(route.stream);
+    if (!is_spare && !is_added[route.output] && std::ranges::count(apply.altered_streams(), key) == 0) continue;
+    const std::string& stream = table.source(key)->name;
+    const bool has_one_leg = route.stream.dialect && !route.stream.has_two_legs();
+    const auto playing = std::ranges::find(status->playing, feed_of(route), &Playing::feed);
+    const Playing seen = playing == status->playing.end() ? Playing{} : *playing;
+    if ((apply.emergency() || has_one_leg ? seen.proved_on_one : seen.proved_on_both) >= made.serial) {
+      if (has_one_leg && is_added[route.output])
+        progress = {progress.receiver, Outcome::unprotected, stream + " comes on one network only"};
+    } else if (!is_spare || is_added[route.output] || !is_sender_off(route.stream, part.receiver(), facts)) {
+      return wait(fmt::format("waiting for {} to arrive{}{}", stream, has_one_leg ? "" : " on ",
+                              has_one_leg ? "" : missing_legs(seen.arriving)));
+    }
+  }
+  for (const Leg leg : kLegs) {
+    if (!apply.emergency() && !mirror.link().reachable(leg, facts.now))
+      return wait(fmt::format("it cannot be reached on {}", name(leg)));
+  }
+  if (const Box* box = facts.boxes.box_of(part.receiver()); is_spare && box && !box->report.input_trouble().empty())
+    return wait(box->report.input_trouble());
+  if (was_overtaken) progress = {progress.receiver, Outcome::superseded, "a later change overtook it"};
+  progress.version = table.head().version();
+  if (made.version == apply.version()) progress.from = made.from;
+}
+
+/// A foreign sender does not report, so it is off when no receiver gets its stream.
+bool ApplyProgress::is_sender_off(const media::Stream& stream, Uid receiver, const ApplyFacts& facts) {
+  if (!media::is_foreign(stream.id)) return facts.boxes.is_absent(stream.sender, receiver, facts.now);
+  const auto arrives = [&](const Playing& it) {
+    return it.feed.stream == stream.id && (it.arriving.red || it.arriving.blue || it.wrong_stream);
+  };
+  const bool is_heard = std::ranges::any_of(facts.mirrors, [&](const auto& each) {
+    const StatusLink& link = each.second.link();
+    return link.status() && link.reachable(facts.now) && std::ranges::any_of(link.status()->playing, arrives);
+  });
+  LocalTime& since = missing_since_.try_emplace({receiver, stream.id}, facts.now).first->second;
+  if (is_heard) since = facts.now;
+  return facts.now - since >= kLongestJoin;
+}
+
+}  // namespace corvane::control

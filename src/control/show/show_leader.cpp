@@ -1,0 +1,385 @@
+#include "control/show/show_leader.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/stored.hpp"
+
+namespace corvane::control {
+namespace {
+
+constexpr Duration kReviewInterval = 100ms;
+
+proto::RegisterRecord record_in(const Contents& store) {
+  const auto found = store.find(ShowLeader::kRegisterKey);
+  return (found == store.end() ? std::nullopt : from_stored<proto::RegisterRecord>(found->second))
+      .value_or(proto::RegisterRecord{});
+}
+
+/// What tells whether a report brings anything new.
+auto state_of(const proto::ShowReport& it) {
+  return std::tuple(it.life(), it.node(), it.runs().digest(), it.answered(), it.stands_by(), it.saved(),
+                    it.disk_works(), it.copy().digest(), it.receiving(), it.received(), it.keeper().promise().nonce(),
+                    rank_of(it.keeper().stamp()));
+}
+
+StoredShow stored_show(const proto::ShowVersion& version) {
+  const ShowId id = id_of(version.id());
+  return {id.uid,    id.version,        {version.document().begin(), version.document().end()},
+          id.digest, version.request(), {version.ancestors().begin(), version.ancestors().end()}};
+}
+
+}  // namespace
+
+Result<CompiledShow> ShowLeader::open(const Contents& store, const ShowCompiler& compiler, const StoredShow& file,
+                                      const std::string& file_name) {
+  const proto::RegisterRecord record = record_in(store);
+  Result<CompiledShow> show =
+      compiler.compile(record.has_running() ? bytes_in(record.running().version().document()) : Bytes(file.document));
+  if (show && show->uid != file.uid && show->name != file_name) {
+    return fail("it holds the show \"{}\", and the controller's file is of \"{}\"; give each show a store of its own",
+                show->name, file_name);
+  }
+  return show;
+}
+
+ShowLeader::ShowLeader(const Context& context, Host& host, const Contents& store, std::uint64_t entropy, LocalTime now)
+    : context_(context),
+      host_(host),
+      now_(now),
+      random_(entropy),
+      boxes_(context.show, now),
+      register_(
+          record_in(store), [this](const proto::Keeper& it) { return view_of(it); }, context.outlet.keys(),
+          Random(entropy).fork(1)),
+      distributor_(context.show, boxes_, register_, context.transport, context.outlet.keys()),
+      switches_(context.show, context.key_server),
+      others_(context.show, boxes_, register_),
+      applies_({context.show, context.compiler, context.own_uid, host, context.outlet, register_, boxes_, others_,
+                distributor_, switches_},
+               Random(entropy).fork(2)),
+      duplicates_(Random(entropy).fork(3)),
+      duplicates_by_node_(Random(entropy).fork(4)),
+      first_{
+          context.file.uid, kFirstShowVersion,
+          Random(context.compiler.digest(context.file.document)).fork(context.outlet.keys().ring().plant_id).next()} {
+  const auto seats = store.find(kSeatsKey);
+  if (seats != store.end())
+    distributor_.added_seats() = from_stored<timing::AddedSeats>(seats->second).value_or(timing::AddedSeats{});
+  index();
+}
+
+// ---- Following the running version
+
+void ShowLeader::index() {
+  const proto::ShowVersion& version = register_.running().version();
+  stored_ = std::make_shared<const StoredShow>(is_founded() ? stored_show(version)
+                                                            : StoredShow{first_.uid, 0, context_.file.document});
+  boxes_.index_members();
+  context_.key_server.set_members(context_.show, context_.own_uid, context_.has_foreign_switches);
+  context_.key_server.stop_serving();
+  published_ = {};
+  is_stirred_ = true;
+}
+
+void ShowLeader::follow(CompiledShow next, bool is_from_nodes) {
+  context_.show.follow(std::move(next));
+  index();
+  host_.on_show_changed(is_from_nodes);
+}
+
+/// Runs a value that needs no commit. Where it lacks something here, the same is made of it by any controller.
+void ShowLeader::start_from(proto::RegisterValue value, bool is_from_nodes) {
+  proto::ShowVersion& version = *value.mutable_version();
+  Result<CompiledShow> show = context_.compiler.compile(bytes_in(version.document()));
+  // A rehearsal's addresses and latency must not reach real gear. Routes and scenes stay as they are.
+  if (show && show->is_from_elsewhere) {
+    const ShowVersion number = version.id().number() + 1;
+    show = context_.compiler.settle(show->document, {number});
+    if (show) version = child_of(version, number, show->document, 0);
+  }
+  if (!show) return register_.dispute(id_of(value));
+  // Before there were keepers, half of the hosts held each version.
+  if (version.keepers().empty()) set_keepers(version, *show, id_of(value) != first_);
+  register_.start_from(value);
+  follow(std::move(*show), is_from_nodes);
+}
+
+void ShowLeader::found() {
+  proto::RegisterValue first;
+  *first.mutable_version()->mutable_id() = to_proto(first_);
+  first.mutable_version()->set_document(field_of(context_.file.document));
+  first.mutable_version()->set_key_generation(context_.outlet.keys().ring().oldest().number);
+  start_from(std::move(first), false);
+}
+
+/// An empty store takes the show that the boxes run. It founds its file's only if none of them has any.
+void ShowLeader::find_a_show(LocalTime now) {
+  const OtherVersion* preferred = others_.preferred(now);
+  const auto own = others_.all().find(first_.digest);
+  const bool has_listened = boxes_.has_listened(now);
+  if (own != others_.all().end() && others_.all().size() == 1) return found();
+  if (preferred && (has_listened || 2 * others_.followers(preferred->value->version(), {}, now) > boxes_.places()))
+    return start_from(*preferred->value, preferred->id != first_);
+
+  bool has_blank = false;
+  for (const auto& [holder, box] : boxes_.all()) {
+    if (!box.is_in_reach(now)) continue;
+    has_blank = true;
+    // The controller may have been started with the wrong file.
+    if (box.member && box.report.answered() && box.runs().uid != first_.uid && box.report.file_show() != first_.uid)
+      return;
+  }
+  // A node of an earlier build cannot say which show it has.
+  const std::vector<Trouble> troubles = context_.troubles.list({}, now);
+  const bool may_have_a_show =
+      !others_.all().empty() || std::ranges::count(troubles, Trouble::Kind::other_protocol, &Trouble::kind) > 0;
+  if (applies_.insists() || (has_blank && has_listened && !may_have_a_show)) found();
+}
+
+/// Follows a descendant of the running version, if that is safe.
+void ShowLeader::weigh(LocalTime now) {
+  const ShowId running = id_of(register_.running());
+  for (const auto& [digest, other] : others_.all()) {
+    if (!other.value || !includes(other.value->version(), running)) continue;
+    const proto::ShowVersion& version = other.value->version();
+    const auto is_its = [&](std::uint64_t disputed) {
+      return includes(version, {.digest = disputed}) && !includes(register_.running().version(), {.digest = disputed});
+    };
+    if (std::ranges::any_of(register_.record().disputed(), is_its)) continue;
+    // Most keepers know nothing of it, so it was forced, or is from before every disk was emptied. The crew decides.
+    const Result<CompiledShow> next = context_.compiler.compile(bytes_in(version.document()));
+    if (next && was_vouched_for_ && host_.has_requests() &&
+        !plan_apply({context_.show, host_.mirrors(), boxes_, {}, now}, *next).losses.empty()) {
+      register_.dispute(other.id);
+      continue;
+    }
+    was_vouched_for_ = false;
+    return start_from(*other.value, true);
+  }
+  // A store that has neither committed nor served anything is as good as empty, and may choose again.
+  const OtherVersion* preferred = register_.record().was_committed() ? nullptr : others_.preferred(now);
+  if (!preferred || host_.has_requests() || std::ranges::count(register_.record().disputed(), preferred->id.digest) > 0)
+    return;
+  if (running.version == kFirstShowVersion) register_.abandon_first_version();
+  start_from(*preferred->value, true);
+}
+
+/// Commits what the leader changes by itself: the generations of keys, and the keepers of a converted version.
+void ShowLeader::maintain(LocalTime now) {
+  if (!register_.may_write() || register_.is_changing_version() || !applies_.is_attached() ||
+      !why_no_requests(now).empty())
+    return;
+  const proto::ShowVersion& running = register_.running().version();
+  const std::optional<KeyServer::Generations> keys = context_.key_server.wanted(now);
+  const auto keeps = [](const Member& it) { return it.is_keeper && !it.removed; };
+  const ShowId abandoned{.digest = register_.record().abandoned()};
+  const bool has_abandoned = abandoned.digest != 0 && !includes(running, abandoned);
+  if (!keys && !has_abandoned && running.keepers_size() == std::ranges::count_if(context_.show.members, keeps)) return;
+
+  proto::ShowVersion next = child_of(running, running.id().number() + 1, context_.show.document, random_.next());
+  set_keepers(next, context_.show);
+  if (has_abandoned) next.add_ancestors(abandoned.digest);
+  if (keys) {
+    next.set_key_generation(keys->in_use);
+    next.set_oldest_key_generation(keys->oldest_accepted);
+  }
+  *register_.edit().mutable_version() = std::move(next);
+}
+
+// ---- The boxes' reports
+
+KeeperView ShowLeader::view_of(const proto::Keeper& keeper) const {
+  using enum KeeperView::Standing;
+  const Box* box = nullptr;
+  for (const std::string& name : keeper.boxes()) {
+    const Box* named = boxes_.find(holder_of(name));
+    if (named && (!box || named->heard > box->heard)) box = named;
+  }
+  KeeperView view;
+  if (box)
+    view = {silent, box->signer.holder,
+            box->report.keeper().show() == context_.show.uid ? &box->report.keeper() : nullptr};
+  // Every quorum then has most of the keepers that do have disks, so any two still meet.
+  if (box && !box->was_given_a_disk()) {
+    view.standing = excused;
+  } else if (!box || !box->is_in_reach(now_) || !box->report.disk_works()) {
+    view.standing = applies_.excuses(keeper) ? excused : silent;
+  } else {
+    view.standing = may_follow(*box, register_.latest().version()) ? present : forked;
+  }
+  return view;
+}
+
+void ShowLeader::note_troubles(const Box& box, LocalTime now) {
+  using enum Trouble::Kind;
+  const proto::ShowReport& report = box.report;
+  TroubleLog& troubles = context_.troubles;
+  if (!box.has_place()) {
+    const Member* former = boxes_.member(report.node());
+    if (!box.member && former && !former->removed && box.runs().uid == id().uid &&
+        relation(box.runs()) == Relation::behind && std::ranges::count(former->former_names, report.box()) > 0)
+      troubles.count(duplicate, former->uid, now,
+                     fmt::format("It is {}, which was replaced, and is now listed as a spare", report.box()));
+    return;
+  }
+  troubles.note_total(settings_not_understood, box.member->uid, report.not_understood(), now);
+  if (!report.disk_trouble().empty()) troubles.count(disk, box.member->uid, now, report.disk_trouble());
+  if (!report.input_trouble().empty()) troubles.count(input, box.member->uid, now, report.input_trouble());
+  if (box.member->is_keeper && !box.was_given_a_disk()) troubles.count(keeper, box.member->uid, now);
+}
+
+bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now) {
+  const Member* member = boxes_.member_for(report);
+  const Uid node = member && !member->removed ? member->uid : 0;
+  DuplicateDetector::Verdict verdict = duplicates_.judge(signer.holder, report, now);
+  // A node that has been renamed may be filled under each of its names.
+  if (verdict.has_the_place && node != 0 && relation(id_of(report.runs())) <= Relation::behind)
+    verdict = duplicates_by_node_.judge(node, report, now);
+  if (verdict.answer) answers_[signer.holder] = {std::move(*verdict.answer), signer, leg};
+  if (verdict.is_duplicate) context_.troubles.count(Trouble::Kind::duplicate, node, now);
+  if (!verdict.has_the_place) return false;
+
+  const std::unique_ptr<proto::Copy> chunk(report.release_chunk());
+  const Box* box = boxes_.find(signer.holder);
+  const bool has_progressed = chunk || !box || !box->is_in_reach(now) || state_of(box->report) != state_of(report);
+  box = boxes_.hear(signer, std::move(report), now);
+  if (!box) return true;
+  is_stirred_ |= has_progressed;
+  distributor_.hear(*box, has_progressed, now);
+  note_troubles(*box, now);
+  if (box->has_place() && box->runs() == id() && !box->report.added_seats().empty()) {
+    const auto seats = decode<timing::AddedSeats>(bytes_in(box->report.added_seats()));
+    if (seats && distributor_.added_seats().take(seats->voter_list, seats->seats)) {
+      has_unsaved_seats_ = true;
+      distributor_.schedule_all(now);
+    }
+  }
+  if (const std::optional<proto::Copy> copy = chunk ? distributor_.take(signer.holder, *chunk, now) : std::nullopt) {
+    std::optional<proto::RegisterValue> value =
+        decrypt_copy(bytes_in(copy->bytes()), context_.outlet.keys().ring(), context_.compiler.read_old_copy);
+    // Only a box's `copy` is known to have committed.
+    if (box->report.copy().digest() == copy->id().digest()) others_.take(copy->id(), value);
+    if (register_.wanted() && register_.wanted()->copy.digest() == copy->id().digest())
+      register_.take_wanted(std::move(value));
+  }
+  return true;
+}
+
+// ---- A turn
+
+void ShowLeader::review(LocalTime now) {
+  const bool lacks_keepers = register_.running().version().keepers().empty() && boxes_.places() > 0;
+  if (is_founded() && (context_.show.is_from_elsewhere || lacks_keepers)) start_from(register_.running(), false);
+  const auto survey = [&] { others_.survey(context_.key_server.oldest_accepted(), distributor_.source(now), now); };
+  survey();
+  const std::shared_ptr<const StoredShow> before = stored_;
+  is_founded() ? weigh(now) : find_a_show(now);
+  if (stored_ != before) survey();
+
+  register_.update();
+  was_vouched_for_ |= others_.all().empty() && is_attached();
+  maintain(now);
+  review_at_ = std::min(applies_.run(now), now + kReviewInterval);
+  register_.update();
+
+  std::optional<Register::Fetch> wanted = register_.wanted();
+  ShowVersion latest = 0;
+  for (const auto& [digest, other] : others_.all()) {
+    if (!other.source || other.id.version <= latest) continue;
+    wanted = {other.source->signer.holder, other.source->report.copy()};
+    latest = other.id.version;
+  }
+  distributor_.fetch(wanted, now);
+}
+
+LocalTime ShowLeader::run(LocalTime now) {
+  now_ = now;
+  for (auto& [holder, answer] : std::exchange(answers_, {}))
+    context_.transport.send(holder, std::move(answer.directive), answer.signer, answer.leg);
+  if (std::exchange(is_stirred_, false) || now >= review_at_) review(now);
+  if (std::exchange(sent_revision_, register_.revision()) != register_.revision()) distributor_.schedule_all(now);
+
+  LocalTime next = review_at_;
+  if (is_founded() && saved_ == id()) {
+    const proto::ShowVersion& version = register_.running().version();
+    if (std::exchange(published_, id()) != id()) {
+      distributor_.publish(now);
+      switches_.follow(id().version);
+      context_.key_server.serve({version.key_generation(), version.oldest_key_generation()});
+    }
+    next = std::min(next, switches_.send(now));
+  }
+  return std::min(next, distributor_.send(now));
+}
+
+void ShowLeader::begin_save(Transaction& transaction) {
+  if (!register_.is_saved()) transaction[kRegisterKey] = to_stored(register_.record());
+  if (std::exchange(has_unsaved_seats_, false)) transaction[kSeatsKey] = to_stored(distributor_.added_seats());
+  saving_ = id_of(register_.record().running());
+  register_.begin_save();
+}
+
+void ShowLeader::end_save(LocalTime now) {
+  now_ = now;
+  saved_ = saving_;
+  is_stirred_ |= !register_.is_saved();
+  if (!register_.end_save() || id_of(register_.running()) == id()) return;
+  Result<CompiledShow> next = context_.compiler.compile(bytes_in(register_.running().version().document()));
+  if (next) follow(std::move(*next), !register_.is_own_version());
+}
+
+// ---- Views
+
+ShowLeader::Relation ShowLeader::relation(const ShowId& theirs) const {
+  if (!is_founded()) return Relation::ahead;
+  if (theirs == id()) return Relation::same;
+  if (theirs.version == 0 || includes(register_.running().version(), theirs)) return Relation::behind;
+  const auto other = others_.all().find(theirs.digest);
+  const bool is_known = other != others_.all().end() && other->second.value;
+  return theirs.uid == id().uid && theirs.version > id().version && !is_known ? Relation::ahead : Relation::fork;
+}
+
+bool ShowLeader::may_be_old(LocalTime now) const {
+  // A plant that is off can be prepared from the file.
+  constexpr Duration kLongestWait = 5s;
+  if (!why_no_requests(now).empty()) return true;
+  if (!is_founded()) return !boxes_.all().empty() || boxes_.has_just_opened(now - kLongestWait + kListening);
+  return !is_attached() && !boxes_.has_listened(now) && (boxes_.has_just_opened(now) || !boxes_.all().empty());
+}
+
+ControllerApi::Backing ShowLeader::backing(LocalTime now) const {
+  using enum ControllerApi::Backing;
+  if (is_founded() && boxes_.all().empty()) return unheard;
+  return (was_vouched_for_ || is_attached()) && !may_be_old(now) ? confirmed : partial;
+}
+
+std::vector<Fork> ShowLeader::forks(LocalTime now) const {
+  std::vector<Fork> forks;
+  const OtherVersion* preferred = others_.preferred(now);
+  for (const auto& [digest, other] : others_.all()) {
+    if (other.is_being_fetched(now) || (!is_founded() && preferred) || includes(register_.latest().version(), other.id))
+      continue;
+    Fork& fork = forks.emplace_back(Fork{{other.id.uid, other.id.version, {}, digest}, {}, &other == preferred});
+    if (other.value) fork.show = stored_show(other.value->version());
+    for (const Box* box : other.boxes) fork.boxes.push_back(box->report.box());
+  }
+  return forks;
+}
+
+std::vector<Trouble> ShowLeader::troubles(LocalTime now) const {
+  std::vector<Trouble> troubles;
+  for (const Fork& fork : forks(now)) {
+    const std::string detail = fork.show.document.empty() ? "No node that has a copy of that version can be reached"
+                               : fork.is_preferred        ? "More boxes run that version than the controller's"
+                                                          : "";
+    if (fork.boxes.empty() && !is_attached()) troubles.push_back({Trouble::Kind::fork, {}, 1, detail});
+    for (const Box* box : others_.all().at(fork.show.digest).boxes)
+      troubles.push_back(
+          {Trouble::Kind::fork, box->has_place() ? std::optional(box->member->node) : std::nullopt, 1, detail});
+  }
+  return troubles;
+}
+
+}  // namespace corvane::control
