@@ -22,7 +22,8 @@ Arrivals::Arrivals(const Backplane& backplane) : backplane_(backplane) { flows_.
 void Arrivals::note(PortId port, Bytes frame) {
   const auto datagram = wire::peek_udp(frame);
   if (!datagram || datagram->payload.size() < wire::kRtpHeaderSize) return;
-  const Flow fresh{port, load_be<std::uint32_t>(&datagram->payload[kSsrcAt]), backplane_.witness.now()};
+  const Flow fresh{port, load_be<std::uint32_t>(&datagram->payload[kSsrcAt]), backplane_.witness.now(),
+                   datagram->destination.address};
   const auto key = [](const Flow& it) { return std::pair(it.port, it.ssrc); };
   const auto flow = std::ranges::lower_bound(flows_, key(fresh), {}, key);
   if (flow == flows_.end() || key(*flow) != key(fresh)) return write(*flows_.insert(flow, fresh), true);
@@ -42,7 +43,7 @@ void Arrivals::sweep() {
 }
 
 void Arrivals::write(const Flow& flow, bool on) const {
-  const StreamId stream = backplane_.sources.stream_sent_as(flow.ssrc);
+  const StreamId stream = backplane_.sources.stream_sent_as(flow.group, flow.ssrc);
   if (media::is_foreign(stream)) return;
   backplane_.witness.write(evidence::Arriving{flow.port, stream, on, backplane_.witness.now() - flow.last});
 }

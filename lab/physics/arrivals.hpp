@@ -23,6 +23,7 @@ class Arrivals {
     PortId port = 0;
     std::uint32_t ssrc = 0;
     TrueTime last;
+    wire::Ipv4 group;
   };
 
   void write(const Flow& flow, bool on) const;

@@ -26,7 +26,6 @@ struct Boot {
   std::filesystem::path folder{};                                   ///< of its show file, if it read one
   bool has_our_switches = false;  ///< though its file may leave addresses open, as in a rehearsal with edits
   std::string place{};            ///< in a rehearsal, its node's name in the file, if the box has another
-  bool has_card = false;          ///< it joins its streams to a sound card's inputs by their numbers
 };
 
 control::ShowClientSettings client_settings(const Boot& boot);

@@ -11,7 +11,11 @@ namespace corvane::evidence {
 class StreamNumbers {
  public:
   explicit StreamNumbers(const show::Show& hardware) {
-    for (const show::Stream& stream : hardware.streams) by_ssrc_[media::ssrc_of(stream.media)] = stream.media.id;
+    for (const show::Stream& stream : hardware.streams) {
+      const std::uint32_t ssrc = media::ssrc_of(stream.media);
+      by_ssrc_[ssrc] = stream.media.id;
+      for (const Leg leg : kLegs) by_packet_[packet_key(stream.media.flows[leg].group.address, ssrc)] = stream.media.id;
+    }
   }
 
   /// A stream that the manifest lacks, because an edit that nobody foresaw has added it, counts as foreign.
@@ -23,7 +27,18 @@ class StreamNumbers {
     return media::is_foreign(stream.id) ? stream.id : of(media::ssrc_of(stream));
   }
 
+  /// For the SSRC of a packet, whose salt no file tells.
+  StreamId sent_to(wire::Ipv4 group, std::uint32_t ssrc) const {
+    const auto found = by_packet_.find(packet_key(group, ssrc));
+    return found == by_packet_.end() ? ssrc | media::kForeignBit : found->second;
+  }
+
  private:
+  static std::uint64_t packet_key(wire::Ipv4 group, std::uint32_t ssrc) {
+    return std::uint64_t{group.bits} << 32 | (ssrc & ~media::kSaltedBits);
+  }
+
+  boost::unordered_flat_map<std::uint64_t, StreamId> by_packet_;
   boost::unordered_flat_map<std::uint32_t, StreamId> by_ssrc_;
 };
 

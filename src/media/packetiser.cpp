@@ -45,7 +45,7 @@ AudioFormat audio_format(std::uint16_t channels) {
   return format;
 }
 
-Packetiser::Packetiser(const Stream& stream) : cadence_(stream.format), ssrc_(ssrc_of(stream)) {
+Packetiser::Packetiser(const Stream& stream) : cadence_(stream.format), ssrc_(ssrc_of(stream) ^ stream.ssrc_salt) {
   if (const auto* audio = std::get_if<AudioFormat>(&stream.format)) {
     audio_bytes_ = kSampleBytes * audio->channels * audio->samples_per_packet;
   } else {

@@ -22,6 +22,7 @@ inline constexpr std::uint8_t kAudioPayloadType = 97;
 AudioFormat audio_format(std::uint16_t channels);
 
 /// A digest of the stream's uid, sender and format, so that a node which missed an edit of any of them is not played.
+/// A packet has these bits, flipped by the stream's salt and by the plant's id.
 std::uint32_t ssrc_of(const Stream& stream);
 
 /// Everything in a packet follows from its number, so both legs carry the same bytes and a restart leaves no trace.

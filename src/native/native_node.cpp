@@ -117,7 +117,6 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       }
       if (tell) tell(settings);
     };
-    boot.has_card = options.card.connect;
     host_ = assembly::assemble_host(boot, platform_, *this, assembly::Guests::possible, &desk_);
     if (desk_ && !options.evidence.folder.empty()) requests_.emplace(*desk_, logbook);
     if (desk_ && options.probe) desk_ = &options.probe->watch(*desk_, witness_);

@@ -67,8 +67,8 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<control::NodeSe
     return stream;
   };
   // Only the streams of its settings are this node's, so the others are given a sender that does not exist.
-  for (const control::Source& source : settings->first_table.sources) {
-    if (!source.stream.dialect) put(source);
+  for (const auto& [name, route] : settings->file_routes) {
+    if (!route.stream.dialect) put({name, route.stream});
   }
   for (show::Stream& stream : show.streams) stream.sender = static_cast<NodeId>(show.nodes.size());
   std::uint16_t in_order = 0;  // the settings' order, which need not be the file's

@@ -18,9 +18,6 @@ constexpr Duration kInTouchFor = control::kStatusReportInterval + 200ms;
 /// A controller that has just come back has yet to tell the receivers, and to take the applies that waited for it.
 constexpr Duration kInTouchAfter = 3s;
 
-/// A controller that stands by, or has just started, knows of no earlier build.
-constexpr Duration kEarlierBuildLasts = 3s;
-
 platform::Platform with_disk(const platform::Platform& platform, platform::Disk& disk) {
   platform::Platform copy{platform.clock, platform.converters, platform.reporter,
                           disk,           platform.keys,       platform.entropy};
@@ -74,27 +71,21 @@ bool ManagedHost::on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime a
   const bool is_new = !beacons_.contains(controller);
   if (beacon.is_replayed(leg, datagram.source.address.bits)) return false;
   if (is_new && beacons_.size() == kMostControllers) return false;
-  // A recording of an earlier build's beacon could come from anywhere.
-  if (beacons_[controller].has_addresses() && !beacon.has_addresses()) return false;
   addresses_.learn(controller, leg, datagram.source.address, std::min(arrived, platform_.clock.now()));
   const bool has_restarted = std::exchange(beacons_[controller], beacon).life != beacon.life;
   if (has_restarted) client_.prompt(platform_.clock.now());
-  note_beacon(beacon, has_restarted);
+  note_beacon(has_restarted);
   if (!is_new) return true;
   client_.set_controllers(addresses_.peers());
   if (running_) follow(*running_);
   return true;
 }
 
-void ManagedHost::note_beacon(const control::Beacon& beacon, bool has_restarted) {
+void ManagedHost::note_beacon(bool has_restarted) {
+  if (!client_.is_answered()) return;
   const LocalTime now = platform_.clock.now();
-  if (client_.is_answered()) {
-    if (has_restarted || contact_.last < now - kInTouchFor) in_touch_since_ = now;
-    contact_ = {now, now - in_touch_since_ >= kInTouchAfter ? std::optional(now + kInTouchFor) : std::nullopt};
-    has_been_in_steady_touch_ |= contact_.steady_until.has_value();
-  }
-  if (earlier_build_heard_ < now - kEarlierBuildLasts) earlier_build_heard_.reset();
-  if (beacon.hears_earlier_build || !beacon.has_addresses()) earlier_build_heard_ = now;
+  if (std::exchange(last_beacon_, now) < now - kInTouchFor || has_restarted) in_touch_since_ = now;
+  has_been_in_steady_touch_ |= now - in_touch_since_ >= kInTouchAfter;
 }
 
 void ManagedHost::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
@@ -115,10 +106,9 @@ LocalTime ManagedHost::run() {
   if (auto trouble = disk_.take_trouble()) client_.note_disk_trouble(std::move(*trouble));
   client_.note_input_trouble(platform_.converters.source_trouble());
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
-  if (device_) {
-    device_->set_contact(contact_);
-    device_->set_earlier_builds(earlier_build_heard_.has_value());
-  }
+  const std::pair runs = running_ ? std::pair(running_->show.digest, running_->uid) : std::pair(std::uint64_t{}, Uid{});
+  if (client_.has_read_disk() && std::exchange(reported_, runs) != runs)
+    platform_.reporter.show_running(runs.first, runs.second);
   const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
   const LocalTime client_due = client_.run(now);
   return std::min(
@@ -135,21 +125,19 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   config.uid = settings.uid;
   config.show_version = settings.show.version;
   config.latency_change = settings.latency_change;
-  config.namings = settings.namings;
-  config.known_fingerprints = settings.fingerprints;
-  config.wrong_inputs = settings.wrong_inputs;
   for (const control::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
-    config.sent_fingerprints.push_back(input.fingerprints);
+    config.sent_fingerprints.emplace_back();
+    if (settings.show.version == 0)
+      config.namings.push_back({input.source.stream.uid, input.source.stream.uid, false, media::NameFilter{}});
     if (announces_) config.announced.push_back(input.source);
   }
-  const control::Table& table = settings.first_table;
   if (settings.has_controller) {
     const control::ShowVersion saved = client_.is_saved() ? settings.show.version : 0;
-    config.keeper = {{settings.uid, addresses_.peers(), settings.outputs, table, settings.show, saved}, &addresses_};
+    config.keeper = {{settings.uid, addresses_.peers(), settings.outputs, settings.file_routes, settings.show, saved},
+                     &addresses_};
   } else {
-    for (const control::Feed& feed : table.feeds)
-      config.routes.push_back(route_of(feed, table.source(feed.stream).stream));
+    for (const control::FileRoute& each : settings.file_routes) config.routes.push_back(each.route);
   }
   return config;
 }

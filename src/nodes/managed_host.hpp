@@ -38,7 +38,7 @@ class ManagedHost final : public platform::Host {
 
  private:
   bool on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
-  void note_beacon(const control::Beacon& beacon, bool has_restarted);
+  void note_beacon(bool has_restarted);
   void follow(control::NodeSettings settings);
   void share_seats();
   void stop();
@@ -57,15 +57,15 @@ class ManagedHost final : public platform::Host {
   std::map<Uid, control::Beacon> beacons_;  ///< the last from each controller
   LocalTime in_touch_since_;
   bool has_been_in_steady_touch_ = false;
-  Device::Contact contact_;
-  std::optional<LocalTime> earlier_build_heard_;  ///< of which a beacon last told, unless later ones have not
+  std::optional<LocalTime> last_beacon_;
   RouteOutlet outlet_;
   control::ShowClient client_;
 
   PerLeg<bool> carrier_;
   bool stirred_ = true;
   std::optional<control::NodeSettings> running_;
-  std::optional<Device::Hardware> former_;  ///< of the last node that ran since power-up
+  std::optional<std::pair<std::uint64_t, Uid>> reported_;  ///< the version and the place that the reporter was told
+  std::optional<Device::Hardware> former_;                 ///< of the last node that ran since power-up
   std::unique_ptr<Device> device_;
   std::unique_ptr<Grandmaster> grandmaster_;
   platform::Host* host_ = nullptr;  ///< whichever of those it has

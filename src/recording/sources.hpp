@@ -25,7 +25,9 @@ class Sources {
   const evidence::StreamNumbers& numbers() const { return numbers_; }
 
   /// For an SSRC as it is in a packet.
-  StreamId stream_sent_as(std::uint32_t ssrc) const { return numbers_.of(ssrc ^ plant_id_); }
+  StreamId stream_sent_as(wire::Ipv4 group, std::uint32_t ssrc) const {
+    return numbers_.sent_to(group, ssrc ^ plant_id_);
+  }
 
   void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const {
     kind(stream).source->render(stream, packet, stamp, content);

@@ -73,6 +73,7 @@ class ShowClient {
 
   /// Empty until it has any.
   const std::optional<NodeSettings>& settings() const { return settings_; }
+  bool has_read_disk() const { return disk_ != Disk::opening; }
   bool is_answered() const { return report().answered(); }
   bool is_saved() const { return report().saved(); }
 

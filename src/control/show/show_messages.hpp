@@ -95,15 +95,13 @@ struct SwitchSettings {
 struct Beacon {
   std::uint64_t life = 0;
   std::uint64_t sequence = 0;
-  std::uint32_t red_address = 0;  ///< both are zero from an earlier build
+  std::uint32_t red_address = 0;
   std::uint32_t blue_address = 0;
   Blob claim{};  ///< a proto::Claim that only controllers can read or make
 
-  bool has_addresses() const { return red_address != 0 || blue_address != 0; }
-
   /// True for a copy that somebody else has sent.
   bool is_replayed(Leg leg, std::uint32_t source) const {
-    return has_addresses() && source != (leg == Leg::red ? red_address : blue_address);
+    return source != (leg == Leg::red ? red_address : blue_address);
   }
 };
 
