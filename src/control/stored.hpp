@@ -61,12 +61,9 @@ std::optional<T> from_stored(Bytes bytes) {
   return fields ? decode<T>(*fields) : std::nullopt;
 }
 
-/// The same for a sound record of this format that cannot be decoded, such as a table with a field from a later build.
-template <class T>
-Result<> check_understood(Bytes bytes) {
-  if (!unwrap_stored(bytes) || from_stored<T>(bytes)) return {};
-  return fail("it has a record that only a later corvane understands, and has been left as it is; run that build");
-}
+/// For a sound record of this format that has a field from a later build.
+inline constexpr char kOnlyALaterBuild[] =
+    "it has a record that only a later corvane understands, and has been left as it is; run that build";
 
 /// Visits the records whose keys are `prefix` and a decimal number, in the order of their keys.
 void for_each_numbered(const Contents& disk, std::string_view prefix, auto visit) {

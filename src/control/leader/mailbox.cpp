@@ -12,7 +12,7 @@ Result<std::size_t> Mailbox::load(const Contents& store, LocalTime now) {
     if (!stored) return void(unsaved_.insert(number));
     is_understood &= is_valid(stored->op());
     numbers_[identity(stored->op())] = number;
-    entries_[number] = {.op = stored->op(), .admitted = stored->admitted(), .inherited = true};
+    entries_[number] = {stored->op(), stored->admitted(), is_timed(stored->op()), true};
     if (!stored->op().has_accepted()) entries_[number].undated = now;
   });
   if (!is_understood) return fail("{}", kOnlyALaterBuild);
@@ -20,8 +20,8 @@ Result<std::size_t> Mailbox::load(const Contents& store, LocalTime now) {
 }
 
 const Mailbox::Entry* Mailbox::find(RequestKey request, std::uint64_t digest) const {
-  const auto number = numbers_.find({request, digest});
-  return number == numbers_.end() ? nullptr : &entries_.at(number->second);
+  const std::optional<std::uint64_t> number = number_of(request, digest);
+  return number ? &entries_.at(*number) : nullptr;
 }
 
 void Mailbox::push(Entry entry) {
@@ -31,14 +31,9 @@ void Mailbox::push(Entry entry) {
   entries_[end_++] = std::move(entry);
 }
 
-Mailbox::Entry& Mailbox::edit(std::uint64_t number) {
-  unsaved_.insert(number);
-  return entries_.at(number);
-}
-
-Mailbox::Entry* Mailbox::edit(RequestKey request, std::uint64_t digest) {
+std::optional<std::uint64_t> Mailbox::number_of(RequestKey request, std::uint64_t digest) const {
   const auto number = numbers_.find({request, digest});
-  return number == numbers_.end() ? nullptr : &edit(number->second);
+  return number == numbers_.end() ? std::nullopt : std::optional(number->second);
 }
 
 Mailbox::Entries::iterator Mailbox::erase(Entries::iterator entry) {

@@ -27,6 +27,9 @@ class Mailbox {
 
   explicit Mailbox(std::string prefix) : prefix_(std::move(prefix)) {}
 
+  /// Whether an entry with this operation must wait for the SceneTimer.
+  static bool is_timed(const proto::Op& op) { return op.has_at() || op.withdraw().has_at(); }
+
   /// Returns how many records were damaged. It is an error if a later build wrote one.
   Result<std::size_t> load(const Contents& store, LocalTime now);
 
@@ -39,9 +42,9 @@ class Mailbox {
 
   void push(Entry entry);
 
-  /// The next commit saves the change, but the entry does not wait for that.
-  Entry& edit(std::uint64_t number);
-  Entry* edit(RequestKey request, std::uint64_t digest);
+  /// A change that is made through this is not saved: any later leader would work it out afresh.
+  Entry& at(std::uint64_t number) { return entries_.at(number); }
+  std::optional<std::uint64_t> number_of(RequestKey request, std::uint64_t digest) const;
 
   /// Looks only at those before the number `end`. Returns how many it erased.
   std::size_t erase_if(auto chosen, std::uint64_t end = ~std::uint64_t{}) {

@@ -29,6 +29,9 @@ class StatusLink {
   /// The device is sent a new Poll, though nothing is wanted of it.
   void challenge() { is_new_poll_ = is_prompted_ = true; }
 
+  /// Whether the device has sent something that wants an answer.
+  bool is_prompted() const { return is_prompted_; }
+
   /// The latest that is believed.
   const std::optional<Status>& status() const { return status_; }
   Duration status_age(LocalTime now) const { return now - status_at_; }

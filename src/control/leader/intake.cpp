@@ -1,0 +1,321 @@
+#include "control/leader/intake.hpp"
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+#include "control/table/edit.hpp"
+#include "control/table/step.hpp"
+#include "media/description.hpp"
+
+namespace corvane::control {
+namespace {
+
+constexpr Duration kFurthestAhead = 96h;
+
+template <class... Args>
+tl::unexpected<Rejection> reject(Refusal refusal, fmt::format_string<Args...> format, Args&&... args) {
+  return tl::unexpected(Rejection{refusal, fmt::format(format, std::forward<Args>(args)...)});
+}
+
+bool needs_a_route(const proto::Op& op) {
+  return std::ranges::any_of(op.patch().edits(), [](const proto::Edit& it) {
+    return it.verb() == proto::Edit::SWAP || it.verb() == proto::Edit::DELAY;
+  });
+}
+
+std::set<std::string_view> receiver_names(const Request& request) {
+  std::set<std::string_view> names;
+  const auto* patch = std::get_if<Patch>(&request.action);
+  const auto* save = std::get_if<SaveScene>(&request.action);
+  if (save) names.insert(save->receivers.begin(), save->receivers.end());
+  if (patch || (save && save->routes)) {
+    for (const Edit& edit : patch ? patch->edits : *save->routes) names.insert(edit.receiver);
+  }
+  return names;
+}
+
+proto::Op erasure_of(const std::string& scene) {
+  proto::Op op;
+  op.set_erase(scene);
+  return op;
+}
+
+proto::Op recall_of(const std::string& scene) {
+  proto::Op op;
+  op.set_recall(scene);
+  return op;
+}
+
+}  // namespace
+
+std::vector<Uid> receivers_in(const Parts& parts) {
+  std::vector<Uid> receivers;
+  receivers.reserve(parts.size());
+  for (const auto& [receiver, op] : parts) receivers.push_back(receiver);
+  return receivers;
+}
+
+void Intake::index_names() {
+  devices_.clear();
+  streams_.clear();
+  for (const Plant::Device& device : show_.plant.devices) {
+    if (!device.removed) devices_[device.name] = device.uid;
+  }
+  for (const Plant::Stream& stream : show_.plant.streams) {
+    if (!stream.removed) streams_[stream.source.name] = stream.source.stream.id;
+  }
+}
+
+std::vector<Uid> Intake::named_in(const Request& request) const {
+  const std::set<std::string_view> names = receiver_names(request);
+  const auto is_former = [&](const std::string& name) { return names.contains(name); };
+  std::vector<Uid> named;
+  for (const Member& member : show_.members) {
+    const bool is_named = names.contains(member.name) || std::ranges::any_of(member.former_names, is_former);
+    if (!is_named || member.role != Member::Role::device) continue;
+    if (member.removed || receivers_.at(member.uid).device().outputs > 0) named.push_back(member.uid);
+  }
+  return named;
+}
+
+bool Intake::has_unknown_receiver(const Request& request) const {
+  return std::ranges::any_of(receiver_names(request), [&](std::string_view name) { return !receiver_named(std::string(name)); });
+}
+
+Checked<const Plant::Device*> Intake::receiver_named(const std::string& name) const {
+  const auto found = devices_.find(name);
+  if (found == devices_.end()) return reject(Refusal::unknown_name, "the show has no device named \"{:.64}\"", name);
+  const Plant::Device& device = receivers_.at(found->second).device();
+  if (device.outputs == 0) return reject(Refusal::invalid, "{} has no outputs", name);
+  return &device;
+}
+
+Checked<const Source*> Intake::stream_of(const Edit& edit) const {
+  const Plant& plant = show_.plant;
+  const auto named = streams_.find(edit.stream);
+  if (edit.announced && named != streams_.end()) {
+    return reject(Refusal::invalid, "{} is the show's own; route a foreign stream of that name by its SDP file",
+                  edit.stream);
+  }
+  if (edit.announced && !edit.foreign)
+    return reject(Refusal::unknown_name, "no one stream is announced as \"{:.64}\"", edit.stream);
+  if (!edit.foreign) {
+    if (named != streams_.end()) return &plant.stream(named->second).source;
+    return reject(Refusal::unknown_name, "the show has no stream named \"{:.64}\"", edit.stream);
+  }
+  if (const auto sound = media::check_foreign(*edit.foreign); !sound) {
+    return reject(Refusal::invalid, "{}", sound.error().message);
+  }
+  for (const Plant::Stream& own : plant.streams) {
+    const auto& [name, stream] = own.source;
+    if (own.removed || !shares_a_group(*edit.foreign, stream)) continue;
+    if (tells_of(*edit.foreign, stream)) return &own.source;
+    return reject(Refusal::invalid, "that group carries the show's own {}, which is not as described; send to another",
+                  name);
+  }
+  if (named != streams_.end() || !is_name(edit.stream)) {
+    return reject(Refusal::invalid,
+                  "give a foreign stream a name of 1 to {} plain characters that the show does not use", kLongestName);
+  }
+  const Source source = foreign_source(edit.stream, *edit.foreign);
+  plant.learn({source});
+  if (const Source& known = plant.stream(source.stream.id).source; known == source) return &known;
+  return reject(Refusal::invalid, "by rare chance {} has another stream's digest; give it another name", edit.stream);
+}
+
+Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto::Op& op) const {
+  if (edit.channels == 0) return reject(Refusal::invalid, "an edit needs at least one channel");
+  if (const int last = edit.output + edit.channels.value_or(1); last > device.outputs) {
+    return reject(Refusal::invalid, "{} has no output {}: it has {}", device.name, last, device.outputs);
+  }
+  if (edit.verb == Verb::delay && !edit.delay_samples) return reject(Refusal::invalid, "give the new delay");
+  proto::Route route = make_route({edit.output, edit.channels.value_or(0)});
+  if (edit.delay_samples && (edit.verb == Verb::add || edit.verb == Verb::delay)) {
+    if (*edit.delay_samples < 0 || *edit.delay_samples > media::kMaxDelaySamples) {
+      return reject(Refusal::invalid, "a delay of {} samples is out of range: give 0 to {}", *edit.delay_samples,
+                    media::kMaxDelaySamples);
+    }
+    route.set_delay(*edit.delay_samples);
+  }
+  if (edit.verb == Verb::add || edit.verb == Verb::swap) {
+    const Checked<const Source*> source = stream_of(edit);
+    if (!source) return tl::unexpected(source.error());
+    route.set_stream(name_source(op, **source));
+    route.set_channel(edit.first_channel);
+    const media::Stream& stream = (*source)->stream;
+    const int rest = std::max(static_cast<int>(channels_of(stream)) - edit.first_channel, 1);
+    const Feed feed{{edit.output, edit.channels.value_or(edit.verb == Verb::add ? rest : 1)}, stream.id, edit.first_channel};
+    if (const auto fits = check_fit(feed, device, show_.plant); !fits)
+      return reject(Refusal::invalid, "{}", fits.error().message);
+    if (edit.verb == Verb::add) route.set_count(feed.outputs.count);
+  }
+  if (edit.if_version) op.set_if_version(std::min(*edit.if_version, op.has_if_version() ? op.if_version() : ~Version{}));
+  *op.mutable_patch()->add_edits() = make_edit(static_cast<proto::Edit::Verb>(edit.verb), route);
+  return {};
+}
+
+Checked<Parts> Intake::split(const std::vector<Edit>& edits) const {
+  if (edits.size() > kMostEdits) return reject(Refusal::invalid, "a request holds at most {} edits", kMostEdits);
+  Parts parts;
+  for (const Edit& edit : edits) {
+    const Checked<> added = receiver_named(edit.receiver).and_then([&](const Plant::Device* device) {
+      return add_edit(edit, *device, parts[device->uid]);
+    });
+    if (!added) return tl::unexpected(added.error());
+  }
+  return parts;
+}
+
+Checked<Parts> Intake::split(const SaveScene& save) const {
+  if (!is_name(save.name)) return reject(Refusal::invalid, "a scene's name has 1 to {} plain characters", kLongestName);
+  const std::vector<Edit>& routes = save.routes.value_or(std::vector<Edit>{});
+  if (std::ranges::any_of(routes, [](const Edit& it) { return it.verb != Verb::add; }))
+    return reject(Refusal::invalid, "a scene's routes can only be additions");
+  Checked<Parts> parts = split(routes);
+  if (!parts) return parts;
+  for (const std::string& name : save.receivers) {
+    const auto device = receiver_named(name);
+    if (!device) return tl::unexpected(device.error());
+    parts->try_emplace((*device)->uid);
+  }
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    if (!save.routes && save.receivers.empty() && mirror.device().outputs > 0) parts->try_emplace(uid);
+  }
+  if (parts->empty()) return parts;
+
+  for (auto& [uid, op] : *parts) {
+    proto::Op::Save share;
+    share.set_scene(save.name);
+    if (save.routes) share.mutable_routes();
+    for (const proto::Edit& edit : op.patch().edits()) *share.mutable_routes()->add_routes() = edit.route();
+    *op.mutable_save() = std::move(share);
+  }
+  // The scene that it replaces may have had other receivers.
+  parts->merge(holders_of(save.name, erasure_of(save.name)));
+  return parts;
+}
+
+/// A receiver that has not been live may hold a share that the store has lost, so it counts too.
+Parts Intake::holders_of(const std::string& scene, const proto::Op& op) const {
+  Parts parts;
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    if (mirror.device().outputs == 0) continue;
+    // A deletion that is still queued exists only in the store, so a later one cannot rest on it.
+    const bool is_still_held = op.has_erase() && mirror.table().share(scene);
+    if (!mirror.has_been_live() || is_still_held || mirror.outlook().share(scene)) parts[uid] = op;
+  }
+  return parts;
+}
+
+Checked<Parts> Intake::split(const std::string& scene, const proto::Op& op) const {
+  Parts parts = holders_of(scene, op);
+  const auto holds_it = [&](const auto& each) { return receivers_.at(each.first).outlook().share(scene) != nullptr; };
+  if (std::ranges::any_of(parts, holds_it)) return parts;
+  return reject(Refusal::unknown_name, "there is no scene named \"{:.64}\"", scene);
+}
+
+/// A withdrawal needs as long as a scene to reach every receiver. Any later, some would switch and others would not.
+Checked<Parts> Intake::split(const Withdraw& withdraw, LocalTime now) const {
+  const std::optional<ShowTime> time = receivers_.time().show_time(now);
+  if (!time) return reject(Refusal::none, "the controller has not heard enough from the devices to know the time yet");
+  proto::Op op;
+  const RequestKey target = key_of(withdraw.request);
+  op.mutable_withdraw()->set_request(target);
+  std::set<Uid> listed;
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    const proto::Cue* cue = mirror.outlook().cue(target);
+    if (!cue || !cue->scheduled()) continue;
+    op.mutable_withdraw()->set_at(cue->at());
+    if (!listed.insert(uid).second) continue;
+    const Table& table = mirror.table().receipt(target) ? mirror.table() : mirror.outlook();
+    const proto::Receipt* receipt = table.receipt(target);
+    const std::span<const Uid> list = receipt ? table.receivers(*receipt) : std::span<const Uid>();
+    listed.insert(list.begin(), list.end());
+    // A converted receipt has no list, so any receiver that has not been heard may be armed too.
+    for (auto each = receivers_.mirrors().begin(); list.empty() && each != receivers_.mirrors().end(); ++each) {
+      if (!each->second.has_been_live()) listed.insert(each->first);
+    }
+  }
+  if (listed.empty()) return reject(Refusal::unknown_name, "request {:.64} is not armed", withdraw.request);
+  Parts parts;
+  for (const Uid uid : listed) {
+    if (receivers_.mirrors().contains(uid) && receivers_.at(uid).device().outputs > 0) parts[uid] = op;
+  }
+  const Duration lead = receivers_.timer().lead(receivers_.sending_time(receivers_in(parts)));
+  if (media::time_of({op.withdraw().at()}) < *time + lead)
+    return reject(Refusal::invalid, "it is too late to withdraw {:.64} from every receiver", withdraw.request);
+  return parts;
+}
+
+Checked<Parts> Intake::split(const Request& request, LocalTime now) const {
+  Checked<Parts> parts =
+      std::visit(Overloaded{
+                     [&](const Patch& patch) { return split(patch.edits); },
+                     [&](const SaveScene& save) { return split(save); },
+                     [&](const RecallScene& recall) { return split(recall.name, recall_of(recall.name)); },
+                     [&](const DeleteScene& deletion) { return split(deletion.name, erasure_of(deletion.name)); },
+                     [&](const Withdraw& withdraw) { return split(withdraw, now); },
+                     [](const ApplyShow&) { return Checked<Parts>(); },
+                 },
+                 request.action);
+  if (parts && parts->empty()) return reject(Refusal::invalid, "the request names no receiver");
+  return parts;
+}
+
+Checked<> Intake::set_time(const Request& request, bool is_retry, Parts& parts, LocalTime now) const {
+  const auto* patch = std::get_if<Patch>(&request.action);
+  if (!patch && !std::holds_alternative<RecallScene>(request.action)) {
+    if (request.at) return reject(Refusal::invalid, "only a patch or a recall can be given a time");
+    return {};
+  }
+  if (patch && !patch->together && !request.at) return {};
+  const std::optional<ShowTime> time = receivers_.time().show_time(now);
+  if (!time)
+    return reject(Refusal::none, "the controller has not heard enough from the devices to choose a sample yet");
+  if (request.at && *request.at < *time && !is_retry) return reject(Refusal::invalid, "that time has passed");
+  if (request.at > *time + kFurthestAhead) return reject(Refusal::invalid, "that time is more than four days ahead");
+
+  const std::vector<Uid> receivers = receivers_in(parts);
+  const SceneTimer& timer = receivers_.timer();
+  const media::SampleTime at = request.at ? media::sample_at(std::max(*request.at, ShowTime{}))
+                                          : timer.next_sample(receivers, *time, timer.lead(receivers_.sending_time(receivers)));
+  for (auto& [uid, op] : parts) {
+    op.set_at(at.n);
+    op.set_scheduled(request.at.has_value());
+    if (request.at) op.set_id(request.id);
+  }
+  return {};
+}
+
+/// A receiver that has not been live judges its own part later. By then the others have carried out theirs, so if there
+/// are any, its mirror must be likely to be current, and must allow the part too.
+Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
+  const std::optional<ShowTime> time = receivers_.time().time_despite_slow_reports(now);
+  std::map<Uid, Streams> wanted;
+  for (auto [uid, op] : parts) {
+    const Mirror& mirror = receivers_.at(uid);
+    if (!mirror.has_been_live()) {
+      if (parts.size() == 1) continue;
+      if (needs_a_route(op) && (mirror.is_in_doubt() || !mirror.has_served()))
+        return reject(Refusal::none, "{} has not been heard, and may no longer have that route", mirror.device().name);
+    }
+    if (time) op.set_accepted(media::sample_at(*time).n);
+    Table draft = mirror.outlook().draft();
+    foresee(draft, op);
+    const proto::Receipt* receipt = draft.receipt(op.request(), op.digest());
+    if (!receipt) return reject(Refusal::invalid, "no receiver could carry that out");
+    // A receiver that has switched already must not keep the others armed.
+    if (receipt->result() == proto::Receipt::REFUSED && !op.has_withdraw())
+      return reject(static_cast<Refusal>(receipt->refusal()), "{}", receipt->reason());
+    if (Streams streams = mirror.streams_of(op); !streams.empty()) wanted[uid] = std::move(streams);
+  }
+  if (wanted.empty()) return {};
+  const Receivers::Room room = receivers_.room_for(wanted);
+  if (!room.known) return reject(Refusal::overload, "{}", room.known.error().message);
+  const bool has_unheard = std::erase_if(wanted, [&](const auto& it) { return !receivers_.at(it.first).has_been_live(); }) > 0;
+  if (const Result<> beside = has_unheard ? receivers_.room_for(wanted).unheard : room.unheard; !beside)
+    return reject(Refusal::none, "{}", beside.error().message);
+  return {};
+}
+
+}  // namespace corvane::control

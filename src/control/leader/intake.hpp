@@ -1,0 +1,60 @@
+// Reads a request's names, splits it into one operation for each receiver, and checks those. It changes nothing.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/leader/receivers.hpp"
+
+namespace corvane::control {
+
+struct Rejection {
+  Refusal refusal = Refusal::invalid;  ///< none, if the request is only unavailable for now
+  std::string reason;
+};
+
+template <class T = void>
+using Checked = tl::expected<T, Rejection>;
+
+/// By receiver. Each has its kind and its sources.
+using Parts = std::map<Uid, proto::Op>;
+
+std::vector<Uid> receivers_in(const Parts& parts);
+
+class Intake {
+ public:
+  Intake(const CompiledShow& show, const Receivers& receivers) : show_(show), receivers_(receivers) {}
+
+  /// Call it when the show has changed.
+  void index_names();
+
+  Checked<Parts> split(const Request& request, LocalTime now) const;
+
+  /// Gives the parts their sample, if they are to switch together. The time of a retry may have passed.
+  Checked<> set_time(const Request& request, bool is_retry, Parts& parts, LocalTime now) const;
+
+  /// Whether the receivers can carry out their parts, and the links have room, as far as is known.
+  Checked<> vet(const Parts& parts, LocalTime now) const;
+
+  /// The receivers that the request names, and those that once had those names.
+  std::vector<Uid> named_in(const Request& request) const;
+  bool has_unknown_receiver(const Request& request) const;
+
+ private:
+  Checked<const Plant::Device*> receiver_named(const std::string& name) const;
+  Checked<const Source*> stream_of(const Edit& edit) const;
+  Checked<> add_edit(const Edit& edit, const Plant::Device& device, proto::Op& op) const;
+  Checked<Parts> split(const std::vector<Edit>& edits) const;
+  Checked<Parts> split(const SaveScene& save) const;
+  Checked<Parts> split(const std::string& scene, const proto::Op& op) const;
+  Checked<Parts> split(const Withdraw& withdraw, LocalTime now) const;
+  Parts holders_of(const std::string& scene, const proto::Op& op) const;
+
+  const CompiledShow& show_;
+  const Receivers& receivers_;
+  std::map<std::string, Uid, std::less<>> devices_;
+  std::map<std::string, StreamId, std::less<>> streams_;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,395 @@
+#include "control/leader/outcomes.hpp"
+
+#include <algorithm>
+
+#include "control/table/step.hpp"
+#include "control/validate.hpp"
+
+namespace corvane::control {
+namespace {
+
+using proto::Receipt;
+
+/// For what no report prompts: a witness that has fallen silent, or a removed receiver that has gone.
+constexpr Duration kBetweenReviews = 100ms;
+/// By then a new leader has heard a removed receiver that is still running.
+constexpr Duration kTimeToBeHeard = 3500ms;
+
+constexpr std::string_view kRemoved = "it has been removed from the show";
+constexpr char kForgotten[] = "the controller has dropped it, since it may have run long ago: send it again";
+
+/// The register has it, and no receiver.
+bool is_recorded(const RequestLog::Entry& entry) { return entry.receivers.empty() && !entry.awaits_all; }
+
+/// `unavailable` marks a receiver that had no part, until the request ends.
+Outcome outcome_of(const Receipt& receipt) {
+  switch (receipt.result()) {
+    case Receipt::DONE:
+      return receipt.emergency() ? Outcome::unprotected : Outcome::acknowledged;
+    case Receipt::UNPROTECTED:
+      return Outcome::unprotected;
+    case Receipt::REFUSED:
+      return Outcome::refused;
+    case Receipt::NO_PART:
+      return Outcome::unavailable;
+    default:
+      return Outcome::superseded;
+  }
+}
+
+Progress progress_of(const Mirror& mirror, const Receipt& receipt) {
+  Progress progress{mirror.device().name, is_closed(receipt) ? outcome_of(receipt) : Outcome::pending, receipt.reason()};
+  if (receipt.result() == Receipt::REFUSED) return progress;
+  progress.version = receipt.version();
+  if (receipt.has_from()) progress.from = {receipt.from()};
+  progress.late = receipt.late();
+  for (const proto::OutputRange& range : receipt.outputs())
+    progress.outputs.push_back({static_cast<media::OutputId>(range.first()), static_cast<std::uint16_t>(range.count())});
+  return progress;
+}
+
+void drop_those_with_no_part(Reply& reply) {
+  std::erase_if(reply.receivers, [](const Progress& it) { return it.outcome == Outcome::unavailable; });
+}
+
+}  // namespace
+
+Refusal refusal_in(const Receipt& receipt) {
+  const auto refusal = static_cast<Refusal>(receipt.refusal());
+  return refusal != Refusal::none && makes_sense(refusal) ? refusal : Refusal::invalid;
+}
+
+Outcomes::Outcomes(Receivers& receivers, ShowLeader& show, std::vector<Event>& events, Random random)
+    : receivers_(receivers), show_(show), events_(events), random_(random), ticket_(random_.next() | 1) {}
+
+std::size_t Outcomes::load(const Contents& store, LocalTime now) {
+  opened_ = now_ = review_at_ = now;
+  return accepted_.load(store) + refused_.load(store);
+}
+
+// ---- Telling
+
+std::optional<Reply> Outcomes::reply(RequestKey request, std::optional<std::uint64_t> digest, LocalTime now) const {
+  const Entry* accepted = accepted_.find(request, digest);
+  const Entry* refused = refused_.find(request, digest);
+  if (refused && (!accepted || accepted->reply.outcome == Outcome::unavailable)) return tell(refused_, *refused, now);
+  return accepted ? std::optional(tell(accepted_, *accepted, now)) : std::nullopt;
+}
+
+Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) const {
+  Reply reply = log.as_told(entry);
+  if (reply.outcome == Outcome::unavailable) reply.receivers.clear();
+  if (entry.reply.outcome != Outcome::pending) return reply;
+  const RequestKey request = key_of(reply.id);
+  if (is_recorded(entry)) {
+    const std::optional<Reply> standing = std::as_const(show_).applies().lookup(request, entry.digest, now);
+    if (!standing || standing->outcome != Outcome::pending) return {reply.id, {}, reply.refusal, "the controller is saving its answer", reply.order};
+    return {reply.id, {}, reply.refusal, standing->reason, reply.order, standing->at, standing->receivers};
+  }
+  for (std::size_t part = 0; part < entry.receivers.size(); ++part) {
+    Progress& progress = reply.receivers[part];
+    const auto found = receivers_.mirrors().find(entry.receivers[part]);
+    if (progress.outcome != Outcome::pending || found == receivers_.mirrors().end()) continue;
+    const Mirror& mirror = found->second;
+    const Receipt* receipt = mirror.receipt(request, entry.digest);
+    progress = receipt ? progress_of(mirror, *receipt) : Progress{mirror.device().name};
+    progress.outcome = Outcome::pending;
+    progress.reason = receipt && mirror.is_live() && mirror.link().reachable(now)
+                          ? waits_for(mirror.table(), *receipt, *mirror.link().status(), other(mirror.link().last_leg()))
+                          : receivers_.mailbox_waits_for(mirror, now);
+  }
+  drop_those_with_no_part(reply);
+  const auto waiting = std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome);
+  if (reply.order == 0) {
+    const std::string who = waiting == reply.receivers.end() ? "a receiver" : waiting->receiver;
+    return {reply.id, {}, reply.refusal, fmt::format("it will be refused once {} has saved that: {}", who, reply.reason)};
+  }
+  reply.refusal = Refusal::none;
+  if (waiting != reply.receivers.end()) {
+    sum_up(reply);
+  } else {
+    const Mirror* unheard = receivers_.unheard();
+    reply.reason = unheard ? unheard->device().name + " has not been heard yet" : "the other receivers are saving its receipt";
+  }
+  return reply;
+}
+
+bool Outcomes::is_taken(RequestKey request, std::uint64_t digest) const {
+  return std::ranges::any_of(std::array{accepted_.find(request), refused_.find(request)}, [&](const Entry* other) {
+    return other && other->digest != digest && other->reply.outcome != Outcome::refused;
+  });
+}
+
+// ---- Adding
+
+Reply Outcomes::add(Entry entry, bool has_ticket, LocalTime now) {
+  const Key key{key_of(entry.reply.id), entry.digest};
+  // The entry of a try that was forgotten must not be answered too.
+  if (const Found earlier = find_open(key); earlier.entry) earlier.edit().receivers.clear();
+  RequestLog& log = entry.reply.refusal == Refusal::none ? accepted_ : refused_;
+  const Entry& added = log.add(std::move(entry));
+  if (has_ticket) ticketed_.insert(key);
+  stirred_.insert(key);
+  review_at_ = std::min(review_at_, now + kBetweenReviews);
+  const Reply reply = tell(log, added, now);
+  if (&log == &accepted_) events_.emplace_back(reply);
+  return reply;
+}
+
+Reply Outcomes::add_recorded(Entry entry, Reply reply, LocalTime now) {
+  if (reply.outcome == Outcome::unavailable || reply.outcome == Outcome::refused) return reply;
+  reply.id = entry.reply.id;
+  entry.reply = std::move(reply);
+  return add(std::move(entry), false, now);
+}
+
+void Outcomes::on_recorded(RequestKey request, std::uint64_t digest, Reply reply) {
+  const Found found = find_open({request, digest});
+  if (!found.entry) return;
+  ticketed_.erase({request, digest});
+  if (reply.outcome == Outcome::unavailable) return give_up(found, std::move(reply.reason));
+  Entry& entry = found.edit();
+  reply.id = entry.reply.id;
+  reply.order = entry.reply.order;
+  entry.reply = std::move(reply);
+  entry.receivers.clear();
+}
+
+Outcomes::Found Outcomes::find_open(Key key) {
+  for (RequestLog* log : {&accepted_, &refused_}) {
+    const Entry* entry = log->find(key.first, key.second);
+    if (entry && (entry->reply.outcome == Outcome::pending || !entry->receivers.empty())) return {log, entry};
+  }
+  return {};
+}
+
+std::vector<Outcomes::Key> Outcomes::open_keys() const {
+  std::vector<Key> keys;
+  for (const RequestLog* log : {&accepted_, &refused_}) {
+    for (const Entry* entry : log->pending()) keys.emplace_back(key_of(entry->reply.id), entry->digest);
+  }
+  return keys;
+}
+
+// ---- Receipts
+
+void Outcomes::on_receipt(const Mirror& mirror, const Receipt& receipt) {
+  // The receipt that a withdrawal leaves for its target has no digest.
+  const Entry* target = receipt.digest() == 0 ? accepted_.find(receipt.request()) : nullptr;
+  take_receipt({receipt.request(), target ? target->digest : receipt.digest()}, mirror, receipt);
+}
+
+void Outcomes::on_live(const Mirror& mirror) {
+  for (const Key& key : open_keys()) {
+    if (const Receipt* receipt = mirror.receipt(key.first, key.second)) {
+      if (const Found found = find_open(key); found.entry) follow_list(key, found, mirror.table().receivers(*receipt), *receipt);
+      take_receipt(key, mirror, *receipt);
+    }
+  }
+  pass_on_withdrawals(mirror);
+  review_at_ = std::min(review_at_, now_ + 1ms);
+}
+
+void Outcomes::take_receipt(Key key, const Mirror& mirror, const Receipt& receipt) {
+  const Found found = find_open(key);
+  if (!found.entry) return;
+  const Reply& reply = found.entry->reply;
+  const std::vector<Uid>& receivers = found.entry->receivers;
+  const auto part = static_cast<std::size_t>(std::ranges::find(receivers, mirror.device().uid) - receivers.begin());
+  if (part < receivers.size() && reply.receivers[part].outcome == Outcome::pending) {
+    // An earlier try, or an earlier leader, may have armed it for another sample than the log has.
+    const bool is_first = std::ranges::none_of(reply.receivers, [](const Progress& it) { return it.version > 0; });
+    const media::SampleTime at{receipt.at()};
+    if (receipt.has_at() && receipt.withdraws() == 0 && reply.at != at && (is_first || at < reply.at.value_or(at + 1)))
+      found.edit().reply.at = at;
+    if (is_closed(receipt) || (is_first && receipt.has_at())) found.edit().reply.receivers[part] = progress_of(mirror, receipt);
+    if (receipt.result() == Receipt::REFUSED && reply.refusal == Refusal::none) found.edit().reply.refusal = refusal_in(receipt);
+  }
+  if (std::ranges::count(reply.receivers, Outcome::pending, &Progress::outcome) == 0) stirred_.insert(key);
+}
+
+/// The store may have lost an earlier try, and taken this one for a new request. That try's receivers are the only ones.
+void Outcomes::follow_list(Key key, const Found& found, std::span<const Uid> list, const Receipt& receipt) {
+  if (receipt.has_legacy_parts() || is_recorded(*found.entry)) return;
+  std::optional<proto::Op::End> ending;
+  if (receipt.result() == Receipt::REFUSED) ending = refusal_of(refusal_in(receipt), receipt.reason());
+  if (receipt.withdrawn_by() != 0) ending = ending_of(Receipt::SUPERSEDED, receipt.reason());
+  const std::set<Uid> logged(found.entry->receivers.begin(), found.entry->receivers.end());
+  for (const Uid uid : logged) {
+    const bool is_listed = std::ranges::binary_search(list, uid);
+    if (receivers_.mirrors().contains(uid) && (!is_listed || receipt.withdrawn_by() != 0))
+      receivers_.cancel(uid, key.first, key.second, ending.value_or(ending_of(Receipt::NO_PART)));
+  }
+  for (const Uid uid : list) {
+    if (logged.contains(uid) || !receivers_.mirrors().contains(uid)) continue;
+    found.edit().receivers.push_back(uid);
+    found.edit().reply.receivers.push_back({.receiver = receivers_.at(uid).device().name});
+  }
+}
+
+/// The store may have lost a withdrawal that has reached only some of its receivers.
+void Outcomes::pass_on_withdrawals(const Mirror& mirror) {
+  for (const proto::Row* row : mirror.table().rows(Table::Kind::kReceipt)) {
+    const Receipt& receipt = row->receipt();
+    if (receipt.withdraws() == 0) continue;
+    const std::span<const Uid> list = mirror.table().receivers(receipt);
+    const auto [place, is_new] = withdrawals_.try_emplace(receipt.withdraws());
+    if (!is_new) continue;
+    place->second.set_request(receipt.request());
+    place->second.set_digest(receipt.digest());
+    place->second.set_emergency(receipt.emergency());
+    place->second.mutable_withdraw()->set_request(receipt.withdraws());
+    set_receivers(place->second, {list.begin(), list.end()});
+    for (const Uid uid : list) {
+      if (receivers_.mirrors().contains(uid)) disarm(receivers_.at(uid), receipt.withdraws());
+    }
+  }
+  for (const proto::Cue* cue : mirror.table().cues()) disarm(mirror, cue->request());
+}
+
+void Outcomes::disarm(const Mirror& mirror, RequestKey target) {
+  const auto withdrawal = withdrawals_.find(target);
+  if (withdrawal == withdrawals_.end() || !mirror.outlook().cue(target)) return;
+  const proto::Op& op = withdrawal->second;
+  if (!mirror.receipt(op.request(), op.digest()) && !mirror.mailbox().find(op.request(), op.digest()))
+    receivers_.enqueue(mirror.device().uid, op, true, now_);
+}
+
+void Outcomes::on_forgotten() {
+  ticket_ = random_.next() | 1;
+  review_at_ = now_;
+}
+
+void Outcomes::on_moved(RequestKey request, std::uint64_t digest, media::SampleTime at) {
+  const Found found = find_open({request, digest});
+  if (found.entry && found.entry->reply.at != at) found.edit().reply.at = at;
+}
+
+// ---- Concluding
+
+LocalTime Outcomes::run(LocalTime now) {
+  now_ = now;
+  if (now >= review_at_) {
+    const std::vector<Key> keys = open_keys();
+    stirred_.insert(keys.begin(), keys.end());
+    review_at_ = keys.empty() ? LocalTime::never() : now + kBetweenReviews;
+    if (const auto time = receivers_.time().show_time(now)) accepted_.date_patches(*time);
+  }
+  while (!stirred_.empty()) {
+    const Key key = *stirred_.begin();
+    review(key, now);
+    stirred_.erase(key);
+  }
+  return review_at_;
+}
+
+void Outcomes::review(Key key, LocalTime now) {
+  const Found found = find_open(key);
+  if (!found.entry) return;
+  const std::optional<Reply> recorded = std::as_const(show_).applies().lookup(key.first, key.second, now);
+  const bool is_its = recorded && (recorded->refusal != Refusal::id_reused || is_recorded(*found.entry));
+  if (is_its && recorded->outcome != Outcome::pending) return on_recorded(key.first, key.second, *recorded);
+  if (is_recorded(*found.entry)) {
+    if (!recorded) give_up(found, kForgotten);
+    return;
+  }
+  if (std::string lost = review_parts(key, found, now); !lost.empty()) return give_up(found, std::move(lost));
+  const Entry& entry = *found.entry;
+  if (entry.reply.outcome == Outcome::unavailable) found.edit().reply.outcome = Outcome::pending;
+  if (std::ranges::count(entry.reply.receivers, Outcome::pending, &Progress::outcome) > 0) return;
+  if (entry.awaits_all && (receivers_.unheard() || awaits_witness(key, entry, now))) return;
+  conclude(key, found);
+}
+
+/// Returns why the request cannot be answered until it is sent again, if that is so.
+std::string Outcomes::review_parts(Key key, const Found& found, LocalTime now) {
+  std::string lost;
+  for (std::size_t part = 0; part < found.entry->receivers.size(); ++part) {
+    const Progress& progress = found.entry->reply.receivers[part];
+    if (progress.outcome != Outcome::pending) continue;
+    const auto place = receivers_.mirrors().find(found.entry->receivers[part]);
+    if (place == receivers_.mirrors().end()) return kForgotten;
+    const Mirror& mirror = place->second;
+    const Receipt* receipt = mirror.receipt(key.first, key.second);
+    if (receipt) take_receipt(key, mirror, *receipt);
+    if (progress.outcome != Outcome::pending) continue;
+
+    const bool is_near = mirror.link().reachable(now);
+    if (!receipt && !mirror.mailbox().find(key.first, key.second)) {
+      // The table that is about to be reported may have its receipt.
+      if (mirror.is_live() || !is_near || found.entry->reply.outcome == Outcome::unavailable) lost = kForgotten;
+    } else if (mirror.device().removed && !is_near && (mirror.is_live() || now - opened_ > kTimeToBeHeard)) {
+      if (mirror.has_been_live() || ticketed_.contains(key)) {
+        found.edit().reply.receivers[part] = {mirror.device().name, Outcome::superseded, std::string(kRemoved)};
+      } else {
+        lost = fmt::format("{} {}", mirror.device().name, kRemovedUnheard);
+      }
+    }
+  }
+  return lost;
+}
+
+/// The receivers that have no part are waited for until they have a receipt, or fall silent. Some receiver must have one.
+bool Outcomes::awaits_witness(Key key, const Entry& entry, LocalTime now) {
+  const auto has_saved = [&](const Mirror& mirror) {
+    const Receipt* receipt = mirror.receipt(key.first, key.second);
+    return receipt && is_closed(*receipt);
+  };
+  bool is_saved = !entry.receivers.empty();
+  bool is_queued = false;
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    const bool has_entry = mirror.mailbox().find(key.first, key.second) != nullptr;
+    if (has_entry && mirror.is_responsive(now)) return true;
+    is_queued |= has_entry;
+    is_saved = is_saved || has_saved(mirror);
+  }
+  if (!is_saved && !is_queued) give_up(find_open(key), kForgotten);
+  return !is_saved;
+}
+
+void Outcomes::conclude(Key key, const Found& found) {
+  Reply reply = found.entry->reply;
+  drop_those_with_no_part(reply);
+  if (reply.receivers.empty()) reply.at.reset();
+  const auto is_refused = [](const Progress& it) { return it.outcome == Outcome::refused; };
+  if (reply.order == 0 && std::ranges::all_of(reply.receivers, is_refused)) {
+    reply = {reply.id, Outcome::refused, reply.refusal, reply.receivers.empty() ? reply.reason : reply.receivers[0].reason};
+  } else {
+    sum_up(reply);
+    if (reply.outcome != Outcome::refused) reply.refusal = Refusal::none;
+  }
+  // No table has the outcome at a removed receiver, so the register must.
+  const bool needs_register = std::ranges::count(reply.receivers, kRemoved, &Progress::reason) > 0;
+  if (needs_register && show_.applies().record(reply, key.second).outcome == Outcome::unavailable) return;
+  Entry& entry = found.edit();
+  if (!needs_register) entry.reply = std::move(reply);
+  entry.receivers.clear();
+  entry.awaits_all = false;
+  ticketed_.erase(key);
+}
+
+void Outcomes::give_up(const Found& found, std::string reason) {
+  if (found.entry->reply.outcome == Outcome::unavailable) return;
+  Reply& reply = found.edit().reply;
+  reply.outcome = Outcome::unavailable;
+  reply.reason = std::move(reason);
+  ticket_ = random_.next() | 1;
+}
+
+void Outcomes::begin_save(Transaction& transaction) {
+  accepted_.begin_save(transaction);
+  refused_.begin_save(transaction);
+}
+
+void Outcomes::end_save() {
+  for (Reply& reply : accepted_.end_save()) {
+    if (reply.outcome == Outcome::unavailable) reply.receivers.clear();
+    events_.emplace_back(std::move(reply));
+  }
+  // Whoever waits under a reused id waits for the other request.
+  for (Reply& reply : refused_.end_save()) {
+    if (reply.refusal != Refusal::id_reused) events_.emplace_back(std::move(reply));
+  }
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,96 @@
+// Works out each request's outcome from its receipts, and tells it once the store has it.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "control/leader/receivers.hpp"
+#include "control/leader/request_log.hpp"
+#include "control/show/show_leader.hpp"
+
+namespace corvane::control {
+
+inline constexpr char kShowChangedFirst[] = "the show was changed before the request had reached it";
+inline constexpr char kRemovedUnheard[] = "has been removed unheard, and may have taken an earlier try";
+
+/// As a device reports it, which may be any number.
+Refusal refusal_in(const proto::Receipt& receipt);
+
+class Outcomes final : public Receivers::Listener {
+ public:
+  /// It uses neither `receivers` nor `show` yet.
+  Outcomes(Receivers& receivers, ShowLeader& show, std::vector<Event>& events, Random random);
+
+  /// Returns how many records were damaged.
+  std::size_t load(const Contents& store, LocalTime now);
+
+  Ticket ticket() const { return ticket_; }
+  const RequestLog& log() const { return accepted_; }
+
+  /// How a request stands, with what it waits for. Empty if neither log has it.
+  std::optional<Reply> reply(RequestKey request, std::optional<std::uint64_t> digest, LocalTime now) const;
+
+  /// Whether the id stands for other contents. A refusal leaves it free, once that has been told.
+  bool is_taken(RequestKey request, std::uint64_t digest) const;
+
+  /// For a request that is in its receivers' mailboxes or receipts.
+  Reply add(RequestLog::Entry entry, bool has_ticket, LocalTime now);
+
+  /// For a request whose outcome the register keeps. `reply` is how it stands there.
+  Reply add_recorded(RequestLog::Entry entry, Reply reply, LocalTime now);
+  void on_recorded(RequestKey request, std::uint64_t digest, Reply reply);
+
+  void on_receipt(const Mirror& mirror, const proto::Receipt& receipt) override;
+  void on_live(const Mirror& mirror) override;
+  void on_forgotten() override;
+  void on_moved(RequestKey request, std::uint64_t digest, media::SampleTime at) override;
+
+  LocalTime run(LocalTime now);
+
+  bool has_unsaved() const { return accepted_.has_unsaved() || refused_.has_unsaved(); }
+  void begin_save(Transaction& transaction);
+  void end_save();
+
+ private:
+  using Entry = RequestLog::Entry;
+  using Key = std::pair<RequestKey, std::uint64_t>;
+
+  /// An entry, with the log that has it.
+  struct Found {
+    RequestLog* log = nullptr;
+    const Entry* entry = nullptr;
+
+    Entry& edit() const { return log->edit(*entry); }
+  };
+
+  Found find_open(Key key);
+  std::vector<Key> open_keys() const;
+  Reply tell(const RequestLog& log, const Entry& entry, LocalTime now) const;
+  void take_receipt(Key key, const Mirror& mirror, const proto::Receipt& receipt);
+  void follow_list(Key key, const Found& found, std::span<const Uid> list, const proto::Receipt& receipt);
+  void pass_on_withdrawals(const Mirror& mirror);
+  void disarm(const Mirror& mirror, RequestKey target);
+  std::string review_parts(Key key, const Found& found, LocalTime now);
+  bool awaits_witness(Key key, const Entry& entry, LocalTime now);
+  void review(Key key, LocalTime now);
+  void conclude(Key key, const Found& found);
+  void give_up(const Found& found, std::string reason);
+
+  Receivers& receivers_;
+  ShowLeader& show_;
+  std::vector<Event>& events_;
+  Random random_;
+  Ticket ticket_;
+  RequestLog accepted_{RequestLog::Kind::accepted};
+  RequestLog refused_{RequestLog::Kind::refused};
+  std::set<Key> ticketed_;  ///< the open requests that came with a ticket, whose clients have had no outcome yet
+  std::map<RequestKey, proto::Op> withdrawals_;  ///< that tables had when they attached, by their targets
+  std::set<Key> stirred_;
+  LocalTime opened_;
+  LocalTime now_;  ///< of the last turn
+  LocalTime review_at_;
+};
+
+}  // namespace corvane::control

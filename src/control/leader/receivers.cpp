@@ -1,0 +1,424 @@
+#include "control/leader/receivers.hpp"
+
+#include <algorithm>
+
+#include "control/codec.hpp"
+#include "control/table/step.hpp"
+
+namespace corvane::control {
+namespace {
+
+/// The bound on show time gives way by half a millisecond meanwhile.
+constexpr Duration kBetweenTimeChecks = 5s;
+/// A scene's parts are paced, and do not leave in one burst that no buffer would hold.
+constexpr Duration kLongestBurst = 1ms;
+/// For an entry that waits for room on a link.
+constexpr Duration kBetweenAdmissions = 20ms;
+/// By then every receiver that is running has been heard.
+constexpr Duration kTimeToBeHeard = 1200ms;
+/// For the leader's own work, and the receiver's answer.
+constexpr Duration kLeadForEachReceiver = 200us;
+constexpr std::int64_t kBytesOfAPart = 200;
+
+void end(proto::Op& op, const proto::Op::End& end) {
+  *op.mutable_end() = end;
+  op.clear_at();
+  op.clear_scheduled();
+  op.clear_sources();
+}
+
+}  // namespace
+
+Receivers::Receivers(const Plant& plant, KeyServer& sender, std::vector<Event>& events, Listener& listener, Life life)
+    : plant_(plant), sender_(sender), events_(events), listener_(listener), life_(life), random_(life), admission_(plant) {}
+
+Result<std::size_t> Receivers::load(const Contents& store, LocalTime now) {
+  opened_ = asked_time_ = line_free_ = now;
+  std::size_t damaged = 0;
+  std::set<std::string, std::less<>> prefixes;
+  for (const Plant::Device& device : plant_.devices) {
+    Mirror& mirror = mirrors_.try_emplace(device.uid, device, life_, Random(random_.next())).first->second;
+    const Result<std::size_t> loaded = mirror.load(store, now);
+    if (!loaded) return loaded;
+    damaged += *loaded;
+    prefixes.insert(Mirror::prefix_of(device.uid));
+    for (const auto& [number, entry] : mirror.mailbox().entries()) {
+      if (entry.awaits_timer) timer_.add(device.uid, entry.op, true);
+    }
+  }
+  const std::string first = Mirror::prefix_of(0);
+  for (auto each = store.lower_bound(first); each != store.lower_bound(Mirror::prefix_of(~Uid{}) + '~'); ++each) {
+    if (!prefixes.contains(std::string_view(each->first).substr(0, first.size()))) unclaimed_.insert(*each);
+  }
+  return damaged;
+}
+
+void Receivers::follow(const ShowId& show, bool is_founded, bool is_from_nodes, LocalTime now) {
+  show_ = show;
+  is_founded_ = is_founded;
+  is_crowded_ = plant_.has_crowded_trunk();
+  bool has_forgotten = false;
+  for (const Plant::Device& device : plant_.devices) {
+    const auto [place, is_new] = mirrors_.try_emplace(device.uid, device, life_, Random(random_.next()));
+    Mirror& mirror = place->second;
+    if (is_new) std::ignore = mirror.load(unclaimed_, now);
+    if (is_new || is_from_nodes) has_forgotten |= mirror.forget_all();
+    if (device.removed) leaving_.try_emplace(device.uid, mirror.streams());
+    if (!device.removed) leaving_.erase(device.uid);
+    mirror.follow(device);
+    if (is_from_nodes) mirror.note_old_store();
+    learn_sources(mirror);
+  }
+  admission_.reset();
+  for (auto& [uid, mirror] : mirrors_) {
+    queue_version(mirror, now);
+    claim(mirror);
+    touch(uid);
+  }
+  if (has_forgotten) listener_.on_forgotten();
+}
+
+void Receivers::touch(Uid receiver) {
+  stirred_.insert(receiver);
+  touched_.insert(receiver);
+}
+
+void Receivers::learn_sources(const Mirror& mirror) const {
+  for (const Table* table : {&mirror.table(), &mirror.outlook()}) {
+    for (auto each = table->sources().rbegin(); each != table->sources().rend() && is_foreign_key(each->first); ++each)
+      plant_.learn({each->second});
+  }
+}
+
+/// A removal frees no room until the receiver has said that it plays the stream no more.
+void Receivers::claim(const Mirror& mirror) {
+  const Uid uid = mirror.device().uid;
+  if (mirror.device().removed) return admission_.claim(uid, leaving_.contains(uid) ? leaving_.at(uid) : Streams{});
+  Streams streams = mirror.streams();
+  for (std::size_t i = 0; mirror.link().status() && i < mirror.link().status()->playing.size(); ++i) {
+    const StreamId id = mirror.link().status()->playing[i].feed.stream;
+    if (runs_the_show(mirror) && plant_.knows(id)) streams.insert(stream_key(plant_.stream(id).source.stream));
+  }
+  admission_.claim(uid, streams);
+}
+
+void Receivers::keep_room_of(const std::function<bool(Uid)>& is_leaving) {
+  std::erase_if(leaving_, [&](const auto& each) {
+    if (is_leaving(each.first)) return false;
+    admission_.claim(each.first, {});
+    return true;
+  });
+}
+
+const Mirror* Receivers::unheard() const {
+  for (const auto& [uid, mirror] : mirrors_) {
+    if (mirror.device().outputs > 0 && !mirror.has_been_live()) return &mirror;
+  }
+  return nullptr;
+}
+
+Receivers::Room Receivers::room_for(const std::map<Uid, Streams>& more) const {
+  std::vector<Uid> in_doubt;
+  for (const auto& [uid, mirror] : mirrors_) {
+    if (mirror.is_in_doubt() && !more.contains(uid)) in_doubt.push_back(uid);
+  }
+  return {admission_.admit(more), admission_.admit_beside(in_doubt, more)};
+}
+
+Duration Receivers::sending_time(const std::vector<Uid>& receivers) const {
+  const std::int64_t bytes = kBytesOfAPart + std::ssize(receivers) * std::int64_t{sizeof(Uid)};
+  Duration time{};
+  for (const Uid receiver : receivers)
+    time += std::max(kLeadForEachReceiver, 2 * bytes * plant_.byte_time_to(at(receiver).device()));
+  return std::min(time, kLongestLead / 3);
+}
+
+// ---- Mailboxes
+
+void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now) {
+  const std::optional<ShowTime> time = time_.time_despite_slow_reports(now);
+  if (time) op.set_accepted(media::sample_at(*time).n);
+  const bool is_timed = Mailbox::is_timed(op);
+  if (is_timed) timer_.add(receiver, op, false);
+  const bool may_join = op.has_patch() || op.has_recall();
+  Mirror& mirror = mirrors_.at(receiver);
+  mirror.push({std::move(op), admitted || !may_join, is_timed, false, time ? std::nullopt : std::optional(now)});
+  if (may_join) claim(mirror);
+  touch(receiver);
+}
+
+void Receivers::cancel(Uid receiver, RequestKey request, std::uint64_t digest, const proto::Op::End& ending) {
+  Mirror& mirror = mirrors_.at(receiver);
+  if (Mailbox::Entry* entry = mirror.edit_unsent(request, digest)) end(entry->op, ending);
+  claim(mirror);
+  touch(receiver);
+}
+
+bool Receivers::forget_oldest(Uid receiver) {
+  if (!mirrors_.at(receiver).forget_oldest()) return false;
+  touch(receiver);
+  listener_.on_forgotten();
+  return true;
+}
+
+/// A version reaches a table through its mailbox, ahead of any edit that is read by it.
+void Receivers::queue_version(Mirror& mirror, LocalTime now) {
+  const Table& outlook = mirror.outlook();
+  if (outlook.show().id() == show_.digest || (mirror.device().removed && outlook.show().outputs() == 0)) return;
+  Streams streams;
+  for (const auto& [key, source] : outlook.sources()) streams.insert(key);
+  proto::Op op;
+  set_show(op, show_.digest, show_.version, plant_, mirror.device(), streams);
+  if (!has_run(outlook, op)) enqueue(mirror.device().uid, std::move(op), true, now);
+}
+
+/// Through the mailbox, and so behind any withdrawal.
+void Receivers::queue_closings(Mirror& mirror, LocalTime now) {
+  for (const std::uint64_t id : mirror.table().open_receipts()) {
+    const proto::Receipt& receipt = mirror.table().find(Table::Kind::kReceipt, id)->receipt();
+    const proto::Cue* cue = receipt.revocable() ? mirror.table().cue(id) : nullptr;
+    if (!receipt.revocable() || (cue && cue->fired() == 0) || mirror.mailbox().is_closing(receipt.request())) continue;
+    if (receipt.withdrawn_by() != 0) continue;
+    proto::Op op;
+    op.set_request(receipt.request());
+    op.set_digest(receipt.digest());
+    op.set_close(true);
+    enqueue(mirror.device().uid, std::move(op), true, now);
+  }
+}
+
+bool Receivers::runs_the_show(const Mirror& mirror) const {
+  return is_founded_ && mirror.link().status() && mirror.link().status()->show == show_;
+}
+
+/// Empty if the entry must wait for the answer.
+std::optional<Result<>> Receivers::admit(const Mirror& mirror, const Mailbox::Entry& entry, LocalTime now) const {
+  const Room room = room_for({{mirror.device().uid, mirror.streams_of(entry.op)}});
+  const Mailbox::Entries& entries = mirror.mailbox().entries();
+  // The entries before it may be about to make room.
+  if (!room.known) return &entry == &entries.begin()->second ? std::optional(room.known) : std::nullopt;
+  if (room.unheard) return room.unheard;
+  // It waits for those receivers to be heard, but holds up no later request for one that is away.
+  const auto is_near = [&](const auto& each) { return each.second.is_in_doubt() && each.second.link().reachable(now); };
+  const bool may_wait =
+      &entry == &entries.rbegin()->second || now - opened_ < kTimeToBeHeard || std::ranges::any_of(mirrors_, is_near);
+  return may_wait ? std::nullopt : std::optional(room.unheard);
+}
+
+void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
+  while (const Mailbox::Entry* next = mirror.next_to_clear()) {
+    if (next->awaits_timer) return;
+    // Its place among the armed changes must be known first.
+    if (next->undated && !time_.show_time(now) && mirror.table().has_rows(Table::Kind::kCue)) return;
+    const bool was_admitted = next->admitted;
+    const std::optional<Result<>> room = was_admitted ? Result<>() : admit(mirror, *next, now);
+    if (!room) return;
+    const auto complete = [&](Mailbox::Entry& entry) {
+      entry.admitted = true;
+      if (const auto time = entry.undated ? time_.show_time(*entry.undated) : std::nullopt)
+        entry.op.set_accepted(media::sample_at(std::max(*time, ShowTime{})).n);
+      if (!*room) end(entry.op, refusal_of(Refusal::overload, room->error().message));
+      if (!entry.op.has_show()) return;
+      // The table may have streams that the store did not know of when it queued the version.
+      for (const auto& [key, source] : mirror.table().sources()) {
+        const Plant::Stream* stream = is_foreign_key(key) ? nullptr : plant_.find(key);
+        if (stream) name_source(entry.op, stream->source);
+      }
+    };
+    mirror.clear_next(complete, now);
+    if (!was_admitted) claim(mirror);
+  }
+}
+
+std::string Receivers::mailbox_waits_for(const Mirror& mirror, LocalTime now) const {
+  if (!mirror.link().reachable(now)) return kUnreachable;
+  const Status& status = *mirror.link().status();
+  if (!is_founded_) return "the controller is catching up with the show";
+  if (!runs_the_show(mirror)) return "it runs another version of the show than the controller";
+  if (!mirror.is_live()) return "the controller is catching up with its table";
+  if (!status.disk_trouble.empty()) return "it cannot save: " + status.disk_trouble;
+  if (!status.time) return "it has no show time yet";
+  if (mirror.mailbox().has_unsaved()) return "the controller has not saved it yet";
+  if (const Mailbox::Entry* next = mirror.next_to_clear(); next && !next->admitted) {
+    const Room room = room_for({{mirror.device().uid, mirror.streams_of(next->op)}});
+    if (!room.unheard) return room.unheard.error().message;
+  }
+  return mirror.table().open_receipts().empty() ? "it has not received the change yet" : "an earlier change is under way";
+}
+
+// ---- Hearing
+
+void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived, LocalTime now) {
+  Mirror& mirror = mirrors_.at(receiver);
+  touch(receiver);
+  if (auto* status = std::get_if<Status>(&message)) return hear(leg, mirror, std::move(*status), arrived, now);
+  if (const auto* report = std::get_if<proto::TableReport>(&message)) return hear(leg, mirror, *report, arrived, now);
+  const auto* hello = std::get_if<proto::Hello>(&message);
+  if (!hello || !runs_the_show(mirror) || !mirror.hear(*hello, now)) return;
+  // What an old store has queued may have run long ago.
+  note_old_store();
+  if (mirror.forget_inherited()) listener_.on_forgotten();
+}
+
+/// The doubt is saved, since the next leader will find a store that agrees with every device that it can hear.
+void Receivers::note_old_store() {
+  if (std::exchange(knows_store_is_old_, true)) return;
+  for (auto& [uid, mirror] : mirrors_) {
+    mirror.note_old_store();
+    touched_.insert(uid);
+  }
+}
+
+void Receivers::hear(Leg leg, Mirror& mirror, Status&& status, LocalTime arrived, LocalTime now) {
+  const StatusLink::News news = mirror.hear(leg, std::move(status), arrived, now);
+  if (news == StatusLink::News::doubtful || news == StatusLink::News::old) return;
+  StatusLink& link = mirror.link();
+  const Status& latest = *link.status();
+  time_.hear(latest, arrived);
+  if (const auto asked = link.take_answered()) {
+    time_.hear_answer(latest, *asked);
+    if (time_.heeds_answer(latest)) asked_time_ = now;
+  }
+  // Only an answer shows that all reports have turned slow, which dates requests and the reports themselves.
+  if (now - asked_time_ >= kBetweenTimeChecks && time_.heeds_answer(latest)) {
+    asked_time_ = now;
+    link.challenge();
+  }
+  for (Incident& incident : link.take_incidents()) {
+    if (!mirror.device().removed) events_.emplace_back(DeviceIncident{mirror.device().node, incident});
+  }
+  admission_.set_sound_system(mirror.device().uid, latest.health.sound_system);
+  claim(mirror);
+}
+
+void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now) {
+  const Mirror::Reported reported = mirror.hear(leg, report, arrived);
+  if (report.session() == mirror.table().stamp().session()) timer_.note_held(mirror.device().uid, report.held());
+  if (reported == Mirror::Reported::nothing) return;
+  const auto& rows = report.delta().rows();
+  if (std::ranges::any_of(rows, &proto::Row::has_source)) learn_sources(mirror);
+  if (reported == Mirror::Reported::first) {
+    queue_version(mirror, now);
+    listener_.on_live(mirror);
+  } else {
+    for (const proto::Row& row : rows) {
+      if (row.has_receipt()) listener_.on_receipt(mirror, row.receipt());
+    }
+  }
+  queue_closings(mirror, now);
+  claim(mirror);
+}
+
+void Receivers::note_missing_pieces(Uid receiver) {
+  mirrors_.at(receiver).link().note_missing_pieces();
+  stirred_.insert(receiver);
+}
+
+// ---- Sending
+
+LocalTime Receivers::run(LocalTime now) {
+  const auto sending = [this](const std::vector<Uid>& receivers) { return sending_time(receivers); };
+  for (const SceneTimer::Started& scene : timer_.run(is_founded_ ? time_.show_time(now) : std::nullopt, now, sending)) {
+    for (const Uid receiver : scene.receivers) touch(receiver);
+    if (scene.moved_to) listener_.on_moved(scene.request, scene.digest, *scene.moved_to);
+  }
+  while (!agenda_.empty() && agenda_.begin()->first <= now) {
+    stirred_.insert(agenda_.begin()->second);
+    schedule(agenda_.begin()->second, LocalTime::never());
+  }
+  for (const Uid receiver : std::exchange(stirred_, {})) attend(receiver, now);
+  const LocalTime next_send = send(now);
+  const LocalTime roll_call = timer_.roll_call_ends();
+  return std::min({next_send, timer_.release_due(), roll_call > now ? roll_call : LocalTime::never(),
+                   agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
+}
+
+void Receivers::schedule(Uid receiver, LocalTime when) {
+  agenda_.erase({std::exchange(scheduled_[receiver], when), receiver});
+  if (when != LocalTime::never()) agenda_.insert({when, receiver});
+}
+
+/// The status that tells of a new session or version may have been lost. A removed device is only answered.
+LocalTime Receivers::poll_due(const Mirror& mirror, LocalTime now) const {
+  const StatusLink& link = mirror.link();
+  if (mirror.device().removed && !link.is_prompted()) return LocalTime::never();
+  return link.due(!mirror.is_live() || !runs_the_show(mirror) || (!link.reachable(now) && !mirror.mailbox().empty()));
+}
+
+LocalTime Receivers::due(const Mirror& mirror, LocalTime now) const {
+  return runs_the_show(mirror) ? mirror.due(now) : LocalTime::never();
+}
+
+void Receivers::attend(Uid receiver, LocalTime now) {
+  Mirror& mirror = mirrors_.at(receiver);
+  if (runs_the_show(mirror)) clear_entries(mirror, now);
+  LocalTime next = std::min(due(mirror, now), poll_due(mirror, now));
+  if (next <= now) {
+    if (in_outbox_.insert(receiver).second) outbox_.push_back(receiver);
+    next = LocalTime::never();
+  }
+  schedule(receiver, mirror.next_to_clear() ? std::min(next, now + kBetweenAdmissions) : next);
+}
+
+LocalTime Receivers::send(LocalTime now) {
+  line_free_ = std::max(line_free_, now);
+  // A scene's lead allows only for its own parts, so those leave first.
+  if (timer_.release_due() != LocalTime::never())
+    std::stable_partition(outbox_.begin(), outbox_.end(), [this](Uid receiver) { return timer_.awaits(receiver); });
+  while (!outbox_.empty() && line_free_ < now + kLongestBurst) {
+    const Uid receiver = outbox_.front();
+    outbox_.pop_front();
+    in_outbox_.erase(receiver);
+    Mirror& mirror = mirrors_.at(receiver);
+    std::size_t bytes = 0;
+    if (poll_due(mirror, now) <= now) {
+      Poll poll = mirror.link().poll(now);
+      poll.is_crowded = is_crowded_;
+      bytes += sender_.send(receiver, poll);
+    }
+    if (due(mirror, now) <= now) {
+      const Message message = mirror.next_message(timer_.released(), now);
+      const std::size_t sent = sender_.send(receiver, message);
+      // A long message is paced, and has only begun to leave.
+      if (const auto* ops = std::get_if<proto::Ops>(&message); ops && sent > 0) timer_.note_sent(receiver, *ops, now);
+      bytes += sent;
+    }
+    line_free_ += plant_.byte_time_to(mirror.device()) * static_cast<std::int64_t>(bytes);
+    attend(receiver, now);
+  }
+  if (timer_.release_due() <= now) {
+    for (const Uid receiver : timer_.release()) {
+      mirrors_.at(receiver).repeat_soon(now);
+      attend(receiver, now);
+    }
+    proto::Release release;
+    release.set_leader(life_);
+    release.set_batch(timer_.released());
+    sender_.send(ControlTransport::kEveryone, release);
+  }
+  return outbox_.empty() ? LocalTime::never() : line_free_;
+}
+
+// ---- Saving
+
+bool Receivers::has_unsaved() const {
+  while (!touched_.empty() && !at(*touched_.begin()).has_unsaved()) touched_.erase(touched_.begin());
+  return !touched_.empty() || !saving_.empty();
+}
+
+void Receivers::begin_save(Transaction& transaction) {
+  saving_.merge(touched_);
+  touched_.clear();
+  for (const Uid receiver : saving_) mirrors_.at(receiver).begin_save(transaction);
+}
+
+void Receivers::end_save() {
+  for (const Uid receiver : std::exchange(saving_, {})) {
+    Mirror& mirror = mirrors_.at(receiver);
+    const std::optional<Version> version = mirror.end_save();
+    if (version && !mirror.device().removed) events_.emplace_back(TableChanged{mirror.device().node, *version});
+    stirred_.insert(receiver);
+  }
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,145 @@
+// All the receivers of one leader: it attaches them, feeds them their mailboxes, and keeps count of the links' room.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "control/leader/scene_timer.hpp"
+#include "control/leader/show_time_estimator.hpp"
+#include "control/show/key_server.hpp"
+#include "control/table/admission.hpp"
+
+namespace corvane::control {
+
+inline constexpr char kUnreachable[] = "it cannot be reached on either network";
+
+inline proto::Op::End ending_of(proto::Receipt::Result result, std::string reason = {}) {
+  proto::Op::End end;
+  end.set_result(result);
+  end.set_reason(std::move(reason));
+  return end;
+}
+
+inline proto::Op::End refusal_of(Refusal refusal, std::string reason) {
+  proto::Op::End end = ending_of(proto::Receipt::REFUSED, std::move(reason));
+  end.set_refusal(static_cast<std::uint32_t>(refusal));
+  return end;
+}
+
+class Receivers {
+ public:
+  /// What the requests' side hears of.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_receipt(const Mirror& mirror, const proto::Receipt& receipt) = 0;
+    /// The receiver has reported for the first time in a session.
+    virtual void on_live(const Mirror& mirror) = 0;
+    virtual void on_forgotten() = 0;
+    virtual void on_moved(RequestKey request, std::uint64_t digest, media::SampleTime at) = 0;
+  };
+
+  Receivers(const Plant& plant, KeyServer& sender, std::vector<Event>& events, Listener& listener, Life life);
+
+  /// Returns how many records were damaged. Call follow() next.
+  Result<std::size_t> load(const Contents& store, LocalTime now);
+
+  /// The plant is now that of this version. If that `is_from_nodes`, every mailbox is emptied.
+  void follow(const ShowId& show, bool is_founded, bool is_from_nodes, LocalTime now);
+
+  const Plant& plant() const { return plant_; }
+  const Mirrors& mirrors() const { return mirrors_; }
+  const Mirror& at(Uid receiver) const { return mirrors_.at(receiver); }
+  const ShowTimeEstimator& time() const { return time_; }
+  SceneTimer& timer() { return timer_; }
+  const SceneTimer& timer() const { return timer_; }
+
+  /// A receiver that has not been live under this leader. Null if there is none.
+  const Mirror* unheard() const;
+
+  /// Whether the links have room for these streams. If they may not, because of unheard receivers, `unheard` says so.
+  struct Room {
+    Result<> known;
+    Result<> unheard;
+  };
+  Room room_for(const std::map<Uid, Streams>& more) const;
+
+  /// How long it takes to send a scene to these receivers.
+  Duration sending_time(const std::vector<Uid>& receivers) const;
+
+  /// Puts `op` into the mailbox. Unless it is `admitted`, the links' room is checked when its turn comes.
+  void enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now);
+
+  /// Makes an entry leave only a receipt, unless it may have been sent.
+  void cancel(Uid receiver, RequestKey request, std::uint64_t digest, const proto::Op::End& end);
+
+  /// Makes room in a mailbox, if later entries have made one needless.
+  bool forget_oldest(Uid receiver);
+
+  /// Why that receiver has not taken its entries, for people.
+  std::string mailbox_waits_for(const Mirror& mirror, LocalTime now) const;
+
+  /// Removed receivers that may still be playing keep their room on the links.
+  void keep_room_of(const std::function<bool(Uid)>& is_leaving);
+
+  /// `receiver` must have a mirror.
+  void hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived, LocalTime now);
+  void note_missing_pieces(Uid receiver);
+
+  /// It sends only from here.
+  LocalTime run(LocalTime now);
+
+  bool has_unsaved() const;
+  void begin_save(Transaction& transaction);
+  void end_save();
+
+ private:
+  void hear(Leg leg, Mirror& mirror, Status&& status, LocalTime arrived, LocalTime now);
+  void hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now);
+  void note_old_store();
+  void touch(Uid receiver);
+  void learn_sources(const Mirror& mirror) const;
+  void claim(const Mirror& mirror);
+  void queue_version(Mirror& mirror, LocalTime now);
+  void queue_closings(Mirror& mirror, LocalTime now);
+  bool runs_the_show(const Mirror& mirror) const;
+  void clear_entries(Mirror& mirror, LocalTime now);
+  std::optional<Result<>> admit(const Mirror& mirror, const Mailbox::Entry& entry, LocalTime now) const;
+  LocalTime due(const Mirror& mirror, LocalTime now) const;
+  LocalTime poll_due(const Mirror& mirror, LocalTime now) const;
+  void attend(Uid receiver, LocalTime now);
+  void schedule(Uid receiver, LocalTime when);
+  LocalTime send(LocalTime now);
+
+  const Plant& plant_;
+  KeyServer& sender_;
+  std::vector<Event>& events_;
+  Listener& listener_;
+  Life life_;
+  Random random_;
+  ShowId show_;
+  bool is_founded_ = false;
+  bool is_crowded_ = false;
+  Mirrors mirrors_;
+  Contents unclaimed_;  ///< the store's records of receivers that the show lacks, until a version brings them
+  std::map<Uid, Streams> leaving_;
+  Admission admission_;
+  SceneTimer timer_{mirrors_};
+  ShowTimeEstimator time_;
+  LocalTime opened_;
+  LocalTime asked_time_;  ///< when a device last answered, or was last asked to for the time's sake
+  bool knows_store_is_old_ = false;
+
+  std::set<Uid> stirred_;
+  std::set<std::pair<LocalTime, Uid>> agenda_;
+  std::map<Uid, LocalTime> scheduled_;
+  std::deque<Uid> outbox_;
+  std::set<Uid> in_outbox_;
+  LocalTime line_free_;
+  mutable std::set<Uid> touched_;  ///< those that may have something to save
+  std::set<Uid> saving_;
+};
+
+}  // namespace corvane::control

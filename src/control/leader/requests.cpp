@@ -1,0 +1,280 @@
+#include "control/leader/requests.hpp"
+
+#include <algorithm>
+
+#include "control/table/step.hpp"
+
+namespace corvane::control {
+namespace {
+
+using proto::Receipt;
+
+constexpr char kIdReused[] = "its id has been used for another request; give each request an id of its own";
+
+Reply unavailable(std::string reason) { return {.outcome = Outcome::unavailable, .reason = std::move(reason)}; }
+
+/// Any receiver may have a part in it, whatever the store knows.
+bool is_for_all(const Request& request) {
+  return !std::holds_alternative<Patch>(request.action) && !std::holds_alternative<ApplyShow>(request.action);
+}
+
+bool is_of_a_scene(const Request& request) {
+  return is_for_all(request) && !std::holds_alternative<Withdraw>(request.action);
+}
+
+/// The outputs that a request names.
+std::vector<ReceiverOutputs> outputs_patched(const Parts& parts, const Receivers& receivers) {
+  constexpr int kMostListed = 16;
+  std::vector<ReceiverOutputs> patched;
+  for (const auto& [uid, op] : parts) {
+    if ((op.has_recall() && receivers.at(uid).outlook().share(op.recall())) || op.patch().edits_size() > kMostListed) {
+      patched.push_back({uid, kAllOutputs});
+      continue;
+    }
+    for (const proto::Edit& edit : op.patch().edits()) {
+      const auto count = static_cast<std::uint16_t>(std::max(edit.route().count(), 1U));
+      patched.push_back({uid, {static_cast<media::OutputId>(edit.route().output()), count}});
+    }
+  }
+  return patched;
+}
+
+}  // namespace
+
+Reply Requests::submit(const Request& request, const std::string& obstacle, LocalTime now) {
+  if (!is_name(request.id) || !(request.who.empty() || is_name(request.who))) {
+    return {{}, Outcome::refused, Refusal::invalid,
+            fmt::format("a request's id and its author have 1 to {} plain characters", kLongestName)};
+  }
+  const Try asked{request, key_of(request.id), digest_of_request(request), now};
+  const bool is_apply = std::holds_alternative<ApplyShow>(request.action);
+  const bool is_stale = request.ticket && request.ticket != outcomes_.ticket();
+  const std::optional<Reply> logged = outcomes_.reply(asked.key, asked.digest, now);
+  const bool is_logged = logged && logged->outcome != Outcome::unavailable;
+  // The retry of an apply renews the crew's word on who is switched off.
+  const bool is_renewal = is_logged && is_apply && logged->outcome == Outcome::pending && logged->order > 0;
+  if (is_renewal && !is_stale && obstacle.empty()) show_.applies().submit(request, asked.digest, now);
+  if (is_logged) return *logged;
+  if (!obstacle.empty()) return unavailable(obstacle);
+  if (is_stale) return unavailable("its ticket is stale: send it again with the ticket of this reply");
+
+  const Traces traces = trace(asked);
+  const std::optional<Reply> recorded = show_.applies().lookup(asked.key, asked.digest, now);
+  if (recorded && recorded->refusal != Refusal::id_reused) return outcomes_.add_recorded(entry_for(asked), *recorded, now);
+  if (traces.is_found) return resume(asked, traces);
+  if (recorded || traces.is_reused || outcomes_.is_taken(asked.key, asked.digest))
+    return reject(asked, {Refusal::id_reused, kIdReused}, false);
+  if (is_apply) return apply(asked);
+  if (std::string why = show_.why_no_requests(now); !why.empty()) return unavailable(std::move(why));
+  return begin(asked);
+}
+
+Requests::Traces Requests::trace(const Try& asked) const {
+  Traces traces;
+  std::set<Uid> by_receipts;
+  std::set<Uid> by_entries;
+  std::set<std::uint64_t> lists;
+  std::size_t converted_parts = 0;
+  bool is_carried_out = false;
+  bool has_receipt = false;
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    const Receipt* receipt = mirror.receipt(asked.key, asked.digest);
+    const Mailbox::Entry* entry = mirror.mailbox().find(asked.key, asked.digest);
+    traces.is_found |= receipt || entry;
+    traces.is_reused |= !receipt && mirror.table().receipt(asked.key);
+    if (entry && by_entries.empty()) by_entries.insert(entry->op.list().receivers().begin(), entry->op.list().receivers().end());
+    if (entry && entry->op.end().result() == Receipt::REFUSED && !traces.ending) traces.ending = entry->op.end();
+    if (entry && entry->op.scheduled() && !traces.at) traces.at = entry->op.at();
+    if (!receipt) continue;
+
+    has_receipt = true;
+    const std::span<const Uid> list = mirror.table().receivers(*receipt);
+    if (lists.insert(receipt->receivers()).second) by_receipts.insert(list.begin(), list.end());
+    if (receipt->has_legacy_parts()) by_receipts.insert(uid);
+    converted_parts = std::max<std::size_t>(converted_parts, receipt->legacy_parts());
+    if (receipt->has_at()) traces.at = receipt->at();
+    if (receipt->withdrawn_by() != 0) {
+      traces.ending = ending_of(Receipt::SUPERSEDED, receipt->reason());
+    } else if (receipt->result() != Receipt::REFUSED) {
+      is_carried_out = true;
+    } else if (!traces.ending) {
+      traces.ending = refusal_of(refusal_in(*receipt), receipt->reason().empty() ? kRefusedBefore : receipt->reason());
+    }
+  }
+  const std::set<Uid>& listed = has_receipt ? by_receipts : by_entries;
+  traces.listed.assign(listed.begin(), listed.end());
+  traces.is_converted = converted_parts > listed.size();
+  if (is_carried_out && traces.ending && traces.ending->result() == Receipt::REFUSED) traces.ending.reset();
+  return traces;
+}
+
+RequestLog::Entry Requests::entry_for(const Try& asked) const {
+  const Request& request = asked.request;
+  return {{.id = request.id}, receivers_.time().show_time(asked.now), request.who, describe(request), asked.digest};
+}
+
+Reply Requests::apply(const Try& asked) {
+  return outcomes_.add_recorded(entry_for(asked), show_.applies().submit(asked.request, asked.digest, asked.now), asked.now);
+}
+
+Reply Requests::begin(const Try& asked) {
+  Checked<Parts> parts = intake_.split(asked.request, asked.now);
+  const bool has_names =
+      std::holds_alternative<Patch>(asked.request.action) || std::holds_alternative<SaveScene>(asked.request.action);
+  if (!parts) return reject(asked, parts.error(), has_names);
+  for (auto& [uid, op] : *parts) {
+    op.set_request(asked.key);
+    op.set_digest(asked.digest);
+  }
+  if (std::string why = obstacle_to(*parts); !why.empty()) return unavailable(std::move(why));
+  const Checked<> sound = intake_.set_time(asked.request, false, *parts, asked.now).and_then([&] {
+    return intake_.vet(*parts, asked.now);
+  });
+  if (!sound) return reject(asked, sound.error(), false);
+  const std::vector<Uid> listed = receivers_in(*parts);
+  return queue(asked, listed, std::move(*parts), true);
+}
+
+/// While the write of an apply is open, nothing may come to use what it removes.
+std::string Requests::obstacle_to(const Parts& parts) const {
+  const Applies& applies = std::as_const(show_).applies();
+  for (const auto& [uid, op] : parts) {
+    std::string name = applies.is_being_removed(uid) && !op.has_erase() ? receivers_.at(uid).device().name : "";
+    for (const mapped::Source& source : op.sources()) {
+      if (!source.stream().has_dialect() && applies.is_being_removed(source.stream().uid())) name = source.name();
+    }
+    if (!name.empty() && !op.has_withdraw()) return fmt::format("an apply that removes or narrows {} is pending", name);
+  }
+  return {};
+}
+
+/// A retry goes to the listed receivers that lack it, and to no others.
+Reply Requests::resume(const Try& asked, const Traces& traces) {
+  std::vector<Uid> listed = traces.listed;
+  std::erase_if(listed, [&](Uid uid) { return !receivers_.mirrors().contains(uid); });
+  Parts known = intake_.split(asked.request, asked.now).value_or(Parts{});
+  if (traces.is_converted) {
+    if (const Mirror* unheard = receivers_.unheard())
+      return unavailable(fmt::format("{} may have taken an earlier try, and has not been heard yet", unheard->device().name));
+    for (const auto& [uid, op] : known) {
+      if (!is_for_all(asked.request) && std::ranges::count(listed, uid) == 0) listed.push_back(uid);
+    }
+  }
+  Parts parts;
+  Parts ended;
+  for (const Uid uid : listed) {
+    const Mirror& mirror = receivers_.at(uid);
+    const Receipt* receipt = mirror.receipt(asked.key, asked.digest);
+    // Only a client that is still waiting can be told that its request is lost with a receiver that was never heard.
+    if (mirror.device().removed && !mirror.has_been_live() && !asked.request.ticket && !(receipt && is_closed(*receipt)))
+      return unavailable(fmt::format("{} {}", mirror.device().name, kRemovedUnheard));
+    if (receipt || mirror.mailbox().find(asked.key, asked.digest)) continue;
+    if (traces.ending) {
+      *ended[uid].mutable_end() = *traces.ending;
+    } else if (const auto* withdraw = std::get_if<Withdraw>(&asked.request.action)) {
+      parts[uid].mutable_withdraw()->set_request(key_of(withdraw->request));
+    } else if (known.contains(uid)) {
+      parts.insert(known.extract(uid));
+    } else if (is_of_a_scene(asked.request) && (!known.empty() || !std::holds_alternative<SaveScene>(asked.request.action))) {
+      *ended[uid].mutable_end() = ending_of(Receipt::NO_PART);
+    } else {
+      *ended[uid].mutable_end() = ending_of(Receipt::SUPERSEDED, kShowChangedFirst);
+    }
+  }
+  if (std::string why = parts.empty() ? "" : obstacle_to(parts) + show_.why_no_requests(asked.now); !why.empty())
+    return unavailable(std::move(why));
+  if (const Checked<> timed = intake_.set_time(asked.request, true, parts, asked.now); !timed && !parts.empty())
+    return unavailable(timed.error().reason);
+  for (auto& [uid, op] : parts) {
+    if (op.scheduled() && traces.at) op.set_at(*traces.at);
+  }
+  parts.merge(ended);
+  const bool is_refusal = traces.ending && traces.ending->result() == Receipt::REFUSED;
+  return queue(asked, listed, std::move(parts), false, is_refusal ? traces.ending : std::nullopt);
+}
+
+/// A refusal says that nothing changed, and only its receivers know whether the store has lost an earlier try.
+Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_the_show) {
+  if (rejection.refusal == Refusal::none) return unavailable(rejection.reason);
+  const auto wait_for = [&](const Mirror& mirror) {
+    return unavailable(fmt::format("{}, unless {} {}, and it has not been heard yet", rejection.reason, mirror.device().name,
+                                   rejection.refusal == Refusal::unknown_name && !is_by_the_show ? "has it" : "took an earlier try"));
+  };
+  if (const Mirror* unheard = is_for_all(asked.request) ? receivers_.unheard() : nullptr) return wait_for(*unheard);
+  const proto::Op::End refusal = refusal_of(rejection.refusal, rejection.reason);
+  Parts parts;
+  bool is_known_to_all = rejection.refusal == Refusal::id_reused;
+  for (const Uid uid : intake_.named_in(asked.request)) {
+    const Mirror& mirror = receivers_.at(uid);
+    if (!mirror.has_been_live() && !(mirror.device().removed && asked.request.ticket)) return wait_for(mirror);
+    if (!mirror.device().removed) *parts[uid].mutable_end() = refusal;
+    const Receipt* other = mirror.table().receipt(asked.key);
+    is_known_to_all &= other && !other->unsaved() && mirror.is_saved();
+  }
+  if (is_by_the_show && !show_.is_attached())
+    return unavailable(rejection.reason + ", unless the keepers have a later version, and too few of them have been heard");
+  // Each of its receivers would refuse it unasked, since the id has another request's receipt there.
+  if (is_known_to_all && !parts.empty()) return {{}, Outcome::refused, rejection.refusal, rejection.reason};
+
+  const auto is_witness = [&](const auto& each) { return each.second.device().outputs > 0 && each.second.is_responsive(asked.now); };
+  const bool has_witness = is_for_all(asked.request) && std::ranges::any_of(receivers_.mirrors(), is_witness);
+  if (parts.empty() && (!has_witness || is_by_the_show)) return record(asked, rejection);
+  const std::vector<Uid> listed = receivers_in(parts);
+  // A receiver that is given the name later would know nothing of the refusal.
+  if (is_by_the_show && intake_.has_unknown_receiver(asked.request)) return record(asked, rejection);
+  return queue(asked, listed, std::move(parts), true, refusal);
+}
+
+Reply Requests::record(const Try& asked, const Rejection& rejection) {
+  const Reply refusal{asked.request.id, Outcome::refused, rejection.refusal, rejection.reason};
+  Reply reply = show_.applies().record(refusal, asked.digest);
+  if (reply.outcome == Outcome::pending) reply.refusal = rejection.refusal;
+  return outcomes_.add_recorded(entry_for(asked), std::move(reply), asked.now);
+}
+
+/// A receiver that is away must not stop the scenes of all the others.
+Checked<> Requests::make_room(const Parts& parts, LocalTime now) {
+  for (const auto& [uid, op] : parts) {
+    const Mirror& mirror = receivers_.at(uid);
+    if (mirror.mailbox().entries().size() + mirror.unproved() < Mailbox::kCapacity) continue;
+    if (!mirror.link().reachable(now) && receivers_.forget_oldest(uid)) continue;
+    return tl::unexpected(Rejection{Refusal::none, fmt::format("{} has {} requests pending already", mirror.device().name, Mailbox::kCapacity)});
+  }
+  return {};
+}
+
+Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts parts, bool is_vetted,
+                      const std::optional<proto::Op::End>& refusal) {
+  if (const Checked<> room = make_room(parts, asked.now); !room) return unavailable(room.error().reason);
+  const Request& request = asked.request;
+  RequestLog::Entry entry = entry_for(asked);
+  entry.patched = outputs_patched(parts, receivers_);
+  entry.patched_at = request.at ? request.at : entry.time;
+  entry.receivers = listed;
+  std::ranges::sort(entry.receivers, {}, [&](Uid uid) { return receivers_.at(uid).device().node; });
+  for (const Uid uid : entry.receivers) entry.reply.receivers.push_back({.receiver = receivers_.at(uid).device().name});
+  entry.awaits_all = is_of_a_scene(request) || (refusal && is_for_all(request));
+  if (refusal) entry.reply.refusal = static_cast<Refusal>(refusal->refusal());
+  if (refusal) entry.reply.reason = refusal->reason();
+
+  // Without a ticket, only a receipt can stop a late copy at a receiver that gains a part later.
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    if (!entry.awaits_all || (request.ticket && !listed.empty())) break;
+    if (mirror.device().outputs == 0 || !mirror.is_responsive(asked.now) || std::ranges::count(listed, uid) > 0) continue;
+    if (mirror.receipt(asked.key, asked.digest) || mirror.mailbox().find(asked.key, asked.digest)) continue;
+    *parts[uid].mutable_end() = refusal.value_or(ending_of(Receipt::NO_PART));
+  }
+  proto::Op common;
+  common.set_request(asked.key);
+  common.set_digest(asked.digest);
+  common.set_emergency(request.emergency);
+  set_receivers(common, listed);
+  for (auto& [uid, op] : parts) {
+    op.MergeFrom(common);
+    if (op.has_at()) entry.reply.at = {op.at()};
+    receivers_.enqueue(uid, std::move(op), is_vetted && receivers_.at(uid).has_been_live(), asked.now);
+  }
+  return outcomes_.add(std::move(entry), request.ticket.has_value(), asked.now);
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,61 @@
+// The one path of every request: look its id up, else queue it or its refusal, and answer from the receipts.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "control/leader/intake.hpp"
+#include "control/leader/outcomes.hpp"
+
+namespace corvane::control {
+
+class Requests {
+ public:
+  Requests(const CompiledShow& show, Receivers& receivers, ShowLeader& show_leader, Outcomes& outcomes)
+      : receivers_(receivers), show_(show_leader), outcomes_(outcomes), intake_(show, receivers) {}
+
+  /// Call it when the show has changed.
+  void index_names() { intake_.index_names(); }
+
+  /// If there is an `obstacle`, only the log can answer, and anything else is unavailable for that reason.
+  Reply submit(const Request& request, const std::string& obstacle, LocalTime now);
+
+ private:
+  /// One try of a request.
+  struct Try {
+    const Request& request;
+    RequestKey key = 0;
+    std::uint64_t digest = 0;
+    LocalTime now;
+  };
+
+  /// What the mirrors and the mailboxes have of an id.
+  struct Traces {
+    bool is_found = false;
+    bool is_reused = false;  ///< the id stands for other contents
+    std::vector<Uid> listed{};
+    std::optional<proto::Op::End> ending{};  ///< for the receivers that lack it, if it was refused or withdrawn
+    std::optional<std::int64_t> at{};
+    bool is_converted = false;  ///< its receipts count more receivers than are known
+  };
+
+  Traces trace(const Try& asked) const;
+  Reply apply(const Try& asked);
+  Reply begin(const Try& asked);
+  Reply resume(const Try& asked, const Traces& traces);
+  Reply reject(const Try& asked, const Rejection& rejection, bool is_by_the_show);
+  Reply record(const Try& asked, const Rejection& rejection);
+  Checked<> make_room(const Parts& parts, LocalTime now);
+  std::string obstacle_to(const Parts& parts) const;
+  RequestLog::Entry entry_for(const Try& asked) const;
+  Reply queue(const Try& asked, const std::vector<Uid>& listed, Parts parts, bool is_vetted,
+              const std::optional<proto::Op::End>& refusal = {});
+
+  Receivers& receivers_;
+  ShowLeader& show_;
+  Outcomes& outcomes_;
+  Intake intake_;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,165 @@
+#include "control/leader/scene_timer.hpp"
+
+#include <algorithm>
+
+namespace corvane::control {
+namespace {
+
+/// To be saved, reach every receiver despite some loss, join the streams, and arm the switch.
+constexpr Duration kSceneLead = 200ms;
+/// A scene that has less left when the store has it is given another sample.
+constexpr Duration kLeastLead = 100ms;
+/// A new leader waits so long to hear who was armed for a scene that it has inherited.
+constexpr Duration kLongestRollCall = 250ms;
+/// Long enough for one repeat of a part that was lost on both networks, and for its answer.
+constexpr Duration kLongestAnswer = 25ms;
+/// For a receiver to hear of a release that it lost, and to join the streams.
+constexpr Duration kLeadAfterRelease = 120ms;
+/// Other changes for the same receivers wait for the release too.
+constexpr Duration kLongestOpen = 1s;
+
+/// Whether moving a scene would take it past a change that the crew has armed at this receiver.
+bool has_armed_change(const Mirror& mirror, media::SampleTime from, media::SampleTime to) {
+  const auto is_between = [&](const auto& it) { return it.scheduled() && it.at() >= from.n && it.at() <= to.n; };
+  return std::ranges::any_of(mirror.table().cues(), [&](const proto::Cue* cue) { return is_between(*cue); }) ||
+         std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& each) { return is_between(each.second.op); });
+}
+
+}  // namespace
+
+void SceneTimer::add(Uid receiver, const proto::Op& op, bool is_inherited) {
+  const auto is_its = [&](const Scene& it) { return it.request == op.request() && it.digest == op.digest(); };
+  auto scene = std::ranges::find_if(scenes_, is_its);
+  if (scene == scenes_.end()) {
+    const Scene added{op.request(), op.digest(), {op.has_at() ? op.at() : op.withdraw().at()},
+                      op.has_at() && !op.scheduled(), is_inherited};
+    scene = scenes_.insert(is_inherited ? std::ranges::upper_bound(scenes_, added.at, {}, &Scene::at) : scene, added);
+  }
+  scene->receivers.push_back(receiver);
+  if (scene->is_movable) last_samples_[receiver] = scene->at;
+}
+
+Duration SceneTimer::lead(Duration sending) const { return kSceneLead + 2 * commit_took_ + sending; }
+
+void SceneTimer::note_commit(Duration took) {
+  commit_took_ = std::min<Duration>(std::max(took, commit_took_ * 3 / 4), kSceneLead);
+}
+
+media::SampleTime SceneTimer::next_sample(const std::vector<Uid>& receivers, ShowTime time, Duration lead) const {
+  ShowTime start = time;
+  ShowTime latest;
+  const auto come_after = [&](media::SampleTime sample) {
+    const ShowTime last = media::time_of(sample);
+    if (last >= time + kLongestLead) return;
+    // With a lead of its own, so that each scene is heard and proved.
+    start = std::max(start, std::min(last, time + kLongestLead / 2));
+    latest = std::max(latest, last);
+  };
+  for (const Uid receiver : receivers) {
+    if (const auto last = last_samples_.find(receiver); last != last_samples_.end()) come_after(last->second);
+    for (const proto::Cue* cue : mirrors_.at(receiver).table().cues()) {
+      if (!cue->scheduled() && cue->fired() == 0) come_after({cue->at()});
+    }
+  }
+  return whole_millisecond_after(std::max(latest, start + lead));
+}
+
+bool SceneTimer::is_ready(const Scene& scene, LocalTime now) const {
+  return std::ranges::all_of(scene.receivers, [&](Uid receiver) {
+    const Mirror& mirror = mirrors_.at(receiver);
+    const std::optional<std::uint64_t> number = mirror.mailbox().number_of(scene.request, scene.digest);
+    if (!number) return true;
+    return mirror.mailbox().is_saved(*number) && (mirror.is_live() || now >= roll_call_ends_);
+  });
+}
+
+/// The sample of an earlier try or an earlier leader, at any receiver that took it.
+std::optional<media::SampleTime> SceneTimer::armed_at(const Scene& scene) const {
+  std::optional<media::SampleTime> at;
+  for (const auto& [uid, mirror] : mirrors_) {
+    const proto::Receipt* receipt = mirror.table().receipt(scene.request, scene.digest);
+    if (receipt && receipt->has_at()) at = std::max<std::optional<media::SampleTime>>(at, {{receipt->at()}});
+  }
+  return at;
+}
+
+std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, LocalTime now,
+                                                 const std::function<Duration(const std::vector<Uid>&)>& sending) {
+  std::vector<Started> started;
+  if (!time) return started;
+  if (!roll_call_ends_) roll_call_ends_ = std::max(now, addresses_by_.value_or(now)) + kLongestRollCall;
+  std::int64_t shift = 0;  // of the scenes so far, which those behind them must not overtake
+  for (; !scenes_.empty() && is_ready(scenes_.front(), now); scenes_.pop_front()) {
+    const Scene& scene = scenes_.front();
+    Started& its = started.emplace_back(Started{scene.request, scene.digest, {}, scene.receivers});
+    media::SampleTime at = scene.at;
+    if (scene.is_movable) {
+      const Duration to_send = sending(scene.receivers);
+      const std::optional<media::SampleTime> armed = armed_at(scene);
+      const bool joins_others = armed && media::time_of(*armed) > *time + kLongestAnswer;
+      if (!joins_others && media::time_of(at + shift) < *time + to_send + kLeastLead)
+        shift = whole_millisecond_after(*time + to_send + kSceneLead) - at;
+      at = joins_others ? *armed : at + shift;
+      if (joins_others || (!armed && at != scene.at)) its.moved_to = at;
+    }
+    start(scene, at, *time, now);
+  }
+  for (Scene& scene : scenes_) scene.at = scene.at + (scene.is_movable ? shift : 0);
+  return started;
+}
+
+void SceneTimer::start(const Scene& scene, media::SampleTime at, ShowTime time, LocalTime now) {
+  // Further ahead, a successor would have time to finish the work.
+  const Duration ahead = media::time_of(at) - time;
+  const bool is_held = scene.receivers.size() > 1 && ahead > 0ns && ahead < kLongestLead;
+  for (const Uid receiver : scene.receivers) {
+    Mirror& mirror = mirrors_.at(receiver);
+    Mailbox::Entry* entry = mirror.edit_unsent(scene.request, scene.digest);
+    if (!entry) continue;
+    entry->awaits_timer = false;
+    const media::SampleTime old{entry->op.at()};
+    if (scene.is_movable && entry->op.has_at() && old != at && !has_armed_change(mirror, old, at)) {
+      entry->op.set_at(at.n);
+      last_samples_[receiver] = std::max(last_samples_[receiver], at);
+    }
+    if (!is_held) continue;
+    entry->op.set_batch(batch_);
+    members_.insert(receiver);
+    if (mirror.is_live() && mirror.link().reachable(now)) awaited_[receiver].reset();
+    deadline_ = std::min(deadline_, now + std::clamp(ahead - kLeadAfterRelease, kLongestAnswer, kLongestOpen));
+  }
+}
+
+LocalTime SceneTimer::roll_call_ends() const {
+  return scenes_.empty() ? LocalTime::never() : roll_call_ends_.value_or(LocalTime::never());
+}
+
+void SceneTimer::note_sent(Uid receiver, const proto::Ops& ops, LocalTime now) {
+  const auto found = awaited_.find(receiver);
+  if (found != awaited_.end() && !found->second && std::ranges::count(ops.ops(), batch_, &proto::Op::batch) > 0)
+    found->second = now;
+}
+
+void SceneTimer::note_held(Uid receiver, std::uint64_t batch) {
+  const auto found = awaited_.find(receiver);
+  if (found != awaited_.end() && found->second && batch == batch_) awaited_.erase(found);
+}
+
+LocalTime SceneTimer::release_due() const {
+  if (members_.empty()) return LocalTime::never();
+  LocalTime due = Backoff::kAtOnce;
+  for (const auto& [receiver, sent] : awaited_) {
+    if (!sent) return deadline_;
+    due = std::max(due, *sent + kLongestAnswer);
+  }
+  return std::min(due, deadline_);
+}
+
+std::set<Uid> SceneTimer::release() {
+  awaited_.clear();
+  deadline_ = LocalTime::never();
+  ++batch_;
+  return std::exchange(members_, {});
+}
+
+}  // namespace corvane::control
