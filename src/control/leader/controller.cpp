@@ -2,29 +2,15 @@
 
 #include <algorithm>
 
-#include "control/armed.hpp"
+#include "control/leader/listings.hpp"
+#include "control/leader/term.hpp"
 #include "control/stored.hpp"
-#include "control/term.hpp"
 
 namespace corvane::control {
 namespace {
 
-constexpr Duration kLongestDoubt = 10s;
-/// A report that seems to have been on its way for longer is dated in another show time.
-constexpr Duration kLongestJourney = 30s;
-constexpr char kRetirementMemo[] = "keys";
-
-/// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
-bool may_have_other_share(const Station& station, const std::string& scene, bool store_is_old) {
-  const Ledger& ledger = station.ledger;
-  store_is_old |= ledger.may_be_old();
-  if (station.reconciled() || ledger.device().outputs == 0 || (ledger.is_in_service() && !store_is_old)) return false;
-  return std::ranges::none_of(ledger.queued(), [&](const Operation& it) {
-    const auto* save = std::get_if<SaveShare>(&it.deed);
-    const auto* deletion = std::get_if<DeleteScene>(&it.deed);
-    return ((save && save->scene == scene) || (deletion && deletion->name == scene)) && !(it.inherited && store_is_old);
-  });
-}
+constexpr char kIdKey[] = "store";
+constexpr char kStandsBy[] = "another controller leads this plant from another store; stop one of the two";
 
 }  // namespace
 
@@ -51,6 +37,7 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
   if (outlet.keys().ring().is_secret()) greeting_.echo = 0;
   transport_.pace_long_messages();
   index_show();
+  key_server_.set_members(show_, uid_, has_foreign_switches_);
   key_server_.run(now_());
 }
 
@@ -58,31 +45,18 @@ Controller::~Controller() = default;
 
 void Controller::index_show() {
   transport_.set_show(show_.uid);
-  positions_.clear();
-  for (std::size_t i = 0; i < show_.plant.devices.size(); ++i) positions_[show_.plant.devices[i].uid] = i;
   for (const Plant::Device& device : show_.plant.devices)
     transport_.set_link_rate(device.uid, show_.plant.slowest_link_to(device), show_.plant.byte_time_to(device));
 
   nodes_.clear();
   boxes_.clear();
   colleagues_.clear();
-  KeyServer::Members speakers;
   for (const Member& member : show_.members) {
-    const bool controls = member.role == Member::Role::controller;
-    if (!member.removed) nodes_[member.uid] = member.node;
-    for (const std::string& name : member.names) {
-      if (!member.removed) boxes_.try_emplace(holder_of(name), member.uid);
-    }
-    if (member.uid == uid_ || (controls && member.removed)) continue;
-    if (controls) colleagues_.push_back(member.uid);
-    KeyServer::Member& speaker = speakers[member.uid];
-    speaker.is_optional =
-        member.may_never_speak || (has_foreign_switches_ && member.role == Member::Role::network_switch);
-    speaker.is_device = member.role == Member::Role::device;
-    speaker.is_removed = member.removed && !show_.switch_behind(member);
-    for (const std::string& name : member.names) speaker.holders.push_back(controls ? kControllers : holder_of(name));
+    if (member.removed) continue;
+    nodes_[member.uid] = member.node;
+    for (const std::string& name : member.boxes) boxes_.try_emplace(holder_of(name), member.uid);
+    if (member.role == Member::Role::controller && member.uid != uid_) colleagues_.push_back(member.uid);
   }
-  key_server_.set_members(speakers);
 
   std::vector<wire::Endpoint> groups;
   for (const Plant::Stream& own : show_.plant.streams) {
@@ -92,8 +66,8 @@ void Controller::index_show() {
 }
 
 void Controller::follow_term() {
-  if (term_->show_server().stored() == stored_) return;
-  stored_ = term_->show_server().stored();
+  if (term_->show().stored() == stored_) return;
+  stored_ = term_->show().stored();
   index_show();
 }
 
@@ -112,38 +86,31 @@ void Controller::note_drop(const ControlTransport::Delivery& delivery, LocalTime
 }
 
 /// False for a second box of the same name, whose address must not be taken for the first's.
-bool Controller::hear(Leg leg, ControlTransport::Signer signer, ShowReport&& report, LocalTime arrived) {
-  const Uid node = node_of(signer.holder);
-  DuplicateDetector::Verdict verdict = duplicates_.judge(signer.holder, report, arrived);
-  // A node that has been renamed answers to each of its names.
-  const std::optional<Uid> place = term_->show_server().place_of(report);
-  if (verdict.has_the_place && place) verdict = duplicates_by_node_.judge(*place, report, arrived);
-  if (verdict.answer) transport_.send(signer.holder, *verdict.answer, signer, leg);
-  if (verdict.is_duplicate) troubles_.count(Trouble::Kind::duplicate, node, arrived);
-  if (!verdict.has_the_place) return false;
-
-  if (node == 0 && term_->show_server().is_replaced(report)) {
-    troubles_.count(Trouble::Kind::duplicate, report.uid, arrived,
-                    fmt::format("It is {}, which was replaced, and is now listed as a spare", report.box));
-  }
-  if (node != 0) troubles_.note_total(Trouble::Kind::settings_not_understood, node, report.not_understood, arrived);
-  if (node != 0 && !report.disk_trouble.empty())
-    troubles_.count(Trouble::Kind::disk, node, arrived, report.disk_trouble);
-  if (node != 0 && !report.input_trouble.empty())
-    troubles_.count(Trouble::Kind::input, node, arrived, report.input_trouble);
+bool Controller::hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime arrived) {
   // The network may have been down when this controller started, so the rest of the plant is asked to report too.
-  if (sends_beacons_ && !term_->show_server().has_heard_any()) greet_at_ = now_();
+  if (sends_beacons_ && term_->show().boxes().all().empty()) greet_at_ = now_();
   // If spares are all that a leader hears, it must lead for long enough to give them their places.
-  if (node == 0 && term_->show_server().awaits_most_nodes(arrived)) heard_ = arrived;
-  term_->hear(signer, std::move(report), arrived);
-  follow_term();
-  return true;
+  note_node(arrived);
+  return term_->show().hear(leg, signer, std::move(report), arrived);
+}
+
+void Controller::note_node(LocalTime arrived) {
+  heard_ = std::max(heard_, arrived);
+  if (rivals_) rivals_->note_node(now_());
+}
+
+void Controller::hear(const Beacon& beacon) {
+  const Keyring& ring = outlet_.keys().ring();
+  for (const KeyGeneration& generation : ring.generations) {
+    const auto fields = rivals_ ? decrypt(beacon.claim, derive_key(generation.secret, "claim")) : std::nullopt;
+    if (const auto claim = fields ? decode<proto::Claim>(*fields) : std::nullopt) return rivals_->hear(*claim, now_());
+  }
 }
 
 void Controller::hear(Leg leg, Uid node, StatusReport&& bulletin, LocalTime arrived) {
   has_proved_source_ = challenges_.accept(node, leg, bulletin);
   StatusCache& board = std::ranges::count(colleagues_, node) > 0 ? staff_board_ : noticeboard_;
-  if (term_) term_->hear(node, bulletin, arrived);
+  if (term_) term_->show().hear(node, bulletin, arrived);
   board.pin(node, leg, std::move(bulletin), arrived);
 }
 
@@ -158,14 +125,15 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   if (delivery.dropped) note_drop(delivery, arrived);
   if (!delivery.authentic) return false;
   if (const auto* beacon = delivery.message ? std::get_if<Beacon>(&*delivery.message) : nullptr) {
+    hear(*beacon);
     return std::ranges::count(colleagues_, delivery.from) > 0 && !beacon->is_replayed(leg, source.bits);
   }
   // Another controller's Release is for the devices, and proves nothing about its sender's address.
   if (delivery.is_for_everyone) return false;
   // A box reports on its settings under its own name, since it may have no place in the show.
   if (delivery.from == delivery.signer.holder && !nodes_.contains(delivery.from)) {
-    auto* report = delivery.message ? std::get_if<ShowReport>(&*delivery.message) : nullptr;
-    if (!report || !term_ || holder_of(report->box) != delivery.from) return true;
+    auto* report = delivery.message ? std::get_if<proto::ShowReport>(&*delivery.message) : nullptr;
+    if (!report || !term_ || holder_of(report->box()) != delivery.from) return true;
     return hear(leg, delivery.signer, std::move(*report), arrived);
   }
   std::optional<Order> challenge;
@@ -186,124 +154,119 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     return true;
   }
   if (!term_) return true;
-  const auto device = positions_.find(delivery.from);
-  if (device == positions_.end()) return false;
-  heard_ = std::max(heard_, arrived);
-  if (sends_beacons_) term_->expect_addresses_by(first_heard_ + 2 * kStatusReportInterval);
-  term_->note_pieces(device->second, delivery.lacks_pieces);
+  if (!term_->receivers().mirrors().contains(delivery.from)) return false;
+  note_node(arrived);
+  if (sends_beacons_) term_->receivers().timer().expect_addresses_by(first_heard_ + 2 * kStatusReportInterval);
+  if (delivery.lacks_pieces) term_->receivers().note_missing_pieces(delivery.from);
   if (!delivery.message) return true;
 
-  if (auto* status = std::get_if<Status>(&*delivery.message)) {
+  if (const auto* status = std::get_if<Status>(&*delivery.message)) {
     troubles_.note_total(Trouble::Kind::directive_not_understood, delivery.from, status->not_understood, arrived);
     troubles_.note_total(Trouble::Kind::forged, delivery.from, status->differing_copies, arrived);
-    note_rivals(delivery.from, *status, arrived);
-    term_->hear(leg, device->second, std::move(*status), arrived, now_());
-  } else if (auto* handover = std::get_if<Handover>(&*delivery.message)) {
-    term_->hear(device->second, std::move(*handover), now_());
+    note_second_sender(delivery.from, *status, arrived);
   }
+  term_->receivers().hear(leg, delivery.from, std::move(*delivery.message), arrived, now_());
   return true;
 }
 
 /// A sender's own second leg, or its spare, is refused for a moment too.
-void Controller::note_rivals(Uid node, const Status& status, LocalTime arrived) {
+void Controller::note_second_sender(Uid node, const Status& status, LocalTime arrived) {
   constexpr Duration kRivalAfter = 2500ms;
   const auto rivalled = std::ranges::find_if(status.playing, [&](const Playing& it) {
     return it.wrong_stream && (it.arriving.red || it.arriving.blue) && show_.plant.knows(it.feed.stream);
   });
   if (rivalled == status.playing.end()) {
-    rivals_since_.erase(node);
-  } else if (arrived - rivals_since_.try_emplace(node, arrived).first->second >= kRivalAfter) {
+    second_sender_since_.erase(node);
+  } else if (arrived - second_sender_since_.try_emplace(node, arrived).first->second >= kRivalAfter) {
     troubles_.count(Trouble::Kind::rival, node, arrived,
                     "The stream is " + show_.plant.stream(rivalled->feed.stream).source.name);
   }
 }
 
-void Controller::on_opened(const Contents& contents) {
-  trouble_.clear();
+void Controller::on_opened(const Contents& contents, std::uint64_t cluster) {
   has_store_ = true;
+  store_ = contents;
   for (const auto& [key, value] : contents) {
-    Result<> readable = check_format(value);
-    if (readable && key.starts_with(Ledger::kPrefix)) readable = check_understood<Ledger::Record>(value);
-    if (readable && key == ShowServer::kStoreKey) readable = check_understood<StoredShow>(value);
-    if (!readable) return on_failed(readable.error().message);
+    if (const Result<> readable = check_format(value); !readable) return on_failed(readable.error().message);
   }
-  const auto record = contents.find(ShowServer::kStoreKey);
-  std::optional<StoredShow> in_store =
-      record == contents.end() ? std::nullopt : from_stored<StoredShow>(record->second);
-  using enum ShowServer::Origin;
-  const auto origin = !in_store ? file : contents.contains(ShowServer::kProvisionalKey) ? provisional_in_store : store;
-  Result<StoredShow> stored = open_show(std::move(in_store));
-  if (!stored) return on_failed(stored.error().message);
-
-  if (stored->document != stored_->document) events_.emplace_back(ShowChanged{stored->version});
-  const Term::Context context{show_, compiler_, transport_, key_server_, outlet_, events_, uid_};
-  term_ = std::make_unique<Term>(context, std::move(*stored), origin, random_.next() | 1, contents, now_());
-  follow_term();
-  keep_retirement();
-  heard_ = now_();  // a large store takes a while to load, and nothing is heard meanwhile
+  if (const Result<> begun = begin_term(); !begun) return on_failed(begun.error().message);
+  auto record = from_stored<proto::StoreRecord>(store_[kIdKey]).value_or(proto::StoreRecord{});
+  unsaved_id_.reset();
+  if (record.id() == 0) {
+    record.set_id(random_.next() | 1);
+    unsaved_id_ = to_stored(record);
+  }
+  rivals_.emplace(random_.next() | 1, record.id() ^ cluster, colleagues_.empty() && !sends_beacons_);
 }
 
 /// The store outranks the file, which counts only when it is applied.
-Result<StoredShow> Controller::open_show(std::optional<StoredShow> stored) {
-  if (!stored) stored = file_;
-  if (stored->document == show_.document) return std::move(*stored);
-  Result<CompiledShow> compiled = compiler_.compile(stored->document);
-  if (!compiled) return tl::unexpected(compiled.error());
-  if (compiled->uid != file_.uid && compiled->name != file_name_) {
-    return fail("it holds the show \"{}\", and the controller's file is of \"{}\"; give each show a store of its own",
-                compiled->name, file_name_);
-  }
-  show_ = std::move(*compiled);
-  return std::move(*stored);
+Result<> Controller::begin_term() {
+  Result<CompiledShow> stored = ShowLeader::open(store_, compiler_, file_, file_name_);
+  if (!stored) return tl::unexpected(stored.error());
+  show_ = std::move(*stored);
+  const ShowLeader::Context context{show_, compiler_, file_, uid_, has_foreign_switches_, transport_, key_server_, outlet_, troubles_};
+  auto term = std::make_unique<Term>(context, events_, store_, Random(random_.next()), now_());
+  if (Result<> loaded = term->load(store_, now_()); !loaded) return loaded;
+  term_ = std::move(term);
+  trouble_.clear();
+  if (term_->show().is_founded()) events_.emplace_back(ShowChanged{term_->show().id().version});
+  follow_term();
+  heard_ = now_();  // a large store takes a while to load, and nothing is heard meanwhile
+  return {};
 }
 
-void Controller::on_committed() { term_->on_committed(now_()); }
+void Controller::on_committed() {
+  unsaved_id_.reset();
+  rivals_->end_commit();
+  term_->on_committed(now_());
+  follow_term();
+}
 
 void Controller::on_failed(std::string why) {
   if (term_) return term_->on_failed(std::move(why), now_());
   trouble_ = std::move(why);
+  rivals_.reset();
 }
 
 void Controller::on_fenced() {
   term_.reset();
-  key_server_.set_serving(false);
+  rivals_.reset();
+  store_.clear();
   has_store_ = false;
   trouble_.clear();
 }
 
-/// A standby knows only its file's show, and an old store may still list a box that was stolen. The wait for a later
-/// show is bounded, since a box that only claims to have one must not prevent the change of keys that shuts it out.
-bool Controller::knows_members() {
-  const bool is_vouched_for = term_ && (term_->has_heard_most() || term_->show_server().has_final_members());
-  if (!is_vouched_for || !term_->show_server().is_in_doubt() || !may_have_old_show()) {
-    doubting_since_.reset();
-    return is_vouched_for;
+LocalTime Controller::lead() {
+  if (term_) rivals_->note_promise(term_->show().promise());
+  LocalTime next = rivals_->run(now_());
+  const bool stands_by = rivals_->state() == Rivals::State::standing_by;
+  if (stands_by && term_ && term_->is_settled()) {
+    term_.reset();
+    trouble_ = kStandsBy;
+  } else if (!stands_by && !term_) {
+    // It leads again as a new life, on what may be an old store.
+    if (const Result<> begun = begin_term(); !begun) on_failed(begun.error().message);
   }
-  if (!doubting_since_) doubting_since_ = now_();
-  return now_() - *doubting_since_ > kLongestDoubt;
-}
+  if (!term_) return next;
 
-/// Keys that were retired stay so, though some node is off when a controller next takes the lead.
-void Controller::keep_retirement() {
-  const auto& memos = term_->memos().all();
-  const std::string stored = memos.contains(kRetirementMemo) ? memos.at(kRetirementMemo) : "";
-  key_server_.restore_retirement(stored);
-  if (const std::string present = key_server_.retirement(); !present.empty() && present != stored)
-    term_->keep_memo(kRetirementMemo, present, now_());
+  next = std::min(next, term_->run(rivals_->state() == Rivals::State::working, now_()));
+  follow_term();
+  if (std::optional<Transaction> transaction = term_->begin_commit(unsaved_id_ || rivals_->wants_commit(), now_())) {
+    if (unsaved_id_) (*transaction)[kIdKey] = unsaved_id_;
+    rivals_->begin_commit();
+    corvane::apply(*transaction, store_);
+    outlet_.commit(std::move(*transaction));
+  }
+  return next;
 }
 
 LocalTime Controller::run() {
-  key_server_.set_serving(knows_members());
   key_server_.run(now_());
-  if (key_server_.take_retirement()) {
-    events_.emplace_back(KeysRetired{});
-    if (term_) keep_retirement();
-  }
-  const LocalTime next = term_ ? term_->run(now_()) : LocalTime::never();
-  if (term_) follow_term();
+  const LocalTime next = rivals_ ? lead() : LocalTime::never();
+  if (key_server_.take_retirement()) events_.emplace_back(KeysRetired{});
   if (const Leadership present = leadership(); present != announced_) events_.push_back(announced_ = present);
   for (Event& event : std::exchange(events_, {})) {
-    if (auto* reply = std::get_if<Reply>(&event)) reply->id = outer_id(std::move(reply->id));
+    if (auto* reply = std::get_if<Reply>(&event)) reply->ticket = ticket();
     for (const auto& listener : listeners_) listener(event);
   }
   return std::min({next, greet(), transport_.run(now_())});
@@ -312,122 +275,68 @@ LocalTime Controller::run() {
 /// A standby has nothing else to send, and its link lights stay on if it hangs.
 LocalTime Controller::greet() {
   if (colleagues_.empty() && !sends_beacons_) return LocalTime::never();
-  if (now_() < greet_at_) return greet_at_;
+  if (now_() < greet_at_ && !(rivals_ && rivals_->is_urgent())) return greet_at_;
   ++greeting_.sequence;
   const Keyring& ring = outlet_.keys().ring();
   greeting_.keys = {ring.oldest().number, ring.newest().number, ring.newest().number};
-  if (sends_beacons_)
-    key_server_.send(ControlTransport::kEveryone,
-                     Beacon{greeting_.life, greeting_.sequence, addresses_.red.bits, addresses_.blue.bits,
-                            term_ && term_->show_server().hears_earlier_build(now_())});
-  for (const Uid colleague : colleagues_) key_server_.send(colleague, greeting_);
+  Beacon beacon{greeting_.life, greeting_.sequence, addresses_.red.bits, addresses_.blue.bits};
+  // The oldest generation is the likeliest to be in another controller's key file.
+  if (rivals_) beacon.claim = encrypt(encode(rivals_->claim(now_())), derive_key(ring.oldest().secret, "claim"));
+  if (sends_beacons_) key_server_.send(ControlTransport::kEveryone, beacon);
+  for (const Uid colleague : colleagues_) {
+    key_server_.send(colleague, greeting_);
+    if (rivals_ && !sends_beacons_) key_server_.send(colleague, beacon);
+  }
   return greet_at_ = now_() + kStatusReportInterval;
 }
 
 Reply Controller::submit(const Request& request) {
-  if (term_) {
-    Request inner = request;
-    // An id that is not a name must not pass for an alias.
-    inner.id = is_name(request.id) ? term_->inner_id(request.id) : "";
-    if (auto* withdraw = std::get_if<Withdraw>(&inner.action)) withdraw->request = term_->inner_id(withdraw->request);
-    Reply reply = term_->submit(inner, now_());
-    reply.id = request.id;
-    follow_term();
-    return reply;
-  }
+  if (term_) return term_->submit(request, now_());
+  if (rivals_) return {request.id, Outcome::unavailable, {}, trouble_};
   return {request.id,
           Outcome::unavailable,
           {},
           trouble_.empty() ? "this controller does not lead" : "the controller cannot open its store: " + trouble_};
 }
 
-std::optional<Reply> Controller::reply(std::string_view id) const {
-  std::optional<Reply> reply = term_ ? term_->reply(key_of(term_->inner_id(id)), now_()) : std::nullopt;
-  if (reply) reply->id = id;
-  return reply;
-}
+std::optional<Reply> Controller::reply(std::string_view id) const { return term_ ? term_->reply(id, now_()) : std::nullopt; }
+
+Ticket Controller::ticket() const { return term_ ? term_->ticket() : 0; }
 
 Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {
   if (!term_) return fail("this controller does not lead");
-  return term_->losses(apply, now_());
+  return std::as_const(term_->show()).applies().losses(apply, now_());
 }
 
-bool Controller::may_have_old_show() const { return !term_ || term_->may_lack_names(now_()); }
+bool Controller::may_have_old_show() const { return !term_ || term_->show().may_be_old(now_()); }
 
-ControllerApi::Backing Controller::show_backing() const {
-  if (term_ && term_->has_heard_most()) return may_have_old_show() ? Backing::partial : Backing::confirmed;
-  const bool is_new_or_heard = term_ && (term_->show_server().is_new_store() || term_->show_server().has_heard_any());
-  return is_new_or_heard ? Backing::partial : Backing::unheard;
-}
+ControllerApi::Backing Controller::show_backing() const { return term_ ? term_->show().backing(now_()) : Backing::unheard; }
 
 std::vector<Stranger> Controller::strangers() const {
-  return term_ ? term_->show_server().strangers(now_()) : std::vector<Stranger>{};
+  return term_ ? term_->show().boxes().strangers(now_()) : std::vector<Stranger>{};
+}
+
+std::vector<Fork> Controller::forks() const { return term_ ? term_->show().forks(now_()) : std::vector<Fork>{}; }
+
+std::vector<Trouble> Controller::troubles() const {
+  std::vector<Trouble> troubles = troubles_.list(nodes_, now_());
+  if (term_) std::ranges::copy(term_->show().troubles(now_()), std::back_inserter(troubles));
+  if (term_ && rivals_->has_rival(now_())) troubles.push_back({Trouble::Kind::second_store, {}, 1});
+  return troubles;
 }
 
 std::vector<ListedDevice> Controller::devices() const {
-  std::vector<ListedDevice> listed;
-  if (!term_) return listed;
-  const LocalTime now = now_();
-  std::optional<ShowTime> time = term_->time_despite_slow_reports(now);
-  // That estimate may rest on a slow report for a moment, though quicker ones are at hand.
-  for (const Station& station : term_->stations()) {
-    const std::optional<Status>& status = station.session.status();
-    if (status && status->health.clock.state == timing::LockState::locked && station.session.reachable(now))
-      time = std::max(time, station.session.device_time(now));
-  }
-  for (const Station& station : term_->stations()) {
-    if (station.ledger.device().removed) continue;
-    ListedDevice& device = listed.emplace_back(station.list(now));
-    device.addresses = outlet_.addresses_of(station.ledger.device().uid);
-    const std::optional<Status>& status = station.session.status();
-    if (!time || !status || !status->time) continue;
-    // A report is as old as its own date says, which counts its journey too.
-    const Duration journey = *time - *status->time - device.health_age;
-    if (journey > 0ns && journey < kLongestJourney) device.health_age += journey;
-  }
-  return listed;
+  return term_ ? list_devices(term_->receivers(), outlet_, now_()) : std::vector<ListedDevice>{};
 }
 
-std::vector<ListedScene> Controller::scenes() const {
-  if (!term_) return {};
-  std::map<std::string, ListedScene> by_name;
-  for (const Station& station : term_->stations()) {
-    const Table table = station.ledger.outlook({});
-    for (const Share& share : table.shares) {
-      ListedScene& scene = by_name.try_emplace(share.scene, ListedScene{share.scene}).first->second;
-      const std::string& receiver = station.ledger.device().name;
-      scene.receivers.push_back(receiver);
-      for (const Feed& feed : share.feeds) {
-        const auto& [name, stream] = show_.plant.stream(feed.stream).source;
-        scene.routes.push_back({Verb::add, receiver, feed.outputs.first, name, feed.first_channel, feed.outputs.count,
-                                feed.delay_samples});
-        if (stream.dialect) scene.routes.back().foreign = stream;
-      }
-    }
-  }
-  const bool is_old = is_store_old(term_->stations());
-  std::vector<ListedScene> listed;
-  for (auto& each : by_name) {
-    ListedScene& scene = listed.emplace_back(std::move(each.second));
-    const auto unheard = std::ranges::find_if(
-        term_->stations(), [&](const Station& it) { return may_have_other_share(it, scene.name, is_old); });
-    if (unheard != term_->stations().end()) scene.unheard = unheard->ledger.device().name;
-  }
-  return listed;
-}
+std::vector<ListedScene> Controller::scenes() const { return term_ ? list_scenes(term_->receivers()) : std::vector<ListedScene>{}; }
 
 std::vector<ArmedChange> Controller::armed() const {
-  if (!term_) return {};
-  std::vector<ArmedChange> changes = list_armed(term_->stations(), term_->history(), show_time());
-  for (ArmedChange& change : changes) change.id = outer_id(std::move(change.id));
-  return changes;
+  return term_ ? list_armed(term_->receivers(), term_->log(), now_()) : std::vector<ArmedChange>{};
 }
 
 std::vector<LogEntry> Controller::log(std::uint64_t after, std::size_t most) const {
-  if (!term_) return {};
-  std::vector<LogEntry> entries = term_->history().log(after, most);
-  for (LogEntry& entry : entries) entry.id = outer_id(std::move(entry.id));
-  return entries;
+  return term_ ? term_->log().list(after, most) : std::vector<LogEntry>{};
 }
 
 const Member* Controller::member_at(NodeId node) const {
@@ -473,7 +382,7 @@ bool Controller::order(NodeId node, Order order) {
 }
 
 void Controller::keep_memo(const std::string& name, std::optional<std::string> text) {
-  if (term_) term_->keep_memo(name, std::move(text), now_());
+  if (term_) term_->memos().keep(name, std::move(text));
 }
 
 bool Controller::has_saved_memo(const std::string& name) const { return term_ && term_->memos().is_saved(name); }
@@ -482,7 +391,7 @@ std::map<std::string, std::string> Controller::memos() const { return term_ ? te
 
 Leadership Controller::leadership() const { return term_ ? term_->leadership() : Leadership{.trouble = trouble_}; }
 
-std::optional<ShowTime> Controller::show_time() const { return term_ ? term_->show_time(now_()) : std::nullopt; }
+std::optional<ShowTime> Controller::show_time() const { return term_ ? term_->receivers().time().show_time(now_()) : std::nullopt; }
 
 void Controller::subscribe(std::function<void(const Event&)> listener) { listeners_.push_back(std::move(listener)); }
 

@@ -10,10 +10,10 @@
 #include "base/random.hpp"
 #include "control/controller_api.hpp"
 #include "control/leader/challenges.hpp"
+#include "control/leader/rivals.hpp"
 #include "control/leader/status_cache.hpp"
 #include "control/leader/trouble_log.hpp"
 #include "control/show/compiled_show.hpp"
-#include "control/show/duplicates.hpp"
 #include "control/show/key_server.hpp"
 
 namespace corvane::control {
@@ -47,7 +47,8 @@ class Controller final : public ControllerApi {
   /// A SAP packet, from anyone. False if it is refused.
   bool on_announcement(const wire::Datagram& datagram) { return directory_.hear(datagram, now_()); }
 
-  void on_opened(const Contents& contents);
+  /// `cluster` tells the servers that keep a shared store from any others.
+  void on_opened(const Contents& contents, std::uint64_t cluster = 0);
   void on_committed();
   void on_failed(std::string why);
   void on_fenced();
@@ -57,16 +58,18 @@ class Controller final : public ControllerApi {
   const wire::Marks& marks() const { return show_.marks; }
 
   /// It has the store, but cannot use it, or has missed two reports from every device on both networks.
-  bool is_deaf() const { return term_ ? now_() - heard_ > 2s : has_store_; }
+  bool is_deaf() const { return term_ ? now_() - heard_ > 2s : has_store_ && !rivals_; }
 
   Reply submit(const Request& request) override;
   std::optional<Reply> reply(std::string_view id) const override;
+  Ticket ticket() const override;
   std::shared_ptr<const StoredShow> show() const override { return stored_; }
   Result<std::vector<Loss>> losses(const ApplyShow& apply) const override;
   bool may_have_old_show() const override;
   Backing show_backing() const override;
   std::vector<Stranger> strangers() const override;
-  std::vector<Trouble> troubles() const override { return troubles_.list(nodes_, now_()); }
+  std::vector<Fork> forks() const override;
+  std::vector<Trouble> troubles() const override;
   std::vector<ListedDevice> devices() const override;
   std::vector<ListedScene> scenes() const override;
   std::vector<ArmedChange> armed() const override;
@@ -85,19 +88,20 @@ class Controller final : public ControllerApi {
   void subscribe(std::function<void(const Event&)> listener) override;
 
  private:
-  Result<StoredShow> open_show(std::optional<StoredShow> stored);
-  bool hear(Leg leg, ControlTransport::Signer signer, ShowReport&& report, LocalTime arrived);
+  Result<> begin_term();
+  LocalTime lead();
+  bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime arrived);
+  void hear(const Beacon& beacon);
+  void note_node(LocalTime arrived);
   void hear(Leg leg, Uid node, StatusReport&& bulletin, LocalTime arrived);
   void answer(const Order& challenge);
-  void note_rivals(Uid node, const Status& status, LocalTime arrived);
+  void note_second_sender(Uid node, const Status& status, LocalTime arrived);
   void note_drop(const ControlTransport::Delivery& delivery, LocalTime now);
   Uid node_of(Uid sender) const;
   void follow_term();
   void index_show();
   const Member* member_at(NodeId node) const;
   std::vector<Notice> placed(std::vector<Notice> notices) const;
-  bool knows_members();
-  void keep_retirement();
   LocalTime greet();
 
   Uid uid_;
@@ -106,7 +110,6 @@ class Controller final : public ControllerApi {
   StoredShow file_;
   std::string file_name_;  ///< of the show
   std::shared_ptr<const StoredShow> stored_;
-  std::map<Uid, std::size_t> positions_;  ///< in Plant::devices
   std::map<Uid, NodeId> nodes_;           ///< that are not removed
   std::map<Holder, Uid> boxes_;           ///< the node that each box of the show fills
   Random random_;
@@ -116,10 +119,8 @@ class Controller final : public ControllerApi {
   KeyServer key_server_;
   StatusCache noticeboard_;
   SapDirectory directory_;
-  DuplicateDetector duplicates_;  ///< by the name on the box
-  DuplicateDetector duplicates_by_node_;
   TroubleLog troubles_;
-  std::map<Uid, LocalTime> rivals_since_;  ///< by receiver
+  std::map<Uid, LocalTime> second_sender_since_;  ///< by receiver
 
   bool sends_beacons_;
   LocalTime first_heard_ = LocalTime::never();  ///< any member of the show, whether or not this controller led
@@ -134,7 +135,9 @@ class Controller final : public ControllerApi {
 
   std::unique_ptr<Term> term_;
   std::string trouble_;                      ///< why the store does not open
-  std::optional<LocalTime> doubting_since_;  ///< that its show is the latest
+  std::optional<Rivals> rivals_;  ///< while it has a store that it can use
+  Contents store_;  ///< for the next term, if this one has to stand by
+  std::optional<Blob> unsaved_id_;
   bool has_store_ = false;
   LocalTime heard_;
   Leadership announced_;

@@ -15,11 +15,15 @@ class Memos {
  public:
   static constexpr std::string_view kPrefix = "memo/";
 
-  /// False if the record is damaged.
-  bool load(std::string_view key, Bytes stored) {
-    const auto text = from_stored<std::string>(stored);
-    if (text) texts_[std::string(key.substr(kPrefix.size()))] = *text;
-    return text.has_value();
+  /// Returns how many records were damaged.
+  std::size_t load(const Contents& store) {
+    std::size_t damaged = 0;
+    for (auto each = store.lower_bound(std::string(kPrefix)); each != store.end() && each->first.starts_with(kPrefix); ++each) {
+      const auto text = from_stored<std::string>(each->second);
+      if (text) texts_[each->first.substr(kPrefix.size())] = *text;
+      damaged += text ? 0 : 1;
+    }
+    return damaged;
   }
 
   void keep(const std::string& name, std::optional<std::string> text) {

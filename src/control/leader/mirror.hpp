@@ -63,6 +63,10 @@ class Mirror {
   /// It has not been heard, and may have routes, cues and scenes that the store is known to have lost.
   bool is_in_doubt() const { return sessions_.may_be_old() && device_.outputs > 0; }
   void note_old_store();
+  /// It has not been heard, and nothing shows that the store has all that it holds.
+  bool may_have_more() const { return is_in_doubt() || (device_.outputs > 0 && !has_served() && !is_new_); }
+  /// This leader's own apply added the device, so no store has lost anything of it.
+  void note_new() { is_new_ = true; }
 
   // ---- The mailbox
 
@@ -148,6 +152,7 @@ class Mirror {
   std::uint64_t nonce_;
   std::uint64_t session_ = 0;
   std::optional<Granting> granting_;
+  bool is_new_ = false;
   bool has_reported_ = false;
   bool has_been_live_ = false;
   PerLeg<std::array<Copy, 16>> copies_;  ///< of the last reports to come that way

@@ -67,6 +67,7 @@ void Receivers::follow(const ShowId& show, bool is_founded, bool is_from_nodes, 
     if (!device.removed) leaving_.erase(device.uid);
     mirror.follow(device);
     if (is_from_nodes) mirror.note_old_store();
+    if (is_new && !is_from_nodes) mirror.note_new();
     learn_sources(mirror);
   }
   admission_.reset();
@@ -316,9 +317,12 @@ void Receivers::note_missing_pieces(Uid receiver) {
 
 // ---- Sending
 
-LocalTime Receivers::run(LocalTime now) {
+LocalTime Receivers::run(bool may_lead, LocalTime now) {
+  if (std::exchange(may_lead_, may_lead) != may_lead) {
+    for (const auto& [uid, mirror] : mirrors_) stirred_.insert(uid);
+  }
   const auto sending = [this](const std::vector<Uid>& receivers) { return sending_time(receivers); };
-  for (const SceneTimer::Started& scene : timer_.run(is_founded_ ? time_.show_time(now) : std::nullopt, now, sending)) {
+  for (const SceneTimer::Started& scene : timer_.run(is_founded_ && may_lead ? time_.show_time(now) : std::nullopt, now, sending)) {
     for (const Uid receiver : scene.receivers) touch(receiver);
     if (scene.moved_to) listener_.on_moved(scene.request, scene.digest, *scene.moved_to);
   }
@@ -346,7 +350,7 @@ LocalTime Receivers::poll_due(const Mirror& mirror, LocalTime now) const {
 }
 
 LocalTime Receivers::due(const Mirror& mirror, LocalTime now) const {
-  return runs_the_show(mirror) ? mirror.due(now) : LocalTime::never();
+  return may_lead_ && runs_the_show(mirror) ? mirror.due(now) : LocalTime::never();
 }
 
 void Receivers::attend(Uid receiver, LocalTime now) {

@@ -88,8 +88,8 @@ class Receivers {
   void hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived, LocalTime now);
   void note_missing_pieces(Uid receiver);
 
-  /// It sends only from here.
-  LocalTime run(LocalTime now);
+  /// It sends only from here, and only Polls unless it `may_lead`.
+  LocalTime run(bool may_lead, LocalTime now);
 
   bool has_unsaved() const;
   void begin_save(Transaction& transaction);
@@ -121,6 +121,7 @@ class Receivers {
   Random random_;
   ShowId show_;
   bool is_founded_ = false;
+  bool may_lead_ = false;
   bool is_crowded_ = false;
   Mirrors mirrors_;
   Contents unclaimed_;  ///< the store's records of receivers that the show lacks, until a version brings them

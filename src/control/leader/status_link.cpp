@@ -58,6 +58,7 @@ std::optional<ShowTime> StatusLink::device_time(LocalTime now) const {
 
 std::optional<LocalTime> StatusLink::take_answered() {
   if (status_->echo != Challenge{controller_, count_}) return std::nullopt;
+  if (unanswered_since_ && count_ > count_at_binding_) round_trip_ = status_at_ - *unanswered_since_;
   return std::exchange(unanswered_since_, std::nullopt);
 }
 

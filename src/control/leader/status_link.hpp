@@ -44,6 +44,9 @@ class StatusLink {
   /// What the device's clock reads, or a little less.
   std::optional<ShowTime> device_time(LocalTime now) const;
 
+  /// From the first sending of the last Poll to its answer.
+  Duration round_trip() const { return round_trip_; }
+
   /// When the last Poll was first sent, if the latest status is the first to answer it.
   std::optional<LocalTime> take_answered();
 
@@ -68,6 +71,7 @@ class StatusLink {
   std::uint64_t count_ = 0;
   std::uint64_t count_at_binding_ = 0;  ///< only a later life than the one believed can echo more than this
   std::optional<LocalTime> unanswered_since_;
+  Duration round_trip_{};
   bool is_new_poll_ = true;
   bool is_prompted_ = false;
   Backoff repeat_;

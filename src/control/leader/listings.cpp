@@ -1,0 +1,238 @@
+#include "control/leader/listings.hpp"
+
+#include <algorithm>
+
+#include "control/table/edit.hpp"
+#include "control/table/step.hpp"
+
+namespace corvane::control {
+namespace {
+
+/// A report that seems to have been on its way for longer is dated in another show time.
+constexpr Duration kLongestJourney = 30s;
+
+/// In the show's order, without those that have been removed.
+std::vector<const Mirror*> present(const Receivers& receivers) {
+  std::vector<const Mirror*> mirrors;
+  for (const auto& [uid, mirror] : receivers.mirrors()) {
+    if (!mirror.device().removed) mirrors.push_back(&mirror);
+  }
+  std::ranges::sort(mirrors, {}, [](const Mirror* it) { return it->device().node; });
+  return mirrors;
+}
+
+bool has_entry(const Mirror& mirror, auto chosen) {
+  return std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& each) { return chosen(each.second); });
+}
+
+/// The receipts of the changes that have been made and not carried through.
+std::vector<const proto::Receipt*> under_way(const Table& table) {
+  std::vector<const proto::Receipt*> receipts;
+  for (const std::uint64_t id : table.open_receipts()) {
+    const proto::Receipt& receipt = table.find(Table::Kind::kReceipt, id)->receipt();
+    const proto::Cue* cue = table.cue(id);
+    if (!receipt.outputs().empty() && !(cue && cue->scheduled() && cue->fired() == 0)) receipts.push_back(&receipt);
+  }
+  return receipts;
+}
+
+/// How the routes of one receiver stand.
+class RouteLister {
+ public:
+  RouteLister(const Receivers& receivers, const Mirror& mirror, LocalTime now)
+      : receivers_(receivers),
+        mirror_(mirror),
+        now_(now),
+        taken_(mirror.table().feeds(mirror.table().outputs())),
+        under_way_(under_way(mirror.table())) {}
+
+  bool has_changes_under_way() const { return !under_way_.empty(); }
+
+  ListedRoute list(const Feed& feed, const Source& source) const {
+    auto [standing, reason] = judge(feed, source);
+    if (source.stream.dialect && source.stream.dialect->is_presumed()) {
+      reason += (reason.empty() ? "" : "; ") + source.name + " came without an SDP, so its format is only presumed";
+    } else if (source.stream.dialect && !source.stream.dialect->clock_offset) {
+      reason += (reason.empty() ? "" : "; ") + source.name + " has its own clock, so it will slip now and then";
+    }
+    return {route_of(feed, source.stream), source.name, standing, std::move(reason)};
+  }
+
+ private:
+  std::pair<Standing, std::string> judge(const Feed& feed, const Source& source) const {
+    if (!mirror_.is_live() || !mirror_.link().reachable(now_))
+      return {Standing::unconfirmed, receivers_.mailbox_waits_for(mirror_, now_)};
+    const Status& status = *mirror_.link().status();
+    if (!mirror_.mailbox().empty() && within(taken_, feed.outputs) != Feeds{feed})
+      return {Standing::pending, receivers_.mailbox_waits_for(mirror_, now_)};
+    for (const proto::Receipt* receipt : under_way_) {
+      const auto overlaps = [&](const proto::OutputRange& it) {
+        return std::cmp_less(it.first(), feed.outputs.end()) && feed.outputs.first < it.first() + it.count();
+      };
+      if (std::ranges::any_of(receipt->outputs(), overlaps))
+        return {Standing::pending, waits_for(mirror_.table(), *receipt, status, other(mirror_.link().last_leg()))};
+    }
+    const auto playing = std::ranges::find(status.playing, feed, &Playing::feed);
+    if (playing == status.playing.end()) return {Standing::pending, status.time ? "it is switching" : "it has no show time yet"};
+    const PerLeg<bool> arriving = playing->arriving;
+    if (source.stream.dialect && !source.stream.has_two_legs()) {
+      if (arriving.red || arriving.blue) return {Standing::unprotected, source.name + " has only one leg"};
+      return {Standing::silent, source.name + " is not arriving"};
+    }
+    if (arriving.red && arriving.blue) {
+      if (playing->proved_on_both > 0) return {Standing::acknowledged, {}};
+      return {Standing::unprotected, source.name + " has not been seen on both networks at once"};
+    }
+    if (arriving.red || arriving.blue)
+      return {Standing::unprotected, fmt::format("{} is not arriving on {}", source.name, name(arriving.red ? Leg::blue : Leg::red))};
+    return {Standing::silent, source.name + (playing->wrong_stream ? kWrongStream : " is arriving on neither network")};
+  }
+
+  const Receivers& receivers_;
+  const Mirror& mirror_;
+  LocalTime now_;
+  Feeds taken_;
+  std::vector<const proto::Receipt*> under_way_;
+};
+
+/// Adds what the receiver plays, where that is not what is listed.
+void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& lister, ListedDevice& listed, LocalTime now) {
+  const Status& status = *mirror.link().status();
+  const auto feed_in = [](const ListedRoute& it) { return feed_of(it.route); };
+  listed.has_pending_routes = (listed.has_queue || lister.has_changes_under_way()) &&
+                              !std::ranges::equal(status.playing, listed.routes, {}, &Playing::feed, feed_in);
+  // An apply may have removed or narrowed what it still plays.
+  const auto fits = [&](const Playing& it) { return plant.knows(it.feed.stream) && check_fit(it.feed, mirror.device(), plant); };
+  if (listed.has_pending_routes && status.confirmed && status.time && mirror.link().reachable(now) && std::ranges::all_of(status.playing, fits))
+    listed.live.emplace();
+  if (listed.has_queue) listed.plays_instead.emplace();
+  for (const Playing& each : status.playing) {
+    if (!plant.knows(each.feed.stream)) continue;
+    const Source& source = plant.stream(each.feed.stream).source;
+    if (listed.live) listed.live->push_back(lister.list(each.feed, source));
+    if (listed.plays_instead) listed.plays_instead->push_back(route_of(each.feed, source.stream));
+  }
+}
+
+ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, LocalTime now) {
+  const StatusLink& link = mirror.link();
+  const RouteLister lister(receivers, mirror, now);
+  std::optional<Table> draft;
+  if (const auto time = link.device_time(now); time && mirror.outlook().has_rows(Table::Kind::kCue))
+    fire_cues(draft.emplace(mirror.outlook().draft()), media::sample_at(*time));
+  const Table& table = draft ? *draft : mirror.outlook();
+
+  ListedDevice listed{mirror.device().node, mirror.device().name, mirror.is_live(), mirror.table().head().version()};
+  for (const media::Route& route : table.routes(table.outputs()))
+    listed.routes.push_back(lister.list(feed_of(route), *table.source(stream_key(route.stream))));
+  for (auto& [cue, change] : armed_changes(table)) listed.cues.push_back({cue->id(), {cue->at()}, std::move(change)});
+  listed.same_routes_since = mirror.table().head().routes_version();
+  listed.has_queue = has_entry(mirror, [](const Mailbox::Entry& it) { return !it.op.has_close(); });
+  for (const Leg leg : kLegs) listed.reachable[leg] = link.reachable(leg, now);
+  if (link.status()) {
+    listed.health = link.status()->health;
+    listed.health_age = link.status_age(now);
+  }
+  listed.is_in_doubt = mirror.is_in_doubt();
+  listed.may_have_more = mirror.may_have_more();
+  if (mirror.is_live()) {
+    listed.held = listed.version;
+    list_playing(receivers.plant(), mirror, lister, listed, now);
+  } else {
+    const auto patches = [](const Mailbox::Entry& it) { return it.op.has_patch() || it.op.has_recall(); };
+    listed.may_lack_edits = lister.has_changes_under_way() || has_entry(mirror, patches);
+  }
+  return listed;
+}
+
+/// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
+bool may_have_other_share(const Mirror& mirror, const std::string& scene) {
+  return mirror.may_have_more() && !has_entry(mirror, [&](const Mailbox::Entry& it) {
+    return (it.op.save().scene() == scene || it.op.erase() == scene) && !(it.inherited && mirror.is_in_doubt());
+  });
+}
+
+}  // namespace
+
+std::vector<ListedDevice> list_devices(const Receivers& receivers, const Outlet& outlet, LocalTime now) {
+  std::optional<ShowTime> time = receivers.time().time_despite_slow_reports(now);
+  // That estimate may rest on a slow report for a moment, though quicker ones are at hand.
+  for (const auto& [uid, mirror] : receivers.mirrors()) {
+    const StatusLink& link = mirror.link();
+    if (link.reachable(now) && link.status()->health.clock.state == timing::LockState::locked)
+      time = std::max(time, link.device_time(now));
+  }
+  std::vector<ListedDevice> listed;
+  for (const Mirror* mirror : present(receivers)) {
+    ListedDevice& device = listed.emplace_back(list_device(receivers, *mirror, now));
+    device.addresses = outlet.addresses_of(mirror->device().uid);
+    const std::optional<Status>& status = mirror->link().status();
+    if (!status) continue;
+    // A report is as old as its own date says, which counts its journey too. One with no date may have taken as long
+    // as the last round trip.
+    const Duration journey = time && status->time ? *time - *status->time - device.health_age : mirror->link().round_trip();
+    if (journey > 0ns && journey < kLongestJourney) device.health_age += journey;
+  }
+  return listed;
+}
+
+std::vector<ListedScene> list_scenes(const Receivers& receivers) {
+  const std::vector<const Mirror*> mirrors = present(receivers);
+  std::map<std::string, ListedScene> by_name;
+  for (const Mirror* mirror : mirrors) {
+    const Table& table = mirror->outlook();
+    const std::string& receiver = mirror->device().name;
+    for (const proto::Share* share : table.shares()) {
+      ListedScene& scene = by_name.try_emplace(share->scene(), ListedScene{share->scene()}).first->second;
+      scene.receivers.push_back(receiver);
+      for (const media::Route& route : table.routes(outputs_of(table, *share))) {
+        scene.routes.push_back({Verb::add, receiver, route.output, table.source(stream_key(route.stream))->name,
+                                route.first_channel, route.channels, route.delay_samples});
+        if (route.stream.dialect) scene.routes.back().foreign = route.stream;
+      }
+    }
+  }
+  std::vector<ListedScene> listed;
+  for (auto& each : by_name) {
+    ListedScene& scene = listed.emplace_back(std::move(each.second));
+    const auto unheard = std::ranges::find_if(mirrors, [&](const Mirror* it) { return may_have_other_share(*it, scene.name); });
+    if (unheard != mirrors.end()) scene.unheard = (*unheard)->device().name;
+  }
+  return listed;
+}
+
+std::vector<ArmedChange> list_armed(const Receivers& receivers, const RequestLog& log, LocalTime now) {
+  const std::optional<ShowTime> time = receivers.time().show_time(now);
+  std::map<std::pair<std::int64_t, RequestKey>, ArmedChange> by_time;
+  const auto change_for = [&](RequestKey request, std::int64_t at, const proto::Cue* cue) -> ArmedChange& {
+    const auto [found, is_new] = by_time.try_emplace({at, request}, ArmedChange{.what = "a patch", .at = {at}});
+    if (const RequestLog::Entry* entry = is_new ? log.find(request) : nullptr) {
+      found->second = {entry->reply.id, entry->who, entry->what, {at}};
+    } else if (cue && found->second.id.empty()) {
+      found->second.id = cue->id();
+      if (!cue->scene().empty()) found->second.what = "recall scene " + cue->scene();
+    }
+    return found->second;
+  };
+  for (const Mirror* mirror : present(receivers)) {
+    const std::string& name = mirror->device().name;
+    for (const proto::Cue* cue : mirror->outlook().cues()) {
+      if (cue->fired() > 0 || (time && cue->at() <= media::sample_at(*time).n)) continue;
+      const proto::Receipt* receipt = mirror->table().receipt(cue->request());
+      ArmedChange& change = change_for(cue->request(), cue->at(), cue);
+      (mirror->is_live() && receipt && !receipt->unsaved() ? change.armed : change.unconfirmed).push_back(name);
+    }
+    for (const auto& [number, entry] : mirror->mailbox().entries()) {
+      const RequestKey target = entry.op.withdraw().request();
+      const proto::Cue* cue = mirror->table().cue(target);
+      if (cue || entry.op.withdraw().has_at())
+        change_for(target, cue ? cue->at() : entry.op.withdraw().at(), cue).withdrawing.push_back(name);
+    }
+  }
+  std::vector<ArmedChange> listed;
+  listed.reserve(by_time.size());
+  for (auto& each : by_time) listed.push_back(std::move(each.second));
+  return listed;
+}
+
+}  // namespace corvane::control

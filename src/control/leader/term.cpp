@@ -1,0 +1,113 @@
+#include "control/leader/term.hpp"
+
+#include <algorithm>
+
+namespace corvane::control {
+namespace {
+
+constexpr Duration kSaveRetry = 500ms;
+constexpr char kCannotSave[] = "the controller cannot save: ";
+
+}  // namespace
+
+Term::Term(const ShowLeader::Context& context, std::vector<Event>& events, const Contents& store, Random random,
+           LocalTime now)
+    : events_(events),
+      now_(now),
+      show_(context, *this, store, random.next(), now),
+      outcomes_(receivers_, show_, events, Random(random.next())),
+      receivers_(context.show.plant, context.key_server, events, outcomes_, random.next() | 1),
+      requests_(context.show, receivers_, show_, outcomes_),
+      retry_at_(now) {}
+
+Result<> Term::load(const Contents& store, LocalTime now) {
+  Result<std::size_t> damaged = receivers_.load(store, now);
+  if (!damaged) return tl::unexpected(damaged.error());
+  *damaged += outcomes_.load(store, now) + memos_.load(store);
+  for (const char* key : {ShowLeader::kRegisterKey, ShowLeader::kSeatsKey})
+    *damaged += store.contains(key) && !format_of(store.at(key)) ? 1 : 0;
+  if (*damaged > 0)
+    damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", *damaged);
+  receivers_.follow(show_.id(), show_.is_founded(), false, now);
+  requests_.index_names();
+  return {};
+}
+
+Leadership Term::leadership() const { return {true, show_.promise(), failure_.empty() ? damage_ : failure_}; }
+
+bool Term::has_requests() const {
+  const auto is_request = [](const auto& each) { return each.second.op.request() != 0; };
+  return std::ranges::any_of(mirrors(), [&](const auto& each) {
+    return each.second.table().has_rows(Table::Kind::kReceipt) ||
+           std::ranges::any_of(each.second.mailbox().entries(), is_request);
+  });
+}
+
+void Term::on_show_changed(bool is_from_nodes) {
+  receivers_.follow(show_.id(), show_.is_founded(), is_from_nodes, now_);
+  requests_.index_names();
+  events_.emplace_back(ShowChanged{show_.id().version});
+}
+
+void Term::on_outcome(RequestKey request, std::uint64_t digest, Reply reply) {
+  outcomes_.on_recorded(request, digest, std::move(reply));
+}
+
+Reply Term::completed(Reply reply, std::string_view id) const {
+  reply.id = id;
+  reply.ticket = outcomes_.ticket();
+  if (reply.outcome == Outcome::pending && !failure_.empty()) reply.reason = kCannotSave + failure_;
+  // The id stands for another request, which `pending` would seem to be about.
+  if (reply.outcome == Outcome::pending && reply.refusal == Refusal::id_reused) reply.outcome = Outcome::unavailable;
+  return reply;
+}
+
+Reply Term::submit(const Request& request, LocalTime now) {
+  now_ = now;
+  return completed(requests_.submit(request, failure_.empty() ? "" : kCannotSave + failure_, now), request.id);
+}
+
+std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {
+  std::optional<Reply> reply = outcomes_.reply(key_of(id), {}, now);
+  return reply ? std::optional(completed(std::move(*reply), id)) : std::nullopt;
+}
+
+LocalTime Term::run(bool may_lead, LocalTime now) {
+  now_ = now;
+  LocalTime next = may_lead ? show_.run(now) : LocalTime::never();
+  receivers_.keep_room_of([this](Uid receiver) { return std::as_const(show_).applies().is_leaving(receiver); });
+  next = std::min(next, outcomes_.run(now));
+  next = std::min(next, receivers_.run(may_lead, now));
+  return now < retry_at_ ? std::min(next, retry_at_) : next;
+}
+
+std::optional<Transaction> Term::begin_commit(bool even_if_empty, LocalTime now) {
+  if (commit_began_ || now < retry_at_) return std::nullopt;
+  const bool has_unsaved = show_.has_unsaved() || receivers_.has_unsaved() || outcomes_.has_unsaved() || memos_.has_unsaved();
+  if (!has_unsaved && !even_if_empty && failure_.empty()) return std::nullopt;
+  commit_began_ = now;
+  Transaction transaction;
+  show_.begin_save(transaction);
+  receivers_.begin_save(transaction);
+  outcomes_.begin_save(transaction);
+  memos_.begin_save(transaction);
+  return transaction;
+}
+
+void Term::on_committed(LocalTime now) {
+  now_ = now;
+  receivers_.timer().note_commit(now - std::exchange(commit_began_, std::nullopt).value_or(now));
+  failure_.clear();
+  receivers_.end_save();
+  outcomes_.end_save();
+  memos_.end_save();
+  show_.end_save(now);
+}
+
+void Term::on_failed(std::string why, LocalTime now) {
+  commit_began_.reset();
+  failure_ = std::move(why);
+  retry_at_ = now + kSaveRetry;
+}
+
+}  // namespace corvane::control

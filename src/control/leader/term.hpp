@@ -1,0 +1,67 @@
+// One life of a leader, from reading the store to losing it or standing by. It joins the parts, and commits for all.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/leader/memos.hpp"
+#include "control/leader/requests.hpp"
+
+namespace corvane::control {
+
+class Term final : private ShowHost {
+ public:
+  /// `context.show` is what ShowLeader::open() gave. Call load() next.
+  Term(const ShowLeader::Context& context, std::vector<Event>& events, const Contents& store, Random random,
+       LocalTime now);
+
+  /// It is an error if a later build wrote the store.
+  Result<> load(const Contents& store, LocalTime now);
+
+  ShowLeader& show() { return show_; }
+  const ShowLeader& show() const { return show_; }
+  Receivers& receivers() { return receivers_; }
+  const RequestLog& log() const { return outcomes_.log(); }
+  Memos& memos() { return memos_; }
+  Ticket ticket() const { return outcomes_.ticket(); }
+  Leadership leadership() const;
+
+  Reply submit(const Request& request, LocalTime now);
+  std::optional<Reply> reply(std::string_view id, LocalTime now) const;
+
+  /// Nodes are only asked for their statuses, unless it `may_lead`.
+  LocalTime run(bool may_lead, LocalTime now);
+
+  /// One commit at a time, which takes in all that happened during the last. Empty if none is to begin now.
+  std::optional<Transaction> begin_commit(bool even_if_empty, LocalTime now);
+  void on_committed(LocalTime now);
+  void on_failed(std::string why, LocalTime now);
+
+  /// Whether the store is known to hold just what it has been given.
+  bool is_settled() const { return !commit_began_ && failure_.empty(); }
+
+ private:
+  const Mirrors& mirrors() const override { return receivers_.mirrors(); }
+  std::optional<ShowTime> show_time(LocalTime now) const override { return receivers_.time().show_time(now); }
+  bool has_requests() const override;
+  void on_show_changed(bool is_from_nodes) override;
+  void on_outcome(RequestKey request, std::uint64_t digest, Reply reply) override;
+  Reply completed(Reply reply, std::string_view id) const;
+
+  std::vector<Event>& events_;
+  LocalTime now_;  ///< of the present call
+  ShowLeader show_;
+  Outcomes outcomes_;
+  Receivers receivers_;
+  Requests requests_;
+  Memos memos_;
+
+  std::optional<LocalTime> commit_began_;
+  LocalTime retry_at_;
+  std::string failure_;
+  std::string damage_;
+};
+
+}  // namespace corvane::control
