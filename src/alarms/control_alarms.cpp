@@ -50,6 +50,10 @@ Wording wording_of(Kind kind) {
       return {"forged", Cause::duplicate, "Copies of one media packet have differed at {}",
               "One of them was forged, and may have been played.",
               "Find what sends from that stream's addresses, and turn on source guard at the edge ports."};
+    case Kind::second_store:
+      return {"store", Cause::duplicate, "A second controller is running, with a store of its own",
+              "It stands by, and would take over without this controller's log or its pending requests.",
+              "Stop one of the two, or give both the same etcd."};
     case Kind::input:
       return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
               "Put a missing file beside that machine's show file, or apply a show without it. After a sound server "

@@ -158,6 +158,7 @@ struct Trouble {
     forged,  ///< a receiver has had two different copies of one packet
     fork,    ///< a box runs a version of the show that the controller's does not include
     keeper,  ///< a keeper of the show was given no disk
+    second_store,  ///< another controller is running on a store of its own
   };
 
   Kind kind = Kind::other_protocol;
@@ -171,11 +172,12 @@ struct DeviceIncident {
   Incident incident;
 };
 
-/// A Reply comes when a request is accepted, and when its last word is saved. What is refused at once makes none.
-/// When leadership is lost, pending requests get no more events here: retry them, by id, at the next leader.
 /// This controller has begun to tell the nodes to drop an old generation of keys.
 struct KeysRetired {};
 
+/// A Reply comes when a request is accepted, and when its outcome is saved. What is refused at once makes none.
+/// When leadership is lost, pending requests get no more events here: retry them, by id, at the next leader. Retry one
+/// that has become `unavailable` likewise.
 using Event = std::variant<Reply, TableChanged, DeviceIncident, Leadership, ShowChanged, KeysRetired>;
 
 /// Not for any thread but the controller's. Give the controller a turn after submit().
@@ -188,6 +190,9 @@ class ControllerApi {
 
   /// How a request stands now, with what it waits for. Empty if the log does not have it.
   virtual std::optional<Reply> reply(std::string_view id) const = 0;
+
+  /// For a request that is about to be submitted. Zero unless this controller leads.
+  virtual Ticket ticket() const = 0;
 
   /// The version of the show that the positions in every list here refer to. Never null.
   virtual std::shared_ptr<const StoredShow> show() const = 0;
@@ -203,6 +208,7 @@ class ControllerApi {
   virtual Result<std::vector<Loss>> losses(const ApplyShow& apply) const = 0;
 
   virtual std::vector<Stranger> strangers() const = 0;
+  virtual std::vector<Fork> forks() const = 0;
   virtual std::vector<Trouble> troubles() const = 0;
 
   /// Every device, in the show's order. These lists are empty unless this controller leads.

@@ -15,6 +15,7 @@ namespace corvane::platform {
 struct DiskOpened {
   Contents contents;
   std::string damage{};  ///< for people: what was found damaged, and repaired or skipped. Usually empty
+  std::uint64_t cluster = 0;  ///< tells the servers that keep a shared store from any others
 };
 
 /// The commit is synced, and nobody else had the disk at some instant after commit() was called.

@@ -147,7 +147,7 @@ class EtcdKeeper final : public Store::Keeper {
     if (!contents) return tl::unexpected(contents.error());
     store.set_deaf(false);
     leads_under_ = lease;
-    store.tell(platform::DiskOpened{std::move(*contents)});
+    store.tell(platform::DiskOpened{std::move(*contents), {}, etcd_.cluster()});
 
     bool making_way = false;
     std::string claimed;

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "base/text.hpp"
 
 namespace corvane::store {
@@ -21,6 +23,11 @@ std::string text_in(const Json& object, const char* name) {
   return found == object.end() ? "" : found->is_string() ? found->get<std::string>() : found->dump();
 }
 
+std::uint64_t cluster_in(const Json& reply) {
+  const Json& answer = reply.contains("result") ? reply["result"] : reply;
+  return answer.contains("header") ? whole_number<std::uint64_t>(text_in(answer["header"], "cluster_id")).value_or(0) : 0;
+}
+
 }  // namespace
 
 EtcdGateway::EtcdGateway(const std::vector<http::Address>& members, std::string caller) : caller_(std::move(caller)) {
@@ -31,18 +38,47 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::call(std::string_view meth
                                                            Duration extra_patience) {
   const auto rounds = static_cast<std::int64_t>(failures_ / std::max<std::size_t>(members_.size(), 3));
   const Duration patience = std::min(kFirstPatience + rounds * 200ms, kLongestPatience) + extra_patience;
-  // A member that is cut off from its leader then says so at once.
-  const http::Fields headers{{"grpc-metadata-hasleader", "true"}, {"user-agent", "corvane/" + caller_}};
-  http::Client& member = members_[present_];
-  const auto response = member.send({"POST", fmt::format("/v3/{}", method), headers, request.dump()}, patience);
-
-  Json reply = response ? Json::parse(response->body, nullptr, false) : Json();
-  if (response && response->status == 200 && reply.is_object() && !reply.contains("error")) {
+  if (!cluster_ && members_.size() > 1) choose_cluster();
+  tl::expected<Json, Failure> reply = ask(present_, method, request, patience);
+  if (reply && !cluster_) cluster_ = cluster_in(*reply);
+  if (reply && cluster_in(*reply) == cluster_) {
     failures_ = 0;
     return reply;
   }
+  if (reply) {
+    reply = tl::unexpected(Failure{fmt::format("etcd at {} belongs to another cluster than the other members", members_[present_].address().authority())});
+    // The whole cluster may have been replaced.
+    if (failures_ >= members_.size()) cluster_.reset();
+  }
   ++failures_;
   present_ = (present_ + 1) % members_.size();
+  return reply;
+}
+
+/// A member that has lost its disk may have come back as a cluster of one.
+void EtcdGateway::choose_cluster() {
+  std::vector<std::uint64_t> answers;
+  for (std::size_t member = 0; member < members_.size(); ++member) {
+    const auto reply = ask(member, "kv/range", {{"key", base64("corvane")}, {"serializable", true}}, kFirstPatience);
+    if (!reply) continue;
+    const auto votes = static_cast<std::size_t>(std::ranges::count(answers, cluster_in(*reply))) + 1;
+    if (std::cmp_greater(votes, std::ranges::count(answers, cluster()))) {
+      cluster_ = cluster_in(*reply);
+      present_ = member;
+    }
+    answers.push_back(cluster_in(*reply));
+    if (2 * votes > members_.size()) return;
+  }
+}
+
+tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(std::size_t position, std::string_view method, const Json& request, Duration patience) {
+  // A member that is cut off from its leader then says so at once.
+  const http::Fields headers{{"grpc-metadata-hasleader", "true"}, {"user-agent", "corvane/" + caller_}};
+  http::Client& member = members_[position];
+  const auto response = member.send({"POST", fmt::format("/v3/{}", method), headers, request.dump()}, patience);
+
+  Json reply = response ? Json::parse(response->body, nullptr, false) : Json();
+  if (response && response->status == 200 && reply.is_object() && !reply.contains("error")) return reply;
   if (!response) return tl::unexpected(Failure{"etcd at " + response.error().message});
   // A streaming method, such as a lease's renewal, nests its error.
   const bool nested = reply.contains("error") && reply["error"].is_object();

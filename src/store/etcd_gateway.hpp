@@ -24,7 +24,14 @@ class EtcdGateway {
   /// One try. After a failure that is no refusal the call may have taken effect, or may yet.
   tl::expected<Json, Failure> call(std::string_view method, const Json& request, Duration extra_patience = {});
 
+  /// The id of the cluster that most members belong to. A member of any other counts as one that does not answer.
+  std::uint64_t cluster() const { return cluster_.value_or(0); }
+
  private:
+  tl::expected<Json, Failure> ask(std::size_t position, std::string_view method, const Json& request, Duration patience);
+  void choose_cluster();
+
+  std::optional<std::uint64_t> cluster_;
   std::vector<http::Client> members_;
   std::string caller_;
   std::size_t present_ = 0;
