@@ -26,6 +26,8 @@ class RecordingApi final : public control::ControllerApi {
   Result<std::vector<control::Loss>> losses(const control::ApplyShow& apply) const override {
     return desk_.losses(apply);
   }
+  std::vector<control::Fork> forks() const override { return desk_.forks(); }
+  control::Ticket ticket() const override { return desk_.ticket(); }
   bool may_have_old_show() const override { return desk_.may_have_old_show(); }
   Backing show_backing() const override { return desk_.show_backing(); }
   std::vector<control::Stranger> strangers() const override { return desk_.strangers(); }

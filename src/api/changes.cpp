@@ -25,6 +25,7 @@ constexpr Duration kBetweenRetries = 20ms;
 /// A client that looks only at the status cannot take anything else for an acknowledgement.
 int status_of(const Reply& reply) {
   constexpr int kByOutcome[] = {202, 200, 207, 409, 409, 503};
+  if (reply.outcome != Outcome::refused) return kByOutcome[static_cast<int>(reply.outcome)];
   if (reply.refusal == control::Refusal::unknown_name) return 404;
   return reply.refusal == control::Refusal::invalid ? 422 : kByOutcome[static_cast<int>(reply.outcome)];
 }
@@ -64,8 +65,7 @@ class Changes {
                    Duration waited = {}) {
     service_.ask_leader(call, submission, [=, this, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
       const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
-      if (reply.outcome != Outcome::unavailable || !reply.reason.starts_with(control::kAboutToBeRefused) ||
-          waited >= patience)
+      if (reply.outcome != Outcome::unavailable || reply.refusal != control::Refusal::id_reused || waited >= patience)
         return answer_or_hold(call, reply, patience);
       service_.server->after(kBetweenRetries, [=, this] { submit_with(call, submission, waited + kBetweenRetries); });
     });

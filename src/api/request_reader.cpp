@@ -5,6 +5,7 @@
 #include <random>
 
 #include "assembly/timing_settings.hpp"
+#include "base/text.hpp"
 #include "control/table/table.hpp"
 #include "media/description.hpp"
 #include "show/document.hpp"
@@ -189,6 +190,10 @@ control::Request read_request(const Call& call, std::string_view body, ReadRest 
   control::Request request{object.text("id").value_or(fresh_request_id()), object.text("who").value_or("")};
   if (!call.caller.name.empty()) request.who = call.caller.name;
   request.emergency = object.flag("emergency");
+  if (const std::optional<std::string> ticket = object.text("ticket")) {
+    // Any other text is a stale ticket, with which a client can ask for its first.
+    request.ticket = whole_number<control::Ticket>(*ticket).value_or(0);
+  }
   read_rest(object, request);
   object.finish();
   return request;

@@ -45,7 +45,8 @@ Json view_of(const show::Show& show, const media::Gap& gap) {
 }  // namespace
 
 Json view_of(const control::Reply& reply) {
-  constexpr const char* kRefusals[] = {"", "invalid", "unknown-name", "overload", "id-reused", "would-remove"};
+  constexpr const char* kRefusals[] = {"",          "invalid",      "unknown-name", "overload",
+                                       "id-reused", "would-remove", "changed"};
   Json view{{"id", reply.id},
             {"outcome", name(reply.outcome)},
             {"reason", reply.reason},
@@ -54,7 +55,8 @@ Json view_of(const control::Reply& reply) {
             {"at_sample", sample_of(reply.at)},
             {"receivers", Json::array()}};
   for (const control::Progress& progress : reply.receivers) view["receivers"].push_back(view_of(progress));
-  if (reply.refusal != control::Refusal::none) view["refusal"] = kRefusals[static_cast<int>(reply.refusal)];
+  if (reply.ticket != 0) view["ticket"] = std::to_string(reply.ticket);
+  if (reply.outcome == control::Outcome::refused) view["refusal"] = kRefusals[static_cast<int>(reply.refusal)];
   if (!reply.losses.empty()) view["removals"] = view_of(reply.losses);
   return view;
 }

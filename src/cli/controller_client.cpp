@@ -27,6 +27,13 @@ std::string error_in(const http::Response& response) {
   return fmt::format("that is not a controller: it answered with status {}", response.status);
 }
 
+/// True if the reply gives another ticket than `body` had.
+bool take_ticket(const http::Response& response, Json& body) {
+  const Json reply =
+      response.status == 202 || response.status == 503 ? Json::parse(response.body, nullptr, false) : Json();
+  return reply.contains("ticket") && std::exchange(body["ticket"], reply["ticket"]) != reply["ticket"];
+}
+
 void print_reply(const Json& reply, Duration took) {
   const std::string outcome = reply["outcome"];
   const std::string reason = reply["reason"];
@@ -104,7 +111,7 @@ bool ControllerClient::may_ask(const http::Address& leader, http::Client& standb
 }
 
 /// The first answer that is final; or when the time is up, the one that says most.
-Result<http::Response> ControllerClient::persist(http::Request request) {
+Result<http::Response> ControllerClient::persist(http::Request request, Json* ticketed_body) {
   if (const Result<> found = find_controllers(); !found) return tl::unexpected(found.error());
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
   const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
@@ -114,6 +121,10 @@ Result<http::Response> ControllerClient::persist(http::Request request) {
   for (std::size_t tries = 0, next = 0, in_turn = 0; tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
     const Clock::time_point sent = Clock::now();
     Result<http::Response> response = controllers_[next].send(request, patience);
+    if (response && ticketed_body && take_ticket(*response, *ticketed_body)) {
+      request.body = api::text_of(*ticketed_body);
+      if (response->status == 503) response = controllers_[next].send(request, patience);
+    }
     const int status = response ? response->status : 0;
     if (response && status != 202 && status != 307 && status != 503) return response;
     if (!response && Clock::now() - sent >= patience) patience += 200ms;
@@ -223,10 +234,13 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   const std::string id = id_.empty() ? api::fresh_request_id() : id_;
   if (const passwd* user = who_.empty() ? getpwuid(getuid()) : nullptr) who_ = user->pw_name;
   body.update({{"id", id}, {"who", who_}, {"emergency", emergency_}});
+  // Under --id the request may have had its outcome long ago, which a ticket would deny.
+  if (id_.empty()) body["ticket"] = "none";
   if (const Result<> found = find_controllers(); !found) return report(found.error());
   const Clock::time_point began = Clock::now();
   const Result<http::Response> response =
-      persist({method, path + kHold, {{"content-type", "application/json"}}, api::text_of(body)});
+      persist({method, path + kHold, {{"content-type", "application/json"}}, api::text_of(body)},
+              id_.empty() ? &body : nullptr);
   if (!response || response->status == 503) {
     return unknown(id, fmt::format("{}. It may yet take effect: to be sure, send it again with --id {}",
                                    response ? error_in(*response) : response.error().message, id));

@@ -62,7 +62,7 @@ class ControllerClient {
   Result<> find_controllers();
   std::size_t position_of(const http::Address& address);
   bool may_ask(const http::Address& leader, http::Client& standby, Duration patience) const;
-  Result<http::Response> persist(http::Request request);
+  Result<http::Response> persist(http::Request request, Json* ticketed_body = nullptr);
   tl::unexpected<Error> report(Error error) const;
 
   Remote remote_;

@@ -153,11 +153,11 @@ struct Trouble {
     settings_not_understood,
     duplicate,  ///< a second box claims the node's place
     disk,
-    input,   ///< a sender cannot read the file of a stream
-    rival,   ///< a receiver goes on refusing packets beside a stream that it plays
-    forged,  ///< a receiver has had two different copies of one packet
-    fork,    ///< a box runs a version of the show that the controller's does not include
-    keeper,  ///< a keeper of the show was given no disk
+    input,         ///< a sender cannot read the file of a stream
+    rival,         ///< a receiver goes on refusing packets beside a stream that it plays
+    forged,        ///< a receiver has had two different copies of one packet
+    fork,          ///< a box runs a version of the show that the controller's does not include
+    keeper,        ///< a keeper of the show was given no disk
     second_store,  ///< another controller is running on a store of its own
   };
 

@@ -67,7 +67,8 @@ inline constexpr char kOnlyALaterBuild[] =
 
 /// Visits the records whose keys are `prefix` and a decimal number, in the order of their keys.
 void for_each_numbered(const Contents& disk, std::string_view prefix, auto visit) {
-  for (auto each = disk.lower_bound(std::string(prefix)); each != disk.end() && each->first.starts_with(prefix); ++each) {
+  for (auto each = disk.lower_bound(std::string(prefix)); each != disk.end() && each->first.starts_with(prefix);
+       ++each) {
     std::uint64_t number = 0;
     std::from_chars(each->first.data() + prefix.size(), each->first.data() + each->first.size(), number);
     visit(number, Bytes(each->second));

@@ -52,7 +52,12 @@ class RouteOutlet final : public control::Outlet {
   void poll_disk(End& end) {
     while (const auto event = disk_.poll(clock_.now())) {
       std::visit(Overloaded{[&](const platform::DiskOpened& opened) {
- if constexpr (requires { end.on_opened(opened.contents, opened.cluster); }) { end.on_opened(opened.contents, opened.cluster); } else { end.on_opened(opened.contents); } },
+                              if constexpr (requires { end.on_opened(opened.contents, opened.cluster); }) {
+                                end.on_opened(opened.contents, opened.cluster);
+                              } else {
+                                end.on_opened(opened.contents);
+                              }
+                            },
                             [&](const platform::DiskCommitted&) { end.on_committed(); },
                             [&](const platform::DiskFailed& failed) { end.on_failed(failed.why); },
                             [&](const platform::DiskFenced&) { end.on_fenced(); }},

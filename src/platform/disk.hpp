@@ -14,7 +14,7 @@ namespace corvane::platform {
 /// On a shared store it comes each time that this controller becomes the leader, and never to a standby.
 struct DiskOpened {
   Contents contents;
-  std::string damage{};  ///< for people: what was found damaged, and repaired or skipped. Usually empty
+  std::string damage{};       ///< for people: what was found damaged, and repaired or skipped. Usually empty
   std::uint64_t cluster = 0;  ///< tells the servers that keep a shared store from any others
 };
 

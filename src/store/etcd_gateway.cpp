@@ -25,7 +25,8 @@ std::string text_in(const Json& object, const char* name) {
 
 std::uint64_t cluster_in(const Json& reply) {
   const Json& answer = reply.contains("result") ? reply["result"] : reply;
-  return answer.contains("header") ? whole_number<std::uint64_t>(text_in(answer["header"], "cluster_id")).value_or(0) : 0;
+  return answer.contains("header") ? whole_number<std::uint64_t>(text_in(answer["header"], "cluster_id")).value_or(0)
+                                   : 0;
 }
 
 }  // namespace
@@ -46,7 +47,8 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::call(std::string_view meth
     return reply;
   }
   if (reply) {
-    reply = tl::unexpected(Failure{fmt::format("etcd at {} belongs to another cluster than the other members", members_[present_].address().authority())});
+    reply = tl::unexpected(Failure{fmt::format("etcd at {} belongs to another cluster than the other members",
+                                               members_[present_].address().authority())});
     // The whole cluster may have been replaced.
     if (failures_ >= members_.size()) cluster_.reset();
   }
@@ -71,7 +73,8 @@ void EtcdGateway::choose_cluster() {
   }
 }
 
-tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(std::size_t position, std::string_view method, const Json& request, Duration patience) {
+tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(std::size_t position, std::string_view method,
+                                                          const Json& request, Duration patience) {
   // A member that is cut off from its leader then says so at once.
   const http::Fields headers{{"grpc-metadata-hasleader", "true"}, {"user-agent", "corvane/" + caller_}};
   http::Client& member = members_[position];

@@ -28,7 +28,8 @@ class EtcdGateway {
   std::uint64_t cluster() const { return cluster_.value_or(0); }
 
  private:
-  tl::expected<Json, Failure> ask(std::size_t position, std::string_view method, const Json& request, Duration patience);
+  tl::expected<Json, Failure> ask(std::size_t position, std::string_view method, const Json& request,
+                                  Duration patience);
   void choose_cluster();
 
   std::optional<std::uint64_t> cluster_;

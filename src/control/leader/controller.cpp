@@ -204,7 +204,8 @@ Result<> Controller::begin_term() {
   Result<CompiledShow> stored = ShowLeader::open(store_, compiler_, file_, file_name_);
   if (!stored) return tl::unexpected(stored.error());
   show_ = std::move(*stored);
-  const ShowLeader::Context context{show_, compiler_, file_, uid_, has_foreign_switches_, transport_, key_server_, outlet_, troubles_};
+  const ShowLeader::Context context{show_,      compiler_,   file_,   uid_,     has_foreign_switches_,
+                                    transport_, key_server_, outlet_, troubles_};
   auto term = std::make_unique<Term>(context, events_, store_, Random(random_.next()), now_());
   if (Result<> loaded = term->load(store_, now_()); !loaded) return loaded;
   term_ = std::move(term);
@@ -299,7 +300,9 @@ Reply Controller::submit(const Request& request) {
           trouble_.empty() ? "this controller does not lead" : "the controller cannot open its store: " + trouble_};
 }
 
-std::optional<Reply> Controller::reply(std::string_view id) const { return term_ ? term_->reply(id, now_()) : std::nullopt; }
+std::optional<Reply> Controller::reply(std::string_view id) const {
+  return term_ ? term_->reply(id, now_()) : std::nullopt;
+}
 
 Ticket Controller::ticket() const { return term_ ? term_->ticket() : 0; }
 
@@ -310,7 +313,9 @@ Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {
 
 bool Controller::may_have_old_show() const { return !term_ || term_->show().may_be_old(now_()); }
 
-ControllerApi::Backing Controller::show_backing() const { return term_ ? term_->show().backing(now_()) : Backing::unheard; }
+ControllerApi::Backing Controller::show_backing() const {
+  return term_ ? term_->show().backing(now_()) : Backing::unheard;
+}
 
 std::vector<Stranger> Controller::strangers() const {
   return term_ ? term_->show().boxes().strangers(now_()) : std::vector<Stranger>{};
@@ -329,7 +334,9 @@ std::vector<ListedDevice> Controller::devices() const {
   return term_ ? list_devices(term_->receivers(), outlet_, now_()) : std::vector<ListedDevice>{};
 }
 
-std::vector<ListedScene> Controller::scenes() const { return term_ ? list_scenes(term_->receivers()) : std::vector<ListedScene>{}; }
+std::vector<ListedScene> Controller::scenes() const {
+  return term_ ? list_scenes(term_->receivers()) : std::vector<ListedScene>{};
+}
 
 std::vector<ArmedChange> Controller::armed() const {
   return term_ ? list_armed(term_->receivers(), term_->log(), now_()) : std::vector<ArmedChange>{};
@@ -391,7 +398,9 @@ std::map<std::string, std::string> Controller::memos() const { return term_ ? te
 
 Leadership Controller::leadership() const { return term_ ? term_->leadership() : Leadership{.trouble = trouble_}; }
 
-std::optional<ShowTime> Controller::show_time() const { return term_ ? term_->receivers().time().show_time(now_()) : std::nullopt; }
+std::optional<ShowTime> Controller::show_time() const {
+  return term_ ? term_->receivers().time().show_time(now_()) : std::nullopt;
+}
 
 void Controller::subscribe(std::function<void(const Event&)> listener) { listeners_.push_back(std::move(listener)); }
 

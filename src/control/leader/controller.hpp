@@ -110,8 +110,8 @@ class Controller final : public ControllerApi {
   StoredShow file_;
   std::string file_name_;  ///< of the show
   std::shared_ptr<const StoredShow> stored_;
-  std::map<Uid, NodeId> nodes_;           ///< that are not removed
-  std::map<Holder, Uid> boxes_;           ///< the node that each box of the show fills
+  std::map<Uid, NodeId> nodes_;  ///< that are not removed
+  std::map<Holder, Uid> boxes_;  ///< the node that each box of the show fills
   Random random_;
   Outlet& outlet_;
   std::function<LocalTime()> now_;
@@ -134,9 +134,9 @@ class Controller final : public ControllerApi {
   bool has_proved_source_ = false;
 
   std::unique_ptr<Term> term_;
-  std::string trouble_;                      ///< why the store does not open
+  std::string trouble_;           ///< why the store does not open
   std::optional<Rivals> rivals_;  ///< while it has a store that it can use
-  Contents store_;  ///< for the next term, if this one has to stand by
+  Contents store_;                ///< for the next term, if this one has to stand by
   std::optional<Blob> unsaved_id_;
   bool has_store_ = false;
   LocalTime heard_;

@@ -79,7 +79,8 @@ std::vector<Uid> Intake::named_in(const Request& request) const {
 }
 
 bool Intake::has_unknown_receiver(const Request& request) const {
-  return std::ranges::any_of(receiver_names(request), [&](std::string_view name) { return !receiver_named(std::string(name)); });
+  return std::ranges::any_of(receiver_names(request),
+                             [&](std::string_view name) { return !receiver_named(std::string(name)); });
 }
 
 Checked<const Plant::Device*> Intake::receiver_named(const std::string& name) const {
@@ -144,12 +145,14 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto:
     route.set_channel(edit.first_channel);
     const media::Stream& stream = (*source)->stream;
     const int rest = std::max(static_cast<int>(channels_of(stream)) - edit.first_channel, 1);
-    const Feed feed{{edit.output, edit.channels.value_or(edit.verb == Verb::add ? rest : 1)}, stream.id, edit.first_channel};
+    const Feed feed{
+        {edit.output, edit.channels.value_or(edit.verb == Verb::add ? rest : 1)}, stream.id, edit.first_channel};
     if (const auto fits = check_fit(feed, device, show_.plant); !fits)
       return reject(Refusal::invalid, "{}", fits.error().message);
     if (edit.verb == Verb::add) route.set_count(feed.outputs.count);
   }
-  if (edit.if_version) op.set_if_version(std::min(*edit.if_version, op.has_if_version() ? op.if_version() : ~Version{}));
+  if (edit.if_version)
+    op.set_if_version(std::min(*edit.if_version, op.has_if_version() ? op.if_version() : ~Version{}));
   *op.mutable_patch()->add_edits() = make_edit(static_cast<proto::Edit::Verb>(edit.verb), route);
   return {};
 }
@@ -277,8 +280,9 @@ Checked<> Intake::set_time(const Request& request, bool is_retry, Parts& parts, 
 
   const std::vector<Uid> receivers = receivers_in(parts);
   const SceneTimer& timer = receivers_.timer();
-  const media::SampleTime at = request.at ? media::sample_at(std::max(*request.at, ShowTime{}))
-                                          : timer.next_sample(receivers, *time, timer.lead(receivers_.sending_time(receivers)));
+  const media::SampleTime at =
+      request.at ? media::sample_at(std::max(*request.at, ShowTime{}))
+                 : timer.next_sample(receivers, *time, timer.lead(receivers_.sending_time(receivers)));
   for (auto& [uid, op] : parts) {
     op.set_at(at.n);
     op.set_scheduled(request.at.has_value());
@@ -312,7 +316,8 @@ Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
   if (wanted.empty()) return {};
   const Receivers::Room room = receivers_.room_for(wanted);
   if (!room.known) return reject(Refusal::overload, "{}", room.known.error().message);
-  const bool has_unheard = std::erase_if(wanted, [&](const auto& it) { return !receivers_.at(it.first).has_been_live(); }) > 0;
+  const bool has_unheard =
+      std::erase_if(wanted, [&](const auto& it) { return !receivers_.at(it.first).has_been_live(); }) > 0;
   if (const Result<> beside = has_unheard ? receivers_.room_for(wanted).unheard : room.unheard; !beside)
     return reject(Refusal::none, "{}", beside.error().message);
   return {};

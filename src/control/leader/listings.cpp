@@ -73,7 +73,8 @@ class RouteLister {
         return {Standing::pending, waits_for(mirror_.table(), *receipt, status, other(mirror_.link().last_leg()))};
     }
     const auto playing = std::ranges::find(status.playing, feed, &Playing::feed);
-    if (playing == status.playing.end()) return {Standing::pending, status.time ? "it is switching" : "it has no show time yet"};
+    if (playing == status.playing.end())
+      return {Standing::pending, status.time ? "it is switching" : "it has no show time yet"};
     const PerLeg<bool> arriving = playing->arriving;
     if (source.stream.dialect && !source.stream.has_two_legs()) {
       if (arriving.red || arriving.blue) return {Standing::unprotected, source.name + " has only one leg"};
@@ -84,7 +85,8 @@ class RouteLister {
       return {Standing::unprotected, source.name + " has not been seen on both networks at once"};
     }
     if (arriving.red || arriving.blue)
-      return {Standing::unprotected, fmt::format("{} is not arriving on {}", source.name, name(arriving.red ? Leg::blue : Leg::red))};
+      return {Standing::unprotected,
+              fmt::format("{} is not arriving on {}", source.name, name(arriving.red ? Leg::blue : Leg::red))};
     return {Standing::silent, source.name + (playing->wrong_stream ? kWrongStream : " is arriving on neither network")};
   }
 
@@ -96,14 +98,18 @@ class RouteLister {
 };
 
 /// Adds what the receiver plays, where that is not what is listed.
-void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& lister, ListedDevice& listed, LocalTime now) {
+void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& lister, ListedDevice& listed,
+                  LocalTime now) {
   const Status& status = *mirror.link().status();
   const auto feed_in = [](const ListedRoute& it) { return feed_of(it.route); };
   listed.has_pending_routes = (listed.has_queue || lister.has_changes_under_way()) &&
                               !std::ranges::equal(status.playing, listed.routes, {}, &Playing::feed, feed_in);
   // An apply may have removed or narrowed what it still plays.
-  const auto fits = [&](const Playing& it) { return plant.knows(it.feed.stream) && check_fit(it.feed, mirror.device(), plant); };
-  if (listed.has_pending_routes && status.confirmed && status.time && mirror.link().reachable(now) && std::ranges::all_of(status.playing, fits))
+  const auto fits = [&](const Playing& it) {
+    return plant.knows(it.feed.stream) && check_fit(it.feed, mirror.device(), plant);
+  };
+  if (listed.has_pending_routes && status.confirmed && status.time && mirror.link().reachable(now) &&
+      std::ranges::all_of(status.playing, fits))
     listed.live.emplace();
   if (listed.has_queue) listed.plays_instead.emplace();
   for (const Playing& each : status.playing) {
@@ -148,8 +154,8 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
 /// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
 bool may_have_other_share(const Mirror& mirror, const std::string& scene) {
   return mirror.may_have_more() && !has_entry(mirror, [&](const Mailbox::Entry& it) {
-    return (it.op.save().scene() == scene || it.op.erase() == scene) && !(it.inherited && mirror.is_in_doubt());
-  });
+           return (it.op.save().scene() == scene || it.op.erase() == scene) && !(it.inherited && mirror.is_in_doubt());
+         });
 }
 
 }  // namespace
@@ -170,7 +176,8 @@ std::vector<ListedDevice> list_devices(const Receivers& receivers, const Outlet&
     if (!status) continue;
     // A report is as old as its own date says, which counts its journey too. One with no date may have taken as long
     // as the last round trip.
-    const Duration journey = time && status->time ? *time - *status->time - device.health_age : mirror->link().round_trip();
+    const Duration journey =
+        time && status->time ? *time - *status->time - device.health_age : mirror->link().round_trip();
     if (journey > 0ns && journey < kLongestJourney) device.health_age += journey;
   }
   return listed;
@@ -195,7 +202,8 @@ std::vector<ListedScene> list_scenes(const Receivers& receivers) {
   std::vector<ListedScene> listed;
   for (auto& each : by_name) {
     ListedScene& scene = listed.emplace_back(std::move(each.second));
-    const auto unheard = std::ranges::find_if(mirrors, [&](const Mirror* it) { return may_have_other_share(*it, scene.name); });
+    const auto unheard =
+        std::ranges::find_if(mirrors, [&](const Mirror* it) { return may_have_other_share(*it, scene.name); });
     if (unheard != mirrors.end()) scene.unheard = (*unheard)->device().name;
   }
   return listed;

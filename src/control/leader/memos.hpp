@@ -18,7 +18,8 @@ class Memos {
   /// Returns how many records were damaged.
   std::size_t load(const Contents& store) {
     std::size_t damaged = 0;
-    for (auto each = store.lower_bound(std::string(kPrefix)); each != store.end() && each->first.starts_with(kPrefix); ++each) {
+    for (auto each = store.lower_bound(std::string(kPrefix)); each != store.end() && each->first.starts_with(kPrefix);
+         ++each) {
       const auto text = from_stored<std::string>(each->second);
       if (text) texts_[each->first.substr(kPrefix.size())] = *text;
       damaged += text ? 0 : 1;

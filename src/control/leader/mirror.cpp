@@ -190,7 +190,8 @@ bool Mirror::forget_all() {
 bool Mirror::forget_oldest() {
   std::set<std::string_view> recalled;
   const Mailbox::Entry* oldest = nullptr;
-  for (auto each = mailbox_.entries().rbegin(); each != mailbox_.entries().rend() && each->first >= cleared_end_; ++each) {
+  for (auto each = mailbox_.entries().rbegin(); each != mailbox_.entries().rend() && each->first >= cleared_end_;
+       ++each) {
     const proto::Op& op = each->second.op;
     if (op.has_save() || op.has_erase()) recalled.clear();
     if (op.has_end() || (op.has_recall() && !op.scheduled() && !recalled.insert(op.recall()).second))

@@ -38,13 +38,15 @@ Outcome outcome_of(const Receipt& receipt) {
 }
 
 Progress progress_of(const Mirror& mirror, const Receipt& receipt) {
-  Progress progress{mirror.device().name, is_closed(receipt) ? outcome_of(receipt) : Outcome::pending, receipt.reason()};
+  Progress progress{mirror.device().name, is_closed(receipt) ? outcome_of(receipt) : Outcome::pending,
+                    receipt.reason()};
   if (receipt.result() == Receipt::REFUSED) return progress;
   progress.version = receipt.version();
   if (receipt.has_from()) progress.from = {receipt.from()};
   progress.late = receipt.late();
   for (const proto::OutputRange& range : receipt.outputs())
-    progress.outputs.push_back({static_cast<media::OutputId>(range.first()), static_cast<std::uint16_t>(range.count())});
+    progress.outputs.push_back(
+        {static_cast<media::OutputId>(range.first()), static_cast<std::uint16_t>(range.count())});
   return progress;
 }
 
@@ -83,7 +85,8 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
   const RequestKey request = key_of(reply.id);
   if (is_recorded(entry)) {
     const std::optional<Reply> standing = std::as_const(show_).applies().lookup(request, entry.digest, now);
-    if (!standing || standing->outcome != Outcome::pending) return {reply.id, {}, reply.refusal, "the controller is saving its answer", reply.order};
+    if (!standing || standing->outcome != Outcome::pending)
+      return {reply.id, {}, reply.refusal, "the controller is saving its answer", reply.order};
     return {reply.id, {}, reply.refusal, standing->reason, reply.order, standing->at, standing->receivers};
   }
   for (std::size_t part = 0; part < entry.receivers.size(); ++part) {
@@ -94,22 +97,25 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
     const Receipt* receipt = mirror.receipt(request, entry.digest);
     progress = receipt ? progress_of(mirror, *receipt) : Progress{mirror.device().name};
     progress.outcome = Outcome::pending;
-    progress.reason = receipt && mirror.is_live() && mirror.link().reachable(now)
-                          ? waits_for(mirror.table(), *receipt, *mirror.link().status(), other(mirror.link().last_leg()))
-                          : receivers_.mailbox_waits_for(mirror, now);
+    progress.reason =
+        receipt && mirror.is_live() && mirror.link().reachable(now)
+            ? waits_for(mirror.table(), *receipt, *mirror.link().status(), other(mirror.link().last_leg()))
+            : receivers_.mailbox_waits_for(mirror, now);
   }
   drop_those_with_no_part(reply);
   const auto waiting = std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome);
   if (reply.order == 0) {
     const std::string who = waiting == reply.receivers.end() ? "a receiver" : waiting->receiver;
-    return {reply.id, {}, reply.refusal, fmt::format("it will be refused once {} has saved that: {}", who, reply.reason)};
+    return {
+        reply.id, {}, reply.refusal, fmt::format("it will be refused once {} has saved that: {}", who, reply.reason)};
   }
   reply.refusal = Refusal::none;
   if (waiting != reply.receivers.end()) {
     sum_up(reply);
   } else {
     const Mirror* unheard = receivers_.unheard();
-    reply.reason = unheard ? unheard->device().name + " has not been heard yet" : "the other receivers are saving its receipt";
+    reply.reason =
+        unheard ? unheard->device().name + " has not been heard yet" : "the other receivers are saving its receipt";
   }
   return reply;
 }
@@ -182,7 +188,8 @@ void Outcomes::on_receipt(const Mirror& mirror, const Receipt& receipt) {
 void Outcomes::on_live(const Mirror& mirror) {
   for (const Key& key : open_keys()) {
     if (const Receipt* receipt = mirror.receipt(key.first, key.second)) {
-      if (const Found found = find_open(key); found.entry) follow_list(key, found, mirror.table().receivers(*receipt), *receipt);
+      if (const Found found = find_open(key); found.entry)
+        follow_list(key, found, mirror.table().receivers(*receipt), *receipt);
       take_receipt(key, mirror, *receipt);
     }
   }
@@ -202,13 +209,16 @@ void Outcomes::take_receipt(Key key, const Mirror& mirror, const Receipt& receip
     const media::SampleTime at{receipt.at()};
     if (receipt.has_at() && receipt.withdraws() == 0 && reply.at != at && (is_first || at < reply.at.value_or(at + 1)))
       found.edit().reply.at = at;
-    if (is_closed(receipt) || (is_first && receipt.has_at())) found.edit().reply.receivers[part] = progress_of(mirror, receipt);
-    if (receipt.result() == Receipt::REFUSED && reply.refusal == Refusal::none) found.edit().reply.refusal = refusal_in(receipt);
+    if (is_closed(receipt) || (is_first && receipt.has_at()))
+      found.edit().reply.receivers[part] = progress_of(mirror, receipt);
+    if (receipt.result() == Receipt::REFUSED && reply.refusal == Refusal::none)
+      found.edit().reply.refusal = refusal_in(receipt);
   }
   if (std::ranges::count(reply.receivers, Outcome::pending, &Progress::outcome) == 0) stirred_.insert(key);
 }
 
-/// The store may have lost an earlier try, and taken this one for a new request. That try's receivers are the only ones.
+/// The store may have lost an earlier try, and taken this one for a new request. That try's receivers are the only
+/// ones.
 void Outcomes::follow_list(Key key, const Found& found, std::span<const Uid> list, const Receipt& receipt) {
   if (receipt.has_legacy_parts() || is_recorded(*found.entry)) return;
   std::optional<proto::Op::End> ending;
@@ -329,7 +339,8 @@ std::string Outcomes::review_parts(Key key, const Found& found, LocalTime now) {
   return lost;
 }
 
-/// The receivers that have no part are waited for until they have a receipt, or fall silent. Some receiver must have one.
+/// The receivers that have no part are waited for until they have a receipt, or fall silent. Some receiver must have
+/// one.
 bool Outcomes::awaits_witness(Key key, const Entry& entry, LocalTime now) {
   const auto has_saved = [&](const Mirror& mirror) {
     const Receipt* receipt = mirror.receipt(key.first, key.second);
@@ -353,7 +364,8 @@ void Outcomes::conclude(Key key, const Found& found) {
   if (reply.receivers.empty()) reply.at.reset();
   const auto is_refused = [](const Progress& it) { return it.outcome == Outcome::refused; };
   if (reply.order == 0 && std::ranges::all_of(reply.receivers, is_refused)) {
-    reply = {reply.id, Outcome::refused, reply.refusal, reply.receivers.empty() ? reply.reason : reply.receivers[0].reason};
+    reply = {reply.id, Outcome::refused, reply.refusal,
+             reply.receivers.empty() ? reply.reason : reply.receivers[0].reason};
   } else {
     sum_up(reply);
     if (reply.outcome != Outcome::refused) reply.refusal = Refusal::none;

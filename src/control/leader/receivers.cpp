@@ -30,7 +30,13 @@ void end(proto::Op& op, const proto::Op::End& end) {
 }  // namespace
 
 Receivers::Receivers(const Plant& plant, KeyServer& sender, std::vector<Event>& events, Listener& listener, Life life)
-    : plant_(plant), sender_(sender), events_(events), listener_(listener), life_(life), random_(life), admission_(plant) {}
+    : plant_(plant),
+      sender_(sender),
+      events_(events),
+      listener_(listener),
+      life_(life),
+      random_(life),
+      admission_(plant) {}
 
 Result<std::size_t> Receivers::load(const Contents& store, LocalTime now) {
   opened_ = asked_time_ = line_free_ = now;
@@ -244,7 +250,8 @@ std::string Receivers::mailbox_waits_for(const Mirror& mirror, LocalTime now) co
     const Room room = room_for({{mirror.device().uid, mirror.streams_of(next->op)}});
     if (!room.unheard) return room.unheard.error().message;
   }
-  return mirror.table().open_receipts().empty() ? "it has not received the change yet" : "an earlier change is under way";
+  return mirror.table().open_receipts().empty() ? "it has not received the change yet"
+                                                : "an earlier change is under way";
 }
 
 // ---- Hearing
@@ -322,7 +329,8 @@ LocalTime Receivers::run(bool may_lead, LocalTime now) {
     for (const auto& [uid, mirror] : mirrors_) stirred_.insert(uid);
   }
   const auto sending = [this](const std::vector<Uid>& receivers) { return sending_time(receivers); };
-  for (const SceneTimer::Started& scene : timer_.run(is_founded_ && may_lead ? time_.show_time(now) : std::nullopt, now, sending)) {
+  for (const SceneTimer::Started& scene :
+       timer_.run(is_founded_ && may_lead ? time_.show_time(now) : std::nullopt, now, sending)) {
     for (const Uid receiver : scene.receivers) touch(receiver);
     if (scene.moved_to) listener_.on_moved(scene.request, scene.digest, *scene.moved_to);
   }

@@ -43,7 +43,9 @@ std::vector<ReceiverOutputs> outputs_patched(const Parts& parts, const Receivers
 
 Reply Requests::submit(const Request& request, const std::string& obstacle, LocalTime now) {
   if (!is_name(request.id) || !(request.who.empty() || is_name(request.who))) {
-    return {{}, Outcome::refused, Refusal::invalid,
+    return {{},
+            Outcome::refused,
+            Refusal::invalid,
             fmt::format("a request's id and its author have 1 to {} plain characters", kLongestName)};
   }
   const Try asked{request, key_of(request.id), digest_of_request(request), now};
@@ -60,7 +62,8 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
 
   const Traces traces = trace(asked);
   const std::optional<Reply> recorded = show_.applies().lookup(asked.key, asked.digest, now);
-  if (recorded && recorded->refusal != Refusal::id_reused) return outcomes_.add_recorded(entry_for(asked), *recorded, now);
+  if (recorded && recorded->refusal != Refusal::id_reused)
+    return outcomes_.add_recorded(entry_for(asked), *recorded, now);
   if (traces.is_found) return resume(asked, traces);
   if (recorded || traces.is_reused || outcomes_.is_taken(asked.key, asked.digest))
     return reject(asked, {Refusal::id_reused, kIdReused}, false);
@@ -82,7 +85,8 @@ Requests::Traces Requests::trace(const Try& asked) const {
     const Mailbox::Entry* entry = mirror.mailbox().find(asked.key, asked.digest);
     traces.is_found |= receipt || entry;
     traces.is_reused |= !receipt && mirror.table().receipt(asked.key);
-    if (entry && by_entries.empty()) by_entries.insert(entry->op.list().receivers().begin(), entry->op.list().receivers().end());
+    if (entry && by_entries.empty())
+      by_entries.insert(entry->op.list().receivers().begin(), entry->op.list().receivers().end());
     if (entry && entry->op.end().result() == Receipt::REFUSED && !traces.ending) traces.ending = entry->op.end();
     if (entry && entry->op.scheduled() && !traces.at) traces.at = entry->op.at();
     if (!receipt) continue;
@@ -114,7 +118,8 @@ RequestLog::Entry Requests::entry_for(const Try& asked) const {
 }
 
 Reply Requests::apply(const Try& asked) {
-  return outcomes_.add_recorded(entry_for(asked), show_.applies().submit(asked.request, asked.digest, asked.now), asked.now);
+  return outcomes_.add_recorded(entry_for(asked), show_.applies().submit(asked.request, asked.digest, asked.now),
+                                asked.now);
 }
 
 Reply Requests::begin(const Try& asked) {
@@ -155,7 +160,8 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
   Parts known = intake_.split(asked.request, asked.now).value_or(Parts{});
   if (traces.is_converted) {
     if (const Mirror* unheard = receivers_.unheard())
-      return unavailable(fmt::format("{} may have taken an earlier try, and has not been heard yet", unheard->device().name));
+      return unavailable(
+          fmt::format("{} may have taken an earlier try, and has not been heard yet", unheard->device().name));
     for (const auto& [uid, op] : known) {
       if (!is_for_all(asked.request) && std::ranges::count(listed, uid) == 0) listed.push_back(uid);
     }
@@ -166,7 +172,8 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
     const Mirror& mirror = receivers_.at(uid);
     const Receipt* receipt = mirror.receipt(asked.key, asked.digest);
     // Only a client that is still waiting can be told that its request is lost with a receiver that was never heard.
-    if (mirror.device().removed && !mirror.has_been_live() && !asked.request.ticket && !(receipt && is_closed(*receipt)))
+    if (mirror.device().removed && !mirror.has_been_live() && !asked.request.ticket &&
+        !(receipt && is_closed(*receipt)))
       return unavailable(fmt::format("{} {}", mirror.device().name, kRemovedUnheard));
     if (receipt || mirror.mailbox().find(asked.key, asked.digest)) continue;
     if (traces.ending) {
@@ -175,7 +182,8 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
       parts[uid].mutable_withdraw()->set_request(key_of(withdraw->request));
     } else if (known.contains(uid)) {
       parts.insert(known.extract(uid));
-    } else if (is_of_a_scene(asked.request) && (!known.empty() || !std::holds_alternative<SaveScene>(asked.request.action))) {
+    } else if (is_of_a_scene(asked.request) &&
+               (!known.empty() || !std::holds_alternative<SaveScene>(asked.request.action))) {
       *ended[uid].mutable_end() = ending_of(Receipt::NO_PART);
     } else {
       *ended[uid].mutable_end() = ending_of(Receipt::SUPERSEDED, kShowChangedFirst);
@@ -197,8 +205,9 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
 Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_the_show) {
   if (rejection.refusal == Refusal::none) return unavailable(rejection.reason);
   const auto wait_for = [&](const Mirror& mirror) {
-    return unavailable(fmt::format("{}, unless {} {}, and it has not been heard yet", rejection.reason, mirror.device().name,
-                                   rejection.refusal == Refusal::unknown_name && !is_by_the_show ? "has it" : "took an earlier try"));
+    return unavailable(
+        fmt::format("{}, unless {} {}, and it has not been heard yet", rejection.reason, mirror.device().name,
+                    rejection.refusal == Refusal::unknown_name && !is_by_the_show ? "has it" : "took an earlier try"));
   };
   if (const Mirror* unheard = is_for_all(asked.request) ? receivers_.unheard() : nullptr) return wait_for(*unheard);
   const proto::Op::End refusal = refusal_of(rejection.refusal, rejection.reason);
@@ -212,11 +221,14 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
     is_known_to_all &= other && !other->unsaved() && mirror.is_saved();
   }
   if (is_by_the_show && !show_.is_attached())
-    return unavailable(rejection.reason + ", unless the keepers have a later version, and too few of them have been heard");
+    return unavailable(rejection.reason +
+                       ", unless the keepers have a later version, and too few of them have been heard");
   // Each of its receivers would refuse it unasked, since the id has another request's receipt there.
   if (is_known_to_all && !parts.empty()) return {{}, Outcome::refused, rejection.refusal, rejection.reason};
 
-  const auto is_witness = [&](const auto& each) { return each.second.device().outputs > 0 && each.second.is_responsive(asked.now); };
+  const auto is_witness = [&](const auto& each) {
+    return each.second.device().outputs > 0 && each.second.is_responsive(asked.now);
+  };
   const bool has_witness = is_for_all(asked.request) && std::ranges::any_of(receivers_.mirrors(), is_witness);
   if (parts.empty() && (!has_witness || is_by_the_show)) return record(asked, rejection);
   const std::vector<Uid> listed = receivers_in(parts);
@@ -238,7 +250,8 @@ Checked<> Requests::make_room(const Parts& parts, LocalTime now) {
     const Mirror& mirror = receivers_.at(uid);
     if (mirror.mailbox().entries().size() + mirror.unproved() < Mailbox::kCapacity) continue;
     if (!mirror.link().reachable(now) && receivers_.forget_oldest(uid)) continue;
-    return tl::unexpected(Rejection{Refusal::none, fmt::format("{} has {} requests pending already", mirror.device().name, Mailbox::kCapacity)});
+    return tl::unexpected(Rejection{
+        Refusal::none, fmt::format("{} has {} requests pending already", mirror.device().name, Mailbox::kCapacity)});
   }
   return {};
 }
@@ -260,7 +273,8 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   // Without a ticket, only a receipt can stop a late copy at a receiver that gains a part later.
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
     if (!entry.awaits_all || (request.ticket && !listed.empty())) break;
-    if (mirror.device().outputs == 0 || !mirror.is_responsive(asked.now) || std::ranges::count(listed, uid) > 0) continue;
+    if (mirror.device().outputs == 0 || !mirror.is_responsive(asked.now) || std::ranges::count(listed, uid) > 0)
+      continue;
     if (mirror.receipt(asked.key, asked.digest) || mirror.mailbox().find(asked.key, asked.digest)) continue;
     *parts[uid].mutable_end() = refusal.value_or(ending_of(Receipt::NO_PART));
   }

@@ -31,8 +31,11 @@ void SceneTimer::add(Uid receiver, const proto::Op& op, bool is_inherited) {
   const auto is_its = [&](const Scene& it) { return it.request == op.request() && it.digest == op.digest(); };
   auto scene = std::ranges::find_if(scenes_, is_its);
   if (scene == scenes_.end()) {
-    const Scene added{op.request(), op.digest(), {op.has_at() ? op.at() : op.withdraw().at()},
-                      op.has_at() && !op.scheduled(), is_inherited};
+    const Scene added{op.request(),
+                      op.digest(),
+                      {op.has_at() ? op.at() : op.withdraw().at()},
+                      op.has_at() && !op.scheduled(),
+                      is_inherited};
     scene = scenes_.insert(is_inherited ? std::ranges::upper_bound(scenes_, added.at, {}, &Scene::at) : scene, added);
   }
   scene->receivers.push_back(receiver);

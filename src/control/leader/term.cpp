@@ -83,7 +83,8 @@ LocalTime Term::run(bool may_lead, LocalTime now) {
 
 std::optional<Transaction> Term::begin_commit(bool even_if_empty, LocalTime now) {
   if (commit_began_ || now < retry_at_) return std::nullopt;
-  const bool has_unsaved = show_.has_unsaved() || receivers_.has_unsaved() || outcomes_.has_unsaved() || memos_.has_unsaved();
+  const bool has_unsaved =
+      show_.has_unsaved() || receivers_.has_unsaved() || outcomes_.has_unsaved() || memos_.has_unsaved();
   if (!has_unsaved && !even_if_empty && failure_.empty()) return std::nullopt;
   commit_began_ = now;
   Transaction transaction;

@@ -46,6 +46,10 @@ Outputs outputs_of(const Table& table, const proto::Share& share);
 /// The outputs that `op` would set.
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op);
 
+/// For people, after a stream's name.
+inline constexpr char kWrongStream[] =
+    "'s group carries another stream or format; its sender may have missed an edit of the show";
+
 /// What an open receipt waits for, for people. `status` is the receiver's latest, and `silent_leg` the network on which
 /// it was heard less lately.
 std::string waits_for(const Table& table, const proto::Receipt& receipt, const Status& status, Leg silent_leg);
