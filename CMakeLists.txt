@@ -57,7 +57,7 @@ include(cmake/layers.cmake)
 
 # The product: one library for each folder of src/.
 add_layer(src/base LINKS fmt::fmt PkgConfig::xxhash Boost::headers Threads::Threads)
-add_layer(src/wire USES base)
+add_layer(src/wire USES base LINKS Boost::headers PkgConfig::deflate)
 add_layer(src/timing USES wire LINKS PkgConfig::sodium)
 add_layer(src/media USES wire)
 add_layer(src/routing USES media timing LINKS PkgConfig::protobuf)

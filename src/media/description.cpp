@@ -77,14 +77,16 @@ Stream foreign_stream(const wire::Sdp& sdp) {
   if (std::in_range<Uid>(sdp.session)) stream.uid = static_cast<Uid>(sdp.session);
   // Which grandmaster it names is no matter: that changes during a show, and the timestamps tell the truth.
   stream.dialect = {media.payload_type, std::visit([](const auto& format) { return format.bits; }, media.format),
-                    media.ptp ? media.clock_offset : std::nullopt};
+                    media.ptp ? media.clock_offset : std::nullopt, sdp.paths.back().payload_type};
   return stream;
 }
 
 wire::Sdp describe_foreign(std::string name, const Stream& stream) {
   wire::Sdp sdp = describe(std::move(name), stream, {});
   const Dialect& dialect = *stream.dialect;
+  sdp.extensions.clear();
   sdp.media.payload_type = dialect.payload_type;
+  sdp.paths.back().payload_type = dialect.second_payload_type;
   std::visit([&](auto& format) { format.bits = dialect.bits; }, sdp.media.format);
   sdp.media.clock_offset = dialect.clock_offset;
   if (!dialect.clock_offset) sdp.media.ptp.reset();

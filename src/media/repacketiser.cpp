@@ -71,7 +71,8 @@ void Repacketiser::set_latency(Duration latency) {
 bool Repacketiser::is_sound(Bytes packet) const {
   const auto rtp = wire::parse_rtp(packet);
   if (!rtp || packet.size() > wire::kMaxDatagramPayload) return false;
-  if (rtp->header.payload_type != dialect_.payload_type && !dialect_.is_presumed()) return false;
+  const std::uint8_t type = rtp->header.payload_type;
+  if (type != dialect_.payload_type && type != dialect_.second_payload_type && !dialect_.is_presumed()) return false;
   if (!raster_) return !rtp->payload.empty() && rtp->payload.size() % their_unit_bytes_ == 0;
   return wire::for_each_segment(rtp->payload, [this](wire::RowSegment segment, Bytes) { return fits(segment); });
 }

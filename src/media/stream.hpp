@@ -48,6 +48,7 @@ struct Dialect {
   std::uint8_t payload_type = 96;
   std::uint8_t bits = 24;                     ///< 16 or 24 in a sample; 8 or 10 in a pixel's component
   std::optional<std::uint32_t> clock_offset;  ///< its timestamp at show time's epoch. None if it has its own clock
+  std::optional<std::uint8_t> second_payload_type{};  ///< of its SDP's second leg, if that has its own
 
   /// No SDP has told the format. RFC 3551 keeps this type for telephony, so no stream that we could play has it.
   static constexpr std::uint8_t kPresumed = 0;

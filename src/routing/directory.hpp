@@ -2,12 +2,11 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "base/time.hpp"
+#include "wire/sap.hpp"
 #include "wire/sdp.hpp"
 
 namespace corvane::routing {
@@ -31,8 +30,10 @@ class Directory {
  public:
   static constexpr std::size_t kMostStreams = 2048;
   static constexpr std::size_t kMostFromOne = 256;
-  /// Ten of the usual 30 s between announcements (RFC 2974, 4).
+  /// Ten of the usual 30 s between announcements (RFC 2974, 4). A slower announcer gets ten of its own intervals, up to
+  /// kLongestLifetime.
   static constexpr Duration kLifetime = 300s;
+  static constexpr Duration kLongestLifetime = 1h;
 
   /// The show's own streams, by their `groups`, are not news.
   void set_own_groups(std::vector<wire::Endpoint> groups);
@@ -43,18 +44,33 @@ class Directory {
   Discoveries list(LocalTime now) const;
 
  private:
-  /// The datagram's source comes first, so that nobody changes or deletes another's announcement by naming it.
-  using Key = std::tuple<wire::Ipv4, wire::Ipv4, std::uint16_t>;
+  /// What tells one announcement from another.
+  struct Identity {
+    wire::Ipv4 announcer;  ///< the datagram's source
+    wire::Ipv4 source;     ///< the originating source, in the SAP header
+    std::uint16_t hash = 0;
+    wire::SdpOrigin origin;
+
+    /// Nobody changes or deletes another's announcement by naming it. A device's own address speaks for its other leg
+    /// too.
+    bool speaks_for(const Identity& known) const { return announcer == known.announcer || announcer == known.source; }
+  };
 
   struct Entry {
+    Identity identity;
     wire::Sdp sdp;
     LocalTime heard;
+    Duration lifetime = kLifetime;
+
+    bool replaces(const Entry& known) const;
   };
 
   Result<> take(const wire::Datagram& datagram, LocalTime now);
+  void withdraw(const Identity& said, const Result<wire::Sdp>& sdp);
+  Result<> add(Entry fresh);
 
   std::vector<wire::Endpoint> own_groups_;
-  std::map<Key, Entry> entries_;
+  std::vector<Entry> entries_;
   std::deque<Discoveries::Refused> refusals_;
 };
 

@@ -14,7 +14,7 @@ CORVANE_FIELDS(media::AudioFormat, channels, samples_per_packet);
 CORVANE_FIELDS(media::VideoFormat, width, height, rate_numerator, rate_denominator, pacing);
 CORVANE_CHOICES(media::Format, audio, video);
 CORVANE_FIELDS(media::Flow, source, group);
-CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset);
+CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset, second_payload_type);
 CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender);
 CORVANE_FIELDS(media::LatencyChange, version, from, before);
 CORVANE_FIELDS(timing::Profile, election, servo, filter, domain, venue, uncalibrated, wander_ppb, drift_ppb, grace,

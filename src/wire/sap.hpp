@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -22,11 +22,13 @@ inline constexpr Endpoint kGlobalSapGroup{Ipv4::of(224, 2, 127, 254), kSapPort};
 struct Sap {
   bool deletion = false;
   std::uint16_t hash = 0;  ///< with `origin`, it names this version of this announcement
-  Ipv4 origin;
-  std::string_view sdp;
+  Ipv4 origin;             ///< zero if it is an IPv6 address
+  std::string sdp;         ///< in a deletion, perhaps only its o= line
 
   bool operator==(const Sap&) const = default;
 };
+
+bool is_compressed_sap(Bytes packet);
 
 /// Safe on any bytes. It does not look into the SDP.
 Result<Sap> parse_sap(Bytes packet);

@@ -53,22 +53,25 @@ struct SdpMedia {
   bool operator==(const SdpMedia&) const = default;
 };
 
-/// One m= section.
+/// One copy of the stream: an m= section, or one of that section's two sources.
 struct SdpPath {
   Endpoint group;
-  Ipv4 source;      ///< from a=source-filter. Zero for any
-  std::string mid;  ///< may be empty
+  Ipv4 source;                                 ///< from a=source-filter. Zero for any
+  std::string mid;                             ///< may be empty
+  std::optional<std::uint8_t> payload_type{};  ///< if it is not SdpMedia's
 
   bool operator==(const SdpPath&) const = default;
 };
 
 struct Sdp {
-  std::string name;
+  std::string name;  ///< UTF-8 of 64 bytes at most, with no control characters
   Ipv4 origin;
   std::uint64_t session = 0;
   std::uint64_t version = 0;
   SdpMedia media;
-  std::vector<SdpPath> paths;  ///< one, or the two of an a=group:DUP in its order (RFC 7104)
+  std::vector<SdpPath> paths;  ///< one, or the two of RFC 7104: in the order of a=group:DUP, or of the sources
+  bool is_sent_twice = false;  ///< a lone path carries both copies (RFC 7104's temporal redundancy). It is not written
+  std::vector<std::string> extensions{};  ///< the values of a=extmap (RFC 8285, 5)
 
   bool operator==(const Sdp&) const = default;
 };
@@ -77,5 +80,17 @@ struct Sdp {
 Result<Sdp> parse_sdp(std::string_view text);
 
 std::string write_sdp(const Sdp& sdp);
+
+/// An o= line (RFC 8866, 5.2).
+struct SdpOrigin {
+  std::string session;  ///< all its words but the version, which together identify the session
+  bool has_id = false;  ///< false if the session id is 0, as ffmpeg's always is
+  std::uint64_t version = 0;
+};
+
+/// The first o= line of any text, such as a SAP deletion or an SDP that cannot be played.
+std::optional<SdpOrigin> parse_origin(std::string_view text);
+
+std::string write_origin(const Sdp& sdp);
 
 }  // namespace corvane::wire

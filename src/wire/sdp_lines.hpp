@@ -10,8 +10,14 @@
 
 namespace corvane::wire::sdp {
 
-/// Other people's text, made safe for a terminal and a log: 64 characters at most, and all of them printable ASCII.
-std::string plain(std::string_view text);
+/// Other people's text, made safe for a terminal and a log: `longest` characters at most, and all of them printable
+/// ASCII.
+std::string plain(std::string_view text, std::size_t longest = 64);
+
+/// A session's name, made safe likewise, but with its letters kept. Control characters, and bytes that are not UTF-8,
+/// are written as %XX. A name of over 64 bytes is cut, and ends with a digest of the whole, so that two names stay
+/// different.
+std::string safe_name(std::string_view text);
 
 std::string_view trimmed(std::string_view text);
 
@@ -27,7 +33,9 @@ struct Line {
 /// The session's own lines, or those from one m= to the next.
 struct Section {
   std::vector<Line> lines;
+  std::vector<Line> inherited;  ///< the session's lines, in a media section
 
+  /// The section's own lines with this prefix, or the session's if it has none (RFC 8866, 5).
   std::vector<Line> all(std::string_view prefix) const;
   std::optional<Line> find(std::string_view prefix) const;
 
@@ -35,7 +43,7 @@ struct Section {
   Line need(std::string_view prefix) const;
 };
 
-/// The session comes first. Each media section ends with the session's lines, which so apply unless it has its own.
+/// The session, and then one or two media sections. Those that carry no sound or picture, such as FEC's, are left out.
 std::vector<Section> sections_of(std::string_view text);
 
 }  // namespace corvane::wire::sdp

@@ -31,10 +31,11 @@ std::string clock_line(const SdpPtpClock& clock) {
 std::string section(const SdpMedia& media, const SdpPath& path) {
   const std::string group = dotted(path.group.address);
   const char* kind = std::holds_alternative<SdpAudio>(media.format) ? "audio" : "video";
+  const int payload_type = path.payload_type.value_or(media.payload_type);
   std::string text =
-      fmt::format("m={} {} RTP/AVP {}\r\nc=IN IP4 {}/32\r\n", kind, path.group.port, media.payload_type, group);
+      fmt::format("m={} {} RTP/AVP {}\r\nc=IN IP4 {}/32\r\n", kind, path.group.port, payload_type, group);
   if (path.source != Ipv4{}) text += fmt::format("a=source-filter: incl IN IP4 {} {}\r\n", group, dotted(path.source));
-  text += std::visit([&](const auto& format) { return format_lines(media.payload_type, format); }, media.format);
+  text += std::visit([&](const auto& format) { return format_lines(payload_type, format); }, media.format);
   if (media.ptp) text += clock_line(*media.ptp);
   if (media.clock_offset) text += fmt::format("a=mediaclk:direct={}\r\n", *media.clock_offset);
   if (!path.mid.empty()) text += fmt::format("a=mid:{}\r\n", path.mid);
@@ -43,10 +44,14 @@ std::string section(const SdpMedia& media, const SdpPath& path) {
 
 }  // namespace
 
+std::string write_origin(const Sdp& sdp) {
+  return fmt::format("o=- {} {} IN IP4 {}\r\n", sdp.session, sdp.version, dotted(sdp.origin));
+}
+
 std::string write_sdp(const Sdp& sdp) {
-  std::string text = fmt::format("v=0\r\no=- {} {} IN IP4 {}\r\ns={}\r\nt=0 0\r\n", sdp.session, sdp.version,
-                                 dotted(sdp.origin), sdp.name.empty() ? "-" : sdp.name);
+  std::string text = fmt::format("v=0\r\n{}s={}\r\nt=0 0\r\n", write_origin(sdp), sdp.name.empty() ? "-" : sdp.name);
   if (sdp.paths.size() == 2) text += fmt::format("a=group:DUP {} {}\r\n", sdp.paths[0].mid, sdp.paths[1].mid);
+  for (const std::string& extension : sdp.extensions) text += fmt::format("a=extmap:{}\r\n", extension);
   for (const SdpPath& path : sdp.paths) text += section(sdp.media, path);
   return text;
 }

@@ -14,6 +14,12 @@ TEST(ForeignDescription, SaysWhichLegsAreListenedTo) {
   }
 }
 
+TEST(ForeignDescription, KeepsEachLegsPayloadType) {
+  const Flow red{{}, {wire::Ipv4::of(239, 69, 0, 1), 5004}}, blue{{}, {wire::Ipv4::of(239, 69, 0, 2), 5004}};
+  const Stream stream{0, AudioFormat{1}, {red, blue}, {{100, 24, {}, 101}}};
+  EXPECT_EQ(foreign_stream(wire::parse_sdp(wire::write_sdp(describe_foreign("dj", stream))).value()), stream);
+}
+
 TEST(ForeignDescription, TellsOfOurStreamOnlyByItsSessionOrElseItsSourceAndFormat) {
   const Flow flow{wire::Ipv4::of(10, 1, 0, 5), {wire::Ipv4::of(239, 1, 0, 1), 5004}};
   const Stream own{.format = AudioFormat{1}, .flows = {flow, flow}, .uid = 77};

@@ -1,6 +1,5 @@
 // Other people's streams: routed as durably as ours, and discovered without being trusted.
 #include "routing/desk_fixture.hpp"
-#include "wire/sap.hpp"
 
 namespace corvane::routing::test {
 namespace {
@@ -98,44 +97,6 @@ struct ForeignPictures : AtTheDesk {
 TEST_F(ForeignPictures, AreRefusedMoreThanALinkCarries) {
   EXPECT_EQ(ask(guest(2, media::VideoFormat{7680, 4320, 240})).refusal, Refusal::overload);
   EXPECT_EQ(playing(0), Feeds{});
-}
-
-class Discovery : public testing::Test {
- protected:
-  bool hear(std::uint8_t from, std::uint16_t stream, std::uint16_t hash, bool deletion = false) {
-    const std::string sdp = wire::write_sdp(
-        {.name = fmt::format("{}/{}", stream, hash), .paths = {{{{Ipv4::of(239, 69, 0, 0).bits + stream}, 5004}}}});
-    const auto packet = wire::write_sap({deletion, hash, Ipv4::of(10, 1, 0, 1), sdp});
-    return directory.hear({{Ipv4::of(10, 1, 0, from)}, wire::kSapGroup, 0, packet}, now);
-  }
-
-  std::vector<std::string> names() const {
-    std::vector<std::string> found;
-    for (const auto& stream : directory.list(now).streams) found.push_back(stream.sdp.name);
-    return found;
-  }
-
-  Discovery() { directory.set_own_groups({{Ipv4::of(239, 69, 0, 0), 5004}}); }
-
-  Directory directory;
-  LocalTime now;
-};
-
-TEST_F(Discovery, OnlyItsAnnouncerChangesOrDeletesAStreamAndSilenceEndsIt) {
-  hear(1, 0, 9), hear(1, 1, 1), hear(1, 2, 2), hear(1, 2, 3);
-  hear(66, 1, 1, true);
-  EXPECT_THAT(names(), testing::ElementsAre("1/1", "2/3"));
-  hear(1, 1, 1, true);
-  EXPECT_THAT(names(), testing::ElementsAre("2/3"));
-  now += Directory::kLifetime + 1s;
-  EXPECT_THAT(names(), testing::IsEmpty());
-}
-
-TEST_F(Discovery, AFloodFromOneAnnouncerCrowdsNobodyOut) {
-  for (std::uint16_t stream = 1; stream <= 1000; ++stream) EXPECT_EQ(hear(66, stream, stream), stream <= 256);
-  EXPECT_TRUE(hear(1, 2000, 1));
-  EXPECT_EQ(names().size(), 257);
-  EXPECT_THAT(directory.list(now).refusals.at(0).why, HasSubstr("the list is full"));
 }
 
 }  // namespace

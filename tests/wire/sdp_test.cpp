@@ -57,6 +57,82 @@ TEST(Sdp, TheSessionsLinesApplyToItsStream) {
   EXPECT_EQ(sdp.paths, (std::vector<SdpPath>{{{Ipv4::of(239, 69, 3, 4), 5004}}}));
 }
 
+/// One stereo section, with more lines for the session and for the section.
+Result<Sdp> desk(const std::string& session, const std::string& section) {
+  return parse_sdp("v=0\no=- 1 1 IN IP4 10.1.9.9\ns=desk\nt=0 0\n" + session +
+                   "m=audio 5004 RTP/AVP 97\nc=IN IP4 239.69.0.1/32\na=rtpmap:97 L24/48000/2\n" + section);
+}
+
+TEST(Sdp, ASectionsClocksOverrideTheSessionsAndASourcesOverrideBoth) {
+  const std::string on_ptp = "a=ts-refclk:ptp=IEEE1588-2008:traceable\na=mediaclk:direct=5\n";
+  EXPECT_FALSE(desk(on_ptp, "a=ts-refclk:localmac=02-00-00-00-00-04\n").value().media.ptp);
+  EXPECT_FALSE(desk(on_ptp, "a=mediaclk:sender\n").value().media.clock_offset);
+  EXPECT_EQ(desk(on_ptp, "a=mediaclk:direct=6\n").value().media.clock_offset, 6);
+  EXPECT_EQ(desk("", on_ptp + "a=ssrc:9 mediaclk:direct=7\n").value().media.clock_offset, 7);
+  EXPECT_FALSE(desk("", on_ptp + "a=ssrc:9 ts-refclk:local\n").value().media.ptp);
+  EXPECT_EQ(desk("", "a=mediaclk:id=ZGVzaw== direct=8\n").value().media.clock_offset, 8);
+}
+
+TEST(Sdp, EveryFormOfAPtpClockIsRead) {
+  for (const std::string clock :
+       {"ptp=traceable", "ptp=IEEE802.1AS-2011:00-11-22-FF-FE-33-44-55",
+        "ptp=IEEE1588-2008:00-11-22-ff-fe-33-44-55:domain-nmbr=3",
+        "ptp=IEEE1588-2002:00-11-22-FF-FE-33-44-55:domain-name=_DFLT", "gps\na=ts-refclk:ptp=IEEE1588-2019:traceable"})
+    EXPECT_TRUE(desk("", "a=ts-refclk:" + clock).value().media.ptp) << clock;
+}
+
+TEST(Sdp, TwoSourcesOfOneGroupAreTwoLegs) {
+  const std::string filter = "a=source-filter: incl IN IP4 239.69.0.1 ";
+  for (const std::string& lines :
+       {filter + "10.1.0.4 10.2.0.4\na=ssrc-group:DUP 7 8\n", filter + "10.1.0.4\n" + filter + "10.2.0.4\n"}) {
+    const Sdp sdp = desk("", lines).value();
+    EXPECT_EQ(sdp.paths.at(0).source, Ipv4::of(10, 1, 0, 4));
+    EXPECT_EQ(sdp.paths.at(1).source, Ipv4::of(10, 2, 0, 4));
+    EXPECT_EQ(parse_sdp(write_sdp(sdp)).value(), sdp);
+  }
+  EXPECT_TRUE(desk("", filter + "10.1.0.4\na=ssrc-group:DUP 7 8\n").value().is_sent_twice);
+  EXPECT_THAT(desk("", filter + "10.1.0.4 10.2.0.4 10.3.0.4").error().message, HasSubstr("one sender for each leg"));
+}
+
+TEST(Sdp, ASectionsSourceFilterOverridesTheSessionsAndOthersDoNotApply) {
+  const std::string session =
+      "a=source-filter: incl IN * * 10.1.0.7\na=source-filter: incl IN IP6 * fe80::1\n"
+      "a=source-filter: excl IN IP4 239.69.0.2 10.1.0.9\n";
+  EXPECT_THAT(desk(session, "").value().paths,
+              testing::ElementsAre(testing::Field(&SdpPath::source, Ipv4::of(10, 1, 0, 7))));
+  EXPECT_THAT(desk(session, "a=source-filter:incl IN IP4 239.69.0.1 10.1.0.8\n").value().paths,
+              testing::ElementsAre(testing::Field(&SdpPath::source, Ipv4::of(10, 1, 0, 8))));
+}
+
+TEST(Sdp, EachLegMayHaveItsOwnPayloadType) {
+  const std::string text = with(with(kTwoLegs, "AVP 97", "AVP 100"), "rtpmap:97", "rtpmap:100");
+  EXPECT_EQ(write_sdp(parse_sdp(text).value()), text);
+  const Sdp swapped = parse_sdp(with(text, "red blue", "blue red")).value();
+  EXPECT_EQ(swapped.media.payload_type, 97);
+  EXPECT_EQ(swapped.paths.at(1).payload_type, 100);
+}
+
+TEST(Sdp, FormatsAndSectionsThatAreOnlyOfferedArePassedOver) {
+  const std::string offers = with(kCamera, "AVP 112\n", "AVP 26 98 112\na=rtpmap:98 H264/90000\n");
+  EXPECT_EQ(parse_sdp(offers + "m=application 30000 UDP/FEC\nm=audio 0 RTP/AVP 0\n").value(),
+            parse_sdp(kCamera).value());
+}
+
+TEST(Sdp, AFileFromATextEditorIsReadOrItsEncodingIsNamed) {
+  EXPECT_EQ(write_sdp(parse_sdp("\xef\xbb\xbf" + kTwoLegs).value()), kTwoLegs);
+  EXPECT_THAT(parse_sdp("\xff\xfev").error().message, HasSubstr("UTF-16"));
+}
+
+TEST(Sdp, NamesKeepTheirLettersAndStayDifferent) {
+  const auto read = [](const std::string& name) { return parse_sdp(with(kTwoLegs, "drums", name)).value().name; };
+  EXPECT_EQ(read("Bühne : 舞台"), "Bühne : 舞台");
+  EXPECT_EQ(read("B\xfchne \x1b[2J \xc2\x9b"), "B%FChne %1B[2J %C2%9B");
+  std::string stem;
+  while (stem.size() < 70) stem += "舞";
+  EXPECT_NE(read(stem + "L"), read(stem + "R"));
+  EXPECT_EQ(read(read(stem)), read(stem));
+}
+
 TEST(Sdp, VideoIsReadWithItsExactRate) {
   const Sdp sdp = parse_sdp(kCamera).value();
   EXPECT_EQ(sdp.media, (SdpMedia{SdpVideo{10, 1920, 1080, 60000, 1001}, 112, {}, 0}));
@@ -123,8 +199,22 @@ TEST(Sap, IsReadBackAndNoPartOfItsHeaderIsTakenOnTrust) {
   for (std::size_t size = 0; size < 27; ++size) EXPECT_FALSE(parse_sap(std::span(packet).first(size))) << size;
   packet[1] = 255;
   EXPECT_THAT(parse_sap(packet).error().message, HasSubstr("authentication"));
+  packet[1] = 0;
   packet[0] |= 1;
   EXPECT_THAT(parse_sap(packet).error().message, HasSubstr("compressed"));
+  packet[0] |= 2;
+  EXPECT_THAT(parse_sap(packet).error().message, HasSubstr("encrypted"));
+}
+
+TEST(Sap, MayBeCompressedOrHaveAnIpv6Source) {
+  const std::vector<std::uint8_t> compressed{0x21, 0,   0,   1,   10, 1,  0,   5,   120, 156, 115, 44,
+                                             40,   200, 201, 76,  78, 44, 201, 204, 207, 211, 15,  118,
+                                             9,    96,  40,  179, 53, 0,  0,   70,  140, 6,   110};
+  EXPECT_EQ(parse_sap(compressed).value().sdp, "v=0");
+  std::vector<std::uint8_t> packet = write_sap({false, 1, Ipv4::of(0xfe, 0x80, 0, 0), kTwoLegs});
+  packet[0] |= 0x10;
+  packet.insert(packet.begin() + 8, 12, 1);
+  EXPECT_EQ(parse_sap(packet).value(), (Sap{false, 1, {}, kTwoLegs}));
 }
 
 }  // namespace

@@ -64,7 +64,7 @@ void take_file(const Json& file, Json& staged) {
           "transport_file holds the text of an SDP, with the type application/sdp");
   const wire::Sdp sdp = sdp_in(file);
   media::Stream stream = media::foreign_stream(sdp);
-  if (sdp.paths.size() == 1) stream.flows.blue = {};
+  if (sdp.paths.size() == 1 && !sdp.is_sent_twice) stream.flows.blue = {};
   for (const Leg leg : kLegs) listen_for(stream.flows[leg], leg_in(staged, leg));
 }
 

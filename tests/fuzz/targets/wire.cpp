@@ -136,7 +136,9 @@ void feed_sap(Bytes input) {
 Inputs announcements() {
   Inputs seeds;
   for (const Blob& sdp : descriptions()) {
-    const auto packet = [&](bool deletion) { return write_sap({deletion, 1, Ipv4::of(10, 1, 9, 9), text_of(sdp)}); };
+    const auto packet = [&](bool deletion) {
+      return write_sap({deletion, 1, Ipv4::of(10, 1, 9, 9), std::string(text_of(sdp))});
+    };
     seeds.push_back(joined({packet(false), packet(true)}));
   }
   return seeds;
