@@ -57,11 +57,11 @@ include(cmake/layers.cmake)
 
 # The product: one library for each folder of src/.
 add_layer(src/base LINKS fmt::fmt PkgConfig::xxhash Boost::headers Threads::Threads)
-add_layer(src/wire USES base)
+add_layer(src/wire USES base LINKS Boost::headers PkgConfig::deflate)
 add_layer(src/timing USES wire LINKS PkgConfig::sodium)
 add_layer(src/media USES wire)
 add_layer(src/control USES media timing LINKS PkgConfig::protobuf)
-add_layer(src/platform USES routing)
+add_layer(src/platform USES control)
 add_layer(src/nodes USES platform)
 add_layer(src/show USES platform
   LINKS tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json PkgConfig::sndfile PkgConfig::deflate)
