@@ -27,8 +27,6 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       now_(std::move(now)),
       transport_(uid_, outlet),
       key_server_(outlet.keys(), transport_, now_()),
-      duplicates_(Random(entropy).fork(1)),
-      duplicates_by_node_(Random(entropy).fork(2)),
       sends_beacons_(settings.sends_beacons),
       has_foreign_switches_(settings.has_foreign_switches),
       greeting_{.life = Random(~entropy).next() | 1},
