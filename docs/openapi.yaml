@@ -97,6 +97,27 @@ paths:
       parameters: *wait
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Apply" } } } }
       responses: *outcomes
+  /api/v1/show/reset:
+    post:
+      summary: Begin afresh from a show file. Everything gets a new id, so every live route and scene goes, and every fork ends
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Apply" } } } }
+      responses: *outcomes
+  /api/v1/show/forks:
+    get:
+      summary: The versions of the show that boxes run, and that the controller's does not include
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Forks" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/show/keep:
+    post:
+      summary: End every fork, by making one side the running show
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Keep" } } } }
+      responses: *outcomes
   /api/v1/show/diff:
     post:
       summary: What a show file would change, and which routes it would remove. It changes nothing
@@ -691,7 +712,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, path-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input] }
+        cause: { enum: [cable-cut, switch-down, path-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text

@@ -64,18 +64,29 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
   return std::make_unique<os::FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
 
-/// A spare that was given a place on an earlier night is still in it: its disk says so, or else the show file.
+std::optional<control::SettingsRecord> settings_on_disk(const show::Node& node, const std::filesystem::path& disks) {
+  std::ifstream file(disks / (node.name + ".disk"), std::ios::binary);
+  const Blob log{std::istreambuf_iterator<char>(file), {}};
+  return control::ShowClient::stored_record(platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
+}
+
+/// The name on the box that an earlier night left on the node's cables: its disk tells, or else the show file.
+std::string box_on_cables(const show::Show& show, const show::Node& node, const std::filesystem::path& disks) {
+  const std::optional<control::SettingsRecord> own = settings_on_disk(node, disks);
+  const auto place = std::ranges::find(show.nodes, own ? own->settings.uid : 0, &show::Node::uid);
+  if (!own || place == show.nodes.end()) return node.box;
+  if (place->uid == node.uid) return own->box;
+  // The box may have been moved to these cables. But if it is on its own too, this disk is only a copy of that box's.
+  const std::optional<control::SettingsRecord> theirs = settings_on_disk(*place, disks);
+  const bool is_copy = own->box == (theirs ? theirs->box : place->box.empty() ? place->name : place->box);
+  return is_copy ? node.box : own->box;
+}
+
 assembly::Boot with_own_box(assembly::Boot boot, const show::Show& show, const show::Node& node,
                             const std::filesystem::path& disks) {
   if (!boot.file || (node.role != show::Role::device && node.role != show::Role::grandmaster)) return boot;
-  std::ifstream file(disks / (node.name + ".disk"), std::ios::binary);
-  const Blob log{std::istreambuf_iterator<char>(file), {}};
-  const auto stored =
-      control::ShowClient::stored_box(platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
-  // It may be on the cables of another node than the one whose place it has.
-  const bool has_place = stored && std::ranges::count(show.nodes, stored->first, &show::Node::uid) > 0;
-  const std::string box = has_place ? stored->second : node.box;
-  if (!box.empty()) boot.place = std::exchange(boot.name, box);
+  if (const std::string box = box_on_cables(show, node, disks); !box.empty())
+    boot.place = std::exchange(boot.name, box);
   return boot;
 }
 

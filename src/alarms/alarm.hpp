@@ -42,6 +42,7 @@ enum class Cause : std::uint8_t {
   round_trip,  ///< has grown, and waits for the crew to accept it
   reference,   ///< a grandmaster's is lost or distrusted
   input,       ///< a sender cannot read the file of a stream
+  fork,        ///< boxes run a version of the show that the controller's does not include
 };
 
 struct Alarm {
@@ -93,7 +94,7 @@ constexpr std::string_view name(Cause cause) {
       "cable-cut",  "switch-down", "path-down",    "node-lost",      "loss",      "skew",
       "margin",     "gaps",        "out-of-place", "no-grandmaster", "no-backup", "clock-adrift",
       "wrong-time", "store",       "duplicate",    "not-understood", "wrong-key", "other-show",
-      "disk",       "round-trip",  "reference",    "input"};
+      "disk",       "round-trip",  "reference",    "input",          "fork"};
   return kNames[static_cast<int>(cause)];
 }
 

@@ -58,6 +58,16 @@ Wording wording_of(Kind kind) {
       return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
               "Put a missing file beside that machine's show file, or apply a show without it. After a sound server "
               "has gone, restart the device."};
+    case Kind::fork:
+      return {
+          "", Cause::fork, "The show has forked: another version is run by {}",
+          "Those nodes play on, and cannot be patched.",
+          "Switch on every node that is off. If this stays, run `corvane show keep`: it keeps the side that most boxes "
+          "run, or with --side NODE that node's, and exports the other."};
+    case Kind::keeper:
+      return {"keeper", Cause::disk, "No disk was given to {}, which should keep the show",
+              "Changes of the show rest on the other keepers alone.",
+              "Start it with --disk, or write `keeper = false` for it and apply the show."};
     case Kind::disk:
       break;
   }
@@ -83,7 +93,8 @@ void find_control_trouble(const show::Show& show, const Survey& survey, std::vec
     }
     alarm.title = fmt::format(fmt::runtime(words.title),
                               alarm.nodes.empty() ? "a node that is not in the show" : some_names(show, alarm.nodes));
-    const bool drops = words.cause != Cause::duplicate && words.cause != Cause::disk && words.cause != Cause::input;
+    const bool drops =
+        words.cause == Cause::not_understood || words.cause == Cause::other_show || words.cause == Cause::wrong_key;
     const std::string detail = drops ? counted(dropped, "message") + " dropped" : troubles.front()->detail;
     alarm.advice = detail.empty() ? words.advice : fmt::format("{}. {}", detail, words.advice);
     alarms.push_back(std::move(alarm));

@@ -136,6 +136,13 @@ void serve_changes(Service& service) {
       {"PUT", "/api/v1/show", Role::operator_, [&service, changes](const Call& call, std::string_view body) {
          changes->submit(call, read_apply(call, body, service.show));
        }});
+  add("POST", "/api/v1/show/keep", read_keep);
+  service.router.add(
+      {"POST", "/api/v1/show/reset", Role::operator_, [&service, changes](const Call& call, std::string_view body) {
+         control::Request request = read_apply(call, body, service.show);
+         std::get<control::ApplyShow>(request.action).kind = control::ApplyShow::Kind::reset;
+         changes->submit(call, std::move(request));
+       }});
   service.router.add({"GET", "/api/v1/requests/{id}", Role::viewer, [changes](const Call& call, std::string_view) {
                         changes->look_up(call, call.text("id"), wait_of(call, 0), 404);
                       }});

@@ -150,6 +150,9 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
   }
   if (request.button == platform::Button::take_over && service.show.nodes[*node].role != show::Role::grandmaster)
     return call.refuse(422, fmt::format("{} is no grandmaster, so it cannot take over", request.node));
+  if (request.button == platform::Button::found && service.show.nodes[*node].role != show::Role::grandmaster)
+    return call.refuse(
+        422, fmt::format("{} is no grandmaster, so it cannot found show time; switch a grandmaster on", request.node));
   if (!service.launcher && service.show.nodes[*node].role == show::Role::network_switch)
     return call.refuse(422, "a real switch takes no orders from here; name a grandmaster or a device");
   if (request.port >= service.show.nodes[*node].ports.size())

@@ -262,6 +262,16 @@ control::Request read_apply(const Call& call, std::string_view body, const show:
   });
 }
 
+control::Request read_keep(const Call& call, std::string_view body) {
+  return read_request(call, body, [&](Object& object, control::Request& request) {
+    request.action = control::ApplyShow{.may_remove = object.names("may_remove"),
+                                        .purpose = "end a fork of the show",
+                                        .switched_off = object.names("switched_off"),
+                                        .kind = control::ApplyShow::Kind::keep,
+                                        .side = object.text("side").value_or("")};
+  });
+}
+
 BoxRequest read_adoption(const Call& call, std::string_view body) {
   show::Adoption adoption{call.text("name")};
   std::vector<std::string> switched_off;

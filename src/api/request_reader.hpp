@@ -19,6 +19,7 @@ control::Request read_recall(const Call& call, std::string_view body);
 control::Request read_deletion(const Call& call, std::string_view body);
 control::Request read_withdrawal(const Call& call, std::string_view body);
 control::Request read_apply(const Call& call, std::string_view body, const show::Show& running);
+control::Request read_keep(const Call& call, std::string_view body);
 BoxRequest read_adoption(const Call& call, std::string_view body);
 BoxRequest read_replacement(const Call& call, std::string_view body);
 show::Show read_show_file(std::string_view body, const show::Show& running);

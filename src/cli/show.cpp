@@ -1,11 +1,13 @@
 #include "cli/show.hpp"
 
+#include <fstream>
 #include <memory>
 
 #include "cli/controller_client.hpp"
 #include "cli/show_options.hpp"
 #include "cli/table.hpp"
 #include "show/export.hpp"
+#include "show/identity.hpp"
 #include "show/units.hpp"
 
 namespace corvane::cli {
@@ -18,6 +20,8 @@ struct Arguments {
   bool remove_routes = false;
   std::vector<std::string> may_remove;
   std::vector<std::string> switched_off;
+  std::string side;
+  std::filesystem::path export_to = ".";
 
   /// The file is read here, where its sites and its WAV files are.
   Result<Json> body() const {
@@ -65,6 +69,8 @@ void print_removals(const Arguments& arguments, const Json& removals) {
   }
   fmt::print("\nIt would remove {}:\n", counted(rows.size(), "route"));
   print_table({"RECEIVER", "OUTPUT", "STREAM", "IN", "BECAUSE"}, "<<<<<", rows);
+  if (arguments.file.empty())
+    return fmt::print("\nKeep the other side with --side NODE, or allow this with --remove-routes.\n");
   fmt::print(
       "\nIf you mean to rename something, write was = \"old-name\" in its block, and it keeps its routes.\n"
       "If you mean to remove them: corvane show apply {} --remove-routes\n",
@@ -84,22 +90,66 @@ Result<Exit> diff(Arguments& arguments) {
   return Exit::ok;
 }
 
+Result<Exit> change(Arguments& arguments, const std::string& method, const std::string& path, Json body) {
+  body["may_remove"] = arguments.remove_routes ? std::vector<std::string>{"*"} : arguments.may_remove;
+  if (!arguments.switched_off.empty()) body["switched_off"] = arguments.switched_off;
+  return arguments.client.change(method, path, std::move(body), [&](const Json& refusal) {
+    print_removals(arguments, refusal.value("removals", Json::array()));
+  });
+}
+
 Result<Exit> apply(Arguments& arguments) {
   Result<Json> body = arguments.body();
   if (!body) return tl::unexpected(body.error());
   if (!arguments.client.wants_json()) {
-    // Only an apply that allows every removal can overrule a controller that waits for the nodes' show.
     const Result<Json> answer =
         arguments.client.post(fmt::format("/api/v1/show/diff?unconfirmed={}", arguments.remove_routes), *body);
     if (!answer) return arguments.client.give_up(answer.error());
     print_changes(arguments, *answer);
     if (!(*answer)["changes"].empty()) fmt::print("\n");
   }
-  (*body)["may_remove"] = arguments.remove_routes ? std::vector<std::string>{"*"} : arguments.may_remove;
-  if (!arguments.switched_off.empty()) (*body)["switched_off"] = arguments.switched_off;
-  return arguments.client.change("PUT", "/api/v1/show", std::move(*body), [&](const Json& refusal) {
-    print_removals(arguments, refusal.value("removals", Json::array()));
+  return change(arguments, "PUT", "/api/v1/show", std::move(*body));
+}
+
+/// Writes a show that is about to be given up. Its name follows from its text, so no other file is written over.
+Result<> set_aside(const Arguments& arguments, const std::string& text) {
+  const auto path = arguments.export_to / fmt::format("set-aside-{:08x}.toml", show::uid_from(text, 0));
+  if (!(std::ofstream(path) << text).flush())
+    return fail("cannot write {}; give another folder with --export-to", path.string());
+  fmt::print(arguments.client.wants_json() ? stderr : stdout, "The show that this gives up is exported to {}\n",
+             path.string());
+  return {};
+}
+
+Result<> set_running_show_aside(Arguments& arguments) {
+  return arguments.client.fetch("/api/v1/export?unconfirmed=true").and_then([&](const std::string& text) {
+    return set_aside(arguments, text);
   });
+}
+
+Result<Exit> keep(Arguments& arguments) {
+  const Result<Json> listed = arguments.client.get("/api/v1/show/forks");
+  if (!listed) return arguments.client.give_up(listed.error());
+  bool keeps_a_fork = false;
+  Result<> exported;
+  for (const Json& fork : (*listed)["forks"]) {
+    const bool is_kept = arguments.side.empty() ? fork["preferred"] == true
+                                                : std::ranges::count(fork["boxes"], Json(arguments.side)) > 0;
+    keeps_a_fork |= is_kept;
+    if (exported && !is_kept && fork["text"].is_string()) exported = set_aside(arguments, fork["text"]);
+  }
+  if (exported && keeps_a_fork) exported = set_running_show_aside(arguments);
+  if (!exported) return arguments.client.give_up(exported.error());
+  return change(arguments, "POST", "/api/v1/show/keep",
+                arguments.side.empty() ? Json::object() : Json{{"side", arguments.side}});
+}
+
+Result<Exit> reset(Arguments& arguments) {
+  Result<Json> body = arguments.body();
+  if (!body) return tl::unexpected(body.error());
+  if (const Result<> exported = set_running_show_aside(arguments); !exported)
+    return arguments.client.give_up(exported.error());
+  return change(arguments, "POST", "/api/v1/show/reset", std::move(*body));
 }
 
 std::shared_ptr<Arguments> declare_file(CLI::App& options) {
@@ -115,31 +165,63 @@ Action declare_diff(CLI::App& options) {
   return [arguments] { return diff(*arguments); };
 }
 
-Action declare_apply(CLI::App& options) {
-  auto arguments = declare_file(options);
+void declare_consent(CLI::App& options, Arguments& arguments) {
   // These two let an apply through that would be refused; there is nothing to measure. Off, because they delete
   // acknowledged routes. Use them once the refusal's list has been read. See
   // journal/bug-R9-apply-removes-unheard-routes.md.
-  options.add_flag("--remove-routes", arguments->remove_routes, "Remove the routes that no longer fit, in scenes too");
-  options
-      .add_option("--remove-routes-of", arguments->may_remove, "The same, but only those of this stream or receiver")
+  options.add_flag("--remove-routes", arguments.remove_routes, "Remove the routes that no longer fit, in scenes too");
+  options.add_option("--remove-routes-of", arguments.may_remove, "The same, but only those of this stream or receiver")
       ->type_name("NAME")
       ->allow_extra_args(false);
+}
+
+void declare_change(CLI::App& options, Arguments& arguments) {
   // This ends an apply that would stay pending; there is nothing to measure. Off, because a node that is only cut off
-  // may hold a later show, which is then overruled. Use it for nodes that are known to be off. See
+  // may hold a later show, which then forks. Use it for nodes that are known to be off. See
   // journal/bug-apply-that-most-nodes-missed.md.
-  options.add_option("--switched-off", arguments->switched_off, "Do not wait for this node, which is off; or *")
+  options.add_option("--switched-off", arguments.switched_off, "Do not wait for this node, which is off; or *")
       ->type_name("NAME")
       ->allow_extra_args(false);
-  arguments->client.declare_change(options);
+  arguments.client.declare_change(options);
+}
+
+void declare_export(CLI::App& options, Arguments& arguments) {
+  options.add_option("--export-to", arguments.export_to, "The folder for the show that is given up; else this one")
+      ->type_name("DIR");
+}
+
+Action declare_apply(CLI::App& options) {
+  auto arguments = declare_file(options);
+  declare_consent(options, *arguments);
+  declare_change(options, *arguments);
   return [arguments] { return apply(*arguments); };
+}
+
+Action declare_keep(CLI::App& options) {
+  auto arguments = std::make_shared<Arguments>();
+  options.add_option("--side", arguments->side, "Keep the side that this node runs; else the one that most boxes run")
+      ->type_name("NODE");
+  declare_export(options, *arguments);
+  declare_consent(options, *arguments);
+  declare_change(options, *arguments);
+  return [arguments] { return keep(*arguments); };
+}
+
+Action declare_reset(CLI::App& options) {
+  auto arguments = declare_file(options);
+  declare_export(options, *arguments);
+  declare_change(options, *arguments);
+  return [arguments] { return reset(*arguments); };
 }
 
 }  // namespace
 
 Action declare_show(CLI::App& options) {
-  return declare_commands(options, {{"diff", "List what a show file would change in the running show", declare_diff},
-                                    {"apply", "Make a show file the running show, while it plays", declare_apply}});
+  return declare_commands(options,
+                          {{"diff", "List what a show file would change in the running show", declare_diff},
+                           {"apply", "Make a show file the running show, while it plays", declare_apply},
+                           {"keep", "End a fork of the show, and export the side that loses", declare_keep},
+                           {"reset", "Begin afresh from a show file: every live route and scene goes", declare_reset}});
 }
 
 }  // namespace corvane::cli

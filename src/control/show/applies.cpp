@@ -139,7 +139,7 @@ Result<const OtherVersion*> Applies::side_to_keep(const ApplyShow& apply, LocalT
   const Box* box = context_.boxes.find(holder_of(apply.side));
   for (const Member& member : context_.show.members) {
     if (member.name == apply.side && member.uid == context_.own_uid) return nullptr;
-    if (member.name == apply.side && !box) box = context_.boxes.box_of(member.uid);
+    if (member.name == apply.side && !member.removed) box = context_.boxes.box_of(member.uid);
   }
   if (!box || !box->is_in_reach(now)) return fail("no box \"{:.64}\" can be heard", apply.side);
   const auto side = context_.others.all().find(box->runs().digest);

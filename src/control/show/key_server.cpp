@@ -15,10 +15,6 @@ constexpr Duration kSilence = 3 * kStatusReportInterval + 100ms;
 /// A node keeps its old keys for this long beside the new, so that its neighbours have time to get the new ones too.
 constexpr Duration kOverlap = 6 * kStatusReportInterval;
 
-std::string mark_of(const KeyGeneration& generation) {
-  return std::to_string(load_be<std::uint64_t>(derive_key(generation.secret, "retirement").data()));
-}
-
 }  // namespace
 
 KeyServer::KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now)

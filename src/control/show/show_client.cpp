@@ -55,7 +55,7 @@ void ShowClient::prompt(LocalTime now) {
 /// Without a controller nothing could ever replace the disk's settings, so such a file outranks them.
 std::optional<NodeSettings> ShowClient::stored_settings(const ShowClientSettings& given, const Contents& disk,
                                                         const std::string& prefix) {
-  const std::optional<SettingsRecord> record = read<SettingsRecord>(disk, prefix + kSettingsKey);
+  const std::optional<SettingsRecord> record = stored_record(disk, prefix);
   if (!record || record->box != given.box) return std::nullopt;
   const NodeSettings& stored = record->settings;
   const std::optional<NodeSettings>& file = given.from_file;
@@ -63,6 +63,10 @@ std::optional<NodeSettings> ShowClient::stored_settings(const ShowClientSettings
   const bool same_show = stored.show.uid == file->show.uid || stored.show_name == file->show_name;
   if (same_show && file->has_controller && stored.show.version > file->show.version) return stored;
   return std::nullopt;
+}
+
+std::optional<SettingsRecord> ShowClient::stored_record(const Contents& disk, const std::string& prefix) {
+  return read<SettingsRecord>(disk, prefix + kSettingsKey);
 }
 
 Blob ShowClient::stored_copy(const Contents& disk, const std::string& prefix) {

@@ -33,6 +33,9 @@ class ShowClient {
   static std::optional<NodeSettings> stored_settings(const ShowClientSettings& given, const Contents& disk,
                                                      const std::string& prefix = {});
 
+  /// The same, whichever box wrote them.
+  static std::optional<SettingsRecord> stored_record(const Contents& disk, const std::string& prefix);
+
   /// The copy of the show on such a disk, still encrypted. Empty if it keeps none.
   static Blob stored_copy(const Contents& disk, const std::string& prefix);
 

@@ -363,7 +363,7 @@ std::vector<Fork> ShowLeader::forks(LocalTime now) const {
       continue;
     Fork& fork = forks.emplace_back(Fork{{other.id.uid, other.id.version, {}, digest}, {}, &other == preferred});
     if (other.value) fork.show = stored_show(other.value->version());
-    for (const Box* box : other.boxes) fork.boxes.push_back(box->report.box());
+    for (const Box* box : other.boxes) fork.boxes.push_back(box->has_place() ? box->member->name : box->report.box());
   }
   return forks;
 }
