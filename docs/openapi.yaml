@@ -438,6 +438,14 @@ components:
         switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency or of the clocks' settings, nor save the apply; or *" }
         if_version: { type: integer, minimum: 0, description: It is refused unless this version is running }
         if_removals: { type: string, description: "A diff's removals_digest. It is refused if it would now remove another list of routes" }
+    Keep:
+      type: object
+      properties:
+        id: *id
+        who: *who
+        side: { type: string, description: A node or a box that runs the side to keep. Else the side that most boxes run }
+        may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove; or *" }
+        switched_off: { type: array, items: *text, description: "Nodes that are off, and need not save it; or *" }
     Adopt:
       type: object
       description: The keys of a [[device]] or [[grandmaster]] block in a show file
@@ -461,6 +469,20 @@ components:
         switched_off: { type: array, items: *text, description: "Nodes that are off, and need not save it; or *" }
 
     # ---- What is answered
+    Forks:
+      type: object
+      required: [forks]
+      properties:
+        forks:
+          type: array
+          items:
+            type: object
+            required: [version, boxes, preferred, text]
+            properties:
+              version: { type: integer }
+              boxes: { type: array, items: *text, description: Those in reach that run it. One that has a place is listed as its node }
+              preferred: { type: boolean, description: More boxes run it than any other side }
+              text: { type: [string, "null"], description: As a show file. Null if no copy of it can be fetched }
     Boxes:
       type: object
       required: [boxes]

@@ -171,7 +171,7 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
       if (old.agrees_with(use) && std::ranges::count(after, old) == 0) gone.cleared.push_back(old.feed.outputs);
     }
     Feeds left{use.feed};
-    apply(gone, left);
+    control::apply(gone, left);
     if (!left.empty()) streams.insert(stream_key(use.source->stream));
   }
   // What a pending request has removed, or an armed change is to bring, does not play in the outlook.
