@@ -30,6 +30,15 @@ interface Question {
   patienceMs?: number;
 }
 
+/** The leader runs a change only under its present ticket, so that no late copy of one can run. */
+export let ticket = "none";
+
+function parse(text: string) {
+  const answer = JSON.parse(text);
+  ticket = answer.ticket ?? ticket;
+  return answer;
+}
+
 /** Throws a Refusal if the controller says no, and something else if it says nothing. */
 async function fetchText(path: string, { method, body, of = controller, patienceMs = 4000 }: Question) {
   const abort = new AbortController();
@@ -46,7 +55,7 @@ async function fetchText(path: string, { method, body, of = controller, patience
     });
     if (response.type === "opaqueredirect") throw new Refusal(307, "this controller does not lead");
     const text = await response.text();
-    if (!response.ok) throw new Refusal(response.status, JSON.parse(text).error);
+    if (!response.ok) throw new Refusal(response.status, parse(text).error);
     return text;
   } finally {
     clearTimeout(timer);
@@ -55,7 +64,7 @@ async function fetchText(path: string, { method, body, of = controller, patience
 }
 
 export const ask = async <T>(path: string, question: Question = {}): Promise<T> =>
-  JSON.parse(await fetchText(path, question));
+  parse(await fetchText(path, question));
 
 export const sdpOf = (stream: string) => fetchText(`/streams/${encodeURIComponent(stream)}/sdp`, {});
 

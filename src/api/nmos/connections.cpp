@@ -49,36 +49,6 @@ bool is_same_part(const control::Feed& feed, const control::Feed& part) {
          feed.stream == part.stream && feed.first_channel == part.first_channel;
 }
 
-/// Whether another request for that output has been armed behind `request`, for the same sample.
-bool is_overruled(const control::ListedDevice& device, const std::string& request, media::OutputId output) {
-  const auto own = std::ranges::find(device.cues, request, &control::ListedCue::request);
-  return std::any_of(own, device.cues.end(), [&](const control::ListedCue& it) {
-    return it.at == own->at && !it.request.starts_with(request) && it.change.touches(control::Span{output, 1});
-  });
-}
-
-/// The parts of these additions that nothing armed behind `request` overrules.
-std::vector<control::Edit> not_overruled(const std::vector<control::Edit>& edits, const control::ListedDevice& device,
-                                         const std::string& request) {
-  std::vector<control::Edit> kept;
-  for (const control::Edit& edit : edits) {
-    bool goes_on = false;
-    for (int channel = 0; channel < *edit.channels; ++channel) {
-      const auto output = static_cast<media::OutputId>(edit.output + channel);
-      const bool went_on = std::exchange(goes_on, !is_overruled(device, request, output));
-      if (!goes_on) continue;
-      if (!went_on) {
-        control::Edit& part = kept.emplace_back(edit);
-        part.output = output;
-        part.first_channel = static_cast<std::uint16_t>(edit.first_channel + channel);
-        part.channels = 0;
-      }
-      ++*kept.back().channels;
-    }
-  }
-  return kept;
-}
-
 std::string request_for_part(const std::string& request, media::OutputId output) {
   return fmt::format("{}-{}", request, output + 1);
 }
@@ -123,7 +93,7 @@ bool is_cancellation(const Json& body) {
 }  // namespace
 
 Connections::Connections(Service& service, Catalogue& catalogue) : service_(service), catalogue_(catalogue) {
-  // The crew may set a delay or patch an output after an activation has been armed.
+  // The crew may patch an output after an activation has been armed.
   service.hatch.subscribe([this](const control::Event& event) {
     const auto* reply = std::get_if<Reply>(&event);
     if (!reply || reply->id.starts_with(kRequestPrefix)) return;
@@ -148,10 +118,7 @@ void Connections::refresh(std::function<void()> then) {
         std::tie(leadership_, time_, refreshed_, devices, scheduled) = std::move(seen);
         if (leadership_.leading) take(std::move(devices));
         if (std::exchange(diary_epoch_, leadership_.epoch) != leadership_.epoch) inherit(scheduled);
-        if (leadership_.leading) {
-          keep_delays();
-          keep_crews_patches();
-        }
+        if (leadership_.leading) keep_crews_patches();
         count_salvos();
         for (const auto& each : std::exchange(waiting_, {})) each();
       });
@@ -201,10 +168,7 @@ void Connections::follow_route(const Terminal& receiver) {
       notes.channels = 0;
       if (!notes.under_way && !notes.has_staged_since) notes.staged = {};
     }
-    if (!notes.under_way && route_feeding(receiver)) {
-      notes.disabled.reset();
-      notes.delay.reset();
-    }
+    if (!notes.under_way && route_feeding(receiver)) notes.disabled.reset();
     if (notes.cut && !notes.under_way) {
       const std::optional<media::Route> route = route_before(receiver);
       if (!route || !notes.cut->has_left(*route)) notes.cut.reset();
@@ -298,8 +262,6 @@ void Connections::note_disabled(const Activation& activation) {
   const std::optional<media::Route> whole = whole_route_feeding(terminal);
   const bool disables = activation.edit && activation.edit->verb == control::Verb::remove;
   notes_[terminal.id].disabled = disables ? whole : std::nullopt;
-  for (media::OutputId output = whole->output; disables && output < whole->output + whole->channels; ++output)
-    notes_[catalogue_.receiver(terminal.node, output).id].delay = delay_before(activation, output);
 }
 
 Json Connections::active(const Terminal& terminal) const {
@@ -394,72 +356,6 @@ std::optional<control::Edit> Connections::edit_of(const Activation& activation) 
   if (whole->output != terminal.index) return std::nullopt;  // it is a neighbour's
   if (whole->channels > route_feeding(terminal)->channels) edit.channels = whole->channels;
   return edit;
-}
-
-/// The crew's delay of an output, as it will be just before the activation.
-std::optional<std::int32_t> Connections::delay_before(const Activation& activation, media::OutputId output) const {
-  const NodeId node = activation.terminal->node;
-  const control::ListedDevice* receiver = device(node);
-  std::optional<std::int32_t> delay;
-  if (const media::Route* route = find_route(receiver, output)) {
-    delay = route->delay_samples;
-  } else if (output < service_.show.nodes[node].outputs) {
-    if (const auto notes = notes_.find(catalogue_.receiver(node, output).id); notes != notes_.end())
-      delay = notes->second.delay;
-  }
-  for (std::size_t i = 0; receiver && i < receiver->cues.size(); ++i) {
-    const control::ListedCue& cue = receiver->cues[i];
-    if (cue.at > media::sample_at(activation.at) || cue.request.starts_with(activation.request)) break;
-    if (cue.request.starts_with(kRequestPrefix)) continue;
-    for (const control::Feed& feed : control::within(cue.change.added, {output, 1})) delay = feed.delay_samples;
-  }
-  return delay;
-}
-
-/// An output that has none of the crew's goes with the first.
-std::int32_t Connections::delay_for(const Activation& activation, media::OutputId output) const {
-  const std::int32_t usual = service_.show.nodes[activation.terminal->node].delay_samples;
-  const std::optional<std::int32_t> delay = delay_before(activation, output);
-  if (output == activation.edit->output) return delay.value_or(activation.edit->delay_samples.value_or(usual));
-  return delay && delay != usual ? *delay : delay_for(activation, activation.edit->output);
-}
-
-/// A route has one delay, so an addition is cut wherever its outputs' delays differ.
-std::vector<control::Edit> Connections::edits_with_delays(const Activation& activation) const {
-  const control::Edit& whole = *activation.edit;
-  if (whole.verb != control::Verb::add) return {whole};
-  std::vector<control::Edit> edits;
-  for (std::uint16_t channel = 0; channel < *whole.channels; ++channel) {
-    const auto output = static_cast<media::OutputId>(whole.output + channel);
-    const std::int32_t delay = delay_for(activation, output);
-    if (edits.empty() || edits.back().delay_samples != delay) {
-      control::Edit& edit = edits.emplace_back(whole);
-      edit.output = output;
-      edit.first_channel = static_cast<std::uint16_t>(whole.first_channel + channel);
-      edit.channels = 0;
-      edit.delay_samples = delay;
-    }
-    ++*edits.back().channels;
-  }
-  return edits;
-}
-
-bool Connections::has_other_delays_armed(const Activation& activation) const {
-  const control::ListedDevice* receiver = device(activation.terminal->node);
-  if (!receiver) return false;
-  std::map<media::OutputId, std::int32_t> delays;
-  for (const control::ListedCue& cue : receiver->cues) {
-    if (!cue.request.starts_with(activation.request)) continue;
-    for (const control::Feed& feed : cue.change.added) {
-      for (media::OutputId output = feed.outputs.first; output < feed.outputs.end(); ++output)
-        delays[output] = feed.delay_samples;
-    }
-  }
-  // A silent output's may be that of a disabled route, which only an earlier leader knew.
-  return std::ranges::any_of(delays, [&](const auto& it) {
-    return find_route(receiver, it.first) && it.second != delay_for(activation, it.first) &&
-           !is_overruled(*receiver, activation.request, it.first);
-  });
 }
 
 /// False once an apply has removed it, whatever has been given its name since.
@@ -639,7 +535,7 @@ void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, st
   const control::ReceiverOutputs outputs{service_.show.nodes[ticket->terminal->node].uid,
                                          {ticket->edit->output, ticket->edit->channels.value_or(1)}};
   if (ticket->scheduled && ticket->edit->verb == control::Verb::remove) ticket->parts = parts_at_its_time(*ticket);
-  submissions.push_back({{ticket->request, ticket->who, control::Patch{edits_with_delays(*ticket)}},
+  submissions.push_back({{ticket->request, ticket->who, control::Patch{{*ticket->edit}}},
                          outputs,
                          ticket->at,
                          ticket->found_at,
@@ -653,7 +549,9 @@ void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, st
 
 /// On the controller's thread. `log` is read when it is first needed.
 Reply Connections::submit(control::ControllerApi& desk, Submission it, std::optional<Log>& log) {
-  if (const std::optional<Reply> taken = desk.reply(it.request.id)) return *taken;
+  if (const std::optional<Reply> taken = desk.reply(it.request.id); taken && taken->outcome != Outcome::unavailable)
+    return *taken;
+  it.request.ticket = desk.ticket();
   const std::optional<ShowTime> now = desk.show_time();
   const bool is_ahead = it.scheduled && it.at > now;
   if (it.scheduled && (it.inherited || !is_ahead)) {
@@ -700,48 +598,6 @@ void Connections::hand_over(const std::vector<Ticket>& due) {
           follow(tickets[i], replies[i],
                  StatusPoller::now() + std::max<Duration>(until(tickets[i]->at), 0s) + kPatience);
       });
-}
-
-/// An armed request cannot be changed, so another follows it on the same sample. That leaves out the outputs of any
-/// that have been armed in between.
-void Connections::keep_delays() {
-  struct FollowUp {
-    std::string first;
-    std::string who;
-    NodeId node;
-    ShowTime at;
-    std::vector<control::Edit> edits;
-  };
-  std::vector<FollowUp> follow_ups;
-  for (const auto& [id, notes] : notes_) {
-    const Ticket& ticket = notes.under_way;
-    if (!ticket || !ticket->handed_over || !ticket->edit || !is_listed(*ticket->terminal)) continue;
-    if (!has_other_delays_armed(*ticket)) continue;
-    Activation again = *ticket;
-    try {
-      again.edit->receiver = service_.show.nodes[ticket->terminal->node].name;
-      again.edit->stream = edit_of(*ticket).value_or(*ticket->edit).stream;
-    } catch (const BadRequest&) {
-      continue;  // an apply has taken its stream away
-    }
-    follow_ups.push_back({ticket->request, ticket->who, ticket->terminal->node, ticket->at, edits_with_delays(again)});
-  }
-  if (follow_ups.empty()) return;
-  service_.hatch.ask(
-      [follow_ups, version = service_.version](control::ControllerApi& desk) {
-        if (desk.show()->version != version) return false;
-        const std::vector<control::ListedDevice> devices = desk.devices();
-        for (const FollowUp& each : follow_ups) {
-          const auto receiver = std::ranges::find(devices, each.node, &control::ListedDevice::node);
-          if (receiver == devices.end()) continue;
-          const std::vector<control::Edit> edits = not_overruled(each.edits, *receiver, each.first);
-          control::Request request{each.first + "-" + fresh_request_id(), each.who, control::Patch{edits}};
-          if (each.at > desk.show_time()) request.at = each.at;
-          if (!edits.empty()) desk.submit(request);
-        }
-        return true;
-      },
-      [](bool) {});
 }
 
 /// An armed disabling spares a part that the crew has patched since, and notes the rest as it now is.
@@ -843,7 +699,6 @@ void Connections::conclude(const Ticket& ticket, const Reply& reply) {
            .active = resolved(service_.show, terminal, ticket->staged),
            .stream = stream_of(route),
            .disabled = route ? std::nullopt : notes.disabled,
-           .delay = route ? std::nullopt : notes.delay,
            .cut = is_cut ? notes.cut : std::nullopt};
   notes.staged["activation"] = no_activation();
   if (route && ticket->edit) notes.channels = ticket->edit->channels.value_or(0);

@@ -80,10 +80,9 @@ class Connections {
     Json active;                          ///< as last activated here
     std::optional<media::Stream> stream;  ///< what that played. With any other, the crew has patched since
     Ticket under_way;
-    std::optional<media::Route> disabled;  ///< what a client switched off, whose delay and channels come back with it
+    std::optional<media::Route> disabled;  ///< what a client switched off, whose channels come back with it
     bool has_staged_since = false;         ///< the last activation. If not, `staged` follows the crew's patches
     std::uint16_t channels = 0;            ///< that the last activation patched
-    std::optional<std::int32_t> delay{};   ///< that its output had when a client switched off the route there
     std::optional<Cut> cut{};
   };
 
@@ -98,10 +97,6 @@ class Connections {
   std::uint16_t uncut_channels(NodeId node, const media::Route& route) const;
   std::uint16_t channels_again(const Activation& activation, const media::Route& route) const;
   std::optional<control::Edit> edit_of(const Activation& activation) const;
-  std::optional<std::int32_t> delay_before(const Activation& activation, media::OutputId output) const;
-  std::int32_t delay_for(const Activation& activation, media::OutputId output) const;
-  std::vector<control::Edit> edits_with_delays(const Activation& activation) const;
-  bool has_other_delays_armed(const Activation& activation) const;
   bool is_listed(const Terminal& terminal) const;
   bool knows_table(const Activation& activation) const;
   Json outputs_of(const Activation& activation) const;
@@ -128,7 +123,6 @@ class Connections {
   void note_disabled(const Activation& activation);
   void note_cut(NodeId node, media::OutputId output, std::uint16_t channels);
   void name_sender(const Terminal& terminal, Json& parameters) const;
-  void keep_delays();
   void keep_crews_patches();
   void count_salvos();
   void follow(const Ticket& ticket, const control::Reply& reply, Duration deadline);

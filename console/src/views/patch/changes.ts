@@ -1,6 +1,6 @@
 // Sends a change, follows it to its outcome, and remembers how to take it back.
 import { useEffect, useState } from "preact/hooks";
-import { ask, pause, Refusal } from "../../api";
+import { ask, pause, Refusal, ticket } from "../../api";
 import { Tone, toneOfOutcome } from "../../tones";
 import { Feed, Health, Outputs, Reply, Route } from "../../types";
 
@@ -110,7 +110,7 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
   for (report("pending"); ; ) {
     try {
       await awaitTurn(mine);
-      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: request });
+      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: { ...request, ticket } });
       await onAccepted?.(reply);
       onAccepted = undefined;
       mine.accepted = true;
