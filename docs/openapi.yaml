@@ -629,6 +629,7 @@ components:
       type: object
       required: [entries]
       properties:
+        ticket: { type: string, description: For the next request }
         entries:
           type: array
           items:

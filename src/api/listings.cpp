@@ -197,11 +197,12 @@ void get_log(Service& service, const Call& call) {
   const std::uint64_t after = call.number("after", 0, std::numeric_limits<std::int64_t>::max());
   const std::uint64_t limit = call.number("limit", 1000, kLongestLogPage);
   service.ask_leader(
-      call, [=](ControllerApi& desk) { return desk.log(after, limit); },
-      [call](const std::vector<control::LogEntry>& entries) {
+      call, [=](ControllerApi& desk) { return std::pair(desk.log(after, limit), desk.ticket()); },
+      [call](const auto& known) {
+        const auto& [entries, ticket] = known;
         Json views = Json::array();
         for (const control::LogEntry& entry : entries) views.push_back(view_of(entry));
-        call.answer({{"entries", std::move(views)}});
+        call.answer({{"entries", std::move(views)}, {"ticket", std::to_string(ticket)}});
       });
 }
 

@@ -315,7 +315,6 @@ control::Edit edit_for(const show::Show& show, const Terminal& receiver, const J
   const bool displays_follow = device.displays > 0 && device.first_display > edit.output;
   const int end = displays_follow ? std::min(device.first_display, device.outputs) : device.outputs;
   edit.channels = std::min<int>(audio ? audio->channels : 1, end - edit.output);
-  if (!feeding) return edit;
   // IS-05 has no words for a choice of channels, so it must not undo the crew's.
   if (!route || !is_same_stream(route->stream, stream)) return edit;
   const int channels_left = (audio ? audio->channels : 1) - route->first_channel;
