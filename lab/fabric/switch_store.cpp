@@ -28,8 +28,6 @@ LocalTime SwitchStore::serve(LocalTime now) {
       const auto found = opened->contents.find(kKey);
       if (found == opened->contents.end()) continue;
       auto stored = control::from_stored<control::SwitchSettings>(found->second).value_or(control::SwitchSettings{});
-      // Under an earlier number, outdated settings serve until the controller has sent the same version again.
-      if (stored.version > 0 && control::is_outdated(stored.timing)) --stored.version;
       saved_ = stored.version;
       offer(stored);
     } else {

@@ -127,7 +127,7 @@ JackPorts::Wanted JackPorts::assign(const std::vector<control::Input>& inputs, s
   files_.clear();
   reports_with_time_ = 0;
   std::vector<InputPorts::Stream> streams;
-  for (const auto& [source, wav, wav_name, fingerprints, card_inputs] : inputs) {
+  for (const auto& [source, wav, wav_name, card_inputs] : inputs) {
     const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
     if (!wav.empty()) files_.insert(source.stream.uid);
     if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels, card_inputs});

@@ -25,6 +25,7 @@ Result<Show> file_of(const std::vector<Sent>& streams) {
   std::string text = R"(name = "Gig"
 switch = [{ name = "core" }]
 grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
 device = [{ name = "box", kind = "stage-box", switch = "core" }]
 )";
   for (const auto& [name, channels, more] : streams)
@@ -93,14 +94,18 @@ TEST(CardInputs, AFileCanMoveAChannelButNotOntoAnInputThatIsInUse) {
   EXPECT_FALSE(file_of({{"drums", 2, "card_inputs = '0-1'"}}));
 }
 
-TEST(CardInputs, TheShowKnowsWhichInputsAnAppliedFileAloneWouldGetWrong) {
-  const Show wider = applied(first(), {{"drums", 3}, {"vocal"}});
-  EXPECT_THAT(wider.streams[0].wrong_inputs, ElementsAre(fingerprint_of(wider.streams[0], {0, 1, 2})));
-  EXPECT_THAT(wider.streams[1].wrong_inputs, ElementsAre(fingerprint_of(wider.streams[1], {3})));
-  const Show moved = applied(wider, {{"drums", 3, "card_inputs = '1-3'"}, {"vocal", 1, "card_inputs = '4'"}});
-  EXPECT_THAT(moved.streams[1].wrong_inputs, ElementsAre(fingerprint_of(moved.streams[1], {2})));
-  for (const Stream& stream : applied(first(), {{"drums", 2}, {"vocal"}, {"bass"}}).streams)
-    EXPECT_THAT(stream.wrong_inputs, testing::IsEmpty());
+TEST(CardInputs, AnExportThatIsEditedToMoveAStreamsInputsGivesOnlyThatStreamAnotherSsrc) {
+  const Show running = applied(first(), {{"drums", 2}, {"vocal"}});
+  std::string text = to_toml(running);
+  EXPECT_EQ(parse_show(text).value().streams[1].media, running.streams[1].media);
+  const Show edited = parse_show(text.insert(text.find("name = \"vocal\""), "card_inputs = '4'\n")).value();
+  EXPECT_EQ(edited.streams[0].media.ssrc_salt, running.streams[0].media.ssrc_salt);
+  EXPECT_NE(edited.streams[1].media.ssrc_salt, running.streams[1].media.ssrc_salt);
+}
+
+TEST(CardInputs, AFileThatOnlyListsItsStreamsInAnotherOrderSharesNoSsrc) {
+  const Show reordered = file_of({{"vocal"}, {"drums", 2}}).value();
+  EXPECT_NE(reordered.streams[0].media.ssrc_salt, file_of({{"drums", 2}, {"vocal"}})->streams[1].media.ssrc_salt);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Reads the routes of a show, and finds each its outputs.
 #include "control/plant.hpp"
+#include "control/request.hpp"
 #include "media/description.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/node_keys.hpp"

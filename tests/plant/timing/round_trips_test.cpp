@@ -198,47 +198,6 @@ TEST(ANewVenue, KeepsTheLockUnderADelayBothWaysThatBothEndsWatchedCome) {
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5500ms, 12s));
 }
 
-/// Opens as a disk whose settings are from a build that held no link to its length.
-class EarlierBuildsDisk final : public platform::Disk {
- public:
-  explicit EarlierBuildsDisk(Disk& disk) : disk_(disk) {}
-  void commit(Transaction transaction, LocalTime now) override { disk_.commit(std::move(transaction), now); }
-  LocalTime next_poll(LocalTime now) const override { return disk_.next_poll(now); }
-
-  std::optional<platform::DiskEvent> poll(LocalTime now) override {
-    std::optional<platform::DiskEvent> event = disk_.poll(now);
-    auto* opened = event ? std::get_if<platform::DiskOpened>(&*event) : nullptr;
-    if (!opened || !opened->contents.contains("node/settings")) return event;
-    Blob& stored = opened->contents["node/settings"];
-    auto record = control::from_stored<control::ShowClient::Record>(stored).value();
-    for (timing::PortSettings& port : record.settings.timing.ports) port.cabling.clear();
-    stored = control::to_stored(record);
-    return event;
-  }
-
- private:
-  Disk& disk_;
-};
-
-TEST(SettingsThatAnEarlierBuildStored, AreReplacedSoThatEveryCableIsHeldToItsLength) {
-  std::list<EarlierBuildsDisk> disks;
-  worlds::RunOptions options{.threads = 1};
-  options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& given, platform::Ports& ports,
-                         control::ControllerApi** desk) {
-    const platform::Platform earlier{given.clock, given.converters, given.reporter, disks.emplace_back(given.disk),
-                                     given.keys,  given.entropy,    given.panel,    given.link_disk};
-    return worlds::assemble_node(show, node, earlier, ports, desk);
-  };
-  const Rehearsal run(load_show(kWithController), R"(
-    duration = "12s"
-    event = [
-      { at = "0s", do = "delay", node = "far-1", direction = "down", by = "6us" },
-      { at = "5s", for = "1s", do = "power-off", node = "far-1" },
-    ])",
-                      options);
-  EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 9s, 12s));
-}
-
 class DiskThatHolds final : public platform::Disk {
  public:
   explicit DiskThatHolds(Contents contents) : opened_(platform::DiskOpened{std::move(contents)}) {}
