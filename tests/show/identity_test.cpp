@@ -1,0 +1,133 @@
+// Ids that are fixed at birth, the boxes that fill nodes, and who keeps the show.
+#include "show/identity.hpp"
+
+#include <gmock/gmock.h>
+
+#include "media/packetiser.hpp"
+#include "show/box_names.hpp"
+#include "show/boxes.hpp"
+#include "show/document.hpp"
+#include "show/export.hpp"
+#include "show/load.hpp"
+#include "show/revise.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::show {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+Show file_with(std::vector<std::string> racks, std::string_view streams = "{ name = 'mix', from = 'desk' }",
+               std::string_view top = "") {
+  std::string text = fmt::format(R"({}
+name = "Gig"
+switch = [{{ name = "core" }}]
+grandmaster = [{{ name = "gm", switch = "core" }}]
+controller = [{{ name = "control", switch = "core" }}]
+stream = [{}]
+device = [{{ name = "desk", kind = "console", switch = "core" }})",
+                                 top, streams);
+  for (const std::string& rack : racks) text += fmt::format(", {{ {}, kind = 'amplifier', switch = 'core' }}", rack);
+  return parse_show(text + "]").value();
+}
+
+std::uint32_t ssrc(const Show& show, std::string_view stream) {
+  return media::Packetiser(show.streams[find_stream(show, stream).value()].media).ssrc();
+}
+
+std::string filled_by(const Show& show, std::string_view box) {
+  const auto boxes = box_names_of(show);
+  for (NodeId id = 0; id < boxes.size(); ++id) {
+    if (std::ranges::count(boxes[id], box) > 0 && !show.nodes[id].removed) return show.nodes[id].name;
+  }
+  return "nothing";
+}
+
+std::vector<std::string> keepers_of(const Show& show) {
+  std::vector<std::string> names;
+  for (const Node& node : show.nodes) {
+    if (node.keeper) names.push_back(node.name);
+  }
+  return names;
+}
+
+constexpr auto kTwoStreams = "{ name = 'mix', from = 'desk' }, { name = 'click', from = 'desk' }";
+
+TEST(Ids, AnExportHasThemAndNoOtherEditedFileDoes) {
+  const Show first = file_with({}), edited = file_with({}, kTwoStreams);
+  const Show running = revise(first, edited, 77).value();
+  const Show exported = parse_show(to_toml(running)).value();
+  EXPECT_EQ(ssrc(running, "mix"), ssrc(first, "mix"));
+  for (const char* stream : {"mix", "click"}) {
+    EXPECT_EQ(ssrc(exported, stream), ssrc(running, stream));
+    EXPECT_NE(ssrc(edited, stream), ssrc(running, stream));
+  }
+  EXPECT_NE(ssrc(revise(first, edited, 78).value(), "click"), ssrc(running, "click"));
+}
+
+TEST(Ids, AFileThatSaysTheSameOfStreamsAndRoutesHasTheSame) {
+  EXPECT_EQ(ssrc(file_with({"name = 'a'"}, kTwoStreams, "latency = '9ms'"), "mix"),
+            ssrc(file_with({}, kTwoStreams), "mix"));
+}
+
+TEST(Ids, NoBuildChangesTheSsrcThatAFirstFileGives) { EXPECT_EQ(ssrc(file_with({}), "mix"), 0u); }
+
+TEST(Ids, AnIdRenamesAThingThatHasNoWas) {
+  const Show first = file_with({});
+  std::string text = to_toml(first);
+  const Show next = revise(first, parse_show(text.replace(text.find("\"mix\""), 5, "\"main\"")).value()).value();
+  EXPECT_EQ(ssrc(next, "main"), ssrc(first, "mix"));
+}
+
+TEST(Ids, AResetGivesNewOnesEvenToAnExport) {
+  const Show first = file_with({"name = 'a'"});
+  const Show next = reset(first, parse_show(to_toml(first)).value(), 77).value();
+  EXPECT_NE(ssrc(next, "mix"), ssrc(first, "mix"));
+  EXPECT_NE(next.nodes[*find_node(next, "a")].birth, first.nodes[*find_node(first, "a")].birth);
+  EXPECT_TRUE(reuses_a_name(first, next));
+}
+
+TEST(Ids, AShowOfFormat3KeepsItsSsrcsThroughAnApplyAndInAnExport) {
+  Show old = file_with({});
+  for (Node& node : old.nodes) node.keeper = false, node.birth = 0;
+  old.streams[0].media.birth = old.streams[0].media.ssrc_salt = 0;
+  const Show converted = from_document(to_document(old)).value();
+  const Show next = revise(converted, file_with({}, kTwoStreams)).value();
+  for (const Show& show : {converted, next, parse_show(to_toml(next)).value()})
+    EXPECT_EQ(ssrc(show, "mix"), media::ssrc_of(old.streams[0].media));
+}
+
+TEST(BoxNames, NoRenameMovesABoxEvenInAnExport) {
+  const Show first = file_with({"name = 'a'", "name = 'b'"});
+  const Show next = revise(first, file_with({"name = 'b', was = 'a'", "name = 'c', was = 'b'", "name = 'a'"})).value();
+  EXPECT_TRUE(reuses_a_name(first, next));
+  for (const Show& show : {next, parse_show(to_toml(next)).value()}) {
+    EXPECT_EQ(filled_by(show, "a"), "b");
+    EXPECT_EQ(filled_by(show, "b"), "c");
+    EXPECT_EQ(filled_by(show, "c"), "c");
+  }
+}
+
+TEST(BoxNames, ARemovedBoxFillsANodeThatIsPutBackAndNoneThatIsRenamed) {
+  const Show less = revise(file_with({"name = 'a'", "name = 'b'"}), file_with({"name = 'a'"})).value();
+  EXPECT_EQ(filled_by(revise(less, file_with({"name = 'a'", "name = 'b'"})).value(), "b"), "b");
+  const Show renamed = revise(less, file_with({"name = 'b', was = 'a'"})).value();
+  EXPECT_EQ(filled_by(renamed, "b"), "nothing");
+  const Show replaced = revise(renamed, with_spare(renamed, "b", "b").value()).value();
+  EXPECT_EQ(filled_by(replaced, "b"), "b");
+  EXPECT_EQ(filled_by(replaced, "a"), "nothing");
+}
+
+TEST(Keepers, AreThreeAndStayThroughAnApplyUnlessTheFileNamesOthers) {
+  const Show first = file_with({"name = 'x'", "name = 'y'"});
+  EXPECT_THAT(keepers_of(first), UnorderedElementsAre("gm", "desk", "x"));
+  EXPECT_THAT(keepers_of(*revise(first, file_with({"name = 'a'", "name = 'x'"}))),
+              UnorderedElementsAre("gm", "desk", "x"));
+  EXPECT_THAT(keepers_of(*revise(first, file_with({"name = 'y'"}))), UnorderedElementsAre("gm", "desk", "y"));
+  EXPECT_THAT(keepers_of(*revise(first, file_with({"name = 'x', keeper = false", "name = 'y'"}))),
+              UnorderedElementsAre("gm", "desk", "y"));
+  EXPECT_THAT(keepers_of(*revise(first, file_with({"name = 'y', keeper = true"}))), UnorderedElementsAre("y"));
+}
+
+}  // namespace
+}  // namespace corvane::show
