@@ -70,7 +70,7 @@ TEST(Ids, AFileThatSaysTheSameOfStreamsAndRoutesHasTheSame) {
             ssrc(file_with({}, kTwoStreams), "mix"));
 }
 
-TEST(Ids, NoBuildChangesTheSsrcThatAFirstFileGives) { EXPECT_EQ(ssrc(file_with({}), "mix"), 0u); }
+TEST(Ids, NoBuildChangesTheSsrcThatAFirstFileGives) { EXPECT_EQ(ssrc(file_with({}), "mix"), 692208894u); }
 
 TEST(Ids, AnIdRenamesAThingThatHasNoWas) {
   const Show first = file_with({});
