@@ -16,7 +16,7 @@ constexpr std::size_t kWindowBytes = 8000;
 /// A Grant is given up after this long, since the receiver may have attached to another leader meanwhile.
 constexpr Duration kLongestGrant = 5s;
 /// A receiver that has taken no entry for this long counts as silent.
-constexpr Duration kLongestAnswer = 250ms;
+constexpr Duration kLongestAnswer = 190ms;
 /// Two copies of a report that come further apart may be of different sendings.
 constexpr Duration kLongestSkew = 10ms;
 /// With no more entries than this, the outlook is worked out afresh after each report.
@@ -219,7 +219,8 @@ StatusLink::News Mirror::hear(Leg leg, Status&& status, LocalTime arrived, Local
 
 bool Mirror::hear(const proto::Hello& hello, LocalTime now) {
   if (hello.nonce() != nonce_) return false;
-  const proto::TableStamp& theirs = hello.stamp();
+  const proto::TableStamp& theirs = hello.head().stamp();
+  const bool may_be_fork = may_have_forked(hello.head(), table_.head());
   const bool is_converted = theirs.epoch() == 0 && table_.stamp().epoch() == 0;
   const bool is_old = is_converted ? theirs.seq() > table_.stamp().seq()
                                    : theirs.epoch() > table_.stamp().epoch() &&
@@ -240,7 +241,8 @@ bool Mirror::hear(const proto::Hello& hello, LocalTime now) {
   grant.mutable_stamp()->set_placed(std::max<std::uint64_t>(device_.placed, table_.stamp().placed()));
   grant.mutable_stamp()->set_epoch(sessions_.granted());
   grant.mutable_stamp()->set_session(session_);
-  if (is_converted || compare(table_.stamp(), theirs) > 0) *grant.mutable_mirror() = table_.whole();
+  grant.set_wins_a_fork(!is_converted && !sessions_.may_be_old());
+  if (may_be_fork || compare(table_.stamp(), theirs) > 0) *grant.mutable_mirror() = table_.whole();
   *grant.mutable_mirror()->mutable_head() = table_.head();
   granting_ = {std::move(grant), ++revision_, now};
   return is_old;

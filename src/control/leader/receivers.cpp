@@ -262,7 +262,16 @@ void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived
   if (auto* status = std::get_if<Status>(&message)) return hear(leg, mirror, std::move(*status), arrived, now);
   if (const auto* report = std::get_if<proto::TableReport>(&message)) return hear(leg, mirror, *report, arrived, now);
   const auto* hello = std::get_if<proto::Hello>(&message);
-  if (!hello || !runs_the_show(mirror) || !mirror.hear(*hello, now)) return;
+  if (!hello || !runs_the_show(mirror)) return;
+  // A fork goes by whether the store is old, which only the other devices can show.
+  const auto has_shown = [](const auto& each) { return each.second.has_been_live(); };
+  if (mirror.table().stamp().epoch() > 0 && may_have_forked(hello->head(), mirror.table().head()) &&
+      now - opened_ < kTimeToBeHeard && !knows_store_is_old_ && std::ranges::none_of(mirrors_, has_shown)) {
+    forked_.insert(receiver);
+    if (forked_.size() == 1) return;
+    note_old_store();
+  }
+  if (!mirror.hear(*hello, now)) return;
   // What an old store has queued may have run long ago.
   note_old_store();
   if (mirror.forget_inherited()) listener_.on_forgotten();
@@ -308,6 +317,12 @@ void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, 
   if (reported == Mirror::Reported::first) {
     queue_version(mirror, now);
     listener_.on_live(mirror);
+    if (!report.set_aside().empty()) {
+      fork_ = fmt::format(
+          "the store and the disk of {} had different histories. The copy with {} lost, and is set aside on that disk: "
+          "check its patch",
+          mirror.device().name, report.set_aside());
+    }
   } else {
     for (const proto::Row& row : rows) {
       if (row.has_receipt()) listener_.on_receipt(mirror, row.receipt());

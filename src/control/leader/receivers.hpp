@@ -91,6 +91,9 @@ class Receivers {
   /// It sends only from here, and only Polls unless it `may_lead`.
   LocalTime run(bool may_lead, LocalTime now);
 
+  /// For people: the last fork of a table under this leader. Empty if there has been none.
+  const std::string& fork() const { return fork_; }
+
   bool has_unsaved() const;
   void begin_save(Transaction& transaction);
   void end_save();
@@ -131,6 +134,8 @@ class Receivers {
   ShowTimeEstimator time_;
   LocalTime opened_;
   LocalTime asked_time_;  ///< when a device last answered, or was last asked to for the time's sake
+  std::string fork_;
+  std::set<Uid> forked_;  ///< from their mirrors, while no device has borne the store out
   bool knows_store_is_old_ = false;
 
   std::set<Uid> stirred_;

@@ -33,7 +33,10 @@ Result<> Term::load(const Contents& store, LocalTime now) {
   return {};
 }
 
-Leadership Term::leadership() const { return {true, show_.promise(), failure_.empty() ? damage_ : failure_}; }
+Leadership Term::leadership() const {
+  const std::string& damage = receivers_.fork().empty() ? damage_ : receivers_.fork();
+  return {true, show_.promise(), failure_.empty() ? damage : failure_};
+}
 
 bool Term::has_requests() const {
   const auto is_request = [](const auto& each) { return each.second.op.request() != 0; };

@@ -9,6 +9,26 @@ constexpr Duration kFirstRepeat = 20ms;
 constexpr Duration kSlowestRepeat = 400ms;
 constexpr std::size_t kOneDatagram = 1200;
 
+/// Whether `table` has carried out a request that `other` has not met.
+bool has_changes_beyond(const Table& table, const Table& other) {
+  return std::ranges::any_of(table.rows(Table::Kind::kReceipt), [&](const proto::Row* row) {
+    const proto::Receipt::Result result = row->receipt().result();
+    const bool stands = result == proto::Receipt::DONE || result == proto::Receipt::UNPROTECTED || table.cue(row->id());
+    return stands && !other.receipt(row->id());
+  });
+}
+
+std::string describe(const Table& table) {
+  constexpr std::size_t kLongest = 200;
+  std::string text;
+  for (const media::Route& route : table.routes(table.outputs())) {
+    if (text.size() > kLongest) return text + ", and more";
+    text += fmt::format("{}{} on output {}", text.empty() ? "" : ", ", table.source(stream_key(route.stream))->name,
+                        route.output + 1);
+  }
+  return text.empty() ? "no routes" : text;
+}
+
 }  // namespace
 
 void Attachment::detach() {
@@ -25,28 +45,26 @@ std::optional<proto::Hello> Attachment::answer(const proto::Invite& invite) cons
   proto::Hello hello;
   hello.set_nonce(invite.nonce());
   hello.set_challenge(challenge_);
-  *hello.mutable_stamp() = table_.stamp();
+  *hello.mutable_head() = table_.head();
   return hello;
-}
-
-/// Tables that were converted from format 3 have epoch zero, and the one whose receipts contain the other's is later.
-bool Attachment::mirror_wins(const proto::TableDelta& mirror) const {
-  const bool is_ahead = compare(mirror.head().stamp(), table_.stamp()) > 0;
-  if (mirror.head().stamp().epoch() > 0 || table_.stamp().epoch() > 0) return is_ahead;
-  std::size_t shared = 0;
-  bool has_more = false;
-  for (const proto::Row& row : mirror.rows()) {
-    if (!row.has_receipt()) continue;
-    const bool is_shared = table_.receipt(row.id()) != nullptr;
-    shared += is_shared;
-    has_more |= !is_shared;
-  }
-  return shared >= table_.rows(Table::Kind::kReceipt).size() && (has_more || is_ahead);
 }
 
 Attachment::Verdict Attachment::consider(const proto::Grant& grant) {
   if (grant.challenge() != challenge_ || grant.stamp().session() == 0) return Verdict::ignored;
-  if (!mirror_wins(grant.mirror())) return Verdict::keeps_table;
+  const proto::TableHead& head = grant.mirror().head();
+  bool mirror_wins = compare(head.stamp(), table_.stamp()) > 0;
+  report_.clear_set_aside();
+  if (Table mirror; may_have_forked(head, table_.head()) && mirror.merge(grant.mirror())) {
+    const bool has_more = has_changes_beyond(table_, mirror);
+    const bool mirror_has_more = has_changes_beyond(mirror, table_);
+    if (has_more || mirror_has_more) mirror_wins = mirror_has_more && (!has_more || grant.wins_a_fork());
+    if (has_more && mirror_has_more) {
+      const Table& loser = mirror_wins ? table_ : mirror;
+      set_aside_ = loser.whole();
+      report_.set_set_aside(describe(loser));
+    }
+  }
+  if (!mirror_wins) return Verdict::keeps_table;
   return table_.merge(grant.mirror()) ? Verdict::took_mirror : Verdict::ignored;
 }
 
@@ -66,6 +84,9 @@ void Attachment::attach(const proto::Grant& grant) {
   proto::TableStamp& stamp = *table_.edit_head().mutable_stamp() = grant.stamp();
   stamp.clear_seq();
   stamp.clear_minor();
+  auto& lineage = *table_.edit_head().mutable_lineage();
+  if (lineage.size() >= kLongestLineage) lineage.erase(lineage.begin() + 1);
+  lineage.Add(stamp.session());
   challenge_ = random_.next() | 1;
   snapshot_.reset();
   has_news_ = true;

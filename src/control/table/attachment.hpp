@@ -29,6 +29,9 @@ class Attachment {
   Verdict consider(const proto::Grant& grant);
   void attach(const proto::Grant& grant);
 
+  /// The copy that lost, if consider() has found a fork since the last call.
+  std::optional<proto::TableDelta> take_set_aside() { return std::exchange(set_aside_, std::nullopt); }
+
   /// Gives the table's latest changes a stamp. Returns their rows.
   std::set<Table::Key> stamp_changes();
 
@@ -49,11 +52,10 @@ class Attachment {
   const proto::TableReport& report(LocalTime now);
 
  private:
-  bool mirror_wins(const proto::TableDelta& mirror) const;
-
   Table& table_;
   Random random_;
   std::uint64_t challenge_ = 0;
+  std::optional<proto::TableDelta> set_aside_;
 
   /// The rows that have changed since the table had the stamp `base_`, each with its `seq` in this session.
   std::map<Table::Key, std::uint64_t> unreported_;

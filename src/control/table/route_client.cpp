@@ -13,6 +13,7 @@ namespace {
 
 using Kind = Table::Kind;
 
+constexpr char kSetAsideKey[] = "set-aside";
 constexpr Duration kSaveRetry = 500ms;
 /// An edit gives one that it would overwrite this long to be proved, so a burst is acknowledged edit by edit.
 constexpr Duration kProofWait = 150ms;
@@ -434,6 +435,7 @@ LocalTime RouteClient::save(LocalTime now) {
   if (now < save_after_) return *save_after_;
   Transaction transaction;
   table_.begin_save(transaction, kTablePrefix);
+  if (const auto loser = attachment_.take_set_aside()) transaction[kSetAsideKey] = to_stored(*loser);
   health_.begin_save(transaction, now);
   attachment_.snapshot();
   for (auto& [id, is_being_saved] : unsaved_receipts_) is_being_saved = true;

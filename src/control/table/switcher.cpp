@@ -229,7 +229,9 @@ LocalTime Switcher::prove(LocalTime now) {
     raise(each.proof.on_one, each.proved_on_one, std::max(last.red, last.blue));
     raise(each.proof.on_both, each.proved_on_both, each.legs.see(last, playout_.has_same_last_packet(each.stream)));
     if (each.proof.on_both >= proof_from_) continue;
-    const bool hopeful = now - proof_from_ < kLately || legs_arriving(each.stream, now) == 2;
+    const int legs = legs_arriving(each.stream, now);
+    changed_ |= std::exchange(each.legs_arriving, legs) > legs;
+    const bool hopeful = now - proof_from_ < kLately || legs == 2;
     next = std::min(next, now + (hopeful ? kPoll : kSlowPoll));
   }
   return next;

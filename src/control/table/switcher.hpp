@@ -76,6 +76,7 @@ class Switcher {
     Proof proof{};
     Serial proved_on_one = 0;
     Serial proved_on_both = 0;
+    int legs_arriving = 0;  ///< when it was last looked at for a proof
   };
 
   struct Armed {

@@ -36,6 +36,19 @@ std::strong_ordering compare(const proto::TableStamp& one, const proto::TableSta
          std::tuple(other.placed(), other.epoch(), other.seq(), other.minor());
 }
 
+bool may_have_forked(const proto::TableHead& one, const proto::TableHead& other) {
+  const bool is_first = compare(one.stamp(), other.stamp()) < 0;
+  const proto::TableHead& lower = is_first ? one : other;
+  const proto::TableHead& higher = is_first ? other : one;
+  if (higher.stamp().epoch() == 0) return true;
+  if (lower.lineage().empty() || higher.lineage().empty() || lower.stamp().placed() != higher.stamp().placed())
+    return false;
+  if (lower.lineage(0) != higher.lineage(0)) return true;
+  const bool reaches_back =
+      higher.lineage_size() < kLongestLineage || higher.stamp().epoch() - lower.stamp().epoch() < kLongestLineage - 1;
+  return reaches_back && std::ranges::count(higher.lineage(), lower.stamp().session()) == 0;
+}
+
 const proto::Row* Table::find(Kind kind, std::uint64_t id) const {
   const auto found = rows_.find({kind, id});
   return found == rows_.end() ? nullptr : &found->second->row;
@@ -190,17 +203,18 @@ void Table::index(const Stored& stored, int step) {
   for (const proto::Route& route : row.share().routes()) refer(Kind::kSource, route.stream());
   refer(Kind::kReceivers, row.receipt().receivers());
 
+  auto& by_age = receipts_by_age_[row.receipt().result() == proto::Receipt::NO_PART ? 1 : 0];
   if (step < 0) {
     if (row.has_source()) sources_.erase(row.id());
     if (row.has_receipt()) open_.erase(row.id());
-    if (row.has_receipt()) receipts_by_age_.erase({row.receipt().version(), row.id()});
+    if (row.has_receipt()) by_age.erase({row.receipt().version(), row.id()});
     return;
   }
   if (row.has_source()) sources_[row.id()] = from_mapped<Source>(row.source()).value_or(Source{});
   if (row.has_source() || row.has_receivers()) maybe_unused_.insert({row.kind_case(), row.id()});
   if (row.has_receipt() && !is_closed(row.receipt())) open_.insert(row.id());
   if (row.has_receipt() && row.receipt().result() != proto::Receipt::PENDING && !row.receipt().revocable())
-    receipts_by_age_.insert({row.receipt().version(), row.id()});
+    by_age.insert({row.receipt().version(), row.id()});
 }
 
 /// Null erases the row. False if that changes nothing.
@@ -252,7 +266,9 @@ void Table::erase(Kind kind, std::uint64_t id) {
 }
 
 void Table::collect_garbage() {
-  while (receipts_by_age_.size() > kMostReceipts) erase(Kind::kReceipt, receipts_by_age_.begin()->second);
+  for (const auto& by_age : receipts_by_age_) {
+    while (by_age.size() > kMostReceipts) erase(Kind::kReceipt, by_age.begin()->second);
+  }
   for (const Key& key : std::exchange(maybe_unused_, {})) {
     if (!references_.contains(key)) erase(key.first, key.second);
   }

@@ -1,6 +1,7 @@
 // A receiver's table, as rows. The receiver holds the original and the store a mirror; only changed rows move.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -22,6 +23,11 @@
 namespace corvane::control {
 
 std::strong_ordering compare(const proto::TableStamp& one, const proto::TableStamp& other);
+
+/// Whether neither of two copies is known to descend from the other, so that their stamps cannot order them. That takes
+/// the loss of both copies, or a conversion from format 3.
+bool may_have_forked(const proto::TableHead& one, const proto::TableHead& other);
+inline constexpr int kLongestLineage = 8;
 
 /// False if it could do harm, or has a field that only a later build knows.
 bool is_valid(const proto::Row& row);
@@ -132,7 +138,8 @@ class Table {
   std::map<Key, int> references_;  ///< to sources and lists of receivers
   std::set<Key> maybe_unused_;
   std::set<std::uint64_t> open_;
-  std::set<std::pair<std::uint64_t, std::uint64_t>> receipts_by_age_;  ///< version and id
+  /// By version and id. Those of requests in which it had no part are counted apart, so that they push no others out.
+  std::array<std::set<std::pair<std::uint64_t, std::uint64_t>>, 2> receipts_by_age_;
   std::set<Key> changed_;
   std::set<Key> unsaved_;
   std::set<Key> saving_;
