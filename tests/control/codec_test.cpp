@@ -108,7 +108,7 @@ TEST(Codec, ATableWithAFieldFromALaterBuildIsRefused) {
 }
 
 TEST(Codec, ANumberTooLargeForItsMemberIsRefused) {
-  const auto reading_of_output = [](std::uint8_t high) { return Blob{0x22, 6, 0x32, 4, 0x08, 0x80, 0x80, high}; };
+  const auto reading_of_output = [](std::uint8_t high) { return Blob{0x1a, 6, 0x32, 4, 0x08, 0x80, 0x80, high}; };
   EXPECT_TRUE(decode<Message>(reading_of_output(3)));
   EXPECT_FALSE(decode<Message>(reading_of_output(4)));
 }

@@ -68,19 +68,19 @@ TEST_F(ForeignRoutes, AnAnnouncedNameNeverMeansTheShowsOwnStream) {
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
-TEST_F(ForeignRoutes, ARetryBySapIsKnownThoughAnEarlierBuildSentOnlyItsSdp) {
+TEST_F(ForeignRoutes, ARetryBySapIsKnownThoughItsStreamIsNoLongerAnnounced) {
   Request asked = request(guest(2));
+  Edit& edit = std::get<Patch>(asked.action).edits.front();
+  edit.announced = true;
   const Reply first = ask(asked);
   model.controller().reboot();
   model.run_for(3s);
-  Edit& edit = std::get<Patch>(asked.action).edits.front();
-  edit.announced = true;
   EXPECT_EQ(ask(asked).order, first.order);
   EXPECT_EQ(ask(asked).outcome, Outcome::acknowledged);
   edit.foreign.reset();
   EXPECT_EQ(ask(asked).outcome, Outcome::acknowledged);
   edit.output = 2;
-  EXPECT_THAT(ask(asked).reason, HasSubstr("another request had that id"));
+  EXPECT_EQ(ask(asked).refusal, Refusal::id_reused);
 }
 
 struct ForeignPictures : AtTheDesk {
@@ -95,7 +95,9 @@ struct ForeignPictures : AtTheDesk {
 };
 
 TEST_F(ForeignPictures, AreRefusedMoreThanALinkCarries) {
-  EXPECT_EQ(ask(guest(2, media::VideoFormat{7680, 4320, 240})).refusal, Refusal::overload);
+  Edit picture = guest(2, media::VideoFormat{7680, 4320, 240});
+  picture.foreign->dialect->bits = 10;
+  EXPECT_EQ(ask(picture).refusal, Refusal::overload);
   EXPECT_EQ(playing(0), Feeds{});
 }
 

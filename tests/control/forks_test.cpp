@@ -37,7 +37,7 @@ TEST_F(Forks, ADiskFromALaterShowTimeDoesNotUndoWhatTheRunningControllerAcknowle
   model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 1)}); };
   expect_settled_on(2);
   EXPECT_THAT(desk().leadership().trouble, testing::AllOf(HasSubstr("rack-0"), HasSubstr("mix-1")));
-  EXPECT_TRUE(model.store().contents.contains("set-aside/00000000"));
+  EXPECT_TRUE(model.node(0).disk.contents.contains("set-aside"));
 }
 
 TEST_F(Forks, NorWhatAControllerHasFoundBothInItsStoreAndAtTheRack) {
@@ -149,7 +149,7 @@ TEST_F(Forks, EditsThatAnOldStoreNeverAcknowledgedDoNotUndoOneThatARackHolds) {
   model.store().slowness = 50ms;
   reboot_with(model.controller(), first_store);
   expect_settled_on(2);
-  EXPECT_EQ(desk().reply(unacknowledged.id)->outcome, Outcome::superseded);
+  EXPECT_EQ(desk().reply(unacknowledged.id)->outcome, Outcome::unavailable);
 }
 
 TEST_F(Forks, AnOlderDiskOrStoreOfTheSameHistoryRaisesNoAlarm) {

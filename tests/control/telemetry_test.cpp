@@ -17,6 +17,13 @@ class Telemetry : public AtTheDesk {
 
   IncidentLog& logbook() { return model.node(0).agent->logbook(); }
 
+  /// Without the reports of the boxes' settings.
+  std::vector<Model::Datagram> overheard() const {
+    std::vector<Model::Datagram> datagrams = model.wiretap;
+    std::erase_if(datagrams, [](const auto& it) { return ControlTransport::sender_of(it.bytes) != uid_of(it.from); });
+    return datagrams;
+  }
+
   std::vector<media::Gap> gaps;
   std::uint64_t lost = 0;
 };
@@ -162,7 +169,7 @@ TEST_F(Telemetry, TheSavesOfAnOutageSendNoStatuses) {
     model.run_for(10ms);
   }
   // For 2 s on both legs: its five reminders a second, and each device's regular report.
-  EXPECT_LE(model.wiretap.size(), 2 * 2 * (5 + 4));
+  EXPECT_LE(overheard().size(), 2 * 2 * (5 + 4));
 }
 
 TEST_F(Telemetry, GapsThatAControllerTakesAreNeverSaved) {
@@ -210,8 +217,8 @@ TEST_F(Telemetry, ALongOutageIsOneIncidentAndAnOverflowIsCounted) {
 TEST_F(Telemetry, AQuietDeviceSendsOneSmallDatagramASecondOnEachLegAndGetsNone) {
   model.wiretap.clear();
   model.run_for(10s);
-  EXPECT_EQ(model.wiretap.size(), 4 * 2 * 10);
-  for (const Model::Datagram& datagram : model.wiretap) EXPECT_LT(datagram.bytes.size(), 200);
+  EXPECT_EQ(overheard().size(), 4 * 2 * 10);
+  for (const Model::Datagram& datagram : overheard()) EXPECT_LT(datagram.bytes.size(), 200);
 }
 
 }  // namespace

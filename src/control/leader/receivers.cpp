@@ -171,7 +171,9 @@ bool Receivers::forget_oldest(Uid receiver) {
 /// A version reaches a table through its mailbox, ahead of any edit that is read by it.
 void Receivers::queue_version(Mirror& mirror, LocalTime now) {
   const Table& outlook = mirror.outlook();
-  if (outlook.show().id() == show_.digest || (mirror.device().removed && outlook.show().outputs() == 0)) return;
+  if ((is_founded_ && outlook.show().id() == show_.digest) ||
+      (mirror.device().removed && outlook.show().outputs() == 0))
+    return;
   Streams streams;
   for (const auto& [key, source] : outlook.sources()) streams.insert(key);
   proto::Op op;

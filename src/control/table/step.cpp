@@ -311,7 +311,9 @@ Result<> run(Table& table, const proto::Op& op, Receipt& receipt) {
 }  // namespace
 
 bool has_run(const Table& table, const proto::Op& op) {
-  if (op.request() == 0) return table.show().id() == op.show().id() || table.show().number() > op.show().number();
+  if (op.request() == 0)
+    return table.has_rows(Kind::kShow) &&
+           (table.show().id() == op.show().id() || table.show().number() > op.show().number());
   const Receipt* receipt = table.receipt(op.request(), op.digest());
   if (op.has_close()) return !receipt || !receipt->revocable();
   return receipt && (receipt->digest() == op.digest() || receipt->digest() == 0 || op.digest() == 0 ||
