@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "checker/absences.hpp"
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
 #include "checker/places.hpp"
-#include "checker/turns.hpp"
+#include "checker/running_versions.hpp"
 #include "checker/words.hpp"
 
 namespace corvane::checker {
@@ -16,16 +15,30 @@ namespace {
 using Spell = Rack::Spell;
 using Step = ExpectedRoutes::Step;
 
+/// The applies that were under way, or were accepted, while `request` was waiting.
+std::vector<const Request*> applies_during(const CheckContext& context, const Request& request) {
+  std::vector<const Request*> applies;
+  for (const Request* apply : context.requests.applies()) {
+    const TrueTime led = std::max(apply->accepted, context.lineage.find(apply->version)->led);
+    if (apply != &request && request.first_asked <= led && apply->accepted <= request.closed) applies.push_back(apply);
+  }
+  return applies;
+}
+
+bool is_in_both_shows(const CheckContext& context, const Request& apply, NodeId node) {
+  return context.versions.at(show_before(context, apply)).nodes.contains(node) &&
+         context.versions.at(apply.head.scene).nodes.contains(node);
+}
+
 /// One acknowledged request, at one of its receivers.
 class Claim {
  public:
-  Claim(CheckContext& hearing, const Rack& rack, const Rack& box, const Step& step)
-      : context_(hearing), rack_(rack), box_(box), step_(step), request_(*step.request) {}
+  Claim(CheckContext& context, const Rack& rack, const Rack& box, const Step& step)
+      : context_(context), rack_(rack), box_(box), step_(step), request_(*step.request) {}
 
   void judge() const {
     // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
-    const auto loses_table = [&](const Step& other) { return !other.request && contains(wait(), other.may.ns); };
-    if (std::ranges::any_of(rack_.intent.steps(), loses_table)) return;
+    if (std::ranges::any_of(rack_.expected.double_losses(), [&](TrueTime at) { return contains(wait(), at.ns); })) return;
     const bool witnessed = !intersects(context_.history.node(box_.node).unwitnessed, wait());
 
     bool adds = false;
@@ -34,7 +47,7 @@ class Claim {
       if (touched.empty()) continue;
       std::tie(feed.first, feed.end) = std::pair(hull(touched).lower(), hull(touched).upper());
       adds = true;
-      if (!step_.after.is_certain(feed) || may_be_unknown(feed) || may_have_met_another(feed)) continue;
+      if (!step_.after.is_certain(feed) || may_be_unknown(feed)) continue;
       const std::string stream = context_.show.name_of(feed.stream);
       const std::vector<Feed> forms = forms_of(feed);
       if (forms.empty()) continue;
@@ -60,8 +73,10 @@ class Claim {
   /// An apply cannot wait for a route of the crew's that the store has lost, at a device that it has not heard.
   bool may_be_unknown(const Feed& feed) const {
     if (!request_.is_apply() || request_.settled.contains(rack_.node)) return false;
-    return contains(rack_.intent.store_behind(), step_.may.ns) &&
-           !contains(change_made_by(context_, request_, rack_.node).file_routes().allowing(feed), feed.outputs());
+    const ShowVersion& version = context_.versions.at(request_.head.scene);
+    const Feed form = context_.versions.fit(feed, version, rack_.node);
+    return contains(rack_.expected.store_behind(), step_.may.ns) &&
+           !contains(version.patch_of(rack_.node).allowing(form), feed.outputs());
   }
 
   /// Nor for the removal of such a route, from outputs that no file has ever routed.
@@ -70,27 +85,8 @@ class Claim {
       return !contains(it->patch_of(rack_.node).silent, step_.touched);
     };
     return request_.is_apply() && !request_.settled.contains(rack_.node) &&
-           contains(rack_.intent.store_behind(), step_.may.ns) &&
+           contains(rack_.expected.store_behind(), step_.may.ns) &&
            std::ranges::none_of(context_.versions.all(), routes_them);
-  }
-
-  /// An armed swap or delay acts on the route of its time. A change that came close to that time, and touched these
-  /// outputs or may have, is listed after it and yet may have come first. One that only waits for its sample can be
-  /// overtaken in that way by an armed change alone.
-  bool may_have_met_another(const Feed& feed) const {
-    const auto edits = request_.edits.find(rack_.node);
-    const auto is_relative = [](const evidence::Edited& edit) {
-      return edit.verb == control::Verb::swap || edit.verb == control::Verb::delay;
-    };
-    const bool waits = request_.head.ahead || request_.reply.stamp;
-    if (!waits || edits == request_.edits.end() || std::ranges::none_of(edits->second, is_relative)) return false;
-    return std::ranges::any_of(rack_.intent.steps(), [&](const Step& other) {
-      return other.request && other.request != &request_ && other.may >= step_.may && other.may <= request_.closed &&
-             (request_.head.ahead || other.request->head.ahead) &&
-             !comes_before(context_, rack_.node, request_, *other.request) &&
-             !(&other < &step_ && comes_before(context_, rack_.node, *other.request, request_)) &&
-             (other.touched.empty() || intersects(other.touched, feed.outputs()));
-    });
   }
 
   /// What may stand for `feed`. None if it need not have played.
@@ -102,7 +98,8 @@ class Claim {
     for (const Request* apply : applies_during(context_, request_)) {
       versions.push_back(&context_.versions.at(apply->head.scene));
       // A recall asks for a scene, from which the apply has taken the route.
-      const bool is_removed = change_made_by(context_, *apply, rack_.node).part_that_fits(feed).end == feed.first;
+      const ShowChange change(context_.versions, show_before(context_, *apply), apply->head.scene, rack_.node);
+      const bool is_removed = change.part_that_fits(feed).end == feed.first;
       if (is_removed && (request_.is_apply() || request_.head.deed == evidence::Deed::recall)) return {};
     }
     std::vector<Feed> forms;
@@ -153,7 +150,7 @@ class Claim {
              std::ranges::any_of(other.edits.at(rack_.node), has_it);
     };
     return !media::is_foreign(feed.stream) && std::ranges::none_of(context_.requests.all(), asks_for_it) &&
-           std::ranges::none_of(box_.intent.stale_at(request_.first_asked - 1ns).feeds, has_it);
+           std::ranges::none_of(box_.expected.stale_at(request_.first_asked - 1ns).feeds, has_it);
   }
 
   /// A switch sends a stream only to a port that has asked for it.
@@ -175,11 +172,11 @@ class Claim {
   bool is_alone() const {
     const Span around = between(step_.may - kSettled, request_.closed);
     const auto meddles = [&](const Step& other) {
-      return &other != &step_ && other.request &&
+      return &other != &step_ &&
              intersects(between(other.may, std::min(other.request->closed, other.may + 1h) + 1ns), around);
     };
     return request_.first_asked == request_.accepted && !intersects(outages_of(context_, box_.node), around) &&
-           !intersects(box_.intent.behind(), around) && std::ranges::none_of(rack_.intent.steps(), meddles);
+           !intersects(box_.expected.behind(), around) && std::ranges::none_of(rack_.expected.steps(), meddles);
   }
 
   /// For a change that was acknowledged before true time had come to it, which only a jump of show time explains.
@@ -239,10 +236,10 @@ class Claim {
 
 /// Whether some device's time was well `earlier` than `offset`, or else well later, at `at` or shortly before. A
 /// controller may have taken that time.
-bool has_another_time(const CheckContext& hearing, Duration offset, bool earlier, TrueTime at) {
-  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+bool has_another_time(const CheckContext& context, Duration offset, bool earlier, TrueTime at) {
+  for (NodeId node = 0; node < context.node_count(); ++node) {
     for (const TrueTime then : {at - kMeeting, at - kMeeting / 2, at}) {
-      const auto other = hearing.is_device(node) ? hearing.sample_clocks[node].show_offset_at(then) : std::nullopt;
+      const auto other = context.is_device(node) ? context.sample_clocks[node].show_offset_at(then) : std::nullopt;
       if (other && (earlier ? offset - *other : *other - offset) > kShortestNotice / 3) return true;
     }
   }
@@ -251,66 +248,65 @@ bool has_another_time(const CheckContext& hearing, Duration offset, bool earlier
 
 }  // namespace
 
-void note_receivers_on_another_time(CheckContext& hearing, Span accepted) {
-  const std::deque<Request>& requests = hearing.requests.all();
+void note_receivers_on_another_time(CheckContext& context, Span accepted) {
+  const std::deque<Request>& requests = context.requests.all();
   auto request = std::ranges::lower_bound(requests, start_of(accepted), {}, &Request::accepted);
   for (; request != requests.end() && request->accepted < end_of(accepted); ++request) {
     for (const auto& [receiver, settled] : request->settled) {
       if (!settled.late || !request->reply.stamp) continue;
-      const NodeId cables = cables_of(hearing, receiver, request->accepted);
-      const auto offset = hearing.sample_clocks[cables].show_offset_at(request->accepted);
+      const NodeId cables = cables_of(context, receiver, request->accepted);
+      const auto offset = context.sample_clocks[cables].show_offset_at(request->accepted);
       if (!offset) continue;
       const ShowTime now = ShowTime{request->accepted.ns} + *offset;
       const Duration ahead = std::max(request->head.ahead.value_or(0ns), 0ns);
       const bool too_near = *request->reply.stamp < media::sample_at(now + kShortestNotice).n;
       const bool too_far = *request->reply.stamp > media::sample_at(now + ahead + kLongestNotice).n;
-      if ((too_near || too_far) && has_another_time(hearing, *offset, too_near, request->accepted))
-        hearing.on_another_time.emplace(&*request, receiver);
+      if ((too_near || too_far) && has_another_time(context, *offset, too_near, request->accepted))
+        context.on_another_time.emplace(&*request, receiver);
     }
   }
 }
 
-bool had_to_be_kept(const CheckContext& hearing, NodeId receiver, TrueTime since, TrueTime at) {
-  std::vector<NodeId> holders = controllers_of(hearing.show);
+bool had_to_be_kept(const CheckContext& context, NodeId receiver, TrueTime since, TrueTime at) {
+  std::vector<NodeId> holders = controllers_of(context.show);
   holders.push_back(receiver);
   const auto restarted = [&](NodeId node) {
-    return hearing.history.node(node).life_at(since) != hearing.history.node(node).life_at(at);
+    return context.history.node(node).life_at(since) != context.history.node(node).life_at(at);
   };
   const auto came_between = [&](const Request* apply) { return since < apply->accepted && apply->accepted <= at; };
-  return std::ranges::any_of(holders, restarted) || std::ranges::any_of(hearing.requests.applies(), came_between);
+  return std::ranges::any_of(holders, restarted) || std::ranges::any_of(context.requests.applies(), came_between);
 }
 
-void judge_acknowledgements(CheckContext& hearing, const std::map<NodeId, Rack>& racks, NodeId place) {
+void judge_acknowledgements(CheckContext& context, const std::map<NodeId, Rack>& racks, NodeId place) {
   const Rack& rack = racks.at(place);
-  for (const Step& step : rack.intent.steps()) {
-    hearing.report[Promise::ack].exercised |= step.withdrawn;
+  for (const Step& step : rack.expected.steps()) {
     if (step.touched.empty() || !step.request->is_acknowledged()) continue;
-    hearing.report[Promise::ack].exercised = true;
+    context.report[Promise::ack].exercised = true;
     // An apply does not wait for a device that it adds or removes.
-    if (!step.request->is_apply() || is_in_both_shows(hearing, *step.request, rack.node))
-      Claim(hearing, rack, racks.at(cables_of(hearing, place, step.request->closed)), step).judge();
-    const bool outlives = had_to_be_kept(hearing, rack.node, step.must, hearing.history.end());
-    hearing.report[Promise::keep].exercised |= outlives;
-    hearing.report.routes.outlived += outlives;
+    if (!step.request->is_apply() || is_in_both_shows(context, *step.request, rack.node))
+      Claim(context, rack, racks.at(cables_of(context, place, step.request->closed)), step).judge();
+    const bool outlives = had_to_be_kept(context, rack.node, step.must, context.history.end());
+    context.report[Promise::keep].exercised |= outlives;
+    context.report.routes.outlived += outlives;
   }
 }
 
-void judge_answers(CheckContext& hearing) {
-  RouteFigures& figures = hearing.report.routes;
+void judge_answers(CheckContext& context) {
+  RouteFigures& figures = context.report.routes;
   std::map<evidence::NameKey, bool> pending;
   std::map<evidence::NameKey, Duration> waits;
-  for (const Request& request : hearing.requests.all()) {
-    pending[request.head.request] = hearing.requests.is_pending(request);
+  for (const Request& request : context.requests.all()) {
+    pending[request.head.request] = context.requests.is_pending(request);
     if (!request.is_acknowledged()) continue;
     const Duration held = std::max(request.head.ahead.value_or(0ns), 0ns);
     waits.try_emplace(request.head.request, std::max(request.closed - request.first_asked - held, 0ns));
   }
-  for (const auto& [at, told] : hearing.requests.told()) {
+  for (const auto& [at, told] : context.requests.told()) {
     if (told.outcome != control::Outcome::acknowledged) continue;
     if (const auto wait = waits.find(told.request); wait != waits.end()) {
       wait->second = told.took;
     } else {
-      hearing.report[Promise::ack].add({at, "the crew", "was told of an acknowledgement that no controller gave"});
+      context.report[Promise::ack].add({at, "the crew", "was told of an acknowledgement that no controller gave"});
     }
   }
   figures.requests = pending.size();
@@ -322,7 +318,7 @@ void judge_answers(CheckContext& hearing) {
   for (const auto& [request, wait] : waits) sorted.push_back(wait);
   std::ranges::sort(sorted);
   const auto at = [&](std::size_t in_10000) { return sorted[(sorted.size() * in_10000 - 1) / 10'000]; };
-  hearing.report.route_ack = {at(5'000), at(9'900), at(9'999), sorted.back()};
+  context.report.route_ack = {at(5'000), at(9'900), at(9'999), sorted.back()};
 }
 
 }  // namespace corvane::checker

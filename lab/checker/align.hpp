@@ -13,7 +13,7 @@ namespace corvane::checker {
 /// clocks as they fire, plus any samples by which a block was misplaced.
 class AlignJudge {
  public:
-  explicit AlignJudge(CheckContext& hearing) : context_(hearing), devices_(hearing.node_count()) {}
+  explicit AlignJudge(CheckContext& context) : context_(context), devices_(context.node_count()) {}
 
   /// `slip` is how many samples after its proper place the block was put.
   void hear(NodeId node, std::size_t life, const evidence::Played& played, std::int64_t slip);

@@ -1,12 +1,9 @@
 #include "checker/allowed_routes.hpp"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 namespace corvane::checker {
-
-using control::Verb;
 
 void AllowedRoutes::put(const Feed& feed) {
   clear(feed.outputs());
@@ -31,46 +28,21 @@ void AllowedRoutes::clear(Span outputs) {
   silent += outputs;
 }
 
-void AllowedRoutes::take_away(const Feed& feed) {
-  AllowedRoutes alike{feeds, {}};
-  alike.keep_only([&](const Feed& each) { return each.sounds_like(feed); });
-  keep_only([&](const Feed& each) { return !each.sounds_like(feed); });
-  silent += alike.allowing(feed) & feed.outputs();
-  alike.clear(feed.outputs());
-  *this += AllowedRoutes{alike.feeds, {}};
+AllowedRoutes AllowedRoutes::within(const Spans& outputs) const {
+  AllowedRoutes part = *this;
+  for (const Span others : Spans(kEveryOutput) - outputs) part.clear(others);
+  part.silent &= outputs;
+  return part;
 }
 
-Spans AllowedRoutes::edit(const evidence::Edited& edit, const AllowedRoutes& basis) {
-  if (edit.verb == Verb::add || (edit.verb == Verb::remove && edit.channels > 0)) {
-    const Feed asked = Feed::of(edit, edit.stream);
-    edit.verb == Verb::add ? put(asked) : clear(asked.outputs());
-    return Spans(asked.outputs());
-  }
-  AllowedRoutes result{.silent = {}};
-  Spans touched;
-  std::set<std::pair<std::int64_t, std::int64_t>> cleared;
-  for (Feed feed : basis.feeds) {
-    if (!feed.feeds(edit.output)) continue;
-    if (edit.verb == Verb::swap)
-      std::tie(feed.stream, feed.shift) = std::pair(edit.stream, edit.first_channel - feed.first);
-    if (edit.verb == Verb::delay) feed.delay_samples = edit.delay_samples;
-    // What is left around it depends only on its outputs, which many possible feeds share.
-    if (!cleared.emplace(feed.first, feed.end).second) {
-      if (edit.verb != Verb::remove) result.feeds.insert(feed);
-      continue;
+Spans differences(const AllowedRoutes& one, const AllowedRoutes& other) {
+  Spans outputs;
+  for (const auto& [first, second] : {std::pair(&one, &other), std::pair(&other, &one)}) {
+    for (const Feed& feed : first->feeds) {
+      if (!second->feeds.contains(feed)) outputs += Spans(feed.outputs()) - second->allowing(feed);
     }
-    AllowedRoutes outcome = *this;
-    edit.verb == Verb::remove ? outcome.clear(feed.outputs()) : outcome.put(feed);
-    result += outcome;
-    touched = touched.empty() ? Spans(feed.outputs()) : touched & feed.outputs();
   }
-  // To remove nothing is no error, and leaves the other outputs as they are.
-  if (touched.empty() || (edit.verb == Verb::remove && contains(basis.silent, std::int64_t{edit.output}))) {
-    if (edit.verb == Verb::remove) clear({edit.output, edit.output + 1});
-    result += *this;
-  }
-  *this = std::move(result);
-  return touched;
+  return outputs;
 }
 
 AllowedRoutes& AllowedRoutes::operator+=(const AllowedRoutes& other) {

@@ -47,12 +47,8 @@ struct AllowedRoutes {
   }
   void clear(Span outputs);
 
-  /// Silences the outputs of `feed`, but only where they play what it puts on them.
-  void take_away(const Feed& feed);
-
-  /// Returns the outputs that it surely touches. An edit of "the route on this output" may mean any that `basis` has
-  /// there.
-  Spans edit(const evidence::Edited& edit, const AllowedRoutes& basis);
+  /// Only what it allows on these outputs.
+  AllowedRoutes within(const Spans& outputs) const;
 
   /// Allows whatever `other` allows, too.
   AllowedRoutes& operator+=(const AllowedRoutes& other);
@@ -62,6 +58,11 @@ struct AllowedRoutes {
 
   /// Whether its outputs must play `feed`, one of these, and nothing else.
   bool is_certain(const Feed& feed) const;
+
+  bool operator==(const AllowedRoutes&) const = default;
 };
+
+/// The outputs on which two plain patches do not sound alike.
+Spans differences(const AllowedRoutes& one, const AllowedRoutes& other);
 
 }  // namespace corvane::checker

@@ -8,6 +8,7 @@
 #include "checker/names.hpp"
 #include "checker/outside_faults.hpp"
 #include "checker/passage.hpp"
+#include "checker/running_versions.hpp"
 #include "evidence/layout.hpp"
 #include "evidence/text_file.hpp"
 
@@ -90,40 +91,53 @@ void weigh_lost_evidence(const History& history, LostMachine& lost) {
 }
 
 /// Damage to these files is reported when they are read for their other records.
-void read_requests(const Dossier& dossier, CheckContext& hearing) {
+void read_requests(const Dossier& dossier, CheckContext& context) {
   std::vector<evidence::Record> records;
-  const auto read = [&](std::vector<evidence::FileReader> files) {
+  const auto read = [&](std::vector<evidence::FileReader> files, std::optional<NodeId> controller) {
     for (evidence::FileReader& file : files) {
       while (const auto record = file.next_before(TrueTime::never())) {
         if (Requests::concerns(*record)) records.push_back(*record);
-        if (ShowVersions::concerns(*record)) hearing.versions.hear(*record);
+        if (ShowVersions::concerns(*record)) context.versions.hear(*record);
+        if (Lineage::concerns(*record)) context.lineage.hear(controller, *record, context.history);
+        if (const auto* order = std::get_if<evidence::Ordered>(&record->fact)) context.history.add_order(record->at, *order);
+        context.has_separate_stores |= std::holds_alternative<evidence::SeparateStores>(record->fact);
       }
     }
   };
-  read(dossier.conductors_files());
-  for (const NodeId node : controllers_of(hearing.show)) {
-    read(dossier.files_of(hearing.show.nodes[node], node));
+  read(dossier.conductors_files(), std::nullopt);
+  for (const NodeId node : controllers_of(context.show)) {
+    read(dossier.files_of(context.show.nodes[node], node), node);
   }
-  hearing.versions.start_from_kept();
-  hearing.requests.hear_all(std::move(records));
+  context.versions.start_from_kept();
+  context.lineage.finish();
+  context.requests.hear_all(std::move(records));
+  match_applies_with_versions(context);
 }
 
-void read_show_times(const Dossier& dossier, CheckContext& hearing) {
-  if (std::ranges::none_of(hearing.requests.all(), [](const Request& it) { return it.head.ahead.has_value(); }) &&
-      std::ranges::all_of(hearing.kept_tables, [](const auto& it) { return it.second.armed.empty(); }))
-    return;
-  for (NodeId node = 0; node < hearing.node_count(); ++node) {
-    if (!hearing.is_device(node)) continue;
-    for (evidence::FileReader& file : dossier.files_of(hearing.show.nodes[node], node)) {
-      while (const auto record = file.next_before(TrueTime::never())) hearing.show_times.hear(node, *record);
+/// What each box said of its table and its show, and the show times by which cues fall due.
+void read_steps(const Dossier& dossier, CheckContext& context) {
+  if (context.requests.all().empty() && context.kept_tables.empty() && context.versions.empty()) return;
+  const bool has_cues =
+      std::ranges::any_of(context.requests.all(), [](const Request& it) { return it.head.ahead.has_value(); }) ||
+      std::ranges::any_of(context.kept_tables, [](const auto& it) { return !it.second.armed.empty(); });
+  for (NodeId node = 0; node < context.node_count(); ++node) {
+    if (!context.is_device(node) && !context.is_grandmaster(node)) continue;
+    for (evidence::FileReader& file : dossier.files_of(context.show.nodes[node], node)) {
+      if (!has_cues) file.read_only({"table-step", "runs"});
+      while (const auto record = file.next_before(TrueTime::never())) {
+        if (has_cues && context.is_device(node)) context.show_times.hear(node, *record);
+        if (const auto* runs = std::get_if<evidence::Runs>(&record->fact)) context.said_runs[node][record->at] = *runs;
+        if (const auto* step = std::get_if<control::TableChange>(&record->fact))
+          context.table_steps[node].emplace_back(record->at, *step);
+      }
     }
   }
 }
 
-void hear_nodes(const Dossier& dossier, CheckContext& hearing) {
+void hear_nodes(const Dossier& dossier, CheckContext& context) {
   std::vector<std::vector<evidence::FileReader>> readers;
-  for (NodeId id = 0; id < hearing.node_count(); ++id) readers.push_back(dossier.files_of(hearing.show.nodes[id], id));
-  JudgeSet panel(hearing);
+  for (NodeId id = 0; id < context.node_count(); ++id) readers.push_back(dossier.files_of(context.show.nodes[id], id));
+  JudgeSet panel(context);
   const auto hear_until = [&](TrueTime limit) {
     for (NodeId node = 0; node < readers.size(); ++node) {
       for (evidence::FileReader& file : readers[node]) {
@@ -131,17 +145,17 @@ void hear_nodes(const Dossier& dossier, CheckContext& hearing) {
       }
     }
   };
-  for (TrueTime until; until < hearing.history.end();) {
+  for (TrueTime until; until < context.history.end();) {
     until += kStride;
-    hear_until(until < hearing.history.end() ? until + panel.lead() : TrueTime::never());
+    hear_until(until < context.history.end() ? until + panel.lead() : TrueTime::never());
     panel.judge(until);
   }
   panel.finish();
 
   for (NodeId node = 0; node < readers.size(); ++node) {
     for (const evidence::FileReader& file : readers[node]) {
-      if (!file.damage() || hearing.history.node(node).lives.empty()) continue;
-      hearing.report.evidence.add({file.sound_until(), hearing.name(node) + "'s file", *file.damage()});
+      if (!file.damage() || context.history.node(node).lives.empty()) continue;
+      context.report.evidence.add({file.sound_until(), context.name(node) + "'s file", *file.damage()});
     }
   }
 }
@@ -156,24 +170,23 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
   const Dossier dossier{runs, std::move(*roll)};
   Report report{.manifest = std::move(*manifest)};
   if (dossier.roll) dossier.roll->sum_up(report);
-  CheckContext hearing(report, dossier.roll ? dossier.roll->history(report) : read_history(runs, report));
+  CheckContext context(report, dossier.roll ? dossier.roll->history(report) : read_history(runs, report));
   if (!outside_faults.empty()) {
-    const Result<> added = add_outside_faults(outside_faults, report.manifest, hearing.history);
+    const Result<> added = add_outside_faults(outside_faults, report.manifest, context.history);
     if (!added) return tl::unexpected(added.error());
   }
-  for (LostMachine& lost : report.fleet.lost) weigh_lost_evidence(hearing.history, lost);
+  for (LostMachine& lost : report.fleet.lost) weigh_lost_evidence(context.history, lost);
   for (evidence::FileReader& file : dossier.first_conductors_files())
-    read_kept_tables(file, hearing.kept_tables, report);
+    read_kept_tables(file, context.kept_tables, report);
   for (evidence::FileReader& file : dossier.first_conductors_files()) {
     const auto first = file.next_before(TrueTime{1});
-    hearing.has_leased_store |= first && std::holds_alternative<evidence::LeasedStore>(first->fact);
+    context.has_leased_store |= first && std::holds_alternative<evidence::LeasedStore>(first->fact);
   }
-  read_requests(dossier, hearing);
-  reread_repeated_applies(hearing);
-  read_show_times(dossier, hearing);
-  work_out_absences(hearing);
-  reread_names(hearing);
-  hear_nodes(dossier, hearing);
+  read_requests(dossier, context);
+  read_steps(dossier, context);
+  work_out_absences(context);
+  reread_names(context);
+  hear_nodes(dossier, context);
   // Turns take no time in lockstep, so these would flatter.
   if (report.manifest.world == "lockstep") report.media.latency_needed = report.route_ack = std::nullopt;
   return report;

@@ -10,6 +10,7 @@
 #include "checker/clock_track.hpp"
 #include "checker/history.hpp"
 #include "checker/kept_tables.hpp"
+#include "checker/lineage.hpp"
 #include "checker/meetings.hpp"
 #include "checker/report.hpp"
 #include "checker/requests.hpp"
@@ -38,12 +39,13 @@ struct Join {
   TrueTime proved = TrueTime::never();  ///< by an acknowledgement, which says that both networks bring it
 };
 
-/// A controller's file that may have served as the show, since its store had none.
-struct FirstFile {
-  evidence::NameKey show = 0;
-  Span span;                 ///< until the controller has surely learnt the plant's own show, if the plant has one
-  std::set<NodeId> holders;  ///< these had the plant's own show throughout, and may not take the file
+/// What a box runs.
+struct Run {
+  evidence::VersionId version = 0;
+  evidence::NameKey show = evidence::kFirstShow;  ///< that version's, or else its file's
   bool is_of_another_show = false;
+
+  bool operator==(const Run&) const = default;
 };
 
 /// The box on one device's cables, in the place of another.
@@ -96,6 +98,9 @@ struct CheckContext {
 
   NodeId node_count() const { return static_cast<NodeId>(show.nodes.size()); }
 
+  /// False for the evidence of release 0.1.0, in which no box says what it runs or which requests it took.
+  bool has_table_steps() const { return !said_runs.empty() || (requests.all().empty() && kept_tables.empty() && versions.empty()); }
+
   Report& report;
   const show::Show& show;
   History history;
@@ -103,11 +108,17 @@ struct CheckContext {
   ShowVersions versions{report};
   std::map<NodeId, KeptTable> kept_tables;
   bool has_leased_store = false;
+  bool has_separate_stores = false;
   ShowTimes show_times;
-  std::vector<FirstFile> first_files;
+  Lineage lineage;
+  std::map<NodeId, std::vector<std::pair<TrueTime, control::TableChange>>> table_steps;  ///< as each box gave them
+  std::map<NodeId, std::map<TrueTime, evidence::Runs>> said_runs;
+  std::map<NodeId, std::map<TrueTime, Run>> runs;  ///< what each box is held to, from each time on
+  std::map<NodeId, Spans> with_another_show;  ///< when each controller had the file of another show
+  std::map<evidence::VersionId, Spans> version_lost;  ///< when no controller need have had a version that a box ran
   std::vector<Stay> stays;
   std::map<NodeId, Spans> cut_off;  ///< when faults kept each device out of touch, whether or not the show had it
-  std::map<NodeId, VersionTimes> running;  ///< of all but controllers. Empty if the run has one show
+  std::map<NodeId, VersionTimes> running;  ///< whose forms and latency each node may use. Empty with one show
   std::map<NodeId, Spans> uninformed;  ///< when each of those may go by a file or an old disk, and not by a controller
   std::map<NodeId, Spans> confirmed;   ///< the rest of each life in which a controller has confirmed the device's table
   std::map<StreamId, Spans> not_in_show;       ///< when a stream's sender may be running a show that does not have it

@@ -70,11 +70,11 @@ std::vector<FaultMark> mark_faults(const show::Show& show, const History& histor
 
 }  // namespace
 
-Chronicler::Chronicler(CheckContext& hearing) : context_(hearing), chronicle_(hearing.report.chronicle) {
-  const Duration length = hearing.history.end() - TrueTime{};
+Chronicler::Chronicler(CheckContext& context) : context_(context), chronicle_(context.report.chronicle) {
+  const Duration length = context.history.end() - TrueTime{};
   chronicle_.slice = std::max(kLookInterval, length / kSlices);
   chronicle_.slices.resize(static_cast<std::size_t>(std::max<std::int64_t>(length / chronicle_.slice, 1)));
-  chronicle_.faults = mark_faults(hearing.show, hearing.history);
+  chronicle_.faults = mark_faults(context.show, context.history);
 }
 
 void Chronicler::for_each_slice(TrueTime from, TrueTime until, auto mark) {

@@ -8,7 +8,7 @@ namespace corvane::checker {
 
 class Chronicler {
  public:
-  explicit Chronicler(CheckContext& hearing);
+  explicit Chronicler(CheckContext& context);
 
   void hear(const ReportedStatus& testimony);
   void watch(const Moment& moment);

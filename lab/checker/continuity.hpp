@@ -10,7 +10,7 @@ namespace corvane::checker {
 
 class ContinuityJudge {
  public:
-  explicit ContinuityJudge(CheckContext& hearing) : context_(hearing), witnesses_(hearing.node_count()) {}
+  explicit ContinuityJudge(CheckContext& context) : context_(context), witnesses_(context.node_count()) {}
 
   /// The life that a record belongs to, if it belongs to any.
   std::optional<std::size_t> hear(NodeId node, const evidence::Record& record);

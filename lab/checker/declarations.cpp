@@ -30,10 +30,10 @@ std::vector<int> margins(const VoterSeats& seating, const Reach& reach, const Pa
 
 }  // namespace
 
-Declarations::Declarations(const CheckContext& hearing)
-    : show_(hearing.show), history_(hearing.history), seating_(hearing), pending_(history_.declarations()) {
+Declarations::Declarations(const CheckContext& context)
+    : show_(context.show), history_(context.history), seating_(context), pending_(history_.declarations()) {
   for (NodeId node = 0; node < show_.nodes.size(); ++node) {
-    if (hearing.is_grandmaster(node)) grandmasters_.push_back(node);
+    if (context.is_grandmaster(node)) grandmasters_.push_back(node);
   }
   for (const NodeId node : seating_.voters()) voters_.push_back({node});
 }

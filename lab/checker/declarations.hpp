@@ -12,7 +12,7 @@ namespace corvane::checker {
 
 class Declarations {
  public:
-  explicit Declarations(const CheckContext& hearing);
+  explicit Declarations(const CheckContext& context);
 
   /// Call at every change of `reach`, and at next_change().
   void update(const Reach& reach, TrueTime now);

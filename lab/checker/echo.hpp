@@ -10,7 +10,7 @@ namespace corvane::checker {
 
 class EchoJudge {
  public:
-  explicit EchoJudge(CheckContext& hearing) : context_(hearing) {}
+  explicit EchoJudge(CheckContext& context) : context_(context) {}
 
   /// `log` must be whole up to `until`.
   void judge(const SoundLog& log, TrueTime until);

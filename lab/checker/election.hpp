@@ -10,11 +10,11 @@ namespace corvane::checker {
 
 class ElectionJudge {
  public:
-  explicit ElectionJudge(CheckContext& hearing)
-      : context_(hearing),
-        was_candidate_(hearing.node_count()),
-        was_leader_(hearing.node_count()),
-        electorates_(hearing.node_count()) {}
+  explicit ElectionJudge(CheckContext& context)
+      : context_(context),
+        was_candidate_(context.node_count()),
+        was_leader_(context.node_count()),
+        electorates_(context.node_count()) {}
 
   void judge(const Moment& moment);
 

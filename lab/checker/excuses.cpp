@@ -20,16 +20,16 @@ using Delays = boost::icl::interval_map<std::int64_t, std::int64_t, boost::icl::
 constexpr Duration kLook = 20ms;
 
 /// Also just before a life's first reading, and just after its last.
-std::optional<Duration> show_offset_near(const CheckContext& hearing, NodeId node, TrueTime at) {
-  const SampleTrack& clock = hearing.sample_clocks[node];
-  const std::optional<std::size_t> life = hearing.history.node(node).life_at(at);
+std::optional<Duration> show_offset_near(const CheckContext& context, NodeId node, TrueTime at) {
+  const SampleTrack& clock = context.sample_clocks[node];
+  const std::optional<std::size_t> life = context.history.node(node).life_at(at);
   const std::optional<Duration> offset = life ? clock.count.offset_near(at, *life) : std::nullopt;
   return offset ? std::optional(*offset + clock.renumbering_at(at)) : std::nullopt;
 }
 
-bool is_shifted(const CheckContext& hearing, const Delivery& delivery) {
-  return hearing.right_shift(delivery.stream, delivery.receiver, start_of(delivery.time)) != 0ns ||
-         hearing.right_shift(delivery.stream, delivery.receiver, end_of(delivery.time)) != 0ns;
+bool is_shifted(const CheckContext& context, const Delivery& delivery) {
+  return context.right_shift(delivery.stream, delivery.receiver, start_of(delivery.time)) != 0ns ||
+         context.right_shift(delivery.stream, delivery.receiver, end_of(delivery.time)) != 0ns;
 }
 
 void forget_in(auto& logs, TrueTime limit) {
@@ -180,7 +180,7 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery, NodeId sender)
   }
   paths.end_outages = context_.history.node(sender).not_in_show + outages_of(context_, delivery.receiver);
   paths.end_outages += times_not_sent(context_, delivery.stream, sender);
-  paths.end_outages += doubtful_name(context_, delivery.stream, delivery.receiver);
+  paths.end_outages += with_other_ids(context_, delivery.stream, sender, delivery.receiver);
   return paths;
 }
 

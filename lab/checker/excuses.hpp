@@ -28,7 +28,7 @@ struct Delivery {
 
 class Excuses {
  public:
-  explicit Excuses(const CheckContext& hearing) : context_(hearing) {}
+  explicit Excuses(const CheckContext& context) : context_(context) {}
 
   void hear(const ReportedStatus& testimony);
   void forget_before(TrueTime limit);

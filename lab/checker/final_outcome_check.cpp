@@ -32,18 +32,18 @@ Spans outputs_of(const Request& request, NodeId receiver, const AllowedRoutes& r
 }
 
 /// A controller that takes over a queue says `superseded` of whatever it cannot carry out.
-bool may_have_changed_leader(const CheckContext& hearing, NodeId receiver, Span wait) {
-  const std::vector<NodeId> controllers = controllers_of(hearing.show);
-  if (controllers.size() > 1) return intersects(out_of_touch(hearing, receiver), wait);
-  return intersects(outages_of(hearing, controllers.front()) + hearing.history.store_outages(), wait);
+bool may_have_changed_leader(const CheckContext& context, NodeId receiver, Span wait) {
+  const std::vector<NodeId> controllers = controllers_of(context.show);
+  if (controllers.size() > 1) return intersects(out_of_touch(context, receiver), wait);
+  return intersects(outages_of(context, controllers.front()) + context.history.store_outages(), wait);
 }
 
-bool has_cause(const CheckContext& hearing, const Rack& rack, const Request& request) {
+bool has_cause(const CheckContext& context, const Rack& rack, const Request& request) {
   const Span wait = between(request.accepted, request.closed + 1ns);
-  if (request.is_retry() || lost_a_copy(hearing, rack.node, wait) || may_have_changed_leader(hearing, rack.node, wait))
+  if (request.is_retry() || lost_a_copy(context, rack.node, wait) || may_have_changed_leader(context, rack.node, wait))
     return true;
 
-  const AllowedRoutes routes = rack.intent.during(request.accepted - 1ns, request.closed);
+  const AllowedRoutes routes = rack.expected.during(request.accepted - 1ns, request.closed);
   const auto may_find_no_route = [&](const evidence::Edited& edit) {
     return edit.channels == 0 && contains(routes.silent, std::int64_t{edit.output});
   };
@@ -51,52 +51,52 @@ bool has_cause(const CheckContext& hearing, const Rack& rack, const Request& req
     return true;
 
   const Spans outputs = outputs_of(request, rack.node, routes);
-  return std::ranges::any_of(hearing.requests.all(), [&](const Request& other) {
+  return std::ranges::any_of(context.requests.all(), [&](const Request& other) {
     if (&other == &request || other.accepted > request.closed || other.closed < request.accepted) return false;
     if (other.reply.order == 0) return false;
     if (other.is_apply()) return true;
     if (other.head.deed == Deed::withdraw) return other.head.scene == request.head.request;
     if (!changes_outputs(other)) return other.head.scene == request.head.scene;
     return intersects(outputs_of(other, rack.node, routes), outputs) &&
-           !comes_before(hearing, rack.node, other, request);
+           !comes_before(context, rack.node, other, request);
   });
 }
 
 bool took_effect(Outcome outcome) { return outcome == Outcome::acknowledged || outcome == Outcome::unprotected; }
 
-bool may_be_forgotten(const CheckContext& hearing, TrueTime said, TrueTime unsaid) {
+bool may_be_forgotten(const CheckContext& context, TrueTime said, TrueTime unsaid) {
   const auto meanwhile = [&](TrueTime loss) { return said <= loss && loss <= unsaid; };
-  if (std::ranges::none_of(store_losses(hearing), meanwhile)) return false;
-  for (NodeId node = 0; node < hearing.node_count(); ++node) {
-    const bool keeps_words = hearing.is_device(node) || hearing.is_grandmaster(node);
-    if (keeps_words && std::ranges::any_of(hearing.history.node(node).lost_disks, meanwhile)) return true;
+  if (std::ranges::none_of(store_losses(context), meanwhile)) return false;
+  for (NodeId node = 0; node < context.node_count(); ++node) {
+    const bool keeps_words = context.is_device(node) || context.is_grandmaster(node);
+    if (keeps_words && std::ranges::any_of(context.history.node(node).lost_disks, meanwhile)) return true;
   }
   return false;
 }
 
 }  // namespace
 
-void judge_supersessions(CheckContext& hearing, const Rack& rack) {
-  for (const Request& request : hearing.requests.all()) {
+void judge_supersessions(CheckContext& context, const Rack& rack) {
+  for (const Request& request : context.requests.all()) {
     const auto settled = request.settled.find(rack.node);
     if (settled == request.settled.end() || settled->second.outcome != Outcome::superseded) continue;
-    if (!changes_outputs(request) || has_cause(hearing, rack, request)) continue;
-    hearing.report[Promise::ack].add(
-        {request.closed, hearing.name(rack.node),
+    if (!changes_outputs(request) || has_cause(context, rack, request)) continue;
+    context.report[Promise::ack].add(
+        {request.closed, context.name(rack.node),
          fmt::format("request {} was superseded, though nothing came after it there", request.reply.order)});
   }
 }
 
-void judge_changes_of_mind(CheckContext& hearing) {
-  for (const auto& [id, words] : hearing.requests.last_words()) {
+void judge_changes_of_mind(CheckContext& context) {
+  for (const auto& [id, words] : context.requests.last_words()) {
     for (std::size_t next = 1; next < words.size(); ++next) {
       const auto& [said, before] = words[next - 1];
       const auto& [unsaid, after] = words[next];
       if (took_effect(before.outcome) == took_effect(after.outcome)) continue;
       // A request that is turned away at the door may have other contents than the one with its id.
       if (before.order == 0 || after.order == 0) continue;
-      if (may_be_forgotten(hearing, said, unsaid)) continue;
-      hearing.report[Promise::ack].add(
+      if (may_be_forgotten(context, said, unsaid)) continue;
+      context.report[Promise::ack].add(
           {unsaid, "the crew",
            took_effect(after.outcome)
                ? fmt::format("was told that request {} had failed, and then that it was acknowledged", after.order)

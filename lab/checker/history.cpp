@@ -6,6 +6,7 @@
 
 #include "base/overloaded.hpp"
 #include "checker/limits.hpp"
+#include "checker/lineage.hpp"
 #include "checker/show_versions.hpp"
 
 namespace corvane::checker {
@@ -85,7 +86,7 @@ Spans NodeHistory::off() const {
 }
 
 bool History::add(const evidence::Record& record) {
-  if (std::holds_alternative<evidence::End>(record.fact) || ShowVersions::concerns(record)) return true;
+  if (std::holds_alternative<evidence::End>(record.fact) || ShowVersions::concerns(record) || Lineage::concerns(record)) return true;
   events_.insert(record.at);
   return std::visit(Overloaded{[&](const evidence::LinkFaultBegan& began) {
                                  return began.link < links_.size() && open_.emplace(began.id, record).second;
@@ -113,14 +114,23 @@ bool History::begin(TrueTime at, const evidence::NodeFaultBegan& began) {
     if (has_power) lives.back() = {lives.back().lower(), at.ns};
     return has_power;
   }
-  if (const auto* press = std::get_if<show::Press>(&began.fault)) {
-    if (press->button != platform::Button::accept_reference) orders_.emplace(at, began.node);
-    if (press->button == platform::Button::declare_off) declarations_.emplace(at, began.node);
-    if (press->button == platform::Button::set_clock) nodes_[began.node].clock_orders.push_back(at);
-  }
+  if (const auto* press = std::get_if<show::Press>(&began.fault)) add_order(at, {began.node, press->button});
   if (const auto* order = std::get_if<show::AcceptCable>(&began.fault))
-    acceptances_.push_back({at, began.node, *order});
+    add_order(at, {began.node, platform::Button::accept_cable, order->port});
   return open_.emplace(began.id, evidence::Record{at, began}).second;
+}
+
+void History::add_order(TrueTime at, const evidence::Ordered& order) {
+  using platform::Button;
+  if (order.node >= nodes_.size()) return;
+  events_.insert(at);
+  if (order.button == Button::accept_cable) {
+    acceptances_.insert(std::ranges::upper_bound(acceptances_, at, {}, &Acceptance::at), {at, order.node, {order.port}});
+    return;
+  }
+  if (order.button != Button::accept_reference) orders_.emplace(at, order.node);
+  if (order.button == Button::declare_off) declarations_.emplace(at, order.node);
+  if (order.button == Button::set_clock) nodes_[order.node].clock_orders.push_back(at);
 }
 
 void History::finish(const evidence::Record& began, TrueTime at) {

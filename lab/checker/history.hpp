@@ -77,6 +77,9 @@ class History {
   /// Takes the conductor's records. False when one names a node, a link or a fault that there is not.
   bool add(const evidence::Record& record);
 
+  /// One that a client gave through a controller.
+  void add_order(TrueTime at, const evidence::Ordered& order);
+
   void add_outside(LinkId link, const show::LinkFault& fault, Span span);
   void add_outside(NodeId node, const show::NodeFault& fault, Span span);
 

@@ -8,16 +8,16 @@ namespace corvane::checker {
 namespace {
 
 /// Samples of a picture, or a packet whose time would not fit in 64 bits.
-bool names_no_packet(const evidence::Fact& fact, const CheckContext& hearing) {
+bool names_no_packet(const evidence::Fact& fact, const CheckContext& context) {
   constexpr media::SampleTime kLast = media::sample_at(ShowTime{} + 24h * 365 * 97);
-  if (const auto* played = std::get_if<evidence::Played>(&fact); played && hearing.knows(played->stream)) {
-    return media::Cadence(hearing.format_of(played->stream)).is_video();
+  if (const auto* played = std::get_if<evidence::Played>(&fact); played && context.knows(played->stream)) {
+    return media::Cadence(context.format_of(played->stream)).is_video();
   }
   return std::visit(
       [&](const auto& it) {
         if constexpr (requires { it.stream + it.first + it.packets; }) {
-          return hearing.knows(it.stream) &&
-                 (it.first < 0 || it.first > media::Cadence(hearing.format_of(it.stream)).first_from(kLast));
+          return context.knows(it.stream) &&
+                 (it.first < 0 || it.first > media::Cadence(context.format_of(it.stream)).first_from(kLast));
         }
         return false;
       },

@@ -15,7 +15,7 @@ namespace corvane::checker {
 
 class JudgeSet {
  public:
-  explicit JudgeSet(CheckContext& hearing) : context_(hearing) {}
+  explicit JudgeSet(CheckContext& context) : context_(context) {}
 
   /// How far the hearing must run ahead of the judging.
   Duration lead() const;

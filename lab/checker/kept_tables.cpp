@@ -1,5 +1,7 @@
 #include "checker/kept_tables.hpp"
 
+#include "checker/requests.hpp"
+
 namespace corvane::checker {
 
 /// Sums of times must not overflow, whatever a damaged record says.
@@ -36,9 +38,13 @@ void read_kept_tables(evidence::FileReader& file, std::map<NodeId, KeptTable>& i
         table = std::move(later);
         feeds = &table.live;
       }
+    } else if (const auto* delay = std::get_if<evidence::KeptDelay>(&record->fact)) {
+      if (last_receiver && !is_needless) into[*last_receiver].delays[delay->output] = delay->delay_samples;
     } else if (const auto* route = std::get_if<evidence::KeptRoute>(&record->fact)) {
       if (!feeds || (route->stream >= hardware.streams.size() && !media::is_foreign(route->stream))) return reject();
-      feeds->insert(Feed::of(*route, route->stream));
+      Feed feed = Feed::of(*route, route->stream);
+      if (feed.delay_samples < 0) feed.delay_samples = kOwnDelay;
+      feeds->insert(feed);
     }
   }
 }

@@ -14,6 +14,7 @@ struct KeptTable {
   std::map<std::int64_t, Feeds> armed;  ///< what it comes to at the stamp of each armed change
   bool from_store = false;              ///< the device begins without it
   std::map<evidence::NameKey, Feeds> scenes;
+  std::map<media::OutputId, std::int32_t> delays;  ///< of the silent outputs that have their own
   Feeds outdated;  ///< what it may play until it has caught up, from a disk that is older than the store
 };
 

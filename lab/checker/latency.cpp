@@ -19,20 +19,20 @@ constexpr Duration kLongestWait = 6s;
 
 bool differ(Duration one, Duration other) { return media::samples_in(one) != media::samples_in(other); }
 
-std::set<Duration> latencies_during(const CheckContext& hearing, NodeId node, Span span) {
+std::set<Duration> latencies_during(const CheckContext& context, NodeId node, Span span) {
   std::set<Duration> latencies;
-  for (const auto& [version, times] : hearing.running.at(node)) {
-    if (intersects(times, span)) latencies.insert(hearing.versions.latency_of(version));
+  for (const auto& [version, times] : context.running.at(node)) {
+    if (intersects(times, span)) latencies.insert(context.versions.latency_of(version));
   }
   return latencies;
 }
 
 /// Whether devices are on different times, or have lately been.
-bool has_two_times(const CheckContext& hearing, TrueTime at) {
+bool has_two_times(const CheckContext& context, TrueTime at) {
   std::optional<Duration> first;
-  for (NodeId node = 0; node < hearing.node_count(); ++node) {
-    const SampleTrack& clock = hearing.sample_clocks[node];
-    if (!hearing.is_device(node)) continue;
+  for (NodeId node = 0; node < context.node_count(); ++node) {
+    const SampleTrack& clock = context.sample_clocks[node];
+    if (!context.is_device(node)) continue;
     if (intersects(clock.renumbered(), between(at - kLongestWait, at + 1s))) return true;
     const std::optional<Duration> offset = clock.show_offset_at(at);
     if (!first) first = offset;
@@ -129,12 +129,13 @@ std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime 
   if (is_recent && has_two_times(context_, at)) return std::nullopt;
   std::set<Duration> latencies = latencies_during(context_, node, span);
   const std::vector<const Request*>& applies = context_.requests.applies();
-  const auto last = std::find_if(applies.rbegin(), applies.rend(), [&](auto* it) { return it->accepted <= at; });
+  const auto led = [&](const Request* it) { return context_.lineage.find(it->version)->led; };
+  const auto last = std::find_if(applies.rbegin(), applies.rend(), [&](auto* it) { return led(it) <= at && !it->is_retry(); });
   if (latencies.size() == 1) {
     // A controller that has lost every copy of the show changes from its own file's latency, which may be any.
     const auto is_before = [&](TrueTime loss) { return loss < at; };
     const bool waits = std::any_of(last, applies.rend(), [&](const Request* it) {
-      return at < it->accepted + kCatchingUp && it->reply.stamp > stamp.n;
+      return at < led(it) + kCatchingUp && it->reply.stamp > stamp.n;
     });
     if (waits && std::ranges::any_of(store_losses(context_), is_before)) return std::nullopt;
     return Known{*latencies.begin()};
@@ -143,7 +144,9 @@ std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime 
   if (last == applies.rend() || !(*last)->is_acknowledged() || !(*last)->reply.stamp) return std::nullopt;
   const Request& apply = **last;
   const Duration after = context_.versions.latency_of(apply.head.scene);
-  const Span telling = between(apply.accepted - kCatchingUp, apply.accepted + kCatchingUp);
+  const Span telling = between(apply.accepted - kCatchingUp, led(&apply) + kCatchingUp);
+  // A version whose commit was held up comes after its own sample.
+  if (led(&apply) > apply.accepted + kShortestNotice) return std::nullopt;
   if (intersects(out_of_touch(context_, node), telling) || latencies.erase(after) == 0) return std::nullopt;
   if (latencies_during(context_, node, between(start_of(telling), apply.accepted)) != latencies) return std::nullopt;
   return stamp.n >= *apply.reply.stamp ? Known{after} : Known{*latencies.begin(), true};

@@ -12,7 +12,7 @@ namespace corvane::checker {
 /// The ledgers hold each block to the latency that its device says it has. This holds that word to the applies.
 class LatencyJudge {
  public:
-  explicit LatencyJudge(CheckContext& hearing) : context_(hearing) {}
+  explicit LatencyJudge(CheckContext& context) : context_(context) {}
 
   /// A LatencyChanged.
   void hear(const ReportedStatus& testimony);

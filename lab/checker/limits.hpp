@@ -69,11 +69,11 @@ inline constexpr Duration kFirstPacket = media::kRoutePatience + 105ms;
 /// For a controller and a device that can talk to bring an old or empty disk up to date, whichever of them has it.
 inline constexpr Duration kCatchingUp = 1s;
 
-/// For a controller to open an empty store and save its file's show there.
-inline constexpr Duration kFirstCommit = 100ms;
+/// For a controller with an empty store to be sure that the boxes which it hears have no show.
+inline constexpr Duration kFounding = 1500ms;
 
-/// A request that waits behind others for the same outputs reaches its receiver within this.
-inline constexpr Duration kLongestQueue = 5s;
+/// For a controller to save the show that it has founded or fetched.
+inline constexpr Duration kFirstCommit = 100ms;
 
 /// Once a disk is up to date, and with twice the latency, for the device to join the right streams and switch to them.
 inline constexpr Duration kSwitchOver = 250ms;

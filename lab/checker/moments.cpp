@@ -47,15 +47,15 @@ bool Moment::leads(NodeId node) const {
 
 TrueTime Moment::settled_at(NodeId node) const { return std::max(calm_since, slewed_by[node]) + kSettling; }
 
-Moments::Moments(CheckContext& hearing)
-    : context_(hearing),
-      reach_(hearing.show, hearing.history, has_coarse_stamps(hearing.report.manifest)),
-      declarations_(hearing),
-      claims_(hearing.node_count()),
-      slewed_by_(hearing.node_count()) {
-  for (NodeId node = 0; node < hearing.node_count(); ++node) {
-    next_thaw_.push_back(thaw_after(hearing.history.node(node).frozen, {}));
-    for (const Span lost : hearing.history.node(node).unwitnessed) evidence_ends_.insert(start_of(lost));
+Moments::Moments(CheckContext& context)
+    : context_(context),
+      reach_(context.show, context.history, has_coarse_stamps(context.report.manifest)),
+      declarations_(context),
+      claims_(context.node_count()),
+      slewed_by_(context.node_count()) {
+  for (NodeId node = 0; node < context.node_count(); ++node) {
+    next_thaw_.push_back(thaw_after(context.history.node(node).frozen, {}));
+    for (const Span lost : context.history.node(node).unwitnessed) evidence_ends_.insert(start_of(lost));
   }
 }
 

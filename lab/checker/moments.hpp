@@ -46,7 +46,7 @@ struct Moment {
 
 class Moments {
  public:
-  explicit Moments(CheckContext& hearing);
+  explicit Moments(CheckContext& context);
 
   void hear(const ReportedStatus& testimony);
 

@@ -7,9 +7,6 @@ namespace corvane::checker {
 
 /// Where a controller read a name by a show that had been replaced, the edit becomes what its client meant. So what
 /// the controller made of it is a route that nobody asked for.
-void reread_names(CheckContext& hearing);
-
-/// An old store that answers a late copy of an apply records its own show with it. That takes no show back.
-void reread_repeated_applies(CheckContext& hearing);
+void reread_names(CheckContext& context);
 
 }  // namespace corvane::checker

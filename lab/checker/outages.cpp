@@ -31,7 +31,7 @@ bool takes_unrecorded(const LinkEpisode& episode) {
 /// What a path goes through, gathered link by link and node by node.
 class Ordeal {
  public:
-  explicit Ordeal(const CheckContext& hearing) : context_(hearing), lag_(order_lag(hearing.report.manifest)) {}
+  explicit Ordeal(const CheckContext& context) : context_(context), lag_(order_lag(context.report.manifest)) {}
 
   void add(NodeId node) {
     const Spans out = outages_of(context_, node);
@@ -90,29 +90,29 @@ class Ordeal {
 
 }  // namespace
 
-Spans outages_of(const CheckContext& hearing, NodeId node) {
-  const NodeHistory& history = hearing.history.node(node);
-  const Duration lag = order_lag(hearing.report.manifest);
+Spans outages_of(const CheckContext& context, NodeId node) {
+  const NodeHistory& history = context.history.node(node);
+  const Duration lag = order_lag(context.report.manifest);
   return prolonged(history.off(), lag) + prolonged(history.frozen, lag + kBacklog) + history.not_in_show;
 }
 
-Spans outages_of(const CheckContext& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic,
+Spans outages_of(const CheckContext& context, const std::vector<show::Hop>& path, wire::Traffic traffic,
                  const std::vector<Join>& joins) {
-  Ordeal ordeal(hearing);
+  Ordeal ordeal(context);
   for (const show::Hop& hop : path) {
-    if (hop == path.front()) ordeal.add(hearing.show.links[hop.link].from(hop.direction).node);
+    if (hop == path.front()) ordeal.add(context.show.links[hop.link].from(hop.direction).node);
     ordeal.add(hop, traffic);
-    ordeal.add(hearing.show.links[hop.link].to(hop.direction).node);
+    ordeal.add(context.show.links[hop.link].to(hop.direction).node);
   }
-  return ordeal.outages(joins, traffic == wire::Traffic::control ? kRelearning : relearning(hearing.report.manifest));
+  return ordeal.outages(joins, traffic == wire::Traffic::control ? kRelearning : relearning(context.report.manifest));
 }
 
-Spans faults_on(const CheckContext& hearing, const std::vector<show::Hop>& path) {
+Spans faults_on(const CheckContext& context, const std::vector<show::Hop>& path) {
   Spans times;
   for (const show::Hop& hop : path) {
-    const show::Link& link = hearing.show.links[hop.link];
-    times += outages_of(hearing, link.upper.node) + outages_of(hearing, link.lower.node);
-    for (const LinkEpisode& episode : hearing.history.link(hop.link)) times += episode.span;
+    const show::Link& link = context.show.links[hop.link];
+    times += outages_of(context, link.upper.node) + outages_of(context, link.lower.node);
+    for (const LinkEpisode& episode : context.history.link(hop.link)) times += episode.span;
   }
   return times;
 }

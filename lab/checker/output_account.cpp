@@ -25,13 +25,13 @@ OutputAccount::OutputAccount(Books& books, NodeId receiver, std::size_t life, me
       life_(life),
       output_(output),
       stream_(stream),
-      cadence_(books.hearing.format_of(stream)),
+      cadence_(books.context.format_of(stream)),
       units_per_packet_(cadence_.is_video() ? 1 : cadence_.stamp(1).n),
-      playout_(media::time_of({cadence_.playout_offset(books.hearing.longest_latency())}) - ShowTime{}) {
-  const Span span = books.hearing.history.node(receiver).lives[life];
+      playout_(media::time_of({cadence_.playout_offset(books.context.longest_latency())}) - ShowTime{}) {
+  const Span span = books.context.history.node(receiver).lives[life];
   judged_until_ = start_of(span);
-  life_ends_ = std::min(books.hearing.history.node(receiver).witnessed_until(life), books.hearing.history.end());
-  last_stamp_ = life_ends_ - playout_ - order_lag(books.hearing.report.manifest);
+  life_ends_ = std::min(books.context.history.node(receiver).witnessed_until(life), books.context.history.end());
+  last_stamp_ = life_ends_ - playout_ - order_lag(books.context.report.manifest);
 }
 
 // ---- CheckContext
@@ -97,7 +97,7 @@ void OutputAccount::show(TrueTime at, const evidence::Shown& shown) {
 bool OutputAccount::is_misread(TrueTime at, const Spans& packets) const {
   const Span whole = hull(packets);
   const Duration length = media::time_of(cadence_.stamp(whole.upper())) - media::time_of(cadence_.stamp(whole.lower()));
-  const Spans times = prolonged(misread_file(books_.hearing, stream_, receiver_), playout_);
+  const Spans times = prolonged(misread_file(books_.context, stream_, receiver_), playout_);
   return contains(times, between(at - length, at));
 }
 
@@ -129,15 +129,15 @@ std::optional<std::int64_t> OutputAccount::enter(TrueTime at, Span units, Outcom
 
   played_ += units;
   first_played_ = first_played_.value_or(at);
-  books_.hearing.report.media.packets_played += count(packets);
-  books_.hearing.report[Promise::play].exercised |= !media::is_foreign(stream_);
-  books_.hearing.report[Promise::gaps].exercised = true;
+  books_.context.report.media.packets_played += count(packets);
+  books_.context.report[Promise::play].exercised |= !media::is_foreign(stream_);
+  books_.context.report[Promise::gaps].exercised = true;
   return slip;
 }
 
 void OutputAccount::report(TrueTime at, const media::Gap& gap) {
   const Span packets{gap.first, gap.first + gap.packets};
-  books_.hearing.report.media.gaps_reported += gap.packets;
+  books_.context.report.media.gaps_reported += gap.packets;
   Spans surplus = gaps_.report(packets);
   // A switch at a given time can fall inside a packet. The routes before and after it then each miss a part.
   for (const Spell& spell : spells_) {
@@ -157,7 +157,7 @@ void OutputAccount::report(TrueTime at, const media::Gap& gap) {
 void OutputAccount::count_deliveries(const media::RouteStats& stats) {
   const std::uint64_t total =
       stats.legs.red.received + stats.legs.red.late + stats.legs.blue.received + stats.legs.blue.late;
-  books_.hearing.report.media.deliveries += total - (total >= deliveries_ ? deliveries_ : 0);
+  books_.context.report.media.deliveries += total - (total >= deliveries_ ? deliveries_ : 0);
   deliveries_ = total;
 }
 
@@ -167,7 +167,7 @@ void OutputAccount::judge(TrueTime until, TrueTime heard) {
   until = std::min(until, last_stamp_);
   if (until > judged_until_) {
     // Without a clock it can have played nothing, and any packets of the right number will do for those it missed.
-    const Duration nominal = books_.hearing.show.start - ShowTime{};
+    const Duration nominal = books_.context.show.start - ShowTime{};
     const auto clock = [&](TrueTime at) { return ShowTime{at.ns} + clock_offset(at).value_or(nominal); };
     const auto first_from = [&](TrueTime at) { return cadence_.first_from(media::sample_at(clock(at))); };
     const Span packets{next_.value_or(first_from(judged_until_)), first_from(until)};
@@ -199,20 +199,20 @@ void OutputAccount::judge(const Delivery& delivery) {
 
 /// Takes what was muted as it fired out of what was played, and returns the packets for which that was right.
 Spans OutputAccount::judge_muting(Span units) {
-  const CheckContext& hearing = books_.hearing;
+  const CheckContext& context = books_.context;
   const Muting& muting = books_.muting[{receiver_, life_}];
-  const bool must_mute = hearing.show.nodes[receiver_].mute_when_unlocked;
+  const bool must_mute = context.show.nodes[receiver_].mute_when_unlocked;
   if ((!must_mute && muting.muted.empty()) || !clock_offset(judged_until_)) return {};
   const Span near = between(judged_until_ - 1s, judged_until_ + playout_ + kLongestDelay + 3s);
   const auto samples_of = [&](const Spans& times) {
     const auto at = [&](TrueTime time) { return media::sample_at(ShowTime{time.ns} + *clock_offset(time)).n; };
     return mapped(times & near, [&](Span span) { return Span{at(start_of(span)), at(end_of(span))}; });
   };
-  const Duration notice = kMuting + order_lag(hearing.report.manifest);
+  const Duration notice = kMuting + order_lag(context.report.manifest);
   // A frozen device says nothing. The evidence does not tell whether an apply has changed the setting.
-  const bool is_judged = must_mute && hearing.versions.empty();
+  const bool is_judged = must_mute && context.versions.empty();
   const Spans awake =
-      (muting.unlocked & between({}, is_judged ? life_ends_ : TrueTime{})) - hearing.history.node(receiver_).frozen;
+      (muting.unlocked & between({}, is_judged ? life_ends_ : TrueTime{})) - context.history.node(receiver_).frozen;
   const Spans allowed = must_mute ? samples_of(prolonged(muting.unlocked & near, notice)) : Spans{};
 
   Spans excused;
@@ -245,7 +245,7 @@ void OutputAccount::judge_missing(const Delivery& delivery, const Spans& gaps, c
   Spans excused = books_.excuses.excused(delivery) + muted;
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
   const Spans avoidable = gaps - excused;
-  MediaFigures& figures = books_.hearing.report.media;
+  MediaFigures& figures = books_.context.report.media;
   figures.gaps_true += count(gaps);
   figures.avoidable_gaps += count(avoidable);
   if (cadence_.is_video()) {
@@ -269,7 +269,7 @@ Spans OutputAccount::excused_by_two_times(const Delivery& delivery, const Spans&
   for (const Span gap : gaps) {
     const TrueTime at = time_of(gap.lower(), judged_until_);
     if (!sounded_until(gap.lower(), gaps - moves_) || !books_.excuses.only_renumbering_near(delivery, at)) continue;
-    const std::int64_t right = cadence_.packets_in(books_.hearing.right_shift(stream_, receiver_, at + playout_));
+    const std::int64_t right = cadence_.packets_in(books_.context.right_shift(stream_, receiver_, at + playout_));
     const std::int64_t early_by = right - shift_before(gap.lower() * units_per_packet_);
     const auto next = shifts_.lower_bound(gap.lower() * units_per_packet_);
     // A late output skips only under its new stamps, and so before the first sound in their ledger.
@@ -305,7 +305,7 @@ bool OutputAccount::sounded_until(media::PacketNumber packet, const Spans& gaps)
 void OutputAccount::count_damaged_frames(const Spans& gaps) {
   const std::int64_t packets = cadence_.packets_per_frame();
   const auto frames_of = [&](Span gap) { return Span{gap.lower() / packets, (gap.upper() + packets - 1) / packets}; };
-  books_.hearing.report.media.damaged_frames += count(mapped(gaps, frames_of));
+  books_.context.report.media.damaged_frames += count(mapped(gaps, frames_of));
 }
 
 void OutputAccount::tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable) {
@@ -318,17 +318,17 @@ void OutputAccount::tally_latency(const Delivery& delivery, const Spans& excused
   std::erase_if(singled_out_, [&](const SingledOut& run) { return run.packets.upper() <= delivery.packets.upper(); });
 
   // All that is known of a packet that never reached the converter is that the latency was not enough for it.
-  if (!avoidable.empty()) books_.ready.add(books_.hearing.show.latency + 1us, count(avoidable));
+  if (!avoidable.empty()) books_.ready.add(books_.context.show.latency + 1us, count(avoidable));
 }
 
 void OutputAccount::await_reports(TrueTime heard) {
   const TrueTime complete = heard - evidence::kLongestRun - 1s;
-  life_heard_ = complete >= life_ends_ || heard - 1s >= books_.hearing.history.end();
+  life_heard_ = complete >= life_ends_ || heard - 1s >= books_.context.history.end();
   if (!gaps_.awaits_reports()) return;
-  const NodeHistory& history = books_.hearing.history.node(receiver_);
+  const NodeHistory& history = books_.context.history.node(receiver_);
   const bool killed = history.lives[life_].upper() != kForever;
   const bool is_seen_out = life_heard_ && life_ends_ == end_of(history.lives[life_]);
-  const evidence::Manifest& manifest = books_.hearing.report.manifest;
+  const evidence::Manifest& manifest = books_.context.report.manifest;
   const Duration notice = (is_seen_out && !can_stall(manifest) ? kGapNoticed : kGapReport) + order_lag(manifest);
   const TrueTime stamped = last_clear(history.frozen, life_heard_ ? life_ends_ : complete, notice) - playout_;
   const media::SampleTime limit = media::sample_at(ShowTime{stamped.ns} + clock_offset(stamped).value_or(0ns));
@@ -337,7 +337,7 @@ void OutputAccount::await_reports(TrueTime heard) {
     forget_before(packets, cadence_.first_heard(limit - delay));
     not_due += packets;
   }
-  const ClockTrack& clock = books_.hearing.sample_clocks[receiver_].count;
+  const ClockTrack& clock = books_.context.sample_clocks[receiver_].count;
   for (const Span run : gaps_.give_up(cadence_.first_from(limit), not_due)) {
     const TrueTime due = time_of(run.lower(), judged_until_) + playout_ + kGapReport;
     const bool stalled = killed && !clock.offset_at(std::min(due, life_ends_ - kBetweenReadings));
@@ -347,7 +347,7 @@ void OutputAccount::await_reports(TrueTime heard) {
 
 void OutputAccount::close() {
   // The life's last moments are left out on both sides: its receiver had no time to report them.
-  MediaFigures& figures = books_.hearing.report.media;
+  MediaFigures& figures = books_.context.report.media;
   figures.gaps_true -= count(gaps_.give_up(kForever));
   figures.gaps_reported -= gaps_.reports_ahead();
   for (const auto& [kind, complaint] : complaints_) {
@@ -359,7 +359,7 @@ void OutputAccount::close() {
 void OutputAccount::complain_of_gaps(const Spans& packets, std::string_view what) {
   const auto deadline = [&](media::PacketNumber packet) { return time_of(packet, judged_until_) + playout_; };
   for (const Span run : packets) {
-    books_.hearing.report.media.note_missed(between(deadline(run.lower()), deadline(run.upper() - 1) + 1ms));
+    books_.context.report.media.note_missed(between(deadline(run.lower()), deadline(run.upper() - 1) + 1ms));
   }
   complain(Promise::play, judged_until_, packets, what, true);
 }
@@ -371,11 +371,11 @@ void OutputAccount::complain(Promise promise, TrueTime near, const Spans& packet
 }
 
 void OutputAccount::complain(Promise promise, TrueTime at, std::string what, bool is_gap) {
-  const CheckContext& hearing = books_.hearing;
-  const std::string stream = hearing.show.name_of(stream_);
+  const CheckContext& context = books_.context;
+  const std::string stream = context.show.name_of(stream_);
   const bool is_overdue = what.ends_with(kUnreportedInAStall);
-  books_.hearing.report[promise].add({at,
-                                      fmt::format("{} output {} ({})", hearing.name(receiver_), output_ + 1, stream),
+  books_.context.report[promise].add({at,
+                                      fmt::format("{} output {} ({})", context.name(receiver_), output_ + 1, stream),
                                       std::move(what), is_gap, is_overdue});
 }
 
@@ -388,7 +388,7 @@ const OutputAccount::Spell* OutputAccount::spell_of(Span units) const {
 
 Duration OutputAccount::latency_at(media::SampleTime stamp) const {
   const Spell* spell = spell_of({unit_from(stamp), unit_from(stamp) + 1});
-  return spell ? spell->latency : books_.hearing.show.latency;
+  return spell ? spell->latency : books_.context.show.latency;
 }
 
 // A route that stops and starts again between two of its packets leaves them in one run.
@@ -412,7 +412,7 @@ Spans OutputAccount::packets_of(const Spans& units) const {
 }
 
 std::optional<Duration> OutputAccount::clock_offset(TrueTime at) const {
-  return books_.hearing.sample_clocks[receiver_].count.offset_near(at, life_);
+  return books_.context.sample_clocks[receiver_].count.offset_near(at, life_);
 }
 
 TrueTime OutputAccount::time_of(media::PacketNumber packet, TrueTime near) const {

@@ -19,7 +19,7 @@ class OutputAccount {
  public:
   /// What all ledgers share.
   struct Books {
-    CheckContext& hearing;
+    CheckContext& context;
     RejoinJudge& rejoin;
     Excuses excuses;
     evidence::Histogram ready;                                  ///< of owed audio packets

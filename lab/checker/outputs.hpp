@@ -10,7 +10,7 @@ namespace corvane::checker {
 
 class OutputJudge {
  public:
-  explicit OutputJudge(CheckContext& hearing) : context_(hearing) {}
+  explicit OutputJudge(CheckContext& context) : context_(context) {}
 
   /// `slip` is how many samples after its proper place the block was put.
   void hear(const ReportedStatus& testimony, const evidence::Played& played, std::int64_t slip);

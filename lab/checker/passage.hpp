@@ -7,17 +7,17 @@
 namespace corvane::checker {
 
 /// When nothing of `traffic` can have come out of the far end of `path`.
-Spans blocked(const CheckContext& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic);
+Spans blocked(const CheckContext& context, const std::vector<show::Hop>& path, wire::Traffic traffic);
 
 /// When any fault might have kept a controller and `device` from talking, on both networks.
-Spans out_of_touch(const CheckContext& hearing, NodeId device);
+Spans out_of_touch(const CheckContext& context, NodeId device);
 
 /// The same, but for outages of the store.
-Spans out_of_reach(const CheckContext& hearing, NodeId device);
+Spans out_of_reach(const CheckContext& context, NodeId device);
 
 std::vector<NodeId> controllers_of(const show::Show& show);
 
-/// When the store came back old or empty. Several controllers share one that is on none of their disks.
-std::vector<TrueTime> store_losses(const CheckContext& hearing);
+/// When the store came back old or empty. A store that several controllers share is on none of their disks.
+std::vector<TrueTime> store_losses(const CheckContext& context);
 
 }  // namespace corvane::checker

@@ -19,7 +19,7 @@ constexpr char kUnreported[] = "fell silent with no route to report the gap";
 }  // namespace
 
 PatchJudge::PatchJudge(OutputAccount::Books& books, Rack& rack, std::size_t life)
-    : books_(books), context_(books.hearing), rack_(rack), life_(life), latency_(context_.show.latency) {
+    : books_(books), context_(books.context), rack_(rack), life_(life), latency_(context_.show.latency) {
   const Span span = context_.history.node(rack.node).lives[life];
   judged_until_ = start_of(span);
   last_stamp_ = std::min(context_.history.node(rack.node).witnessed_until(life), context_.history.end()) -
@@ -69,7 +69,7 @@ void PatchJudge::hear(TrueTime at, const control::TableStatus& table) {
 /// When it may play any table that it has ever had.
 Spans PatchJudge::stale() const {
   const Spans& frozen = context_.history.node(rack_.node).frozen;
-  return mapped(unconfirmed_ & rack_.intent.behind(), [&](Span span) {
+  return mapped(unconfirmed_ & rack_.expected.behind(), [&](Span span) {
     return between(start_of(span), first_clear(frozen, end_of(span), kSwitchOver + 2 * context_.longest_latency()));
   });
 }
@@ -77,7 +77,7 @@ Spans PatchJudge::stale() const {
 void PatchJudge::judge(TrueTime until) {
   rack_.without_time += context_.without_time[rack_.node];
   until = std::min(until, last_stamp_);
-  const ExpectedRoutes::Stages& stages = rack_.intent.stages();
+  const ExpectedRoutes::Stages& stages = rack_.expected.stages();
   const Spans excused = stale();
   while (judged_until_ < until) {
     const auto next = stages.upper_bound(judged_until_);
@@ -90,7 +90,7 @@ void PatchJudge::judge(TrueTime until) {
     const Span time = between(judged_until_, end);
     const Span stamps{next_.value_or(stamp_at(judged_until_)), stamp_at(end)};
     if (const AllowedRoutes& stage = std::prev(next)->second; contains(excused, time)) {
-      judge({time, stamps, rack_.intent.stale_at(judged_until_)});
+      judge({time, stamps, rack_.expected.stale_at(judged_until_)});
     } else if (&stage != calm_) {
       calm_ = judge({time, stamps, stage}) ? &stage : nullptr;
     }
@@ -246,7 +246,7 @@ Spans PatchJudge::without_table() const {
   const Spans& without_time = context_.without_time[rack_.node];
   if (controllers_of(context_.show).empty()) return without_time;
   const TrueTime powered = start_of(context_.history.node(rack_.node).lives[life_]);
-  const Span unanswered = between(powered, first_clear(rack_.intent.unconfirmable(), powered, kStartUp));
+  const Span unanswered = between(powered, first_clear(rack_.expected.unconfirmable(), powered, kStartUp));
   return without_time + (prolonged(without_time, kTableWait) & unanswered);
 }
 
@@ -271,7 +271,7 @@ void PatchJudge::close() {
     blame(Promise::play, feed, complaint.from, text, complaint.is_overdue);
 
     std::optional<TrueTime> promised;
-    for (const ExpectedRoutes::Step& step : rack_.intent.steps()) {
+    for (const ExpectedRoutes::Step& step : rack_.expected.steps()) {
       if (step.must <= complaint.from + 1ms && intersects(step.touched, feed.outputs())) promised = step.must;
     }
     if (!promised) continue;

@@ -8,13 +8,16 @@
 namespace corvane::checker {
 
 /// The other device's place that `version` gives to the box which is on `cables` at `at`.
-std::optional<NodeId> other_place_of(const CheckContext& hearing, const ShowVersion& version, NodeId cables,
+std::optional<NodeId> other_place_of(const CheckContext& context, const ShowVersion& version, NodeId cables,
                                      TrueTime at);
 
 /// Whose cables the box is on that `version` puts in `place`. They are that node's own, unless it is such a box.
-NodeId cables_of(const CheckContext& hearing, const ShowVersion& version, NodeId place, TrueTime at);
+NodeId cables_of(const CheckContext& context, const ShowVersion& version, NodeId place, TrueTime at);
 
-/// The same, by the last apply that had been accepted.
-NodeId cables_of(const CheckContext& hearing, NodeId place, TrueTime at);
+/// The place that the box on `cables` has under what it runs.
+std::optional<NodeId> place_of(const CheckContext& context, const Run& run, NodeId cables, TrueTime at);
+
+/// As the other cables_of(), by the version that a controller had taken up last.
+NodeId cables_of(const CheckContext& context, NodeId place, TrueTime at);
 
 }  // namespace corvane::checker

@@ -1,65 +1,22 @@
 #include "checker/play.hpp"
 
 #include "base/overloaded.hpp"
-#include "checker/absences.hpp"
 #include "checker/ack.hpp"
 #include "checker/final_outcome_check.hpp"
-#include "checker/first_files.hpp"
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
+#include "checker/table_replay.hpp"
 #include "control/validate.hpp"
 
 namespace corvane::checker {
 
-/// When the box that had the place may not know that it has lost it. A store that is lost may give it back.
-static Spans times_untold(const CheckContext& hearing, const Stay& stay) {
-  const TrueTime from{first(stay.may)};
-  const Spans apart = hearing.cut_off.at(stay.place) + store_behind(hearing) + store_without_pending_show(hearing);
-  std::vector<TrueTime> starts = store_losses(hearing);
-  for (const Span life : hearing.history.node(stay.place).lives) starts.push_back(start_of(life));
-  for (const Span moving : stay.may - stay.must) starts.push_back(start_of(moving));
-  starts.push_back(from);
-  Spans times;
-  for (const TrueTime at : starts) {
-    if (at >= from) times += between(at, first_clear(apart, at, kCatchingUp));
+PlayJudge::PlayJudge(CheckContext& context, AlignJudge& align, RejoinJudge& rejoin)
+    : context_(context), align_(align), books_{context, rejoin, Excuses(context)} {
+  for (NodeId node = 0; node < context.node_count(); ++node) {
+    if (context.is_device(node)) racks_.emplace(node, Rack{node, ExpectedRoutes(context, node)});
   }
-  return times;
-}
-
-PlayJudge::PlayJudge(CheckContext& hearing, AlignJudge& align, RejoinJudge& rejoin)
-    : context_(hearing), align_(align), books_{hearing, rejoin, Excuses(hearing)} {
-  for (NodeId node = 0; node < hearing.node_count(); ++node) {
-    if (hearing.is_device(node)) racks_.emplace(node, Rack{node, ExpectedRoutes(hearing, node)});
-  }
-  follow_boxes();
-}
-
-void PlayJudge::follow_boxes() {
-  // Two boxes may change places, so each is given what the other's was asked, and not what its box answers for.
-  std::map<NodeId, ExpectedRoutes::Stages> asked;
-  for (const Stay& stay : context_.stays) asked.try_emplace(stay.place, racks_.at(stay.place).intent.stages());
-  // The box that had the place plays on as it was, until it is told. Then it plays nothing there.
-  for (const Stay& stay : context_.stays) {
-    ExpectedRoutes& own = racks_.at(stay.place).intent;
-    const TrueTime from{first(stay.may)};
-    const Spans untold = times_untold(context_, stay);
-    own.follow({stay.place, stay.place, untold}, {{TrueTime{-kForever}, own.during(from, from)}});
-    const Spans told = (stay.must & context_.history.node(stay.place).not_in_show) - untold;
-    own.follow({stay.place, stay.place, told, told}, {{TrueTime{-kForever}, AllowedRoutes{}}});
-  }
-  for (const Stay& stay : context_.stays) {
-    racks_.at(stay.cables).intent.follow(stay, asked.at(stay.place));
-    for (const Span moving : stay.may - stay.must) {
-      const TrueTime served = first_clear(racks_.at(stay.cables).intent.out_of_touch(), end_of(moving), kCatchingUp);
-      context_.joins_of_all[stay.cables].push_back({between(start_of(moving), served)});
-    }
-    for (StreamId stream = 0; stream < context_.show.streams.size(); ++stream) {
-      const auto joins = context_.joins.find({stream, stay.place});
-      if (joins != context_.joins.end())
-        std::ranges::copy(joins->second, std::back_inserter(context_.joins[{stream, stay.cables}]));
-    }
-  }
+  replay_tables(context, racks_);
 }
 
 void PlayJudge::hear_patch(const ReportedStatus& testimony) {
@@ -68,7 +25,7 @@ void PlayJudge::hear_patch(const ReportedStatus& testimony) {
     const auto patch = patches_.find({testimony.node, testimony.life});
     if (patch != patches_.end()) act(patch->second);
   };
-  if (testimony.as<evidence::Boot>()) {
+  if (testimony.as<evidence::Boot>() && context_.has_table_steps()) {
     patches_.try_emplace({testimony.node, testimony.life}, books_, racks_.at(testimony.node), testimony.life);
   } else if (const auto* started = testimony.as<evidence::RouteStarted>()) {
     if (context_.knows(started->stream)) with_patch([&](PatchJudge& it) { it.start(testimony.at, *started); });
@@ -191,7 +148,7 @@ void PlayJudge::note_remnant(const ReportedStatus& testimony, const evidence::Ro
 
 void PlayJudge::judge(TrueTime until, TrueTime heard) {
   for (auto& [node, rack] : racks_) {
-    if (rack.intent.put_off_joins()) books_.excuses.forget_paths_to(node);
+    if (rack.expected.put_off_joins()) books_.excuses.forget_paths_to(node);
   }
   for (auto entry = ledgers_.begin(); entry != ledgers_.end();) {
     auto& [key, ledger] = *entry;
@@ -233,8 +190,8 @@ void PlayJudge::close(const Key& key, OutputAccount& ledger) {
   first = std::min(first, *ledger.first_played());
   const TrueTime powered = start_of(context_.history.node(node).lives[life]);
   // A route that is added later says nothing of how soon a receiver plays.
-  const ExpectedRoutes& intent = racks_.at(node).intent;
-  const ExpectedRoutes::Stages& stages = intent.stages();
+  const ExpectedRoutes& expected = racks_.at(node).expected;
+  const ExpectedRoutes::Stages& stages = expected.stages();
   if (life == 0 || stages.upper_bound(powered) != stages.upper_bound(*ledger.first_played())) return;
   const Span waiting = between(powered, *ledger.first_played());
   if (!(context_.history.node(node).not_in_show & waiting).empty()) return;
@@ -244,8 +201,8 @@ void PlayJudge::close(const Key& key, OutputAccount& ledger) {
   TrueTime possible = sending ? std::max(powered, start_of(sender.lives[*sending])) : powered;
   note_worst(context_.report.power_on_to_last_route, *ledger.first_played() - possible);
   // Nor, for a route that its disk may have lost, the time until a controller could be reached.
-  if (contains(intent.behind(), powered.ns) && !is_on_every_disk(intent.during({}, powered), output)) {
-    const TrueTime met = first_clear(intent.out_of_touch(), powered, 1ns);
+  if (contains(expected.behind(), powered.ns) && !is_on_every_disk(expected.during({}, powered), output)) {
+    const TrueTime met = first_clear(expected.out_of_touch(), powered, 1ns);
     if (met - kRelearning < *ledger.first_played()) possible = std::max(possible, met - kRelearning);
   }
   if (!is_remnant) note_worst(context_.report.power_on_to_playing, *ledger.first_played() - possible);
@@ -255,10 +212,14 @@ void PlayJudge::finish() {
   for (auto& [key, ledger] : ledgers_) close(key, ledger);
   for (auto& [key, ledger] : superseded_) close(key, ledger);
   for (auto& [key, patch] : patches_) patch.close();
-  judge_silent_routes();
-  for (const auto& [node, rack] : racks_) {
-    judge_acknowledgements(context_, racks_, node);
-    judge_supersessions(context_, rack);
+  if (context_.has_table_steps()) {
+    judge_silent_routes();
+    for (const auto& [node, rack] : racks_) {
+      judge_acknowledgements(context_, racks_, node);
+      judge_supersessions(context_, rack);
+    }
+  } else {
+    context_.report[Promise::play].exercised = false;
   }
   judge_changes_of_mind(context_);
   judge_answers(context_);
@@ -275,7 +236,7 @@ void PlayJudge::judge_silent_routes() {
     if (context_.show.nodes[route.receiver].mute_when_unlocked) continue;
     const Feed feed = Feed::of(route.media, stream);
     TrueTime until = context_.history.end();
-    for (const auto& [from, stage] : racks_.at(route.receiver).intent.stages()) {
+    for (const auto& [from, stage] : racks_.at(route.receiver).expected.stages()) {
       if (!stage.feeds.contains(feed) || !stage.is_certain(feed)) until = std::min(until, from);
     }
     const NodeId sender = context_.show.streams[stream].sender;

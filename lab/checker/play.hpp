@@ -17,7 +17,7 @@ namespace corvane::checker {
 
 class PlayJudge {
  public:
-  PlayJudge(CheckContext& hearing, AlignJudge& align, RejoinJudge& rejoin);
+  PlayJudge(CheckContext& context, AlignJudge& align, RejoinJudge& rejoin);
 
   void hear(const ReportedStatus& testimony);
 
@@ -33,7 +33,6 @@ class PlayJudge {
 
   OutputAccount* ledger_of(const ReportedStatus& testimony, media::OutputId output, StreamId stream);
   void learn(const evidence::Described& described);
-  void follow_boxes();
   void hear_patch(const ReportedStatus& testimony);
   void stop(const ReportedStatus& testimony, media::OutputId output, media::SampleTime from);
   OutputAccount* ledger_before_move(const ReportedStatus& testimony, const media::Gap& gap);

@@ -22,9 +22,9 @@ struct Rack {
   };
 
   NodeId node = 0;
-  ExpectedRoutes intent;
+  ExpectedRoutes expected;
   std::deque<Spell> spells;  ///< in the order started
-  Spans without_time{};      ///< as in the hearing, which forgets it before acknowledgements are judged
+  Spans without_time{};      ///< as in the context, which forgets it before acknowledgements are judged
   std::map<std::pair<PortId, StreamId>, Spans>
       arriving{};  ///< when each stream came in. Empty if nothing witnessed that
 };

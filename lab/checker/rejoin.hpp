@@ -12,8 +12,8 @@ namespace corvane::checker {
 
 class RejoinJudge {
  public:
-  RejoinJudge(CheckContext& hearing, const StatusJudge& status)
-      : context_(hearing), status_(status), devices_(hearing.node_count()) {}
+  RejoinJudge(CheckContext& context, const StatusJudge& status)
+      : context_(context), status_(status), devices_(context.node_count()) {}
 
   /// After the judge of `status` has seen the same moment.
   void judge(const Moment& moment);

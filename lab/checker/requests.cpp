@@ -22,7 +22,11 @@ void Requests::hear(const evidence::Record& record) {
                           if (unnamed_) return asked_.edits[edit.receiver].push_back(edit);
                           report_.evidence.add({record.at, "a controller", "took an edit that there cannot be"});
                         },
-                        [&](const evidence::Named& named) {
+                        [&](const evidence::Asked& asked) { asked_.asked = asked; },
+[&](const evidence::KeepsDelay&) {
+if (unnamed_ && asked_.edits.contains(unnamed_->receiver)) unnamed_->delay_samples = asked_.edits[unnamed_->receiver].back().delay_samples = kOwnDelay;
+},
+[&](const evidence::Named& named) {
                           if (unnamed_) asked_.named.emplace_back(*std::exchange(unnamed_, {}), named);
                         },
                         [&](const evidence::Included& included) { asked_.included.insert(included.receiver); },
@@ -69,7 +73,7 @@ bool Requests::is_pending(const Request& request) const {
 
 bool Requests::concerns(const evidence::Record& record) {
   using namespace evidence;
-  return is_one_of<Requested, Edited, Named, Included, Replied, Settled, KeysRetired, Told>(record.fact);
+  return is_one_of<Requested, Asked, KeepsDelay, Edited, Named, Included, Replied, Settled, KeysRetired, Told>(record.fact);
 }
 
 void Requests::hear_all(std::vector<evidence::Record> records) {
@@ -78,7 +82,12 @@ void Requests::hear_all(std::vector<evidence::Record> records) {
   std::map<evidence::NameKey, TrueTime> first;
   for (Request& request : all_) {
     request.first_asked = first.try_emplace(request.head.request, request.accepted).first->second;
-    if (request.is_apply() && !request.was_refused()) applies_.push_back(&request);
+  }
+}
+
+void Requests::list_applies() {
+  for (const Request& request : all_) {
+    if (request.version != 0) applies_.push_back(&request);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <map>
 #include <optional>
 #include <set>
@@ -12,9 +13,14 @@
 
 namespace corvane::checker {
 
+/// In place of the delay of an edit that names none.
+inline constexpr std::int32_t kOwnDelay = std::numeric_limits<std::int32_t>::min();
+
 /// One acceptance. A controller whose store has lost a request accepts its retry as another.
 struct Request {
   evidence::Requested head;
+  evidence::Asked asked;
+  evidence::VersionId version = 0;  ///< of the show, if it is an apply that made one
   std::map<NodeId, std::vector<evidence::Edited>> edits;
   std::vector<std::pair<evidence::Edited, evidence::Named>> named;  ///< each edit as the controller read it
   std::set<NodeId> included;
@@ -25,7 +31,11 @@ struct Request {
   evidence::Replied reply;              ///< that one, or else its first
   std::map<NodeId, evidence::Settled> settled;
 
-  bool is_apply() const { return head.deed == evidence::Deed::apply || head.deed == evidence::Deed::apply_removing; }
+  bool is_apply() const {
+    using evidence::Deed;
+    return head.deed == Deed::apply || head.deed == Deed::apply_removing || head.deed == Deed::keep || head.deed == Deed::reset;
+  }
+  control::Outcome outcome_at(NodeId receiver) const { return settled.contains(receiver) ? settled.at(receiver).outcome : reply.outcome; }
   bool was_refused() const { return reply.order == 0 || reply.outcome == control::Outcome::refused; }
   bool is_retry() const { return first_asked < accepted; }
   bool is_acknowledged() const { return reply.outcome == control::Outcome::acknowledged; }
@@ -49,8 +59,9 @@ class Requests {
   using LastWords = std::vector<std::pair<TrueTime, evidence::Replied>>;
   const std::map<evidence::NameKey, LastWords>& last_words() const { return last_words_; }
 
-  /// Those of them that may have changed the show.
+  /// Those of them that made a version of the show, once list_applies() has been called.
   const std::vector<const Request*>& applies() const { return applies_; }
+  void list_applies();
   const std::vector<std::pair<TrueTime, evidence::Told>>& told() const { return told_; }
 
   /// Whether neither it nor a retry of it was given a last word.

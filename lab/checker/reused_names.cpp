@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "checker/absences.hpp"
+#include "checker/limits.hpp"
+#include "checker/running_versions.hpp"
 
 namespace corvane::checker {
 namespace {
@@ -18,77 +19,63 @@ Names names_in(const std::vector<const ShowVersion*>& versions, StreamId origina
   return names;
 }
 
-/// Whether a file that has the stream gives another stream a name that this one has elsewhere.
-bool is_contested(const std::vector<const ShowVersion*>& versions, StreamId original) {
-  const Names names = names_in(versions, original);
-  const auto is_rival = [&](const auto& entry) { return entry.first != original && names.contains(entry.second); };
-  return std::ranges::any_of(versions, [&](const ShowVersion* version) {
-    return version->names.contains(original) && std::ranges::any_of(version->names, is_rival);
-  });
-}
-
-std::set<StreamId> originals_sent_by(const CheckContext& hearing, const ShowVersion& version, NodeId sender) {
-  std::set<StreamId> originals;
-  for (const auto& [original, form] : version.streams) {
-    if (!media::is_foreign(form) && hearing.show.streams[form].sender == sender) originals.insert(original);
+/// What a stream's id goes by at one end: its birth, or nothing if a file that no controller has stored gave it one.
+std::optional<std::uint64_t> birth_under(const CheckContext& context, const Run& run, StreamId original) {
+  const Lineage::Version* version = context.lineage.find(run.version);
+  for (const Lineage::Version* first : context.lineage.all()) {
+    if (run.version == 0 && first->ancestors.empty() && first->show == run.show) version = first;
   }
-  return originals;
-}
-
-/// Every end knows the fingerprints of the first file, and an end that a controller told needs none from another such.
-bool is_another_file(const CheckContext& hearing, evidence::NameKey version) {
-  for (NodeId node = 0; node < hearing.node_count(); ++node) {
-    for (const auto& [at, boot] : hearing.versions.boots_of(node)) {
-      if (boot.kind == evidence::BootKind::file && boot.key == version) return true;
-    }
-  }
-  return false;
+  return version ? std::optional(version->birth_of({true, original})) : std::nullopt;
 }
 
 }  // namespace
 
-Spans misread_file(const CheckContext& hearing, StreamId stream, NodeId receiver) {
-  if (media::is_foreign(stream) || hearing.versions.empty()) return {};
-  const StreamId original = hearing.versions.original_of(stream);
+Spans misread_file(const CheckContext& context, StreamId stream, NodeId receiver) {
+  if (media::is_foreign(stream) || context.versions.empty()) return {};
+  const StreamId original = context.versions.original_of(stream);
   Spans times;
-  for (const NodeId end : {hearing.show.streams[stream].sender, receiver}) {
-    for (const auto& [key, running] : hearing.running.at(end)) {
-      const ShowVersion& file = hearing.versions.at(key);
+  for (const NodeId end : {context.show.streams[stream].sender, receiver}) {
+    for (const auto& [key, running] : context.running.at(end)) {
+      const ShowVersion& file = context.versions.at(key);
       if (!file.mistakes.contains(stream)) continue;
-      std::vector<const ShowVersion*> versions{&hearing.versions.at(evidence::kFirstShow)};
+      std::vector<const ShowVersion*> versions{&context.versions.at(evidence::kFirstShow)};
       Spans borne_out;
-      for (const Request* apply : hearing.requests.applies()) {
-        const ShowVersion& made = *versions.emplace_back(&hearing.versions.at(apply->head.scene));
+      for (const Request* apply : context.requests.applies()) {
+        const ShowVersion& made = *versions.emplace_back(&context.versions.at(apply->head.scene));
         const Span since = between(apply->accepted, TrueTime::never());
         if (made.streams == file.streams && made.names == file.names) borne_out += since;
         if (names_in(versions, original).size() > 1) borne_out -= since;
       }
-      if (hearing.confirmed.contains(end)) borne_out -= hearing.confirmed.at(end);
-      times += running & borne_out & hearing.uninformed.at(end);
+      if (context.confirmed.contains(end)) borne_out -= context.confirmed.at(end);
+      times += running & borne_out & context.uninformed.at(end);
     }
   }
   return times;
 }
 
-Spans doubtful_name(const CheckContext& hearing, StreamId stream, NodeId receiver) {
-  const StreamId original = hearing.versions.original_of(stream);
-  if (media::is_foreign(stream) || hearing.versions.empty()) return {};
-  const bool contested = is_contested(hearing.versions.all(), original);
-  const NodeId sender = hearing.show.streams[stream].sender;
-  Spans differing;
-  for (const auto& [sent_under, sending] : hearing.running.at(sender)) {
-    for (const auto& [played_under, playing] : hearing.running.at(receiver)) {
-      const ShowVersion& sent = hearing.versions.at(sent_under);
-      const ShowVersion& played = hearing.versions.at(played_under);
-      // A stream that only one end knows of may be the one that had this name before.
-      const bool lists_differ =
-          originals_sent_by(hearing, sent, sender) != originals_sent_by(hearing, played, sender) &&
-          (is_another_file(hearing, sent_under) || is_another_file(hearing, played_under));
-      if (lists_differ || (contested && names_in({&sent, &played}, original).size() > 1))
-        differing += sending & playing;
+Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender, NodeId receiver) {
+  if (media::is_foreign(stream) || context.versions.empty()) return {};
+  if (!context.has_table_steps()) return context.uninformed.at(sender) + context.uninformed.at(receiver);
+  const StreamId original = context.versions.original_of(stream);
+  Spans times;
+  for (const auto& [sending, sent] : spans_of(context.runs.at(sender))) {
+    for (const auto& [playing, played] : spans_of(context.runs.at(receiver))) {
+      if (sent == played || !intersects(sending, playing)) continue;
+      const std::optional<std::uint64_t> birth = birth_under(context, sent, original);
+      if (birth && birth == birth_under(context, played, original)) continue;
+      // Within one line of versions, only what the crew asked for gives a stream another id.
+      const bool is_unasked =
+          sent.version != 0 && played.version != 0 &&
+          ((context.lineage.includes(sent.version, played.version) &&
+            !is_born_again(context, played.version, sent.version, {true, original})) ||
+           (context.lineage.includes(played.version, sent.version) &&
+            !is_born_again(context, sent.version, played.version, {true, original})));
+      if (!is_unasked) times += sending & playing;
     }
   }
-  return differing & (hearing.uninformed.at(sender) + hearing.uninformed.at(receiver));
+  // The receiver has the new id only once its table has taken the version in, and it has joined the stream.
+  const Spans apart = context.cut_off.at(receiver) + without_a_version_for(context, receiver);
+  return mapped(times, [&](Span span) { return between(start_of(span), first_clear(apart, end_of(span), kSwitchOver)); });
 }
 
 }  // namespace corvane::checker

@@ -5,14 +5,13 @@
 
 namespace corvane::checker {
 
-/// When an end of the route may go by a file alone and the ends may have different names for the stream, if some file
-/// of the run gives one of its names to another stream. Such a route
-/// may be silent.
-Spans doubtful_name(const CheckContext& hearing, StreamId stream, NodeId receiver);
+/// When the two ends of a route may have different ids for its stream, so that it is silent: one has only a file that is
+/// not the show's first, or the show has forked or been reset.
+Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender, NodeId receiver);
 
 /// The laboratory reads a file as if every earlier apply had been accepted, and has its converters carry another
 /// stream where it then finds a mistake. This is when an end may go by such a file, though a controller has accepted
 /// one with just its streams and names, and none has ever given this stream another name.
-Spans misread_file(const CheckContext& hearing, StreamId stream, NodeId receiver);
+Spans misread_file(const CheckContext& context, StreamId stream, NodeId receiver);
 
 }  // namespace corvane::checker

@@ -9,6 +9,8 @@
 namespace corvane::checker {
 namespace {
 
+const ShowVersion kBlank;
+
 template <class Map>
 const typename Map::mapped_type& at_or_empty(const Map& map, const typename Map::key_type& key) {
   static const typename Map::mapped_type kEmpty{};
@@ -24,6 +26,13 @@ AllowedRoutes ShowVersion::patch_of(NodeId receiver) const {
   return patch;
 }
 
+ShowVersions::ShowVersions(Report& report) : report_(report), latencies_{report.manifest.show.latency} {
+  const show::Show& show = report.manifest.show;
+  for (const show::Route& route : show.all_routes())
+    of_manifest_.routes[route.receiver].insert(Feed::of(route.media, route.media.stream.id));
+  for (NodeId node = 0; node < show.nodes.size(); ++node) of_manifest_.delays[node] = show.nodes[node].delay_samples;
+}
+
 bool ShowVersions::concerns(const evidence::Record& record) {
   using namespace evidence;
   const Fact& fact = record.fact;
@@ -31,7 +40,7 @@ bool ShowVersions::concerns(const evidence::Record& record) {
          holds_alternative<ShowRoute>(fact) || holds_alternative<BootsWith>(fact) ||
          holds_alternative<ShowLatency>(fact) || holds_alternative<ShowMistake>(fact) ||
          holds_alternative<ShowStreamName>(fact) || holds_alternative<ShowForm>(fact) ||
-         holds_alternative<ShowNodeName>(fact) || holds_alternative<AddedVoter>(fact);
+         holds_alternative<ShowNodeName>(fact) || holds_alternative<AddedVoter>(fact) || holds_alternative<ShowDelay>(fact);
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
@@ -71,7 +80,11 @@ void ShowVersions::hear(const evidence::Record& record) {
                                              versions_[it.show].names[it.original] = it.name;
                                              return true;
                                            },
-                                           [&](const evidence::ShowMistake& it) {
+                                           [&](const evidence::ShowDelay& it) {
+versions_[it.show].delays[it.node] = it.delay_samples;
+return true;
+},
+[&](const evidence::ShowMistake& it) {
                                              versions_[it.show].mistakes.insert(it.stream);
                                              return true;
                                            },
@@ -91,11 +104,10 @@ void ShowVersions::hear(const evidence::Record& record) {
 
 void ShowVersions::start_from_kept() {
   auto kept = versions_.extract(evidence::kKeptShow);
-  starts_from_kept_ = !kept.empty();
   if (kept) versions_[evidence::kFirstShow] = std::move(kept.mapped());
 }
 
-const ShowVersion& ShowVersions::at(evidence::NameKey show) const { return at_or_empty(versions_, show); }
+const ShowVersion& ShowVersions::at(evidence::NameKey show) const { return empty() && show == evidence::kFirstShow ? of_manifest_ : at_or_empty(versions_, show); }
 
 Feed ShowVersions::original_of(Feed feed) const {
   feed.stream = original_of(feed.stream);
@@ -127,6 +139,12 @@ std::vector<const ShowVersion*> ShowVersions::all() const {
   return all;
 }
 
+std::vector<evidence::NameKey> ShowVersions::keys() const {
+  std::vector<evidence::NameKey> keys;
+  for (const auto& [key, version] : versions_) keys.push_back(key);
+  return keys;
+}
+
 bool ShowVersions::has(const ShowVersion& version, StreamId stream) const {
   const auto found = version.streams.find(original_of(stream));
   return found != version.streams.end() && found->second == stream;
@@ -142,89 +160,54 @@ evidence::BootsWith ShowVersions::boot_at(NodeId node, TrueTime power_up) const 
 
 // ---- An apply
 
-ShowChange::ShowChange(const ShowVersions& versions, evidence::NameKey from, evidence::NameKey to, NodeId receiver)
-    : versions_(versions), from_(versions.at(from)), to_(versions.at(to)), receiver_(receiver) {
+ShowChange::ShowChange(const ShowVersions& versions, std::optional<evidence::NameKey> from, evidence::NameKey to,
+                       NodeId receiver, std::set<StreamId> born_again)
+    : versions_(versions),
+      from_(from ? versions.at(*from) : kBlank),
+      to_(versions.at(to)),
+      receiver_(receiver),
+      born_again_(std::move(born_again)),
+      altered_(born_again_) {
   std::vector<std::pair<StreamId, StreamId>> forms;
   std::ranges::set_symmetric_difference(from_.streams, to_.streams, std::back_inserter(forms));
   for (const auto& [original, form] : forms) altered_.insert(original);
   for (const Feed& feed : at_or_empty(to_.routes, receiver)) added_.insert(versions.original_of(feed));
-  for (const Feed& feed : at_or_empty(from_.routes, receiver)) {
-    if (added_.erase(versions.original_of(feed)) == 0) dropped_.insert(versions.original_of(feed));
+  for (const Feed& each : at_or_empty(from_.routes, receiver)) {
+    const Feed feed = versions.original_of(each);
+    if (channels_left(feed.stream) == 0 || added_.erase(feed) == 0) dropped_.insert(feed);
   }
 }
 
-AllowedRoutes ShowChange::file_routes() const {
-  AllowedRoutes patch;
-  for (const Feed& feed : at_or_empty(to_.routes, receiver_)) patch.put(versions_.original_of(feed));
-  return patch;
+std::int64_t ShowChange::outputs() const {
+  return versions_.empty() ? kEveryOutput.upper() : at_or_empty(to_.nodes, receiver_).outputs;
+}
+
+std::int32_t ShowChange::earlier_delay_of(std::int64_t output) const {
+  for (const Feed& feed : at_or_empty(from_.routes, receiver_)) {
+    if (feed.feeds(output)) return feed.delay_samples;
+  }
+  return from_.delay_of(receiver_);
+}
+
+std::int64_t ShowChange::channels_left(StreamId original) const {
+  if (versions_.empty() || !versions_.is_listed(original)) return kEveryOutput.upper();
+  if (born_again_.contains(original) || !to_.streams.contains(original)) return 0;
+  const int has = versions_.channels_of(to_.streams.at(original)).value_or(0);
+  const int had = from_.streams.contains(original) ? versions_.channels_of(from_.streams.at(original)).value_or(0) : has;
+  return (had == 0) != (has == 0) ? 0 : std::max(has, 1);
 }
 
 Feed ShowChange::part_that_fits(Feed feed) const {
-  const Feed after = versions_.fit(feed, to_, receiver_);
-  const auto had = versions_.channels_of(versions_.fit(feed, from_, receiver_).stream);
-  const auto has = versions_.channels_of(after.stream);
-  const bool changes_kind = had && has && (*had == 0) != (*has == 0);
-  feed.end = changes_kind ? feed.first : after.end;
+  feed.end = std::max(feed.first, std::min({feed.end, outputs(), channels_left(feed.stream) - feed.shift}));
   return feed;
 }
 
-void ShowChange::refit(AllowedRoutes& patch) const {
-  std::vector<Feed> parts;
-  std::optional<Feed> last;
-  std::int64_t end = 0;
-  patch.keep_only([&](const Feed& feed) {
-    // Routes that differ only in their delay are neighbours, and there may be hundreds.
-    if (!last || std::tie(last->first, last->end, last->stream, last->shift) !=
-                     std::tie(feed.first, feed.end, feed.stream, feed.shift)) {
-      last = feed;
-      end = cut_to_fit(feed, patch.silent);
-    }
-    if (feed.first < end && end < feed.end) parts.emplace_back(feed).end = end;
-    return end == feed.end;
-  });
-  patch.feeds.insert(parts.begin(), parts.end());
-}
-
-std::int64_t ShowChange::cut_to_fit(const Feed& feed, Spans& silent) const {
-  const std::int64_t before = versions_.fit(feed, from_, receiver_).end;
-  const std::int64_t end = (alters(feed.stream) ? part_that_fits(feed) : versions_.fit(feed, to_, receiver_)).end;
-  // What did not fit the earlier version may be gone already.
-  if (std::min(before, end) < feed.end) silent += Span{std::min(before, end), feed.end};
-  return end;
-}
-
-Spans ShowChange::apply_to(AllowedRoutes& patch) const {
-  const AllowedRoutes before = patch;
-  refit(patch);
-  for (const Feed& feed : dropped_) patch.take_away(feed);
-  for (const Feed& feed : added_) {
-    // A route that plays there already is left whole.
-    if (!contains(patch.allowing(feed), feed.outputs())) {
-      patch.put(feed);
-    } else if (!patch.is_certain(feed)) {
-      AllowedRoutes as_it_is = patch;
-      as_it_is.keep_only(
-          [&](const Feed& it) { return !intersects(it.outputs(), feed.outputs()) || it.sounds_like(feed); });
-      as_it_is.silent -= feed.outputs();
-      patch.put(feed);
-      patch += as_it_is;
-    }
+bool ShowChange::removes_unasked(const Feed& feed) const {
+  Spans lost(Span{part_that_fits(feed).end, feed.end});
+  for (const Feed& each : dropped_) {
+    if (each.stream == feed.stream && each.shift == feed.shift) lost -= each.outputs();
   }
-
-  Spans touched;
-  for (const Feed& feed : before.feeds) {
-    if (!before.is_certain(feed)) continue;
-    touched += Spans(feed.outputs()) - (alters(feed.stream) ? Spans{} : patch.allowing(feed));
-  }
-  for (const Feed& feed : added_) touched += Spans(feed.outputs()) - before.allowing(feed);
-  return touched;
-}
-
-bool ShowChange::removes_unasked(const AllowedRoutes& patch) const {
-  return std::ranges::any_of(patch.feeds, [&](const Feed& feed) {
-    return part_that_fits(feed).end < versions_.fit(feed, from_, receiver_).end && !dropped_.contains(feed) &&
-           patch.is_certain(feed);
-  });
+  return !lost.empty();
 }
 
 }  // namespace corvane::checker

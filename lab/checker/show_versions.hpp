@@ -19,8 +19,11 @@ struct ShowVersion {
   std::set<StreamId> mistakes;                  ///< the forms by which the laboratory takes this file to mean others
   std::optional<Duration> latency;              ///< unless it is the manifest's
   std::map<NodeId, std::set<Feed>> routes;
+  std::map<NodeId, std::int32_t> delays;
 
   AllowedRoutes patch_of(NodeId receiver) const;
+  /// Of its outputs, until they are given another.
+  std::int32_t delay_of(NodeId receiver) const { return delays.contains(receiver) ? delays.at(receiver) : 0; }
 };
 
 /// When a node may be running each version.
@@ -29,21 +32,21 @@ using VersionTimes = std::map<evidence::NameKey, Spans>;
 /// These records are few, so they are read whole before any node is heard. A run with one show has none.
 class ShowVersions {
  public:
-  explicit ShowVersions(Report& report) : report_(report), latencies_{report.manifest.show.latency} {}
+  explicit ShowVersions(Report& report);
 
   static bool concerns(const evidence::Record& record);
   void hear(const evidence::Record& record);
 
   /// Once all are heard: a show that was kept from an earlier run takes the place of the first.
   void start_from_kept();
-  bool starts_from_kept() const { return starts_from_kept_; }
 
   bool empty() const { return versions_.empty(); }
 
-  /// A version that the evidence does not describe contains nothing.
+  /// A version that the evidence does not describe contains nothing, except that the first has the manifest's routes.
   const ShowVersion& at(evidence::NameKey show) const;
 
   std::vector<const ShowVersion*> all() const;
+  std::vector<evidence::NameKey> keys() const;
 
   Duration latency_of(evidence::NameKey show) const { return at(show).latency.value_or(report_.manifest.show.latency); }
   /// Of all the versions, and of the manifest.
@@ -55,6 +58,8 @@ class ShowVersions {
   /// A stream has a form for each sender and format that it has had. The original form names the stream itself.
   StreamId original_of(StreamId stream) const { return originals_.contains(stream) ? originals_.at(stream) : stream; }
   Feed original_of(Feed feed) const;
+  /// No version lists somebody else's stream.
+  bool is_listed(StreamId stream) const { return originals_.contains(stream); }
 
   /// Zero for pictures. Empty for somebody else's stream.
   std::optional<int> channels_of(StreamId form) const;
@@ -69,7 +74,7 @@ class ShowVersions {
 
  private:
   Report& report_;
-  bool starts_from_kept_ = false;
+  ShowVersion of_manifest_;
   std::set<Duration> latencies_;
   std::map<evidence::NameKey, ShowVersion> versions_;
   std::map<StreamId, StreamId> originals_;
@@ -81,35 +86,36 @@ class ShowVersions {
 /// Routes name their streams by the original form, so they follow a stream that an apply alters.
 class ShowChange {
  public:
-  ShowChange(const ShowVersions& versions, evidence::NameKey from, evidence::NameKey to, NodeId receiver);
+  /// Without `from`, the table is blank. `born_again` are the streams that are others in `to`.
+  ShowChange(const ShowVersions& versions, std::optional<evidence::NameKey> from, evidence::NameKey to, NodeId receiver,
+             std::set<StreamId> born_again = {});
 
   /// Whether the stream gets another sender or format, or is added or removed.
   bool alters(StreamId original) const { return altered_.contains(original); }
 
-  /// Of the new file.
-  AllowedRoutes file_routes() const;
+  /// The routes that only the new file has, and those that only the old one had.
+  const std::set<Feed>& added() const { return added_; }
+  const std::set<Feed>& dropped() const { return dropped_; }
 
+  std::int64_t outputs() const;
+  std::int32_t default_delay() const { return to_.delay_of(receiver_); }
+  /// What the old file gave this output.
+  std::int32_t earlier_delay_of(std::int64_t output) const;
+
+  /// How many of a stream's channels its routes can keep.
+  std::int64_t channels_left(StreamId original) const;
   /// It may have no outputs.
   Feed part_that_fits(Feed feed) const;
 
-  /// Routes lose the outputs that no longer fit.
-  void refit(AllowedRoutes& patch) const;
-
-  /// Refits a live patch, and patches what the new file adds to the old file's routes or drops from them.
-  /// Returns the outputs that it surely changes.
-  Spans apply_to(AllowedRoutes& patch) const;
-
-  /// Whether `patch` surely has a route that no longer fits, other than one that the new file drops.
-  bool removes_unasked(const AllowedRoutes& patch) const;
+  /// Whether some of `feed` no longer fits, though it is not a route that the new file drops.
+  bool removes_unasked(const Feed& feed) const;
 
  private:
-  /// Returns where the part that fits ends, and adds the outputs that may fall silent.
-  std::int64_t cut_to_fit(const Feed& feed, Spans& silent) const;
-
   const ShowVersions& versions_;
   const ShowVersion& from_;
   const ShowVersion& to_;
   NodeId receiver_;
+  std::set<StreamId> born_again_;
   std::set<StreamId> altered_;
   std::set<Feed> added_;
   std::set<Feed> dropped_;

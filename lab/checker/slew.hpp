@@ -10,7 +10,7 @@ namespace corvane::checker {
 
 class SlewJudge {
  public:
-  explicit SlewJudge(CheckContext& hearing) : context_(hearing), nodes_(hearing.node_count()) {}
+  explicit SlewJudge(CheckContext& context) : context_(context), nodes_(context.node_count()) {}
 
   void hear(const ReportedStatus& testimony);
 

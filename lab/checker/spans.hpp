@@ -3,6 +3,8 @@
 
 #include <boost/icl/interval_set.hpp>
 #include <cstdint>
+#include <map>
+#include <vector>
 
 #include "evidence/true_time.hpp"
 
@@ -26,6 +28,17 @@ Spans mapped(const Spans& spans, auto change) {
   Spans result;
   for (const Span span : spans) result += change(span);
   return result;
+}
+
+/// Each value with its time, which lasts until the next.
+template <class T>
+std::vector<std::pair<Span, T>> spans_of(const std::map<TrueTime, T>& changes) {
+  std::vector<std::pair<Span, T>> spans;
+  for (const auto& [from, value] : changes) {
+    if (!spans.empty()) spans.back().first = between(start_of(spans.back().first), from);
+    spans.emplace_back(between(from, TrueTime::never()), value);
+  }
+  return spans;
 }
 
 inline Spans prolonged(const Spans& times, Duration by) {

@@ -13,30 +13,30 @@ namespace corvane::checker {
 namespace {
 
 /// From power-up, and from each loss of its disk, until it comes within reach of a controller.
-Spans times_untold(const CheckContext& hearing, NodeId node) {
-  if (controllers_of(hearing.show).empty()) return {};
-  if (!hearing.is_device(node) && !hearing.is_grandmaster(node)) return Spans(Span{-kForever, kForever});
-  const Spans apart = out_of_touch(hearing, node);
+Spans times_untold(const CheckContext& context, NodeId node) {
+  if (controllers_of(context.show).empty()) return {};
+  if (!context.is_device(node) && !context.is_grandmaster(node)) return Spans(Span{-kForever, kForever});
+  const Spans apart = out_of_touch(context, node);
   const auto until_told = [&](TrueTime from) { return between(from, first_clear(apart, from, kCatchingUp)); };
   Spans untold(until_told({}));
-  for (const TrueTime lost : hearing.history.node(node).lost_disks) untold += until_told(lost);
+  for (const TrueTime lost : context.history.node(node).lost_disks) untold += until_told(lost);
   return untold;
 }
 
 /// The part that has every switch with devices, if one has. A switch that keeps no time is seen only through a host.
-std::optional<NodeId> part_with_every_switch(const CheckContext& hearing, const Moment& moment, const Parts& parts) {
+std::optional<NodeId> part_with_every_switch(const CheckContext& context, const Moment& moment, const Parts& parts) {
   std::map<NodeId, bool> is_seen;
   std::set<NodeId> with_devices;
-  for (LinkId id = 0; id < hearing.show.links.size(); ++id) {
-    const show::Link& link = hearing.show.links[id];
+  for (LinkId id = 0; id < context.show.links.size(); ++id) {
+    const show::Link& link = context.show.links[id];
     const NodeId host = link.lower.node;
-    const show::Node& above = hearing.show.nodes[link.upper.node];
-    if (hearing.is_device(host) && above.undescribed) return std::nullopt;
-    if (hearing.is_device(host)) with_devices.insert(link.upper.node);
+    const show::Node& above = context.show.nodes[link.upper.node];
+    if (context.is_device(host) && above.undescribed) return std::nullopt;
+    if (context.is_device(host)) with_devices.insert(link.upper.node);
     const auto is_in_force = [&](const LinkEpisode& it) { return contains(it.span, moment.from.ns); };
     is_seen[link.upper.node] |=
-        !above.forwards_ptp() || (hearing.is_device(host) && parts[host] == parts[link.upper.node] &&
-                                  std::ranges::none_of(hearing.history.link(id), is_in_force));
+        !above.forwards_ptp() || (context.is_device(host) && parts[host] == parts[link.upper.node] &&
+                                  std::ranges::none_of(context.history.link(id), is_in_force));
   }
   if (with_devices.empty()) return std::nullopt;
   const NodeId part = parts[*with_devices.begin()];

@@ -12,7 +12,7 @@ namespace corvane::checker {
 /// It also decides how long a device that has no show time is excused from sending and playing.
 class StatusJudge {
  public:
-  explicit StatusJudge(CheckContext& hearing) : context_(hearing), devices_(hearing.node_count()) {}
+  explicit StatusJudge(CheckContext& context) : context_(context), devices_(context.node_count()) {}
 
   void judge(const Moment& moment);
 

@@ -9,8 +9,8 @@ namespace corvane::checker {
 
 class TimeJudge {
  public:
-  explicit TimeJudge(CheckContext& hearing)
-      : context_(hearing), false_acceptances_(false_acceptances(hearing.show, hearing.history)) {}
+  explicit TimeJudge(CheckContext& context)
+      : context_(context), false_acceptances_(false_acceptances(context.show, context.history)) {}
 
   void judge(const Moment& moment);
 

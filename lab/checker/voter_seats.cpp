@@ -13,34 +13,34 @@ namespace {
 constexpr Duration kSeating = 4s;
 
 /// True if both cables are whole and lead to boundary clocks on its side, which shows that no other box is there.
-bool has_cables_of_its_place(const CheckContext& hearing, NodeId node, const Parts& parts, TrueTime now) {
-  return std::ranges::all_of(hearing.show.nodes[node].ports, [&](LinkId link) {
-    const NodeId above = hearing.show.links[link].upper.node;
+bool has_cables_of_its_place(const CheckContext& context, NodeId node, const Parts& parts, TrueTime now) {
+  return std::ranges::all_of(context.show.nodes[node].ports, [&](LinkId link) {
+    const NodeId above = context.show.links[link].upper.node;
     const auto troubles = [&](const LinkEpisode& it) { return it.troubles_timing() && contains(it.span, now.ns); };
-    return !hearing.show.nodes[above].forwards_ptp() && parts[above] == parts[node] &&
-           std::ranges::none_of(hearing.history.link(link), troubles);
+    return !context.show.nodes[above].forwards_ptp() && parts[above] == parts[node] &&
+           std::ranges::none_of(context.history.link(link), troubles);
   });
 }
 
-bool has_been_told_of_its_seat(const CheckContext& hearing, NodeId node, TrueTime now) {
-  return std::ranges::any_of(hearing.requests.applies(), [&](const Request* apply) {
-    return hearing.versions.at(apply->head.scene).added_voters.contains(node) &&
-           surely_applied(hearing, *apply, node) <= now;
+bool has_been_told_of_its_seat(const CheckContext& context, NodeId node, TrueTime now) {
+  return std::ranges::any_of(context.requests.applies(), [&](const Request* apply) {
+    return context.versions.at(apply->head.scene).added_voters.contains(node) &&
+           surely_applied(context, *apply, node) <= now;
   });
 }
 
 }  // namespace
 
-VoterSeats::VoterSeats(const CheckContext& hearing) : context_(hearing) {
-  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+VoterSeats::VoterSeats(const CheckContext& context) : context_(context) {
+  for (NodeId node = 0; node < context.node_count(); ++node) {
     TrueTime added_at = TrueTime::never();
-    for (const Request* apply : hearing.requests.applies()) {
-      if (hearing.versions.at(apply->head.scene).added_voters.contains(node))
+    for (const Request* apply : context.requests.applies()) {
+      if (context.versions.at(apply->head.scene).added_voters.contains(node))
         added_at = std::min(added_at, apply->accepted);
     }
     if (added_at != TrueTime::never()) {
       seats_.push_back({.node = node, .added_at = added_at, .is_admitted = false, .is_held = false});
-    } else if (hearing.show.nodes[node].votes()) {
+    } else if (context.show.nodes[node].votes()) {
       seats_.push_back({.node = node});
     }
   }

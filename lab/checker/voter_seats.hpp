@@ -11,7 +11,7 @@ namespace corvane::checker {
 
 class VoterSeats {
  public:
-  explicit VoterSeats(const CheckContext& hearing);
+  explicit VoterSeats(const CheckContext& context);
 
   /// Call at every change of `reach`, and at next_change(). `declared` is by node, or empty: it has heard a
   /// declare-off.

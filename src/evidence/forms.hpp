@@ -90,6 +90,7 @@ inline auto form(BootsWith& r)           { return Form("boots-with", r.node, r.k
 inline auto form(KeptTable& r)           { return Form("kept-table", r.receiver, r.scene, r.stamp, r.from_store); }
 inline auto form(KeptRoute& r)           { return Form("kept-route", r.output, r.channels, r.stream, r.first_channel,
                                                        r.delay_samples); }
+inline auto form(KeptDelay& r)           { return Form("kept-delay", r.output, r.delay_samples); }
 inline auto form(LeasedStore&)           { return Form("leased-store"); }
 inline auto form(KeysRetired&)           { return Form("keys-retired"); }
 inline auto form(Told& r)                { return Form("told", r.request, r.outcome, r.took); }

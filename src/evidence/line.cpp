@@ -163,6 +163,7 @@ bool is_possible(const Record& record) {
       [](const Shown& it) { return makes_sense(it.stamp) && makes_sense(it.fire) && is_possible(it.displacement); },
       [](const RouteStarted& it) { return makes_sense(it.from); },
       [](const RouteStopped& it) { return makes_sense(it.from); },
+      [](const control::TableChange& it) { return makes_sense(media::SampleTime{it.cue.value_or(0)}); },
       [](const media::Gap& it) { return makes_sense(it); },
       [](const auto&) { return true; },
   };

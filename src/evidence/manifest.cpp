@@ -95,6 +95,8 @@ Result<> save(const Manifest& manifest, const std::filesystem::path& file) {
   std::ofstream out(file);
   nlohmann::json stored = manifest;
   stored["show"]["stock_election"] = manifest.show.timing.election == timing::ElectionKind::stock;
+  for (NodeId node = 0; node < manifest.show.nodes.size(); ++node)
+    stored["show"]["nodes"][node]["delay_samples"] = manifest.show.nodes[node].delay_samples;
   out << stored.dump(1) << std::endl;
   if (!out) return fail("cannot write {}", file.string());
   return {};
@@ -109,6 +111,8 @@ Result<Manifest> load_manifest(const std::filesystem::path& file) {
     if (stored.at("measured").is_object()) stored["measured"].emplace("late_changes", nlohmann::json::array());
     auto manifest = stored.get<Manifest>();
     if (stored.at("show").value("stock_election", false)) manifest.show.timing.election = timing::ElectionKind::stock;
+    for (NodeId node = 0; node < manifest.show.nodes.size(); ++node)
+      manifest.show.nodes[node].delay_samples = stored["show"]["nodes"][node].value("delay_samples", 0);
     link_up(manifest.show);
     return manifest;
   } catch (const std::exception& error) {

@@ -438,6 +438,12 @@ struct KeptRoute {
   std::uint16_t channels = 0;
   StreamId stream = 0;
   std::uint16_t first_channel = 0;
+  std::int32_t delay_samples = 0;  ///< -1 in a scene that names none
+};
+
+/// A silent output of the live patch of the KeptTable before it has a delay of its own.
+struct KeptDelay {
+  media::OutputId output = 0;
   std::int32_t delay_samples = 0;
 };
 
@@ -500,7 +506,7 @@ using Fact =
                  Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
                  ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed,
                  AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange, Runs, Asked, KeepsDelay,
-                 ShowDelay, Leads, Descends, Born, Ordered, SeparateStores>;
+                 ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay>;
 
 struct Record {
   TrueTime at;

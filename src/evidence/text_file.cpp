@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <fstream>
@@ -70,8 +71,10 @@ std::optional<Record> FileReader::next_before(TrueTime limit) {
 
 std::optional<Record> FileReader::next() {
   while (const auto line = next_line()) {
-    const std::optional<Record> record = parse_line(*line);
     ++lines_;
+    const auto is_its_word = [&](std::string_view word) { return line->substr(line->find(' ') + 1).starts_with(word); };
+    if (!only_.empty() && std::ranges::none_of(only_, is_its_word)) continue;
+    const std::optional<Record> record = parse_line(*line);
     sealed_ = false;
     if (!record) {
       complain(fmt::format("line {} is not a record", lines_));

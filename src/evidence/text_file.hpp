@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.hpp"
 #include "evidence/records.hpp"
@@ -46,6 +47,9 @@ class FileReader {
   /// Returns the time of that seal, if it has one. To be called before any reading.
   std::optional<TrueTime> stop_at_last_seal();
 
+  /// Passes over every line with another word, without parsing it. damage() then means nothing.
+  void read_only(std::vector<std::string_view> words) { only_ = std::move(words); }
+
   /// The next record if it is from before `limit`. Lines that make no sense are passed over, and count as damage.
   std::optional<Record> next_before(TrueTime limit);
 
@@ -73,6 +77,7 @@ class FileReader {
   bool sealed_ = false;
   TrueTime last_;
   TrueTime sound_until_;
+  std::vector<std::string_view> only_;
   std::optional<Record> ahead_;
   std::optional<std::string> damage_;
 };

@@ -1,0 +1,92 @@
+#include "checker/lineage.hpp"
+
+#include <algorithm>
+
+namespace corvane::checker {
+
+using evidence::VersionId;
+
+bool Lineage::concerns(const evidence::Record& record) {
+  return holds_alternative<evidence::Leads>(record.fact) || holds_alternative<evidence::Descends>(record.fact) ||
+         holds_alternative<evidence::Born>(record.fact);
+}
+
+void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& record, const History& history) {
+  if (const auto* it = std::get_if<evidence::Descends>(&record.fact))
+    versions_[it->version].ancestors.insert(it->ancestor);
+  if (const auto* it = std::get_if<evidence::Born>(&record.fact))
+    versions_[it->version].other_births[{it->is_stream, it->number}] = it->birth;
+  const auto* leads = std::get_if<evidence::Leads>(&record.fact);
+  if (!leads) return;
+
+  if (controller) {
+    auto& terms = terms_[*controller];
+    const bool was_leading = !terms.empty() && end_of(terms.back().first) > record.at;
+    if (was_leading) terms.back().first = between(start_of(terms.back().first), record.at);
+    const NodeHistory& node = history.node(*controller);
+    const std::optional<std::size_t> life = node.life_at(record.at);
+    if (leads->version == 0 || !life) return;
+    if (!was_leading) takeovers_.push_back(record.at);
+    terms.emplace_back(between(record.at, end_of(node.lives[*life])), leads->version);
+    latest_[record.at] = leads->version;
+  }
+  Version& version = versions_[leads->version];
+  if (record.at >= version.led) return;
+  version.id = leads->version;
+  version.show = leads->show;
+  version.request = leads->request;
+  version.birth = leads->birth;
+  version.led = record.at;
+  version.led_by = controller;
+}
+
+void Lineage::finish() {
+  std::vector<Version*> led;
+  std::erase_if(versions_, [](const auto& it) { return it.second.id == 0; });
+  for (auto& [id, version] : versions_) led.push_back(&version);
+  std::ranges::sort(led, {}, [](const Version* it) { return std::pair(it->led, it->ancestors.size()); });
+  for (Version* version : led) {
+    for (const VersionId parent : std::set(version->ancestors)) {
+      const Version* known = find(parent);
+      if (known && known != version) version->ancestors.insert(known->ancestors.begin(), known->ancestors.end());
+    }
+  }
+  all_.assign(led.begin(), led.end());
+}
+
+const Lineage::Version* Lineage::find(VersionId version) const {
+  const auto found = versions_.find(version);
+  return found == versions_.end() ? nullptr : &found->second;
+}
+
+evidence::NameKey Lineage::show_of(VersionId version) const {
+  const Version* known = find(version);
+  return known ? known->show : evidence::kFirstShow;
+}
+
+bool Lineage::includes(VersionId version, VersionId other) const {
+  const Version* known = find(version);
+  return other == 0 || other == version || (known && known->ancestors.contains(other));
+}
+
+Spans Lineage::times_with(VersionId version) const {
+  Spans times;
+  for (const auto& [controller, terms] : terms_) {
+    for (const auto& [span, led] : terms) {
+      if (includes(led, version)) times += span;
+    }
+  }
+  return times;
+}
+
+Spans Lineage::times_forked_from(VersionId version) const {
+  Spans times;
+  for (const auto& [controller, terms] : terms_) {
+    for (const auto& [span, led] : terms) {
+      if (!includes(led, version) && !includes(version, led)) times += span;
+    }
+  }
+  return times;
+}
+
+}  // namespace corvane::checker

@@ -1,0 +1,72 @@
+// The versions of the show that controllers have run: when, by which request, and what each descends from.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "checker/history.hpp"
+
+namespace corvane::checker {
+
+class Lineage {
+ public:
+  /// A node, or a stream by its original form.
+  struct Thing {
+    bool is_stream = false;
+    std::uint32_t number = 0;
+
+    auto operator<=>(const Thing&) const = default;
+  };
+
+  struct Version {
+    evidence::VersionId id = 0;
+    evidence::NameKey show = evidence::kFirstShow;
+    evidence::NameKey request = 0;
+    TrueTime led = TrueTime::never();  ///< when a controller first ran it. Zero if an earlier run has left it
+    std::optional<NodeId> led_by;
+    std::set<evidence::VersionId> ancestors;
+    std::uint64_t birth = 0;
+    std::map<Thing, std::uint64_t> other_births;
+
+    std::uint64_t birth_of(Thing thing) const { return other_births.contains(thing) ? other_births.at(thing) : birth; }
+  };
+
+  static bool concerns(const evidence::Record& record);
+
+  /// Takes each controller's records in order, and the conductor's with no `controller`.
+  void hear(std::optional<NodeId> controller, const evidence::Record& record, const History& history);
+  void finish();
+
+  /// Null for a version that no record describes: zero, or one of an earlier run.
+  const Version* find(evidence::VersionId version) const;
+  evidence::NameKey show_of(evidence::VersionId version) const;
+
+  /// In the order in which they were first led.
+  const std::vector<const Version*>& all() const { return all_; }
+
+  /// Whether `other` is `version`, one of its ancestors, or zero.
+  bool includes(evidence::VersionId version, evidence::VersionId other) const;
+
+  /// From each time on, the version that a controller took up last.
+  const std::map<TrueTime, evidence::VersionId>& latest() const { return latest_; }
+  evidence::VersionId latest_at(TrueTime at) const { return std::prev(latest_.upper_bound(at))->second; }
+
+  /// When a controller led under `version` or a descendant.
+  Spans times_with(evidence::VersionId version) const;
+  /// When a controller led under a version that is neither a descendant of `version` nor an ancestor.
+  Spans times_forked_from(evidence::VersionId version) const;
+
+  /// Each time that a controller began to lead.
+  const std::vector<TrueTime>& takeovers() const { return takeovers_; }
+
+ private:
+  std::map<evidence::VersionId, Version> versions_;
+  std::vector<const Version*> all_;
+  std::map<NodeId, std::vector<std::pair<Span, evidence::VersionId>>> terms_;  ///< by controller
+  std::map<TrueTime, evidence::VersionId> latest_{{TrueTime{-kForever}, 0}};
+  std::vector<TrueTime> takeovers_;
+};
+
+}  // namespace corvane::checker

@@ -1,0 +1,298 @@
+#include "checker/running_versions.hpp"
+
+#include <algorithm>
+
+#include "checker/limits.hpp"
+#include "checker/passage.hpp"
+#include "checker/places.hpp"
+
+namespace corvane::checker {
+namespace {
+
+using evidence::BootKind;
+using evidence::Deed;
+using evidence::VersionId;
+using Runs = std::map<TrueTime, Run>;
+
+const Span kAlways{-kForever, kForever};
+
+bool took_effect(const Request& apply) {
+  return apply.is_acknowledged() || apply.reply.outcome == control::Outcome::unprotected;
+}
+
+bool is_of_another_show(const CheckContext& context, VersionId id) {
+  const Lineage::Version* version = context.lineage.find(id);
+  return version && version->led_by && context.with_another_show.contains(*version->led_by) && contains(context.with_another_show.at(*version->led_by), version->led.ns);
+}
+
+/// When the box had power, and said that it ran a version that `passes`.
+Spans times_said(const CheckContext& context, NodeId node, auto passes) {
+  Spans times;
+  const auto said = context.said_runs.find(node);
+  if (said == context.said_runs.end()) return times;
+  const NodeHistory& history = context.history.node(node);
+  for (const auto& [at, runs] : said->second) {
+    const std::optional<std::size_t> life = history.life_at(at);
+    if (!life) continue;
+    const Span rest = between(at, end_of(history.lives[*life]));
+    runs.version != 0 && runs.node != 0 && passes(runs.version) ? times += rest : times -= rest;
+  }
+  return times;
+}
+
+/// When a controller has first been in touch for long enough with a box that runs a version which `passes`.
+TrueTime first_heard(const CheckContext& context, TrueTime from, auto passes) {
+  TrueTime first = TrueTime::never();
+  for (const auto& [node, apart] : context.cut_off)
+    first = std::min(first, first_clear(Spans(kAlways) - times_said(context, node, passes) + apart, from, kCatchingUp));
+  return first;
+}
+
+/// When no controller had `version`, and none was bound to: it could not be fetched, or the show had forked.
+Spans times_lost(const CheckContext& context, VersionId version) {
+  const auto has_it = [&](VersionId it) { return context.lineage.includes(it, version); };
+  std::vector<TrueTime> losses = store_losses(context);
+  const Lineage::Version* known = context.lineage.find(version);
+  if (!known || !known->led_by) losses.emplace_back();
+  Spans times;
+  for (const TrueTime loss : losses) {
+    if (!known || known->led <= loss) times += between(loss, first_heard(context, loss, has_it));
+  }
+  const Spans forked = context.lineage.times_forked_from(version);
+  return context.has_separate_stores ? times + forked : times + forked - context.lineage.times_with(version);
+}
+
+/// A box that loses its disk, or first comes on, has only that disk or its file to go by until it has caught up.
+Spans times_behind(const CheckContext& context, NodeId node, const Spans& apart) {
+  const NodeHistory& history = context.history.node(node);
+  std::vector<TrueTime> losses = history.lost_disks;
+  if (!history.lives.empty()) losses.push_back(start_of(history.lives.front()));
+  Spans times;
+  for (const TrueTime loss : losses) times += between(loss, first_clear(apart, loss, kCatchingUp));
+  return times;
+}
+
+TrueTime surely_told(const CheckContext& context, const Request& apply, const Spans& apart) {
+  const TrueTime led = std::max(apply.accepted, context.lineage.find(apply.version)->led);
+  return std::clamp(first_clear(apart + context.apply_lost.at(&apply), led, kCatchingUp), apply.closed, TrueTime::never());
+}
+
+/// As surely_applied(), but for the box on the node's cables, whatever place it has.
+TrueTime surely_applied_on(const CheckContext& context, const Request& apply, NodeId cables) {
+  if (!took_effect(apply)) return TrueTime::never();
+  const ShowVersion& version = context.versions.at(apply.head.scene);
+  const std::optional<NodeId> place = other_place_of(context, version, cables, apply.accepted);
+  if (!place && cables_of(context, version, cables, apply.accepted) == cables)
+    return surely_applied(context, apply, cables);
+  if (place && apply.settled.contains(*place)) return apply.closed + 1ms;
+  return surely_told(context, apply, out_of_touch(context, cables));
+}
+
+Run file_of(const CheckContext& context, NodeId node, TrueTime power_up) {
+  const evidence::BootsWith boot = context.versions.boot_at(node, power_up);
+  return {0, boot.kind == BootKind::spare ? evidence::kFirstShow : boot.key, boot.kind == BootKind::other_show};
+}
+
+/// A box may leave a version only for a descendant that a controller runs. Any other move is left out.
+Runs runs_by_its_word(const CheckContext& context, NodeId node) {
+  const NodeHistory& history = context.history.node(node);
+  const Lineage& lineage = context.lineage;
+  Runs runs;
+  std::optional<std::size_t> last_life;
+  Run last;
+  const auto said = context.said_runs.find(node);
+  if (said == context.said_runs.end()) return runs;
+  for (const auto& [at, word] : said->second) {
+    const std::optional<std::size_t> life = history.life_at(at);
+    if (!life) continue;
+    const TrueTime power_up = start_of(history.lives[*life]);
+    const bool is_boot = std::exchange(last_life, life) != life;
+    const bool has_lost_its_disk = std::ranges::count(history.lost_disks, power_up) > 0;
+    // A box that has been released from its place forgets its settings.
+    const bool is_released = word.node == 0 && word.version == 0 && last.version != 0;
+    if (is_released && is_boot && !has_lost_its_disk) continue;
+    const VersionId version = word.node == 0 && word.version == 0 && !is_boot ? lineage.latest_at(at) : word.version;
+    const Run next = version == 0 ? file_of(context, node, power_up)
+                                  : Run{version, lineage.show_of(version), is_of_another_show(context, version)};
+    const Lineage::Version* known = lineage.find(version);
+    if (known && known->led > at) continue;
+    if (!is_boot && !last.is_of_another_show && !lineage.includes(version, last.version)) continue;
+    // Until its disk is open a box runs nothing, so its first word holds from its power-up.
+    runs[is_boot ? power_up : at] = last = next;
+  }
+  return runs;
+}
+
+/// Where the box says that it runs an ancestor of a version that it must have, it is held to that version.
+void hold_to(const CheckContext& context, const Request& apply, const Spans& due, NodeId node, Runs& runs) {
+  if (runs.empty()) return;
+  const bool has_the_node = context.versions.at(apply.head.scene).nodes.contains(node);
+  for (const Span span : due & between(runs.begin()->first, TrueTime::never())) {
+    for (const TrueTime edge : {start_of(span), end_of(span)})
+      runs.try_emplace(edge, std::prev(runs.upper_bound(edge))->second);
+    for (auto run = runs.find(start_of(span)); run->first < end_of(span); ++run) {
+      const VersionId said = run->second.version;
+      if (context.lineage.includes(apply.version, said) && (said != 0 || has_the_node))
+        run->second = {apply.version, apply.head.scene};
+    }
+  }
+  runs.erase(TrueTime::never());
+  for (auto run = runs.begin(); std::next(run) != runs.end();)
+    std::next(run)->second == run->second ? runs.erase(std::next(run)) : ++run;
+}
+
+/// A version's forms and latency may be in use from when it is first led until the node surely has a later one.
+VersionTimes times_in_use(const CheckContext& context, NodeId node, const Spans& behind) {
+  VersionTimes running;
+  if (!context.has_table_steps()) {
+    for (const evidence::NameKey show : context.versions.keys()) running[show] += between({}, TrueTime::never());
+  }
+  const auto add = [&](evidence::NameKey show, TrueTime from) {
+    TrueTime until = TrueTime::never();
+    for (const Request* apply : context.requests.applies()) {
+      if (context.lineage.find(apply->version)->led > from && apply->closed < until)
+        until = std::min(until, surely_applied_on(context, *apply, node));
+    }
+    running[show] += between(from, until);
+  };
+  add(evidence::kFirstShow, {});
+  for (const Lineage::Version* version : context.lineage.all()) {
+    if (version->led_by && !is_of_another_show(context, version->id)) add(version->show, version->led);
+  }
+  for (const Span span : behind) {
+    for (auto& [version, times] : running) {
+      if (!times.empty() && first(times) <= span.upper()) times += span;
+    }
+  }
+  for (const auto& [span, run] : spans_of(context.runs.at(node))) running[run.show] += prolonged(Spans(span), kCatchingUp);
+  return running;
+}
+
+/// A store founds a show only while it hears no box that runs one.
+void judge_foundings(CheckContext& context) {
+  for (const Lineage::Version* version : context.lineage.all()) {
+    if (!version->ancestors.empty() || !version->led_by || is_of_another_show(context, version->id)) continue;
+    const auto is_earlier = [&](VersionId it) { return it != version->id && !is_of_another_show(context, it); };
+    if (first_heard(context, version->led - kCatchingUp, is_earlier) > version->led) continue;
+    context.report[Promise::keep].add(
+        {version->led, context.name(*version->led_by), "made its file the show, though it could hear the plant's own"});
+  }
+}
+
+}  // namespace
+
+void match_applies_with_versions(CheckContext& context) {
+  std::map<evidence::NameKey, const Lineage::Version*> made;
+  for (const Lineage::Version* version : context.lineage.all()) {
+    if (version->request != 0) made.emplace(version->request, version);
+    const auto asks_for_it = [&](const Request& it) {
+      return it.is_apply() && it.head.request == version->request && it.accepted <= version->led && !it.was_refused();
+    };
+    const auto is_of_this_run = [&](VersionId it) { return context.lineage.find(it) && context.lineage.find(it)->led_by; };
+    const auto is_the_same = [&](VersionId it) { return context.lineage.show_of(it) == version->show && context.lineage.find(it)->request == version->request; };
+    if (version->ancestors.empty() || !std::ranges::all_of(version->ancestors, is_of_this_run) ||
+        std::ranges::any_of(version->ancestors, is_the_same) || std::ranges::any_of(context.requests.all(), asks_for_it))
+      continue;
+    context.report[Promise::keep].add({version->led, "the show", "changed, though no request for that was accepted"});
+  }
+  for (Request& apply : context.requests.all()) {
+    if (!apply.is_apply() || apply.was_refused() || !made.contains(apply.head.request)) continue;
+    // After every copy of a version has been lost, a retry makes another.
+    const Lineage::Version* version = made.at(apply.head.request);
+    for (const Lineage::Version* each : context.lineage.all()) {
+      if (each->request == apply.head.request && version->led < apply.accepted && each->led <= apply.closed &&
+          !context.lineage.includes(context.lineage.latest_at(apply.closed), version->id))
+        version = each;
+    }
+    apply.version = version->id;
+    apply.head.scene = version->show;
+  }
+  context.requests.list_applies();
+}
+
+void work_out_running_versions(CheckContext& context) {
+  for (NodeId node = 0; node < context.node_count(); ++node) {
+    if (context.show.nodes[node].role != show::Role::controller) context.cut_off[node] = out_of_touch(context, node);
+  }
+  for (const Request* apply : context.requests.applies()) context.apply_lost[apply] = times_lost(context, apply->version);
+  for (NodeId node = 0; node < context.node_count(); ++node) context.runs[node] = runs_by_its_word(context, node);
+  for (const auto& [node, runs] : context.runs) {
+    for (const auto& [from, run] : runs) {
+      if (run.version != 0 && !context.version_lost.contains(run.version))
+        context.version_lost[run.version] = times_lost(context, run.version);
+    }
+  }
+  if (context.versions.empty()) return;
+  judge_foundings(context);
+  for (auto& [node, runs] : context.runs) {
+    if (context.show.nodes[node].role == show::Role::controller) continue;
+    const Spans apart = out_of_touch(context, node) + without_a_version_for(context, node);
+    Spans& behind = context.uninformed[node] = times_behind(context, node, apart);
+    for (const Request* apply : context.requests.applies()) {
+      const Spans without = times_behind(context, node, apart + context.apply_lost.at(apply));
+      hold_to(context, *apply, Spans(between(surely_applied_on(context, *apply, node), TrueTime::never())) - without, node, runs);
+      behind += without;
+    }
+    context.running[node] = times_in_use(context, node, behind);
+  }
+}
+
+TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeId node) {
+  if (!took_effect(apply)) return TrueTime::never();
+  if (apply.settled.contains(node)) return apply.closed + 1ms;
+  const ShowVersion& version = context.versions.at(apply.head.scene);
+  const NodeId cables = cables_of(context, version, node, apply.accepted);
+  const TrueTime told = surely_told(context, apply, out_of_touch(context, cables) + without_a_version_for(context, cables));
+  // A spare is told nothing of a version that does not have its name, as when the store has lost its replacement.
+  const NodeHistory& history = context.history.node(node);
+  const std::optional<std::size_t> life = history.life_at(told);
+  const evidence::BootsWith boot =
+      life ? context.versions.boot_at(node, start_of(history.lives[*life])) : evidence::BootsWith{};
+  const bool is_unknown =
+      boot.kind == BootKind::spare && version.nodes.contains(node) && version.nodes.at(node).name != boot.key;
+  return is_unknown ? TrueTime::never() : told;
+}
+
+std::vector<const ShowVersion*> versions_during(const CheckContext& context, NodeId node, Span span) {
+  if (context.versions.empty()) return {&context.versions.at(evidence::kFirstShow)};
+  std::vector<const ShowVersion*> versions;
+  for (const auto& [version, times] : context.running.at(node)) {
+    if (intersects(times, span)) versions.push_back(&context.versions.at(version));
+  }
+  return versions;
+}
+
+evidence::NameKey show_before(const CheckContext& context, const Request& apply) {
+  const Lineage& lineage = context.lineage;
+  return lineage.show_of(lineage.latest_at(lineage.find(apply.version)->led - 1ns));
+}
+
+Spans without_a_version_for(const CheckContext& context, NodeId cables) {
+  if (!context.cut_off.contains(cables)) return {};
+  Spans times;
+  std::vector<TrueTime> starts = store_losses(context);
+  starts.emplace_back();
+  for (const TrueTime at : starts) times += between(at, first_clear(context.cut_off.at(cables), at, kFounding));
+  // A store that has heard of a version founds no other.
+  for (const auto& [version, lost] : context.version_lost) times += lost;
+  times -= context.lineage.times_with(0);
+  for (const auto& [span, run] : spans_of(context.runs.at(cables))) {
+    if (context.version_lost.contains(run.version)) times += context.version_lost.at(run.version) & span;
+  }
+  return times;
+}
+
+bool is_born_again(const CheckContext& context, VersionId earlier, VersionId later, Lineage::Thing thing) {
+  const Lineage& lineage = context.lineage;
+  const Lineage::Version* from = lineage.find(earlier);
+  const Lineage::Version* to = lineage.find(later);
+  if (!to || (from && from->birth_of(thing) == to->birth_of(thing))) return false;
+  return std::ranges::any_of(context.requests.applies(), [&](const Request* apply) {
+    if (!lineage.includes(later, apply->version) || lineage.includes(earlier, apply->version)) return false;
+    const ShowVersion& between = context.versions.at(apply->head.scene);
+    const bool has_it = thing.is_stream ? between.streams.contains(thing.number) : between.nodes.contains(thing.number);
+    return !has_it || apply->head.deed == Deed::reset || (from && apply->head.deed == Deed::keep);
+  });
+}
+
+}  // namespace corvane::checker

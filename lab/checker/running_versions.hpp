@@ -1,0 +1,32 @@
+// Which version of the show each box ran. Its own word counts, as far as the rules and the acknowledgements allow.
+#pragma once
+
+#include "checker/check_context.hpp"
+
+namespace corvane::checker {
+
+/// Gives each apply the version that it made. A version that nobody asked for breaks `keep`.
+void match_applies_with_versions(CheckContext& context);
+
+/// Fills in `runs`, `running`, `uninformed` and `apply_lost`, once the requests and the versions have been heard.
+void work_out_running_versions(CheckContext& context);
+
+/// When `node` must have taken `apply` in: at its acknowledgement, if that waited for the node, or else once the node
+/// has been in touch with a controller that has it. Never, if it was not acknowledged.
+TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeId node);
+
+/// The versions that `node` may be running at any time in `span`.
+std::vector<const ShowVersion*> versions_during(const CheckContext& context, NodeId node, Span span);
+
+/// What the controller ran just before `apply`.
+evidence::NameKey show_before(const CheckContext& context, const Request& apply);
+
+/// When a controller had good reason not to serve the box: it had yet to found the show or to fetch the box's version,
+/// or the two had forked.
+Spans without_a_version_for(const CheckContext& context, NodeId cables);
+
+/// Whether `thing` is another one in `later`. Only a removal, `show reset` or `show keep` can bring that about.
+bool is_born_again(const CheckContext& context, evidence::VersionId earlier, evidence::VersionId later,
+                   Lineage::Thing thing);
+
+}  // namespace corvane::checker

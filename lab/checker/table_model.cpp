@@ -1,0 +1,197 @@
+#include "checker/table_model.hpp"
+
+#include <algorithm>
+
+namespace corvane::checker {
+
+using control::Verb;
+
+Span TableModel::route_at(const Outputs& outputs, std::int64_t output) {
+  const auto is_joined = [&](std::int64_t upper) {
+    if (upper == 0 || upper == std::ssize(outputs)) return false;
+    const Output& below = outputs[upper - 1];
+    const Output& above = outputs[upper];
+    return above.continues && above.stream && above.stream == below.stream && above.channel == below.channel + 1 &&
+           above.delay_samples == below.delay_samples;
+  };
+  std::int64_t end = output + 1;
+  while (is_joined(output)) --output;
+  while (is_joined(end)) ++end;
+  return {output, end};
+}
+
+AllowedRoutes TableModel::routes_of(const Outputs& outputs) {
+  AllowedRoutes routes;
+  for (std::int64_t output = 0; output < std::ssize(outputs);) {
+    const std::int64_t end = route_at(outputs, output).upper();
+    if (const Output& first = outputs[output]; first.stream) {
+      routes.feeds.insert({output, end, *first.stream, first.channel - output, first.delay_samples});
+      routes.silent -= Span{output, end};
+    }
+    output = end;
+  }
+  return routes;
+}
+
+/// Returns the outputs that were set. An edit that finds no route to alter, or is too wide for its stream, does nothing.
+Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs) const {
+  Spans touched;
+  Spans cut;
+  for (const Edit& edit : edits) {
+    const bool clears_all = edit.count == length(kEveryOutput);
+    const std::int64_t needed = std::min(edit.output + std::max<std::int64_t>(edit.count, 1), most_outputs_);
+    if (!clears_all && needed > std::ssize(outputs)) outputs.resize(needed, {.delay_samples = default_delay_});
+    if (clears_all) touched += kEveryOutput;
+    if (edit.output >= std::ssize(outputs)) continue;
+    const Span span =
+        edit.count == 0 ? route_at(outputs, edit.output) : Span{edit.output, std::min(needed, std::ssize(outputs))};
+    const auto first = outputs.begin() + span.lower();
+    const auto end = outputs.begin() + span.upper();
+    const bool has_stream = edit.verb == Verb::add || edit.verb == Verb::swap;
+    const bool needs_a_route = edit.verb == Verb::swap || edit.verb == Verb::delay;
+    if (needs_a_route && !std::all_of(first, end, [](const Output& it) { return it.stream.has_value(); })) continue;
+    if (has_stream && !edit.is_cut && edit.channel + length(span) > edit.width) continue;
+
+    touched += span;
+    for (auto output = first; output != end; ++output) {
+      if (edit.delay_samples != kOwnDelay) output->delay_samples = edit.delay_samples;
+      if (edit.verb == Verb::delay) continue;
+      output->stream = has_stream ? std::optional(edit.stream) : std::nullopt;
+      output->channel = edit.channel + (output - first);
+      output->continues = output != first;
+    }
+    if (edit.verb == Verb::delay) continue;
+    if (end != outputs.end()) end->continues = false;
+    cut -= span;
+    if (edit.is_cut) cut += span & Span{span.lower() + edit.width - edit.channel, kForever};
+  }
+  for (const Span span : cut) {
+    for (std::int64_t output = span.lower(); output < span.upper(); ++output) outputs[output].stream.reset();
+  }
+  return touched;
+}
+
+TableModel::Outputs TableModel::outputs_at(std::size_t position) const {
+  Outputs outputs = base_;
+  for (std::size_t each = 0; each < position; ++each) run(made_[each].edits, outputs);
+  return outputs;
+}
+
+AllowedRoutes TableModel::routes() const { return routes_of(outputs_at(made_.size())); }
+
+std::size_t TableModel::position(const std::function<bool(const Change&)>& come_later) const {
+  std::size_t position = made_.size();
+  while (position > 0 && made_[position - 1].is_revocable && come_later(made_[position - 1])) --position;
+  return position;
+}
+
+void TableModel::make(Change change, std::size_t position) {
+  made_.insert(made_.begin() + static_cast<std::ptrdiff_t>(position), std::move(change));
+}
+
+void TableModel::disarm(evidence::NameKey key) {
+  std::erase_if(armed_, [&](const Change& it) { return it.key == key; });
+}
+
+void TableModel::withdraw(evidence::NameKey key) {
+  for (std::vector<Change>* changes : {&armed_, &made_})
+    std::erase_if(*changes, [&](const Change& it) { return it.key == key && it.is_revocable; });
+}
+
+void TableModel::make_final(evidence::NameKey key) {
+  for (Change& change : made_) change.is_revocable &= change.key != key;
+}
+
+std::vector<TableModel::Effect> TableModel::settle() {
+  std::vector<Effect> effects;
+  Outputs outputs = base_;
+  const auto open = std::ranges::find(made_, true, &Change::is_revocable);
+  for (auto change = made_.begin(); change != made_.end(); ++change) {
+    const Spans touched = run(change->edits, outputs);
+    effects.push_back({change->key, touched, routes_of(outputs)});
+    if (change < open) base_ = outputs;
+  }
+  made_.erase(made_.begin(), open);
+  return effects;
+}
+
+// ---- Scenes
+
+Feeds TableModel::live_patch(std::size_t position) const {
+  Outputs outputs = outputs_at(position);
+  std::vector<Change> cues = armed_;
+  std::ranges::stable_sort(cues, {}, &Change::cue);
+  for (const Change& cue : cues) {
+    if (!cue.is_revocable) run(cue.edits, outputs);
+  }
+  return routes_of(outputs).feeds;
+}
+
+Feeds TableModel::given_patch(const std::vector<Edit>& edits) {
+  Outputs outputs;
+  TableModel(kOwnDelay).run(edits, outputs);
+  return routes_of(outputs).feeds;
+}
+
+// ---- Versions of the show
+
+void TableModel::take_show(evidence::VersionId version, const ShowChange& change, std::size_t position) {
+  cut_to_fit(change);
+  for (Output& output : base_) {
+    if (!output.stream && output.delay_samples == default_delay_) output.delay_samples = change.default_delay();
+  }
+  default_delay_ = change.default_delay();
+  make({.key = version, .edits = edits_of_file(change, outputs_at(position))}, position);
+}
+
+void TableModel::cut_to_fit(const ShowChange& change) {
+  most_outputs_ = change.outputs();
+  if (std::ssize(base_) > most_outputs_) base_.resize(most_outputs_);
+  for (Output& output : base_) {
+    if (output.stream && output.channel >= change.channels_left(*output.stream)) output.stream.reset();
+  }
+  for (std::vector<Change>* changes : {&armed_, &made_}) {
+    for (Change& each : *changes) {
+      for (Edit& edit : each.edits) {
+        if (edit.verb == Verb::remove || edit.verb == Verb::delay) continue;
+        edit.is_cut |= change.channels_left(edit.stream) < edit.width;
+        edit.width = std::min(edit.width, change.channels_left(edit.stream));
+      }
+    }
+  }
+  for (auto& [scene, share] : scenes_) {
+    Share rest{.saved_by = share->saved_by};
+    for (const Feed& feed : share->feeds) {
+      if (const Feed part = change.part_that_fits(feed); part.first < part.end) rest.feeds.insert(part);
+    }
+    if (rest.feeds != share->feeds) share = std::make_shared<Share>(std::move(rest));
+  }
+}
+
+std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change, Outputs outputs) const {
+  std::vector<Edit> edits;
+  const auto add = [&](const Edit& edit) { run({edits.emplace_back(edit)}, outputs); };
+  const auto where_it_plays = [&](const Feed& feed) {
+    Spans playing;
+    for (std::int64_t output = feed.first; output < std::min(feed.end, std::ssize(outputs)); ++output) {
+      if (outputs[output].stream == feed.stream && outputs[output].channel == output + feed.shift) playing += output;
+    }
+    return playing;
+  };
+  for (const Feed& feed : change.dropped()) {
+    for (const Span span : where_it_plays(feed)) add(Edit::removing(span));
+  }
+  for (Feed feed : change.added()) {
+    const std::int32_t delay = std::exchange(feed.delay_samples, kOwnDelay);
+    if (!contains(where_it_plays(feed), feed.outputs())) add(Edit::adding(feed));
+    // A route with the device's default names no delay, so it leaves one that the crew has set.
+    for (std::int64_t output = feed.first; output < std::min(feed.end, std::ssize(outputs)); ++output) {
+      const std::int32_t has = outputs[output].delay_samples;
+      if (has != delay && (delay != default_delay_ || has == change.earlier_delay_of(output)))
+        add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = delay});
+    }
+  }
+  return edits;
+}
+
+}  // namespace corvane::checker

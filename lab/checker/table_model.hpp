@@ -1,0 +1,107 @@
+// What requests do to one receiver's table, one after another. It shares no code with the product's table.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "checker/requests.hpp"
+#include "checker/show_versions.hpp"
+
+namespace corvane::checker {
+
+/// Streams are named by their original forms.
+class TableModel {
+ public:
+  struct Edit {
+    control::Verb verb = control::Verb::add;
+    std::int64_t output = 0;
+    std::int64_t count = 0;  ///< zero for the whole route that feeds `output`
+    StreamId stream = 0;
+    std::int64_t channel = 0;
+    std::int32_t delay_samples = kOwnDelay;
+    std::int64_t width = kEveryOutput.upper();  ///< of the stream
+    bool is_cut = false;            ///< an apply has since narrowed the stream, so the edit plays what is left
+
+    static Edit adding(const Feed& feed) {
+      return {control::Verb::add, feed.first, feed.end - feed.first, feed.stream, feed.first + feed.shift, feed.delay_samples};
+    }
+    static Edit removing(Span outputs) { return {control::Verb::remove, outputs.lower(), length(outputs)}; }
+  };
+
+  /// Edits that take effect together.
+  struct Change {
+    evidence::NameKey key = 0;  ///< of its request, or its version of the show
+    const Request* request = nullptr;
+    std::vector<Edit> edits;
+    std::optional<std::int64_t> cue;  ///< its sample
+    bool is_revocable = false;        ///< it is for a given time, and a withdrawal would still take it back
+  };
+
+  /// This receiver's part of a scene.
+  struct Share {
+    Feeds feeds;
+    const Request* saved_by = nullptr;  ///< null if an earlier run saved it
+  };
+
+  struct Effect {
+    evidence::NameKey key = 0;
+    Spans touched;
+    AllowedRoutes after;
+  };
+
+  explicit TableModel(std::int32_t default_delay = 0) : default_delay_(default_delay) {}
+
+  AllowedRoutes routes() const;
+  const std::map<evidence::NameKey, std::shared_ptr<const Share>>& scenes() const { return scenes_; }
+  const std::vector<Change>& armed() const { return armed_; }
+
+  /// A position among the changes that have been made: the last, but before the revocable ones that `come_later`.
+  std::size_t position(const std::function<bool(const Change&)>& come_later) const;
+
+  void make(Change change, std::size_t position);
+  void arm(Change change) { armed_.push_back(std::move(change)); }
+  void disarm(evidence::NameKey key);
+  void withdraw(evidence::NameKey key);
+  void make_final(evidence::NameKey key);
+
+  /// The routes at that position, once the changes for the earliest safe sample have been made.
+  Feeds live_patch(std::size_t position) const;
+  /// What these additions make of a blank patch.
+  static Feeds given_patch(const std::vector<Edit>& edits);
+  void save(evidence::NameKey scene, Share share) { scenes_[scene] = std::make_shared<Share>(std::move(share)); }
+  void forget(evidence::NameKey scene) { scenes_.erase(scene); }
+
+  /// Cuts what no longer fits out of routes, cues and scenes, and patches the difference between the files' routes.
+  void take_show(evidence::VersionId version, const ShowChange& change, std::size_t position);
+
+  /// Returns what each change that was still kept apart comes to. Those that nothing can alter any more are merged.
+  std::vector<Effect> settle();
+
+ private:
+  struct Output {
+    std::optional<StreamId> stream;
+    std::int64_t channel = 0;
+    std::int32_t delay_samples = 0;  ///< outlasts the route
+    bool continues = false;          ///< it was patched together with the output before it
+  };
+  using Outputs = std::vector<Output>;
+
+  static Span route_at(const Outputs& outputs, std::int64_t output);
+  static AllowedRoutes routes_of(const Outputs& outputs);
+  Spans run(const std::vector<Edit>& edits, Outputs& outputs) const;
+  Outputs outputs_at(std::size_t position) const;
+  void cut_to_fit(const ShowChange& change);
+  std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs) const;
+
+  Outputs base_;              ///< before `made_`. Outputs beyond its end are silent, and have the default delay
+  std::vector<Change> made_;  ///< from the first that is revocable
+  std::vector<Change> armed_;
+  std::map<evidence::NameKey, std::shared_ptr<const Share>> scenes_;
+  std::int32_t default_delay_ = 0;
+  std::int64_t most_outputs_ = kEveryOutput.upper();
+};
+
+}  // namespace corvane::checker

@@ -1,0 +1,479 @@
+#include "checker/table_replay.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+
+#include "checker/limits.hpp"
+#include "checker/places.hpp"
+#include "checker/running_versions.hpp"
+#include "checker/table_steps.hpp"
+#include "checker/turns.hpp"
+
+namespace corvane::checker {
+namespace {
+
+using control::TableCause;
+using control::TableChange;
+using evidence::Deed;
+using Allowance = ExpectedRoutes::Allowance;
+using Step = ExpectedRoutes::Step;
+
+/// What a change has replaced. It may play on, until a change of those outputs is acknowledged.
+struct Replaced {
+  TrueTime since;
+  AllowedRoutes routes;
+  Spans steps;  ///< of the state that had these routes
+};
+
+/// One box's time in one device's place.
+struct Tenure {
+  NodeId cables = 0;
+  NodeId device = 0;
+  Span time;
+  TableStatePtr held;  ///< by the box's word
+  TableStatePtr owed;  ///< the same, unless that lacks a step which was promised
+  TrueTime owed_since{-kForever};
+  std::vector<Replaced> replaced{};
+  std::vector<Allowance> allowances{};
+
+  AllowedRoutes allowed() const {
+    AllowedRoutes all = owed->routes;
+    for (const Replaced& each : replaced) all += each.routes;
+    return all;
+  }
+};
+
+struct Device {
+  TableSteps steps;
+  Tenure* latest = nullptr;                        ///< of the box that the leader last dealt with
+  std::map<std::uint64_t, TableStatePtr> named{};  ///< by the digests that the boxes gave them
+  Spans promised{};                                ///< the steps that clients have been told of
+  std::vector<const Step*> awaited{};              ///< accepted, and going to be acknowledged
+};
+
+bool is_free_of_faults(const CheckContext& context) {
+  for (NodeId node = 0; node < context.node_count(); ++node) {
+    const NodeHistory& it = context.history.node(node);
+    const bool stays_on = it.lives.size() == 1 && end_of(it.lives.front()) >= context.history.end();
+    if (!stays_on || !it.frozen.empty() || !it.lost_disks.empty()) return false;
+  }
+  for (LinkId link = 0; link < context.show.links.size(); ++link) {
+    if (!context.history.link(link).empty()) return false;
+  }
+  return true;
+}
+
+class Replay {
+ public:
+  Replay(CheckContext& context, std::map<NodeId, Rack>& racks) : context_(context), racks_(racks) {
+    for (const Request& request : context.requests.all()) tries_.emplace(request.head.request, &request);
+    for (const auto& [node, rack] : racks) start(node);
+    for (const auto& [node, rack] : racks) plan_box(node);
+    for (const auto& [node, rack] : racks) plan_promises(node);
+    for (const Request& request : context.requests.all()) {
+      if (request.head.deed == Deed::recall && request.reply.refusal == control::Refusal::unknown_name &&
+          !request.is_retry())
+        agenda_.emplace(request.accepted, [this, &request] { judge_unknown_scene(request); });
+    }
+  }
+
+  void run() {
+    for (const auto& [at, job] : agenda_) {
+      now_ = at;
+      job();
+    }
+    std::map<NodeId, std::vector<Allowance>> allowances = std::move(beside_tenures_);
+    for (Tenure& tenure : tenures_) {
+      tenure.allowances.push_back({between(tenure.owed_since, TrueTime::never()), tenure.owed->routes});
+      for (const Replaced& each : tenure.replaced)
+        tenure.allowances.push_back({between(each.since, TrueTime::never()), each.routes});
+      for (Allowance& each : tenure.allowances)
+        allowances[tenure.cables].push_back({each.time & tenure.time, std::move(each.routes)});
+    }
+    for (auto& [node, rack] : racks_) rack.expected.allow(std::move(allowances[node]));
+  }
+
+ private:
+  // ---- The agenda
+
+  /// A run on the disks of an earlier one goes on from their tables.
+  void start(NodeId node) {
+    Device& device = devices_.emplace(node, Device{TableSteps(context_, node)}).first->second;
+    TableStatePtr first = device.steps.blank();
+    if (const auto kept = context_.kept_tables.find(node); kept != context_.kept_tables.end()) {
+      first = device.steps.kept(kept->second);
+      device.promised += TableSteps::kEarlierRuns;
+      racks_.at(node).expected.note_stale({}, {kept->second.outdated, {}});
+      plan_kept_cues(node, kept->second);
+    }
+    device.latest = on_cables_[node] = &tenures_.emplace_back(Tenure{node, node, {-kForever, kForever}, first, first});
+  }
+
+  void plan_box(NodeId cables) {
+    const std::map<TrueTime, Run>& runs = context_.runs[cables];
+    for (auto run = runs.begin(); run != runs.end(); ++run) {
+      const TrueTime until = std::next(run) == runs.end() ? TrueTime::never() : std::next(run)->first;
+      agenda_.emplace(run->first, [=, this] { follow(cables, run->second, until); });
+    }
+    for (const auto& step : context_.table_steps[cables])
+      agenda_.emplace(step.first, [this, cables, &step] { hear(cables, step.second); });
+  }
+
+  void plan_promises(NodeId node) {
+    Device& device = devices_.at(node);
+    ExpectedRoutes& expected = racks_.at(node).expected;
+    for (const TrueTime at : expected.double_losses()) {
+      agenda_.emplace(at, [this, &device] {
+        device.promised.clear();
+        owe(*device.latest, device.latest->held, now_);
+      });
+    }
+    for (Step& step : expected.steps()) {
+      if (step.must == TrueTime::never()) continue;
+      agenda_.emplace(step.request->accepted, [&device, &step] { device.awaited.push_back(&step); });
+      agenda_.emplace(step.must, [this, &device, &step] { keep_promise(*device.latest, step); });
+    }
+  }
+
+  /// Nobody acknowledges a change that an earlier run armed. It must switch only if nothing can have stood in its way.
+  void plan_kept_cues(NodeId node, const KeptTable& kept) {
+    const auto withdraws = [](const Request& it) { return it.head.deed == Deed::withdraw; };
+    if (kept.armed.empty() || kept.from_store || !is_free_of_faults(context_)) return;
+    if (std::ranges::any_of(context_.requests.all(), withdraws)) return;
+    for (const auto& [sample, feeds] : kept.armed) {
+      const TrueTime due = context_.show_times.reached(node, media::time_of({sample}), {});
+      if (due == TrueTime::never() || std::ranges::any_of(feeds, media::is_foreign, &Feed::stream)) return;
+      agenda_.emplace(due + kCueDoubt + kCatchingUp, [this, node, due, key = static_cast<std::uint64_t>(sample)] {
+        Tenure& tenure = *devices_.at(node).latest;
+        owe(tenure, fired(tenure, tenure.owed, key, false), due - kCueDoubt);
+        end_replaced(tenure, TableCause::fired, key);
+      });
+    }
+  }
+
+  // ---- What the boxes say
+
+  /// The box runs another version of the show, which may give it another place.
+  void follow(NodeId cables, const Run& run, TrueTime until) {
+    const std::optional<NodeId> place = place_of(context_, run, cables, now_);
+    Tenure*& tenure = on_cables_.at(cables);
+    if (tenure && tenure->device != place) {
+      tenure->time = between(start_of(tenure->time), switched(cables, now_));
+      beside_tenures_[cables].push_back({between(before_switch(cables), end_of(tenure->time)), {}});
+      tenure = nullptr;
+    }
+    if (!tenure && place) {
+      Device& device = devices_.at(*place);
+      const Span time = between(before_switch(cables), TrueTime::never());
+      tenure = &tenures_.emplace_back(Tenure{cables, *place, time, device.steps.blank(), device.latest->owed});
+      tenure->replaced = device.latest->replaced;
+      if (run.version != 0 && context_.lineage.includes(run.version, context_.lineage.latest_at(now_)))
+        device.latest = tenure;
+      // It has no table of its new place until it has attached.
+      const Spans& apart = racks_.at(cables).expected.unconfirmable();
+      const Span waiting = between(start_of(time), first_clear(apart, now_, kCatchingUp));
+      beside_tenures_[cables].push_back({waiting, {}});
+      context_.joins_of_all[cables].push_back({waiting});
+    }
+    // A box that has been taken into another show plays that show's routes.
+    if (run.is_of_another_show) {
+      const AllowedRoutes file = context_.versions.at(run.show).patch_of(cables);
+      beside_tenures_[cables].push_back({between(now_, switched(cables, until)), {file.feeds}});
+    }
+  }
+
+  void hear(NodeId cables, const TableChange& said) {
+    Tenure* tenure = on_cables_.at(cables);
+    if (!tenure) return;
+    Device& device = devices_.at(tenure->device);
+    const Request* request = try_taken(tenure->device, said.key);
+    if (said.cause == TableCause::loaded || said.cause == TableCause::restored) {
+      tenure->held = table_named(*tenure, said);
+    } else if (said.cause != TableCause::other) {
+      if (request && said.done) make_earlier_steps(*tenure, *request);
+      const bool is_same = tenure->held == tenure->owed;
+      tenure->held = stepped(*tenure, tenure->held, request, said);
+      owe(*tenure, is_same ? tenure->held : stepped(*tenure, tenure->owed, request, said), earliest(cables, request, said));
+    }
+    if (said.cause == TableCause::restored || said.cause == TableCause::took) device.latest = tenure;
+    if (said.table != 0) device.named[said.table] = tenure->held;
+    if (is_current(*tenure, *tenure->held)) return owe(*tenure, tenure->held, before_switch(cables));
+    if (said.cause != TableCause::other) racks_.at(cables).expected.note_stale(now_, tenure->held->routes);
+  }
+
+  bool is_current(const Tenure& tenure, const TableState& state) const {
+    return (devices_.at(tenure.device).promised - state.steps).empty();
+  }
+
+  /// A table that no step of this run has made is an earlier run's, or else its records died with their machine.
+  TableStatePtr table_named(const Tenure& tenure, const TableChange& said) const {
+    const Device& device = devices_.at(tenure.device);
+    if (device.named.contains(said.table)) return device.named.at(said.table);
+    const auto kept = context_.kept_tables.find(tenure.device);
+    const bool is_outdated =
+        said.cause == TableCause::loaded && kept != context_.kept_tables.end() && kept->second.from_store;
+    return said.table == 0 || is_outdated ? device.steps.blank() : tenure.owed;
+  }
+
+  /// The latest try of a request that a controller has accepted by now, unless that is refused at this device.
+  const Request* try_taken(NodeId device, evidence::NameKey id) const {
+    const Request* latest = nullptr;
+    for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
+      if (each->second->accepted <= now_ && may_take_effect(*each->second, device)) latest = each->second;
+    }
+    return latest;
+  }
+
+  TableStatePtr stepped(const Tenure& tenure, const TableStatePtr& state, const Request* request,
+                        const TableChange& said) {
+    TableSteps& steps = devices_.at(tenure.device).steps;
+    if (said.cause == TableCause::took) return request && said.done ? steps.take(state, *request, said) : state;
+    if (said.cause == TableCause::folded) return steps.fold(state, said.key);
+    if (said.cause == TableCause::fired) return fired(tenure, state, said.key, true);
+    const Lineage::Version* version = context_.lineage.find(said.key);
+    return version && version->led <= now_ ? steps.take_show(state, said) : state;
+  }
+
+  /// With `is_said`, only if the cue's time has come, and no client has been told that it will never switch.
+  TableStatePtr fired(const Tenure& tenure, const TableStatePtr& state, std::uint64_t key, bool is_said) {
+    const std::vector<TableModel::Change>& armed = state->model.armed();
+    const bool is_kept = is_said && !tries_.contains(key);
+    const auto cue = std::ranges::find_if(armed, [&](const auto& it) { return is_kept ? !it.request : it.key == key; });
+    if (cue == armed.end()) return state;
+    const auto is_ahead = [&](std::int64_t sample) {
+      return context_.show_times.reached(tenure.cables, media::time_of({sample}), now_ - kCueDoubt) > now_ + kCueDoubt;
+    };
+    if (is_kept && is_ahead(*cue->cue)) return state;
+    if (is_said && cue->request && cue->request->head.ahead) {
+      const std::vector<TrueTime>& losses = racks_.at(tenure.device).expected.double_losses();
+      const bool may_have_forgotten =
+          !is_current(tenure, *state) ||
+          std::ranges::any_of(losses, [&](TrueTime at) { return at >= cue->request->first_asked; });
+      if (now_ < earliest_turn(context_, tenure.cables, *cue->request)) return state;
+      if (!may_have_forgotten && is_ruled_out(context_, tenure.device, *cue->request)) return state;
+    }
+    return devices_.at(tenure.device).steps.fire(state, *cue, key, is_ahead);
+  }
+
+  // ---- What clients were told
+
+  /// Makes the acknowledged requests that come before `request`, if the box has not.
+  void make_earlier_steps(Tenure& tenure, const Request& request) {
+    // A change for a given time finds its own position, and a withdrawal waits for nothing.
+    if (request.head.ahead || request.head.deed == Deed::withdraw) return;
+    Device& device = devices_.at(tenure.device);
+    for (const Step* step : device.awaited) {
+      const Request& other = *step->request;
+      // A change for the earliest safe sample holds up only the later changes of its own outputs.
+      const bool fires = other.head.ahead.has_value();
+      if (step->may > now_ || other.is_apply() || other.head.deed == Deed::withdraw || other.head.request == request.head.request ||
+          (!fires && !request.head.ahead && other.accepted > request.accepted) ||
+          device.steps.has(*tenure.owed, fires ? TableCause::fired : TableCause::took, other.head.request))
+        continue;
+      if (comes_before(context_, tenure.device, other, request)) make(tenure, *step, fires);
+    }
+  }
+
+  void make(Tenure& tenure, const Step& step, bool fires) {
+    Device& device = devices_.at(tenure.device);
+    const Request& request = *step.request;
+    TableStatePtr state = tenure.owed;
+    if (request.is_apply()) {
+      state = device.steps.take_show(state, {.key = request.version});
+    } else if (device.steps.has_a_part(*state, request)) {
+      state = device.steps.take(state, request, {.cue = request.reply.stamp});
+    }
+    if (fires) state = fired(tenure, state, request.head.request, false);
+    // If the box makes this step later, that is one too many.
+    if (tenure.held == tenure.owed) tenure.held = state;
+    owe(tenure, state, step.may);
+  }
+
+  void keep_promise(Tenure& tenure, Step& step) {
+    Device& device = devices_.at(tenure.device);
+    const Request& request = *step.request;
+    std::erase(device.awaited, &step);
+    make(tenure, step, true);
+    const std::uint64_t key = request.is_apply() ? request.version : request.head.request;
+    TableCause last = TableCause::other;
+    for (const TableCause cause : {TableCause::took_show, TableCause::took, TableCause::fired}) {
+      if (device.steps.has(*tenure.owed, cause, key)) device.promised += device.steps.number_of(last = cause, key);
+    }
+    if (last == TableCause::other) return;
+    if (request.head.deed == Deed::withdraw) return end_withdrawn(tenure, request);
+    const TableSteps::Effect* effect = device.steps.effect_of(key);
+    if (!effect) return;
+    if (request.head.deed == Deed::apply) judge_removals(tenure, request, *effect);
+    // An apply waits only for what it changed itself, and for no route that was still waiting for its stream.
+    Spans touched = effect->touched;
+    if (request.is_apply() && effect->earlier_show != show_before(context_, request)) touched.clear();
+    if (request.is_apply()) touched -= in_doubt_before(tenure, *effect) - differences(effect->before, effect->after);
+    if (request.reply.stamp) (step.before = effect->before) += replaced_routes(tenure);
+    step.touched = touched;
+    step.after = effect->after;
+    end_replaced(tenure, last, key);
+  }
+
+  static AllowedRoutes replaced_routes(const Tenure& tenure) {
+    AllowedRoutes all{.silent = {}};
+    for (const Replaced& each : tenure.replaced) all += each.routes;
+    return all;
+  }
+
+  /// The outputs that may have been playing something else than the table had for them.
+  static Spans in_doubt_before(const Tenure& tenure, const TableSteps::Effect& effect) {
+    const AllowedRoutes others = replaced_routes(tenure);
+    Spans outputs = others.silent - effect.before.silent;
+    for (const Feed& feed : others.feeds) outputs += Spans(feed.outputs()) - effect.before.allowing(feed);
+    return outputs;
+  }
+
+  void judge_removals(const Tenure& tenure, const Request& apply, const TableSteps::Effect& effect) const {
+    if (effect.earlier_show != show_before(context_, apply)) return;
+    const Spans in_doubt = in_doubt_before(tenure, effect);
+    const auto was_playing = [&](const Feed& feed) { return !intersects(in_doubt, feed.outputs()); };
+    if (std::ranges::none_of(effect.removed, was_playing) &&
+        !intersects(effect.cut_saves, devices_.at(tenure.device).promised))
+      return;
+    context_.report[Promise::keep].add(
+        {apply.closed, context_.name(tenure.device),
+         fmt::format("lost a route to request {}, which was not told to remove any", apply.reply.order)});
+  }
+
+  /// A recall has been refused because no receiver is in its scene.
+  void judge_unknown_scene(const Request& recall) {
+    const auto may_have_erased = [&](const Request* save) {
+      return std::ranges::any_of(context_.requests.all(), [&](const Request& it) {
+        return it.head.scene == recall.head.scene && it.head.deed == Deed::forget && it.accepted <= now_ &&
+               !it.was_refused() && (!save || it.closed > save->accepted);
+      });
+    };
+    for (auto& [node, device] : devices_) {
+      const auto& scenes = device.latest->owed->model.scenes();
+      const auto share = scenes.find(recall.head.scene);
+      if (share == scenes.end() || contains(context_.history.node(node).not_in_show, now_.ns)) continue;
+      const Request* save = share->second->saved_by;
+      const std::int64_t step =
+          save ? device.steps.number_of(TableCause::took, save->head.request) : TableSteps::kEarlierRuns;
+      const auto meanwhile = [&](TrueTime at) { return now_ <= at && at <= recall.closed; };
+      if (!contains(device.promised, step) || may_have_erased(save) ||
+          std::ranges::any_of(racks_.at(node).expected.double_losses(), meanwhile))
+        continue;
+      context_.report[Promise::keep].add({now_, context_.name(node), "is in a saved scene, whose recall found none"});
+    }
+  }
+
+  // ---- What may sound
+
+  /// A switch can reach back to packets that have been captured and have yet to be played.
+  TrueTime before_switch(NodeId cables) const {
+    return last_clear(context_.history.node(cables).frozen, now_, context_.longest_latency() + kSwitchOver);
+  }
+
+  TrueTime switched(NodeId cables, TrueTime from) const {
+    if (from == TrueTime::never()) return from;
+    return first_clear(context_.history.node(cables).frozen, from, 2 * context_.longest_latency() + kSwitchOver);
+  }
+
+  /// From when the outputs may follow a step that the box has just made.
+  TrueTime earliest(NodeId cables, const Request* request, const TableChange& said) const {
+    if (const Lineage::Version* version = context_.lineage.find(said.key)) return version->led;
+    if (!request) return before_switch(cables) - kCueDoubt;
+    const TrueTime asked = request->head.ahead ? earliest_turn(context_, cables, *request) : request->accepted;
+    const bool is_exact = said.cause == TableCause::took && !can_stall(context_.report.manifest);
+    return is_exact ? std::max(asked, before_switch(cables)) : asked;
+  }
+
+  /// The outputs are to follow `next`, and may have begun to at `from`.
+  void owe(Tenure& tenure, const TableStatePtr& next, TrueTime from) {
+    const TableStatePtr last = tenure.owed;
+    if (last != next && last->routes != next->routes) {
+      note_joins(tenure, next->routes, from);
+      const Spans changed = differences(last->routes, next->routes);
+      tenure.allowances.push_back({between(std::exchange(tenure.owed_since, now_), now_), last->routes});
+      tenure.allowances.push_back({between(from, now_), next->routes.within(changed)});
+      if (!changed.empty()) tenure.replaced.push_back({now_, last->routes.within(changed), last->steps});
+    }
+    if (last->show != next->show) {
+      const ShowChange change(context_.versions, last->show, next->show, tenure.device);
+      for (const Feed& feed : next->routes.feeds) {
+        if (change.alters(feed.stream)) note_join(tenure, feed.stream, from);
+      }
+    }
+    tenure.owed = next;
+  }
+
+  /// The outputs that this step set may no longer play what they had in any state without it.
+  void end_replaced(Tenure& tenure, TableCause cause, std::uint64_t key) {
+    TableSteps& steps = devices_.at(tenure.device).steps;
+    const TableSteps::Effect* effect = steps.effect_of(key);
+    if (!effect) return;
+    const bool is_apply = cause == TableCause::took_show;
+    const Spans outputs = is_apply ? differences(effect->before, effect->after) : effect->touched;
+    end_replaced(tenure, outputs, [step = steps.number_of(cause, key)](const Spans& had) { return !contains(had, step); });
+    // The acknowledgement also says that both networks bring those streams.
+    const Request* request = try_taken(tenure.device, key);
+    if (!is_apply && !(request && request->is_acknowledged())) return;
+    for (const Feed& feed : effect->after.within(effect->touched).feeds) {
+      for (Join& join : context_.joins[{feed.stream, tenure.cables}]) {
+        if (effect->after.is_certain(feed) && tenure.owed->routes.is_certain(feed))
+          join.proved = std::min(join.proved, now_);
+      }
+    }
+  }
+
+  /// A receiver that had switched must have switched back.
+  void end_withdrawn(Tenure& tenure, const Request& withdrawal) {
+    context_.report[Promise::ack].exercised = true;
+    TableSteps& steps = devices_.at(tenure.device).steps;
+    const TableSteps::Effect* effect = steps.effect_of(withdrawal.head.scene);
+    const std::int64_t fired = steps.number_of(TableCause::fired, withdrawal.head.scene);
+    if (!effect || contains(tenure.owed->steps, fired)) return;
+    end_replaced(tenure, effect->touched & differences(effect->after, tenure.owed->routes),
+                 [&](const Spans& had) { return contains(had, fired); });
+  }
+
+  void end_replaced(Tenure& tenure, const Spans& outputs, const std::function<bool(const Spans&)>& is_meant) const {
+    for (Replaced& each : tenure.replaced) {
+      if (!is_meant(each.steps)) continue;
+      AllowedRoutes rest = each.routes.within(Spans(kEveryOutput) - outputs);
+      if (rest == each.routes) continue;
+      tenure.allowances.push_back({between(each.since, now_), std::exchange(each.routes, std::move(rest))});
+      each.since = now_;
+    }
+    std::erase_if(tenure.replaced, [](const Replaced& it) { return it.routes.feeds.empty() && it.routes.silent.empty(); });
+  }
+
+  void note_joins(const Tenure& tenure, const AllowedRoutes& next, TrueTime from) const {
+    const AllowedRoutes before = tenure.allowed();
+    std::set<StreamId> streams;
+    for (const Feed& feed : next.feeds) {
+      if (!tenure.owed->routes.feeds.contains(feed)) streams.insert(feed.stream);
+    }
+    for (const Feed& feed : tenure.owed->routes.feeds) {
+      if (before.is_certain(feed)) streams.erase(feed.stream);
+    }
+    for (const StreamId stream : streams) note_join(tenure, stream, from);
+  }
+
+  void note_join(const Tenure& tenure, StreamId stream, TrueTime from) const {
+    context_.joins[{stream, tenure.cables}].push_back({between(std::min(from, now_), now_ + kSwitchOver)});
+  }
+
+  CheckContext& context_;
+  std::map<NodeId, Rack>& racks_;
+  std::multimap<evidence::NameKey, const Request*> tries_;
+  std::map<NodeId, Device> devices_;
+  std::deque<Tenure> tenures_;
+  std::map<NodeId, Tenure*> on_cables_;  ///< null while the box there has no place
+  std::map<NodeId, std::vector<Allowance>> beside_tenures_;
+  std::multimap<TrueTime, std::function<void()>> agenda_;
+  TrueTime now_;
+};
+
+}  // namespace
+
+void replay_tables(CheckContext& context, std::map<NodeId, Rack>& racks) { Replay(context, racks).run(); }
+
+}  // namespace corvane::checker

@@ -1,0 +1,195 @@
+#include "checker/table_steps.hpp"
+
+#include <algorithm>
+
+#include "checker/running_versions.hpp"
+#include "checker/turns.hpp"
+
+namespace corvane::checker {
+namespace {
+
+using control::TableCause;
+using evidence::Deed;
+using Edit = TableModel::Edit;
+
+AllowedRoutes in_original_forms(const CheckContext& context, const Feeds& feeds) {
+  AllowedRoutes routes;
+  for (const Feed& feed : feeds) routes.put(context.versions.original_of(feed));
+  return routes;
+}
+
+std::vector<Edit> edits_between(const AllowedRoutes& before, const AllowedRoutes& after) {
+  std::vector<Edit> edits;
+  for (const Span outputs : after.silent - before.silent) edits.push_back(Edit::removing(outputs));
+  for (const Feed& feed : after.feeds) {
+    if (!before.feeds.contains(feed)) edits.push_back(Edit::adding(feed));
+  }
+  return edits;
+}
+
+}  // namespace
+
+TableSteps::TableSteps(const CheckContext& context, NodeId device) : context_(context), device_(device) {
+  const ShowVersion& first = context.versions.at(evidence::kFirstShow);
+  blank_ = std::make_shared<TableState>(
+      TableState{TableModel(first.delay_of(device)), in_original_forms(context, first.patch_of(device).feeds)});
+}
+
+TableStatePtr TableSteps::kept(const KeptTable& table) const {
+  TableState state{blank_->model, in_original_forms(context_, table.live), Spans(kEarlierRuns), false};
+  std::vector<Edit> edits;
+  for (const auto& [output, delay] : table.delays)
+    edits.push_back({.verb = control::Verb::remove, .output = output, .count = 1, .delay_samples = delay});
+  std::ranges::copy(edits_between({}, state.routes), std::back_inserter(edits));
+  state.model.make({.edits = edits}, 0);
+  state.model.settle();
+  for (const auto& [scene, feeds] : table.scenes) state.model.save(scene, {in_original_forms(context_, feeds).feeds});
+  AllowedRoutes before = state.routes;
+  for (const auto& [sample, feeds] : table.armed) {
+    const AllowedRoutes after = in_original_forms(context_, feeds);
+    state.model.arm({static_cast<std::uint64_t>(sample), nullptr, edits_between(before, after), sample, true});
+    before = after;
+  }
+  return std::make_shared<TableState>(std::move(state));
+}
+
+std::int64_t TableSteps::number_of(TableCause cause, std::uint64_t key) {
+  return numbers_.try_emplace({cause, key}, kEarlierRuns + 1 + std::ssize(numbers_)).first->second;
+}
+
+bool TableSteps::has_a_part(const TableState& state, const Request& request) const {
+  if (request.head.deed == Deed::withdraw || names_receiver(context_, request, device_)) return true;
+  const auto share = state.model.scenes().find(request.head.scene);
+  if (request.head.deed == Deed::patch || share == state.model.scenes().end()) return false;
+  return !share->second->saved_by || share->second->saved_by->accepted <= request.first_asked;
+}
+
+std::vector<Edit> TableSteps::edits_of(const TableState& state, const Request& request) const {
+  std::vector<Edit> edits;
+  if (request.head.deed == Deed::recall && state.model.scenes().contains(request.head.scene)) {
+    edits.push_back(Edit::removing(kEveryOutput));
+    for (const Feed& feed : state.model.scenes().at(request.head.scene)->feeds) edits.push_back(Edit::adding(feed));
+  }
+  if (!request.edits.contains(device_)) return edits;
+  const std::map<StreamId, StreamId>& forms = context_.versions.at(state.show).streams;
+  for (const evidence::Edited& it : request.edits.at(device_)) {
+    const StreamId stream = context_.versions.original_of(it.stream);
+    const std::optional<int> width = context_.versions.channels_of(forms.contains(stream) ? forms.at(stream) : it.stream);
+    edits.push_back({it.verb, it.output, it.channels, stream, it.first_channel, it.delay_samples,
+                     width ? std::max(*width, 1) : kEveryOutput.upper()});
+  }
+  return edits;
+}
+
+/// A change goes before a cue that has fired if it was asked for before that cue's time.
+std::size_t TableSteps::position_of(const TableState& state, const Request* request,
+                                    std::optional<std::int64_t> sample) const {
+  return state.model.position([&](const TableModel::Change& cue) {
+    const bool is_said_to_be_later = sample && cue.cue > sample;
+    if (!request || !cue.request) return is_said_to_be_later;
+    return is_said_to_be_later ? !comes_before(context_, device_, *cue.request, *request)
+                               : comes_before(context_, device_, *request, *cue.request);
+  });
+}
+
+TableStatePtr TableSteps::take(const TableStatePtr& state, const Request& request, const control::TableChange& said) {
+  const evidence::Requested& head = request.head;
+  if (has(*state, TableCause::took, head.request)) return state;
+  TableState next = *(state->is_blank ? take_show(state, {}) : state);
+  next.steps += number_of(TableCause::took, head.request);
+  TableModel& model = next.model;
+  const auto position = [&] { return position_of(next, &request, said.accepted); };
+  if (head.deed == Deed::withdraw) {
+    model.withdraw(head.scene);
+    next.steps += number_of(TableCause::took, head.scene);
+  } else if (head.deed == Deed::patch || head.deed == Deed::recall) {
+    TableModel::Change change{head.request, &request, edits_of(next, request), said.cue, head.ahead.has_value()};
+    said.cue || head.ahead ? model.arm(change) : model.make(change, position());
+  } else if (head.deed == Deed::forget || !names_receiver(context_, request, device_)) {
+    model.forget(head.scene);
+  } else if (head.deed == Deed::save_live) {
+    model.save(head.scene, {model.live_patch(position()), &request});
+  } else {
+    model.save(head.scene, {TableModel::given_patch(edits_of(next, request)), &request});
+  }
+  return finish(std::move(next));
+}
+
+TableStatePtr TableSteps::fire(const TableStatePtr& state, const TableModel::Change& cue, std::uint64_t key,
+                               const std::function<bool(std::int64_t)>& is_ahead) {
+  TableState next = *state;
+  next.steps += number_of(TableCause::fired, cue.key);
+  // What fired before show time went back came first, whatever its sample.
+  const auto has_passed = [&](const TableModel::Change& it) { return !it.cue || !is_ahead(*it.cue); };
+  const std::size_t position = std::max(position_of(next, cue.request, cue.cue), next.model.position(has_passed));
+  TableModel::Change change = cue;
+  change.key = key;
+  next.model.disarm(cue.key);
+  next.model.make(std::move(change), position);
+  TableStatePtr fired = finish(std::move(next));
+  effects_.try_emplace(cue.key, effects_.at(key));
+  return fired;
+}
+
+TableStatePtr TableSteps::fold(const TableStatePtr& state, std::uint64_t key) {
+  TableState next = *state;
+  next.model.make_final(key);
+  return state->is_blank ? state : finish(std::move(next));
+}
+
+TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::TableChange& said) {
+  const Lineage& lineage = context_.lineage;
+  if (!state->is_blank && (state->version == said.key || !lineage.includes(said.key, state->version))) return state;
+  TableState next = *state;
+  next.is_blank = false;
+  next.version = said.key;
+  next.show = lineage.show_of(said.key);
+  for (const Lineage::Version* each : lineage.all()) {
+    if (lineage.includes(said.key, each->id)) next.steps += number_of(TableCause::took_show, each->id);
+  }
+
+  const bool is_new = state->is_blank || is_born_again(context_, state->version, said.key, {false, device_});
+  if (is_new) next.model = TableModel();
+  std::set<StreamId> born_again;
+  for (const auto& [stream, form] : context_.versions.at(state->show).streams) {
+    if (!is_new && is_born_again(context_, state->version, said.key, {true, stream})) born_again.insert(stream);
+  }
+  const ShowChange change(context_.versions, is_new ? std::nullopt : std::optional(state->show), next.show, device_,
+                          born_again);
+  next.model.take_show(said.key, change, position_of(next, nullptr, said.accepted));
+  const bool is_first = !effects_.contains(said.key);
+  TableStatePtr taken = finish(std::move(next));
+  if (!is_first) return taken;
+
+  Effect& effect = effects_.at(said.key);
+  effect.earlier_show = state->show;
+  effect.after = taken->routes;
+  effect.touched = differences(state->routes, taken->routes);
+  for (const Feed& feed : state->routes.feeds) {
+    if (!is_new && change.alters(feed.stream)) effect.touched += feed.outputs();
+  }
+  if (!is_new) note_removals(*state, change, effect);
+  return taken;
+}
+
+void TableSteps::note_removals(const TableState& state, const ShowChange& change, Effect& effect) {
+  const auto is_removed = [&](const Feed& feed) { return change.removes_unasked(feed); };
+  std::ranges::copy_if(state.routes.feeds, std::inserter(effect.removed, effect.removed.end()), is_removed);
+  for (const auto& [scene, share] : state.model.scenes()) {
+    if (std::ranges::none_of(share->feeds, is_removed)) continue;
+    effect.cut_saves += share->saved_by ? number_of(TableCause::took, share->saved_by->head.request) : kEarlierRuns;
+  }
+}
+
+TableStatePtr TableSteps::finish(TableState next) {
+  for (const TableModel::Effect& each : next.model.settle()) {
+    const auto [known, is_first] = effects_.try_emplace(each.key, Effect{each.touched, next.routes, each.after});
+    if (is_first || context_.lineage.find(each.key)) continue;
+    known->second.touched &= each.touched;
+    known->second.after += each.after;
+  }
+  next.routes = next.model.routes();
+  return std::make_shared<TableState>(std::move(next));
+}
+
+}  // namespace corvane::checker
