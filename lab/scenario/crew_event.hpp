@@ -43,6 +43,12 @@ struct ApplyFile {
   std::filesystem::path file;
   bool remove_routes = false;
   bool switched_off = false;  ///< the crew says so of every receiver that cannot be heard
+  bool resets = false;  ///< everything gets a new id
+};
+
+/// Ends every fork of the show, and lets go of any routes that this removes.
+struct KeepShow {
+  std::string side;  ///< a box that runs the side to keep. If empty, the side that most boxes run
 };
 
 /// Gives each target's place in the show to the spare that is on its cables.
@@ -52,7 +58,7 @@ struct ReplaceWithSpare {
 
 struct CrewEvent {
   Target target;  ///< receivers, or the devices to be replaced
-  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare, DeleteScene, Withdraw> job;
+  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare, DeleteScene, Withdraw, KeepShow> job;
   bool emergency = false;
   std::optional<Duration> ahead{};  ///< it is armed, to switch this long after a controller is first asked
 };

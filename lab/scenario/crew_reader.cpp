@@ -49,7 +49,7 @@ Action read_edits(Table& table, const Show& show, std::optional<Verb> verb) {
   table.read("together", job.together);
   if (verb) job.output = read_place(table, "output");
   if (verb == Verb::add || verb == Verb::swap) read_source(table, show, job);
-  if (verb == Verb::add || verb == Verb::remove) table.read("channels", job.channels, 1, kMostOutputs);
+  if (verb) table.read("channels", job.channels, 1, kMostOutputs);
   if (verb == Verb::add || verb == Verb::delay) {
     std::int32_t delay = -1;
     read_delay_keys(table, delay);
@@ -74,6 +74,18 @@ Action read_apply_show(Table& table, const Show&) {
   ApplyFile job{read_path(table.need("file"))};
   table.read("remove_routes", job.remove_routes);
   table.read("switched_off", job.switched_off);
+  return event_of(table, job);
+}
+
+Action read_reset_show(Table& table, const Show&) {
+  ApplyFile job{.file = read_path(table.need("file")), .remove_routes = true, .resets = true};
+  table.read("switched_off", job.switched_off);
+  return event_of(table, job);
+}
+
+Action read_keep_show(Table& table, const Show&) {
+  KeepShow job;
+  table.read("side", job.side);
   return event_of(table, job);
 }
 

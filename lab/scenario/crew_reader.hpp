@@ -15,6 +15,8 @@ Action read_delete_scene(Table& table, const Show& show);
 Action read_withdraw(Table& table, const Show& show);
 Action read_recall_scene(Table& table, const Show& show);
 Action read_apply_show(Table& table, const Show& show);
+Action read_reset_show(Table& table, const Show& show);
+Action read_keep_show(Table& table, const Show& show);
 Action read_replace(Table& table, const Show& show);
 
 }  // namespace corvane::show::file

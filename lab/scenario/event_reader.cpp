@@ -227,11 +227,13 @@ constexpr Word<Verb> kVerbs[] = {
     {"change-keys", read_keys<false>},
     {"retire-keys", read_keys<true>},
     {"apply-show", read_apply_show},
+    {"reset-show", read_reset_show},
+    {"keep-show", read_keep_show},
     {"replace", read_replace},
 };
 
 bool takes_a_target(const CrewEvent& event) {
-  return !std::holds_alternative<RecallScene>(event.job) && !std::holds_alternative<ApplyFile>(event.job);
+  return !std::holds_alternative<RecallScene>(event.job) && !std::holds_alternative<ApplyFile>(event.job) && !std::holds_alternative<KeepShow>(event.job);
 }
 
 /// A role that nobody plays is no mistake, because the standard scenarios must run on any show. Names are.

@@ -22,6 +22,7 @@ class DeskIntercom final : public Intercom {
   }
 
   void send(control::Request request, std::optional<Duration> ahead, TrueTime now) override {
+    request.ticket = ticket_;
     calls_.push_back({std::move(request), now, now, ahead});
   }
 
@@ -36,9 +37,9 @@ class DeskIntercom final : public Intercom {
       if (call.due <= now || (applying && call.is_apply() && call.sent <= now)) {
         const bool holds_back = earlier_waits && call.is_insisted_on();
         const control::Outcome outcome = holds_back ? control::Outcome::unavailable : try_each_controller(call);
-        earlier_waits |= call.is_apply() && outcome == control::Outcome::unavailable && !is_in_show(call);
+        earlier_waits |= call.is_apply() && outcome == control::Outcome::unavailable && !call.is_copy;
         call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, 1s);
-        if (is_last_word(outcome)) {
+        if (is_last_word(outcome) || std::exchange(call.is_stale, false)) {
           if (!call.is_copy) answers.push_back({call.request.id, outcome, now - call.sent});
           if (!becomes_late_copy(call, now)) return true;
         }
@@ -56,6 +57,7 @@ class DeskIntercom final : public Intercom {
     TrueTime due;
     std::optional<Duration> ahead;
     bool is_copy = false;
+    bool is_stale = false;  ///< a leader has turned a copy away for its ticket
 
     bool is_apply() const { return std::holds_alternative<control::ApplyShow>(request.action); }
     bool is_insisted_on() const { return is_apply() && !std::get<control::ApplyShow>(request.action).purpose.empty(); }
@@ -77,21 +79,21 @@ class DeskIntercom final : public Intercom {
     return request;
   }
 
-  /// Whether the apply has been made, though its outcome may be known only to boxes that wait to be replaced.
-  bool is_in_show(const Call& call) {
-    bool found = false;
-    for (const NodeId controller : plant_.controllers()) {
-      plant_.at_desk(controller, [&](control::ControllerApi& desk) {
-        found |= std::ranges::count(desk.show()->recent, control::key_of(call.request.id)) > 0;
-      });
-    }
-    return found;
-  }
-
   bool becomes_late_copy(Call& call, TrueTime now) {
     call.is_copy = true;
     call.sent = call.due = now + from_seconds(random_.uniform(0.01, 10));
     return call.due < copies_until_ && random_.chance(0.6);
+  }
+
+  /// A client that is still waiting sends its request again under a new ticket. A late copy cannot.
+  control::Outcome submit(Call& call, control::ControllerApi& desk) {
+    const control::Reply reply = desk.submit(rebased(call.request, desk));
+    if (reply.outcome != control::Outcome::unavailable || reply.ticket == 0 || reply.ticket == call.request.ticket)
+      return reply.outcome;
+    call.is_stale = call.is_copy;
+    if (call.is_stale) return reply.outcome;
+    call.request.ticket = ticket_ = reply.ticket;
+    return desk.submit(rebased(call.request, desk)).outcome;
   }
 
   control::Outcome try_each_controller(Call& call) {
@@ -100,7 +102,7 @@ class DeskIntercom final : public Intercom {
       plant_.at_desk(controller, [&](control::ControllerApi& desk) {
         if (const auto time = desk.show_time(); time && call.ahead)
           call.request.at = *time + *std::exchange(call.ahead, {});
-        if (!call.ahead) outcome = desk.submit(rebased(call.request, desk)).outcome;
+        if (!call.ahead) outcome = submit(call, desk);
       });
       if (outcome != control::Outcome::unavailable) break;
     }
@@ -109,6 +111,7 @@ class DeskIntercom final : public Intercom {
 
   VirtualPlant& plant_;
   std::list<Call> calls_;
+  control::Ticket ticket_ = 1;  ///< the latest that a leader has given. None gives the first
   TrueTime copies_until_;
   Random random_{0};
 };

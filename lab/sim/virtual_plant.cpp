@@ -54,7 +54,7 @@ VirtualPlant::VirtualPlant(const show::Show& show, const show::Inventory& invent
   for (const show::Stream& stream : show.streams) {
     berths_[stream.sender]->sends_audio |= std::holds_alternative<media::AudioFormat>(stream.media.format);
   }
-  if (controllers_.size() > 1) medium(controllers_.front()).shared = true;
+  if (controllers_.size() > 1 && !options.has_separate_stores) medium(controllers_.front()).shared = true;
   share_out();
 }
 
@@ -262,7 +262,8 @@ bool VirtualPlant::at_desk(NodeId controller, const std::function<void(control::
 }
 
 physics::Medium& VirtualPlant::medium(NodeId node) {
-  return berths_[show_.nodes[node].role == show::Role::controller ? controllers_.front() : node]->medium;
+  const bool is_shared = show_.nodes[node].role == show::Role::controller && !options_.has_separate_stores;
+  return berths_[is_shared ? controllers_.front() : node]->medium;
 }
 
 void VirtualPlant::finish() {

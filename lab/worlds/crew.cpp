@@ -35,7 +35,7 @@ Crew::Crew(const show::Show& hardware, const show::Inventory& inventory, Random 
 std::vector<control::Request> Crew::requests_for(const show::CrewEvent& event, const std::vector<NodeId>& targets) {
   std::vector<NodeId> nodes = in_show(targets);
   std::vector<control::Request> requests;
-  if (!holds_alternative<show::ApplyFile>(event.job) && !holds_alternative<show::ReplaceWithSpare>(event.job)) {
+  if (!holds_alternative<show::ApplyFile>(event.job) && !holds_alternative<show::ReplaceWithSpare>(event.job) && !holds_alternative<show::KeepShow>(event.job)) {
     std::erase_if(nodes, [&](NodeId node) { return show_.nodes[node].outputs == 0; });
     if (nodes.empty()) return requests;
   }
@@ -74,15 +74,23 @@ Crew::Actions Crew::act(const show::ApplyFile& job, const std::vector<NodeId>&) 
   control::ApplyShow request{.file = to_document(file)};
   if (job.switched_off) request.switched_off = {"*"};
   if (job.remove_routes) request.may_remove = {"*"};
+  if (!job.resets) return {request};
+  request.kind = control::ApplyShow::Kind::reset;
+  live_ = written_;
+  scenes_.clear();
   return {request};
+}
+
+Crew::Actions Crew::act(const show::KeepShow& job, const std::vector<NodeId>&) {
+  return {control::ApplyShow{.may_remove = {"*"}, .kind = control::ApplyShow::Kind::keep, .side = job.side}};
 }
 
 Crew::Actions Crew::act(const show::ReplaceWithSpare& job, const std::vector<NodeId>& devices) {
   Actions actions;
   for (const NodeId device : devices) {
     const auto spare = spares_.extract(device);
-    if (!spare) continue;
-    show_.nodes[device].box = spare.mapped();
+    if (!spare && (!job.insist || show_.nodes[device].box.empty())) continue;
+    if (spare) show_.nodes[device].box = spare.mapped();
     actions = {job.insist ? all_spares() : control::ApplyShow{.file = to_document(without_removed(show_))}};
   }
   return actions;
@@ -174,14 +182,15 @@ std::optional<control::Edit> Crew::edit(const show::EditRoutes& job, NodeId rece
   } else if (!feeds.empty()) {
     feed = draw(feeds);
   }
+  if (feed && verb != Verb::add && job.channels) feed->outputs = {job.output.value_or(feed->outputs.first), *job.channels};
   if (feed && verb == Verb::swap) feed = with_source(*feed, receiver, job);
   if (!feed) return std::nullopt;
 
   if (verb == Verb::delay) feed->delay_samples = job.delay_samples.value_or(random_.below(kLongestDrawnDelay));
-  if (verb == Verb::remove && job.channels) feed->outputs = {job.output.value_or(feed->outputs.first), *job.channels};
   apply({{feed->outputs}, verb == Verb::remove ? control::Feeds{} : control::Feeds{*feed}}, feeds);
   control::Edit made = edit_of(verb, receiver, *feed);
-  if (verb == Verb::remove) made.channels = job.channels;
+  if (verb != Verb::add) made.channels = job.channels;
+  if (verb == Verb::add) made.delay_samples = job.delay_samples;
   return made;
 }
 

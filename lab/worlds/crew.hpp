@@ -44,6 +44,7 @@ class Crew {
   Actions act(const show::DeleteScene& job, const std::vector<NodeId>& receivers);
   Actions act(const show::Withdraw& job, const std::vector<NodeId>& receivers);
   Actions act(const show::ApplyFile& job, const std::vector<NodeId>& receivers);
+  static Actions act(const show::KeepShow& job, const std::vector<NodeId>& receivers);
   Actions act(const show::ReplaceWithSpare& job, const std::vector<NodeId>& devices);
 
   std::string next_id();

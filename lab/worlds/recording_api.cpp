@@ -6,6 +6,7 @@
 #include "control/plant.hpp"
 #include "media/description.hpp"
 #include "show/document.hpp"
+#include "show/revise.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::worlds {
@@ -21,12 +22,19 @@ bool is_being_refused(const control::Reply& reply) {
   return reply.outcome == control::Outcome::pending && reply.order == 0;
 }
 
+Deed deed_of(const control::ApplyShow& apply) {
+  using Kind = control::ApplyShow::Kind;
+  if (apply.kind != Kind::apply) return apply.kind == Kind::keep ? Deed::keep : Deed::reset;
+  return apply.may_remove.empty() ? Deed::apply : Deed::apply_removing;
+}
+
 }  // namespace
 
 RecordingApi::RecordingApi(const show::Show& hardware, const show::Inventory& inventory, control::ControllerApi& desk,
                            evidence::Sink& evidence, std::function<TrueTime()> now)
     : show_records_(hardware, inventory, evidence), desk_(desk), evidence_(evidence), now_(std::move(now)) {
   desk.subscribe([this](const control::Event& event) {
+    if (holds_alternative<control::ShowChanged>(event) || holds_alternative<control::Leadership>(event)) follow_show();
     if (const auto* reply = std::get_if<control::Reply>(&event)) record(*reply);
     if (std::holds_alternative<control::KeysRetired>(event)) write(evidence::KeysRetired{});
   });
@@ -65,11 +73,32 @@ std::optional<control::Reply> RecordingApi::reply(std::string_view id) const {
 
 void RecordingApi::follow_show() const {
   const std::shared_ptr<const control::StoredShow> stored = desk_.show();
-  if (std::exchange(stored_, stored) == stored) return;
-  show_ = show::from_document(stored->document).value();
-  for (const show::Node& node : show_.nodes) {
-    if (const auto number = show_records_.box_of(node, show_); number && !node.removed) nodes_[node.name] = *number;
+  if (std::exchange(stored_, stored) != stored) {
+    show_ = show::from_document(stored->document).value();
+    for (const show::Node& node : show_.nodes) {
+      if (const auto number = show_records_.box_of(node, show_); number && !node.removed) nodes_[node.name] = *number;
+    }
   }
+  const evidence::VersionId leads = stored->version > 0 && desk_.leadership().leading ? stored->digest : 0;
+  if (std::exchange(leads_, leads) == leads) return;
+  if (leads == 0) return write(evidence::Leads{});
+  const bool is_first = stored->ancestors.empty() && show_records_.is_first(show_);
+  show_records_.write_version(*stored, show_, is_first ? evidence::kFirstShow : show_records_.write(show_, now_()), now_());
+}
+
+bool RecordingApi::order(NodeId node, control::Order order) {
+  follow_show();
+  const std::optional<NodeId> number = show_records_.box_of(show_.nodes.at(node), show_);
+  if (number && orders_.emplace(*number, order.id).second)
+    write(evidence::Ordered{*number, static_cast<platform::Button>(order.button), order.port});
+  return desk_.order(node, order);
+}
+
+/// What the show will be once `apply` is committed, if no other comes first.
+evidence::NameKey RecordingApi::record_show_of(const control::ApplyShow& apply) const {
+  const Result<show::Show> next =
+      show::from_document(apply.file).and_then([this](const show::Show& file) { return revise(show_, file); });
+  return show_records_.write(next.value_or(show_), now_());
 }
 
 void RecordingApi::record(const control::Request& request, bool accepted) const {
@@ -77,8 +106,10 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
   if (request.at) head.ahead = *request.at - desk_.show_time().value_or(*request.at);
   const auto write_head = [&](Deed deed, std::string_view scene) {
     head.deed = deed;
-    head.scene = scene.empty() ? 0 : key_of(scene);
+    if (!scene.empty()) head.scene = key_of(scene);
     write(head);
+    const auto* apply = std::get_if<control::ApplyShow>(&request.action);
+    write(evidence::Asked{digest_of_request(request), request.ticket.has_value(), apply && !apply->switched_off.empty()});
   };
   const auto write_edits = [&](const std::vector<control::Edit>& edits) {
     for (const control::Edit& edit : edits) {
@@ -100,9 +131,8 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
                         [&](const control::RecallScene& recall) { write_head(Deed::recall, recall.name); },
                         [&](const control::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); },
                         [&](const control::ApplyShow& apply) {
-                          head.deed = apply.may_remove.empty() ? Deed::apply : Deed::apply_removing;
-                          head.scene = accepted ? show_records_.write(show_, now_()) : 0;
-                          write(head);
+                          head.scene = accepted ? record_show_of(apply) : 0;
+write_head(deed_of(apply), {});
                         }},
              request.action);
 }
@@ -139,6 +169,7 @@ void RecordingApi::record(control::Edit edit) const {
     edited.channels = static_cast<std::uint16_t>(audio ? audio->channels - edit.first_channel : 1);
   }
   write(edited);
+  if (!edit.delay_samples && edit.verb != control::Verb::delay) write(evidence::KeepsDelay{});
   write(named);
 }
 

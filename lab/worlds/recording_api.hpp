@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string_view>
 
 #include "control/controller_api.hpp"
@@ -41,7 +42,7 @@ class RecordingApi final : public control::ControllerApi {
   std::vector<control::Notice> notices(std::optional<NodeId> only) const override { return desk_.notices(only); }
   std::vector<control::Notice> colleagues() const override { return desk_.colleagues(); }
   void glance(NodeId device) override { desk_.glance(device); }
-  bool order(NodeId node, control::Order order) override { return desk_.order(node, order); }
+  bool order(NodeId node, control::Order order) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override {
     desk_.keep_memo(name, std::move(text));
   }
@@ -55,6 +56,7 @@ class RecordingApi final : public control::ControllerApi {
 
  private:
   void follow_show() const;
+  evidence::NameKey record_show_of(const control::ApplyShow& apply) const;
   void record(const control::Request& request, bool accepted) const;
   void record(control::Edit edit) const;
   void record(const control::Reply& reply) const;
@@ -70,6 +72,8 @@ class RecordingApi final : public control::ControllerApi {
   mutable std::shared_ptr<const control::StoredShow> stored_;
   mutable show::Show show_;
   mutable std::map<std::string, NodeId> nodes_;
+  mutable evidence::VersionId leads_ = 0;
+  std::set<std::pair<NodeId, std::uint64_t>> orders_;  ///< that have been written
 
   /// What has been written already, by request and order, so that a retry adds nothing.
   mutable std::map<std::pair<evidence::NameKey, std::uint64_t>, control::Outcome> said_;

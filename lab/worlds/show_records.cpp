@@ -1,26 +1,50 @@
 #include "worlds/show_records.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
-#include <map>
 
 #include "evidence/line.hpp"
 
 namespace corvane::worlds {
 
-evidence::NameKey key_of(std::string_view name) { return XXH64(name.data(), name.size(), 0); }
-
-evidence::NameKey ShowRecords::write(const show::Show& version, TrueTime now) {
-  write_first(now);
+evidence::NameKey ShowRecords::digest_of(const show::Show& version) const {
   std::string text;
   for (const evidence::Fact& fact : facts_of(version, 0)) evidence::append_line(text, {{}, fact});
-  write_once(version, key_of(text), now);
   return key_of(text);
 }
 
-void ShowRecords::write_first(TrueTime now) {
-  write_once(inventory_.files.empty() ? hardware_ : inventory_.files.front().show, evidence::kFirstShow, now);
+evidence::NameKey ShowRecords::write(const show::Show& version, TrueTime now) {
+  write_first(now);
+  const evidence::NameKey key = digest_of(version);
+  write_once(version, key, now);
+  return key;
+}
+
+void ShowRecords::write_first(TrueTime now) { write_once(first(), evidence::kFirstShow, now); }
+
+void ShowRecords::write_version(const control::StoredShow& stored, const show::Show& contents, evidence::NameKey key,
+                                TrueTime now) {
+  const std::uint64_t usual = contents.nodes.front().birth;
+  evidence_.write({now, evidence::Leads{stored.digest, key, stored.request, usual}});
+  std::set<evidence::VersionId> ancestors(stored.ancestors.begin(), stored.ancestors.end());
+  if (!ancestors.contains(last_version_)) last_ancestors_.clear();
+  for (const evidence::VersionId ancestor : ancestors) {
+    if (!last_ancestors_.contains(ancestor)) evidence_.write({now, evidence::Descends{stored.digest, ancestor}});
+  }
+  last_version_ = stored.digest;
+  last_ancestors_ = std::move(ancestors);
+  for (const show::Node& node : contents.nodes) {
+    const std::optional<NodeId> number = node.removed || node.birth == usual ? std::nullopt : box_of(node, contents);
+    if (number) evidence_.write({now, evidence::Born{stored.digest, false, *number, node.birth}});
+  }
+  for (const show::Stream& stream : contents.streams) {
+    if (!stream.removed && stream.media.birth != usual)
+      evidence_.write({now, evidence::Born{stored.digest, true, original_of(stream), stream.media.birth}});
+  }
+}
+
+StreamId ShowRecords::original_of(const show::Stream& stream) const {
+  const auto known = originals_.find(stream.media.uid);
+  return known == originals_.end() ? stream.media.uid | media::kForeignBit : known->second;
 }
 
 void ShowRecords::write_once(const show::Show& version, evidence::NameKey key, TrueTime now) {
@@ -48,14 +72,13 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     const evidence::NameKey box = key_of(node.box.empty() ? node.name : node.box);
     if (!number || node.removed) continue;
     facts.emplace_back(evidence::ShowNode{key, *number, box, node.outputs});
+    if (node.delay_samples != 0) facts.emplace_back(evidence::ShowDelay{key, *number, node.delay_samples});
     if (node.is_added_voter) facts.emplace_back(evidence::AddedVoter{key, *number});
     if (box != key_of(node.name)) facts.emplace_back(evidence::ShowNodeName{key, *number, key_of(node.name)});
   }
-  std::map<Uid, StreamId> originals;
-  for (const show::Stream& stream : hardware_.streams) originals.emplace(stream.media.uid, stream.media.id);
   for (const show::Stream& stream : version.streams) {
     if (stream.removed) continue;
-    const StreamId original = originals.emplace(stream.media.uid, stream.media.uid | media::kForeignBit).first->second;
+    const StreamId original = original_of(stream);
     facts.emplace_back(evidence::ShowStream{key, number_of(stream.media), original});
     facts.emplace_back(evidence::ShowStreamName{key, original, key_of(stream.name)});
     if (!media::is_foreign(number_of(stream.media))) continue;

@@ -34,9 +34,9 @@ std::string power_cut(Duration length, Dice& dice) {
 
 }  // namespace
 
-std::string more_to_patch(Dice dice) {
+std::string more_to_patch(Dice dice, bool needs_a_standby) {
   std::string text = "\n[[stream]]\nname = \"spare\"\nfrom = \"amp-2\"\nchannels = 4\n";
-  if (dice.chance(0.2)) text += "\n[[controller]]\nname = \"standby\"\nred = \"red-1\"\nblue = \"blue-1\"\n";
+  if (dice.chance(0.2) || needs_a_standby) text += "\n[[controller]]\nname = \"standby\"\nred = \"red-1\"\nblue = \"blue-1\"\n";
   return text;
 }
 
@@ -66,6 +66,18 @@ std::string random_armed_changes(Duration until, Dice dice) {
       text +=
           event(meanwhile(), dice.one_of<std::string>({"do = \"save-scene\"\n", "do = \"delete-scene\"\n"}) + scene);
     if (dice.chance(0.2)) text += event(meanwhile(), power_cut(dice.span(10ms, 1s), dice));
+  }
+  return text;
+}
+
+std::string random_ranges(Duration until, Dice dice) {
+  std::string text;
+  for (Duration at = 2s + dice.span(1ms, 3s); at < until; at += dice.span(5ms, 2s)) {
+    const auto verb = dice.one_of<std::string>({"add", "add", "swap", "delay", "delay", "remove"});
+    const int first = dice.between(1, verb == "add" ? 2 : 4);
+    const int channels = verb == "add" ? 5 - first : dice.between(1, 5 - first);
+    const std::string ahead = dice.chance(0.2) && at + 2s < until ? "\nin = " + quoted(dice.span(300ms, 2s)) : "";
+    text += event(at, fmt::format("do = \"{}-route\"\nnode = \"amp-1\"\noutput = {}\nchannels = {}{}", verb, first, channels, ahead));
   }
   return text;
 }

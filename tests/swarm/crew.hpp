@@ -8,7 +8,7 @@
 namespace corvane::swarm {
 
 /// To follow random_plant()'s text.
-std::string more_to_patch(Dice dice);
+std::string more_to_patch(Dice dice, bool needs_a_standby = false);
 
 /// To follow random_schedule()'s text. All of it is over by `until`.
 std::string random_crew(Duration from, Duration until, Dice dice);
@@ -16,6 +16,9 @@ std::string random_crew(Duration from, Duration until, Dice dice);
 /// Changes for a given time. Before that time some are withdrawn, some have their scene changed, and some meet a power
 /// cut.
 std::string random_armed_changes(Duration until, Dice dice);
+
+/// Wide routes, and swaps, delays and removals of some of their outputs.
+std::string random_ranges(Duration until, Dice dice);
 
 /// Armed swaps, delays and removals, each with another edit before its time.
 std::string random_armed_edits(Duration until, Dice dice);

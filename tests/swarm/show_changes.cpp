@@ -195,6 +195,43 @@ std::string random_show_changes(const show::Show& show, Duration until, EditDraw
   return Night(show, until, draws, folder, dice).write();
 }
 
+std::string random_forks(const show::Show& show, Duration until, const std::filesystem::path& folder, Dice dice) {
+  ShowEditor other(show);
+  other.set("venue", "elsewhere");
+  std::ofstream(folder / "forked.toml") << other.text();
+  std::string text;
+  const auto event = [&](Duration at, const std::string& keys) {
+    text += fmt::format("\n[[event]]\nat = {}\n{}\n", quoted(at), keys);
+  };
+  for (Duration at = 2s + dice.span(100ms, 10s);; at += dice.span(1s, 20s)) {
+    const Duration apart = dice.span(1s, 6s);
+    const Duration noticed = at + apart + dice.span(10ms, 4s);
+    if (noticed >= until) return text;
+    std::vector<std::string> blank{"controller"};
+    std::vector<std::string> away;
+    const double share = dice.uniform(0.2, 0.8);
+    for (const show::Node& node : show.nodes) {
+      if (node.role == show::Role::device || node.role == show::Role::grandmaster)
+        (dice.chance(share) ? blank : away).push_back(node.name);
+    }
+    if (!away.empty() && dice.chance(0.8)) {
+      event(at, fmt::format("do = \"cut\"\ntraffic = \"control\"\nfor = {}\nnode = [\"{}\"]", quoted(apart), fmt::join(away, "\", \"")));
+      event(at, fmt::format("do = \"power-off\"\nfor = \"50ms\"\ndisk = \"empty\"\nshow = \"forked.toml\"\nnode = [\"{}\"]",
+                            fmt::join(blank, "\", \"")));
+    }
+    const std::string keep = "do = \"keep-show\"";
+    const std::string side = dice.one_of(away.empty() || dice.chance(0.5) ? blank : away);
+    if (dice.chance(0.8))
+      event(noticed, dice.one_of<std::string>({keep, fmt::format("{}\nside = \"{}\"", keep, side), "do = \"reset-show\"\nfile = \"show.toml\""}));
+    at = noticed;
+  }
+}
+
+std::string ending_of_forks(Duration healed) {
+  return fmt::format("\n[[event]]\nat = {}\ndo = \"keep-show\"\n\n[[event]]\nat = {}\ndo = \"replace\"\nrole = \"device\"\ninsist = true\n",
+                     quoted(healed + 3s), quoted(healed + 4s));
+}
+
 std::string random_wrong_controllers(const show::Show& show, Duration until, bool all_start,
                                      const std::filesystem::path& folder, Dice dice) {
   ShowEditor other(show);

@@ -31,13 +31,13 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   const std::optional<Dice> clocks =
       draws.all_devices_vote ? std::nullopt : std::optional(Dice(random.fork(30), temper));
   const double referenced = clocks && random.fork(31).chance(0.3) ? 0.8 : 0;
-  const bool has_crew = random.fork(3).chance(0.5);
+  const bool has_crew = random.fork(3).chance(0.5) || draws.two_stores;
   std::optional<Meeting> meeting = draws.meeting;
   if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
   const std::string plant =
       std::string(draws.stock_election ? "election = \"stock\"\n" : "") + (draws.pi_servo ? "servo = \"pi\"\n" : "") +
       random_plant(Dice(random.fork(1), temper), voters, referenced) +
-      (has_crew ? more_to_patch(Dice(random.fork(4))) : "") + (meeting ? more_to_align(Dice(random.fork(41))) : "");
+      (has_crew ? more_to_patch(Dice(random.fork(4)), draws.two_stores) : "") + (meeting ? more_to_align(Dice(random.fork(41))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks, draws.unseen_delays);
@@ -59,8 +59,11 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (draws.sick_leaders) schedule.text += random_sick_leaders(*show, schedule.healed, Dice(random.fork(81)));
   // Parts that restart apart may each found a time, and a sick leader may have set clocks some milliseconds out.
   if (draws.voters || draws.sick_leaders) schedule.length += 25s;
-  if (draws.stores)
+  if (draws.stores && !draws.two_stores)
     schedule.text += random_wrong_controllers(*show, schedule.healed, !partial, folder, Dice(random.fork(17)));
+  if (draws.forks) schedule.text += random_forks(*show, schedule.healed, folder, Dice(random.fork(18)));
+  if (draws.stores || (draws.edits && draws.two_stores)) schedule.text += ending_of_forks(schedule.healed);
+  if (has_crew && draws.ranges) schedule.text += random_ranges(schedule.healed, Dice(random.fork(52)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));
   if (has_crew && draws.copies) schedule.text += random_armed_edits(schedule.healed, Dice(random.fork(51)));
   // Parts that start apart may each found a time, and need as long to slew as after a blackout.
@@ -72,7 +75,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
       .and_then([&](const show::Scenario& scenario) {
         return worlds::simulate(
             scenario.hardware.value_or(*show), scenario,
-            {.out = folder, .seed = seed, .threads = 1, .late_copies_until = draws.copies ? schedule.healed : 0s});
+            {.out = folder, .seed = seed, .threads = 1, .late_copies_until = draws.copies ? schedule.healed : 0s, .has_separate_stores = draws.two_stores});
       })
       .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); });
 }
