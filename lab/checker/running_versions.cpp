@@ -287,6 +287,9 @@ bool is_born_again(const CheckContext& context, VersionId earlier, VersionId lat
   const Lineage::Version* from = lineage.find(earlier);
   const Lineage::Version* to = lineage.find(later);
   if (!to || (from && from->birth_of(thing) == to->birth_of(thing))) return false;
+  // A store may give up a show that it has only just founded for the one that the plant already had.
+  const auto is_first = [&](VersionId it) { return !lineage.find(it) || lineage.find(it)->ancestors.empty(); };
+  if (from && from->ancestors.empty() && std::ranges::count_if(to->ancestors, is_first) > 1) return true;
   return std::ranges::any_of(context.requests.applies(), [&](const Request* apply) {
     if (!lineage.includes(later, apply->version) || lineage.includes(earlier, apply->version)) return false;
     const ShowVersion& between = context.versions.at(apply->head.scene);

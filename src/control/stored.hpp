@@ -14,6 +14,8 @@ namespace corvane::control {
 
 /// Adding a field does not raise this. Formats 1 and 2 were positional, and are refused.
 inline constexpr std::uint8_t kStoredFormat = 4;
+/// Of release 0.1.0. src/migration converts a disk or a store as it is opened, so nothing else meets this.
+inline constexpr std::uint8_t kConvertibleFormat = 3;
 
 inline std::uint64_t digest_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -44,15 +46,18 @@ inline std::optional<std::uint8_t> format_of(Bytes bytes) {
 inline Result<> check_format(Bytes bytes) {
   if (bytes.empty() || bytes.front() == kStoredFormat || !format_of(bytes)) return {};
   return fail(
-      "it is in stored format {}, and this corvane reads only format {}; it has been left as it is. "
+      "it is in stored format {}, and this corvane reads only formats {} and {}; it has been left as it is. "
       "Export the routes with the build that wrote it, then move it aside",
-      bytes.front(), kStoredFormat);
+      bytes.front(), kConvertibleFormat, kStoredFormat);
 }
+
+/// Of a sound record of any format.
+inline Bytes fields_of(Bytes bytes) { return bytes.subspan(1, bytes.size() - 1 - sizeof(std::uint64_t)); }
 
 /// Empty if it is damaged, or of another format.
 inline std::optional<Bytes> unwrap_stored(Bytes bytes) {
   if (format_of(bytes) != kStoredFormat) return std::nullopt;
-  return bytes.subspan(1, bytes.size() - 1 - sizeof(std::uint64_t));
+  return fields_of(bytes);
 }
 
 template <class T>

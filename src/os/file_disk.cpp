@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "migration/convert.hpp"
 #include "platform/disk_log.hpp"
 #include "show/disk_state.hpp"
 
@@ -151,10 +152,15 @@ Result<platform::DiskOpened> FileDisk::open(show::DiskState state, Random random
   if (!log->empty() && fdatasync(file_.number()) != 0 && !is_read_only_) return refused("sync it");
   platform::Replayed kept = platform::replay_log(Bytes(*log).first(size_));
   std::string damage = kept.damage();
+  has_old_format_ = migration::needs_converting(kept.contents);
+  Result<Contents> contents = migration::converted(std::move(kept.contents));
+  if (!contents) return tl::unexpected(contents.error());
+  // If this fails, it is tried again before the first write.
+  if (has_old_format_ && !is_read_only_) std::ignore = compact();
   if (!damage.empty() && (is_read_only_ || !compact())) damage += ", and the file could not be rewritten";
   if (damage.empty() && is_read_only_) damage = path_.filename().string() + " was read-only at power-up";
   tries_again_ = false;
-  return platform::DiskOpened{std::move(kept.contents), std::move(damage)};
+  return platform::DiskOpened{std::move(*contents), std::move(damage)};
 }
 
 void FileDisk::commit(Transaction transaction, LocalTime) {
@@ -196,6 +202,7 @@ void FileDisk::serve() {
 
 Result<> FileDisk::append(const Blob& record) {
   if (Result<> writable = is_read_only_ ? open_for_writing() : Result<>(); !writable) return writable;
+  if (Result<> rewritten = has_old_format_ ? compact() : Result<>(); !rewritten) return rewritten;
   // Failing to compact costs only room.
   if (platform::wants_compacting(size_, compacted_size_, kSlack) && !compact()) compacted_size_ = size_;
   // A copy that a failed write left beyond this record would be replayed after it.
@@ -212,7 +219,15 @@ Result<> FileDisk::append(const Blob& record) {
 Result<> FileDisk::compact() {
   const Result<Blob> log = read_all(file_);
   if (!log) return tl::unexpected(log.error());
-  const Blob record = platform::compacted(Bytes(*log).first(std::min(size_, log->size())));
+  const Result<Contents> contents =
+      migration::converted(platform::replay_log(Bytes(*log).first(std::min(size_, log->size()))).contents);
+  if (!contents) return tl::unexpected(contents.error());
+  if (has_old_format_) {
+    const std::string name = path_.string() + migration::kBackupSuffix;
+    const Descriptor backup(::open(name.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+    if (Result<> kept = backup ? write_synced(backup, *log, 0) : refused("back it up"); !kept) return kept;
+  }
+  const Blob record = platform::log_record({contents->begin(), contents->end()});
   const std::string draft = path_.string() + ".new";
   Descriptor file(::open(draft.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
   if (!file) return refused("open its successor");
@@ -225,6 +240,7 @@ Result<> FileDisk::compact() {
   file_ = std::move(file);
   size_ = compacted_size_ = record.size();
   name_is_new_ = true;
+  has_old_format_ = false;
   return {};
 }
 

@@ -44,6 +44,7 @@ class FileDisk final : public platform::Disk {
   std::size_t compacted_size_ = 0;
   bool tries_again_ = true;  ///< it is not open, and may yet open
   bool is_read_only_ = false;
+  bool has_old_format_ = false;  ///< so it must be rewritten before anything is appended
   bool write_failed_ = false;
   bool name_is_new_ = true;  ///< its folder has not been synced since
   Transaction transaction_;

@@ -59,8 +59,9 @@ Replayed replay_log(Bytes log) {
   Replayed replayed;
   while (const std::optional<Bytes> copy = next_copy(log, replayed.ends.back())) {
     const Bytes stored = copy->subspan(sizeof(Length));
-    if (replayed.format = control::check_format(stored); !replayed.format) break;
-    const Bytes fields = *control::unwrap_stored(stored);
+    if (stored.front() != control::kConvertibleFormat) replayed.format = control::check_format(stored);
+    if (!replayed.format) break;
+    const Bytes fields = control::fields_of(stored);
     proto::Transaction transaction;
     if (!transaction.ParseFromArray(fields.data(), static_cast<int>(fields.size()))) break;
 

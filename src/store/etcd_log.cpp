@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/text.hpp"
+#include "migration/convert.hpp"
 #include "platform/disk_log.hpp"
 
 namespace corvane::store {
@@ -101,10 +102,35 @@ Result<Contents> EtcdLog::read() {
   size_ = replayed.ends.back();
   compacted_size_ = replayed.ends.size() > 1 ? replayed.ends[1] : 0;
   next_piece_ = pieces->after[size_];
-  return std::move(replayed.contents);
+  if (!migration::needs_converting(contents_)) return std::move(replayed.contents);
+  Result<Contents> converted = while_renewing(lease_, [&] { return migration::converted(std::move(replayed.contents)); });
+  if (!converted) return fail("etcd's {}: {}", prefix_, converted.error().message);
+  contents_ = *converted;
+  unconverted_.assign(pieces->log.begin(), pieces->log.begin() + static_cast<std::ptrdiff_t>(size_));
+  return converted;
+}
+
+/// The old log is kept under another prefix, and one record then replaces all that it says.
+platform::DiskEvent EtcdLog::write_converted() {
+  const std::string backup = prefix_.substr(0, prefix_.size() - 1) + migration::kBackupSuffix + '/';
+  const std::string_view bytes(reinterpret_cast<const char*>(unconverted_.data()), unconverted_.size());
+  platform::DiskEvent outcome = write(Json::array({drop(backup, backup + '~')}));
+  for (std::size_t done = 0; done < bytes.size() && is_committed(outcome); done += kPieceBytes)
+    outcome = write(Json::array({put(fmt::format("{}{:020}", backup, done / kPieceBytes), bytes.substr(done, kPieceBytes))}));
+  if (!is_committed(outcome)) return outcome;
+  outcome = append(while_renewing(lease_, [&] {
+    Transaction change(contents_.begin(), contents_.end());
+    for (const auto& [key, value] : platform::replay_log(unconverted_).contents) change.try_emplace(key);
+    return platform::log_record(change, platform::Copies::one);
+  }));
+  if (is_committed(outcome)) unconverted_ = {};
+  return outcome;
 }
 
 platform::DiskEvent EtcdLog::commit(const Transaction& transaction) {
+  if (!unconverted_.empty()) {
+    if (platform::DiskEvent outcome = write_converted(); !is_committed(outcome)) return outcome;
+  }
   if (transaction.empty()) return write(Json::array());
   platform::DiskEvent outcome = append(platform::log_record(transaction, platform::Copies::one));
   if (is_committed(outcome)) corvane::apply(transaction, contents_);
@@ -112,7 +138,7 @@ platform::DiskEvent EtcdLog::commit(const Transaction& transaction) {
 }
 
 bool EtcdLog::tidy() {
-  if (!platform::wants_compacting(size_, compacted_size_)) return true;
+  if (!unconverted_.empty() || !platform::wants_compacting(size_, compacted_size_)) return true;
   const std::string first = key_of(next_piece_);
   const Blob record = while_renewing(lease_, [&] {
     return platform::log_record({contents_.begin(), contents_.end()}, platform::Copies::one);

@@ -32,6 +32,7 @@ class EtcdLog {
   };
 
   Result<Pieces> read_pieces();
+  platform::DiskEvent write_converted();
   platform::DiskEvent append(const Blob& record);
   platform::DiskEvent write(Json operations);
   std::string key_of(std::uint64_t piece) const { return fmt::format("{}{:020}", prefix_, piece); }
@@ -45,6 +46,7 @@ class EtcdLog {
   std::string fence_;  ///< as last seen
   std::uint64_t writes_ = 0;
   Contents contents_;
+  Blob unconverted_;  ///< a log of format 3, until the first commit has replaced it
   std::uint64_t next_piece_ = 0;
   std::size_t size_ = 0;
   std::size_t compacted_size_ = 0;

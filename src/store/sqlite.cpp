@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sqlite3.h>
 
+#include "migration/convert.hpp"
 #include "os/descriptor.hpp"
 
 namespace corvane::store {
@@ -65,6 +66,18 @@ class Database {
     return code;
   }
 
+  /// In place of any file of that name.
+  int copy_to(const std::string& file) {
+    std::error_code absent;
+    fs::remove(file, absent);
+    const Statement copy = prepare("VACUUM INTO ?1");
+    if (!copy) return sqlite3_errcode(handle_.get());
+    sqlite3_bind_text64(copy.get(), 1, file.data(), file.size(), SQLITE_STATIC, SQLITE_UTF8);
+    if (const int code = sqlite3_step(copy.get()); code != SQLITE_DONE) return code;
+    const Descriptor written(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+    return written && fsync(written.number()) == 0 ? SQLITE_OK : SQLITE_IOERR;
+  }
+
  private:
   using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
 
@@ -106,8 +119,9 @@ class SqliteKeeper final : public Store::Keeper {
   void keep(Store& store, const std::stop_token& stop) override {
     while (!stop.stop_requested()) {
       Contents contents;
-      if (const int code = open(store, contents); code != SQLITE_OK) {
-        store.tell(failure(code));
+      const int code = open(store, contents);
+      if (const std::optional<platform::DiskFailed> failed = code == SQLITE_OK ? convert(contents) : failure(code)) {
+        store.tell(*failed);
         store.await_commit(kOpenRetry, stop);
         continue;
       }
@@ -131,6 +145,20 @@ class SqliteKeeper final : public Store::Keeper {
     // What a killed controller wrote may be only in the kernel's cache, and is about to be trusted.
     const Descriptor journal(::open(journal_of(file_).c_str(), O_RDONLY | O_CLOEXEC));
     return !journal || fsync(journal.number()) == 0 ? SQLITE_OK : SQLITE_IOERR;
+  }
+
+  /// In one transaction, once a copy has been kept. Empty unless that fails.
+  std::optional<platform::DiskFailed> convert(Contents& contents) {
+    if (!migration::needs_converting(contents)) return std::nullopt;
+    Result<Contents> converted = migration::converted(contents);
+    if (!converted) return platform::DiskFailed{fmt::format("{}: {}", file_.filename().string(), converted.error().message)};
+    Transaction change(converted->begin(), converted->end());
+    for (const auto& [key, value] : contents) change.try_emplace(key);
+    int code = database_.copy_to(file_.string() + migration::kBackupSuffix);
+    if (code == SQLITE_OK) code = database_.write(change);
+    if (code != SQLITE_OK) return failure(code);
+    contents = std::move(*converted);
+    return std::nullopt;
   }
 
   /// The devices hold every acknowledged route and scene too, so the show need not wait for a repair.
@@ -198,7 +226,7 @@ Contents peek(const fs::path& file) {
   Contents contents;
   if (Database database; database.open(copy) == SQLITE_OK) database.read(contents);
   fs::remove_all(folder, error);
-  return contents;
+  return migration::converted(std::move(contents)).value_or(Contents{});
 }
 
 void suffer(const fs::path& file, assembly::DiskFate fate) {
