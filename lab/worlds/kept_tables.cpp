@@ -1,81 +1,87 @@
 #include "worlds/kept_tables.hpp"
 
-#include <fstream>
-#include <iterator>
 #include <map>
 #include <set>
 
 #include "assembly/routing_settings.hpp"
-#include "control/ledger.hpp"
-#include "control/show_server.hpp"
+#include "control/show/show_leader.hpp"
 #include "control/stored.hpp"
+#include "control/table/edit.hpp"
 #include "control/table/route_client.hpp"
 #include "control/table/step.hpp"
 #include "evidence/stream_numbers.hpp"
+#include "migration/convert.hpp"
 #include "nodes/managed_host.hpp"
-#include "platform/disk_log.hpp"
 #include "show/document.hpp"
 #include "worlds/show_records.hpp"
 
 namespace corvane::worlds {
 namespace {
 
-Contents contents_of(const std::filesystem::path& disk) {
-  std::error_code unreadable;
-  if (!std::filesystem::is_regular_file(disk, unreadable)) return {};
-  std::ifstream file(disk, std::ios::binary);
-  const Blob log{std::istreambuf_iterator<char>(file), {}};
-  return platform::replay_log(log).contents;
+using control::proto::ShowVersion;
+
+template <class T>
+std::optional<T> read(const Contents& contents, const std::string& key) {
+  const auto found = contents.find(key);
+  return found == contents.end() ? std::nullopt : control::from_stored<T>(found->second);
 }
 
-std::optional<control::StoredShow> show_in_store(const Contents& store, Uid show) {
-  const auto found = store.find(control::ShowServer::kStoreKey);
-  if (found == store.end()) return std::nullopt;
-  auto stored = control::from_stored<control::StoredShow>(found->second);
-  return stored && stored->uid == show ? stored : std::nullopt;
+std::optional<ShowVersion> show_in_store(const Contents& store, Uid show) {
+  const auto record = read<control::proto::RegisterRecord>(store, control::ShowLeader::kRegisterKey);
+  if (!record || record->running().version().id().show() != show) return std::nullopt;
+  return record->running().version();
 }
 
-bool has_settings(const show::Node& node) {
-  return node.role == show::Role::device || node.role == show::Role::grandmaster;
+struct KeptDisk {
+  Contents contents;
+  control::NodeSettings settings;
+};
+
+/// Those that have run this show, with the latest versions last.
+std::vector<KeptDisk> disks_in(const std::filesystem::path& folder, Uid show) {
+  std::map<std::pair<control::ShowVersion, std::filesystem::path>, KeptDisk> sorted;
+  std::error_code absent;
+  for (const auto& file : std::filesystem::directory_iterator(folder, absent)) {
+    if (file.path().extension() != ".disk") continue;
+    Contents contents = migration::read_disk(file);
+    const auto record = read<control::SettingsRecord>(contents, std::string(nodes::ManagedHost::kDiskPrefix) + "settings");
+    if (record && record->settings.show.uid == show)
+      sorted[{record->settings.show.version, file}] = {std::move(contents), record->settings};
+  }
+  std::vector<KeptDisk> disks;
+  for (auto& [order, disk] : sorted) disks.push_back(std::move(disk));
+  return disks;
 }
 
 /// The versions of a show that earlier runs have left in the store and on the disks.
 struct KeptShows {
-  std::vector<control::ShowId> ids;                    ///< the latest first, and the store's before its equals
-  std::map<std::uint64_t, control::StoredShow> whole;  ///< by digest, where a copy survives
-  std::map<NodeId, control::NodeSettings> settings;
+  std::map<std::uint64_t, ShowVersion> whole;  ///< by digest, where a copy survives
+  std::map<std::uint64_t, std::vector<control::NodeSettings>> runs;
+  std::uint64_t in_store = 0;
 
-  /// The latest, unless most of the `nodes` run one that did not lead to it.
-  std::optional<control::ShowId> winner(std::ptrdiff_t nodes) const {
-    if (ids.empty()) return std::nullopt;
-    std::map<std::uint64_t, std::ptrdiff_t> runs;
-    for (const auto& [node, own] : settings) ++runs[own.show.digest];
-    const auto usual = std::ranges::find_if(ids, [&](const auto& id) { return 2 * runs[id.digest] > nodes; });
-    return *std::ranges::find_if(ids, [&](const control::ShowId& id) {
-      return usual == ids.end() || !whole.contains(id.digest) || !whole.at(id.digest).lacks(*usual);
-    });
+  /// The latest descendant of the store's, or else of the one that most boxes run.
+  std::uint64_t winner() const {
+    const auto usual = std::ranges::max_element(runs, {}, [](const auto& it) { return it.second.size(); });
+    std::uint64_t latest = in_store != 0 || usual == runs.end() ? in_store : usual->first;
+    for (const auto& [digest, version] : whole) {
+      if (control::includes(version, {.digest = latest})) latest = digest;
+    }
+    return latest;
   }
 };
 
 KeptShows find_kept_shows(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
-                          const control::KeyStore& keys) {
+                          const control::Keyring& keys) {
   KeptShows found;
-  if (const std::optional<control::StoredShow> stored = show_in_store(store, hardware.uid))
-    found.whole[found.ids.emplace_back(stored->id()).digest] = *stored;
-  for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
-    const show::Node& node = hardware.nodes[id];
-    if (!has_settings(node)) continue;
-    const Contents disk = contents_of(disks / (node.name + ".disk"));
-    const std::string prefix = nodes::ManagedHost::kDiskPrefix;
-    const auto copy = control::decrypt_copy(control::ShowClient::stored_copy(disk, prefix), keys);
-    if (copy && copy->uid == hardware.uid) found.whole.try_emplace(copy->id().digest, *copy);
-    const auto settings = control::ShowClient::stored_settings({.box = node.name}, disk, prefix);
-    if (!settings || settings->show.uid != hardware.uid || settings->show.version < control::kFirstShowVersion)
-      continue;
-    found.ids.push_back(settings->show);
-    found.settings[id] = *settings;
+  if (const std::optional<ShowVersion> stored = show_in_store(store, hardware.uid))
+    found.whole[found.in_store = stored->id().digest()] = *stored;
+  for (const KeptDisk& disk : disks_in(disks, hardware.uid)) {
+    const Blob encrypted = control::ShowClient::stored_copy(disk.contents, nodes::ManagedHost::kDiskPrefix);
+    const auto copy = control::decrypt_copy(encrypted, keys, migration::converted_copy);
+    if (copy && copy->version().id().show() == hardware.uid)
+      found.whole.try_emplace(copy->version().id().digest(), copy->version());
+    found.runs[disk.settings.show.digest].push_back(disk.settings);
   }
-  std::ranges::stable_sort(found.ids, std::greater{}, &control::ShowId::version);
   return found;
 }
 
@@ -92,11 +98,23 @@ void write_table(NodeId id, control::Table table, bool from_store, const evidenc
   // A change for the earliest safe sample switched long ago.
   control::fire_imminent_cues(table);
   write({.receiver = id, .from_store = from_store}, table.outputs());
+  for (media::OutputId index = 0; const control::proto::Output& output : table.outputs()) {
+    if (output.stream() == 0 && output.delay() != table.show().delay())
+      evidence.write({{}, evidence::KeptDelay{index, static_cast<std::int32_t>(output.delay())}});
+    ++index;
+  }
   std::set<std::int64_t> armed;
   for (const auto& [cue, change] : control::armed_changes(table)) armed.insert(cue->at());
   for (const std::int64_t at : armed) write({.receiver = id, .stamp = at}, control::forecast(table, {at}).outputs);
-  for (const control::proto::Share* share : table.shares())
-    write({id, key_of(share->scene())}, control::outputs_of(table, *share));
+  for (const control::proto::Share* share : table.shares()) {
+    evidence.write({{}, evidence::KeptTable{id, key_of(share->scene())}});
+    for (const control::proto::Route& route : share->routes()) {
+      const control::Source* source = table.source(route.stream());
+      if (!source) continue;
+      evidence.write({{}, evidence::KeptRoute{static_cast<media::OutputId>(route.output()), static_cast<std::uint16_t>(route.count()),
+        numbers.of(source->stream), static_cast<std::uint16_t>(route.channel()), route.has_delay() ? static_cast<std::int32_t>(route.delay()) : -1}});
+    }
+  }
 }
 
 }  // namespace
@@ -105,26 +123,27 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
                        evidence::Sink& evidence) {
   const evidence::StreamNumbers numbers(hardware);
   const bool is_its_store = show_in_store(store, hardware.uid).has_value();
+  std::map<Uid, Contents> by_place;
+  for (KeptDisk& disk : disks_in(disks, hardware.uid)) by_place[disk.settings.uid] = std::move(disk.contents);
   for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
     const show::Node& node = hardware.nodes[id];
     if (node.role != show::Role::device) continue;
-    const Contents disk = contents_of(disks / (node.name + ".disk"));
     const std::string prefix = nodes::ManagedHost::routes_prefix(hardware.uid, node.uid);
-    const std::optional<control::Table> own = control::RouteClient::stored_table(disk, prefix);
-    const std::optional<control::Table> stored =
-        is_its_store ? control::Ledger::stored_table(store, node.uid) : std::nullopt;
+    const std::optional<control::Table> own = control::RouteClient::stored_table(by_place[node.uid], prefix);
     if (own) write_table(id, *own, false, numbers, evidence);
-    if (stored && (!own || control::compare(stored->stamp(), own->stamp()) > 0))
-      write_table(id, *stored, true, numbers, evidence);
+    control::Table mirror;
+    if (!is_its_store || !mirror.load(store, fmt::format("receiver/{:08x}/table/", node.uid)).value_or(false)) continue;
+    if (mirror.show().id() != 0 && (!own || control::compare(mirror.stamp(), own->stamp()) > 0))
+      write_table(id, mirror, true, numbers, evidence);
   }
 }
 
 void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const std::filesystem::path& disks,
                            const Contents& store, const control::Keyring& keys) {
   if (hardware.any_address) return;
-  const KeptShows found = find_kept_shows(hardware, disks, store, control::KeyStore(keys));
+  const KeptShows found = find_kept_shows(hardware, disks, store, keys);
   const auto differs = [&](const auto& each) {
-    const Result<show::Show> kept = show::from_document(each.second.document);
+    const Result<show::Show> kept = show::from_document(control::bytes_in(each.second.document()));
     if (!kept) return false;
     for (NodeId id = 0; id < hardware.nodes.size(); ++id) {
       const auto same = std::ranges::find(kept->nodes, hardware.nodes[id].uid, &show::Node::uid);
@@ -140,27 +159,28 @@ void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const
 
 void write_kept_show(const show::Show& hardware, const show::Inventory& inventory, const std::filesystem::path& disks,
                      const Contents& store, const control::Keyring& keys, evidence::Sink& evidence) {
-  const KeptShows found = find_kept_shows(hardware, disks, store, control::KeyStore(keys));
+  const KeptShows found = find_kept_shows(hardware, disks, store, keys);
   const show::Show& file = inventory.files.empty() ? hardware : inventory.files.front().show;
-  const std::optional<control::ShowId> winner = found.winner(std::ranges::count_if(file.nodes, has_settings));
-  if (!winner) return;
-  const auto whole = found.whole.find(winner->digest);
-  Result<show::Show> kept = whole == found.whole.end() ? file : assembly::settled_for(hardware, whole->second.document);
-  if (!kept) return;
-  for (const auto& [node, settings] : found.settings) {
-    if (whole == found.whole.end() && settings.show == winner && hardware.nodes[node].role == show::Role::device)
-      kept->latency = settings.latency;
-  }
+  // Of a version that has no copy left, only the latency is known.
+  const auto contents_of = [&](std::uint64_t digest) {
+    show::Show contents = file;
+    if (found.whole.contains(digest))
+      return assembly::settled_for(hardware, control::bytes_in(found.whole.at(digest).document())).value_or(file);
+    for (const control::NodeSettings& settings : found.runs.at(digest)) {
+      if (settings.latency > 0ns) contents.latency = settings.latency;
+    }
+    return contents;
+  };
+  std::map<std::uint64_t, control::StoredShow> versions;
+  for (const auto& [digest, settings] : found.runs) versions[digest].digest = digest;
+  for (const auto& [digest, it] : found.whole)
+    versions[digest] = {.digest = digest, .request = it.request(), .ancestors = {it.ancestors().begin(), it.ancestors().end()}};
   ShowRecords records(hardware, inventory, evidence);
-  const bool is_applied = whole != found.whole.end() && winner->version > control::kFirstShowVersion;
-  if (is_applied || kept->latency != hardware.latency) records.write_kept(*kept);
-
-  // A device goes by its own disk's latency until a controller has told it better, as it would by another file's.
-  const Duration latency = kept->latency;
-  for (const auto& [node, settings] : found.settings) {
-    if (hardware.nodes[node].role != show::Role::device || settings.latency == latency) continue;
-    kept->latency = settings.latency;
-    evidence.write({{}, evidence::BootsWith{node, evidence::BootKind::file, records.write(*kept, {})}});
+  for (const auto& [digest, version] : versions) {
+    const show::Show contents = contents_of(digest);
+    const bool wins = digest == found.winner();
+    if (wins && !records.is_first(contents)) records.write_kept(contents);
+    records.write_version(version, contents, wins ? evidence::kFirstShow : records.write(contents, {}), {});
   }
 }
 

@@ -8,6 +8,7 @@
 #include "control/show/version.hpp"
 #include "control/stored.hpp"
 #include "control/table/edit.hpp"
+#include "control/table/route_client.hpp"
 #include "control/table/step.hpp"
 #include "migration/tables.hpp"
 #include "platform/disk_log.hpp"
@@ -130,7 +131,7 @@ void convert_own_table(Contents& disk, const std::string& prefix, const control:
     show.set_outputs(std::max(show.outputs(), end));
   }
   for (const control::FileRoute& each : settings.file_routes) add_file_route(each.route, show);
-  put_table(converted_table(ledger, take_archive(disk, prefix + "archive/"), show), prefix + "table/", disk);
+  put_table(converted_table(ledger, take_archive(disk, prefix + "archive/"), show), prefix + control::RouteClient::kTablePrefix, disk);
 }
 
 void convert_disk(Contents& disk) {
