@@ -17,14 +17,16 @@ using evidence::NameKey;
 /// A receiver waits this long before it takes a stream from a box that was sending it beside the last.
 constexpr Duration kRivalWait = 2100ms;
 
-/// The versions that decide whether a box has a place: the one that it runs, and the controller's if that is not behind.
+/// The versions that decide whether a box has a place: the one that it runs, and the controller's if that is not
+/// behind.
 VersionTimes deciding_versions(const CheckContext& context, NodeId node) {
   const Lineage& lineage = context.lineage;
   if (context.runs.at(node).empty()) return context.running.at(node);
   VersionTimes times;
   const auto leaders = spans_of(lineage.latest());
   for (const auto& [span, run] : spans_of(context.runs.at(node))) {
-    times[run.show] += between(start_of(span), first_clear(context.history.node(node).frozen, end_of(span), kSwitchOver));
+    times[run.show] +=
+        between(start_of(span), first_clear(context.history.node(node).frozen, end_of(span), kSwitchOver));
     for (const auto& [term, version] : leaders) {
       if (run.version == 0 || !lineage.includes(run.version, version))
         times[lineage.show_of(version)] += prolonged(Spans(term & span), kSwitchOver);
@@ -173,7 +175,8 @@ void note_times_in_another_show(CheckContext& context, NodeId node) {
   for (const auto& [span, run] : spans_of(context.runs.at(node))) {
     if (!run.is_of_another_show) continue;
     const Spans apart = context.cut_off.at(node) + without_a_version_for(context, node);
-    context.history.note_not_in_show(node, Spans(between(start_of(span), first_clear(apart, start_of(span), kCatchingUp))));
+    context.history.note_not_in_show(node,
+                                     Spans(between(start_of(span), first_clear(apart, start_of(span), kCatchingUp))));
     if (run.version != 0) context.history.note_disk(node, {show::DiskState::empty}, start_of(span));
   }
 }
@@ -186,7 +189,8 @@ void note_lost_keys(CheckContext& context) {
   for (NodeId node = 0; node < context.node_count() && !is_empty(with_new_keys(context)); ++node) {
     if (context.show.nodes[node].role == show::Role::controller) continue;
     for (const TrueTime loss : context.history.node(node).lost_disks) {
-      const Spans fetching(between(loss, first_clear(out_of_touch(context, node) + without_a_version_for(context, node), loss, kCatchingUp)));
+      const Spans fetching(between(
+          loss, first_clear(out_of_touch(context, node) + without_a_version_for(context, node), loss, kCatchingUp)));
       context.history.note_without_keys(node, fetching & with_new_keys(context));
     }
   }

@@ -38,7 +38,8 @@ class Claim {
 
   void judge() const {
     // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
-    if (std::ranges::any_of(rack_.expected.double_losses(), [&](TrueTime at) { return contains(wait(), at.ns); })) return;
+    if (std::ranges::any_of(rack_.expected.double_losses(), [&](TrueTime at) { return contains(wait(), at.ns); }))
+      return;
     const bool witnessed = !intersects(context_.history.node(box_.node).unwitnessed, wait());
 
     bool adds = false;

@@ -99,7 +99,8 @@ void read_requests(const Dossier& dossier, CheckContext& context) {
         if (Requests::concerns(*record)) records.push_back(*record);
         if (ShowVersions::concerns(*record)) context.versions.hear(*record);
         if (Lineage::concerns(*record)) context.lineage.hear(controller, *record, context.history);
-        if (const auto* order = std::get_if<evidence::Ordered>(&record->fact)) context.history.add_order(record->at, *order);
+        if (const auto* order = std::get_if<evidence::Ordered>(&record->fact))
+          context.history.add_order(record->at, *order);
         context.has_separate_stores |= std::holds_alternative<evidence::SeparateStores>(record->fact);
       }
     }

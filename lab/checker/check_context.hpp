@@ -99,7 +99,9 @@ struct CheckContext {
   NodeId node_count() const { return static_cast<NodeId>(show.nodes.size()); }
 
   /// False for the evidence of release 0.1.0, in which no box says what it runs or which requests it took.
-  bool has_table_steps() const { return !said_runs.empty() || (requests.all().empty() && kept_tables.empty() && versions.empty()); }
+  bool has_table_steps() const {
+    return !said_runs.empty() || (requests.all().empty() && kept_tables.empty() && versions.empty());
+  }
 
   Report& report;
   const show::Show& show;
@@ -113,8 +115,8 @@ struct CheckContext {
   Lineage lineage;
   std::map<NodeId, std::vector<std::pair<TrueTime, control::TableChange>>> table_steps;  ///< as each box gave them
   std::map<NodeId, std::map<TrueTime, evidence::Runs>> said_runs;
-  std::map<NodeId, std::map<TrueTime, Run>> runs;  ///< what each box is held to, from each time on
-  std::map<NodeId, Spans> with_another_show;  ///< when each controller had the file of another show
+  std::map<NodeId, std::map<TrueTime, Run>> runs;     ///< what each box is held to, from each time on
+  std::map<NodeId, Spans> with_another_show;          ///< when each controller had the file of another show
   std::map<evidence::VersionId, Spans> version_lost;  ///< when no controller need have had a version that a box ran
   std::vector<Stay> stays;
   std::map<NodeId, Spans> cut_off;  ///< when faults kept each device out of touch, whether or not the show had it

@@ -127,7 +127,8 @@ void ExpectedRoutes::list_losses() {
   store_behind_ = catching_up(of_store, apart);
   const Spans no_copy = catching_up(losses, apart) & store_behind_;
   losses.insert(losses.end(), of_store.begin(), of_store.end());
-  std::ranges::copy_if(losses, std::back_inserter(double_losses_), [&](TrueTime at) { return contains(no_copy, at.ns); });
+  std::ranges::copy_if(losses, std::back_inserter(double_losses_),
+                       [&](TrueTime at) { return contains(no_copy, at.ns); });
 }
 
 void ExpectedRoutes::allow(std::vector<Allowance> allowances) {

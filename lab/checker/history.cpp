@@ -86,7 +86,8 @@ Spans NodeHistory::off() const {
 }
 
 bool History::add(const evidence::Record& record) {
-  if (std::holds_alternative<evidence::End>(record.fact) || ShowVersions::concerns(record) || Lineage::concerns(record)) return true;
+  if (std::holds_alternative<evidence::End>(record.fact) || ShowVersions::concerns(record) || Lineage::concerns(record))
+    return true;
   events_.insert(record.at);
   return std::visit(Overloaded{[&](const evidence::LinkFaultBegan& began) {
                                  return began.link < links_.size() && open_.emplace(began.id, record).second;
@@ -125,7 +126,8 @@ void History::add_order(TrueTime at, const evidence::Ordered& order) {
   if (order.node >= nodes_.size()) return;
   events_.insert(at);
   if (order.button == Button::accept_cable) {
-    acceptances_.insert(std::ranges::upper_bound(acceptances_, at, {}, &Acceptance::at), {at, order.node, {order.port}});
+    acceptances_.insert(std::ranges::upper_bound(acceptances_, at, {}, &Acceptance::at),
+                        {at, order.node, {order.port}});
     return;
   }
   if (order.button != Button::accept_reference) orders_.emplace(at, order.node);

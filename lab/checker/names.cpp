@@ -28,7 +28,8 @@ bool may_be_beyond_recall(const CheckContext& context, const Request& apply, Tru
 
 /// The last version that was acknowledged before the request's first try, and all that have followed, latest last. A
 /// receiver that an apply did not wait for goes by the old names while the store lacks that apply.
-std::vector<NameKey> versions_for(const CheckContext& context, const Request& request, NodeId receiver, bool is_reused) {
+std::vector<NameKey> versions_for(const CheckContext& context, const Request& request, NodeId receiver,
+                                  bool is_reused) {
   const Lineage::Version* settled = nullptr;
   for (const Request* apply : context.requests.applies()) {
     if (!apply->is_acknowledged() || apply->closed > request.first_asked) continue;
@@ -40,7 +41,8 @@ std::vector<NameKey> versions_for(const CheckContext& context, const Request& re
   }
   std::vector<NameKey> versions{settled ? settled->show : evidence::kFirstShow};
   for (const Lineage::Version* version : context.lineage.all()) {
-    if (version->led <= request.accepted && (!settled || version->led > settled->led)) versions.push_back(version->show);
+    if (version->led <= request.accepted && (!settled || version->led > settled->led))
+      versions.push_back(version->show);
   }
   return versions;
 }

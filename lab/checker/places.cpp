@@ -5,6 +5,9 @@ namespace {
 
 std::optional<evidence::NameKey> box_on(const CheckContext& context, NodeId cables, TrueTime at) {
   std::optional<evidence::NameKey> box = control::key_of(context.name(cables));
+  // An earlier run may have left another box on these cables.
+  if (const auto said = context.said_runs.find(cables); said != context.said_runs.end())
+    box = said->second.begin()->second.box;
   for (const auto& [when, boot] : context.versions.boots_of(cables)) {
     if (when <= at && boot.kind == evidence::BootKind::spare) box = boot.key;
   }

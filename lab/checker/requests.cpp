@@ -23,10 +23,11 @@ void Requests::hear(const evidence::Record& record) {
                           report_.evidence.add({record.at, "a controller", "took an edit that there cannot be"});
                         },
                         [&](const evidence::Asked& asked) { asked_.asked = asked; },
-[&](const evidence::KeepsDelay&) {
-if (unnamed_ && asked_.edits.contains(unnamed_->receiver)) unnamed_->delay_samples = asked_.edits[unnamed_->receiver].back().delay_samples = kOwnDelay;
-},
-[&](const evidence::Named& named) {
+                        [&](const evidence::KeepsDelay&) {
+                          if (unnamed_ && asked_.edits.contains(unnamed_->receiver))
+                            unnamed_->delay_samples = asked_.edits[unnamed_->receiver].back().delay_samples = kOwnDelay;
+                        },
+                        [&](const evidence::Named& named) {
                           if (unnamed_) asked_.named.emplace_back(*std::exchange(unnamed_, {}), named);
                         },
                         [&](const evidence::Included& included) { asked_.included.insert(included.receiver); },
@@ -73,7 +74,8 @@ bool Requests::is_pending(const Request& request) const {
 
 bool Requests::concerns(const evidence::Record& record) {
   using namespace evidence;
-  return is_one_of<Requested, Asked, KeepsDelay, Edited, Named, Included, Replied, Settled, KeysRetired, Told>(record.fact);
+  return is_one_of<Requested, Asked, KeepsDelay, Edited, Named, Included, Replied, Settled, KeysRetired, Told>(
+      record.fact);
 }
 
 void Requests::hear_all(std::vector<evidence::Record> records) {

@@ -33,9 +33,12 @@ struct Request {
 
   bool is_apply() const {
     using evidence::Deed;
-    return head.deed == Deed::apply || head.deed == Deed::apply_removing || head.deed == Deed::keep || head.deed == Deed::reset;
+    return head.deed == Deed::apply || head.deed == Deed::apply_removing || head.deed == Deed::keep ||
+           head.deed == Deed::reset;
   }
-  control::Outcome outcome_at(NodeId receiver) const { return settled.contains(receiver) ? settled.at(receiver).outcome : reply.outcome; }
+  control::Outcome outcome_at(NodeId receiver) const {
+    return settled.contains(receiver) ? settled.at(receiver).outcome : reply.outcome;
+  }
   bool was_refused() const { return reply.order == 0 || reply.outcome == control::Outcome::refused; }
   bool is_retry() const { return first_asked < accepted; }
   bool is_acknowledged() const { return reply.outcome == control::Outcome::acknowledged; }

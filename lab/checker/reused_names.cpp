@@ -64,18 +64,18 @@ Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender
       const std::optional<std::uint64_t> birth = birth_under(context, sent, original);
       if (birth && birth == birth_under(context, played, original)) continue;
       // Within one line of versions, only what the crew asked for gives a stream another id.
-      const bool is_unasked =
-          sent.version != 0 && played.version != 0 &&
-          ((context.lineage.includes(sent.version, played.version) &&
-            !is_born_again(context, played.version, sent.version, {true, original})) ||
-           (context.lineage.includes(played.version, sent.version) &&
-            !is_born_again(context, sent.version, played.version, {true, original})));
+      const bool is_unasked = sent.version != 0 && played.version != 0 &&
+                              ((context.lineage.includes(sent.version, played.version) &&
+                                !is_born_again(context, played.version, sent.version, {true, original})) ||
+                               (context.lineage.includes(played.version, sent.version) &&
+                                !is_born_again(context, sent.version, played.version, {true, original})));
       if (!is_unasked) times += sending & playing;
     }
   }
   // The receiver has the new id only once its table has taken the version in, and it has joined the stream.
   const Spans apart = context.cut_off.at(receiver) + without_a_version_for(context, receiver);
-  return mapped(times, [&](Span span) { return between(start_of(span), first_clear(apart, end_of(span), kSwitchOver)); });
+  return mapped(times,
+                [&](Span span) { return between(start_of(span), first_clear(apart, end_of(span), kSwitchOver)); });
 }
 
 }  // namespace corvane::checker

@@ -5,8 +5,8 @@
 
 namespace corvane::checker {
 
-/// When the two ends of a route may have different ids for its stream, so that it is silent: one has only a file that is
-/// not the show's first, or the show has forked or been reset.
+/// When the two ends of a route may have different ids for its stream, so that it is silent: one has only a file that
+/// is not the show's first, or the show has forked or been reset.
 Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender, NodeId receiver);
 
 /// The laboratory reads a file as if every earlier apply had been accepted, and has its converters carry another

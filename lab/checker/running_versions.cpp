@@ -22,7 +22,8 @@ bool took_effect(const Request& apply) {
 
 bool is_of_another_show(const CheckContext& context, VersionId id) {
   const Lineage::Version* version = context.lineage.find(id);
-  return version && version->led_by && context.with_another_show.contains(*version->led_by) && contains(context.with_another_show.at(*version->led_by), version->led.ns);
+  return version && version->led_by && context.with_another_show.contains(*version->led_by) &&
+         contains(context.with_another_show.at(*version->led_by), version->led.ns);
 }
 
 /// When the box had power, and said that it ran a version that `passes`.
@@ -74,7 +75,8 @@ Spans times_behind(const CheckContext& context, NodeId node, const Spans& apart)
 
 TrueTime surely_told(const CheckContext& context, const Request& apply, const Spans& apart) {
   const TrueTime led = std::max(apply.accepted, context.lineage.find(apply.version)->led);
-  return std::clamp(first_clear(apart + context.apply_lost.at(&apply), led, kCatchingUp), apply.closed, TrueTime::never());
+  return std::clamp(first_clear(apart + context.apply_lost.at(&apply), led, kCatchingUp), apply.closed,
+                    TrueTime::never());
 }
 
 /// As surely_applied(), but for the box on the node's cables, whatever place it has.
@@ -127,7 +129,7 @@ Runs runs_by_its_word(const CheckContext& context, NodeId node) {
 void hold_to(const CheckContext& context, const Request& apply, const Spans& due, NodeId node, Runs& runs) {
   if (runs.empty()) return;
   const bool has_the_node = context.versions.at(apply.head.scene).nodes.contains(node);
-  for (const Span span : due & between(runs.begin()->first, TrueTime::never())) {
+  for (const Span span : due& between(runs.begin()->first, TrueTime::never())) {
     for (const TrueTime edge : {start_of(span), end_of(span)})
       runs.try_emplace(edge, std::prev(runs.upper_bound(edge))->second);
     for (auto run = runs.find(start_of(span)); run->first < end_of(span); ++run) {
@@ -164,7 +166,8 @@ VersionTimes times_in_use(const CheckContext& context, NodeId node, const Spans&
       if (!times.empty() && first(times) <= span.upper()) times += span;
     }
   }
-  for (const auto& [span, run] : spans_of(context.runs.at(node))) running[run.show] += prolonged(Spans(span), kCatchingUp);
+  for (const auto& [span, run] : spans_of(context.runs.at(node)))
+    running[run.show] += prolonged(Spans(span), kCatchingUp);
   return running;
 }
 
@@ -188,10 +191,15 @@ void match_applies_with_versions(CheckContext& context) {
     const auto asks_for_it = [&](const Request& it) {
       return it.is_apply() && it.head.request == version->request && it.accepted <= version->led && !it.was_refused();
     };
-    const auto is_of_this_run = [&](VersionId it) { return context.lineage.find(it) && context.lineage.find(it)->led_by; };
-    const auto is_the_same = [&](VersionId it) { return context.lineage.show_of(it) == version->show && context.lineage.find(it)->request == version->request; };
+    const auto is_of_this_run = [&](VersionId it) {
+      return context.lineage.find(it) && context.lineage.find(it)->led_by;
+    };
+    const auto is_the_same = [&](VersionId it) {
+      return context.lineage.show_of(it) == version->show && context.lineage.find(it)->request == version->request;
+    };
     if (version->ancestors.empty() || !std::ranges::all_of(version->ancestors, is_of_this_run) ||
-        std::ranges::any_of(version->ancestors, is_the_same) || std::ranges::any_of(context.requests.all(), asks_for_it))
+        std::ranges::any_of(version->ancestors, is_the_same) ||
+        std::ranges::any_of(context.requests.all(), asks_for_it))
       continue;
     context.report[Promise::keep].add({version->led, "the show", "changed, though no request for that was accepted"});
   }
@@ -214,7 +222,8 @@ void work_out_running_versions(CheckContext& context) {
   for (NodeId node = 0; node < context.node_count(); ++node) {
     if (context.show.nodes[node].role != show::Role::controller) context.cut_off[node] = out_of_touch(context, node);
   }
-  for (const Request* apply : context.requests.applies()) context.apply_lost[apply] = times_lost(context, apply->version);
+  for (const Request* apply : context.requests.applies())
+    context.apply_lost[apply] = times_lost(context, apply->version);
   for (NodeId node = 0; node < context.node_count(); ++node) context.runs[node] = runs_by_its_word(context, node);
   for (const auto& [node, runs] : context.runs) {
     for (const auto& [from, run] : runs) {
@@ -230,7 +239,8 @@ void work_out_running_versions(CheckContext& context) {
     Spans& behind = context.uninformed[node] = times_behind(context, node, apart);
     for (const Request* apply : context.requests.applies()) {
       const Spans without = times_behind(context, node, apart + context.apply_lost.at(apply));
-      hold_to(context, *apply, Spans(between(surely_applied_on(context, *apply, node), TrueTime::never())) - without, node, runs);
+      hold_to(context, *apply, Spans(between(surely_applied_on(context, *apply, node), TrueTime::never())) - without,
+              node, runs);
       behind += without;
     }
     context.running[node] = times_in_use(context, node, behind);
@@ -242,7 +252,8 @@ TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeI
   if (apply.settled.contains(node)) return apply.closed + 1ms;
   const ShowVersion& version = context.versions.at(apply.head.scene);
   const NodeId cables = cables_of(context, version, node, apply.accepted);
-  const TrueTime told = surely_told(context, apply, out_of_touch(context, cables) + without_a_version_for(context, cables));
+  const TrueTime told =
+      surely_told(context, apply, out_of_touch(context, cables) + without_a_version_for(context, cables));
   // A spare is told nothing of a version that does not have its name, as when the store has lost its replacement.
   const NodeHistory& history = context.history.node(node);
   const std::optional<std::size_t> life = history.life_at(told);

@@ -40,7 +40,8 @@ bool ShowVersions::concerns(const evidence::Record& record) {
          holds_alternative<ShowRoute>(fact) || holds_alternative<BootsWith>(fact) ||
          holds_alternative<ShowLatency>(fact) || holds_alternative<ShowMistake>(fact) ||
          holds_alternative<ShowStreamName>(fact) || holds_alternative<ShowForm>(fact) ||
-         holds_alternative<ShowNodeName>(fact) || holds_alternative<AddedVoter>(fact) || holds_alternative<ShowDelay>(fact);
+         holds_alternative<ShowNodeName>(fact) || holds_alternative<AddedVoter>(fact) ||
+         holds_alternative<ShowDelay>(fact);
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
@@ -81,10 +82,10 @@ void ShowVersions::hear(const evidence::Record& record) {
                                              return true;
                                            },
                                            [&](const evidence::ShowDelay& it) {
-versions_[it.show].delays[it.node] = it.delay_samples;
-return true;
-},
-[&](const evidence::ShowMistake& it) {
+                                             versions_[it.show].delays[it.node] = it.delay_samples;
+                                             return true;
+                                           },
+                                           [&](const evidence::ShowMistake& it) {
                                              versions_[it.show].mistakes.insert(it.stream);
                                              return true;
                                            },
@@ -107,7 +108,9 @@ void ShowVersions::start_from_kept() {
   if (kept) versions_[evidence::kFirstShow] = std::move(kept.mapped());
 }
 
-const ShowVersion& ShowVersions::at(evidence::NameKey show) const { return empty() && show == evidence::kFirstShow ? of_manifest_ : at_or_empty(versions_, show); }
+const ShowVersion& ShowVersions::at(evidence::NameKey show) const {
+  return empty() && show == evidence::kFirstShow ? of_manifest_ : at_or_empty(versions_, show);
+}
 
 Feed ShowVersions::original_of(Feed feed) const {
   feed.stream = original_of(feed.stream);
@@ -193,7 +196,8 @@ std::int64_t ShowChange::channels_left(StreamId original) const {
   if (versions_.empty() || !versions_.is_listed(original)) return kEveryOutput.upper();
   if (born_again_.contains(original) || !to_.streams.contains(original)) return 0;
   const int has = versions_.channels_of(to_.streams.at(original)).value_or(0);
-  const int had = from_.streams.contains(original) ? versions_.channels_of(from_.streams.at(original)).value_or(0) : has;
+  const int had =
+      from_.streams.contains(original) ? versions_.channels_of(from_.streams.at(original)).value_or(0) : has;
   return (had == 0) != (has == 0) ? 0 : std::max(has, 1);
 }
 

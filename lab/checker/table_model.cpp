@@ -33,7 +33,8 @@ AllowedRoutes TableModel::routes_of(const Outputs& outputs) {
   return routes;
 }
 
-/// Returns the outputs that were set. An edit that finds no route to alter, or is too wide for its stream, does nothing.
+/// Returns the outputs that were set. An edit that finds no route to alter, or is too wide for its stream, does
+/// nothing.
 Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs) const {
   Spans touched;
   Spans cut;

@@ -23,10 +23,11 @@ class TableModel {
     std::int64_t channel = 0;
     std::int32_t delay_samples = kOwnDelay;
     std::int64_t width = kEveryOutput.upper();  ///< of the stream
-    bool is_cut = false;            ///< an apply has since narrowed the stream, so the edit plays what is left
+    bool is_cut = false;  ///< an apply has since narrowed the stream, so the edit plays what is left
 
     static Edit adding(const Feed& feed) {
-      return {control::Verb::add, feed.first, feed.end - feed.first, feed.stream, feed.first + feed.shift, feed.delay_samples};
+      return {control::Verb::add,      feed.first,        feed.end - feed.first, feed.stream,
+              feed.first + feed.shift, feed.delay_samples};
     }
     static Edit removing(Span outputs) { return {control::Verb::remove, outputs.lower(), length(outputs)}; }
   };

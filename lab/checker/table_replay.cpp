@@ -194,7 +194,8 @@ class Replay {
       if (request && said.done) make_earlier_steps(*tenure, *request);
       const bool is_same = tenure->held == tenure->owed;
       tenure->held = stepped(*tenure, tenure->held, request, said);
-      owe(*tenure, is_same ? tenure->held : stepped(*tenure, tenure->owed, request, said), earliest(cables, request, said));
+      owe(*tenure, is_same ? tenure->held : stepped(*tenure, tenure->owed, request, said),
+          earliest(cables, request, said));
     }
     if (said.cause == TableCause::restored || said.cause == TableCause::took) device.latest = tenure;
     if (said.table != 0) device.named[said.table] = tenure->held;
@@ -247,9 +248,9 @@ class Replay {
     if (is_kept && is_ahead(*cue->cue)) return state;
     if (is_said && cue->request && cue->request->head.ahead) {
       const std::vector<TrueTime>& losses = racks_.at(tenure.device).expected.double_losses();
-      const bool may_have_forgotten =
-          !is_current(tenure, *state) ||
-          std::ranges::any_of(losses, [&](TrueTime at) { return at >= cue->request->first_asked; });
+      const bool may_have_forgotten = !is_current(tenure, *state) || std::ranges::any_of(losses, [&](TrueTime at) {
+        return at >= cue->request->first_asked;
+      });
       if (now_ < earliest_turn(context_, tenure.cables, *cue->request)) return state;
       if (!may_have_forgotten && is_ruled_out(context_, tenure.device, *cue->request)) return state;
     }
@@ -267,7 +268,8 @@ class Replay {
       const Request& other = *step->request;
       // A change for the earliest safe sample holds up only the later changes of its own outputs.
       const bool fires = other.head.ahead.has_value();
-      if (step->may > now_ || other.is_apply() || other.head.deed == Deed::withdraw || other.head.request == request.head.request ||
+      if (step->may > now_ || other.is_apply() || other.head.deed == Deed::withdraw ||
+          other.head.request == request.head.request ||
           (!fires && !request.head.ahead && other.accepted > request.accepted) ||
           device.steps.has(*tenure.owed, fires ? TableCause::fired : TableCause::took, other.head.request))
         continue;
@@ -411,7 +413,8 @@ class Replay {
     if (!effect) return;
     const bool is_apply = cause == TableCause::took_show;
     const Spans outputs = is_apply ? differences(effect->before, effect->after) : effect->touched;
-    end_replaced(tenure, outputs, [step = steps.number_of(cause, key)](const Spans& had) { return !contains(had, step); });
+    end_replaced(tenure, outputs,
+                 [step = steps.number_of(cause, key)](const Spans& had) { return !contains(had, step); });
     // The acknowledgement also says that both networks bring those streams.
     const Request* request = try_taken(tenure.device, key);
     if (!is_apply && !(request && request->is_acknowledged())) return;
@@ -442,7 +445,8 @@ class Replay {
       tenure.allowances.push_back({between(each.since, now_), std::exchange(each.routes, std::move(rest))});
       each.since = now_;
     }
-    std::erase_if(tenure.replaced, [](const Replaced& it) { return it.routes.feeds.empty() && it.routes.silent.empty(); });
+    std::erase_if(tenure.replaced,
+                  [](const Replaced& it) { return it.routes.feeds.empty() && it.routes.silent.empty(); });
   }
 
   void note_joins(const Tenure& tenure, const AllowedRoutes& next, TrueTime from) const {

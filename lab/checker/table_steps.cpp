@@ -74,7 +74,8 @@ std::vector<Edit> TableSteps::edits_of(const TableState& state, const Request& r
   const std::map<StreamId, StreamId>& forms = context_.versions.at(state.show).streams;
   for (const evidence::Edited& it : request.edits.at(device_)) {
     const StreamId stream = context_.versions.original_of(it.stream);
-    const std::optional<int> width = context_.versions.channels_of(forms.contains(stream) ? forms.at(stream) : it.stream);
+    const std::optional<int> width =
+        context_.versions.channels_of(forms.contains(stream) ? forms.at(stream) : it.stream);
     edits.push_back({it.verb, it.output, it.channels, stream, it.first_channel, it.delay_samples,
                      width ? std::max(*width, 1) : kEveryOutput.upper()});
   }

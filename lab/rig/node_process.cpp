@@ -12,6 +12,7 @@
 #include "assembly/timing_settings.hpp"
 #include "base/overloaded.hpp"
 #include "media/playout.hpp"
+#include "migration/convert.hpp"
 #include "nodes/managed_host.hpp"
 #include "os/file_disk.hpp"
 #include "os/huge_heap.hpp"
@@ -19,7 +20,6 @@
 #include "physics/chassis.hpp"
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
-#include "platform/disk_log.hpp"
 #include "rig/forget.hpp"
 #include "rig/node_channel.hpp"
 #include "rig/record_ring.hpp"
@@ -65,9 +65,8 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
 }
 
 std::optional<control::SettingsRecord> settings_on_disk(const show::Node& node, const std::filesystem::path& disks) {
-  std::ifstream file(disks / (node.name + ".disk"), std::ios::binary);
-  const Blob log{std::istreambuf_iterator<char>(file), {}};
-  return control::ShowClient::stored_record(platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
+  return control::ShowClient::stored_record(migration::read_disk(disks / (node.name + ".disk")),
+                                            nodes::ManagedHost::kDiskPrefix);
 }
 
 /// The name on the box that an earlier night left on the node's cables: its disk tells, or else the show file.

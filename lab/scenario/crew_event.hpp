@@ -43,7 +43,7 @@ struct ApplyFile {
   std::filesystem::path file;
   bool remove_routes = false;
   bool switched_off = false;  ///< the crew says so of every receiver that cannot be heard
-  bool resets = false;  ///< everything gets a new id
+  bool resets = false;        ///< everything gets a new id
 };
 
 /// Ends every fork of the show, and lets go of any routes that this removes.

@@ -233,7 +233,8 @@ constexpr Word<Verb> kVerbs[] = {
 };
 
 bool takes_a_target(const CrewEvent& event) {
-  return !std::holds_alternative<RecallScene>(event.job) && !std::holds_alternative<ApplyFile>(event.job) && !std::holds_alternative<KeepShow>(event.job);
+  return !std::holds_alternative<RecallScene>(event.job) && !std::holds_alternative<ApplyFile>(event.job) &&
+         !std::holds_alternative<KeepShow>(event.job);
 }
 
 /// A role that nobody plays is no mistake, because the standard scenarios must run on any show. Names are.

@@ -35,7 +35,8 @@ Crew::Crew(const show::Show& hardware, const show::Inventory& inventory, Random 
 std::vector<control::Request> Crew::requests_for(const show::CrewEvent& event, const std::vector<NodeId>& targets) {
   std::vector<NodeId> nodes = in_show(targets);
   std::vector<control::Request> requests;
-  if (!holds_alternative<show::ApplyFile>(event.job) && !holds_alternative<show::ReplaceWithSpare>(event.job) && !holds_alternative<show::KeepShow>(event.job)) {
+  if (!holds_alternative<show::ApplyFile>(event.job) && !holds_alternative<show::ReplaceWithSpare>(event.job) &&
+      !holds_alternative<show::KeepShow>(event.job)) {
     std::erase_if(nodes, [&](NodeId node) { return show_.nodes[node].outputs == 0; });
     if (nodes.empty()) return requests;
   }
@@ -182,7 +183,8 @@ std::optional<control::Edit> Crew::edit(const show::EditRoutes& job, NodeId rece
   } else if (!feeds.empty()) {
     feed = draw(feeds);
   }
-  if (feed && verb != Verb::add && job.channels) feed->outputs = {job.output.value_or(feed->outputs.first), *job.channels};
+  if (feed && verb != Verb::add && job.channels)
+    feed->outputs = {job.output.value_or(feed->outputs.first), *job.channels};
   if (feed && verb == Verb::swap) feed = with_source(*feed, receiver, job);
   if (!feed) return std::nullopt;
 

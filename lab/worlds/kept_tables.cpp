@@ -44,7 +44,8 @@ std::vector<KeptDisk> disks_in(const std::filesystem::path& folder, Uid show) {
   for (const auto& file : std::filesystem::directory_iterator(folder, absent)) {
     if (file.path().extension() != ".disk") continue;
     Contents contents = migration::read_disk(file);
-    const auto record = read<control::SettingsRecord>(contents, std::string(nodes::ManagedHost::kDiskPrefix) + "settings");
+    const auto record =
+        read<control::SettingsRecord>(contents, std::string(nodes::ManagedHost::kDiskPrefix) + "settings");
     if (record && record->settings.show.uid == show)
       sorted[{record->settings.show.version, file}] = {std::move(contents), record->settings};
   }
@@ -111,8 +112,11 @@ void write_table(NodeId id, control::Table table, bool from_store, const evidenc
     for (const control::proto::Route& route : share->routes()) {
       const control::Source* source = table.source(route.stream());
       if (!source) continue;
-      evidence.write({{}, evidence::KeptRoute{static_cast<media::OutputId>(route.output()), static_cast<std::uint16_t>(route.count()),
-        numbers.of(source->stream), static_cast<std::uint16_t>(route.channel()), route.has_delay() ? static_cast<std::int32_t>(route.delay()) : -1}});
+      evidence.write(
+          {{},
+           evidence::KeptRoute{static_cast<media::OutputId>(route.output()), static_cast<std::uint16_t>(route.count()),
+                               numbers.of(source->stream), static_cast<std::uint16_t>(route.channel()),
+                               route.has_delay() ? static_cast<std::int32_t>(route.delay()) : -1}});
     }
   }
 }
@@ -174,7 +178,8 @@ void write_kept_show(const show::Show& hardware, const show::Inventory& inventor
   std::map<std::uint64_t, control::StoredShow> versions;
   for (const auto& [digest, settings] : found.runs) versions[digest].digest = digest;
   for (const auto& [digest, it] : found.whole)
-    versions[digest] = {.digest = digest, .request = it.request(), .ancestors = {it.ancestors().begin(), it.ancestors().end()}};
+    versions[digest] = {
+        .digest = digest, .request = it.request(), .ancestors = {it.ancestors().begin(), it.ancestors().end()}};
   ShowRecords records(hardware, inventory, evidence);
   for (const auto& [digest, version] : versions) {
     const show::Show contents = contents_of(digest);

@@ -83,7 +83,8 @@ void RecordingApi::follow_show() const {
   if (std::exchange(leads_, leads) == leads) return;
   if (leads == 0) return write(evidence::Leads{});
   const bool is_first = stored->ancestors.empty() && show_records_.is_first(show_);
-  show_records_.write_version(*stored, show_, is_first ? evidence::kFirstShow : show_records_.write(show_, now_()), now_());
+  show_records_.write_version(*stored, show_, is_first ? evidence::kFirstShow : show_records_.write(show_, now_()),
+                              now_());
 }
 
 bool RecordingApi::order(NodeId node, control::Order order) {
@@ -109,7 +110,8 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
     if (!scene.empty()) head.scene = key_of(scene);
     write(head);
     const auto* apply = std::get_if<control::ApplyShow>(&request.action);
-    write(evidence::Asked{digest_of_request(request), request.ticket.has_value(), apply && !apply->switched_off.empty()});
+    write(
+        evidence::Asked{digest_of_request(request), request.ticket.has_value(), apply && !apply->switched_off.empty()});
   };
   const auto write_edits = [&](const std::vector<control::Edit>& edits) {
     for (const control::Edit& edit : edits) {
@@ -132,7 +134,7 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
                         [&](const control::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); },
                         [&](const control::ApplyShow& apply) {
                           head.scene = accepted ? record_show_of(apply) : 0;
-write_head(deed_of(apply), {});
+                          write_head(deed_of(apply), {});
                         }},
              request.action);
 }

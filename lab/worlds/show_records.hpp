@@ -20,8 +20,8 @@ class ShowRecords {
   /// The references outlive it.
   ShowRecords(const show::Show& hardware, const show::Inventory& inventory, evidence::Sink& evidence)
       : hardware_(hardware), inventory_(inventory), evidence_(evidence), streams_(hardware) {
- for (const show::Stream& stream : hardware.streams) originals_.emplace(stream.media.uid, stream.media.id);
-}
+    for (const show::Stream& stream : hardware.streams) originals_.emplace(stream.media.uid, stream.media.id);
+  }
 
   const show::Show& hardware() const { return hardware_; }
 
@@ -35,7 +35,8 @@ class ShowRecords {
   bool is_first(const show::Show& version) const { return digest_of(version) == digest_of(first()); }
 
   /// That `stored` is led or has been kept, with its ancestors and its births. `key` is that of `contents`.
-  void write_version(const control::StoredShow& stored, const show::Show& contents, evidence::NameKey key, TrueTime now);
+  void write_version(const control::StoredShow& stored, const show::Show& contents, evidence::NameKey key,
+                     TrueTime now);
   void write_kept(const show::Show& version) { write_once(version, evidence::kKeptShow, {}); }
 
  private:

@@ -5,6 +5,7 @@
 #include "assembly/routing_settings.hpp"
 #include "assembly/timing_settings.hpp"
 #include "base/assert.hpp"
+#include "migration/convert.hpp"
 #include "nodes/managed_host.hpp"
 #include "show/addresses.hpp"
 #include "show/tree.hpp"
@@ -27,6 +28,7 @@ std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::
   if (boot.role == show::Role::controller) {
     nodes::ControllerConfig config = controller_config(*boot.file, show::find_box(*boot.file, boot.name).value());
     config.routing.has_foreign_switches = boot.file->any_address && !boot.has_our_switches;
+    config.routing.compiler.read_old_copy = migration::converted_copy;
     config.routing.compiler.is_rehearsal = !config.routing.has_foreign_switches;
     config.discovers = guests == Guests::possible;
     auto controller = std::make_unique<nodes::Controller>(std::move(config), platform, network);

@@ -192,7 +192,8 @@ using VersionId = std::uint64_t;
 /// The version that a box runs from now on.
 struct Runs {
   VersionId version = 0;
-  Uid node = 0;  ///< zero if the box has no place
+  Uid node = 0;           ///< zero if the box has no place
+  std::uint64_t box = 0;  ///< the XXH64 of the name that it was started with
 };
 
 /// Routes that start after this record have this latency. Until a life has one, they have the manifest's.

@@ -68,14 +68,16 @@ void add_file_route(const media::Route& route, proto::ShowPart& show) {
 proto::RegisterValue value_of(const format3::StoredShow& old, const Log& log) {
   proto::RegisterValue value;
   proto::ShowVersion& version = *value.mutable_version();
-  *version.mutable_id() = control::to_proto({old.uid(), old.version(), control::digest_of(control::bytes_in(old.document()))});
+  *version.mutable_id() =
+      control::to_proto({old.uid(), old.version(), control::digest_of(control::bytes_in(old.document()))});
   version.set_document(old.document());
   for (const control::mapped::ShowId& ancestor : old.ancestors()) version.add_ancestors(ancestor.digest());
   for (const control::RequestKey request : old.recent()) {
     version.set_request(request);
     proto::ShowReceipt& receipt = *value.add_receipts();
     receipt.set_request(request);
-    receipt.set_outcome(static_cast<std::uint32_t>(log.contains(request) ? log.at(request).reply.outcome : Outcome::acknowledged));
+    receipt.set_outcome(
+        static_cast<std::uint32_t>(log.contains(request) ? log.at(request).reply.outcome : Outcome::acknowledged));
   }
   return value;
 }
@@ -93,8 +95,10 @@ void convert_settings(Contents& disk) {
   for (const format3::Feed& feed : old->settings().first_table().feeds()) {
     const control::Source* source = sources.find(feed);
     if (!source) continue;
-    const control::Span outputs{static_cast<media::OutputId>(feed.outputs().first()), static_cast<std::uint16_t>(feed.outputs().count())};
-    const control::Feed plain{outputs, feed.stream(), static_cast<std::uint16_t>(feed.first_channel()), feed.delay_samples()};
+    const control::Span outputs{static_cast<media::OutputId>(feed.outputs().first()),
+                                static_cast<std::uint16_t>(feed.outputs().count())};
+    const control::Feed plain{outputs, feed.stream(), static_cast<std::uint16_t>(feed.first_channel()),
+                              feed.delay_samples()};
     present->settings.file_routes.push_back({source->name, route_of(plain, source->stream)});
   }
   record->second = to_stored(*present);
@@ -127,11 +131,13 @@ void convert_own_table(Contents& disk, const std::string& prefix, const control:
   show.set_name(settings.name);
   show.set_outputs(settings.outputs);
   for (const format3::Feed& feed : table->feeds()) {
-    const std::uint32_t end = std::min<std::uint32_t>(feed.outputs().first() + feed.outputs().count(), control::kAllOutputs.count);
+    const std::uint32_t end =
+        std::min<std::uint32_t>(feed.outputs().first() + feed.outputs().count(), control::kAllOutputs.count);
     show.set_outputs(std::max(show.outputs(), end));
   }
   for (const control::FileRoute& each : settings.file_routes) add_file_route(each.route, show);
-  put_table(converted_table(ledger, take_archive(disk, prefix + "archive/"), show), prefix + control::RouteClient::kTablePrefix, disk);
+  put_table(converted_table(ledger, take_archive(disk, prefix + "archive/"), show),
+            prefix + control::RouteClient::kTablePrefix, disk);
 }
 
 void convert_disk(Contents& disk) {
@@ -163,7 +169,8 @@ Result<Log> convert_log(Contents& store, const show::Show& show) {
             "Run that build until the apply has ended, or move the store aside",
             entry->reply.id);
       }
-      const auto node = std::find_if(show.nodes.rbegin(), show.nodes.rend(), [&](const show::Node& it) { return it.name == part.receiver; });
+      const auto node = std::find_if(show.nodes.rbegin(), show.nodes.rend(),
+                                     [&](const show::Node& it) { return it.name == part.receiver; });
       entry->receivers.push_back(node == show.nodes.rend() ? 0 : node->uid);
     }
     store[key] = to_stored(*entry);

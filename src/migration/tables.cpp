@@ -25,7 +25,8 @@ proto::Edit edit_of(const format3::Step& step, const Sources& sources) {
   return edit;
 }
 
-control::Outputs outputs_of(const format3::Table& old, const Sources& sources, const Table& table, std::uint32_t delay) {
+control::Outputs outputs_of(const format3::Table& old, const Sources& sources, const Table& table,
+                            std::uint32_t delay) {
   control::Outputs outputs(table.show().outputs());
   for (proto::Output& output : outputs) output.set_delay(delay);
   control::Edits edits;
@@ -56,12 +57,13 @@ proto::Cue cue_of(const format3::Cue& old, const Sources& sources) {
   return cue;
 }
 
-/// From the top, a packed receipt has 3 bits of outcome, 7 of the contents' digest, 10 that count its receivers, and the
-/// last 44 of its key. Outcomes 5 to 7 mean `acknowledged` at 1 to 3 receivers. A refusal counts its kind instead, and
-/// has no digest. Other entries that look like refusals are no receipts.
+/// From the top, a packed receipt has 3 bits of outcome, 7 of the contents' digest, 10 that count its receivers, and
+/// the last 44 of its key. Outcomes 5 to 7 mean `acknowledged` at 1 to 3 receivers. A refusal counts its kind instead,
+/// and has no digest. Other entries that look like refusals are no receipts.
 std::optional<Receipt> unpacked(std::uint64_t entry) {
   constexpr auto kRefused = static_cast<std::uint32_t>(Outcome::refused);
-  constexpr std::array kResults{Receipt::SUPERSEDED, Receipt::DONE, Receipt::UNPROTECTED, Receipt::SUPERSEDED, Receipt::REFUSED};
+  constexpr std::array kResults{Receipt::SUPERSEDED, Receipt::DONE, Receipt::UNPROTECTED, Receipt::SUPERSEDED,
+                                Receipt::REFUSED};
   const auto outcome = static_cast<std::uint32_t>(entry >> 61);
   const auto count = static_cast<std::uint32_t>(entry >> 44 & 1023);
   Receipt receipt;
@@ -71,7 +73,8 @@ std::optional<Receipt> unpacked(std::uint64_t entry) {
   receipt.set_legacy_parts(outcome > kRefused ? outcome - kRefused : outcome == kRefused ? 0 : count);
   if (outcome != kRefused) return receipt;
   receipt.set_refusal(count);
-  const bool is_refusal = receipt.digest() == 0 && count > 0 && count <= static_cast<std::uint32_t>(control::Refusal::would_remove);
+  const bool is_refusal =
+      receipt.digest() == 0 && count > 0 && count <= static_cast<std::uint32_t>(control::Refusal::would_remove);
   return is_refusal ? std::optional(receipt) : std::nullopt;
 }
 
@@ -83,7 +86,8 @@ void put_receipts(const format3::Table& old, const std::vector<std::uint64_t>& a
   for (const proto::Output& output : table.outputs()) routed.push_back(output.stream() != 0);
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const std::uint64_t key = entries[index];
-    const bool is_open = index >= archived.size() && index + 1 < entries.size() && ((key ^ entries[index + 1]) & kKeyBits) == 0;
+    const bool is_open =
+        index >= archived.size() && index + 1 < entries.size() && ((key ^ entries[index + 1]) & kKeyBits) == 0;
     std::optional<Receipt> receipt = unpacked(entries[index += is_open ? 1 : 0]);
     if (!receipt) continue;
     receipt->set_version(index + 1);

@@ -1,13 +1,11 @@
 #include "native/own_show.hpp"
 
 #include <algorithm>
-#include <fstream>
-#include <iterator>
 
 #include "assembly/routing_settings.hpp"
+#include "migration/convert.hpp"
 #include "native/added_files.hpp"
 #include "nodes/managed_host.hpp"
-#include "platform/disk_log.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"
 
@@ -16,12 +14,9 @@ namespace corvane::native {
 std::optional<control::NodeSettings> starting_settings(const assembly::Boot& boot,
                                                        const std::optional<std::filesystem::path>& disk) {
   const control::ShowClientSettings given = assembly::client_settings(boot);
-  std::error_code unreadable;
-  if (!disk || !std::filesystem::is_regular_file(*disk, unreadable)) return given.from_file;
-  std::ifstream file(*disk, std::ios::binary);
-  const Blob log{std::istreambuf_iterator<char>(file), {}};
+  if (!disk) return given.from_file;
   const std::optional<control::NodeSettings> stored =
-      control::ShowClient::stored_settings(given, platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
+      control::ShowClient::stored_settings(given, migration::read_disk(*disk), nodes::ManagedHost::kDiskPrefix);
   return stored ? stored : given.from_file;
 }
 

@@ -108,7 +108,7 @@ LocalTime ManagedHost::run() {
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
   const std::pair runs = running_ ? std::pair(running_->show.digest, running_->uid) : std::pair(std::uint64_t{}, Uid{});
   if (client_.has_read_disk() && std::exchange(reported_, runs) != runs)
-    platform_.reporter.show_running(runs.first, runs.second);
+    platform_.reporter.show_running(runs.first, runs.second, client_.box());
   const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
   const LocalTime client_due = client_.run(now);
   return std::min(

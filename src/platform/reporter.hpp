@@ -47,7 +47,7 @@ class Reporter {
   virtual void table_changed(const control::TableChange& /*change*/) {}
 
   /// At power-up and on every change. `version` is a digest, or zero for a file. `node` is zero if it has no place.
-  virtual void show_running(std::uint64_t /*version*/, Uid /*node*/) {}
+  virtual void show_running(std::uint64_t /*version*/, Uid /*node*/, std::string_view /*box*/) {}
 
   /// A running box has left its place in the show, and then all is zero, or has taken one after that.
   virtual void place_changed(Uid /*node*/, timing::ClockIdentity /*clock*/) {}

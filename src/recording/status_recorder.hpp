@@ -73,7 +73,9 @@ class StatusRecorder final : public platform::Reporter {
   Duration latency() const { return latency_; }
   void table_status(const control::TableStatus& status) override { witness_.write(status); }
   void table_changed(const control::TableChange& change) override { witness_.write(change); }
-  void show_running(std::uint64_t version, Uid node) override { witness_.write(evidence::Runs{version, node}); }
+  void show_running(std::uint64_t version, Uid node, std::string_view box) override {
+    witness_.write(evidence::Runs{version, node, control::key_of(box)});
+  }
   void place_changed(Uid node, timing::ClockIdentity clock) override { witness_.write(evidence::Placed{node, clock}); }
   void obeyed(platform::Button button) override { witness_.write(evidence::Obeyed{button}); }
   void gap_noticed(const media::Gap& gap) override { witness_.write(evidence::Missed{routes_.numbered(gap)}); }

@@ -103,7 +103,8 @@ Result<Contents> EtcdLog::read() {
   compacted_size_ = replayed.ends.size() > 1 ? replayed.ends[1] : 0;
   next_piece_ = pieces->after[size_];
   if (!migration::needs_converting(contents_)) return std::move(replayed.contents);
-  Result<Contents> converted = while_renewing(lease_, [&] { return migration::converted(std::move(replayed.contents)); });
+  Result<Contents> converted =
+      while_renewing(lease_, [&] { return migration::converted(std::move(replayed.contents)); });
   if (!converted) return fail("etcd's {}: {}", prefix_, converted.error().message);
   contents_ = *converted;
   unconverted_.assign(pieces->log.begin(), pieces->log.begin() + static_cast<std::ptrdiff_t>(size_));
@@ -116,7 +117,8 @@ platform::DiskEvent EtcdLog::write_converted() {
   const std::string_view bytes(reinterpret_cast<const char*>(unconverted_.data()), unconverted_.size());
   platform::DiskEvent outcome = write(Json::array({drop(backup, backup + '~')}));
   for (std::size_t done = 0; done < bytes.size() && is_committed(outcome); done += kPieceBytes)
-    outcome = write(Json::array({put(fmt::format("{}{:020}", backup, done / kPieceBytes), bytes.substr(done, kPieceBytes))}));
+    outcome =
+        write(Json::array({put(fmt::format("{}{:020}", backup, done / kPieceBytes), bytes.substr(done, kPieceBytes))}));
   if (!is_committed(outcome)) return outcome;
   outcome = append(while_renewing(lease_, [&] {
     Transaction change(contents_.begin(), contents_.end());

@@ -151,7 +151,8 @@ class SqliteKeeper final : public Store::Keeper {
   std::optional<platform::DiskFailed> convert(Contents& contents) {
     if (!migration::needs_converting(contents)) return std::nullopt;
     Result<Contents> converted = migration::converted(contents);
-    if (!converted) return platform::DiskFailed{fmt::format("{}: {}", file_.filename().string(), converted.error().message)};
+    if (!converted)
+      return platform::DiskFailed{fmt::format("{}: {}", file_.filename().string(), converted.error().message)};
     Transaction change(converted->begin(), converted->end());
     for (const auto& [key, value] : contents) change.try_emplace(key);
     int code = database_.copy_to(file_.string() + migration::kBackupSuffix);

@@ -36,7 +36,8 @@ std::string power_cut(Duration length, Dice& dice) {
 
 std::string more_to_patch(Dice dice, bool needs_a_standby) {
   std::string text = "\n[[stream]]\nname = \"spare\"\nfrom = \"amp-2\"\nchannels = 4\n";
-  if (dice.chance(0.2) || needs_a_standby) text += "\n[[controller]]\nname = \"standby\"\nred = \"red-1\"\nblue = \"blue-1\"\n";
+  if (dice.chance(0.2) || needs_a_standby)
+    text += "\n[[controller]]\nname = \"standby\"\nred = \"red-1\"\nblue = \"blue-1\"\n";
   return text;
 }
 
@@ -77,7 +78,8 @@ std::string random_ranges(Duration until, Dice dice) {
     const int first = dice.between(1, verb == "add" ? 2 : 4);
     const int channels = verb == "add" ? 5 - first : dice.between(1, 5 - first);
     const std::string ahead = dice.chance(0.2) && at + 2s < until ? "\nin = " + quoted(dice.span(300ms, 2s)) : "";
-    text += event(at, fmt::format("do = \"{}-route\"\nnode = \"amp-1\"\noutput = {}\nchannels = {}{}", verb, first, channels, ahead));
+    text += event(at, fmt::format("do = \"{}-route\"\nnode = \"amp-1\"\noutput = {}\nchannels = {}{}", verb, first,
+                                  channels, ahead));
   }
   return text;
 }

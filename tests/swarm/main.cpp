@@ -83,11 +83,13 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
   Tally tally(program + (draws.temper == Temper::harsh ? " --harsh" : "") +
               (draws.all_devices_vote ? " --all-devices-vote" : "") + (draws.edits ? " --edits" : "") +
               (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") + (draws.splits ? " --splits" : "") +
-              (draws.copies ? " --copies" : "") + (draws.forks ? " --forks" : "") + (draws.two_stores ? " --two-stores" : "") + (draws.ranges ? " --ranges" : "") + (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") +
-              (draws.armed ? " --armed" : "") + (draws.unseen_delays ? " --unseen-delays" : "") +
-              (draws.pi_servo ? " --pi" : "") + (draws.asymmetry ? " --asymmetry" : "") +
-              (draws.venues ? " --venues" : "") + (draws.voters ? " --voters" : "") +
-              (draws.sick_leaders ? " --sick-leaders" : "") + (draws.stock_election ? " --stock" : "") +
+              (draws.copies ? " --copies" : "") + (draws.forks ? " --forks" : "") +
+              (draws.two_stores ? " --two-stores" : "") + (draws.ranges ? " --ranges" : "") +
+              (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") + (draws.armed ? " --armed" : "") +
+              (draws.unseen_delays ? " --unseen-delays" : "") + (draws.pi_servo ? " --pi" : "") +
+              (draws.asymmetry ? " --asymmetry" : "") + (draws.venues ? " --venues" : "") +
+              (draws.voters ? " --voters" : "") + (draws.sick_leaders ? " --sick-leaders" : "") +
+              (draws.stock_election ? " --stock" : "") +
               (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
               (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
@@ -174,7 +176,8 @@ int main(int count, char** arguments) {
   options.add_flag("--splits", draws.splits, "An apply reaches some nodes, and the next store hears the others")
       ->needs("--stores");
   options.add_flag("--copies", draws.copies, "Late copies of requests, and armed swaps, delays and removals");
-  options.add_flag("--forks", draws.forks, "Parts of the plant are founded apart; the crew keeps a side, or resets")->needs("--stores");
+  options.add_flag("--forks", draws.forks, "Parts of the plant are founded apart; the crew keeps a side, or resets")
+      ->needs("--stores");
   options.add_flag("--two-stores", draws.two_stores, "A second controller has a store of its own");
   options.add_flag("--ranges", draws.ranges, "The crew also swaps, delays and removes parts of routes");
   bool recabling = false;

@@ -215,21 +215,26 @@ std::string random_forks(const show::Show& show, Duration until, const std::file
         (dice.chance(share) ? blank : away).push_back(node.name);
     }
     if (!away.empty() && dice.chance(0.8)) {
-      event(at, fmt::format("do = \"cut\"\ntraffic = \"control\"\nfor = {}\nnode = [\"{}\"]", quoted(apart), fmt::join(away, "\", \"")));
-      event(at, fmt::format("do = \"power-off\"\nfor = \"50ms\"\ndisk = \"empty\"\nshow = \"forked.toml\"\nnode = [\"{}\"]",
-                            fmt::join(blank, "\", \"")));
+      event(at, fmt::format("do = \"cut\"\ntraffic = \"control\"\nfor = {}\nnode = [\"{}\"]", quoted(apart),
+                            fmt::join(away, "\", \"")));
+      event(at,
+            fmt::format("do = \"power-off\"\nfor = \"50ms\"\ndisk = \"empty\"\nshow = \"forked.toml\"\nnode = [\"{}\"]",
+                        fmt::join(blank, "\", \"")));
     }
     const std::string keep = "do = \"keep-show\"";
     const std::string side = dice.one_of(away.empty() || dice.chance(0.5) ? blank : away);
     if (dice.chance(0.8))
-      event(noticed, dice.one_of<std::string>({keep, fmt::format("{}\nside = \"{}\"", keep, side), "do = \"reset-show\"\nfile = \"show.toml\""}));
+      event(noticed, dice.one_of<std::string>({keep, fmt::format("{}\nside = \"{}\"", keep, side),
+                                               "do = \"reset-show\"\nfile = \"show.toml\""}));
     at = noticed;
   }
 }
 
 std::string ending_of_forks(Duration healed) {
-  return fmt::format("\n[[event]]\nat = {}\ndo = \"keep-show\"\n\n[[event]]\nat = {}\ndo = \"replace\"\nrole = \"device\"\ninsist = true\n",
-                     quoted(healed + 3s), quoted(healed + 4s));
+  return fmt::format(
+      "\n[[event]]\nat = {}\ndo = \"keep-show\"\n\n[[event]]\nat = {}\ndo = \"replace\"\nrole = \"device\"\ninsist = "
+      "true\n",
+      quoted(healed + 3s), quoted(healed + 4s));
 }
 
 std::string random_wrong_controllers(const show::Show& show, Duration until, bool all_start,

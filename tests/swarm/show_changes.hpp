@@ -26,8 +26,8 @@ struct EditDraws {
 std::string random_show_changes(const show::Show& show, Duration until, EditDraws draws,
                                 const std::filesystem::path& folder, Dice dice);
 
-/// More such events: some boxes and the store lose their disks, and found a show from another file while the rest of the
-/// plant is out of touch. The crew keeps one side, or resets the show, or only notices at the end.
+/// More such events: some boxes and the store lose their disks, and found a show from another file while the rest of
+/// the plant is out of touch. The crew keeps one side, or resets the show, or only notices at the end.
 std::string random_forks(const show::Show& show, Duration until, const std::filesystem::path& folder, Dice dice);
 
 /// Part of the healing, wherever the show may have forked: the crew keeps a side, and asks for its spares again.

@@ -34,10 +34,11 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   const bool has_crew = random.fork(3).chance(0.5) || draws.two_stores;
   std::optional<Meeting> meeting = draws.meeting;
   if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
-  const std::string plant =
-      std::string(draws.stock_election ? "election = \"stock\"\n" : "") + (draws.pi_servo ? "servo = \"pi\"\n" : "") +
-      random_plant(Dice(random.fork(1), temper), voters, referenced) +
-      (has_crew ? more_to_patch(Dice(random.fork(4)), draws.two_stores) : "") + (meeting ? more_to_align(Dice(random.fork(41))) : "");
+  const std::string plant = std::string(draws.stock_election ? "election = \"stock\"\n" : "") +
+                            (draws.pi_servo ? "servo = \"pi\"\n" : "") +
+                            random_plant(Dice(random.fork(1), temper), voters, referenced) +
+                            (has_crew ? more_to_patch(Dice(random.fork(4)), draws.two_stores) : "") +
+                            (meeting ? more_to_align(Dice(random.fork(41))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks, draws.unseen_delays);
@@ -73,9 +74,12 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);
   return show::load_scenario(saved(folder / "scenario.toml", night), *show)
       .and_then([&](const show::Scenario& scenario) {
-        return worlds::simulate(
-            scenario.hardware.value_or(*show), scenario,
-            {.out = folder, .seed = seed, .threads = 1, .late_copies_until = draws.copies ? schedule.healed : 0s, .has_separate_stores = draws.two_stores});
+        return worlds::simulate(scenario.hardware.value_or(*show), scenario,
+                                {.out = folder,
+                                 .seed = seed,
+                                 .threads = 1,
+                                 .late_copies_until = draws.copies ? schedule.healed : 0s,
+                                 .has_separate_stores = draws.two_stores});
       })
       .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); });
 }

@@ -25,11 +25,11 @@ struct Draws {
   bool latency = false;  ///< with `edits`: files have other latencies
   bool splits = false;   ///< with `stores`: an apply reaches some nodes, and the next store hears only the others
   bool copies = false;   ///< the crew sends late copies of its requests, and arms relative edits
-  bool forks = false;  ///< with `stores`: parts of the plant are founded apart, and the crew keeps a side or resets
+  bool forks = false;    ///< with `stores`: parts of the plant are founded apart, and the crew keeps a side or resets
   bool two_stores = false;  ///< a second controller has a store of its own
-  bool ranges = false;  ///< the crew also swaps, delays and removes parts of routes
-  bool venues = false;   ///< with `edits`: files name other venues
-  bool armed = false;    ///< the crew also arms changes for a given time
+  bool ranges = false;      ///< the crew also swaps, delays and removes parts of routes
+  bool venues = false;      ///< with `edits`: files name other venues
+  bool armed = false;       ///< the crew also arms changes for a given time
 
   /// Likewise, the plant has keys, and they are changed once or twice.
   bool keys = false;

@@ -39,6 +39,7 @@ class ShowClient {
   /// The copy of the show on such a disk, still encrypted. Empty if it keeps none.
   static Blob stored_copy(const Contents& disk, const std::string& prefix);
 
+  const std::string& box() const { return report().box(); }
   /// It is addressed by its box's name, since it may have no uid yet.
   Holder address() const { return holder_of(report().box()); }
 
