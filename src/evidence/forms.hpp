@@ -57,7 +57,7 @@ inline auto form(Requested& r)           { return Form("request", r.request, r.d
 inline auto form(Edited& r)              { return Form("edit", r.verb, r.receiver, r.output, r.channels, r.stream,
                                                        r.first_channel, r.delay_samples); }
 inline auto form(control::TableChange& r){ return Form("table-step", r.cause, r.table, r.key, r.done, r.cue, r.accepted); }
-inline auto form(Runs& r)                { return Form("runs", r.version, r.node); }
+inline auto form(Runs& r)                { return Form("runs", r.version, r.node, r.box); }
 inline auto form(Asked& r)               { return Form("asked", r.digest, r.ticket, r.switched_off); }
 inline auto form(KeepsDelay&)            { return Form("keeps-delay"); }
 inline auto form(Leads& r)               { return Form("leads", r.version, r.show, r.request, r.birth); }
