@@ -155,6 +155,12 @@ void convert_disk(Contents& disk) {
 
 // ---- A store
 
+auto unfinished_apply() {
+  return fail(
+      "it was written by corvane 0.1.0 while an apply was pending, and has been left as it is. "
+      "Run that build until the apply has ended, or move the store aside");
+}
+
 /// A pending request now lists its receivers by uid.
 Result<Log> convert_log(Contents& store, const show::Show& show) {
   Log log;
@@ -163,12 +169,7 @@ Result<Log> convert_log(Contents& store, const show::Show& show) {
     if (!entry) continue;
     for (const control::Progress& part : entry->reply.receivers) {
       if (entry->reply.outcome != Outcome::pending) break;
-      if (part.receiver == control::Progress::kTheShow) {
-        return fail(
-            "it was written by corvane 0.1.0 while the apply \"{}\" was pending, and has been left as it is. "
-            "Run that build until the apply has ended, or move the store aside",
-            entry->reply.id);
-      }
+      if (part.receiver == control::Progress::kTheShow) return unfinished_apply();
       const auto node = std::find_if(show.nodes.rbegin(), show.nodes.rend(),
                                      [&](const show::Node& it) { return it.name == part.receiver; });
       entry->receivers.push_back(node == show.nodes.rend() ? 0 : node->uid);
@@ -187,12 +188,12 @@ Result<Log> convert_log(Contents& store, const show::Show& show) {
   return log;
 }
 
-void convert_ledger(Contents& store, const show::Show& show, NodeId node, const Sources& sources, const Log& log,
-                    proto::ShowPart part) {
+Result<> convert_ledger(Contents& store, const show::Show& show, NodeId node, const Sources& sources, const Log& log,
+                        proto::ShowPart part) {
   const show::Node& device = show.nodes[node];
   const auto ledger = take<format3::Ledger>(store, fmt::format("table/{:08x}", device.uid));
   const std::vector<std::uint64_t> archived = take_archive(store, fmt::format("archive/{:08x}/", device.uid));
-  if (!ledger || (ledger->table().version() == 0 && ledger->queued().empty())) return;
+  if (!ledger || (ledger->table().version() == 0 && ledger->queued().empty())) return {};
   const std::string prefix = fmt::format("receiver/{:08x}/", device.uid);
 
   part.set_id(kConverted);
@@ -201,13 +202,12 @@ void convert_ledger(Contents& store, const show::Show& show, NodeId node, const 
   part.set_first_display(device.first_display);
   part.set_displays(device.displays);
   part.set_delay(device.delay_samples);
-  for (auto each = ledger->queued().rbegin(); each != ledger->queued().rend(); ++each) {
-    if (each->ticket().show() > 0) undo_in_file(*each, sources, part);
-  }
   put_table(converted_table(*ledger, archived, part), prefix + "table/", store);
 
   std::uint64_t number = 0;
   for (const format3::Operation& queued : ledger->queued()) {
+    if (queued.ticket().show() > 0 && !queued.deed().steps().list().empty() && !device.removed)
+      return unfinished_apply();
     const std::optional<proto::Op> op = converted_op(queued, sources);
     if (!op) continue;
     proto::MailEntry entry;
@@ -218,6 +218,7 @@ void convert_ledger(Contents& store, const show::Show& show, NodeId node, const 
   proto::SessionsRecord sessions;
   sessions.set_may_be_old(ledger->may_be_old());
   store[prefix + "sessions"] = to_stored(sessions);
+  return {};
 }
 
 Result<> convert_store(Contents& store) {
@@ -231,7 +232,9 @@ Result<> convert_store(Contents& store) {
   for (const auto& [name, route] : show->foreign_routes) sources.add({name, route.media.stream});
   std::vector<proto::ShowPart> parts(show->nodes.size());
   for (const show::Route& route : show->all_routes()) add_file_route(route.media, parts[route.receiver]);
-  for (NodeId node = 0; node < parts.size(); ++node) convert_ledger(store, *show, node, sources, *log, parts[node]);
+  for (NodeId node = 0; node < parts.size(); ++node) {
+    if (Result<> done = convert_ledger(store, *show, node, sources, *log, parts[node]); !done) return done;
+  }
 
   // A provisional show is only the controller's file, and no client has been told an unsaid refusal.
   if (store.erase("show-is-provisional") == 0 && stored) {

@@ -200,16 +200,4 @@ std::optional<proto::Op> converted_op(const format3::Operation& operation, Sourc
   return ticket.show() == 0 && control::is_valid(op) ? std::optional(op) : std::nullopt;
 }
 
-void undo_in_file(const format3::Operation& part, const Sources& sources, proto::ShowPart& show) {
-  auto& routes = *show.mutable_routes();
-  const auto& steps = part.deed().steps().list();
-  for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
-    const proto::Route route = sources.route_of(step->feed());
-    const auto is_it = [&](const proto::Route& it) { return control::encode(it) == control::encode(route); };
-    if (step->verb() == proto::Edit::ADD && !step->only_if_playing())
-      routes.erase(std::remove_if(routes.begin(), routes.end(), is_it), routes.end());
-    if (step->verb() == proto::Edit::REMOVE && !is_of_all_outputs(step->feed().outputs())) *routes.Add() = route;
-  }
-}
-
 }  // namespace corvane::migration

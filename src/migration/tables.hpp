@@ -30,7 +30,4 @@ control::Table converted_table(const format3::Ledger& ledger, const std::vector<
 /// Empty for a part of an apply, and for a request of which only the outcome was awaited.
 std::optional<control::proto::Op> converted_op(const format3::Operation& operation, Sources sources);
 
-/// Takes a waiting part of an apply back out of the file's routes, so that the version makes it when it is taken in.
-void undo_in_file(const format3::Operation& part, const Sources& sources, control::proto::ShowPart& show);
-
 }  // namespace corvane::migration
