@@ -217,7 +217,7 @@ TEST_F(Telemetry, ALongOutageIsOneIncidentAndAnOverflowIsCounted) {
 TEST_F(Telemetry, AQuietDeviceSendsOneSmallDatagramASecondOnEachLegAndGetsNone) {
   model.wiretap.clear();
   model.run_for(10s);
-  EXPECT_EQ(overheard().size(), 4 * 2 * 10);
+  EXPECT_EQ(overheard().size(), 4 * 2 * 10 + 2 * 4) << "one device of the plant is asked the time every 5 s";
   for (const Model::Datagram& datagram : overheard()) EXPECT_LT(datagram.bytes.size(), 200);
 }
 
