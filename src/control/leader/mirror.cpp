@@ -218,7 +218,6 @@ StatusLink::News Mirror::hear(Leg leg, Status&& status, LocalTime arrived, Local
 }
 
 bool Mirror::hear(const proto::Hello& hello, LocalTime now) {
-  if (hello.nonce() != nonce_) return false;
   const proto::TableStamp& theirs = hello.head().stamp();
   const bool may_be_fork = may_have_forked(hello.head(), table_.head());
   const bool is_converted = theirs.epoch() == 0 && table_.stamp().epoch() == 0;

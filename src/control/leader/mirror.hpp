@@ -89,7 +89,8 @@ class Mirror {
   // ---- The session
 
   StatusLink::News hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now);
-  /// True if it shows the store to be old.
+  bool has_invited(const proto::Hello& hello) const { return hello.nonce() == nonce_; }
+  /// Only one that it has invited. True if it shows the store to be old.
   bool hear(const proto::Hello& hello, LocalTime now);
 
   enum class Reported : std::uint8_t { nothing, change, first };

@@ -264,19 +264,19 @@ void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived
   if (auto* status = std::get_if<Status>(&message)) return hear(leg, mirror, std::move(*status), arrived, now);
   if (const auto* report = std::get_if<proto::TableReport>(&message)) return hear(leg, mirror, *report, arrived, now);
   const auto* hello = std::get_if<proto::Hello>(&message);
-  if (!hello || !runs_the_show(mirror)) return;
+  if (!hello || !runs_the_show(mirror) || !mirror.has_invited(*hello)) return;
   // A fork goes by whether the store is old, which only the other devices can show.
   const auto has_shown = [](const auto& each) { return each.second.has_been_live(); };
-  if (mirror.table().stamp().epoch() > 0 && may_have_forked(hello->head(), mirror.table().head()) &&
-      now - opened_ < kTimeToBeHeard && !knows_store_is_old_ && std::ranges::none_of(mirrors_, has_shown)) {
+  const bool is_fork = mirror.table().stamp().epoch() > 0 && may_have_forked(hello->head(), mirror.table().head());
+  if (is_fork && now - opened_ < kTimeToBeHeard && !knows_store_is_old_ && std::ranges::none_of(mirrors_, has_shown)) {
     forked_.insert(receiver);
     if (forked_.size() == 1) return;
     note_old_store();
   }
-  if (!mirror.hear(*hello, now)) return;
+  const bool is_old = mirror.hear(*hello, now);
+  if (is_old && !is_fork) note_old_store();
   // What an old store has queued may have run long ago.
-  note_old_store();
-  if (mirror.forget_inherited()) listener_.on_forgotten();
+  if ((is_old || is_fork) && mirror.forget_inherited()) listener_.on_forgotten();
 }
 
 /// The doubt is saved, since the next leader will find a store that agrees with every device that it can hear.
