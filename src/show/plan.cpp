@@ -82,6 +82,7 @@ Plan::Plan(const Show& planned)
     : show(planned), census(census_of(show)), budget(latency_budget(show)), loads(link_loads(show, show.routes)) {
   for (const Node& node : show.nodes) {
     if (node.votes()) voters.push_back(node.name);
+    if (node.keeper) keepers.push_back(node.name);
   }
   lock_losses = failures_that_cost_the_lock(show);
   warnings = warnings_of(*this);
@@ -115,6 +116,7 @@ std::string to_json(const Plan& plan) {
                      {"cores_busy", census.busy_cores()},
                      {"cores_needed", census.cores_needed()},
                      {"voters", plan.voters},
+                     {"keepers", plan.keepers},
                      {"lock_losses", json_of_lock_losses(plan)},
                      {"warnings", plan.warnings},
                      {"links", json_of_links(plan)}};

@@ -25,6 +25,7 @@ struct Plan {
 
   /// Of the link's rate, in its busier direction.
   double share_of(LinkId link) const;
+  std::vector<std::string> keepers{};
 };
 
 /// Links whose loads are alike share a row, unless `every_link`.

@@ -140,6 +140,10 @@ std::string lock_table(const Plan& plan) {
 std::string to_text(const Plan& plan, bool every_link) {
   std::string text = fmt::format("{}\n{}\n{}\n{}\n", summary(plan), link_table(plan, every_link), budget_table(plan),
                                  lock_table(plan));
+  if (std::ranges::count(plan.show.nodes, Role::controller, &Node::role) > 0) {
+    text += fmt::format("A change of the show\n  needs {} of {} keepers, each with a disk: {}\n\n",
+                        plan.keepers.size() / 2 + 1, plan.keepers.size(), fmt::join(plan.keepers, ", "));
+  }
   text += fmt::format("Machine, to rehearse in real time\n  {} processes keep about {:.1f} cores busy: allow {}\n",
                       plan.census.processes(), plan.census.busy_cores(), plan.census.cores_needed());
   for (const std::string& warning : plan.warnings) text += fmt::format("\nWarning: {}\n", warning);

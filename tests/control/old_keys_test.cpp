@@ -8,39 +8,58 @@
 namespace corvane::control::test {
 namespace {
 
-using testing::HasSubstr;
-using testing::IsEmpty;
-
 constexpr Uid kShow = 1, kController = 10, kMember = 11, kStolen = 12, kSwitch = 13;
 
 struct Host final : Outlet {
   explicit Host(Keyring ring) : key_store(std::move(ring)) {}
   void send(Leg, Uid to, Bytes datagram) override { sent.emplace_back(to, Blob(datagram.begin(), datagram.end())); }
-  void commit(Transaction) override { is_committing = true; }
+  void commit(Transaction transaction) override {
+    corvane::apply(transaction, disk);
+    is_committing = true;
+  }
   KeyStore& keys() override { return key_store; }
 
   KeyStore key_store;
   std::vector<std::pair<Uid, Blob>> sent;
   bool is_committing = false;
+  Contents disk;
+  std::optional<ShowClient> client;
 };
 
-/// Two grandmasters, of which one has been removed, and another maker's switch.
+/// Two grandmasters, of which one keeps the show and one has been removed, and another maker's switch.
 class OldKeys : public testing::Test {
  protected:
-  static ControllerSettings settings() {
+  static ControllerSettings settings(bool is_removed = true) {
     using enum Member::Role;
-    CompiledShow show{.uid = kShow, .settings_of = [](NodeId) { return NodeSettings{}; }};
-    show.members = {{kMember, 0, grandmaster, {"gm"}},
-                    {kStolen, 1, grandmaster, {"stolen"}, true},
-                    {kSwitch, 2, network_switch, {"core-red"}}};
-    return {kController, std::move(show), {}, true, true};
+    CompiledShow show{.uid = kShow, .document = {1}, .settings_of = [](NodeId node) {
+                        NodeSettings its{.uid = kMember + node};
+                        its.timing.ports.resize(kLegs.size());
+                        return its;
+                      }};
+    show.members = {{kMember, 0, grandmaster, "gm", {"gm"}, false, {}, true},
+                    {kStolen, 1, grandmaster, "stolen", {"stolen"}, is_removed},
+                    {kSwitch, 2, network_switch, "core-red", {"core-red"}}};
+    const ShowCompiler compiler{.compile = [show](Bytes) { return Result<CompiledShow>(show); },
+                                .digest = [](Bytes document) { return digest_of(document); }};
+    return {kController, std::move(show), compiler, true, true};
   }
 
   void run_for(Duration span) {
     for (const LocalTime end = now + span; now < end; now += 10ms) {
       if (std::exchange(host.is_committing, false)) leading->on_committed();
       leading->run();
+      for (Host* box : running) serve(*box);
     }
+  }
+
+  /// Carries the messages of the box's ShowClient.
+  void serve(Host& box) {
+    std::erase_if(host.sent, [&](const auto& it) {
+      return it.first == box.client->address() && box.client->on_datagram(it.second);
+    });
+    if (std::exchange(box.is_committing, false)) box.client->on_committed();
+    box.client->run(now);
+    for (const auto& [to, datagram] : std::exchange(box.sent, {})) leading->on_datagram(Leg::red, datagram, now);
   }
 
   void say(Host& box, Uid as, const Message& message) {
@@ -52,7 +71,12 @@ class OldKeys : public testing::Test {
   }
 
   void send_bulletins(Host& box, Uid as, int count = 10) {
-    claim(box, 0);
+    if (running.insert(&box).second) {
+      box.client.emplace(ShowClientSettings{box.key_store.ring().box, true}, 1, box);
+      box.client->set_controllers({kController});
+      box.client->on_opened(box.disk);
+    }
+    run_for(2s);
     for (int n = 0; n < count; ++n) {
       const Keyring& ring = box.key_store.ring();
       StatusReport bulletin{.life = 1, .sequence = ++sequence};
@@ -64,8 +88,13 @@ class OldKeys : public testing::Test {
 
   void claim(Host& box, ShowVersion version) {
     const std::string name = box.key_store.ring().box;
-    say(box, holder_of(name),
-        ShowReport{.life = 1, .sequence = ++sequence, .box = name, .is_grandmaster = true, .show = {kShow, version}});
+    proto::ShowReport report;
+    report.set_life(1);
+    report.set_sequence(++sequence);
+    report.set_box(name);
+    report.set_is_grandmaster(true);
+    *report.mutable_runs() = to_proto({kShow, version, version});
+    say(box, holder_of(name), report);
   }
 
   void change_keys(bool retire = false) {
@@ -76,9 +105,15 @@ class OldKeys : public testing::Test {
   }
 
   static Generation newest(const Host& box) { return box.key_store.ring().newest().number; }
-  std::string trouble() const { return controller.leadership().trouble; }
+
+  bool is_believed(Host& box, ShowVersion version) {
+    running.erase(&box);
+    for (int n = 0; n < 15; ++n) claim(box, version);
+    return !controller.forks().empty();
+  }
 
   LocalTime now{};
+  std::set<Host*> running;
   std::uint64_t sequence = 0;
   Host host{show_keys()};
   Host member{show_keys().for_box("gm")};
@@ -98,27 +133,23 @@ TEST_F(OldKeys, ARemovedBoxIsNeitherSentNewKeysNorWaitedFor) {
   EXPECT_EQ(controller.keys().oldest_accepted, 2);
 }
 
-TEST_F(OldKeys, AnOldStoreGivesNoKeysUntilItHasHeardSoManyNodesThatOneWouldKnowOfARemoval) {
-  ControllerSettings old = settings();
-  old.show.members[1].removed = false;
-  Controller leader(std::move(old), 1, host, [this] { return now; });
+TEST_F(OldKeys, AnOldStoreGivesNoKeysUntilMostKeepersShowThatItLacksNoRemoval) {
+  Controller leader(settings(false), 1, host, [this] { return now; });
   leading = &leader;
   leader.on_opened({});
   change_keys();
   send_bulletins(stolen, kStolen, 50);
   EXPECT_EQ(newest(stolen), 1);
+  send_bulletins(member, kMember);
+  send_bulletins(stolen, kStolen);
+  EXPECT_EQ(newest(stolen), 2);
 }
 
-TEST_F(OldKeys, ARestartedControllerThatHasHeardMostNodesDoesNotKeepNewKeysBackForOneThatIsOff) {
-  ControllerSettings three = settings();
-  three.show.members[1].removed = false;
-  three.show.members.push_back({14, 3, Member::Role::device, {"off"}});
-  three.show.plant.devices.push_back({.node = 3, .name = "off", .uid = 14});
+TEST_F(OldKeys, AControllerThatHasHeardMostKeepersDoesNotKeepNewKeysBackForANodeThatIsOff) {
   host.key_store.replace(show_keys({"secret", "another"}));
-  Controller leader(std::move(three), 1, host, [this] { return now; });
+  Controller leader(settings(false), 1, host, [this] { return now; });
   leading = &leader;
   leader.on_opened({});
-  claim(stolen, 0);
   send_bulletins(member, kMember, 1);
   EXPECT_EQ(newest(member), 2);
 }
@@ -132,30 +163,31 @@ TEST_F(OldKeys, AStandbyHandsOutNoKeySinceItsShowMayBeOld) {
   EXPECT_EQ(newest(member), 2);
 }
 
-TEST_F(OldKeys, AClaimToALaterShowDelaysNewKeysButDoesNotPreventThem) {
+TEST_F(OldKeys, AClaimToALaterShowDoesNotPreventNewKeys) {
   controller.on_opened({});
-  claim(stolen, 1000);
-  change_keys();
   send_bulletins(member, kMember);
-  EXPECT_EQ(newest(member), 1);
-  send_bulletins(member, kMember, 40);
+  EXPECT_TRUE(is_believed(stolen, 1000));
+  change_keys();
+  for (int n = 0; n < 3; ++n) {
+    claim(stolen, 1000);
+    send_bulletins(member, kMember, 1);
+  }
   EXPECT_EQ(newest(member), 2);
-  EXPECT_THAT(trouble(), IsEmpty()) << "the claim has gone with its key";
+  EXPECT_FALSE(is_believed(stolen, 1000)) << "the claim has gone with its key";
 }
 
 TEST_F(OldKeys, ARetiredKeyClaimsALaterShowOnlyForANodeOfTheShowAndUntilItIsForgotten) {
   controller.on_opened({});
+  send_bulletins(member, kMember);
   change_keys(true);
   Host stranger{show_keys().for_box("stranger")};
-  claim(stranger, 1000);
-  claim(stolen, 1000);
-  EXPECT_THAT(trouble(), IsEmpty());
-  claim(member, 1000);
-  EXPECT_THAT(trouble(), HasSubstr("gm has a later version"));
+  EXPECT_FALSE(is_believed(stranger, 1000));
+  EXPECT_FALSE(is_believed(stolen, 1000));
+  ASSERT_EQ(newest(member), 1);
+  EXPECT_TRUE(is_believed(member, 1000));
 
   host.key_store.replace({"", {host.key_store.ring().newest()}});
-  run_for(300ms);
-  EXPECT_THAT(trouble(), IsEmpty());
+  EXPECT_FALSE(is_believed(member, 1000));
 }
 
 TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheControllerStartsAgainWhileANodeIsOff) {
@@ -163,8 +195,7 @@ TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheControllerStartsAgainWhileANodeIsOff)
   change_keys();
   send_bulletins(member, kMember);
   ASSERT_EQ(controller.keys().oldest_accepted, 2);
-  Contents store;
-  for (const auto& [name, text] : controller.memos()) store["memo/" + name] = to_stored(text);
+  const Contents store = host.disk;
 
   Controller restarted(settings(), 2, host, [this] { return now; });
   restarted.on_opened(store);
@@ -182,9 +213,8 @@ TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheStoreIsLostWhileANodeIsOff) {
   send_bulletins(member, kMember, 20);
   ASSERT_EQ(member.key_store.ring().oldest().number, 2);
 
-  ControllerSettings both = settings();
-  both.show.members[1].removed = false;
-  Controller restarted(std::move(both), 2, host, [this] { return now; });
+  running.clear();
+  Controller restarted(settings(false), 2, host, [this] { return now; });
   leading = &restarted;
   restarted.on_opened({});
   send_bulletins(member, kMember, 1);
@@ -221,8 +251,7 @@ TEST_F(OldKeys, ARecordedUpdateGivesARetiredKeyBackToNoBox) {
 
 TEST_F(OldKeys, AVersionThatWouldWrapIsNotBelieved) {
   controller.on_opened({});
-  claim(member, ~ShowVersion{1});
-  EXPECT_THAT(trouble(), IsEmpty());
+  EXPECT_FALSE(is_believed(member, ~ShowVersion{1}));
 }
 
 }  // namespace

@@ -15,6 +15,10 @@ constexpr Duration kSilence = 3 * kStatusReportInterval + 100ms;
 /// A node keeps its old keys for this long beside the new, so that its neighbours have time to get the new ones too.
 constexpr Duration kOverlap = 6 * kStatusReportInterval;
 
+std::uint64_t mark_of(const KeyGeneration& generation) {
+  return load_be<std::uint64_t>(derive_key(generation.secret, "retirement").data());
+}
+
 }  // namespace
 
 KeyServer::KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now)
@@ -41,7 +45,8 @@ void KeyServer::set_members(const CompiledShow& show, Uid own, bool has_foreign_
 void KeyServer::serve(Generations committed) {
   serving_ = true;
   // The key file may have been made afresh.
-  const bool is_known = keys_.ring().find(committed.in_use);
+  const KeyGeneration* key = keys_.ring().find(committed.in_use);
+  const bool is_known = key && (committed.mark == 0 || committed.mark == mark_of(*key));
   in_use_ = is_known ? committed.in_use : keys_.ring().oldest().number;
   if (is_known) retire_before(committed.oldest_accepted);
   for (const auto& [node, peer] : peers_) {
@@ -153,8 +158,9 @@ std::optional<KeyServer::Generations> KeyServer::wanted(LocalTime now) const {
   const auto first_kept = std::ranges::find(ring.generations, false, &KeyGeneration::retired);
   const Generation in_file = first_kept == ring.generations.end() ? next : std::min(first_kept->number, next);
   const Generation oldest = all_have_it ? next : in_file;
+  if (!ring.find(next)) return std::nullopt;
   if (next == in_use_ && oldest <= std::max(oldest_accepted_, ring.oldest().number)) return std::nullopt;
-  return Generations{next, std::max(oldest, oldest_accepted_)};
+  return Generations{next, std::max(oldest, oldest_accepted_), mark_of(*ring.find(next))};
 }
 
 void KeyServer::retire_before(Generation oldest) {

@@ -19,8 +19,7 @@ class KeyServer {
   struct Generations {
     Generation in_use = 0;
     Generation oldest_accepted = 0;
-
-    bool operator==(const Generations&) const = default;
+    std::uint64_t mark = 0;  ///< names the key of `in_use`, and does not give it away. Zero stands for any key
   };
 
   KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now);

@@ -68,6 +68,14 @@ ShowLeader::ShowLeader(const Context& context, Host& host, const Contents& store
   if (seats != store.end())
     distributor_.added_seats() = from_stored<timing::AddedSeats>(seats->second).value_or(timing::AddedSeats{});
   index();
+  // A retired key must not be believed for even a moment.
+  if (is_founded()) serve_keys();
+  context_.key_server.stop_serving();
+}
+
+void ShowLeader::serve_keys() {
+  const proto::ShowVersion& version = register_.running().version();
+  context_.key_server.serve({version.key_generation(), version.oldest_key_generation(), version.key_mark()});
 }
 
 // ---- Following the running version
@@ -183,6 +191,7 @@ void ShowLeader::maintain(LocalTime now) {
   if (has_abandoned) next.add_ancestors(abandoned.digest);
   if (keys) {
     next.set_key_generation(keys->in_use);
+    next.set_key_mark(keys->mark);
     next.set_oldest_key_generation(keys->oldest_accepted);
   }
   *register_.edit().mutable_version() = std::move(next);
@@ -303,11 +312,10 @@ LocalTime ShowLeader::run(LocalTime now) {
 
   LocalTime next = review_at_;
   if (is_founded() && saved_ == id()) {
-    const proto::ShowVersion& version = register_.running().version();
     if (std::exchange(published_, id()) != id()) {
       distributor_.publish(now);
       switches_.follow(id().version);
-      context_.key_server.serve({version.key_generation(), version.oldest_key_generation()});
+      serve_keys();
     }
     next = std::min(next, switches_.send(now));
   }

@@ -106,6 +106,7 @@ class ShowLeader {
   void start_from(proto::RegisterValue value, bool is_from_nodes);
   void follow(CompiledShow next, bool is_from_nodes);
   void index();
+  void serve_keys();
 
   Context context_;
   Host& host_;

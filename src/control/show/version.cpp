@@ -61,6 +61,7 @@ void add_parent(proto::ShowVersion& version, const proto::ShowVersion& other) {
   std::ranges::for_each(other.ancestors(), add);
   add(other.id().digest());
   trim_ancestors(version);
+  if (other.key_generation() > version.key_generation()) version.set_key_mark(other.key_mark());
   version.set_key_generation(std::max(version.key_generation(), other.key_generation()));
   version.set_oldest_key_generation(std::max(version.oldest_key_generation(), other.oldest_key_generation()));
 }
