@@ -77,7 +77,7 @@ std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {
 
 LocalTime Term::run(bool may_lead, LocalTime now) {
   now_ = now;
-  LocalTime next = may_lead ? show_.run(now) : LocalTime::never();
+  LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
   receivers_.keep_room_of([this](Uid receiver) { return std::as_const(show_).applies().is_leaving(receiver); });
   next = std::min(next, outcomes_.run(now));
   next = std::min(next, receivers_.run(may_lead, now));

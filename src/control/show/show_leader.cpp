@@ -278,14 +278,24 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
 
 // ---- A turn
 
+void ShowLeader::survey(LocalTime now) {
+  others_.survey(context_.key_server.oldest_accepted(), distributor_.source(now), now);
+}
+
+LocalTime ShowLeader::stand_by(LocalTime now) {
+  now_ = now;
+  if (now < review_at_) return review_at_;
+  survey(now);
+  return review_at_ = now + kReviewInterval;
+}
+
 void ShowLeader::review(LocalTime now) {
   const bool lacks_keepers = register_.running().version().keepers().empty() && boxes_.places() > 0;
   if (is_founded() && (context_.show.is_from_elsewhere || lacks_keepers)) start_from(register_.running(), false);
-  const auto survey = [&] { others_.survey(context_.key_server.oldest_accepted(), distributor_.source(now), now); };
-  survey();
+  survey(now);
   const std::shared_ptr<const StoredShow> before = stored_;
   is_founded() ? weigh(now) : find_a_show(now);
-  if (stored_ != before) survey();
+  if (stored_ != before) survey(now);
 
   register_.update();
   was_vouched_for_ |= others_.all().empty() && is_attached();

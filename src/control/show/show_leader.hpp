@@ -47,6 +47,8 @@ class ShowLeader {
   bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now);
   void hear(Uid node, const StatusReport& report, LocalTime now) { switches_.hear(node, report.saved_settings, now); }
   LocalTime run(LocalTime now);
+  /// In place of run(). It keeps the views up to date, and changes nothing.
+  LocalTime stand_by(LocalTime now);
 
   bool has_unsaved() const { return !register_.is_saved() || has_unsaved_seats_; }
   void begin_save(Transaction& transaction);
@@ -98,6 +100,7 @@ class ShowLeader {
 
   KeeperView view_of(const proto::Keeper& keeper) const;
   void note_troubles(const Box& box, LocalTime now);
+  void survey(LocalTime now);
   void review(LocalTime now);
   void find_a_show(LocalTime now);
   void found();
