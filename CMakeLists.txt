@@ -86,6 +86,7 @@ link_embedded_files(corvane_api)
 add_executable(corvane-rack src/main.cpp)
 target_link_libraries(corvane-rack PRIVATE corvane_cli)
 set_target_properties(corvane-rack PROPERTIES OUTPUT_NAME corvane)
+add_custom_target(programs DEPENDS corvane-rack)
 
 if(EXISTS ${PROJECT_SOURCE_DIR}/lab)
   include(lab/targets.cmake)

@@ -17,7 +17,7 @@ ifndef SIDE_BY_SIDE
 endif
 
 corvane: $(BUILD)/build.ninja
-	cmake --build $(BUILD) -j $(JOBS) --target corvane
+	cmake --build $(BUILD) -j $(JOBS) --target programs
 
 everything: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)

@@ -11,7 +11,7 @@
 #include "base/assert.hpp"
 #include "media/packetiser.hpp"
 #include "native/system.hpp"
-#include "recording/test_signal.hpp"
+#include "physics/test_signal.hpp"
 #include "scenario/load.hpp"
 #include "wire/frame.hpp"
 
@@ -41,7 +41,7 @@ class Cable {
     for (std::size_t i = 0; i < streams_.size(); ++i) {
       const media::Packetiser packetiser(streams_[i]);
       const auto blank = packetiser.begin(packet, buffer);
-      recording::TestSignal(2).render(streams_[i].id, packet, packetiser.cadence().stamp(packet), blank.content);
+      physics::TestSignal(2).render(streams_[i].id, packet, packetiser.cadence().stamp(packet), blank.content);
       const auto [source, group] = streams_[i].flows[leg_];
       const Bytes frame = wire::build_udp_frame(frames_[i], {{source, group.port}, group, 0, blank.packet});
       spans_[i] = {frames_[i].data(), frame.size()};

@@ -4,7 +4,7 @@
 
 #include <chrono>
 
-#include "recording/sources.hpp"
+#include "physics/sources.hpp"
 #include "rig/forget.hpp"
 #include "rig/snapshot.hpp"
 #include "scenario/load.hpp"
@@ -26,7 +26,7 @@ int main() {
     const auto began = std::chrono::steady_clock::now();
     auto show = rig::restore<show::Show>(snapshot).value();
     const double one_copy = heap_mib() - before;
-    const auto sources = recording::Sources::load(show);
+    const auto sources = physics::Sources::load(show);
     const double took_ms = seconds(std::chrono::steady_clock::now() - began) * 1000;
     const double starting = heap_mib() - before;
     rig::forget_plant(show);

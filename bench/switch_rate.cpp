@@ -59,8 +59,7 @@ NodeId neighbour(const show::Show& show, NodeId node, PortId port) {
 class Bench final : physics::Surroundings, evidence::Sink {
  public:
   Bench(const show::Show& show, NodeId node, const std::vector<Crossing>& crossings)
-      : sources_(recording::Sources::load(show).value()),
-        chassis_(show, sources_, {.node = node}, *this, *this, pool_) {
+      : sources_(physics::Sources::load(show).value()), chassis_(show, sources_, {.node = node}, *this, *this, pool_) {
     chassis_.seat(worlds::assemble_node(show, node, chassis_.platform(), chassis_.ports()));
     for (PortId port = 0; port < chassis_.ports().count(); ++port) chassis_.obey(physics::SetCarrier{port, true}, now_);
     for (const Crossing& crossing : crossings) add(show, node, crossing);
@@ -133,7 +132,7 @@ class Bench final : physics::Surroundings, evidence::Sink {
   TrueTime now_;
   std::uint64_t sent_ = 0;
   std::vector<Feed> feeds_;
-  recording::Sources sources_;
+  physics::Sources sources_;
   physics::FramePool pool_{4'096};
   physics::Chassis chassis_;
 };

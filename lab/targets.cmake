@@ -11,8 +11,12 @@ add_layer(lab/rig USES native sim store)
 add_layer(lab/netns USES rig)
 add_layer(lab/commands USES checker cli netns)
 
-add_executable(corvane lab/main.cpp)
-target_link_libraries(corvane PRIVATE corvane_commands)
+# One program under two names: the second is installed beside the rack's, which hands it the laboratory's commands.
+foreach(name corvane corvane-lab)
+  add_executable(${name} lab/main.cpp)
+  target_link_libraries(${name} PRIVATE corvane_commands)
+endforeach()
+add_dependencies(programs corvane corvane-lab)
 include(cmake/whole_program.cmake)
 optimise_as_one(corvane LAYERS wire timing media fabric nodes recording physics
   SOURCES lab/rig/node_process.cpp lab/rig/*_cables.cpp lab/rig/ring.cpp lab/rig/bundle.cpp lab/rig/freight.cpp

@@ -7,6 +7,8 @@ import pytest
 
 # Most tests choose their faults for a quorum of all devices. A test of the usual voters passes `--voters few`.
 os.environ["CORVANE_VOTERS"] = "devices"
+# Installed nodes send the test signal, so that what they play can be checked.
+os.environ["CORVANE_TEST_SIGNAL"] = "1"
 
 LONGEST = [line for line in Path(__file__).with_name("longest.txt").read_text().splitlines() if not line.startswith("#")]
 

@@ -3,6 +3,7 @@
 
 #include "base/assert.hpp"
 #include "media/receiver.hpp"
+#include "physics/sources.hpp"
 #include "recording/converters.hpp"
 #include "show/addresses.hpp"
 
@@ -11,7 +12,7 @@ namespace {
 
 /// A device with nothing but its receiver and converters, which insists that every packet is played intact.
 struct Rack : media::ReceiverActions, recording::WordClock, evidence::Sink {
-  explicit Rack(const show::Show& show) : sources(recording::Sources::load(show).value()) {}
+  explicit Rack(const show::Show& show) : sources(physics::Sources::load(show).value()) {}
 
   void join(const media::Stream&) override {}
   void leave(const media::Stream&) override {}
@@ -32,8 +33,8 @@ struct Rack : media::ReceiverActions, recording::WordClock, evidence::Sink {
       intact += shown->outcome == evidence::Outcome::intact;
   }
 
-  recording::Sources sources;
-  recording::Converters converters{sources, *this, *this};
+  physics::Sources sources;
+  recording::Converters converters{sources.numbers(), &sources, *this, *this};
   media::Receiver receiver{4ms, *this};
   ShowTime now;
   std::int64_t intact = 0;

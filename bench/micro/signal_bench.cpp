@@ -3,8 +3,8 @@
 
 #include "base/random.hpp"
 #include "media/packetiser.hpp"
-#include "recording/test_picture.hpp"
-#include "recording/test_signal.hpp"
+#include "physics/test_picture.hpp"
+#include "physics/test_signal.hpp"
 
 namespace corvane::physics {
 namespace {
@@ -45,10 +45,10 @@ void audio_packet(benchmark::State& state) {
 void video_packet(benchmark::State& state) {
   const media::VideoFormat format{static_cast<std::uint16_t>(state.range(0)),
                                   static_cast<std::uint16_t>(state.range(1))};
-  render_packets(state, recording::TestPicture(format, 0), media::Raster(format).segments(0).pixel_bytes());
+  render_packets(state, physics::TestPicture(format, 0), media::Raster(format).segments(0).pixel_bytes());
 }
 
-BENCHMARK(audio_packet<recording::TestSignal>)->Arg(2)->Arg(8);
+BENCHMARK(audio_packet<physics::TestSignal>)->Arg(2)->Arg(8);
 BENCHMARK(audio_packet<HashedSamples>)->Arg(2)->Arg(8);
 BENCHMARK(video_packet)->Args({128, 72})->Args({1920, 1080});
 

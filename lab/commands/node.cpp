@@ -6,9 +6,23 @@
 
 #include "cli/node.hpp"
 #include "netns/probed_node.hpp"
+#include "physics/sources.hpp"
 #include "rig/node_process.hpp"
 
 namespace corvane::cli {
+namespace {
+
+/// If any WAV file cannot be read, all are taken out of `show`, and the node reads its own.
+std::unique_ptr<const recording::KnownContent> load_test_signal(show::Show& show) {
+  Result<physics::Sources> sources = physics::Sources::load(show);
+  if (!sources) {
+    for (show::Stream& stream : show.streams) stream.wav.clear();
+    sources = physics::Sources::load(show);
+  }
+  return std::make_unique<physics::Sources>(std::move(sources).value());
+}
+
+}  // namespace
 
 Action declare_rig_node(CLI::App& options) {
   auto channel = std::make_shared<int>(-1);
@@ -33,8 +47,9 @@ Action declare_rig_node(CLI::App& options) {
 
   auto probe = std::make_shared<int>(-1);
   options.add_option("--probe", *probe, "The descriptor that joins it to `rehearse --native`")->group("");
-  const auto run_native = [probe](const assembly::Boot& boot, const native::Options& given,
+  const auto run_native = [probe](const assembly::Boot& boot, native::Options given,
                                   const std::function<bool()>& stop) {
+    if (*probe >= 0 || is_test_signal_asked_for()) given.load_known_content = load_test_signal;
     return *probe < 0 ? native::run_node(boot, given, stop)
                       : netns::run_probed_node(Descriptor(*probe), boot, given, stop);
   };

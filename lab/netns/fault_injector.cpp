@@ -39,7 +39,7 @@ show::Direction direction_from(const show::Show& show, show::LinkEnd end) {
 /// What the ports of one worker share.
 struct Shared {
   const show::Show& show;
-  const recording::Sources& sources;
+  const physics::Sources& sources;
   const BridgedNetwork& network;
   RunClock clock;
   FrameSocket ip;
@@ -148,7 +148,7 @@ class FaultInjector::Worker {
   std::jthread thread_;
 };
 
-Result<std::unique_ptr<FaultInjector>> FaultInjector::start(const show::Show& show, const recording::Sources& sources,
+Result<std::unique_ptr<FaultInjector>> FaultInjector::start(const show::Show& show, const physics::Sources& sources,
                                                             BridgedNetwork& network, RunClock clock) {
   std::unique_ptr<FaultInjector> injector(new FaultInjector(show, network));
   const Result<> opened = network.cables().enter([&]() -> Result<> {

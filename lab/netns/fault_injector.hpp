@@ -8,7 +8,7 @@
 #include "netns/bridged_network.hpp"
 #include "netns/run_clock.hpp"
 #include "physics/orders.hpp"
-#include "recording/sources.hpp"
+#include "physics/sources.hpp"
 
 namespace corvane::netns {
 
@@ -21,7 +21,7 @@ class FaultInjector {
   };
 
   /// The references outlive the injector.
-  static Result<std::unique_ptr<FaultInjector>> start(const show::Show& show, const recording::Sources& sources,
+  static Result<std::unique_ptr<FaultInjector>> start(const show::Show& show, const physics::Sources& sources,
                                                       BridgedNetwork& network, RunClock clock);
   ~FaultInjector();
 

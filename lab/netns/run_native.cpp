@@ -175,7 +175,7 @@ Result<worlds::RunOutcome> run_native(show::Show show, show::Scenario scenario, 
   for (show::Inventory::File& file : scenario.inventory.files)
     describe_network(file.show, settings.switch_ptp, show.start);
 
-  const Result<recording::Sources> sources = recording::Sources::load(show, options.keys.plant_id);
+  const Result<physics::Sources> sources = physics::Sources::load(show, options.keys.plant_id);
   if (!sources) return tl::unexpected(sources.error());
   const Result<std::unique_ptr<FaultInjector>> faults = FaultInjector::start(show, *sources, *network, clock);
   if (!faults) return tl::unexpected(faults.error());

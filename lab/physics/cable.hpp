@@ -4,8 +4,8 @@
 #include <map>
 
 #include "physics/link_faults.hpp"
+#include "physics/sources.hpp"
 #include "physics/surroundings.hpp"
-#include "recording/sources.hpp"
 #include "recording/witness.hpp"
 #include "show/show.hpp"
 
@@ -14,7 +14,7 @@ namespace corvane::physics {
 /// What all the ports of one chassis share.
 struct Backplane {
   const show::Show& show;
-  const recording::Sources& sources;
+  const Sources& sources;
   Surroundings& world;
   recording::Witness& witness;
   FramePool& frames;

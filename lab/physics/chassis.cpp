@@ -16,8 +16,8 @@ Random draws_for(const ChassisSpec& spec, Draw purpose) {
 
 }  // namespace
 
-Chassis::Chassis(const show::Show& show, const recording::Sources& sources, const ChassisSpec& spec,
-                 Surroundings& world, evidence::Sink& evidence, FramePool& frames)
+Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSpec& spec, Surroundings& world,
+                 evidence::Sink& evidence, FramePool& frames)
     : spec_(spec),
       witness_(evidence, spec.power_up.at),
       backplane_{show, sources, world, witness_, frames, spec.stamps},
@@ -26,7 +26,7 @@ Chassis::Chassis(const show::Show& show, const recording::Sources& sources, cons
       gnss_(show.start, draws_for(spec, Draw::gnss)),
       clock_(oscillator_, gnss_, witness_, show.start + spec.power_up.calendar_error, spec.kernel_lateness),
       ports_(backplane_, spec.node, spec.pcap_ports, oscillator_, draws_for(spec, Draw::stamp_noise)),
-      converters_(sources, *this, witness_, spec.listen),
+      converters_(sources.numbers(), &sources, *this, witness_, spec.listen),
       status_recorder_(show, sources.numbers(), witness_, ports_),
       platform_{clock_,       converters_,  status_recorder_,
                 world.disk(), world.keys(), draws_for(spec, Draw::entropy).next()},

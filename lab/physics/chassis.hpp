@@ -28,7 +28,7 @@ struct ChassisSpec {
 class Chassis final : private recording::WordClock {
  public:
   /// Writes the Boot record. Everything passed by reference outlives the chassis.
-  Chassis(const show::Show& show, const recording::Sources& sources, const ChassisSpec& spec, Surroundings& world,
+  Chassis(const show::Show& show, const Sources& sources, const ChassisSpec& spec, Surroundings& world,
           evidence::Sink& evidence, FramePool& frames);
 
   const platform::Platform& platform() const { return platform_; }

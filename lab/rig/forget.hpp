@@ -5,7 +5,7 @@
 
 namespace corvane::rig {
 
-/// A route brings its stream's description with it, and recording::Sources has the rest.
+/// A route brings its stream's description with it, and physics::Sources has the rest.
 inline void forget_plant(show::Show& show) {
   show.nodes = std::vector<show::Node>();
   show.links = std::vector<show::Link>();

@@ -132,7 +132,7 @@ struct Kit {
 class Life final : physics::Surroundings, FrameSink {
  public:
   Life(const show::Show& show, const show::Inventory& inventory, const assembly::Boot& boot,
-       const recording::Sources& sources, const Briefing& briefing, const NodeChannel& umbilical, Kit& kit,
+       const physics::Sources& sources, const Briefing& briefing, const NodeChannel& umbilical, Kit& kit,
        const Start& start, const SharedRunState& commons, assembly::ControllerServices* office)
       : briefing_(briefing),
         office_(office),
@@ -406,7 +406,7 @@ Result<> run_node(Descriptor inherited, const assembly::OpenServices& open_servi
   });
   if (!shows) return tl::unexpected(shows.error());
   show::Show* const show = &shows->hardware;
-  const Result<recording::Sources> sources = recording::Sources::load(*show, briefing.options.keys.plant_id);
+  const Result<physics::Sources> sources = physics::Sources::load(*show, briefing.options.keys.plant_id);
   if (!sources) return tl::unexpected(sources.error());
   const Result<SharedMemory> commons = SharedMemory::map(Descriptor(briefing.commons));
   if (!commons) return tl::unexpected(commons.error());

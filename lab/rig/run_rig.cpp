@@ -61,7 +61,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_writ
   os::raise_descriptor_limit();
 
   // A bad WAV file is reported once from here, rather than by every node.
-  if (const auto sources = recording::Sources::load(show); !sources) return tl::unexpected(sources.error());
+  if (const auto sources = physics::Sources::load(show); !sources) return tl::unexpected(sources.error());
   Result<fleet::TunnelSocket> socket =
       settings.berth ? fleet::TunnelSocket::open(*settings.berth, show.latency) : fleet::TunnelSocket();
   if (!socket) return tl::unexpected(socket.error());

@@ -36,7 +36,7 @@ std::vector<Blob> disks_of_another_show(const show::Show& show, std::uint64_t se
   const show::Scenario night = show::parse_scenario(kOtherNight, other).value();
   const evidence::Scratch folder;
   const RunOptions options{.out = folder.path(), .seed = ~seed, .threads = 1};
-  const recording::Sources sources = recording::Sources::load(other).value();
+  const physics::Sources sources = physics::Sources::load(other).value();
   const std::unique_ptr<Recorder> recorder = Recorder::open("sim", other, night, options).value();
 
   VirtualPlant plant(other, night.inventory, sources, options, *recorder, [](NodeId, const timing::ClockStatus&) {});

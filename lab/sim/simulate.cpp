@@ -35,7 +35,7 @@ Usage usage_now() {
 }
 
 /// Returns the true time at which the run ended.
-TrueTime play(const show::Show& show, const recording::Sources& sources, const show::Scenario& scenario,
+TrueTime play(const show::Show& show, const physics::Sources& sources, const show::Scenario& scenario,
               const RunOptions& options, Recorder& recorder) {
   std::optional<Conductor> conductor;
   sim::VirtualPlant plant(show, scenario.inventory, sources, options, recorder,
@@ -70,7 +70,7 @@ Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenar
   }
   if (show.nodes.size() >= kLargePlant || scenario.duration >= kLongRun) sim::prefer_huge_pages(256 << 20);
   const Usage before = usage_now();
-  const Result<recording::Sources> sources = recording::Sources::load(show, options.keys.plant_id);
+  const Result<physics::Sources> sources = physics::Sources::load(show, options.keys.plant_id);
   if (!sources) return tl::unexpected(sources.error());
   const auto recorder = Recorder::open("sim", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());

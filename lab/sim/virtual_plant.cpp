@@ -34,7 +34,7 @@ unsigned threads_for(const show::Show& show, const RunOptions& options) {
 
 }  // namespace
 
-VirtualPlant::VirtualPlant(const show::Show& show, const show::Inventory& inventory, const recording::Sources& sources,
+VirtualPlant::VirtualPlant(const show::Show& show, const show::Inventory& inventory, const physics::Sources& sources,
                            const RunOptions& options, Recorder& recorder, StatusListener on_status)
     : show_(show),
       inventory_(inventory),

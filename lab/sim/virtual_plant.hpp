@@ -23,7 +23,7 @@ class VirtualPlant final : public Plant {
   using StatusListener = std::function<void(NodeId, const timing::ClockStatus&)>;
 
   /// The references outlive it. `on_status` may be called for different nodes at the same time.
-  VirtualPlant(const show::Show& show, const show::Inventory& inventory, const recording::Sources& sources,
+  VirtualPlant(const show::Show& show, const show::Inventory& inventory, const physics::Sources& sources,
                const RunOptions& options, Recorder& recorder, StatusListener on_status);
   ~VirtualPlant() override;
 
@@ -116,7 +116,7 @@ class VirtualPlant final : public Plant {
 
   const show::Show& show_;
   const show::Inventory& inventory_;
-  const recording::Sources& sources_;
+  const physics::Sources& sources_;
   const RunOptions& options_;
   Recorder& recorder_;
   StatusListener on_status_;

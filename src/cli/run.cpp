@@ -79,7 +79,7 @@ void hand_over_to_laboratory(char** argv) {
   const std::string_view name = argv[1];
   const auto command = std::ranges::find(kCommands, name, &Command::name);
   if (command == kCommands.end()) return;
-  if (command->declare && name != "plan" && !is_test_signal_asked_for()) return;
+  if (command->declare && name != "plan" && (name != "device" || !is_test_signal_asked_for())) return;
   std::error_code unknown;
   execv(std::filesystem::read_symlink("/proc/self/exe", unknown).replace_filename("corvane-lab").c_str(), argv);
 }

@@ -111,7 +111,7 @@ inline auto form(show::AcceptCable& r)   { return Form("accept-cable", r.port); 
 inline auto form(show::Press& r)         { return Form("press", r.button); }
 
 // The words of each enumeration, in its order. A value beyond them is written as its number.
-constexpr auto words(Outcome)            { return std::array{"intact", "wrong", "late", "foreign"}; }
+constexpr auto words(Outcome)            { return std::array{"intact", "wrong", "late", "foreign", "unchecked"}; }
 constexpr auto words(Harm)               { return std::array{"dropped", "corrupted", "delayed", "flooded-out", "overflowed"}; }
 constexpr auto words(timing::LockState)  { return std::array{"unlocked", "holdover", "locked"}; }
 constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show-time", "no-source", "no-majority",

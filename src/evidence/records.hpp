@@ -50,10 +50,11 @@ struct Captured {
 };
 
 enum class Outcome : std::uint8_t {
-  intact,   ///< in time, and the content is the source's at that stamp
-  wrong,    ///< in time, with any other content
-  late,     ///< handed over after its time, so never heard
-  foreign,  ///< in time, from a sender whose source is not known
+  intact,     ///< in time, and the content is the source's at that stamp
+  wrong,      ///< in time, with any other content
+  late,       ///< handed over after its time, so never heard
+  foreign,    ///< in time, from a sender whose source is not known
+  unchecked,  ///< in time, at a device that has no test signal to compare it with
 };
 
 /// Samples handed to the audio converter. They fire when the node's clock reaches `fire`, if it still has power.

@@ -5,7 +5,6 @@
 #include <random>
 
 #include "assembly/assemble.hpp"
-#include "native/added_files.hpp"
 #include "native/address_watch.hpp"
 #include "native/box_serial.hpp"
 #include "native/jack_ports.hpp"
@@ -16,6 +15,7 @@
 #include "native/peer_exit_probe.hpp"
 #include "native/request_recorder.hpp"
 #include "native/software_clock.hpp"
+#include "native/stream_inputs.hpp"
 #include "os/file_disk.hpp"
 #include "os/key_file.hpp"
 #include "os/scheduling.hpp"
@@ -84,9 +84,9 @@ struct Records final : evidence::Sink {
 
 class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
  public:
-  NodeRuntime(assembly::Boot boot, const show::Show& show, const recording::Sources& sources, PerLeg<KernelLeg>& legs,
-              const Options& options, NodeLog& logbook, assembly::ControllerServices* office, JackPorts* jack,
-              PerLeg<wire::Ipv4> fixed)
+  NodeRuntime(assembly::Boot boot, const show::Show& show, const recording::KnownContent* known,
+              PerLeg<KernelLeg>& legs, const Options& options, NodeLog& logbook, assembly::ControllerServices* office,
+              JackPorts* jack, PerLeg<wire::Ipv4> fixed)
       : legs_(legs),
         office_(office),
         jack_(jack),
@@ -96,21 +96,22 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         records_(logbook, options.probe),
         witness_(records_, machine_now()),
         clock_(HostClock(options.error_ppm), from_seconds(options.error_seconds), witness_),
-        converters_(sources, clock_, witness_,
+        numbers_(show),
+        converters_(numbers_, known, clock_, witness_,
                     options.probe ? options.probe->wants_samples() : options.listen.has_value()),
         through_jack_(converters_, jack),
-        with_files_(through_jack_, show, boot.folder, jack != nullptr),
-        status_recorder_(show, sources.numbers(), witness_, *this),
+        inputs_(through_jack_, show, boot.folder, {.card = jack != nullptr, .known_content = known != nullptr}),
+        status_recorder_(show, numbers_, witness_, *this),
         disk_(mount_disk(options)),
         link_disk_(mount_link_disk(options)),
         keys_(mount_keys(options)),
-        platform_{clock_, with_files_, status_recorder_, office ? office->store() : *disk_,
-                  *keys_, entropy(),   &panel_,          link_disk_.get()} {
+        platform_{clock_, inputs_,   status_recorder_, office ? office->store() : *disk_,
+                  *keys_, entropy(), &panel_,          link_disk_.get()} {
     platform_.serial = box_serial(routing::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
     boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
-      with_files_.follow(settings);
+      inputs_.follow(settings);
       if (jack_) jack_->follow(settings);
       for (const routing::Input& input : settings.inputs) {
         for (const Leg leg : kLegs) addresses_.set_fixed(leg, input.source.stream.flows[leg].source);
@@ -258,9 +259,10 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   Records records_;
   recording::Witness witness_;
   SoftwareClock clock_;
+  evidence::StreamNumbers numbers_;
   recording::Converters converters_;
   JackConverters through_jack_;
-  AddedFiles with_files_;
+  StreamInputs inputs_;
   recording::StatusRecorder status_recorder_;
   std::unique_ptr<platform::Disk> disk_;
   std::unique_ptr<platform::Disk> link_disk_;
@@ -286,13 +288,6 @@ std::size_t ring_frames(const show::Node& node, const Options& options) {
   spdlog::info("media comes through {}",
                permitted ? "packet rings" : "sockets; with cap_net_raw it would cost far less");
   return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
-}
-
-/// If any file cannot be read, all are taken out of `show`, and the node's own are left to AddedFiles.
-Result<recording::Sources> load_sources(show::Show& show) {
-  if (Result<recording::Sources> sources = recording::Sources::load(show)) return sources;
-  for (show::Stream& stream : show.streams) stream.wav.clear();
-  return recording::Sources::load(show);
 }
 
 /// One network is enough. The other is taken up when it comes.
@@ -343,8 +338,7 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
   const std::size_t frames = ring_frames(show.nodes[node], options);
   PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red), frames), KernelLeg(Leg::blue, std::move(*blue), frames)};
   show::Show loaded = show;
-  const Result<recording::Sources> sources = load_sources(loaded);
-  if (!sources) return tl::unexpected(sources.error());
+  const auto known = options.load_known_content ? options.load_known_content(loaded) : nullptr;
 
   for (const Leg leg : kLegs) {
     const KernelLeg& each = legs[leg];
@@ -364,7 +358,7 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
   Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
   if (!sinks) return tl::unexpected(sinks.error());
   NodeLog logbook(show, node, std::move(*sinks));
-  return NodeRuntime(boot, loaded, *sources, legs, options, logbook, office->get(), jack->get(),
+  return NodeRuntime(boot, loaded, known.get(), legs, options, logbook, office->get(), jack->get(),
                      show.nodes[node].addresses)
       .live(*reference ? &**reference : nullptr, stop);
 }

@@ -12,6 +12,7 @@
 #include "native/evidence_keeper.hpp"
 #include "native/jack_ports.hpp"
 #include "native/probe.hpp"
+#include "recording/known_content.hpp"
 #include "routing/keyring.hpp"
 
 namespace corvane::native {
@@ -37,6 +38,8 @@ struct Options {
   EvidenceOptions evidence;
   assembly::OpenServices open_services;  ///< for a controller
   Probe* probe = nullptr;                ///< only in a rehearsal
+  /// Set by the laboratory, to attach its test signal. It takes out of the show any WAV files that it does not supply.
+  std::function<std::unique_ptr<const recording::KnownContent>(show::Show&)> load_known_content;
 };
 
 /// Runs until `stop` says so, which it is asked at least ten times a second.

@@ -5,7 +5,7 @@
 #include <iterator>
 
 #include "assembly/routing_settings.hpp"
-#include "native/added_files.hpp"
+#include "native/stream_inputs.hpp"
 #include "nodes/managed_host.hpp"
 #include "platform/disk_log.hpp"
 #include "show/identity.hpp"

@@ -6,7 +6,6 @@
 
 #include "base/assert.hpp"
 #include "media/packetiser.hpp"
-#include "recording/test_signal.hpp"
 
 namespace corvane::recording {
 namespace {
@@ -46,15 +45,6 @@ evidence::Shown shown(const media::Block& block, StreamId stream, Outcome outcom
           .displacement = block.displacement};
 }
 
-/// For a stream that an edit added and that none of this node's files has: the test signal, or a black picture.
-void render_unlisted(StreamId stream, const media::Format& format, media::SampleTime stamp, MutableBytes content) {
-  if (const auto* audio = std::get_if<media::AudioFormat>(&format)) {
-    return TestSignal(audio->channels).render(stream, 0, stamp, content);
-  }
-  constexpr std::array<std::uint8_t, media::kGroupBytes> kBlack{0x80, 0x04, 0x08, 0x00, 0x40};
-  for (std::size_t at = 0; at < content.size(); ++at) content[at] = kBlack[at % kBlack.size()];
-}
-
 }  // namespace
 
 inline StreamId Converters::meant_by(StreamId stream) const {
@@ -65,24 +55,25 @@ inline StreamId Converters::meant_by(StreamId stream) const {
 }
 
 bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, MutableBytes content) {
-  const StreamId stream = sources_.numbers().of(sent);
-  const media::Cadence cadence = media::is_foreign(stream) ? media::Cadence(sent.format) : sources_.cadence(stream);
+  const StreamId stream = numbers_.of(sent);
+  const media::Cadence cadence(sent.format);
   const WordClock::Tick now = clock_.tick();
   const Duration age = now.reading - cadence.send_time(packet);
   if (age < 0ns || age > cadence.deadline(0, kCaptureBuffer) - ShowTime{}) return false;
 
-  if (media::is_foreign(stream)) {
-    render_unlisted(stream, sent.format, cadence.stamp(packet), content);
-    return true;
+  if (known_) {
+    known_->render(meant_by(stream), sent.format, packet, cadence.stamp(packet), content);
+  } else {
+    std::ranges::fill(content, 0);
   }
-  sources_.render(meant_by(stream), packet, cadence.stamp(packet), content);
-  evidence_.write({now.at, evidence::Captured{stream, packet}});
+  if (!media::is_foreign(stream)) evidence_.write({now.at, evidence::Captured{stream, packet}});
   return true;
 }
 
 bool Converters::play(const media::Block& block) {
-  const StreamId stream = sources_.numbers().of(block.route.stream);
+  const StreamId stream = numbers_.of(block.route.stream);
   const Outcome content = media::is_foreign(stream)  ? Outcome::foreign
+                          : !known_                  ? Outcome::unchecked
                           : is_intact(block, stream) ? Outcome::intact
                                                      : Outcome::wrong;
   const WordClock::Tick now = clock_.tick();
@@ -116,7 +107,7 @@ bool Converters::is_intact(const media::Block& block, StreamId stream) const {
     sent -= block.displacement.packets;
     captured = cadence.stamp(sent) + (block.stamp - cadence.stamp(block.packet));
   }
-  sources_.render(meant_by(stream), sent, captured, expected);
+  known_->render(meant_by(stream), block.route.stream.format, sent, captured, expected);
   return std::equal(expected.begin(), expected.end(), block.content.begin());
 }
 

@@ -1,9 +1,10 @@
-// The stand-in for a device's converters, cameras and displays. It records what really went in and came out.
+// Records what really went into a device's inputs and came out of its outputs, and when.
 #pragma once
 
 #include "evidence/records.hpp"
+#include "evidence/stream_numbers.hpp"
 #include "platform/converters.hpp"
-#include "recording/sources.hpp"
+#include "recording/known_content.hpp"
 #include "show/meaning.hpp"
 
 namespace corvane::recording {
@@ -26,8 +27,10 @@ class WordClock {
 class Converters final : public platform::Converters {
  public:
   /// When `tapped`, what the outputs were given goes into the evidence too, for a Listener.
-  Converters(const Sources& sources, WordClock& clock, evidence::Sink& evidence, bool tapped = false)
-      : sources_(sources), clock_(clock), evidence_(evidence), tapped_(tapped) {}
+  /// Without `known`, capture() gives zeros, for the caller to replace, and what is played is compared with nothing.
+  Converters(const evidence::StreamNumbers& numbers, const KnownContent* known, WordClock& clock,
+             evidence::Sink& evidence, bool tapped = false)
+      : numbers_(numbers), known_(known), clock_(clock), evidence_(evidence), tapped_(tapped) {}
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool play(const media::Block& block) override;
@@ -43,7 +46,8 @@ class Converters final : public platform::Converters {
   void tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at);
   void tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at);
 
-  const Sources& sources_;
+  const evidence::StreamNumbers& numbers_;
+  const KnownContent* known_;
   WordClock& clock_;
   evidence::Sink& evidence_;
   bool tapped_;

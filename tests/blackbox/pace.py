@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 from product import CORVANE
 
-PATIENCE_S = 300
+PATIENCE_S = int(os.environ.get("PATIENCE_S", 300))
 
 # These say how soon a thing must happen, so a content test leaves them to its twin.
 PROMISES_WITH_DEADLINES = ("election", "status", "rejoin")

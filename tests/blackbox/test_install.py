@@ -40,16 +40,18 @@ def test_make_install_honours_prefix_and_destdir(tmp_path):
     assert_complete(tmp_path / "root" / "opt" / "show", tmp_path / "out")
 
 
-def test_the_package_has_it_all_and_depends_on_every_library_that_it_links(tmp_path):
+def test_the_two_packages_have_it_all_and_depend_on_every_library_that_they_link(tmp_path):
     make("deb")
-    package = max(BUILD.glob("corvane_*.deb"), key=lambda path: path.stat().st_mtime)
-    run("dpkg-deb", "--extract", package, tmp_path / "root")
-    assert_complete(tmp_path / "root" / "usr", tmp_path / "out")
-
-    depends = run("dpkg-deb", "--field", package, "Depends")
-    for library in re.findall(r"NEEDED +(\S+)", run("objdump", "-p", CORVANE)):
-        owners = re.findall(r"^([^: ]+):", run("dpkg-query", "--search", "*/" + library), re.M)
-        assert any(owner in depends for owner in owners), f"{library} is from {owners}"
+    usr = tmp_path / "root" / "usr"
+    for name in ("corvane", "corvane-lab"):
+        assert not (usr / "bin" / "corvane-lab").exists() and not (usr / "share" / "doc" / "corvane" / "journal").exists()
+        package = max(BUILD.glob(f"{name}_*.deb"), key=lambda path: path.stat().st_mtime)
+        run("dpkg-deb", "--extract", package, tmp_path / "root")
+        depends = run("dpkg-deb", "--field", package, "Depends")
+        for library in re.findall(r"NEEDED +(\S+)", run("objdump", "-p", usr / "bin" / name)):
+            owners = re.findall(r"^([^: ]+):", run("dpkg-query", "--search", "*/" + library), re.M)
+            assert any(owner in depends for owner in owners), f"{library} is from {owners}"
+    assert_complete(usr, tmp_path / "out")
 
 
 def test_the_program_is_hardened():

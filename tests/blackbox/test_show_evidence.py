@@ -83,12 +83,17 @@ def test_a_night_is_judged_as_far_as_it_can_be_and_the_rest_is_never_called_held
     assert (report["world"], report["requests_acknowledged"], report["avoidable_gaps"]) == ("show", 2, None)
 
 
+def early_stretch(records):
+    """The first record of many packets played. Records vary in length from night to night, and the last second is not judged."""
+    return next(each for each in records if each[1] == "played" and each[8] >= 100 * 48)
+
+
 def hide_a_gap(records):
     records.remove(max((each for each in records if each[1] == "gap"), key=lambda gap: gap[5]))
 
 
 def invent_a_gap(records):
-    played = nth(records, "played", 2)
+    played = early_stretch(records)
     records.insert(records.index(played), [played[0], "gap", played[2], played[4], played[9] // 48 + 5, 1, "lost"])
 
 
@@ -97,7 +102,7 @@ def test_packets_that_a_stalled_card_lost_after_their_hand_over_are_a_true_gap(c
     before = check(copy).report["gaps_true"]
     file = copy / "amp-2" / f"{1:08}.txt.gz"
     records = read_records(file)
-    played = max((each for each in records if each[1] == "played"), key=lambda each: each[8])  # a short one may lack a sixth packet
+    played = early_stretch(records)
     records.insert(records.index(played), [played[0], "gap", played[2], played[4], played[9] // 48 + 5, 1, "overrun"])
     write_records(file, records)
     run = check(copy)
@@ -105,7 +110,7 @@ def test_packets_that_a_stalled_card_lost_after_their_hand_over_are_a_true_gap(c
 
 
 def play_twice(records):
-    played = nth(records, "played", 2)
+    played = early_stretch(records)
     records.insert(records.index(played), played)
 
 

@@ -94,7 +94,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
     link = { length_m = 2000 }
   )")
                          .value();
-  recording::Sources sources_ = recording::Sources::load(show_).value();
+  Sources sources_ = Sources::load(show_).value();
   FramePool pool_;
   std::vector<Carried> carried_;
   std::vector<evidence::Harmed> harms_;

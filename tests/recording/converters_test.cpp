@@ -8,6 +8,7 @@
 #include <sndfile.hh>
 
 #include "media/packetiser.hpp"
+#include "physics/sources.hpp"
 
 namespace corvane::recording {
 namespace {
@@ -29,7 +30,7 @@ show::Show show_of(const media::Format& format, const std::filesystem::path& wav
 class Rack : private WordClock, private evidence::Sink {
  public:
   explicit Rack(const media::Format& format, const std::filesystem::path& wav = {})
-      : route_{.stream = stream_of(0, format)}, sources_(Sources::load(show_of(format, wav)).value()) {}
+      : route_{.stream = stream_of(0, format)}, sources_(physics::Sources::load(show_of(format, wav)).value()) {}
 
   std::optional<Content> capture(StreamId stream, std::int64_t n, Duration after_ready = {}) {
     Content buffer(wire::kMaxDatagramPayload);
@@ -51,7 +52,7 @@ class Rack : private WordClock, private evidence::Sink {
     return outcome;
   }
 
-  const media::Cadence& cadence() const { return sources_.cadence(0); }
+  media::Cadence cadence() const { return media::Cadence(sources_.format(0)); }
 
  private:
   PacketNumber packet(std::int64_t n) const { return cadence().first_from(media::sample_at(kStart)) + n; }
@@ -59,8 +60,8 @@ class Rack : private WordClock, private evidence::Sink {
   void write(const evidence::Record& record) override { last_ = record.fact; }
 
   media::Route route_;
-  Sources sources_;
-  Converters converters_{sources_, *this, *this};
+  physics::Sources sources_;
+  Converters converters_{sources_.numbers(), &sources_, *this, *this};
   ShowTime now_;
   evidence::Fact last_;
 };
@@ -139,7 +140,7 @@ class WavFile : public testing::Test {
         .write(samples.data(), std::ssize(samples));
   }
 
-  std::string complaint() const { return Sources::load(show_of(media::AudioFormat{}, file)).error().message; }
+  std::string complaint() const { return physics::Sources::load(show_of(media::AudioFormat{}, file)).error().message; }
 
   const std::filesystem::path file = fmt::format("{}corvane-{}.wav", testing::TempDir(), getpid());
 };

@@ -83,7 +83,7 @@ class OneSwitch : public testing::Test, physics::Surroundings, evidence::Sink {
     device = [{ name = "amp-{1..3}", kind = "amplifier", switch = "core" }]
   )")
                          .value();
-  recording::Sources sources_ = recording::Sources::load(show_).value();
+  physics::Sources sources_ = physics::Sources::load(show_).value();
   platform::AbsentDisk disk_;
   routing::KeyStore keys_;
   physics::FramePool pool_;

@@ -1,4 +1,4 @@
-// Sends the WAV files of streams that an edit of the show has added or changed since the device started.
+// Gives each stream that a device sends its input: a WAV file, or the sound card. One with neither is not sent.
 #pragma once
 
 #include <atomic>
@@ -25,10 +25,15 @@ std::filesystem::path first_found(const std::vector<std::filesystem::path>& plac
 
 /// Files are read on a thread of their own. A stream has no source until its file has been read, and a file that
 /// cannot be read is tried again.
-class AddedFiles final : public platform::Converters {
+class StreamInputs final : public platform::Converters {
  public:
-  /// `rest` has the files of `show`. With `has_card`, it also has the sound of every stream that has no file.
-  AddedFiles(platform::Converters& rest, const show::Show& show, std::filesystem::path folder, bool has_card);
+  /// What `rest` supplies.
+  struct Supplied {
+    bool card = false;           ///< the sound of every stream that has no file
+    bool known_content = false;  ///< the files of `show`, and the laboratory's test signal for its other streams
+  };
+
+  StreamInputs(platform::Converters& rest, const show::Show& show, std::filesystem::path folder, Supplied supplied);
 
   void follow(const routing::NodeSettings& settings);
 
@@ -44,7 +49,7 @@ class AddedFiles final : public platform::Converters {
 
  private:
   struct File {
-    std::vector<std::filesystem::path> places;  ///< none if the stream has lost its file, and is silent
+    std::vector<std::filesystem::path> places;  ///< none if the stream has no input
     std::uint16_t channels = 0;
     media::SampleTime start;
     std::optional<recording::WavLoop> loop;
@@ -59,7 +64,7 @@ class AddedFiles final : public platform::Converters {
 
   platform::Converters& rest_;
   std::filesystem::path folder_;
-  bool has_card_;
+  Supplied supplied_;
   media::SampleTime start_;
   std::map<std::uint32_t, std::filesystem::path> at_start_;  ///< by SSRC
   std::map<std::uint32_t, std::shared_ptr<File>> files_;     ///< by SSRC

@@ -8,10 +8,10 @@
 #include "media/raster.hpp"
 #include "recording/source.hpp"
 
-namespace corvane::recording {
+namespace corvane::physics {
 
 /// The lowest bits of every row also carry a hash of stream, frame and row, so that each packet shows where it belongs.
-class TestPicture final : public Source {
+class TestPicture final : public recording::Source {
  public:
   /// The caption counts streams from 1, and frames from `first_frame`.
   TestPicture(const media::VideoFormat& format, std::int64_t first_frame);
@@ -31,4 +31,4 @@ class TestPicture final : public Source {
   std::vector<std::uint8_t> bars_;  ///< two rows' width, so that a row may begin anywhere in the first
 };
 
-}  // namespace corvane::recording
+}  // namespace corvane::physics

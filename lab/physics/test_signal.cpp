@@ -1,4 +1,4 @@
-#include "recording/test_signal.hpp"
+#include "physics/test_signal.hpp"
 
 #include <algorithm>
 #include <array>
@@ -8,7 +8,7 @@
 #include "base/wide_vectors.hpp"
 #include "media/packetiser.hpp"
 
-namespace corvane::recording {
+namespace corvane::physics {
 namespace {
 
 using media::kSampleBytes;
@@ -63,4 +63,4 @@ void TestSignal::render(StreamId stream, media::PacketNumber, media::SampleTime 
   }
 }
 
-}  // namespace corvane::recording
+}  // namespace corvane::physics

@@ -1,15 +1,15 @@
-#include "recording/sources.hpp"
+#include "physics/sources.hpp"
 
 #include <algorithm>
 
-#include "recording/test_picture.hpp"
-#include "recording/test_signal.hpp"
+#include "physics/test_picture.hpp"
+#include "physics/test_signal.hpp"
 #include "recording/wav_loop.hpp"
 
-namespace corvane::recording {
+namespace corvane::physics {
 namespace {
 
-Result<std::shared_ptr<const Source>> source_of(const show::Stream& stream, media::SampleTime start) {
+Result<std::shared_ptr<const recording::Source>> source_of(const show::Stream& stream, media::SampleTime start) {
   if (const auto* video = std::get_if<media::VideoFormat>(&stream.media.format)) {
     const media::Cadence cadence(*video);
     return std::make_shared<TestPicture>(*video, cadence.first_from(start) / cadence.packets_per_frame());
@@ -17,9 +17,9 @@ Result<std::shared_ptr<const Source>> source_of(const show::Stream& stream, medi
   const std::uint16_t channels = std::get<media::AudioFormat>(stream.media.format).channels;
   if (stream.wav.empty()) return std::make_shared<TestSignal>(channels);
 
-  auto loop = WavLoop::load(stream.wav, channels, start);
+  auto loop = recording::WavLoop::load(stream.wav, channels, start);
   if (!loop) return fail("stream \"{}\": {}", stream.name, loop.error().message);
-  return std::make_shared<WavLoop>(std::move(*loop));
+  return std::make_shared<recording::WavLoop>(std::move(*loop));
 }
 
 }  // namespace
@@ -35,9 +35,19 @@ Result<Sources> Sources::load(const show::Show& show, std::uint32_t plant_id) {
     if (alike != sources.kinds_.end()) continue;
     auto source = source_of(stream, media::sample_at(show.start));
     if (!source) return tl::unexpected(source.error());
-    sources.kinds_.push_back({format, stream.wav, media::Cadence(format), std::move(*source)});
+    sources.kinds_.push_back({format, stream.wav, std::move(*source)});
   }
   return sources;
 }
 
-}  // namespace corvane::recording
+void Sources::render(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,
+                     MutableBytes content) const {
+  if (!media::is_foreign(stream)) return render(stream, packet, stamp, content);
+  if (const auto* audio = std::get_if<media::AudioFormat>(&format)) {
+    return TestSignal(audio->channels).render(stream, 0, stamp, content);
+  }
+  constexpr std::array<std::uint8_t, media::kGroupBytes> kBlack{0x80, 0x04, 0x08, 0x00, 0x40};
+  for (std::size_t at = 0; at < content.size(); ++at) content[at] = kBlack[at % kBlack.size()];
+}
+
+}  // namespace corvane::physics

@@ -7,20 +7,20 @@
 #include "base/result.hpp"
 #include "evidence/stream_numbers.hpp"
 #include "media/cadence.hpp"
+#include "recording/known_content.hpp"
 #include "recording/source.hpp"
 #include "show/show.hpp"
 
-namespace corvane::recording {
+namespace corvane::physics {
 
 /// Read once at start-up and never changed, so one serves every node of a process.
-class Sources {
+class Sources final : public recording::KnownContent {
  public:
   /// Fails when a stream's WAV file cannot be used. `plant_id` is that of the plant's keys.
   static Result<Sources> load(const show::Show& show, std::uint32_t plant_id = 0);
 
   std::size_t count() const { return kind_of_.size(); }
   const media::Format& format(StreamId stream) const { return kind(stream).format; }
-  const media::Cadence& cadence(StreamId stream) const { return kind(stream).cadence; }
 
   const evidence::StreamNumbers& numbers() const { return numbers_; }
 
@@ -31,6 +31,10 @@ class Sources {
     kind(stream).source->render(stream, packet, stamp, content);
   }
 
+  /// A stream that the show does not list has the test signal, or a black picture.
+  void render(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,
+              MutableBytes content) const override;
+
  private:
   explicit Sources(const show::Show& show) : numbers_(show) {}
 
@@ -39,8 +43,7 @@ class Sources {
   struct Kind {
     media::Format format;
     std::filesystem::path wav;
-    media::Cadence cadence;
-    std::shared_ptr<const Source> source;
+    std::shared_ptr<const recording::Source> source;
   };
 
   const Kind& kind(StreamId stream) const { return kinds_[kind_of_.at(stream)]; }
@@ -51,4 +54,4 @@ class Sources {
   std::uint32_t plant_id_ = 0;
 };
 
-}  // namespace corvane::recording
+}  // namespace corvane::physics

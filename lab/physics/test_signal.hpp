@@ -5,11 +5,11 @@
 
 #include "recording/source.hpp"
 
-namespace corvane::recording {
+namespace corvane::physics {
 
 /// Each millisecond is the exclusive-or of two stretches of a noise table, picked by a hash of the stream and the
 /// millisecond. That is as cheap as a copy, and a block from anywhere else matches once in 16 million.
-class TestSignal final : public Source {
+class TestSignal final : public recording::Source {
  public:
   explicit TestSignal(std::uint16_t channels) : channels_(channels) {}
 
@@ -20,4 +20,4 @@ class TestSignal final : public Source {
   std::uint16_t channels_;
 };
 
-}  // namespace corvane::recording
+}  // namespace corvane::physics

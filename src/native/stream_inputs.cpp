@@ -1,4 +1,4 @@
-#include "native/added_files.hpp"
+#include "native/stream_inputs.hpp"
 
 #include <spdlog/spdlog.h>
 
@@ -27,13 +27,14 @@ std::filesystem::path first_found(const std::vector<std::filesystem::path>& plac
   return places.empty() ? std::filesystem::path() : places.front();
 }
 
-AddedFiles::AddedFiles(platform::Converters& rest, const show::Show& show, std::filesystem::path folder, bool has_card)
-    : rest_(rest), folder_(std::move(folder)), has_card_(has_card), start_(media::sample_at(show.start)) {
+StreamInputs::StreamInputs(platform::Converters& rest, const show::Show& show, std::filesystem::path folder,
+                           Supplied supplied)
+    : rest_(rest), folder_(std::move(folder)), supplied_(supplied), start_(media::sample_at(show.start)) {
   for (const show::Stream& stream : show.streams) at_start_[media::ssrc_of(stream.media)] = stream.wav;
-  thread_ = std::jthread(std::bind_front(&AddedFiles::read_files, this));
+  thread_ = std::jthread(std::bind_front(&StreamInputs::read_files, this));
 }
 
-void AddedFiles::read_files(const std::stop_token& stop) {
+void StreamInputs::read_files(const std::stop_token& stop) {
   std::vector<std::shared_ptr<File>> failed;
   for (std::uint64_t round = 0; !stop.stop_requested(); ++round, std::this_thread::sleep_for(10ms)) {
     if (round % kRoundsBetweenTries == 0)
@@ -44,7 +45,7 @@ void AddedFiles::read_files(const std::stop_token& stop) {
   }
 }
 
-bool AddedFiles::read(File& file) {
+bool StreamInputs::read(File& file) {
   Result<recording::WavLoop> loop = recording::WavLoop::load(first_found(file.places), file.channels, file.start);
   if (loop) {
     file.loop = std::move(*loop);
@@ -57,45 +58,50 @@ bool AddedFiles::read(File& file) {
   return loop.has_value();
 }
 
-void AddedFiles::follow(const routing::NodeSettings& settings) {
+void StreamInputs::follow(const routing::NodeSettings& settings) {
   const media::SampleTime start = settings.start == ShowTime{} ? start_ : media::sample_at(settings.start);
   std::map<std::uint32_t, std::shared_ptr<File>> before = std::exchange(files_, {});
   for (const routing::Input& input : settings.inputs) {
     const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
-    if (!audio) continue;
     const std::uint32_t ssrc = media::ssrc_of(input.source.stream);
     std::vector<std::filesystem::path> places = places_of(input, folder_);
-    const bool rest_has_it = places.empty() ? has_card_ || at_start_[ssrc].empty()
-                                            : start == start_ && std::ranges::count(places, at_start_[ssrc]) > 0;
-    if (rest_has_it) continue;
+    const bool is_as_at_start =
+        places.empty() ? at_start_[ssrc].empty() : start == start_ && std::ranges::count(places, at_start_[ssrc]) > 0;
+    if ((supplied_.card && audio && places.empty()) || (supplied_.known_content && is_as_at_start)) continue;
     std::shared_ptr<File>& file = files_[ssrc] = before[ssrc];
-    if (file && file->places == places && file->start == start) continue;
+    if (file && !places.empty() && file->places == places && file->start == start) continue;
     file = std::make_shared<File>();
     file->places = std::move(places);
+    if (file->places.empty()) {
+      file->trouble = fmt::format("\"{}\" has no input{}", input.source.name,
+                                  audio ? "; give the device --card or --jack, or the stream a `wav`" : "");
+      file->has_failed = true;
+      continue;
+    }
     file->channels = audio->channels;
     file->start = start;
-    if (!file->places.empty()) unread_.push(file);
+    unread_.push(file);
   }
 }
 
-const AddedFiles::File* AddedFiles::file_of(const media::Stream& stream) const {
+const StreamInputs::File* StreamInputs::file_of(const media::Stream& stream) const {
   const auto found = files_.empty() ? files_.end() : files_.find(media::ssrc_of(stream));
   return found == files_.end() ? nullptr : found->second.get();
 }
 
-bool AddedFiles::has_source(const media::Stream& stream) const {
+bool StreamInputs::has_source(const media::Stream& stream) const {
   const File* file = file_of(stream);
-  return file ? file->places.empty() || file->is_read : rest_.has_source(stream);
+  return file ? file->is_read.load() : rest_.has_source(stream);
 }
 
-std::string_view AddedFiles::source_trouble() const {
+std::string_view StreamInputs::source_trouble() const {
   for (const auto& [ssrc, file] : files_) {
     if (file->has_failed && !file->is_read) return file->trouble;
   }
   return rest_.source_trouble();
 }
 
-bool AddedFiles::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
+bool StreamInputs::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
   if (!rest_.capture(stream, packet, content)) return false;
   const File* file = file_of(stream);
   if (!file) return true;

@@ -1,10 +1,10 @@
-#include "recording/test_picture.hpp"
+#include "physics/test_picture.hpp"
 
 #include <algorithm>
 
 #include "base/random.hpp"
 
-namespace corvane::recording {
+namespace corvane::physics {
 namespace {
 
 using media::kGroupBytes;
@@ -107,4 +107,4 @@ void TestPicture::watermark(StreamId stream, std::int64_t frame, int row, int fi
   }
 }
 
-}  // namespace corvane::recording
+}  // namespace corvane::physics

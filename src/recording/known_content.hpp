@@ -1,0 +1,20 @@
+// What the laboratory attaches to a device's converters, so that content can be checked. A rack has none.
+#pragma once
+
+#include "base/bytes.hpp"
+#include "media/route.hpp"
+#include "media/sample_time.hpp"
+
+namespace corvane::recording {
+
+/// Every stream's content as a function of its stamp. Senders capture it, and outputs are compared with it.
+class KnownContent {
+ public:
+  virtual ~KnownContent() = default;
+
+  /// Safe in real time.
+  virtual void render(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,
+                      MutableBytes content) const = 0;
+};
+
+}  // namespace corvane::recording
