@@ -45,14 +45,12 @@ std::vector<Arrival> arrivals_of(Night night) {
 /// Ours.
 struct TimestampRing {
   void take(const Arrival& copy) {
-    while (merge.unsettled() < copy.packet - 50) merge.settle(copy.packet - 10);
-    merge.offer(copy.packet, copy.leg, copy.deadline() - copy.at, [&] {
-      ++played;
-      return HandOver::played;
-    });
+    while (unsettled < copy.packet - 50) unsettled = merge.run_from(unsettled, copy.packet - 10).end;
+    played += merge.offer(copy.packet, copy.leg, copy.deadline() - copy.at).is_to_play;
   }
 
   Merge merge{1024};
+  PacketNumber unsettled = 0;
   std::int64_t played = 0;
 };
 

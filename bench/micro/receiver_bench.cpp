@@ -11,15 +11,16 @@ namespace corvane::physics {
 namespace {
 
 /// A device with nothing but its receiver and converters, which insists that every packet is played intact.
-struct Rack : media::ReceiverActions, recording::WordClock, evidence::Sink {
+struct Rack : media::ReceiverActions, media::PlayerActions, recording::WordClock, evidence::Sink {
   explicit Rack(const show::Show& show) : sources(physics::Sources::load(show).value()) {}
 
   void join(const media::Stream&) override {}
   void leave(const media::Stream&) override {}
   void route_started(const media::Route&, media::SampleTime) override {}
+  void latency_claimed() override { receiver.hear_senders(); }
   void route_stopped(media::OutputId, media::SampleTime) override {}
-  void route_stats(const media::RouteStats&) override {}
-  void gap(const media::Gap&) override { CORVANE_ASSERT(false); }
+  void route_stats(const media::Stream&, const media::RouteStats&) override {}
+  void gap(const media::Stream&, const media::Gap&) override { CORVANE_ASSERT(false); }
   Tick tick() override { return {{}, now}; }
 
   media::HandOver play(media::Block block) override {
@@ -35,7 +36,7 @@ struct Rack : media::ReceiverActions, recording::WordClock, evidence::Sink {
 
   physics::Sources sources;
   recording::Converters converters{sources.numbers(), &sources, *this, *this};
-  media::Receiver receiver{4ms, *this};
+  media::Receiver receiver{4ms, *this, *this};
   ShowTime now;
   std::int64_t intact = 0;
 };
@@ -58,7 +59,7 @@ void send_and_receive(benchmark::State& state, media::Format format) {
     rack.receiver.set_clock({}, {rack.now.ns});
     for (const Leg leg : kLegs) {
       const media::Flow& flow = route.stream.flows[leg];
-      rack.receiver.on_datagram(leg, {{flow.source}, flow.group, 0, blank.packet}, {rack.now.ns - 1});
+      rack.receiver.player().on_datagram(leg, {{flow.source}, flow.group, 0, blank.packet}, {rack.now.ns - 1});
     }
     rack.receiver.run();
   }

@@ -7,6 +7,8 @@
 
 namespace corvane::media {
 
+class Meter;
+
 /// How a block lies apart from its stamp. All zero, unless its sender or its receiver has been renumbered.
 struct Displacement {
   std::int64_t packets = 0;  ///< its packet's number in the receiver's count, less that in the sender's
@@ -24,6 +26,7 @@ struct Block {
   Bytes content;          ///< L24 with all the stream's channels, or pixel groups. Audio is cut at a route's ends
   bool unlocked = false;  ///< the output's mark
   Displacement displacement{};
+  Meter* meter = nullptr;  ///< of its route
 
   ShowTime fire_time() const { return time_of(fire) + displacement.lag; }
 };

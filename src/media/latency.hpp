@@ -29,6 +29,8 @@ struct LatencyClaim {
   std::uint64_t version = kFromFile;
   ShowTime from{};
   std::optional<Duration> before{};  ///< if it has ever been changed
+
+  bool operator==(const LatencyClaim&) const = default;
 };
 
 class LatencyTracker {

@@ -3,98 +3,72 @@
 #include <bit>
 #include <utility>
 
+#include "media/renumbering.hpp"
+
 namespace corvane::media {
 
-Merge::Merge(std::size_t packets)
-    : slots_(std::bit_ceil(packets)), mask_(static_cast<PacketNumber>(slots_.size()) - 1) {}
+std::size_t ring_packets(const Cadence& cadence, Duration wait) {
+  const double remembered = seconds(kMostEarly + wait + kLateMemory) * cadence.packets_per_second();
+  // The newest frame's packets all bear its stamp, and a picture's deadline is one frame later.
+  return std::bit_ceil(static_cast<std::size_t>(remembered) +
+                       2 * static_cast<std::size_t>(cadence.packets_per_frame()));
+}
 
-void Merge::start_again(PacketNumber first) {
+void Merge::grow(Merge& longer, PacketNumber first) {
+  oldest_ = std::max({oldest_, room_for(newest_), std::min(first, newest_)});
+  for (PacketNumber packet = oldest_; packet <= newest_; ++packet) longer.slot_of(packet) = history_of(packet);
+  std::swap(slots_, longer.slots_);
+  std::swap(mask_, longer.mask_);
+}
+
+void Merge::clear() {
   std::ranges::fill(slots_, Slot{});
-  newest_ = newest_on_both_ = -1;
-  start(first);
+  oldest_ = 0;
+  newest_ = newest_on_both_ = asked_end_ = -1;
 }
 
-bool Merge::has_all_before(PacketNumber end) const {
-  if (unsettled_ < end && history_of(end - 1).in_time != (bit(Leg::red) | bit(Leg::blue))) return false;
-  return has_all_in_time_before(end);
-}
-
-bool Merge::has_all_in_time_before(PacketNumber end) const {
-  for (PacketNumber packet = unsettled_; packet < end; ++packet) {
-    if (!history_of(packet).in_time) return false;
-  }
-  return true;
-}
-
-std::optional<Gap> Merge::settle(PacketNumber end) {
-  end = std::min<PacketNumber>(end, unsettled_ + std::numeric_limits<decltype(Gap::packets)>::max());
-
-  std::optional<Gap> gap;
-  while (unsettled_ < end) {
-    const Slot& slot = history_of(unsettled_);
-    const std::optional<GapCause> cause = cause_of(slot);
-    if (gap && cause != gap->cause) break;
-
-    const auto packets = static_cast<std::uint32_t>(unsettled_ > newest_ ? end - unsettled_ : 1);
-    count(slot, packets);
-    (cause ? stats_.gaps : stats_.played) += packets;
-    if (cause) {
-      if (!gap) gap = Gap{.first = unsettled_, .cause = *cause};
-      gap->packets += packets;
+Merge::Run Merge::run_from(PacketNumber first, PacketNumber end) const {
+  if (last_run_.first == first && asked_end_ == end) return last_run_;
+  asked_end_ = end;
+  end = std::min<PacketNumber>(end, first + std::numeric_limits<decltype(Gap::packets)>::max());
+  const auto cause_of = [](const Slot& slot) {
+    return slot.in_time ? std::nullopt : std::optional(slot.seen ? GapCause::late : GapCause::lost);
+  };
+  Run run{first, first, cause_of(history_of(first))};
+  while (run.end < end) {
+    const Slot& slot = history_of(run.end);
+    if (cause_of(slot) != run.cause) break;
+    // Nothing has come of the packets on either side of the ring.
+    const PacketNumber next = run.end > newest_ ? end : std::clamp(room_for(newest_), run.end + 1, end);
+    const auto packets = static_cast<std::uint64_t>(next - std::exchange(run.end, next));
+    for (const Leg leg : kLegs) {
+      LegStats& counts = run.legs[leg];
+      (slot.in_time & bit(leg) ? counts.received : slot.seen & bit(leg) ? counts.late : counts.lost) += packets;
     }
-    unsettled_ += packets;
+    if (slot.seen) run.least_margin = std::min(run.least_margin, Duration{slot.first_margin_ns});
   }
-  return gap;
+  return last_run_ = run;
 }
 
-bool Merge::take_back(PacketNumber packet, HandOver outcome) {
-  if (Slot& slot = slot_of(packet); slot.packet <= packet) {
-    if (slot.packet < packet || cause_of(slot)) return false;
-    slot.hand_over = outcome;
-  }
-  if (packet >= unsettled_ || stats_.played == 0) return false;
-  --stats_.played;
-  ++stats_.gaps;
-  return true;
+GapCause Merge::explain(PacketNumber first, GapCause cause) const {
+  if (first >= moved_from_ && first < moved_until_) return GapCause::realigned;
+  return cause == GapCause::lost && first <= wrong_until_ ? GapCause::wrong_stream : cause;
 }
 
-std::optional<Gap> Merge::first_missing(PacketNumber first, PacketNumber end) const {
-  std::optional<Gap> gap;
-  for (PacketNumber packet = std::max(first, unsettled_); packet < end; ++packet) {
-    const std::optional<GapCause> cause = cause_of(history_of(packet));
-    if (gap && cause != gap->cause) break;
-    if (cause && !gap) gap = Gap{.first = packet, .cause = *cause};
-    if (gap) ++gap->packets;
-  }
-  return gap;
+void Merge::describe_skew(RouteStats& stats) const {
+  stats.skew = worst_skew_;
+  if (pairs_ > 0) stats.mean_skew = total_skew_ / pairs_;
 }
 
-RouteStats Merge::take_stats() {
-  RouteStats stats = stats_;
-  if (least_margin_ != Duration::max()) stats.margin = std::exchange(least_margin_, Duration::max());
-  if (pairs_ > 0) stats.mean_skew = std::exchange(total_skew_, {}) / std::exchange(pairs_, 0);
-  stats_.skew = {};
-  return stats;
+void Merge::reset_skew() {
+  worst_skew_ = total_skew_ = {};
+  pairs_ = 0;
 }
 
 const Merge::Slot& Merge::history_of(PacketNumber packet) const {
   static constexpr Slot kNothingCame;
   const Slot& slot = slots_[static_cast<std::size_t>(packet & mask_)];
   return slot.packet == packet ? slot : kNothingCame;
-}
-
-std::optional<GapCause> Merge::cause_of(const Slot& slot) {
-  if (!slot.in_time) return slot.seen ? GapCause::late : GapCause::lost;
-  if (slot.hand_over == HandOver::played) return std::nullopt;
-  return slot.hand_over == HandOver::muted ? GapCause::muted : GapCause::overrun;
-}
-
-void Merge::count(const Slot& slot, std::uint64_t packets) {
-  for (const Leg leg : kLegs) {
-    LegStats& counts = stats_.legs[leg];
-    (slot.in_time & bit(leg) ? counts.received : slot.seen & bit(leg) ? counts.late : counts.lost) += packets;
-  }
-  if (slot.seen) least_margin_ = std::min(least_margin_, Duration{slot.first_margin_ns});
 }
 
 }  // namespace corvane::media

@@ -1,7 +1,7 @@
-// The seamless merge of ST 2022-7: a ring, indexed by packet number, of what each leg has delivered.
+// The seamless merge of ST 2022-7: a ring, indexed by packet number, of what each leg has delivered of one stream.
 //
 // It holds no content. The first copy to beat its deadline is handed over at once, so there is no active leg to switch
-// from and nothing to wake for at a deadline. Slots are settled later, in order, into counters and gaps.
+// from and nothing to wake for at a deadline. Each route settles the slots later, in order, into counters and gaps.
 #pragma once
 
 #include <algorithm>
@@ -10,36 +10,47 @@
 #include <optional>
 #include <vector>
 
-#include "base/assert.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
-#include "media/receiver_actions.hpp"
+#include "media/cadence.hpp"
 #include "media/route.hpp"
 
 namespace corvane::media {
 
+/// How long after its deadline a packet is settled. A copy that comes within this makes its gap late and not lost.
+inline constexpr Duration kSettleAfter = 50ms;
+
+/// A copy at least this long after its deadline is still counted as late on its leg; a later one may be a stray.
+inline constexpr Duration kLateMemory = 500ms;
+
+/// A power of two, for the packets from the earliest that can come until kLateMemory after they have waited `wait`.
+std::size_t ring_packets(const Cadence& cadence, Duration wait);
+
 class Merge {
  public:
-  /// Remembers at least `packets` consecutive packets.
-  explicit Merge(std::size_t packets);
+  /// Remembers `packets` consecutive packets, which is a power of two.
+  explicit Merge(std::size_t packets) : slots_(packets), mask_(static_cast<PacketNumber>(packets) - 1) {}
 
-  /// Counts from `first` on.
-  void start(PacketNumber first) { unsettled_ = first; }
+  /// Takes the ring of an unused, longer merge, and leaves it its own. The packets before `first` are forgotten.
+  void grow(Merge& longer, PacketNumber first);
 
-  /// The same, when the packets that it remembers have been renumbered. Settle those first.
-  void start_again(PacketNumber first);
+  /// Forgets every packet, since they have been renumbered.
+  void clear();
 
-  /// The first packet whose fate is still open.
-  PacketNumber unsettled() const { return unsettled_; }
-
+  PacketNumber newest() const { return newest_; }
   PacketNumber newest_on_both() const { return newest_on_both_; }
 
-  /// What must be settled before `packet` may be offered.
+  /// An offer of `packet` makes it forget the packets before this.
   PacketNumber room_for(PacketNumber packet) const { return packet - mask_; }
 
-  /// Takes a copy that came `margin` before its deadline, and calls `hand_over` if it is the first in time.
-  template <class Play>
-  void offer(PacketNumber packet, Leg leg, Duration margin, Play&& hand_over);
+  struct Outcome {
+    bool is_stray = false;      ///< too old for the ring
+    bool is_duplicate = false;  ///< its leg has brought it before
+    bool is_to_play = false;    ///< it is the first in time
+  };
+
+  /// Takes a copy that came `margin` before its deadline.
+  Outcome offer(PacketNumber packet, Leg leg, Duration margin);
 
   /// For the next packet, and for the other leg's copy of the last.
   void prefetch() const {
@@ -47,28 +58,37 @@ class Merge {
     __builtin_prefetch(&slots_[static_cast<std::size_t>((newest_ + 2) & mask_)]);
   }
 
-  /// A copy that is too far ahead to place.
-  void stray(Leg leg) { ++stats_.legs[leg].strays; }
+  bool is_in_time(PacketNumber packet) const { return history_of(packet).in_time != 0; }
+  bool is_in_time_on_both(PacketNumber packet) const { return history_of(packet).in_time == kBothLegs; }
 
-  /// Whether every open packet before `end` has come in time.
-  bool has_all_in_time_before(PacketNumber end) const;
+  /// Consecutive packets that all came in time, or that are all missing for one cause.
+  struct Run {
+    PacketNumber first = 0;
+    PacketNumber end = 0;
+    std::optional<GapCause> cause{};
+    PerLeg<LegStats> legs{};
+    Duration least_margin = Duration::max();
+  };
 
-  /// The same, and the last on both legs, so that neither is behind.
-  bool has_all_before(PacketNumber end) const;
+  /// The longest run from `first` that ends by `end`. Its work is bounded by the ring, however long the outage, and the
+  /// next route that asks the same gets the same answer at no cost.
+  Run run_from(PacketNumber first, PacketNumber end) const;
 
-  /// Settles packets before `end` until it has a whole gap to return. Its work is bounded by the ring, however long
-  /// the outage. The gap's output and stream are left for the caller.
-  std::optional<Gap> settle(PacketNumber end);
+  /// Another stream has come in place of this one, which is the cause of any loss up to `packet`.
+  void note_wrong_stream(PacketNumber packet) { wrong_until_ = packet; }
 
-  /// A packet that was handed over did not sound after all. True if it has been settled as played, and so is now a gap
-  /// for the caller to report. One that the ring has forgotten is taken to have been played.
-  bool take_back(PacketNumber packet, HandOver outcome);
+  /// The packets in [first, end) were passed over when the outputs moved to their place.
+  void note_move(PacketNumber first, PacketNumber end) {
+    moved_from_ = first;
+    moved_until_ = end;
+  }
 
-  /// The first run of open packets in [first, end) that would be a gap if it were settled now.
-  std::optional<Gap> first_missing(PacketNumber first, PacketNumber end) const;
+  /// The cause to report for a gap that begins at `first`, given those two.
+  GapCause explain(PacketNumber first, GapCause cause) const;
 
-  /// Begins a new period for the worst skew and margin.
-  RouteStats take_stats();
+  /// Fills in the skew since the last reset_skew().
+  void describe_skew(RouteStats& stats) const;
+  void reset_skew();
 
  private:
   struct Slot {
@@ -76,50 +96,42 @@ class Merge {
     std::int32_t first_margin_ns = 0;
     std::uint8_t seen = 0;     ///< a bit for each leg
     std::uint8_t in_time = 0;  ///< likewise
-    HandOver hand_over = HandOver::played;
   };
 
+  static constexpr std::uint8_t kBothLegs = 3;
   static constexpr std::uint8_t bit(Leg leg) { return leg == Leg::red ? 1 : 2; }
   Slot& slot_of(PacketNumber packet) { return slots_[static_cast<std::size_t>(packet & mask_)]; }
   const Slot& history_of(PacketNumber packet) const;
   void measure(Slot& slot, Leg leg, Duration margin);
-  static std::optional<GapCause> cause_of(const Slot& slot);
-  void count(const Slot& slot, std::uint64_t packets);
 
   std::vector<Slot> slots_;
   PacketNumber mask_;
-  PacketNumber unsettled_ = 0;
+  PacketNumber oldest_ = 0;  ///< that survived grow()
   PacketNumber newest_ = -1;
   PacketNumber newest_on_both_ = -1;
-  Duration least_margin_ = Duration::max();
+  Duration worst_skew_{};
   Duration total_skew_{};
   std::int64_t pairs_ = 0;
-  RouteStats stats_;
+  mutable PacketNumber asked_end_ = -1;  ///< of `last_run_`, while that is still true
+  mutable Run last_run_;
+  PacketNumber wrong_until_ = std::numeric_limits<PacketNumber>::min();
+  PacketNumber moved_from_ = 0;
+  PacketNumber moved_until_ = 0;
 };
 
-template <class Play>
-void Merge::offer(PacketNumber packet, Leg leg, Duration margin, Play&& hand_over) {
-  CORVANE_ASSERT(room_for(packet) <= unsettled_);
+inline Merge::Outcome Merge::offer(PacketNumber packet, Leg leg, Duration margin) {
   Slot& slot = slot_of(packet);
-  LegStats& counts = stats_.legs[leg];
-  if (slot.packet > packet) return stray(leg);
+  if (slot.packet > packet || packet < oldest_) return {.is_stray = true};
+  asked_end_ = -1;
   if (slot.packet < packet) {
     slot = {packet};
     __builtin_prefetch(&slot_of(packet + 4), 1);  // the ring is far longer than the cache remembers
     newest_ = std::max(newest_, packet);
   }
-  if (slot.seen & bit(leg)) {
-    ++counts.duplicates;
-  } else {
-    measure(slot, leg, margin);
-    if (packet < unsettled_) {
-      --counts.lost;
-      ++counts.late;
-    }
-  }
-  if (packet < unsettled_ || margin <= 0ns) return;
-  if (!slot.in_time) slot.hand_over = hand_over();
-  slot.in_time |= bit(leg);
+  const Outcome outcome{.is_duplicate = (slot.seen & bit(leg)) != 0, .is_to_play = margin > 0ns && !slot.in_time};
+  if (!outcome.is_duplicate) measure(slot, leg, margin);
+  if (margin > 0ns) slot.in_time |= bit(leg);
+  return outcome;
 }
 
 inline void Merge::measure(Slot& slot, Leg leg, Duration margin) {
@@ -128,7 +140,7 @@ inline void Merge::measure(Slot& slot, Leg leg, Duration margin) {
   if (slot.seen) {
     const Duration after_first = Duration{slot.first_margin_ns} - margin;
     const Duration skew = leg == Leg::blue ? after_first : -after_first;
-    if (abs(skew) > abs(stats_.skew)) stats_.skew = skew;
+    if (abs(skew) > abs(worst_skew_)) worst_skew_ = skew;
     total_skew_ += skew;
     ++pairs_;
     newest_on_both_ = slot.packet;

@@ -1,7 +1,9 @@
-// What a receiver's outputs look like to a person: peak levels, and a small picture.
+// What a route's outputs look like to a person: peak levels, or a small picture.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "media/block.hpp"
@@ -24,26 +26,30 @@ struct Reading {
   Thumbnail picture;
 };
 
+/// A device with more outputs in use meters only one sample in so many, so that a look at it cannot cost sound.
+constexpr std::size_t meter_stride(std::size_t outputs) { return outputs <= 128 ? 1 : (outputs + 127) / 128; }
+
+/// The engine measures, and control takes the readings.
 class Meter {
  public:
-  /// Makes room for a route's readings, which allocates.
-  void fit(const Route& route);
+  explicit Meter(const Route& route);
 
-  /// Of a route that has been fitted. Safe in real time.
-  void measure(const Block& block);
+  /// A block of the route, or of some of its outputs. Safe in real time.
+  void measure(const Block& block, std::size_t stride = 1);
 
-  /// Gives the routes that have played since the last call. Pictures are large, so they come only if asked for.
-  void take(std::vector<Reading>& readings, bool with_pictures);
+  /// Empty unless it has measured since the last call.
+  std::optional<Reading> take(bool with_picture);
 
  private:
-  struct Needle {
-    Reading reading;
-    bool moved = false;
-  };
+  void listen(const Block& block, const AudioFormat& format, std::size_t stride);
+  void look(const Block& block, const VideoFormat& format);
 
-  Needle* needle_on(OutputId output);
-
-  std::vector<Needle> needles_;
+  std::atomic<bool> has_moved_ = false;
+  OutputId output_;
+  std::uint16_t width_ = 0;
+  std::uint16_t height_ = 0;
+  std::vector<std::atomic<std::uint16_t>> peaks_;
+  std::vector<std::atomic<std::uint32_t>> pixels_;  ///< Y, Cb and Cr in the low three bytes
 };
 
 }  // namespace corvane::media

@@ -53,6 +53,7 @@ struct Naming {
   constexpr bool is_renamed() const { return name != stream; }
   constexpr bool has_was() const { return is_renamed() && !is_displaced; }
   constexpr bool is_from_file() const { return siblings.has_value(); }
+  bool operator==(const Naming&) const = default;
 };
 
 /// A stream that is not listed has its first name, on a controller's word.

@@ -1,75 +1,53 @@
-// One route from its first stamp to its last: it merges the copies, hands blocks over, and reports what was missed.
+// One route from its first stamp to its last: it hands its stream's blocks over, and reports what was missed.
 #pragma once
 
+#include <atomic>
+#include <boost/intrusive/list.hpp>
 #include <optional>
+#include <vector>
 
-#include "media/alignment.hpp"
-#include "media/cadence.hpp"
+#include "base/published.hpp"
+#include "media/copy.hpp"
 #include "media/merge.hpp"
-#include "media/receiver_actions.hpp"
-#include "media/route.hpp"
+#include "media/meter.hpp"
+#include "media/misses.hpp"
+#include "media/player_actions.hpp"
 
 namespace corvane::media {
 
-/// How long after its deadline a packet is settled. A copy that comes within this makes its gap late and not lost.
-inline constexpr Duration kSettleAfter = 50ms;
-/// The same, once both legs have brought a later packet.
-inline constexpr Duration kSettleOvertakenAfter = 10ms;
+struct PatchedRoute;
+class MergedStream;
 
-/// The least silence between two positions of an output.
-inline constexpr Duration kRestartPause = 2ms;
+/// A playout can be in its stream's list and in one of the patcher's, with no allocation.
+template <class Owner>
+using PlayoutHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Owner>,
+                                                     boost::intrusive::link_mode<boost::intrusive::normal_link>>;
 
-/// A sound packet that has been placed in the receiver's count.
-struct Copy {
-  Leg leg = Leg::red;
-  PacketNumber packet = 0;
-  SampleTime stamp;
-  Duration margin{};  ///< from its arrival to its deadline
-  Bytes content;
-  ShowTime arrived;
-  Duration shift{};          ///< that placed it: see Alignment
-  bool unsettled = false;    ///< no output may begin to sound with it: see is_unsettled()
-  bool just_parted = false;  ///< but for one that begins in the old place: see has_just_parted()
-
-  Duration senders_latency{};     ///< zero if the packet does not tell, or is known to agree
-  Duration excess{};              ///< by which `stamp` was rounded up to a whole picture
-  bool follows_others = true;     ///< unless its sender says that it has sent nothing before
-  bool shares_time = false;       ///< sender and receiver both know show time, or may be near the same leader
-  bool shares_founding = false;   ///< their times may have been founded as one
-  bool has_new_founding = false;  ///< the receiver has just left a time for one that was founded apart
-  Duration clock_error{};         ///< how far the receiver's own estimate may be from its leader's time
-
-  /// `packet` is in the sender's count.
-  static Copy place(const Cadence& cadence, Duration latency, Leg leg, PacketNumber packet, Duration shift,
-                    ShowTime arrived, Bytes content) {
-    if (shift != 0ns) [[unlikely]]
-      packet += cadence.packets_in(shift);
-    const SampleTime stamp = cadence.stamp(packet);
-    const Duration margin = time_of(stamp + cadence.playout_offset(latency)) - arrived;
-    const Duration excess = shift == 0ns ? 0ns : cadence.excess_over(shift);
-    return {leg, packet, stamp, margin - excess, content, arrived, shift, false, false, 0ns, excess};
-  }
-
-  bool is_stray(ShowTime now) const { return time_of(stamp) - excess > now + kMostEarly || content.empty(); }
-};
-
-class Playout {
+/// Safe in real time, once it is made.
+class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patcher> {
  public:
-  /// It waits, silent and without counting, until begin() or until a copy comes in time.
-  /// `route` is all of `asked`, or those of its outputs that fall free at the same time.
-  Playout(const Route& asked, const Route& route, Duration latency, SampleTime not_before, ReceiverActions& actions);
+  Playout(PatchedRoute& whole, Duration latency, const Merge& merge, PlayerActions& actions);
 
-  const Route& asked() const { return asked_; }
+  /// Gives it `channels` of the route's outputs, after the first `skipped`. It then waits, silent and without counting,
+  /// until begin() or until a copy comes in time.
+  void assign(std::ptrdiff_t skipped, std::ptrdiff_t channels, SampleTime not_before);
+
+  PatchedRoute& whole() const { return *whole_; }
   const Route& route() const { return route_; }
   Duration latency() const { return latency_; }
   bool begun() const { return begun_; }
   bool stopped() const { return until_.has_value(); }
+  bool covers(PacketNumber packet) const { return packet >= first_ && packet < end_; }
 
   /// Samples from a stamp until it fires on this route's outputs.
-  std::int64_t fire_offset() const { return cadence_.playout_offset(latency_) + route_.delay_samples; }
+  std::int64_t fire_offset() const { return fire_offset_; }
 
   /// The earliest stamp that it may play.
   SampleTime earliest() const { return earliest_; }
+
+  /// Its first stamp, once it has begun.
+  SampleTime from() const { return from_; }
+  bool ends_after(SampleTime stamp) const { return until_ && *until_ > stamp; }
 
   /// For a route that has waited for show time. Its stream has long been joined, so it is owed from `not_before` on.
   void hold_until(SampleTime not_before) {
@@ -86,81 +64,104 @@ class Playout {
   /// Whether it was stopped before its first stamp, and so never plays.
   bool is_empty() const { return until_ == from_ && newest_ < 0; }
 
-  /// Makes a stopped route's last reports once no copy can matter to it. Until then, returns when to try again.
+  /// Makes a stopped route's last reports once no copy can matter to it, and returns never. From then on it does not
+  /// read the merge. Until then, returns when to try again.
   ShowTime try_to_retire(ShowTime now);
-  bool retired() const { return retired_; }
 
-  /// True if the copy came in time for this route.
-  bool offer(const Copy& copy, ShowTime now);
-  /// The same, for a silent output, which begins where `old_shift` puts the copy.
-  bool offer_in_old_place(const Copy& copy, Duration old_shift, ShowTime now);
-  void prefetch_slots() const { merge_.prefetch(); }
+  /// Takes the first copy of a packet to come in time. True if it will sound. Its block is marked if `is_astray`.
+  bool play(const Copy& copy, bool is_astray, ShowTime now);
 
-  /// A packet of another stream has just come in place of this one's, which is the cause of any gap at that time.
-  void note_wrong_stream(ShowTime now) { wrong_until_ = cadence_.first_from(sample_at(now)); }
+  /// Counts a copy that was not its leg's first of an open packet.
+  void count_unusual(const Copy& copy, const Merge::Outcome& outcome);
 
-  const Alignment& alignment() const { return alignment_; }
-  void inherit(const Alignment& alignment) { alignment_ = alignment; }
+  /// A late output moves to its place: it goes on with `copy`, which it would have played as `kept`.
+  void count_again(const Copy& copy, const Copy& kept);
 
-  /// The latest packet that it has handed over, or passed over in a move.
-  PacketNumber newest() const { return newest_; }
+  /// The first packet whose fate is still open, once it has begun.
+  PacketNumber unsettled() const { return unsettled_; }
 
   /// The earliest stamp of which it has neither reported a gap nor given up waiting.
-  SampleTime first_open() const { return begun_ ? cadence_.stamp(merge_.unsettled()) : earliest_; }
+  SampleTime first_open() const { return begun_ ? cadence_.stamp(unsettled_) : earliest_; }
+
+  /// Whether every open packet of its own before `end` has come in time.
+  bool has_all_in_time_before(PacketNumber end) const;
 
   /// The packets that should have fired in this time are gaps: all outputs were `muted`, or the sound card `overrun`.
   void note_outage(SampleSpan outage, GapCause cause);
 
   /// When a stopped route's outputs have fired the last that they were given.
-  SampleTime silent_from() const { return *until_ + fire_offset(); }
+  SampleTime silent_from() const { return *until_ + fire_offset_; }
+
+  /// The first packet whose deadline is after `time`.
+  PacketNumber first_due_after(ShowTime time) const;
 
   /// Gives notice of the gaps whose deadlines have passed, ahead of their reports.
-  void notice_gaps(ShowTime now);
+  void notice_gaps(ShowTime now) { notice_gaps_before(first_due_after(now)); }
 
   /// Reports the gaps whose deadlines are at or before `time`.
-  void settle(ShowTime time);
-  void settle_overtaken(ShowTime time);
+  void settle(ShowTime time) { settle_before(first_due_after(time)); }
+  void settle_before(PacketNumber end);
   void report_stats();
 
  private:
-  Copy moved(const Copy& copy, Duration shift) const;
-  bool offer_while_astray(const Copy& copy, ShowTime now);
-  bool merge(const Copy& copy, ShowTime now);
-  void restart(const Copy& copy, const Copy& kept, ShowTime now);
-  void count_again(const Copy& copy, const Copy& kept);
   bool may_begin_sooner() const;
+  void begin_with(const Copy& copy, ShowTime now);
   SampleTime first_owed(const Copy& copy, ShowTime now) const;
-  HandOver hand_over(const Copy& copy, ShowTime now);
+  HandOver hand_over(const Copy& copy, bool is_astray);
+  bool take_back(PacketNumber packet, HandOver outcome);
   void notice_gaps_before(PacketNumber end);
-  void settle_before(PacketNumber end);
-  PacketNumber first_due_after(ShowTime time) const;
-  void describe(Gap& gap) const;
+  void report(const Gap& gap);
+  template <class Visit>
+  void for_each_gap(const Merge::Run& run, const Visit& visit) const;
 
   PacketNumber first_ = std::numeric_limits<PacketNumber>::max();
   PacketNumber end_ = std::numeric_limits<PacketNumber>::max();
-  PacketNumber newest_ = -1;
-  PacketNumber resume_from_ = 0;                                        ///< after a restart
-  PacketNumber moved_from_ = std::numeric_limits<PacketNumber>::max();  ///< the first that a move left unplayed
-  Duration longest_margin_;  ///< that a packet from a sender on the same time can have
-  Alignment alignment_;
+  PacketNumber unsettled_ = std::numeric_limits<PacketNumber>::max();
+  PacketNumber noticed_until_ = 0;  ///< the end of the last gap of which it has given notice
+  PacketNumber newest_ = -1;        ///< that it has handed over
+  std::int64_t fire_offset_ = 0;
+  PlayerActions* actions_;
+  PatchedRoute* whole_;
+  Route route_;
+  const Merge* merge_;
+  Cadence cadence_;
+  Duration latency_;
   SampleTime earliest_;
   SampleTime from_;
   std::optional<SampleTime> until_;
   bool begun_ = false;
   bool has_joined_ = false;
-  bool retired_ = false;
-  Route asked_;
-  Route route_;
-  Cadence cadence_;
-  Duration latency_;
-  ReceiverActions* actions_;
-  Merge merge_;
-  PacketNumber wrong_until_ = std::numeric_limits<PacketNumber>::min();
+  Misses misses_;
   PacketNumber taken_back_until_ = 0;
-  PacketNumber noticed_until_ = 0;  ///< the end of the last gap of which it has given notice
-  ShowTime last_late_;              ///< when a copy last came after its deadline
   std::int64_t last_damaged_frame_ = -1;
-  std::uint64_t damaged_frames_ = 0;
+  Duration least_margin_ = Duration::max();
+  RouteStats stats_;
+};
+
+template <class Owner>
+using PlayoutList = boost::intrusive::list<Playout, boost::intrusive::base_hook<PlayoutHook<Owner>>>;
+
+/// All the memory that one route of a patch will need. Control makes it, and frees it once the engine has let it go.
+struct PatchedRoute {
+  enum class Stage : std::uint8_t {
+    playing,
+    sounding_out,  ///< it no longer needs its stream, but its delayed samples have yet to fire
+    ended,         ///< the engine will not touch it again
+  };
+
+  PatchedRoute(const Route& asked, Duration latency, MergedStream& source, PlayerActions& actions);
+
+  const Route route;
+  MergedStream& stream;
+  Meter meter;
+
+  /// One for each output, since each may fall free at a time of its own. As a rule, the first plays them all.
+  std::vector<Playout> parts;
+  std::size_t parts_used = 0;
+  std::size_t parts_playing = 0;
+  std::size_t parts_sounding = 0;
+  std::atomic<Stage> stage = Stage::playing;
+  std::vector<Published<RouteStats>> stats;  ///< of each part, for control
 };
 
 }  // namespace corvane::media

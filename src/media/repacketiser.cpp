@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "media/packetiser.hpp"
-#include "media/playout.hpp"
 
 namespace corvane::media {
 namespace {
@@ -38,31 +37,39 @@ Repacketiser::Repacketiser(const Stream& stream, Duration latency)
   if (const auto* audio = std::get_if<AudioFormat>(&format_)) {
     their_unit_bytes_ = audio->channels * dialect_.bits / 8;
     our_unit_bytes_ = audio->channels * kSampleBytes;
-    slot_bytes_ = our_unit_bytes_ * audio->samples_per_packet;
   } else {
     raster_.emplace(std::get<VideoFormat>(format_));
     their_unit_bytes_ = dialect_.bits / 2;
     our_unit_bytes_ = kGroupBytes;
-    slot_bytes_ = raster_->segments(0).pixel_bytes();
   }
-  set_latency(latency);
+  Buffer buffer = buffer_for(stream, latency);
+  set_latency(latency, buffer);
   completed_.reserve(kMostTouched);
   if (!raster_) passed_over_.reserve(kMostPassedOver);
 }
 
-void Repacketiser::set_latency(Duration latency) {
+Repacketiser::Buffer Repacketiser::buffer_for(const Stream& stream, Duration latency) {
+  const Cadence cadence(stream.format);
+  const auto* audio = std::get_if<AudioFormat>(&stream.format);
+  const std::size_t slot_bytes = audio ? kSampleBytes * audio->channels * audio->samples_per_packet
+                                       : Raster(std::get<VideoFormat>(stream.format)).segments(0).pixel_bytes();
+  // A packet stays for as long as the later leg can still help to complete it.
+  const auto in_latency = static_cast<std::size_t>(seconds(latency) * cadence.packets_per_second());
+  const std::size_t count = in_latency + 2 * static_cast<std::size_t>(cadence.packets_per_frame()) + kMostTouched;
+  return {std::vector<Slot>(count), std::vector<std::uint8_t>(count * slot_bytes)};
+}
+
+void Repacketiser::set_latency(Duration latency, Buffer& buffer) {
   latency_ = latency;
   clock_.set_latency(latency);
-  // A packet stays for as long as the later leg can still help to complete it.
-  const auto in_latency = static_cast<std::size_t>(seconds(latency) * cadence_.packets_per_second());
-  const std::size_t count = in_latency + 2 * static_cast<std::size_t>(cadence_.packets_per_frame()) + kMostTouched;
-  const std::vector<Slot> slots = std::exchange(slots_, std::vector<Slot>(count));
-  // Clearing a few whole pictures here would hold up the routes that are playing.
-  const auto contents = std::exchange(contents_, std::make_unique_for_overwrite<std::uint8_t[]>(count * slot_bytes_));
+  auto& [slots, contents] = buffer;
+  slots_.swap(slots);
+  contents_.swap(contents);
+  slot_bytes_ = contents_.size() / slots_.size();
   for (std::size_t before = 0; before < slots.size(); ++before) {
     const PacketNumber packet = slots[before].packet;
     if (packet < 0 || packet <= newest_ - static_cast<PacketNumber>(kMostTouched)) continue;
-    const std::size_t index = static_cast<std::size_t>(packet) % count;
+    const std::size_t index = static_cast<std::size_t>(packet) % slots_.size();
     slots_[index] = slots[before];
     std::copy_n(&contents[before * slot_bytes_], slot_bytes_, &contents_[index * slot_bytes_]);
   }

@@ -25,8 +25,23 @@ class Repacketiser {
     Bytes content;  ///< L24 or 10-bit pixel groups. Empty if it is too far ahead to keep
   };
 
-  /// It keeps what it has learnt of the sender, and the packets that it has begun. This allocates.
-  void set_latency(Duration latency);
+  /// A unit is one sample of every channel, or one pixel group.
+  using Units = std::bitset<Raster::kMostGroupsInPacket>;
+
+  struct Slot {
+    PacketNumber packet = -1;
+    PerLeg<Units> brought;
+  };
+
+  /// The memory that a latency needs.
+  struct Buffer {
+    std::vector<Slot> slots;
+    std::vector<std::uint8_t> contents;
+  };
+  static Buffer buffer_for(const Stream& stream, Duration latency);
+
+  /// It keeps what it has learnt of the sender, and the packets that it has begun. `buffer` is left with the old one.
+  void set_latency(Duration latency, Buffer& buffer);
 
   /// Whether `packet` is RTP of this stream's type and shape.
   bool is_sound(Bytes packet) const;
@@ -43,15 +58,7 @@ class Repacketiser {
   void hear_announced(std::uint32_t clock_offset) { clock_.hear_announced(clock_offset); }
 
  private:
-  /// A unit is one sample of every channel, or one pixel group.
-  using Units = std::bitset<Raster::kMostGroupsInPacket>;
-
   static constexpr std::size_t kRecent = 32;
-
-  struct Slot {
-    PacketNumber packet = -1;
-    PerLeg<Units> brought;
-  };
 
   /// Nothing in an audio packet tells its format, and a wrong one would be noise in the loudspeakers. The format is
   /// right if a packet lasts until the next one's timestamp, so a packet that is in doubt waits for the next.
@@ -100,7 +107,7 @@ class Repacketiser {
   std::size_t our_unit_bytes_ = 0;
   std::size_t slot_bytes_ = 0;
   std::vector<Slot> slots_;
-  std::unique_ptr<std::uint8_t[]> contents_;
+  std::vector<std::uint8_t> contents_;
   PacketNumber newest_ = 0;
   PacketNumber resume_from_ = 0;  ///< after a slip
   PerLeg<FormatProof> proofs_;

@@ -47,6 +47,17 @@ class Sender {
   void set_tags(const SourceTags& tags) { info_.tags = tags; }
   void set_fingerprints(const Fingerprints& fingerprints) { info_.fingerprints = fingerprints; }
 
+  /// Takes all that has been set in `described`, and keeps its own progress. Safe in real time.
+  void follow(const Sender& described) {
+    const bool is_first = info_.is_first;
+    stream_ = described.stream_;
+    latency_ = described.latency_;
+    info_ = described.info_;
+    info_.is_first = is_first;
+    head_start_ = described.head_start_;
+    speed_ = described.speed_;
+  }
+
   const Stream& stream() const { return stream_; }
   const Packetiser& packetiser() const { return packetiser_; }
   const SenderInfo& info() const { return info_; }

@@ -3,29 +3,25 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
+#include "base/relaxed.hpp"
 #include "media/copy_check.hpp"
+#include "media/merged_stream.hpp"
+#include "media/name_check.hpp"
 #include "media/packetiser.hpp"
-#include "media/playout.hpp"
 #include "media/repacketiser.hpp"
 #include "media/source_filter.hpp"
 
 namespace corvane::media {
 
-/// What a device means by a stream's uid, and whether the sender has been found to mean the same.
-struct Meaning {
-  Naming naming;
-  bool takes_plain_packets = true;
-  std::optional<LocalTime> agreed_at{};  ///< when the sender last said a fingerprint that this device knows
-};
-
+/// Control makes it and frees it. In between, control reads only `stream` and `heard`, and the rest is the engine's.
 struct Subscription {
   Subscription(const Stream& joined, Duration latency)
-      : recutter(joined.dialect ? std::make_unique<Repacketiser>(joined, latency) : nullptr),
+      : repacketiser(joined.dialect ? std::make_unique<Repacketiser>(joined, latency) : nullptr),
         sources(has_one_sender(joined) ? nullptr : std::make_unique<SourceFilter>(joined, latency)),
         packetiser(joined),
         copies(packetiser.cadence(), latency),
+        merged(joined, latency),
         stream(joined) {}
 
   /// The show fixes both addresses and the SSRC, so no other sender's packets get this far.
@@ -33,22 +29,32 @@ struct Subscription {
     return !stream.dialect && stream.flows.red.source != wire::Ipv4{} && stream.flows.blue.source != wire::Ipv4{};
   }
 
-  std::unique_ptr<Repacketiser> recutter;  ///< of a foreign stream
+  /// A packet has arrived, sound and in time.
+  void note_arrival(Leg leg, LocalTime arrived) {
+    last_arrival[leg] = arrived;
+    heard.arrival[leg].set(arrived);
+  }
+
+  /// What control may know of the packets. Each time is never until there is one.
+  struct Heard {
+    PerLeg<Relaxed<LocalTime>> arrival{Relaxed(LocalTime::never()), Relaxed(LocalTime::never())};
+    Relaxed<LocalTime> refusal{LocalTime::never()};  ///< of a packet of another stream, format or sender
+    Relaxed<bool> has_same_last_packet;
+  };
+
+  std::unique_ptr<Repacketiser> repacketiser;  ///< of a foreign stream
   std::unique_ptr<SourceFilter> sources;
   Packetiser packetiser;
   CopyCheck copies;
-  std::vector<Playout> playouts;
   PerLeg<std::optional<LocalTime>> last_arrival;
+  Heard heard;
   std::optional<PacketNumber> newest;     ///< content is not kept, so no route can begin or end at or before this
   std::optional<Duration> settled_shift;  ///< of the last packet that came while neither end had just been renumbered
-  bool prepared = false;
-  bool takes_plain_packets = true;        ///< those with no header extension, which imply the stream's first name
-  std::optional<LocalTime> last_refusal;  ///< of a packet that proved to be of another stream, format or sender
-  Stream stream;
-  Meaning meaning;
-  std::optional<Meaning> files_meaning;  ///< too, if a controller has told the device but a file's routes still play
-  std::optional<Uid> senders_name;       ///< the last that a sender has had on a controller's word, if renamed
-  std::optional<LocalTime> miswired_at;  ///< when the sender last said a fingerprint of the wrong card inputs
+  std::optional<PacketNumber> patched_from;  ///< while a patch of its routes is only partly made
+  NameCheck name;
+  MergedStream merged;
+  ShowTime stats_reported;
+  const Stream stream;
 };
 
 }  // namespace corvane::media

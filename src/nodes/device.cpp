@@ -11,11 +11,7 @@
 namespace corvane::nodes {
 namespace {
 
-/// The soonest that a device asks for its next turn, should its converter's clock be a rounding behind its own.
-constexpr Duration kShortestSleep = 100ns;
-
-/// Between looks for a source that is missing.
-constexpr Duration kSourceWait = 1ms;
+constexpr LocalTime kLongAgo{std::numeric_limits<std::int64_t>::min()};
 
 /// Metering reads every sample, so a device does it only while somebody looks.
 constexpr Duration kGlanceLasts = 3s;
@@ -25,29 +21,15 @@ constexpr std::uint64_t kReadingsToAPicture = 4;
 /// A device that has only its file waits for several of these before it plays.
 constexpr Duration kNoticeInterval = 200ms;
 
-bool needs_tag(const routing::Keyring& ring, const media::Stream& stream, Leg leg) {
-  return ring.is_secret() && stream.flows[leg].source == wire::Ipv4{};
-}
-
-/// A guest can copy a tag, but source guard keeps it from sending from the address that the tag names.
-std::uint32_t source_tag(const routing::KeyGeneration& keys, Uid sender, Leg leg, wire::Ipv4 address) {
-  std::array<std::uint8_t, 15> purpose{
-      's', 'o', 'u', 'r', 'c', 'e', leg == Leg::red ? std::uint8_t{0} : std::uint8_t{1}};
-  store_be(&purpose[7], sender);
-  store_be(&purpose[11], address.bits);
-  const std::string_view text(reinterpret_cast<const char*>(purpose.data()), purpose.size());
-  return load_be<std::uint32_t>(routing::derive_key(keys.plant, text).data());
-}
-
-void pace_catching_up(std::vector<media::Sender>& senders) {
+void pace_catching_up(std::vector<MediaEngine::Sending>& senders) {
   double bits_per_second = 0;
-  for (const media::Sender& sender : senders) {
+  for (const auto& [sender, port, dscp] : senders) {
     const media::Packetiser& packetiser = sender.packetiser();
     if (packetiser.cadence().is_video()) continue;
     const std::size_t bytes = wire::line_size(wire::kUdpFrameOverhead + packetiser.largest_packet());
     bits_per_second += packetiser.cadence().packets_per_second() * static_cast<double>(8 * bytes);
   }
-  for (media::Sender& sender : senders) {
+  for (auto& [sender, port, dscp] : senders) {
     if (!sender.packetiser().cadence().is_video()) sender.set_audio_rate(bits_per_second);
   }
 }
@@ -61,19 +43,29 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
       show_(config.keeper ? config.keeper->routing.show.uid : 0),
       has_controller_(config.keeper.has_value()),
       timekeeper_(config.timing, platform, network),
-      receiver_(config.latency, *this) {
-  platform_.reporter.latency_changed(receiver_.latency(), {}, false);
+      engine_(config.latency, platform.media_thread ? *platform.media_thread : static_cast<MediaPlatform&>(*this),
+              *this, platform.media_thread ? media::Threads::two : media::Threads::one),
+      receiver_(engine_.receiver()) {
   receiver_.set_plant_id(platform_.keys.ring().plant_id);
   reconfigure(config);
+  if (platform_.media_thread) platform_.media_thread->start(engine_);
+}
+
+Device::~Device() {
+  if (platform_.media_thread) platform_.media_thread->stop();
+}
+
+void Device::shut_down() {
+  if (platform_.media_thread) platform_.media_thread->stop();
+  receiver_.leave_all();
 }
 
 void Device::reconfigure(const DeviceConfig& config) {
   at_ease_ = false;
   if (time_kept_) keep_time();
-  mute_when_unlocked_ = config.mute_when_unlocked;
+  engine_.set_mutes_when_unlocked(config.mute_when_unlocked);
   timekeeper_.reconfigure(config.timing);
-  receiver_.set_namings(config.namings, has_controller_, config.known_fingerprints);
-  receiver_.set_wrong_inputs(config.wrong_inputs);
+  receiver_.set_namings(config.namings, has_controller_, config.known_fingerprints, config.wrong_inputs);
   receiver_.set_latency(config.latency, config.latency_change, config.show_version);
   set_senders(config);
   if (!config.keeper) {
@@ -92,22 +84,24 @@ void Device::reconfigure(const DeviceConfig& config) {
 }
 
 void Device::set_senders(const DeviceConfig& config) {
-  std::vector<media::Sender> senders;
+  std::vector<MediaEngine::Sending> senders;
   for (const media::Stream& stream : config.streams) {
-    const auto goes_on = std::ranges::find_if(senders_, [&](const media::Sender& sender) {
-      return sender.packetiser().ssrc() == media::Packetiser(stream).ssrc();
-    });
-    senders.push_back(goes_on == senders_.end() ? media::Sender(stream, config.latency) : *goes_on);
-    senders.back().reconfigure(stream, media::naming_of(stream.uid, config.namings));
+    const auto goes_on = std::ranges::find(
+        senders_, media::ssrc_of(stream), [](const MediaEngine::Sending& it) { return it.sender.packetiser().ssrc(); });
+    auto& [sender, port, dscp] =
+        senders.emplace_back(goes_on == senders_.end() ? MediaEngine::Sending{{stream, config.latency}} : *goes_on);
+    sender.reconfigure(stream, media::naming_of(stream.uid, config.namings));
+    dscp = sender.packetiser().cadence().is_video() ? network_.marks().video : network_.marks().audio;
   }
   senders_ = std::move(senders);
   pace_catching_up(senders_);
-  tagged_keys_.reset();
+  key_state_.reset();
   fingerprints_ = config.sent_fingerprints;
   fingerprints_.resize(senders_.size());
   is_from_file_ = config.show_version == 0;
   saying_.reset();
-  tell_senders();
+  follow_keys();
+  follow_contact(platform_.clock.now());
 
   if (config.announced.empty()) {
     announcer_.reset();
@@ -117,31 +111,38 @@ void Device::set_senders(const DeviceConfig& config) {
   }
 }
 
-void Device::tell_senders() {
+void Device::publish_senders() {
   const media::LatencyClaim& claim = receiver_.latency_tracker().own();
-  for (media::Sender& sender : senders_)
+  std::vector<platform::MediaThread::SourcePort> ports;
+  for (auto& [sender, port, dscp] : senders_) {
     sender.set_latency(receiver_.latency(), claim, has_controller_, platform_.keys.ring().plant_id);
+    for (const Leg leg : kLegs) {
+      const std::uint16_t groups = sender.stream().flows[leg].group.port;
+      ports.push_back({port.value_or(groups), groups});
+    }
+  }
+  if (platform_.media_thread) platform_.media_thread->set_source_ports(std::move(ports));
+  engine_.set_senders(senders_);
 }
 
-void Device::tag_senders() {
+/// True if the keys or this device's addresses have changed, and with them what the senders say.
+bool Device::follow_keys() {
+  const KeyState state{
+      platform_.keys.revision(), {network_.address(Leg::red), network_.address(Leg::blue)}, has_earlier_builds_};
+  if (std::exchange(key_state_, state) == state) return false;
   const routing::Keyring& ring = platform_.keys.ring();
-  if (!ring.is_secret()) return;
-  const PerLeg<wire::Ipv4> addresses{network_.address(Leg::red), network_.address(Leg::blue)};
-  if (tagged_keys_ == platform_.keys.revision() && tagged_addresses_ == addresses) return;
-  tagged_keys_ = platform_.keys.revision();
-  tagged_addresses_ = addresses;
-  for (media::Sender& sender : senders_) {
-    const media::Stream& stream = sender.stream();
-    media::SourceTags tags;
-    if (needs_tag(ring, stream, Leg::red) || needs_tag(ring, stream, Leg::blue))
-      tags.generations = static_cast<std::uint8_t>(std::min(ring.generations.size(), tags.by_generation.size()));
-    for (std::size_t age = 0; age < tags.generations; ++age) {
-      for (const Leg leg : kLegs)
-        tags.by_generation[age][leg] =
-            source_tag(ring.generations[ring.generations.size() - 1 - age], stream.sender, leg, addresses[leg]);
-    }
-    sender.set_tags(tags);
+  for (auto& [sender, port, dscp] : senders_) {
+    sender.set_tags(source_tags(ring, sender.stream(), state.addresses));
+    port.reset();
+    if (sender.stream().flows.red.source == wire::Ipv4{}) port = media::pairing_port(state.addresses);
   }
+  SourceKeys keys;
+  // Earlier builds refuse a key file that has a plant number.
+  if (ring.is_secret() && !(has_earlier_builds_ && ring.plant_id == 0)) {
+    for (const routing::KeyGeneration& generation : ring.generations) keys.generations.push_back(generation.plant);
+  }
+  engine_.set_source_keys(std::move(keys));
+  return true;
 }
 
 /// A sender says its fingerprints only while it may have missed a rename, so that the usual packet has none.
@@ -158,8 +159,9 @@ void Device::follow_contact(LocalTime now) {
       const bool is_said = saying == Saying::all || (saying != Saying::nothing && !(fingerprint & media::kOfRoutes));
       if (is_said && said.count < said.all.size()) said.all[said.count++] = fingerprint;
     }
-    senders_[each].set_fingerprints(said);
+    senders_[each].sender.set_fingerprints(said);
   }
+  publish_senders();
 }
 
 void Device::hear_notice(const wire::Datagram& datagram) {
@@ -184,15 +186,6 @@ void Device::answer_dispute(LocalTime now) {
   }
 }
 
-bool Device::admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) {
-  const routing::Keyring& ring = platform_.keys.ring();
-  // Earlier builds refuse a key file that has a plant number.
-  if (!needs_tag(ring, stream, leg) || (has_earlier_builds_ && ring.plant_id == 0)) return true;
-  return tag && std::ranges::any_of(ring.generations, [&](const routing::KeyGeneration& keys) {
-           return tag == source_tag(keys, stream.sender, leg, address);
-         });
-}
-
 /// A host hears its own stream only if it asks for it by source.
 wire::Ipv4 Device::source_of(const media::Stream& stream, Leg leg) const {
   const wire::Ipv4 source = stream.flows[leg].source;
@@ -210,12 +203,9 @@ void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arri
   }
   if (datagram.destination == wire::kSapGroup) return receiver_.on_announcement(datagram.payload);
 
+  if (platform_.media_thread) return platform_.reporter.discarded(port_of(leg), platform::Discard::unwanted);
   begin_turn();
-  using Verdict = media::Receiver::Verdict;
-  const Verdict verdict = receiver_.on_datagram(leg, datagram, arrived);
-  if (verdict == Verdict::taken) return;
-  platform_.reporter.discarded(
-      port_of(leg), verdict == Verdict::malformed ? platform::Discard::malformed : platform::Discard::unwanted);
+  engine_.on_datagram(leg, datagram, arrived);
 }
 
 void Device::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
@@ -236,7 +226,8 @@ LocalTime Device::run() {
   due = std::min(due, run_media());
   if (announcer_) due = std::min(due, announce());
   if (keeper_) due = std::min({due, keeper_->run(timekeeper_.samples(), timekeeper_.status()), run_herald()});
-  at_ease_ = timekeeper_.samples().count() && receiver_.patched();
+  engine_.set_meter_stride(metered_until_ ? media::meter_stride(receiver_.outputs_in_use()) : 0);
+  at_ease_ = !platform_.media_thread && timekeeper_.samples().count() && receiver_.patched();
   return due;
 }
 
@@ -245,7 +236,7 @@ LocalTime Device::run_herald() {
   if (!status_reporter_->has_news(timekeeper_)) return status_reporter_->due();
   if (metered_until_ < platform_.clock.now()) metered_until_.reset();
   routing::Bulletin& bulletin = status_reporter_->bulletin();
-  meter_.take(bulletin.readings, bulletin.sequence % kReadingsToAPicture == 0);
+  receiver_.take_readings(bulletin.readings, bulletin.sequence % kReadingsToAPicture == 0);
   status_reporter_->send(metered_until_ ? kMeterInterval : routing::kBulletinInterval);
   return status_reporter_->due();
 }
@@ -259,19 +250,36 @@ LocalTime Device::announce() {
 
 LocalTime Device::run_media() {
   const std::optional<Timeline>& clock = timekeeper_.samples().count();
-  if (!clock) return LocalTime::never();
+  const LocalTime now = platform_.clock.now();
+  if (follow_keys()) publish_senders();
+  if (clock) {
+    follow_contact(now);
+    answer_dispute(now);
+  }
+  const LocalTime engine_due = platform_.media_thread ? LocalTime::never() : engine_.run();
+  const ShowTime receiver_due = receiver_.run();
+  if (clock && receiver_due != ShowTime::never())
+    time_due_ = std::min(time_due_, clock->local_time(receiver_due) + 2ns);
+  take_findings();
+  return std::min(engine_due, time_due_);
+}
 
-  const LocalTime local_now = platform_.clock.now();
-  const ShowTime now = clock->show_time(local_now);
-  ShowTime media_due = ShowTime::never();
-  tag_senders();
-  follow_contact(local_now);
-  answer_dispute(local_now);
-  for (media::Sender& sender : senders_) media_due = std::min(media_due, send_due(sender, now));
-  media_due = std::min(media_due, receiver_.run());
-  if (media_due == ShowTime::never()) return LocalTime::never();
-  // local_time() may round to just before the instant, which would cost a second turn.
-  return std::max(clock->local_time(media_due) + 2ns, local_now + kShortestSleep);
+void Device::take_gaps() {
+  engine_.findings().gaps.consume_all([this](const media::Gap& gap) {
+    if (keeper_) keeper_->logbook().note_gap(gap);
+  });
+}
+
+void Device::take_findings() {
+  take_gaps();
+  if (!keeper_) return;
+  MediaEngine::Findings& findings = engine_.findings();
+  auto& log = keeper_->logbook();
+  const std::uint64_t lost = findings.gaps_lost.get();
+  log.note_lost(lost - std::exchange(gaps_lost_, lost));
+  for (; differing_copies_ < findings.differing_copies.get(); ++differing_copies_) log.note_differing_copy();
+  if (findings.has_stats && findings.has_stats.exchange(false))
+    receiver_.take_stats([&](const media::RouteStats& stats) { log.note_stats(stats); });
 }
 
 // After a pause the lock state is stale, and it must be true before the first block is marked with it.
@@ -280,7 +288,7 @@ void Device::begin_turn() {
   if (time_kept_ == now) return;
   if (at_ease_ && now < time_due_) {
     time_kept_ = now;
-    return receiver_.move_to(now);
+    return engine_.begin_turn(now);
   }
   keep_time();
 }
@@ -291,45 +299,19 @@ LocalTime Device::keep_time() {
   time_kept_ = platform_.clock.now();
   const timing::SampleClock& samples = timekeeper_.samples();
   if (!samples.count()) return time_due_;
-  receiver_.set_clock(*samples.count(), *time_kept_, samples.renumbering());
-  receiver_.note_whether_time_is_known(timekeeper_.knows_show_time(), !timekeeper_.follows_stock_clock());
-  receiver_.note_time_name(timekeeper_.time_name(), timekeeper_.has_latest_time_unbacked());
-  receiver_.note_clock_error(timekeeper_.estimate_error());
-  const bool muted = mute_when_unlocked_ && timekeeper_.status().state == timing::LockState::unlocked;
-  if (std::exchange(muted_, muted) != muted) {
-    const ShowTime from = samples.count()->show_time(*time_kept_) + (muted ? receiver_.mute_notice() : 0ns);
-    receiver_.note_muted(muted, platform_.converters.set_muted(muted, media::sample_at(from)));
+  const bool is_unlocked = timekeeper_.status().state == timing::LockState::unlocked;
+  // Should control stall, the engine takes the lock to have lapsed.
+  const LocalTime unlocked_from = is_unlocked ? kLongAgo : std::max(time_due_, *time_kept_ + timing::kLeaderTimeout);
+  receiver_.set_clock(*samples.count(), *time_kept_, samples.renumbering(),
+                      {timekeeper_.knows_show_time(), !timekeeper_.follows_stock_clock(), timekeeper_.time_name(),
+                       timekeeper_.has_latest_time_unbacked(), timekeeper_.estimate_error(), unlocked_from,
+                       samples.off_course_until()});
+  if (!platform_.media_thread) {
+    engine_.begin_turn(*time_kept_);
+  } else if (std::exchange(was_unlocked_, is_unlocked) != is_unlocked) {
+    platform_.media_thread->wake();
   }
   return time_due_;
-}
-
-ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
-  const media::Stream& stream = sender.stream();
-  const bool video = sender.packetiser().cadence().is_video();
-  const std::uint8_t dscp = video ? network_.marks().video : network_.marks().audio;
-  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
-
-  if (!platform_.converters.has_source(stream)) return now + kSourceWait;
-  const Duration delay = platform_.converters.capture_delay(stream);
-  std::optional<std::uint16_t> port;
-  if (stream.flows.red.source == wire::Ipv4{})
-    port = media::pairing_port({network_.address(Leg::red), network_.address(Leg::blue)});
-  while (const auto packet = sender.due(now - delay)) {
-    if (sender.is_behind(now) && !sender.keeps_up(platform_.converters.read_clock().value_or(now), delay)) continue;
-    const media::Packetiser::Blank blank =
-        sender.packetiser().begin(*packet, buffer, sender.tell(receiver_.renumbering()), sender.info());
-    if (!platform_.converters.capture(stream, *packet, blank.content)) {
-      if (!platform_.converters.has_lost_capture()) break;
-      sender.leave_out();
-      continue;
-    }
-    for (const Leg leg : kLegs) {
-      const wire::Endpoint group = stream.flows[leg].group;
-      network_.send(leg, {{.port = port.value_or(group.port)}, group, dscp, blank.packet}, platform::kNoStamp);
-    }
-    sender.sent();
-  }
-  return sender.next_time() + delay;
 }
 
 void Device::join(const media::Stream& stream) {
@@ -344,49 +326,6 @@ void Device::leave(const media::Stream& stream) {
     if (stream.flows[leg].exists()) network_.leave(leg, stream.flows[leg].group, source_of(stream, leg));
     if (stream.is_foreign_on_show_time()) network_.leave(leg, wire::kSapGroup, {});
   }
-}
-
-media::HandOver Device::play(media::Block block) {
-  const bool unlocked = timekeeper_.status().state == timing::LockState::unlocked;
-  if (muted_ == true) return media::HandOver::muted;
-  block.unlocked |= unlocked || timekeeper_.samples().is_off_course(platform_.clock.now());
-  // A block that a sound card refuses may still sound on the outputs that the card has.
-  if (metered_until_) meter_.measure(block);
-  if (!platform_.converters.play(block)) return media::HandOver::too_late;
-  return media::HandOver::played;
-}
-
-void Device::route_started(const media::Route& route, media::SampleTime from) {
-  platform_.reporter.route_started(route, from);
-}
-
-void Device::route_stopped(media::OutputId output, media::SampleTime from) {
-  platform_.reporter.route_stopped(output, from);
-}
-
-void Device::route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) {
-  platform_.reporter.route_renumbered(route, from, to);
-}
-
-void Device::latency_changed(Duration latency, media::SampleTime from) {
-  at_ease_ = false;
-  platform_.reporter.latency_changed(latency, from, receiver_.latency_tracker().is_overruled());
-  tell_senders();
-}
-
-void Device::copies_differ(const media::Stream& /*stream*/) {
-  if (keeper_) keeper_->logbook().note_differing_copy();
-}
-
-void Device::gap(const media::Gap& gap) {
-  at_ease_ = false;
-  platform_.reporter.gap(gap);
-  if (keeper_) keeper_->logbook().note_gap(gap);
-}
-
-void Device::route_stats(const media::RouteStats& stats) {
-  platform_.reporter.route_stats(stats);
-  if (keeper_) keeper_->logbook().note_stats(stats);
 }
 
 }  // namespace corvane::nodes

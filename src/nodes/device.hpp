@@ -4,10 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "media/meter.hpp"
-#include "media/receiver.hpp"
-#include "media/sender.hpp"
 #include "nodes/announcer.hpp"
+#include "nodes/media_engine.hpp"
 #include "nodes/route_keeper.hpp"
 #include "nodes/status_reporter.hpp"
 #include "nodes/timekeeper.hpp"
@@ -34,10 +32,11 @@ struct DeviceConfig {
   std::vector<media::Fingerprint> wrong_inputs{};
 };
 
-/// Sends and plays nothing until it has show time.
-class Device final : public platform::Host, private media::ReceiverActions {
+/// This is its control side, which tells a MediaEngine what to do. It sends and plays nothing until it has show time.
+class Device final : public platform::Host, private media::ReceiverActions, private platform::MediaPlatform {
  public:
   Device(const DeviceConfig& config, const platform::Platform& platform, platform::Network& network);
+  ~Device() override;
 
   /// Touches only what differs. Its uid is the same.
   void reconfigure(const DeviceConfig& config);
@@ -53,7 +52,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
   void set_earlier_builds(bool present) { has_earlier_builds_ = present; }
 
   /// Silences its outputs and leaves its streams, before it is replaced on the same network.
-  void shut_down() { receiver_.leave_all(); }
+  void shut_down();
 
   /// What goes on in the hardware when one device replaces another within a power-up.
   struct Hardware {
@@ -76,8 +75,8 @@ class Device final : public platform::Host, private media::ReceiverActions {
 
  private:
   void set_senders(const DeviceConfig& config);
-  void tell_senders();
-  void tag_senders();
+  void publish_senders();
+  bool follow_keys();
   void follow_contact(LocalTime now);
   void hear_notice(const wire::Datagram& datagram);
   void answer_dispute(LocalTime now);
@@ -87,24 +86,34 @@ class Device final : public platform::Host, private media::ReceiverActions {
   LocalTime announce();
   LocalTime run_media();
   LocalTime run_herald();
-  ShowTime send_due(media::Sender& sender, ShowTime now);
+  void take_gaps();
+  void take_findings();
 
   void join(const media::Stream& stream) override;
   void leave(const media::Stream& stream) override;
-  void route_added(const media::Route& route) override { meter_.fit(route); }
-  bool admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) override;
-  media::HandOver play(media::Block block) override;
-  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override {
-    return platform_.converters.take_outage(now);
+  void wake_player() override { platform_.media_thread->wake(); }
+  void latency_adopted() override {
+    at_ease_ = false;
+    publish_senders();
   }
-  void route_started(const media::Route& route, media::SampleTime from) override;
-  void route_stopped(media::OutputId output, media::SampleTime from) override;
-  void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override;
-  void latency_changed(Duration latency, media::SampleTime from) override;
-  void gap_noticed(const media::Gap& gap) override { platform_.reporter.gap_noticed(gap); }
-  void copies_differ(const media::Stream& stream) override;
-  void gap(const media::Gap& gap) override;
-  void route_stats(const media::RouteStats& stats) override;
+
+  // For an engine that has no thread of its own.
+  platform::Converters& converters() override { return platform_.converters; }
+  platform::Reporter& reporter() override { return platform_.reporter; }
+  void send(Leg leg, const wire::Datagram& datagram) override { network_.send(leg, datagram, platform::kNoStamp); }
+  void wake_control() override {
+    at_ease_ = false;
+    take_gaps();
+  }
+
+  /// What the senders' tags and the engine's keys were made from.
+  struct KeyState {
+    std::uint32_t revision = 0;
+    PerLeg<wire::Ipv4> addresses;
+    bool has_earlier_builds = false;
+
+    bool operator==(const KeyState&) const = default;
+  };
 
   platform::Platform platform_;
   platform::Network& network_;
@@ -112,12 +121,11 @@ class Device final : public platform::Host, private media::ReceiverActions {
   Uid show_;
   LocalTime next_notice_;  ///< of its latency, at the earliest
   bool has_controller_;
-  bool mute_when_unlocked_ = false;
-  std::optional<bool> muted_;  ///< as the converters were last told
-  bool at_ease_ = false;       ///< nothing but media has come since the last run(), and no route waits to retire
-  LocalTime time_due_;         ///< when the timekeeper next needs a turn, if it hears nothing
+  std::optional<bool> was_unlocked_;  ///< when a media thread was last woken for that
+  bool at_ease_ = false;              ///< nothing but media has come since the last run(), and no route waits to retire
+  LocalTime time_due_;                ///< when the timekeeper next needs a turn, if it hears nothing
   HostTimekeeper timekeeper_;
-  std::vector<media::Sender> senders_;
+  std::vector<MediaEngine::Sending> senders_;                  ///< as control describes them. The engine's copies send
   std::vector<std::vector<media::Fingerprint>> fingerprints_;  ///< for each sender
   bool is_from_file_ = true;
   Contact contact_;
@@ -125,12 +133,13 @@ class Device final : public platform::Host, private media::ReceiverActions {
   enum class Saying : std::uint8_t { nothing, all, all_but_routes };
   std::optional<Saying> saying_;
   bool has_earlier_builds_ = false;
-  PerLeg<wire::Ipv4> tagged_addresses_;
-  std::optional<std::uint32_t> tagged_keys_;  ///< the revision of the keys that the senders' tags were made with
-  media::Receiver receiver_;
+  std::optional<KeyState> key_state_;
+  std::uint64_t gaps_lost_ = 0;  ///< of the engine's findings, as last taken
+  std::uint64_t differing_copies_ = 0;
+  MediaEngine engine_;
+  media::Receiver& receiver_;
   std::optional<RouteKeeper> keeper_;
   std::optional<StatusReporter> status_reporter_;  ///< if it has a keeper
-  media::Meter meter_;
   std::optional<LocalTime> metered_until_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran
   std::optional<Announcer> announcer_;

@@ -26,6 +26,7 @@ platform::Platform with_disk(const platform::Platform& platform, platform::Disk&
                           disk,           platform.keys,       platform.entropy};
   copy.panel = platform.panel;
   copy.serial = platform.serial;
+  copy.media_thread = platform.media_thread;
   return copy;
 }
 

@@ -39,6 +39,10 @@ class RouteKeeper final : private routing::Playout {
   }
   void begin_regardless(const media::Route& route) override { receiver_.begin_regardless(route); }
   bool patched() const override { return receiver_.patched(); }
+  std::optional<media::SampleTime> patch_stamp() const override {
+    const media::SampleTime stamp = receiver_.patch_stamp();  // zero before show time
+    return stamp == media::SampleTime{} ? stamp : stamp + media::samples_in(renumbering_);
+  }
   std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const override {
     return receiver_.last_arrival(stream, leg);
   }

@@ -12,6 +12,8 @@
 
 namespace corvane::platform {
 
+class MediaThread;
+
 struct Platform {
   Clock& clock;
   Converters& converters;
@@ -22,6 +24,7 @@ struct Platform {
   Panel* panel = nullptr;
   Disk* link_disk = nullptr;  ///< for the clock's round trips, apart so that their writes never hold up a route's
   std::uint64_t serial = 0;   ///< of the hardware. It outlasts the disk, and a copy of the box has another
+  MediaThread* media_thread = nullptr;  ///< without one, a device's engine takes its turns within the device's own
 };
 
 }  // namespace corvane::platform

@@ -51,12 +51,12 @@ class Reporter {
 
   /// Just after its deadline, in case the power goes. gap() follows for the same packets once it is known whether they
   /// are late or lost. The notices for an output lapse when its route is stopped or renumbered.
-  virtual void gap_noticed(const media::Gap& /*gap*/) {}
+  virtual void gap_noticed(const media::Stream& /*stream*/, const media::Gap& /*gap*/) {}
 
-  virtual void gap(const media::Gap& gap) = 0;
+  virtual void gap(const media::Stream& stream, const media::Gap& gap) = 0;
 
   /// Once a second for each route.
-  virtual void route_stats(const media::RouteStats& stats) = 0;
+  virtual void route_stats(const media::Stream& stream, const media::RouteStats& stats) = 0;
 
   virtual void discarded(PortId port, Discard why) = 0;
 };

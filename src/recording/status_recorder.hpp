@@ -9,7 +9,6 @@
 #include "evidence/stream_numbers.hpp"
 #include "platform/reporter.hpp"
 #include "recording/discard_counter.hpp"
-#include "recording/route_numbers.hpp"
 #include "recording/witness.hpp"
 #include "show/identity.hpp"
 #include "timing/limits.hpp"
@@ -53,7 +52,6 @@ class StatusRecorder final : public platform::Reporter {
   }
   void route_started(const media::Route& route, media::SampleTime from) override {
     const StreamId stream = streams_.of(route.stream);
-    routes_.note_start(route, stream, from);
     if (media::is_foreign(stream)) describe(stream, route.stream.format);
     witness_.write(
         evidence::RouteStarted{route.output, route.channels, stream, route.first_channel, route.delay_samples, from});
@@ -74,15 +72,26 @@ class StatusRecorder final : public platform::Reporter {
   void table_status(const routing::TableStatus& status) override { witness_.write(status); }
   void place_changed(Uid node, timing::ClockIdentity clock) override { witness_.write(evidence::Placed{node, clock}); }
   void obeyed(platform::Button button) override { witness_.write(evidence::Obeyed{button}); }
-  void gap_noticed(const media::Gap& gap) override { witness_.write(evidence::Missed{routes_.numbered(gap)}); }
-  void gap(const media::Gap& gap) override { witness_.write(routes_.numbered(gap)); }
-  void route_stats(const media::RouteStats& stats) override { witness_.write(routes_.numbered(stats)); }
+  void gap_noticed(const media::Stream& stream, const media::Gap& gap) override {
+    witness_.write(evidence::Missed{numbered(stream, gap)});
+  }
+  void gap(const media::Stream& stream, const media::Gap& gap) override { witness_.write(numbered(stream, gap)); }
+  void route_stats(const media::Stream& stream, const media::RouteStats& stats) override {
+    witness_.write(numbered(stream, stats));
+  }
   void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }
 
   /// The records have only numbers, so names go this way to whoever wants them.
   std::function<void(StreamId number, bool is_foreign, std::string_view name)> on_name;
 
  private:
+  /// A node keeps its number for a stream that changes its sender or format, and the manifest does not.
+  template <class Report>
+  Report numbered(const media::Stream& stream, Report report) const {
+    report.stream = streams_.of(stream);
+    return report;
+  }
+
   timing::ClockIdentity number_of(timing::ClockIdentity clock) const {
     const auto found = grandmasters_.find(clock);
     return found == grandmasters_.end() ? clock : evidence::clock_number(found->second);
@@ -99,7 +108,6 @@ class StatusRecorder final : public platform::Reporter {
   bool has_lapsed_ = false;
   Duration latency_;
   const evidence::StreamNumbers& streams_;
-  RouteNumbers routes_;
   Witness& witness_;
   DiscardCounter& ports_;
 };

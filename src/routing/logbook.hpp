@@ -22,6 +22,7 @@ class Logbook {
   void note_carrier(Leg leg, bool up);
   void note_gap(const media::Gap& gap);
   void note_stats(const media::RouteStats& stats);
+  void note_lost(std::uint64_t incidents) { lost_ += incidents; }
   void note_differing_copy() { ++differing_copies_; }
 
   bool has_incidents() const { return !incidents_.empty(); }

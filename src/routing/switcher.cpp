@@ -270,6 +270,7 @@ void Switcher::keep_to_cues(media::SampleTime from) {
 }
 
 void Switcher::take_hold(LocalTime now) {
+  last_.from = playout_.patch_stamp().value_or(last_.from);
   std::vector<Watched> watched;
   for (const media::Route& route : patched_) {
     const auto before = std::ranges::find(watched_, route, &Watched::route);

@@ -21,6 +21,8 @@ class Playout {
   virtual media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) = 0;
   virtual void begin_regardless(const media::Route& route) = 0;
   virtual bool patched() const = 0;
+  /// Once patched(). It is later than patch() said if the engine had played past that. Empty if that cannot happen.
+  virtual std::optional<media::SampleTime> patch_stamp() const { return std::nullopt; }
   virtual std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const = 0;
   /// True if both legs are known to have brought the same packet last.
   virtual bool has_same_last_packet(const media::Stream& /*stream*/) const { return false; }

@@ -37,7 +37,8 @@ class SampleClock {
   Duration renumbering() const { return renumbering_; }
   std::optional<Timeline> show_time() const;
 
-  /// Whether it has more than a few microseconds still to slew. The node's clock may have arrived sooner.
+  /// Until when it has more than a few microseconds still to slew. The node's clock may have arrived sooner.
+  LocalTime off_course_until() const { return off_course_until_; }
   bool is_off_course(LocalTime now) const { return now < off_course_until_; }
 
   /// When follow() must next be called, to end a slew.

@@ -207,7 +207,7 @@ TEST_F(TwoTimes, OneWhoseOwnClockMayBeFurtherOutThanThatPlaysOn) {
   send(4000, 7000, 0ms, 40ms);
   bench.run_until(bench.sent(4500));
   bench.renumbering = 50ms;
-  bench.receiver.note_clock_error(100ms);
+  bench.clock.error = 100ms;
   bench.run_until(bench.sent(7002));
   EXPECT_EQ(lateness().rbegin()->first, 6999);
 }

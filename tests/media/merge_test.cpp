@@ -281,9 +281,9 @@ TEST(Merge, WhatWasMutedAsItFiredIsAGapEvenAfterItsRouteHasGone) {
   bench.arrive_on_both(0, 1000);
   bench.finish(1000);
   bench.run_until(bench.deadline(2290));
-  bench.receiver.note_muted(true, sample_at(bench.deadline(2300)));
+  bench.receiver.player().note_muted(true, sample_at(bench.deadline(2300)));
   bench.run_until(bench.deadline(2500));
-  bench.receiver.note_muted(false, sample_at(bench.now));
+  bench.receiver.player().note_muted(false, sample_at(bench.now));
   bench.run_until(bench.deadline(3100));
   EXPECT_THAT(bench.missed(), ElementsAre(Missed{300, 200, GapCause::muted}));
 }

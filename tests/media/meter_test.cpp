@@ -14,33 +14,26 @@ using testing::ElementsAre;
 TEST(Meter, HoldsThePeakOfEachRoutedChannelUntilItIsTaken) {
   const Route route{{.format = AudioFormat{3, 2}}, 1, 2, 4};
   const std::vector<std::uint8_t> samples{0x7f, 0xff, 0xff, 0x10, 0, 0, 0, 0, 0, 0, 0, 0, 0xe0, 0, 0, 0x80, 0, 0};
-  Meter meter;
-  meter.fit(route);
+  Meter meter(route);
   meter.measure({.route = route, .content = samples});
-  std::vector<Reading> readings;
-  meter.take(readings, true);
-  ASSERT_EQ(readings.size(), 1u);
-  EXPECT_EQ(readings[0].output, 4);
-  EXPECT_THAT(readings[0].peaks, ElementsAre(0x2000, 0x8000));
-
-  meter.take(readings, true);
-  EXPECT_TRUE(readings.empty());
+  const Reading reading = meter.take(true).value();
+  EXPECT_EQ(reading.output, 4);
+  EXPECT_THAT(reading.peaks, ElementsAre(0x2000, 0x8000));
+  EXPECT_FALSE(meter.take(true));
 }
 
 TEST(Meter, ShrinksAPictureOfAnyShapeAndFillsEveryPixel) {
   for (const VideoFormat format : {VideoFormat{64, 36}, VideoFormat{190, 50}, VideoFormat{1920, 1080}}) {
     const Route route{{.format = format}};
     const Raster raster(format);
-    Meter meter;
-    meter.fit(route);
+    Meter meter(route);
     for (int packet = 0; packet < raster.packets(); ++packet) {
       const std::vector<std::uint8_t> white(raster.segments(packet).pixel_bytes(), 0xff);
       meter.measure({.route = route, .packet = 7 * raster.packets() + packet, .content = white});
     }
-    std::vector<Reading> readings;
-    meter.take(readings, true);
-    EXPECT_EQ(readings.at(0).picture.width, 64);
-    EXPECT_THAT(readings[0].picture.pixels, testing::Each(0xff));
+    const Thumbnail picture = meter.take(true).value().picture;
+    EXPECT_EQ(picture.width, 64);
+    EXPECT_THAT(picture.pixels, testing::Each(0xff));
   }
 }
 
@@ -49,11 +42,10 @@ TEST(Meter, AllocatesNothingForAFirstReadingOrWhileAnOutputChangesItsRoute) {
   const Route routes[] = {
       {{.format = AudioFormat{8, 2}}, 0, 8}, {{.format = AudioFormat{8, 2}}, 0, 1}, {{.format = format}}};
   const std::vector<std::uint8_t> content(Raster(format).segments(0).pixel_bytes());
-  Meter meter;
   const std::uint64_t at_first = test::allocations();
-  for (const Route& route : routes) meter.fit(route);
+  Meter meters[] = {Meter(routes[0]), Meter(routes[1]), Meter(routes[2])};
   const std::uint64_t when_fitted = test::allocations();
-  for (const Route& route : routes) meter.measure({.route = route, .content = content});
+  for (const std::size_t each : {0, 1, 2}) meters[each].measure({.route = routes[each], .content = content});
   EXPECT_EQ(test::allocations(), when_fitted);
   EXPECT_GT(when_fitted, at_first);
 }

@@ -37,7 +37,7 @@ struct Missed {
   }
 };
 
-class ReceiverBench : private ReceiverActions {
+class ReceiverBench : private ReceiverActions, private PlayerActions {
  public:
   struct Handed {
     Route route;
@@ -100,13 +100,14 @@ class ReceiverBench : private ReceiverActions {
   /// One turn, with all that has queued up. Calling it far ahead is a freeze.
   void turn(ShowTime at) {
     now = at;
-    receiver.set_clock(Timeline{}, {now.ns}, renumbering);
+    receiver.set_clock(Timeline{}, {now.ns}, renumbering, clock);
     for (; !arrivals_.empty() && arrivals_.begin()->first <= now; arrivals_.erase(arrivals_.begin())) {
       const auto& [arrived, copy] = *arrivals_.begin();
       verdicts.push_back(
-          receiver.on_datagram(copy.leg, {{copy.flow.source}, copy.flow.group, 0, copy.bytes}, {arrived.ns}));
+          receiver.player().on_datagram(copy.leg, {{copy.flow.source}, copy.flow.group, 0, copy.bytes}, {arrived.ns}));
     }
-    wake_ = receiver.run();
+    wake_ = receiver.player().run();
+    wake_ = std::min(wake_, receiver.run());
   }
 
   /// Removes the route from packet `end` on, and runs until all is reported.
@@ -145,7 +146,8 @@ class ReceiverBench : private ReceiverActions {
   std::optional<SampleSpan> outage;  ///< that the converters have yet to tell
   std::optional<std::uint32_t> tag;  ///< that a new source must show, if any
   Duration renumbering{};            ///< of the receiver
-  Receiver receiver{kLatency, *this};
+  ClockQuality clock;
+  Receiver receiver{kLatency, *this, *this};
 
   std::vector<Handed> handed;
   std::vector<Gap> gaps;
@@ -170,12 +172,13 @@ class ReceiverBench : private ReceiverActions {
   bool admits(const Stream&, Leg, wire::Ipv4, std::optional<std::uint32_t> shown) override {
     return !tag || shown == tag;
   }
+  void latency_claimed() override { receiver.hear_senders(); }
   void route_stopped(OutputId, SampleTime) override { noticed.clear(); }
-  void gap_noticed(const Gap& gap) override { noticed.push_back(gap); }
+  void gap_noticed(const Stream&, const Gap& gap) override { noticed.push_back(gap); }
   void copies_differ(const Stream&) override { ++differing_copies; }
-  void route_stats(const RouteStats& report) override { stats.push_back(report); }
+  void route_stats(const Stream&, const RouteStats& report) override { stats.push_back(report); }
 
-  void gap(const Gap& gap) override {
+  void gap(const Stream&, const Gap& gap) override {
     gaps.push_back(gap);
     longest_notice = std::max(longest_notice, now - deadline(gap.first - origin));
   }

@@ -29,20 +29,21 @@ std::vector<Route> every_kind_of_route() {
 }
 
 /// Each packet of each output is played, or reported as a gap, once at most.
-struct Outputs final : ReceiverActions {
+struct Outputs final : ReceiverActions, PlayerActions {
   HandOver play(Block block) override {
     CORVANE_ASSERT(!blob_of(block.content).empty() && played.emplace(block.route.output, block.packet).second);
     return HandOver::played;
   }
-  void gap(const Gap& gap) override {
+  void gap(const Stream&, const Gap& gap) override {
     const auto next = played.lower_bound({gap.output, gap.first});
     CORVANE_ASSERT(next == played.end() || *next >= std::pair(gap.output, gap.first + gap.packets));
   }
   void join(const Stream&) override {}
   void leave(const Stream&) override {}
   void route_started(const Route&, SampleTime) override {}
+  void latency_claimed() override {}  // the receiver takes the claim when it next runs
   void route_stopped(OutputId, SampleTime) override {}
-  void route_stats(const RouteStats&) override {}
+  void route_stats(const Stream&, const RouteStats&) override {}
 
   std::set<std::pair<OutputId, PacketNumber>> played;
 };
@@ -59,10 +60,11 @@ void check_header(Bytes packet) {
 void feed_packets(Bytes input) {
   static const std::vector<Route> routes = every_kind_of_route();
   Outputs outputs;
-  Receiver receiver(4ms, outputs);
+  Receiver receiver(4ms, outputs, outputs);
   LocalTime now;
   const auto wait = [&](Duration span) {
     receiver.set_clock({{}, kStart}, now += span);
+    receiver.player().run();
     receiver.run();
   };
   receiver.patch(routes);
@@ -74,7 +76,7 @@ void feed_packets(Bytes input) {
     const Bytes packet = Bytes(piece).subspan(2);
     check_header(packet);
     const Flow& flow = routes[piece[0] / 2 % routes.size()].stream.flows.red;
-    receiver.on_datagram(leg_of(piece[0] % 2), {{}, flow.group, 0, packet}, now);
+    receiver.player().on_datagram(leg_of(piece[0] % 2), {{}, flow.group, 0, packet}, now);
   }
   wait(1s);
 }

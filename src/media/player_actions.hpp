@@ -1,4 +1,4 @@
-// What a receiver asks of the device around it.
+// What a player asks of the device around it. Every call is made by the media engine, and must be safe in real time.
 #pragma once
 
 #include <cstdint>
@@ -11,16 +11,9 @@ namespace corvane::media {
 
 enum class HandOver : std::uint8_t { played, too_late, muted };
 
-class ReceiverActions {
+class PlayerActions {
  public:
-  virtual ~ReceiverActions() = default;
-
-  /// On each leg that it has.
-  virtual void join(const Stream& stream) = 0;
-  virtual void leave(const Stream& stream) = 0;
-
-  /// During a patch, and so off the media path: the time to make any room that the route's blocks will need.
-  virtual void route_added(const Route&) {}
+  virtual ~PlayerActions() = default;
 
   virtual HandOver play(Block block) = 0;
 
@@ -36,17 +29,17 @@ class ReceiverActions {
   /// A late output moves to its place: the sample that would have been stamped `from` is stamped `to`.
   virtual void route_renumbered(const Route&, SampleTime /*from*/, SampleTime /*to*/) {}
 
-  /// Routes that start from now on have this latency, and the others stop at `from`.
-  virtual void latency_changed(Duration /*latency*/, SampleTime /*from*/) {}
-
-  /// See platform::Reporter.
-  virtual void gap_noticed(const Gap&) {}
-
   /// Two copies of one packet of `stream` have had different content, so one of them was forged.
   virtual void copies_differ(const Stream&) {}
 
-  virtual void gap(const Gap& gap) = 0;
-  virtual void route_stats(const RouteStats& stats) = 0;
+  /// A sender has claimed a latency. Receiver::hear_senders() is to be called now, or soon on control's own thread.
+  virtual void latency_claimed() = 0;
+
+  // See platform::Reporter.
+  virtual void latency_changed(Duration /*latency*/, SampleTime /*from*/, bool /*by_sender*/) {}
+  virtual void gap_noticed(const Stream&, const Gap&) {}
+  virtual void gap(const Stream& stream, const Gap& gap) = 0;
+  virtual void route_stats(const Stream& stream, const RouteStats& stats) = 0;
 };
 
 }  // namespace corvane::media

@@ -1,0 +1,56 @@
+// Reads what senders' packets claim of the latency, and passes the claims on to control.
+#pragma once
+
+#include <array>
+#include <boost/lockfree/spsc_queue.hpp>
+
+#include "base/relaxed.hpp"
+#include "media/latency.hpp"
+#include "media/player_actions.hpp"
+
+namespace corvane::media {
+
+/// No change is set further ahead. One that seems to be was made before show time went back.
+inline constexpr Duration kFurthestLatencyChange = 1s;
+
+/// Safe in real time.
+class LatencyListener {
+ public:
+  explicit LatencyListener(PlayerActions& actions) : actions_(actions) {}
+
+  struct Heard {
+    LatencyClaim claim;
+    LocalTime at;
+  };
+
+  // For the engine.
+
+  /// Whether a packet with no extension says only what is known already.
+  bool is_agreed(std::uint16_t sequence_offset) const { return sequence_offset == agreed_offset_.get(); }
+
+  /// Returns the latency that other receivers may have for a packet with this claim and `stamp`.
+  Duration hear(const LatencyClaim& claim, ShowTime stamp, LocalTime now);
+
+  // For control.
+
+  template <class Visit>
+  void take_claims(const Visit& visit) {
+    claims_.consume_all([&](const Heard& heard) {
+      last_taken_ = heard.claim;
+      visit(heard);
+    });
+  }
+
+  /// After each change of `tracker`, or of the latency that is `in_force`.
+  void follow(const LatencyTracker& tracker, Duration in_force, bool has_controller);
+
+ private:
+  Relaxed<std::uint16_t> agreed_offset_;
+  Relaxed<Duration> files_latency_;  ///< while another file overrules it
+  PlayerActions& actions_;
+  std::optional<LatencyClaim> last_taken_;  ///< by control
+  std::array<Heard, 4> passed_on_{};        ///< lately
+  boost::lockfree::spsc_queue<Heard, boost::lockfree::capacity<16>> claims_;
+};
+
+}  // namespace corvane::media

@@ -1,0 +1,180 @@
+#include "media/packet_intake.hpp"
+
+#include <algorithm>
+
+#include "wire/rtp.hpp"
+
+namespace corvane::media {
+namespace {
+
+bool has_its_tag(const Subscription& subscription, Leg leg, const wire::Datagram& datagram, PlayerActions& actions) {
+  for (std::size_t pair = 0; pair < SourceTags{}.by_generation.size(); ++pair) {
+    if (actions.admits(subscription.stream, leg, datagram.source.address, source_tag_in(datagram.payload, leg, pair)))
+      return true;
+  }
+  return false;
+}
+
+/// For a packet that is sound RTP.
+bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived,
+                        PlayerActions& actions) {
+  const wire::RtpPacket rtp = *wire::parse_rtp(datagram.payload);
+  SourceFilter::Packet packet{
+      leg, {datagram.source.address, rtp.header.ssrc}, std::uint64_t{rtp.header.timestamp} << 32, rtp.payload, arrived};
+  if (!subscription.repacketiser) {
+    if (!subscription.sources->is_chosen(leg, packet.source) && !has_its_tag(subscription, leg, datagram, actions))
+      return false;
+    packet.key |= rtp.header.sequence;
+    packet.port = datagram.source.port;
+  } else if (subscription.packetiser.cadence().is_video()) {
+    // Other makers' packets may be numbered differently on each leg, so a first row and pixel stand for the number.
+    packet.content = rtp.payload.subspan(2);
+    packet.key |= load_be<std::uint32_t>(&packet.content[2]) ^ rtp.payload.size() << 21;
+  } else {
+    packet.key |= rtp.payload.size();
+  }
+  return subscription.sources->takes(packet, subscription.last_arrival);
+}
+
+}  // namespace
+
+Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  Verdict verdict = Verdict::unwanted;
+  index_.for_each_taker(leg, datagram, [&](Subscription& subscription) {
+    verdict = std::min(verdict, subscription.repacketiser ? take_foreign(subscription, leg, datagram, arrived)
+                                                          : take(subscription, leg, datagram, arrived));
+  });
+  return verdict;
+}
+
+[[gnu::always_inline]] inline Verdict PacketIntake::take(Subscription& subscription, Leg leg,
+                                                         const wire::Datagram& datagram, LocalTime arrived) {
+  const auto opened = subscription.packetiser.open(datagram.payload);
+  if (!opened || (opened->ssrc ^ rules_.plant_id) != subscription.packetiser.ssrc() ||
+      !(opened->extension.empty() && has_no_fingerprint(datagram.payload)
+            ? subscription.name.takes_plain_packets()
+            : subscription.name.takes({rules_.names, datagram.payload, opened->extension, clock_.local_now()})) ||
+      (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived, actions_))) [[unlikely]] {
+    refuse(subscription, datagram.payload, arrived);
+    return opened ? Verdict::unwanted : Verdict::malformed;
+  }
+  if (!clock_.is_set()) {
+    subscription.note_arrival(leg, arrived);
+    return Verdict::taken;
+  }
+  const Cadence& cadence = subscription.packetiser.cadence();
+  const Renumbering own = clock_.renumbering();
+  const Duration shift = opened->renumbering.total - own.total;
+  const ShowTime at_sender = clock_.now() - subscription.merged.shift_in_use(clock_.now()).value_or(shift);
+  if (at_sender < ShowTime{} || at_sender > kLastCount) return Verdict::malformed;
+  const auto packet = cadence.packet_at(cadence.moved(opened->place, -opened->renumbering.total), at_sender);
+  if (!packet) return Verdict::malformed;
+  const auto sequence_offset = static_cast<std::uint16_t>(opened->sequence - *packet);
+  Duration senders_latency{};
+  if (!opened->extension.empty() || !latency_.is_agreed(sequence_offset)) [[unlikely]] {
+    const ShowTime stamp = time_of(cadence.stamp(*packet));
+    // A packet from another time may have been given the wrong number.
+    if (abs(stamp - at_sender) < 1s)
+      senders_latency = hear_latency(opened->extension, sequence_offset, stamp + opened->renumbering.total);
+  }
+  if (subscription.patched_from) [[unlikely]]
+    finish_patch(subscription, *packet + cadence.packets_in(std::max({shift, subscription.merged.alignment().shift(),
+                                                                      subscription.settled_shift.value_or(shift)})));
+  Copy copy = Copy::place(cadence, subscription.merged.latency(), leg, *packet, shift, clock_.show_time_of(arrived),
+                          opened->content);
+  if (copy.margin > -kSettleAfter && !copy.is_stray(clock_.now()) &&
+      !subscription.copies.agrees(leg, *packet, copy.content, arrived)) [[unlikely]]
+    actions_.copies_differ(subscription.stream);
+  if (subscription.copies.is_distrusted(leg, arrived, subscription.last_arrival)) [[unlikely]] {
+    refuse(subscription, datagram.payload, arrived);
+    return Verdict::unwanted;
+  }
+  if (!opened->renumbering.age && !own.age) subscription.settled_shift = shift;
+  copy.unsettled = is_unsettled(opened->renumbering, own, subscription.settled_shift);
+  if (copy.unsettled) [[unlikely]]
+    copy.just_parted = subscription.settled_shift && has_just_parted(opened->renumbering, own);
+  copy.senders_latency = senders_latency;
+  copy.follows_others = opened->follows_others;
+  copy.clock_error = clock_.quality().error;
+  copy.shares_time = clock_.has_the_only_time() && !opened->renumbering.is_adrift && !opened->renumbering.age;
+  copy.has_new_founding = clock_.has_new_founding();
+  if (!copy.shares_time) [[unlikely]]
+    compare_times(opened->renumbering, opened->sequence, copy);
+  offer(subscription, copy, arrived);
+  return Verdict::taken;
+}
+
+void PacketIntake::compare_times(const Renumbering& sender, std::uint16_t sequence, Copy& copy) const {
+  const std::uint32_t own = clock_.renumbering().time_name;
+  if (own == 0 || sender.age) return;
+  if (!sender.is_adrift) {
+    // The sender's time has a quorum now. It is taken for this device's, if that had one later than the old one.
+    copy.shares_founding = clock_.quality().is_latest_unbacked;
+    return;
+  }
+  const std::uint32_t differences = (sender.time_name ^ own) & told_bits(sequence);
+  copy.shares_founding = founding_of(differences) == 0;
+  copy.shares_time = differences == 0 && own != founding_of(own);
+}
+
+/// Returns the latency that others may have for this stamp, which is the sender's, or zero if the packet does not tell.
+Duration PacketIntake::hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp) {
+  const std::optional<LatencyClaim> claim = latency_in(extension, sequence_offset, rules_.names.has_controller);
+  return claim ? latency_.hear(*claim, stamp, clock_.local_now()) : 0ns;
+}
+
+void PacketIntake::refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const {
+  if (!wire::parse_rtp(packet)) return;
+  subscription.heard.refusal.set(arrived);
+  subscription.merged.note_wrong_stream(clock_.now());
+}
+
+Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram,
+                                   LocalTime arrived) {
+  const bool is_sound = subscription.repacketiser->is_sound(datagram.payload);
+  if (!is_sound || !is_from_its_sender(subscription, leg, datagram, arrived, actions_)) {
+    refuse(subscription, datagram.payload, arrived);
+    return is_sound ? Verdict::unwanted : Verdict::malformed;
+  }
+  if (!clock_.is_set()) {
+    subscription.note_arrival(leg, arrived);
+    return Verdict::taken;
+  }
+  // A foreign sender on show time says nothing of renumbering. One with its own clock is placed by our count.
+  const Duration shift = subscription.stream.dialect->clock_offset ? -clock_.renumbering().total : 0ns;
+  const ShowTime at_sender =
+      clock_.show_time_of(arrived) - subscription.merged.shift_in_use(clock_.now()).value_or(shift);
+  const Cadence& cadence = subscription.packetiser.cadence();
+  for (const auto& [packet, content] : subscription.repacketiser->take(leg, datagram.payload, at_sender)) {
+    finish_patch(subscription,
+                 packet + cadence.packets_in(std::max(0ns, subscription.merged.alignment().shift() - shift)));
+    offer(
+        subscription,
+        Copy::place(cadence, subscription.merged.latency(), leg, packet, shift, clock_.show_time_of(arrived), content),
+        arrived);
+  }
+  subscription.heard.has_same_last_packet.set(subscription.repacketiser->has_same_last_packet());
+  if (!subscription.repacketiser->has_wrong_format(leg)) return Verdict::taken;
+  refuse(subscription, datagram.payload, arrived);
+  return Verdict::malformed;
+}
+
+/// A patch is spread over several turns. After a stall, a packet that it applies to may come before the last of them.
+void PacketIntake::finish_patch(const Subscription& subscription, PacketNumber packet) {
+  while (subscription.patched_from && packet >= *subscription.patched_from) steps_.run(1);
+}
+
+[[gnu::always_inline]] inline void PacketIntake::offer(Subscription& subscription, const Copy& copy,
+                                                       LocalTime arrived) {
+  bool in_time = copy.margin > 0ns && !copy.is_stray(clock_.now()) && !copy.unsettled;
+  if (in_time) subscription.newest = std::max(copy.packet, subscription.newest.value_or(copy.packet));
+  // An arrival is a route's proof, so it counts only if the routes can play it.
+  if (MergedStream& stream = subscription.merged; !stream.playouts().empty()) {
+    const bool begins_in_old_place = copy.just_parted && !stream.alignment().is_sounding(clock_.now());
+    in_time = begins_in_old_place ? stream.offer_in_old_place(copy, *subscription.settled_shift, clock_.now())
+                                  : stream.offer(copy, clock_.now());
+  }
+  if (in_time) subscription.note_arrival(copy.leg, arrived);
+}
+
+}  // namespace corvane::media

@@ -1,0 +1,49 @@
+// A packet's way to the merge: it is opened, checked against its stream and its sender, and placed in time.
+#pragma once
+
+#include <utility>
+
+#include "base/step_queue.hpp"
+#include "media/latency_listener.hpp"
+#include "media/media_clock.hpp"
+#include "media/subscription_index.hpp"
+
+namespace corvane::media {
+
+enum class Verdict : std::uint8_t { taken, malformed, unwanted };
+
+/// What control has settled about the packets of every stream.
+struct IntakeRules {
+  std::uint32_t plant_id = 0;  ///< the SSRCs of the show's own streams differ from ssrc_of() by these bits
+  NameRules names;
+};
+
+/// Safe in real time.
+class PacketIntake {
+ public:
+  PacketIntake(const MediaClock& clock, const SubscriptionIndex& index, StepQueue& steps, PlayerActions& actions)
+      : clock_(clock), index_(index), steps_(steps), actions_(actions), latency_(actions) {}
+
+  void swap_rules(IntakeRules& rules) { std::swap(rules_, rules); }
+  LatencyListener& latency_listener() { return latency_; }
+
+  Verdict on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+
+ private:
+  Verdict take(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  Verdict take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
+  void compare_times(const Renumbering& sender, std::uint16_t sequence, Copy& copy) const;
+  void refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;
+  void finish_patch(const Subscription& subscription, PacketNumber packet);
+  void offer(Subscription& subscription, const Copy& copy, LocalTime arrived);
+
+  const MediaClock& clock_;
+  const SubscriptionIndex& index_;
+  StepQueue& steps_;
+  PlayerActions& actions_;
+  IntakeRules rules_;
+  LatencyListener latency_;
+};
+
+}  // namespace corvane::media

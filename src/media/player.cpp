@@ -1,0 +1,42 @@
+#include "media/player.hpp"
+
+namespace corvane::media {
+namespace {
+
+constexpr Duration kPrefetchInterval = 700us;
+
+}  // namespace
+
+void Player::move_to(LocalTime now) {
+  if (mapping_.update()) take_mapping(now);
+  clock_.move_to(now);
+  if (clock_.now() < next_prefetch_) return;
+  next_prefetch_ = clock_.now() + kPrefetchInterval;
+  sweeper_.report_overdue_muting();
+  index_.prefetch();
+}
+
+void Player::take_mapping(LocalTime now) {
+  const bool is_first = !clock_.is_set();
+  clock_.set(mapping_.get());
+  if (!is_first) return;
+  clock_.move_to(now);
+  sweeper_.start();
+  const SampleTime first = whole_millisecond(sample_at(clock_.now()) + 1);
+  for (Subscription* subscription : index_.all()) {
+    for (Playout& playout : subscription->merged.playouts()) playout.hold_until(first);
+  }
+  patcher_.hold_until(first);
+}
+
+ShowTime Player::run() {
+  steps_.run(kStepsInATurn);
+  steps_.release();
+  if (!clock_.is_set()) return ShowTime::never();
+  const ShowTime sweep_due = sweeper_.run();
+  // A route that left its stream in the middle of a round would miss that round's outages.
+  if (sweeper_.is_in_round() || !patcher_.has_stopped_routes()) return sweep_due;
+  return std::min(sweep_due, patcher_.retire(sweeper_.is_muted() ? ShowTime{} : clock_.now() + mute_notice()));
+}
+
+}  // namespace corvane::media

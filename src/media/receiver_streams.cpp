@@ -1,0 +1,138 @@
+// The streams that a Receiver has joined, and what it tells the player about them.
+#include <algorithm>
+
+#include "media/receiver.hpp"
+#include "wire/address_text.hpp"
+#include "wire/sap.hpp"
+#include "wire/sdp.hpp"
+
+namespace corvane::media {
+namespace {
+
+template <class Streams>
+auto* find_stream(Streams& joined, const Stream& wanted) {
+  const auto [first, end] = joined.equal_range(wanted.id);
+  const auto found = std::find_if(first, end, [&](const auto& it) { return it.second.subscription->stream == wanted; });
+  return found == end ? nullptr : &found->second;
+}
+
+std::optional<LocalTime> if_ever(const Relaxed<LocalTime>& heard) {
+  const LocalTime time = heard.get();
+  return time == LocalTime::never() ? std::nullopt : std::optional(time);
+}
+
+}  // namespace
+
+Receiver::Joined& Receiver::subscribe(const Stream& stream) {
+  if (Joined* found = find_stream(joined_, stream)) return *found;
+  Joined& joined =
+      joined_.emplace(stream.id, Joined{std::make_unique<Subscription>(stream, latency_), latency_})->second;
+  name(joined);
+  is_index_stale_ = true;
+  actions_.join(stream);
+  return joined;
+}
+
+void Receiver::leave_unused() {
+  std::vector<Joined> dropped;
+  for (auto each = joined_.begin(); each != joined_.end();) {
+    Joined& joined = each->second;
+    if (joined.is_prepared || joined.routes > 0) {
+      ++each;
+      continue;
+    }
+    actions_.leave(joined.subscription->stream);
+    dropped.push_back(std::move(joined));
+    each = joined_.erase(each);
+  }
+  publish_index(std::move(dropped));
+  publish();
+}
+
+/// The step keeps the `dropped` streams until the player has the new index.
+void Receiver::publish_index(std::vector<Joined> dropped) {
+  if (!std::exchange(is_index_stale_, false) && dropped.empty()) return;
+  std::vector<Subscription*> subscriptions;
+  subscriptions.reserve(joined_.size());
+  for (const auto& [id, joined] : joined_) subscriptions.push_back(joined.subscription.get());
+  player_.steps_.add([this, index = SubscriptionIndex(std::move(subscriptions)), kept = std::move(dropped)]() mutable {
+    std::swap(player_.index_, index);
+    player_.sweeper_.start_round_again();
+  });
+}
+
+void Receiver::publish_rules() {
+  player_.steps_.add([this, rules = rules_]() mutable { player_.intake_.swap_rules(rules); });
+  publish();
+}
+
+void Receiver::set_plant_id(std::uint32_t plant_id) {
+  rules_.plant_id = plant_id;
+  publish_rules();
+}
+
+void Receiver::set_namings(std::vector<Naming> namings, bool has_controller, std::vector<Fingerprint> fingerprints,
+                           std::vector<Fingerprint> wrong_inputs) {
+  rules_.names = {has_controller, rules_.names.expects_to_know_renames, std::move(fingerprints),
+                  std::move(wrong_inputs)};
+  namings_ = std::move(namings);
+  remembers_file_ = true;
+  for (auto& [id, joined] : joined_) name(joined);
+  publish_rules();
+}
+
+void Receiver::set_expects_to_know_renames(bool expects) {
+  if (std::exchange(rules_.names.expects_to_know_renames, expects) != expects) publish_rules();
+}
+
+void Receiver::name(Joined& joined) {
+  Naming naming = naming_of(joined.subscription->stream.uid, namings_);
+  if (joined.namings.empty() || joined.namings.back() != naming) joined.namings.push_back(std::move(naming));
+  player_.steps_.add([check = &joined.subscription->name, kept = &joined.namings.back(),
+                      has_controller = rules_.names.has_controller] { check->set(*kept, has_controller); });
+}
+
+void Receiver::forget_file() {
+  if (!std::exchange(remembers_file_, false)) return;
+  for (const auto& each : joined_)
+    player_.steps_.add([check = &each.second.subscription->name] { check->forget_file(); });
+  publish();
+}
+
+void Receiver::on_announcement(Bytes packet) {
+  const std::string_view text(reinterpret_cast<const char*>(packet.data()), packet.size());
+  for (const auto& [id, joined] : joined_) {
+    Subscription* subscription = joined.subscription.get();
+    const Stream& stream = subscription->stream;
+    const wire::Ipv4 group = (stream.flows.red.exists() ? stream.flows.red : stream.flows.blue).group.address;
+    if (!stream.is_foreign_on_show_time() || text.find(dotted(group)) == text.npos) continue;
+    const auto sdp = wire::parse_sap(packet).and_then([](const wire::Sap& sap) { return wire::parse_sdp(sap.sdp); });
+    const auto is_that_group = [&](const wire::SdpPath& path) { return path.group.address == group; };
+    if (!sdp || !sdp->media.clock_offset || std::ranges::none_of(sdp->paths, is_that_group)) continue;
+    player_.steps_.add(
+        [subscription, offset = *sdp->media.clock_offset] { subscription->repacketiser->hear_announced(offset); });
+  }
+  publish();
+}
+
+const Subscription* Receiver::subscription_to(const Stream& stream) const {
+  const Joined* found = find_stream(joined_, stream);
+  return found ? found->subscription.get() : nullptr;
+}
+
+std::optional<LocalTime> Receiver::last_arrival(const Stream& stream, Leg leg) const {
+  const Subscription* subscription = subscription_to(stream);
+  return subscription ? if_ever(subscription->heard.arrival[leg]) : std::nullopt;
+}
+
+bool Receiver::has_same_last_packet(const Stream& stream) const {
+  const Subscription* subscription = stream.dialect ? subscription_to(stream) : nullptr;
+  return subscription && subscription->heard.has_same_last_packet.get();
+}
+
+std::optional<LocalTime> Receiver::last_refusal(const Stream& stream) const {
+  const Subscription* subscription = subscription_to(stream);
+  return subscription ? if_ever(subscription->heard.refusal) : std::nullopt;
+}
+
+}  // namespace corvane::media

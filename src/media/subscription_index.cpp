@@ -1,0 +1,36 @@
+#include "media/subscription_index.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/prefetch.hpp"
+
+namespace corvane::media {
+
+SubscriptionIndex::SubscriptionIndex(std::vector<Subscription*> subscriptions)
+    : subscriptions_(std::move(subscriptions)) {
+  for (Subscription* subscription : subscriptions_) {
+    for (const Leg leg : kLegs) {
+      const Flow& flow = subscription->stream.flows[leg];
+      memberships_.push_back({key_of(leg, flow.group), flow.source, subscription});
+    }
+  }
+  std::ranges::sort(memberships_, {}, &Membership::key);
+}
+
+// Nearly every stream has a packet each millisecond, and by then the cache has lost it. A packet would wait for its
+// subscription, and then for its slot and its route. Here each of those waits is shared by all the streams.
+void SubscriptionIndex::prefetch() const {
+  constexpr std::size_t kReadByAPacket = 192;
+  corvane::prefetch(memberships_.data(), memberships_.size() * sizeof(Membership));
+  for (const Subscription* subscription : subscriptions_)
+    corvane::prefetch(subscription, sizeof(Subscription) - sizeof(Stream) - sizeof(Cadence) - sizeof(Merge::Run));
+  for (Subscription* subscription : subscriptions_) {
+    MergedStream& stream = subscription->merged;
+    if (stream.playouts().empty()) continue;
+    stream.merge().prefetch();
+    corvane::prefetch(&stream.playouts().front(), kReadByAPacket);
+  }
+}
+
+}  // namespace corvane::media

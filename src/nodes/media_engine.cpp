@@ -1,0 +1,131 @@
+#include "nodes/media_engine.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace corvane::nodes {
+namespace {
+
+/// The soonest that a device asks for its next turn, should its converter's clock be a rounding behind its own.
+constexpr Duration kShortestSleep = 100ns;
+
+/// Between looks for a source that is missing.
+constexpr Duration kSourceWait = 1ms;
+
+}  // namespace
+
+MediaEngine::MediaEngine(Duration latency, platform::MediaPlatform& platform, media::ReceiverActions& control,
+                         media::Threads threads)
+    : platform_(platform),
+      converters_(platform.converters()),
+      reporter_(platform.reporter()),
+      receiver_(latency, control, *this, threads),
+      player_(receiver_.player()),
+      control_(control),
+      threads_(threads) {
+  steps_.add([this, latency] { reporter_.latency_changed(latency, {}, false); });
+  publish();
+}
+
+void MediaEngine::publish() {
+  steps_.collect();
+  if (steps_.publish()) threads_ == media::Threads::one ? steps_.run() : control_.wake_player();
+}
+
+void MediaEngine::set_senders(const std::vector<Sending>& described) {
+  auto before = std::exchange(senders_by_ssrc_, {});
+  std::vector<std::shared_ptr<Sending>> senders;
+  for (const Sending& each : described) {
+    const std::uint32_t ssrc = each.sender.packetiser().ssrc();
+    std::shared_ptr<Sending> running = std::move(before[ssrc]);
+    if (running) {
+      steps_.add([running, each] {
+        running->sender.follow(each.sender);
+        running->port = each.port;
+        running->dscp = each.dscp;
+      });
+    }
+    senders.push_back(senders_by_ssrc_[ssrc] = running ? running : std::make_shared<Sending>(each));
+  }
+  steps_.add([this, senders = std::move(senders)]() mutable { senders_.swap(senders); });
+  publish();
+}
+
+void MediaEngine::set_source_keys(SourceKeys keys) {
+  steps_.add([this, keys = std::move(keys)]() mutable { std::swap(source_keys_, keys); });
+  publish();
+}
+
+void MediaEngine::begin_turn(LocalTime now) {
+  player_.move_to(now);
+  const media::MediaClock& clock = player_.clock();
+  const bool muted = mutes_when_unlocked_.get() && clock.is_unlocked();
+  if (!clock.is_set() || std::exchange(muted_, muted) == muted) return;
+  const ShowTime from = clock.now() + (muted ? player_.mute_notice() : 0ns);
+  player_.note_muted(muted, converters_.set_muted(muted, media::sample_at(from)));
+}
+
+void MediaEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  const media::Verdict verdict = player_.on_datagram(leg, datagram, arrived);
+  if (verdict == media::Verdict::taken) return;
+  reporter_.discarded(
+      port_of(leg), verdict == media::Verdict::malformed ? platform::Discard::malformed : platform::Discard::unwanted);
+}
+
+LocalTime MediaEngine::run() {
+  steps_.run(media::kStepsInATurn);
+  steps_.release();
+  const media::MediaClock& clock = player_.clock();
+  ShowTime due = ShowTime::never();
+  if (clock.is_set()) {
+    for (const auto& sending : senders_) due = std::min(due, send_due(*sending, clock.now()));
+  }
+  due = std::min(due, player_.run());
+  const LocalTime soonest = clock.local_now() + kShortestSleep;
+  if (steps_.has_work() || player_.has_steps()) return soonest;
+  // local_time() may round to just before the instant, which would cost a second turn.
+  return due == ShowTime::never() ? LocalTime::never() : std::max(clock.count().local_time(due) + 2ns, soonest);
+}
+
+ShowTime MediaEngine::send_due(Sending& sending, ShowTime now) {
+  auto& [sender, port, dscp] = sending;
+  const media::Stream& stream = sender.stream();
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
+
+  if (!converters_.has_source(stream)) return now + kSourceWait;
+  const Duration delay = converters_.capture_delay(stream);
+  while (const auto packet = sender.due(now - delay)) {
+    if (sender.is_behind(now) && !sender.keeps_up(converters_.read_clock().value_or(now), delay)) continue;
+    const media::Packetiser::Blank blank =
+        sender.packetiser().begin(*packet, buffer, sender.tell(player_.clock().renumbering()), sender.info());
+    if (!converters_.capture(stream, *packet, blank.content)) {
+      if (!converters_.has_lost_capture()) break;
+      sender.leave_out();
+      continue;
+    }
+    for (const Leg leg : kLegs) {
+      const wire::Endpoint group = stream.flows[leg].group;
+      platform_.send(leg, {{.port = port.value_or(group.port)}, group, dscp, blank.packet});
+    }
+    sender.sent();
+  }
+  return sender.next_time() + delay;
+}
+
+media::HandOver MediaEngine::play(media::Block block) {
+  if (muted_ == true) return media::HandOver::muted;
+  block.unlocked |= player_.clock().is_unlocked() || player_.clock().is_off_course();
+  // A block that a sound card refuses may still sound on the outputs that the card has.
+  if (const std::size_t stride = meter_stride_.get()) block.meter->measure(block, stride);
+  if (!converters_.play(block)) return media::HandOver::too_late;
+  return media::HandOver::played;
+}
+
+void MediaEngine::gap(const media::Stream& stream, const media::Gap& gap) {
+  reporter_.gap(stream, gap);
+  if (!findings_.gaps.push(gap)) findings_.gaps_lost.add(1);
+  platform_.wake_control();
+}
+
+}  // namespace corvane::nodes

@@ -1,0 +1,105 @@
+// The side of a device that captures, sends, merges and plays, and does nothing else.
+#pragma once
+
+#include <boost/lockfree/spsc_queue.hpp>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "media/receiver.hpp"
+#include "media/sender.hpp"
+#include "nodes/source_tag.hpp"
+#include "platform/media_thread.hpp"
+
+namespace corvane::nodes {
+
+/// It never allocates, frees, locks or waits, so it may have a thread to itself. See docs/media.md.
+class MediaEngine final : public platform::MediaTask, private media::PlayerActions {
+ public:
+  MediaEngine(Duration latency, platform::MediaPlatform& platform, media::ReceiverActions& control,
+              media::Threads threads);
+
+  void begin_turn(LocalTime now) override;
+  void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
+  LocalTime run() override;
+
+  // The rest is for control.
+
+  media::Receiver& receiver() { return receiver_; }
+  const media::Receiver& receiver() const { return receiver_; }
+
+  struct Sending {
+    media::Sender sender;
+    std::optional<std::uint16_t> port{};  ///< that it sends from, if not its group's
+    std::uint8_t dscp = 0;
+  };
+
+  /// A stream whose SSRC is being sent already goes on with its next packet.
+  void set_senders(const std::vector<Sending>& described);
+
+  void set_source_keys(SourceKeys keys);
+  void set_mutes_when_unlocked(bool mutes) { mutes_when_unlocked_.set(mutes); }
+
+  /// See media::meter_stride(). Zero turns the meters off.
+  void set_meter_stride(std::size_t stride) { meter_stride_.set(stride); }
+
+  /// What the engine has found. The same has gone to its reporter.
+  struct Findings {
+    boost::lockfree::spsc_queue<media::Gap, boost::lockfree::capacity<2048>> gaps;
+    Relaxed<std::uint64_t> gaps_lost;  ///< for want of room in `gaps`
+    Relaxed<std::uint64_t> differing_copies;
+    std::atomic<bool> has_stats = false;  ///< for Receiver::take_stats(). Control clears it
+  };
+  Findings& findings() { return findings_; }
+
+ private:
+  void publish();
+  ShowTime send_due(Sending& sending, ShowTime now);
+
+  media::HandOver play(media::Block block) override;
+  bool admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) override {
+    return source_keys_.admit(stream, leg, address, tag);
+  }
+  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return converters_.take_outage(now); }
+  void route_started(const media::Route& route, media::SampleTime from) override {
+    reporter_.route_started(route, from);
+  }
+  void route_stopped(media::OutputId output, media::SampleTime from) override { reporter_.route_stopped(output, from); }
+  void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override {
+    reporter_.route_renumbered(route, from, to);
+  }
+  void copies_differ(const media::Stream& /*stream*/) override { findings_.differing_copies.add(1); }
+  void latency_claimed() override {
+    threads_ == media::Threads::one ? receiver_.hear_senders() : platform_.wake_control();
+  }
+  void latency_changed(Duration latency, media::SampleTime from, bool by_sender) override {
+    reporter_.latency_changed(latency, from, by_sender);
+  }
+  void gap_noticed(const media::Stream& stream, const media::Gap& gap) override { reporter_.gap_noticed(stream, gap); }
+  void gap(const media::Stream& stream, const media::Gap& gap) override;
+  void route_stats(const media::Stream& stream, const media::RouteStats& stats) override {
+    reporter_.route_stats(stream, stats);
+    findings_.has_stats.store(true, std::memory_order_release);
+  }
+
+  platform::MediaPlatform& platform_;
+  platform::Converters& converters_;
+  platform::Reporter& reporter_;
+  Relaxed<bool> mutes_when_unlocked_;
+  Relaxed<std::size_t> meter_stride_;
+  std::optional<bool> muted_;  ///< as the converters were last told
+  std::vector<std::shared_ptr<Sending>> senders_;
+  SourceKeys source_keys_;
+  StepQueue steps_;
+  media::Receiver receiver_;
+  media::Player& player_;
+
+  // Control's own.
+  media::ReceiverActions& control_;
+  media::Threads threads_;
+  std::map<std::uint32_t, std::shared_ptr<Sending>> senders_by_ssrc_;
+
+  Findings findings_;
+};
+
+}  // namespace corvane::nodes

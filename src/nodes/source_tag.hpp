@@ -1,0 +1,25 @@
+// The tag by which a sender shows that the plant's keys are held at its address.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "media/sender_info.hpp"
+#include "media/stream.hpp"
+#include "routing/keyring.hpp"
+
+namespace corvane::nodes {
+
+/// For each of the ring's newest generations. None if the plant has no keys, or the show fixes both addresses.
+media::SourceTags source_tags(const routing::Keyring& ring, const media::Stream& stream,
+                              const PerLeg<wire::Ipv4>& addresses);
+
+/// The keys that a receiver checks tags with. With none, it asks for no tag.
+struct SourceKeys {
+  std::vector<routing::Key> generations;
+
+  /// Safe in real time.
+  bool admit(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) const;
+};
+
+}  // namespace corvane::nodes

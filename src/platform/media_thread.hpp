@@ -1,0 +1,57 @@
+// What a device's media engine is given, and the thread that a world may give it to run on.
+#pragma once
+
+#include <vector>
+
+#include "platform/converters.hpp"
+#include "platform/reporter.hpp"
+#include "wire/datagram.hpp"
+
+namespace corvane::platform {
+
+/// Only the engine calls these, and each is safe in real time.
+class MediaPlatform {
+ public:
+  virtual ~MediaPlatform() = default;
+
+  virtual Converters& converters() = 0;
+  virtual Reporter& reporter() = 0;
+  virtual void send(Leg leg, const wire::Datagram& datagram) = 0;
+
+  /// The engine has news that cannot wait for control's next turn.
+  virtual void wake_control() = 0;
+};
+
+/// A turn is begin_turn(), any number of on_datagram() calls, and then run().
+class MediaTask {
+ public:
+  virtual ~MediaTask() = default;
+
+  virtual void begin_turn(LocalTime now) = 0;
+  virtual void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) = 0;
+
+  /// Says when it next needs a turn.
+  virtual LocalTime run() = 0;
+};
+
+/// The datagrams of streams go to its task, and no longer to the Host. Only control calls these.
+class MediaThread : public MediaPlatform {
+ public:
+  virtual void start(MediaTask& task) = 0;
+
+  /// Returns when the task has had its last turn. Control may then call the task itself.
+  virtual void stop() = 0;
+
+  /// Gives the task a turn soon. Never waits.
+  virtual void wake() = 0;
+
+  struct SourcePort {
+    std::uint16_t wanted = 0;
+    std::uint16_t fallback = 0;  ///< should another program have the wanted one
+  };
+
+  /// The UDP ports that the task will send from.
+  virtual void set_source_ports(std::vector<SourcePort> ports) = 0;
+};
+
+}  // namespace corvane::platform
