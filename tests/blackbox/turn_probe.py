@@ -68,7 +68,8 @@ class Rules:
 
 # Control runs on the media thread, and may allocate. Nothing that a media packet sets off may.
 CONTROL = r"src/(routing|timing|show)/|src/platform/joins|lab/fabric/(?!switch|host_stack)|lab/scenario/|src/nodes/(status_reporter|route_|announcer|timekeeper|link_store|shared_disk|address_book)|ManagedHost::(follow|on_beacon)"
-MEDIA = r"Receiver::(on_datagram|run)|Device::play|Switch::forward_multicast"
+CONTROL += r"|src/media/receiver|Device::(follow_|publish_senders|run_herald)"
+MEDIA = r"Player::(on_datagram|run)|MediaEngine::(run|play)|Switch::forward_multicast"
 
 # A modelled port's queue grows to hold a backlog. The frame pool may grow only for a long delay or a long freeze.
 QUEUES = r"lab/physics/timed_queue"

@@ -55,8 +55,8 @@ class Stand final : platform::Clock, platform::Converters, platform::Reporter, p
   void route_started(const media::Route&, media::SampleTime) override {}
   void route_stopped(media::OutputId, media::SampleTime) override {}
   void table_status(const routing::TableStatus&) override {}
-  void gap(const media::Gap& gap) override { CORVANE_ASSERT(gap.packets > 0); }
-  void route_stats(const media::RouteStats&) override {}
+  void gap(const media::Stream&, const media::Gap& gap) override { CORVANE_ASSERT(gap.packets > 0); }
+  void route_stats(const media::Stream&, const media::RouteStats&) override {}
   void discarded(PortId port, platform::Discard) override { CORVANE_ASSERT(port < ports_); }
 
   const Tape& tape_;
