@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "native/interface.hpp"
+#include "native/netlink.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::native {
@@ -30,6 +31,7 @@ class AddressWatch {
  private:
   void look() {
     for (const Leg leg : kLegs) {
+      check_path_filter(leg);
       const wire::Ipv4 fixed = fixed_[leg];
       const bool has_fixed = fixed != wire::Ipv4{} && Interface::choose_address(interfaces_[leg], fixed) == fixed;
       const wire::Ipv4 present = has_fixed ? fixed : Interface::choose_address(interfaces_[leg], addresses_[leg]);
@@ -38,7 +40,23 @@ class AddressWatch {
     }
   }
 
+  /// Again and again, since an interface that is plugged in afresh gets the machine's default.
+  void check_path_filter(Leg leg) {
+    const std::string& interface = interfaces_[leg];
+    const auto index = static_cast<int>(if_nametoindex(interface.c_str()));
+    if (index == 0 || interface == "lo") return;
+    const Result<bool> loosened = loosen_path_filter(index);
+    if (loosened.value_or(false)) spdlog::info("rp_filter on {} was strict, and is now loose", interface);
+    if (!std::exchange(has_strict_filter_[leg], !loosened) && !loosened) {
+      spdlog::warn(
+          "a strict rp_filter may drop what comes in on {0}, and cannot be changed ({1}); run: sysctl "
+          "net/ipv4/conf/{0}/rp_filter=2",
+          interface, loosened.error().message);
+    }
+  }
+
   PerLeg<std::string> interfaces_;
+  PerLeg<bool> has_strict_filter_{};
   PerLeg<std::atomic<wire::Ipv4>> addresses_;
   PerLeg<std::atomic<wire::Ipv4>> fixed_;
   std::jthread thread_;

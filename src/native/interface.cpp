@@ -1,7 +1,6 @@
 #include "native/interface.hpp"
 
 #include <arpa/inet.h>
-#include <ifaddrs.h>
 #include <linux/ethtool.h>
 #include <linux/net_tstamp.h>
 #include <linux/sockios.h>
@@ -9,19 +8,18 @@
 #include <sys/ioctl.h>
 #include <sys/un.h>
 
-#include <memory>
+#include "native/netlink.hpp"
 
 namespace corvane::native {
 
 wire::Ipv4 Interface::choose_address(const std::string& name, wire::Ipv4 preferred) {
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return preferred;
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  const auto addresses = addresses_of(static_cast<int>(if_nametoindex(name.c_str())));
+  if (!addresses) return preferred;
+  const bool names_a_label = name.find(':') != name.npos;
   const auto is_link_local = [](wire::Ipv4 it) { return it.bits >> 16 == wire::Ipv4::of(169, 254, 0, 0).bits >> 16; };
   wire::Ipv4 chosen;
-  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_name != name || each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
-    const wire::Ipv4 address{ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr)};
+  for (const auto& [address, label] : *addresses) {
+    if (names_a_label && label != name) continue;
     if (address == preferred) return address;
     if (chosen == wire::Ipv4{} || (is_link_local(chosen) && !is_link_local(address))) chosen = address;
   }

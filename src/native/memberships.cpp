@@ -71,9 +71,10 @@ void Memberships::carry_out(const Request& request) {
   if (holder == nullptr) return verb == Verb::join ? add(membership) : void();
   if (verb == Verb::join) return;
   // IGMPv3 holds a leave back for some milliseconds, so a join that follows at once is all that it sends.
-  tell_kernel(*holder, membership, false);
-  if (verb == Verb::report_again) return tell_kernel(*holder, membership, true);
+  set_membership(holder->socket, index_, membership, false);
   holder->held.erase(std::ranges::find(holder->held, membership));
+  holder->is_full = false;
+  if (verb == Verb::report_again) add(membership);
 }
 
 Memberships::Holder* Memberships::holder_of(wire::Membership membership) {
@@ -84,20 +85,20 @@ Memberships::Holder* Memberships::holder_of(wire::Membership membership) {
 
 void Memberships::add(wire::Membership membership) {
   // One socket cannot take a group both from any source and from a named one.
-  auto holder = std::ranges::find_if(holders_, [&](const Holder& each) {
-    return each.held.size() < each.held.capacity() &&
+  const auto has_room = [&](const Holder& each) {
+    return !each.is_full && each.held.size() < each.held.capacity() &&
            std::ranges::count(each.held, membership.group, &wire::Membership::group) == 0;
-  });
-  if (holder == holders_.end()) {
-    holder = holders_.insert(holder, {Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0))});
+  };
+  for (;;) {
+    auto holder = std::ranges::find_if(holders_, has_room);
+    if (holder == holders_.end())
+      holder = holders_.insert(holder, {Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0))});
+    const bool is_refused = index_ != 0 && !set_membership(holder->socket, index_, membership, true);
+    holder->is_full = is_refused && errno == ENOBUFS && !holder->held.empty();
+    if (holder->is_full) continue;
+    if (is_refused) spdlog::warn("{}: {}", interface_, refused("join " + dotted(membership.group)).value().message);
+    return holder->held.push_back(membership);
   }
-  holder->held.push_back(membership);
-  tell_kernel(*holder, membership, true);
-}
-
-void Memberships::tell_kernel(const Holder& holder, wire::Membership membership, bool wanted) const {
-  if (index_ == 0 || set_membership(holder.socket, index_, membership, wanted) || !wanted) return;
-  spdlog::warn("{}: {}", interface_, refused("join " + dotted(membership.group)).value().message);
 }
 
 }  // namespace corvane::native

@@ -13,8 +13,8 @@
 
 namespace corvane::native {
 
-/// A socket may hold only 20 groups, but what an interface has joined reaches every socket on the right port.
-/// So these sockets only hold memberships and are never read, and one other socket reads all the streams.
+/// A socket may hold only `igmp_max_memberships` groups, but what an interface has joined reaches every socket on the
+/// right port. So these sockets only hold memberships and are never read, and one other socket reads all the streams.
 ///
 /// A join takes the kernel's one lock for all network configuration, which any other interface may hold for seconds.
 /// So no call here waits: a thread of its own talks to the kernel, and logs what the kernel refuses.
@@ -46,6 +46,7 @@ class Memberships {
   struct Holder {
     Descriptor socket;
     boost::container::static_vector<wire::Membership, 20> held;
+    bool is_full = false;  ///< by the kernel's word, which a sysctl decides
   };
 
   static constexpr std::size_t kRoom = 1024;
@@ -58,7 +59,6 @@ class Memberships {
   void carry_out(const Request& request);
   void add(wire::Membership membership);
   Holder* holder_of(wire::Membership membership);
-  void tell_kernel(const Holder& holder, wire::Membership membership, bool wanted) const;
 
   std::string interface_;
   std::deque<Request> overflow_;

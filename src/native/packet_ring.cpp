@@ -29,9 +29,12 @@ constexpr std::size_t kUdpChecksumAt = wire::kUdpFrameOverhead - 2;
 bool attach_filter(const Descriptor& socket) {
   constexpr int kByte = BPF_LD | BPF_B | BPF_ABS, kHalf = BPF_LD | BPF_H | BPF_ABS;
   constexpr int kIs = BPF_JMP | BPF_JEQ | BPF_K, kAtLeast = BPF_JMP | BPF_JGE | BPF_K;
-  // Each test that fails jumps to the last line, but for the one that tells IGMP from the rest.
+  // Each test that fails jumps to the last line, but for those that tell tagged frames and IGMP from the rest.
+  // A tag with VLAN id 0 only gives a priority (IEEE 802.1Q, 9.6).
   sock_filter program[] = {{kByte, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_VLAN_TAG_PRESENT)},
-                           {kIs, 0, 16, 0},
+                           {kIs, 2, 0, 0},
+                           {kHalf, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_VLAN_TAG)},
+                           {BPF_JMP | BPF_JSET | BPF_K, 16, 0, 0xfff},
                            {kHalf, 0, 0, 12},
                            {kIs, 0, 14, ETH_P_IP},
                            {kByte, 0, 0, 23},
