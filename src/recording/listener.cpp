@@ -6,6 +6,7 @@
 #include "evidence/sample_readings.hpp"
 #include "recording/picture_recorder.hpp"
 #include "recording/sound_recorder.hpp"
+#include "recording/takes.hpp"
 
 namespace corvane::recording {
 namespace {
@@ -89,6 +90,7 @@ Result<std::unique_ptr<evidence::Sink>> open_listener(const show::Show& show, No
   std::error_code error;
   std::filesystem::create_directories(folder, error);
   if (error) return fail("cannot make {}: {}", folder.string(), error.message());
+  if (const Result<> kept = keep_earlier_take(folder, node.name); !kept) return tl::unexpected(kept.error());
 
   std::optional<SoundRecorder> sound;
   if (!only_shows_pictures(show, device)) {

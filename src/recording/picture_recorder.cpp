@@ -61,11 +61,15 @@ void PictureRecorder::save(const Picture& picture, media::OutputId display, True
   const auto file = folder_ / fmt::format("display{}-{:010.3f}s.png", display + 1, seconds(shown - TrueTime{}));
   png_image image{
       .version = PNG_IMAGE_VERSION, .width = picture.width, .height = picture.height, .format = PNG_FORMAT_RGB};
-  if (!png_image_write_to_file(&image, file.c_str(), 0, picture.rgb.data(), 0, nullptr)) {
-    print_log("corvane: cannot write {}: {}\n", file.string(), image.message);
-  }
-  std::ofstream(std::filesystem::path(file).replace_extension("uyvp"), std::ios::binary)
-      .write(reinterpret_cast<const char*>(picture.groups.data()), std::ssize(picture.groups));
+  // Each file gets its name only when it is whole, so that a kill leaves no half of a picture.
+  const auto unfinished = folder_ / ".unfinished";
+  if (!png_image_write_to_file(&image, unfinished.c_str(), 0, picture.rgb.data(), 0, nullptr))
+    return print_log("corvane: cannot write {}: {}\n", file.string(), image.message);
+  std::error_code ignored;
+  rename(unfinished, file, ignored);
+  std::ofstream groups(unfinished, std::ios::binary);
+  if (groups.write(reinterpret_cast<const char*>(picture.groups.data()), std::ssize(picture.groups)).flush())
+    rename(unfinished, std::filesystem::path(file).replace_extension("uyvp"), ignored);
 }
 
 }  // namespace corvane::recording

@@ -26,7 +26,7 @@ Result<SoundRecorder> SoundRecorder::open(const std::filesystem::path& stem, std
   recorder.open_wav(stem.string() + ".wav");
   if (recorder.wav_.error()) return fail("cannot write {}.wav: {}", stem.string(), recorder.wav_.strError());
   recorder.csv_.open(stem.string() + ".csv");
-  if (!(recorder.csv_ << "sample,true_ns\n")) return fail("cannot write {}.csv", stem.string());
+  if (!(recorder.csv_ << "sample,true_ns\n" << std::flush)) return fail("cannot write {}.csv", stem.string());
   return recorder;
 }
 
@@ -62,6 +62,13 @@ void SoundRecorder::fire(const ClockSpan& span) {
     if (firing_) write(*firing_);
     firing_ = {next, span.when(start_of(next))};
   }
+  flush();
+}
+
+void SoundRecorder::flush() {
+  if (unwritten_rows_.empty()) return;
+  wav_.command(SFC_UPDATE_HEADER_NOW, nullptr, 0);
+  csv_ << std::exchange(unwritten_rows_, {}) << std::flush;
 }
 
 void SoundRecorder::lose_power() {
@@ -81,10 +88,8 @@ void SoundRecorder::write(const Firing& firing) {
   }
   loaded_.erase(loaded_.begin(), std::next(samples));
   if (has_failed_) return;
-  csv_ << samples_written_ << ',' << firing.began.ns << '\n';
+  fmt::format_to(std::back_inserter(unwritten_rows_), "{},{}\n", samples_written_, firing.began.ns);
   samples_written_ += kSamples;
-  // So that the file of a node that is killed can still be read.
-  if (samples_written_ % media::kSampleRate == 0) wav_.command(SFC_UPDATE_HEADER_NOW, nullptr, 0);
 }
 
 }  // namespace corvane::recording

@@ -25,6 +25,8 @@ class SoundRecorder {
 
   void load(const evidence::Tapped& piece);
   void drop(media::SampleSpan samples);
+
+  /// Afterwards both files are whole, so a kill leaves them readable.
   void fire(const ClockSpan& span);
 
   /// Forgets what had not fired.
@@ -40,11 +42,13 @@ class SoundRecorder {
 
   void open_wav(const std::string& path);
   void write(const Firing& firing);
+  void flush();
 
   std::string stem_;
   bool has_failed_ = false;
   SndfileHandle wav_;
   std::ofstream csv_;
+  std::string unwritten_rows_;
   std::size_t outputs_ = 0;
   std::map<Millisecond, std::vector<int>> loaded_;
   std::optional<Firing> firing_;

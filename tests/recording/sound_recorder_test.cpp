@@ -40,10 +40,13 @@ TEST_F(SoundRecorderTest, GoesOnInAnotherFileWhenOneIsFull) {
   EXPECT_EQ(bytes_in("amp.3.wav"), kBytesPerSecond / 2);
 }
 
-TEST_F(SoundRecorderTest, KeepsItsHeaderWithinASecondOfTheSoundBeforeItIsClosed) {
+TEST_F(SoundRecorderTest, KeepsBothFilesWholeBeforeItIsClosed) {
   SoundRecorder recorder = *SoundRecorder::open(folder_ / "amp", 1);
   record(recorder, 2500ms);
-  EXPECT_EQ(bytes_in("amp.wav"), 2 * kBytesPerSecond);
+  EXPECT_EQ(bytes_in("amp.wav"), 5 * kBytesPerSecond / 2);
+  std::ifstream table(folder_ / "amp.csv");
+  const std::string rows(std::istreambuf_iterator<char>(table), {});
+  EXPECT_TRUE(rows.ends_with("\n119952,2500000000\n"));
 }
 
 }  // namespace
