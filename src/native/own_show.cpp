@@ -4,7 +4,7 @@
 
 #include "assembly/routing_settings.hpp"
 #include "migration/convert.hpp"
-#include "native/added_files.hpp"
+#include "native/stream_inputs.hpp"
 #include "nodes/managed_host.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"

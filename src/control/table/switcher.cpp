@@ -193,6 +193,7 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
 }
 
 void Switcher::take_hold(LocalTime now) {
+  last_.from = playout_.patch_stamp().value_or(last_.from);
   const std::map<StreamKey, Watched> before = std::exchange(watched_, {});
   for (const media::Route& route : patched_) {
     const auto old = before.find(stream_key(route.stream));
