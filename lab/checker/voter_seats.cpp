@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "checker/absences.hpp"
 #include "checker/places.hpp"
+#include "checker/running_versions.hpp"
 
 namespace corvane::checker {
 namespace {
