@@ -212,7 +212,9 @@ void Mirror::detach() {
 StatusLink::News Mirror::hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now) {
   const StatusLink::News news = link_.hear(leg, std::move(status), arrived, now);
   if (news == StatusLink::News::new_life && !is_attached()) detach();
-  if (is_attached()) granting_.reset();
+  // It has taken this Grant, or an earlier leader's that was still on its way.
+  const std::uint64_t session = link_.status() ? link_.status()->session : 0;
+  if (granting_ && session != 0 && session != granting_->former_session) granting_.reset();
   if (news == StatusLink::News::fresh && !is_live()) repeat_.hurry();
   return news;
 }
@@ -243,7 +245,7 @@ bool Mirror::hear(const proto::Hello& hello, LocalTime now) {
   grant.set_wins_a_fork(!is_converted && !sessions_.may_be_old());
   if (may_be_fork || compare(table_.stamp(), theirs) > 0) *grant.mutable_mirror() = table_.whole();
   *grant.mutable_mirror()->mutable_head() = table_.head();
-  granting_ = {std::move(grant), ++revision_, now};
+  granting_ = {std::move(grant), ++revision_, now, theirs.session()};
   return is_old;
 }
 

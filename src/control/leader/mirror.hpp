@@ -118,6 +118,7 @@ class Mirror {
     proto::Grant grant;
     std::uint64_t revision = 0;  ///< of the record that has its epoch
     LocalTime since;
+    std::uint64_t former_session = 0;
   };
   struct Copy {
     std::uint64_t sequence = 0;

@@ -91,7 +91,7 @@ std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, L
   std::vector<Started> started;
   if (!time) return started;
   if (!roll_call_ends_) roll_call_ends_ = std::max(now, addresses_by_.value_or(now)) + kLongestRollCall;
-  std::int64_t shift = 0;  // of the scenes so far, which those behind them must not overtake
+  media::SampleTime earliest;  // for those behind a scene that has moved, which must not overtake it
   for (; !scenes_.empty() && is_ready(scenes_.front(), now); scenes_.pop_front()) {
     const Scene& scene = scenes_.front();
     Started& its = started.emplace_back(Started{scene.request, scene.digest, {}, scene.receivers});
@@ -100,14 +100,18 @@ std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, L
       const Duration to_send = sending(scene.receivers);
       const std::optional<media::SampleTime> armed = armed_at(scene);
       const bool joins_others = armed && media::time_of(*armed) > *time + kLongestAnswer;
-      if (!joins_others && media::time_of(at + shift) < *time + to_send + kLeastLead)
-        shift = whole_millisecond_after(*time + to_send + kSceneLead) - at;
-      at = joins_others ? *armed : at + shift;
+      at = joins_others ? *armed : std::max(at, earliest);
+      if (!joins_others && media::time_of(at) < *time + to_send + kLeastLead)
+        at = whole_millisecond_after(*time + to_send + kSceneLead);
+      if (at != scene.at) earliest = std::max(earliest, at + media::samples_in(kSceneLead));
       if (joins_others || (!armed && at != scene.at)) its.moved_to = at;
     }
     start(scene, at, *time, now);
   }
-  for (Scene& scene : scenes_) scene.at = scene.at + (scene.is_movable ? shift : 0);
+  for (Scene& scene : scenes_) {
+    if (scene.is_movable && scene.at < earliest)
+      scene.at = std::exchange(earliest, earliest + media::samples_in(kSceneLead));
+  }
   return started;
 }
 

@@ -57,6 +57,8 @@ Attachment::Verdict Attachment::consider(const proto::Grant& grant) {
   if (Table mirror; may_have_forked(head, table_.head()) && mirror.merge(grant.mirror())) {
     const bool has_more = has_changes_beyond(table_, mirror);
     const bool mirror_has_more = has_changes_beyond(mirror, table_);
+    // The edits in the mailbox have been read by the mirror's version of the show.
+    mirror_wins |= mirror.show().number() > table_.show().number();
     if (has_more || mirror_has_more) mirror_wins = mirror_has_more && (!has_more || grant.wins_a_fork());
     if (has_more && mirror_has_more) {
       const Table& loser = mirror_wins ? table_ : mirror;
