@@ -11,7 +11,7 @@ std::size_t bytes_in(const Contents& contents) {
 
 class Endurance : public AtTheDesk {
  protected:
-  Endurance() { model.store().keeps_past = false; }
+  Endurance() { model.store().keeps_past = model.node(0).disk.keeps_past = model.node(1).disk.keeps_past = false; }
 
   /// Returns how much the store and one rack then hold.
   std::size_t after_edits(int edits) {

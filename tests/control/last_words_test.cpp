@@ -38,6 +38,14 @@ class Words : public AtTheDesk {
       model.run_for(10ms);
     return ask(asked);
   }
+  Request ticketed(Action action) {
+    Request asked = request(std::move(action));
+    asked.ticket = desk().ticket();
+    return asked;
+  }
+  Blob file_that_calls(NodeId node, const std::string& name) {
+    return model.edited_file([&](Plant& plant) { plant.devices[node].name = name; });
+  }
   void rename_stream(StreamId stream, std::string name) { model.plant().streams[stream].source.name = std::move(name); }
 };
 
@@ -280,14 +288,15 @@ TEST_F(Words, ARefusalIsOnTheRacksDiskBeforeItIsSaid) {
   EXPECT_EQ(ask(refused).outcome, Outcome::refused);
 }
 
-TEST_F(Words, OtherDevicesKeepARefusalWhoseRackHasJustBeenCutOff) {
-  const Request refused = request(Patch{{swap(0, 4, 1)}});
+TEST_F(Words, ALateCopyDoesNotPlayThoughItsRefusalNeverReachedItsRack) {
+  const Request refused = ticketed(Patch{{swap(0, 4, 1)}});
   cut(0);
   EXPECT_THAT(ask(refused, 1100ms).reason, HasSubstr("it will be refused once rack-0 has saved that"));
   lose_the_store(0s);
   mend(0);
   ask(add(0, 4, 2));
-  EXPECT_EQ(ask(refused).outcome, Outcome::refused);
+  EXPECT_EQ(ask(refused).outcome, Outcome::unavailable);
+  model.run_for(1s);
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
 }
 
@@ -366,19 +375,17 @@ TEST_F(Words, ARefusalThatWasNeverSaidGivesWayToTheStoreThatGrantedItsRetry) {
   }
 }
 
-TEST_F(Words, ARecallOfAnUnknownSceneIsRefusedOnlyWhenNoRackThatJoinsLaterCanMissThat) {
-  const Request recall = request(RecallScene{"act"});
+TEST_F(Words, ARefusedRecallDoesNotRunAtARackThatMissedTheRefusalAndJoinsLater) {
+  Request recall = ticketed(RecallScene{"act"});
   for (const NodeId node : {0, 1, 3}) cut(node);
-  const Reply reply = ask(recall, 3s);
-  ASSERT_EQ(reply.outcome, Outcome::pending);
-  mend(3);
-  ASSERT_EQ(outcome_after(0s, reply), Outcome::refused);
+  ASSERT_EQ(ask(recall, 3s).outcome, Outcome::refused);
   for (const NodeId node : {2, 3}) cut(node);
   lose_the_store(0s);
   for (const NodeId node : {0, 1}) mend(node);
   ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}}, 3s);
   EXPECT_EQ(ask(recall).outcome, Outcome::unavailable);
   for (const NodeId node : {2, 3}) mend(node);
+  recall.ticket.reset();
   EXPECT_EQ(ask(recall).outcome, Outcome::refused);
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
@@ -407,16 +414,16 @@ TEST_F(Words, ARequestThatWasRefusedForAnUnknownNameStaysRefusedOnceTheNameExist
 
 TEST_F(Words, APatchThatWasRefusedForAnUnknownRackDoesNotPlayOnceARackHasThatName) {
   const Request patch = request(Edit{Verb::add, "stack", 4, "mix-1"});
-  cut(3);
-  const Outcome first = ask(patch, 2s).outcome;
-  model.plant().devices[2].name = "stack";
-  model.node(2).key_store = KeyStore(show_keys().for_box("stack"));
-  for (const NodeId node : {0, 1}) cut(node);
-  lose_the_store(0s);
-  mend(3);
-  model.run_for(4s);
-  ask(patch);
-  EXPECT_TRUE(first != Outcome::refused || playing(2) == Feeds{stereo(0, 0)});
+  cut(0);
+  ASSERT_EQ(ask(patch, 2s).outcome, Outcome::refused);
+  mend(0);
+  model.file = file_that_calls(0, "stack");
+  ASSERT_EQ(ask(ApplyShow{model.file}).outcome, Outcome::acknowledged);
+  for (const NodeId node : {1, 2, 3}) cut(node);
+  lose_the_store(6s);
+  ASSERT_EQ(ask(Edit{Verb::add, "stack", 6, "mix-2"}).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(patch).outcome, Outcome::refused);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(6, 2)}));
 }
 
 TEST_F(Words, AWithdrawalThatWasRefusedForComingFirstDoesNotDisarmItsRackLater) {
@@ -432,29 +439,31 @@ TEST_F(Words, AWithdrawalThatWasRefusedForComingFirstDoesNotDisarmItsRackLater) 
   EXPECT_EQ(playing(2), (Feeds{stereo(0, 0), stereo(4, 1)}));
 }
 
-// This is known to fail. Nothing tells the refusal to wait for this rack, which might as well be added later.
-TEST_F(Words, DISABLED_APatchThatWasRefusedForAnUnknownRackDoesNotPlayOnceARackThatWasAwayHasThatName) {
+TEST_F(Words, APatchThatWasRefusedForAnUnknownRackDoesNotPlayThoughTheNextControllersFileHasThatName) {
   const Request patch = request(Edit{Verb::remove, "stack", 0});
   cut(2);
-  const Outcome first = ask(patch, 2s).outcome;
-  model.plant().devices[2].name = "stack";
-  model.node(2).key_store = KeyStore(show_keys().for_box("stack"));
+  ASSERT_EQ(ask(patch, 2s).outcome, Outcome::refused);
+  model.file = file_that_calls(2, "stack");
   for (const NodeId node : {0, 1, 3}) cut(node);
-  lose_the_store(0s);
+  lose_the_store(100ms);
+  ask(patch);
   mend(2);
   model.run_for(4s);
-  ask(patch);
-  EXPECT_TRUE(first != Outcome::refused || playing(2) == Feeds{stereo(0, 0)});
+  EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
+  EXPECT_EQ(playing(2), Feeds{stereo(0, 0)});
 }
 
 TEST_F(Words, ARefusedApplyStaysRefusedWhicheverDeviceANewStoreHears) {
   const Request refused = request(ApplyShow{.base = 77});
   model.run_for(2s);
   ASSERT_EQ(ask(refused).outcome, Outcome::refused);
-  for (NodeId heard = 0; heard <= 3; ++heard) {
-    for (NodeId node = 0; node <= 3; ++node) model.node(node).cut = {node != heard, node != heard};
+  for (NodeId one = 0; one <= 3; ++one) {
+    for (NodeId node = 0; node <= 3; ++node) model.node(node).cut = {node != one, node != one};
     lose_the_store();
-    EXPECT_EQ(ask(refused, 1100ms).reason, kRefusedBefore) << heard;
+    EXPECT_THAT(ask(refused, 1100ms).outcome, testing::AnyOf(Outcome::refused, Outcome::unavailable)) << one;
+    for (NodeId node = 0; node <= 3; ++node) model.node(node).cut = {node == one, node == one};
+    lose_the_store();
+    EXPECT_EQ(desk().submit(refused).outcome, Outcome::refused) << "at once, as it is not judged again; " << one;
   }
 }
 
@@ -487,6 +496,9 @@ TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtTheNewRackWhileTheOldOneIsAway) {
   grow();
   cut(0);
   lose_the_store();
+  EXPECT_EQ(ask(recall).outcome, Outcome::pending) << "only the old rack knows its outcome";
+  EXPECT_EQ(ask(save).outcome, Outcome::pending);
+  mend(0);
   expect_nothing_runs_again();
 }
 
@@ -494,13 +506,13 @@ TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtARackThatJoinedWhileTheStoreWasLos
   cut(0);
   lose_the_store();
   grow();
-  EXPECT_EQ(ask(recall).outcome, Outcome::unavailable);
+  EXPECT_EQ(ask(recall).outcome, Outcome::pending);
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
   mend(0);
   expect_nothing_runs_again();
 }
 
-TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtTheNewRackWhileTheKeeperOfItsMarkIsAwayToo) {
+TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtTheNewRackWhileTheSenderIsAwayToo) {
   constexpr NodeId kSender = 3;
   cut(0);
   cut(kSender);
@@ -516,7 +528,7 @@ TEST_F(ARecallBeforeItsSceneGrew, ALateCopyOfItsSaveDoesNotTakeTheNewRackOutAgai
   cut(0);
   lose_the_store();
   grow();
-  EXPECT_EQ(ask(save).outcome, Outcome::unavailable);
+  EXPECT_EQ(ask(save).outcome, Outcome::pending);
   mend(0);
   expect_nothing_runs_again();
 }
@@ -534,8 +546,7 @@ TEST_F(Words, ASaveWhoseFirstTryWentToAnUnheardRackTooKeepsItsWordOnceItsNamesHa
   EXPECT_EQ(ask(save).outcome, Outcome::acknowledged);
 }
 
-/// Rack 1 takes the recall, and loses its disk as the store is lost. So one of the two receipts is gone. Racks 2 and 3
-/// have the recall's mark, and racks 4 and 5 keep no marks.
+/// Rack 1 takes the recall, and loses its disk as the store is lost. So one of the two receipts is gone.
 class ARecallThatARackHasForgotten : public Words {
  protected:
   ARecallThatARackHasForgotten() : Words(small_plant(6)) {
@@ -562,10 +573,9 @@ TEST_F(ARecallThatARackHasForgotten, DoesNotRunAtANewRackAfterARetryAndASecondLo
   expect_no_switch_once_it_has_joined(5);
 }
 
-TEST_F(ARecallThatARackHasForgotten, DoesNotRunAtANewRackThatHasItsMark) { expect_no_switch_once_it_has_joined(2); }
+TEST_F(ARecallThatARackHasForgotten, DoesNotRunAtANewRack) { expect_no_switch_once_it_has_joined(2); }
 
-// This is known to fail: see journal/bug-forgotten-recall-runs-at-a-new-rack.md.
-TEST_F(ARecallThatARackHasForgotten, DISABLED_DoesNotRunAtANewRackThatKeepsNoMarks) {
+TEST_F(ARecallThatARackHasForgotten, DoesNotRunAtTheLastRackOnceThatHasJoined) {
   expect_no_switch_once_it_has_joined(5);
 }
 
@@ -584,7 +594,7 @@ TEST_F(Words, ARetryOfARecallReachesARackThatHadJoinedItsSceneAndMissedTheFirstT
 TEST_F(Words, ALateRecallDoesNotRunAtTheOnlyRackThatNeverHeardOfIt) {
   ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
   cut(1);
-  const Request recall = request(RecallScene{"act"});
+  Request recall = ticketed(RecallScene{"act"});
   ASSERT_EQ(ask(recall).outcome, Outcome::acknowledged);
   for (const NodeId node : {0, 2, 3}) cut(node);
   lose_the_store(0s);
@@ -594,19 +604,20 @@ TEST_F(Words, ALateRecallDoesNotRunAtTheOnlyRackThatNeverHeardOfIt) {
   ASSERT_EQ(desk().scenes().size(), 1);
   EXPECT_EQ(ask(recall).outcome, Outcome::unavailable);
   for (const NodeId node : {0, 2, 3}) mend(node);
+  recall.ticket.reset();
   EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
 }
 
-/// Rack 5 takes the recall, and only racks 2 and 3 can keep its mark. The store is lost. While none of those is heard,
-/// the scene is saved with racks 3 and 4 in it, and a copy of the recall is queued for them.
+/// Rack 5 takes the recall, and only racks 2 and 3 can keep its receipt. The store is lost. While none of those is
+/// heard, the scene is saved with racks 3 and 4 in it, and a copy of the recall is queued for them.
 class ALateRecallQueuedForUnheardRacks : public Words {
  protected:
   ALateRecallQueuedForUnheardRacks() : Words(small_plant(6)) {
     constexpr NodeId kSender = 6;
     ask(SaveScene{"act", {}, std::vector{add(5, 0, 1)}});
     for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{4}, kSender}) cut(node);
-    EXPECT_THAT(ask(recall, 1s).reason, HasSubstr("too few devices have saved its answer"));
+    EXPECT_EQ(ask(recall, 1s).outcome, Outcome::acknowledged);
     EXPECT_EQ(playing(5), Feeds{stereo(0, 1)});
     for (const NodeId node : {2, 3, 5}) cut(node);
     lose_the_store(0s);
@@ -628,7 +639,7 @@ TEST_F(ALateRecallQueuedForUnheardRacks, DoesNotRunOnceItsFirstRackIsHeard) {
   expect_no_switch_as_they_return({5, 4, 3, 2});
 }
 
-TEST_F(ALateRecallQueuedForUnheardRacks, DoesNotRunAtARackThatKeptItsMark) {
+TEST_F(ALateRecallQueuedForUnheardRacks, DoesNotRunAtARackThatKeptItsReceipt) {
   expect_no_switch_as_they_return({3, 5, 4, 2});
 }
 
@@ -650,11 +661,11 @@ TEST_F(Words, ANewRecallReachesARackThatJoinedTheSceneUnheardAfterTheStoreWasLos
   EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
 }
 
-/// Only the devices that were away for its first try are heard by the next store, unless its word waits for them.
-TEST_F(Words, ALateRecallDoesNotRunThoughMostKeepersOfItsMarkWereAwayForItsFirstTry) {
+/// Only the devices that were away for its first try are heard by the next store.
+TEST_F(Words, ALateRecallDoesNotRunThoughMostDevicesWereAwayForItsFirstTry) {
   ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
   for (const NodeId node : {1, 2, 3}) cut(node);
-  const Request recall = request(RecallScene{"act"});
+  const Request recall = ticketed(RecallScene{"act"});
   const Reply reply = ask(recall);
   EXPECT_EQ(playing(0), Feeds{stereo(0, 1)});
   model.controller().reboot();
@@ -668,7 +679,7 @@ TEST_F(Words, ALateRecallDoesNotRunThoughMostKeepersOfItsMarkWereAwayForItsFirst
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
 }
 
-/// The keepers of marks are five devices with no outputs.
+/// Five of its devices have no outputs.
 class WordsWithStageBoxes : public Words {
  protected:
   WordsWithStageBoxes() : Words(plant()) { ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}}); }
@@ -862,7 +873,7 @@ TEST_F(Words, ADiskThatFillsBetweenARouteAndItsReceiptIsNamedAndHoldsItUpNoLonge
   }
 }
 
-TEST_F(Words, AFullDiskAtAKeeperOfMarksHoldsUpNoScene) {
+TEST_F(Words, AFullDiskAtARackWithNoPartHoldsUpNoScene) {
   model.node(3).disk.full = model.node(2).disk.full = true;
   EXPECT_EQ(ask(SaveScene{"act", {rack(0), rack(1)}}).outcome, Outcome::acknowledged);
   EXPECT_EQ(ask(RecallScene{"act"}).outcome, Outcome::acknowledged);

@@ -24,18 +24,25 @@ NodeSettings settings_of(const Plant& plant, NodeId node) {
   return settings;
 }
 
-/// The model has one document, which stands for whatever its plant is as a controller starts.
-ControllerSettings settings_of_controller(const Plant& plant, NodeId id, bool sends_beacons) {
-  CompiledShow show{.uid = kShow, .document = {1}, .plant = plant};
-  show.settings_of = [plant](NodeId node) { return settings_of(plant, node); };
-  for (const Plant::Device& it : plant.devices) {
-    show.members.push_back({it.uid, it.node, Member::Role::device, it.name, {it.name}});
-    show.members.back().is_keeper = it.node + 3 >= plant.devices.size();
-  }
-  ShowCompiler compiler{.compile = [show](Bytes) { return Result<CompiledShow>(show); }};
-  compiler.revise = [show](Bytes, Bytes, const Revision&) { return Result<CompiledShow>(show); };
+/// Document 1 is the `first` plant, and the others are the `edited` ones. Boxes keep the names that the first gives
+/// them.
+ControllerSettings settings_of_controller(const Plant& first, const std::vector<Plant>& edited, Bytes file, NodeId id,
+                                          bool sends_beacons) {
+  const auto compile = [first, &edited](Bytes document) {
+    const Plant plant = document[0] == 1 ? first : edited.at(document[0] - 2);
+    CompiledShow show{.uid = kShow, .document = {document[0]}, .plant = plant};
+    show.settings_of = [plant](NodeId node) { return settings_of(plant, node); };
+    for (const Plant::Device& it : plant.devices) {
+      const std::string& box = first.devices.at(it.node).name;
+      show.members.push_back({it.uid, it.node, Member::Role::device, it.name, {box}, it.removed, {box}});
+      show.members.back().is_keeper = it.node + 3 >= plant.devices.size();
+    }
+    return Result<CompiledShow>(show);
+  };
+  ShowCompiler compiler{.compile = compile};
+  compiler.revise = [=](Bytes current, Bytes next, const Revision&) { return compile(next.empty() ? current : next); };
   compiler.digest = [](Bytes document) { return digest_of(document); };
-  return {uid_of(id), std::move(show), std::move(compiler), sends_beacons};
+  return {uid_of(id), *compile(file), std::move(compiler), sends_beacons};
 }
 
 Contents settings_in(const Contents& disk) {
@@ -94,6 +101,11 @@ void Model::run_for(Duration span) {
   }
 }
 
+Blob Model::edited_file(const std::function<void(Plant&)>& edit) {
+  edit(edited_.emplace_back(plant_));
+  return {static_cast<std::uint8_t>(edited_.size() + 1)};
+}
+
 void Model::carry(Datagram datagram) {
   wiretap.push_back(datagram);
   for (int copies = random_.chance(duplication) ? 2 : 1; copies > 0; --copies) {
@@ -119,8 +131,8 @@ void Model::Node::power_on() {
     agent.emplace(route_settings(), model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
     return;
   }
-  desk.emplace(settings_of_controller(plant, id, model_.learns_addresses), model_.random_.next(),
-               static_cast<Outlet&>(*this), [this] { return now(); });
+  desk.emplace(settings_of_controller(plant, model_.edited_, model_.file, id, model_.learns_addresses),
+               model_.random_.next(), static_cast<Outlet&>(*this), [this] { return now(); });
   desk->subscribe([this](const Event& event) {
     if (const auto* reply = std::get_if<Reply>(&event)) model_.replies_[reply->id] = *reply;
     if (model_.on_event) model_.on_event(event);

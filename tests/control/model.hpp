@@ -50,6 +50,10 @@ class Model {
   Storage& store() { return store_; }
   Plant& plant() { return plant_; }
 
+  /// A file to apply, or to start a controller with.
+  Blob edited_file(const std::function<void(Plant&)>& edit);
+  Blob file{1};  ///< that the controllers start with
+
   /// The last reply that any controller has announced.
   const Reply& outcome_of(const std::string& id) const { return replies_.at(id); }
 
@@ -78,6 +82,7 @@ class Model {
   void carry(Datagram datagram);
 
   Plant plant_;
+  std::vector<Plant> edited_;
   Random random_;
   Duration elapsed_{};
   std::vector<std::unique_ptr<Node>> nodes_;

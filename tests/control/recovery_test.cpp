@@ -31,15 +31,19 @@ TEST_F(Recovery, ARackWithAnOlderDiskNeverPlaysItWhileAControllerAnswers) {
   EXPECT_EQ(playing(0), current);
 }
 
-TEST_F(Recovery, AQueuedEditThatAStoreBringsBackIsNotRefusedSinceItMayHaveRunOnce) {
+TEST_F(Recovery, AQueuedEditThatAStoreBringsBackIsNotRefusedIfItHasRunOnce) {
   model.node(0).power_off();
   model.controller().reboot();
   model.run_for(2s);
-  const Reply swapped = ask(swap(0, 6, 3));
+  const Reply swapped = ask(swap(0, 4, 3));
   ASSERT_EQ(swapped.outcome, Outcome::pending);
-  model.controller().reboot();
+  const Contents with_queue = model.store().contents;
   model.node(0).power_on();
-  EXPECT_EQ(outcome_after(1s, swapped), Outcome::superseded);
+  ASSERT_EQ(outcome_after(1s, swapped), Outcome::acknowledged);
+  ask(remove(0, 4));
+  reboot_with(model.controller(), with_queue);
+  EXPECT_EQ(outcome_after(1s, swapped), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{});
 }
 
 TEST_F(Recovery, ASpareTakesADeadRacksRoutesWhateverItsDiskHolds) {
@@ -79,7 +83,8 @@ TEST_F(Recovery, AStoreOfAnotherFormatIsNamedAndLeftAsItIs) {
   for (auto& [key, value] : other) value = corvane::test::in_format(1, value);
   reboot_with(model.controller(), other);
   model.run_for(1s);
-  EXPECT_THAT(ask(add(0, 6, 3)).reason, HasSubstr("is in stored format 1, and this corvane reads only format 4"));
+  EXPECT_THAT(ask(add(0, 6, 3)).reason,
+              HasSubstr("is in stored format 1, and this corvane reads only formats 3 and 4"));
   EXPECT_EQ(model.store().contents, other);
 }
 
@@ -231,8 +236,11 @@ TEST_F(Recovery, ADiskFromAnAbandonedHistoryDoesNotCountAsHavingSavedThisOne) {
 }
 
 TEST_F(Recovery, StoredRoutesFollowTheirStreamsIntoAnEditedShowFile) {
-  std::swap(model.plant().streams[2].source.name, model.plant().streams[5].source.name);
-  std::swap(model.plant().streams[2].source.stream.uid, model.plant().streams[5].source.stream.uid);
+  model.file = model.edited_file([](Plant& plant) {
+    std::swap(plant.streams[2].source.name, plant.streams[5].source.name);
+    std::swap(plant.streams[2].source.stream.uid, plant.streams[5].source.stream.uid);
+  });
+  ASSERT_EQ(ask(ApplyShow{model.file}).outcome, Outcome::acknowledged);
   model.controller().reboot();
   model.node(0).reboot();
   model.run_for(500ms);

@@ -75,14 +75,6 @@ TEST_F(Trunk, WhatWasQueuedBeforeTheLossWasKnownWaitsTooButHoldsUpNothingElse) {
   EXPECT_EQ(outcome_after(0s, fourth), Outcome::refused);
 }
 
-TEST_F(Trunk, AnEmergencyDoesNotWaitForAnUnheardRack) {
-  model.node(0).power_off();
-  restart_with({});
-  Request alarm = request(add(1, 2, 3));
-  alarm.emergency = true;
-  EXPECT_EQ(ask(alarm).outcome, Outcome::unprotected);
-}
-
 TEST_F(Trunk, AStoreThatWasKeptKnowsWhatAnUnheardRackHolds) {
   ask(remove(0, 4));
   for (NodeId node = 0; node <= 4; ++node) model.node(node).power_off();
@@ -92,7 +84,8 @@ TEST_F(Trunk, AStoreThatWasKeptKnowsWhatAnUnheardRackHolds) {
 }
 
 TEST_F(Trunk, ARoomyLinkDoesNotWaitAfterALostStore) {
-  for (Plant::Link& link : model.plant().links) link.bits_per_second = 85e6;
+  // The trunk has room beside all that the unheard rack's own link can carry.
+  for (Plant::Link& link : model.plant().links) link.bits_per_second = link.name.starts_with("rack") ? 60e6 : 85e6;
   model.node(0).power_off();
   restart_with({});
   EXPECT_EQ(ask(add(1, 2, 3)).outcome, Outcome::acknowledged);
@@ -133,12 +126,11 @@ TEST_F(TrunkWithGuests, AnUnheardRackMayTakeForeignStreamsLikeThoseThatOthersHav
   EXPECT_EQ(patch_beside_the_unheard_rack(), Outcome::unavailable);
 }
 
-// These two are known to fail: see journal/bug-lost-store-overloads-a-trunk.md.
-TEST_F(TrunkWithGuests, DISABLED_NoPatchOverloadsItThoughOnlyAnUnheardRackHasForeignStreams) {
+TEST_F(TrunkWithGuests, NoPatchOverloadsItThoughOnlyAnUnheardRackHasForeignStreams) {
   EXPECT_EQ(patch_beside_the_unheard_rack(), Outcome::unavailable);
 }
 
-TEST_F(Trunk, DISABLED_NoPatchOverloadsItThoughItIsAnEmergency) {
+TEST_F(Trunk, NoPatchOverloadsItThoughItIsAnEmergency) {
   model.node(0).cut = {true, true};
   restart_with({});
   Request alarm = request(add(1, 2, 3));

@@ -259,7 +259,7 @@ class ManyRacks : public AtTheDesk {
   void kill_the_leader_amid_sending(const Request& asked) {
     model.wiretap.clear();
     ASSERT_EQ(desk().submit(asked).outcome, Outcome::pending);
-    const auto is_table = [](const Model::Datagram& it) { return it.from > kRacks && it.bytes.size() > 150; };
+    const auto is_table = [](const Model::Datagram& it) { return it.from > kRacks && it.bytes.size() > 110; };
     while (std::ranges::none_of(model.wiretap, is_table)) model.run_for(1ms);
     ASSERT_LT(std::ranges::count_if(model.wiretap, is_table), 2 * kRacks);
     model.controller().power_off();

@@ -162,6 +162,9 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     troubles_.note_total(Trouble::Kind::directive_not_understood, delivery.from, status->not_understood, arrived);
     troubles_.note_total(Trouble::Kind::forged, delivery.from, status->differing_copies, arrived);
     note_second_sender(delivery.from, *status, arrived);
+    // An empty store must learn the show from the boxes, which would else report only within a second.
+    if (!term_->show().is_founded() && !term_->show().boxes().find(delivery.signer.holder))
+      transport_.send(delivery.signer.holder, proto::ShowDirective{}, delivery.signer, leg);
   }
   term_->receivers().hear(leg, delivery.from, std::move(*delivery.message), arrived, now_());
   return true;

@@ -73,7 +73,7 @@ void Mirror::note_old_store() {
 
 const proto::Receipt* Mirror::receipt(RequestKey request, std::uint64_t digest) const {
   const proto::Receipt* found = table_.receipt(request, digest);
-  return found && (found->digest() == digest || found->digest() == 0 || found->has_legacy_parts()) ? found : nullptr;
+  return found && is_for(*found, digest) ? found : nullptr;
 }
 
 std::size_t Mirror::unproved() const {

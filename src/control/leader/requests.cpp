@@ -13,6 +13,11 @@ constexpr char kIdReused[] = "its id has been used for another request; give eac
 
 Reply unavailable(std::string reason) { return {.outcome = Outcome::unavailable, .reason = std::move(reason)}; }
 
+Reply unless_taken(std::string_view reason, const Mirror& unheard, std::string_view deed = "took an earlier try") {
+  return unavailable(
+      fmt::format("{}, unless {} {}, and it has not been heard yet", reason, unheard.device().name, deed));
+}
+
 /// Any receiver may have a part in it, whatever the store knows.
 bool is_for_all(const Request& request) {
   return !std::holds_alternative<Patch>(request.action) && !std::holds_alternative<ApplyShow>(request.action);
@@ -168,6 +173,7 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
   }
   Parts parts;
   Parts ended;
+  const bool is_refusal = traces.ending && traces.ending->result() == Receipt::REFUSED;
   for (const Uid uid : listed) {
     const Mirror& mirror = receivers_.at(uid);
     const Receipt* receipt = mirror.receipt(asked.key, asked.digest);
@@ -176,6 +182,7 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
         !(receipt && is_closed(*receipt)))
       return unavailable(fmt::format("{} {}", mirror.device().name, kRemovedUnheard));
     if (receipt || mirror.mailbox().find(asked.key, asked.digest)) continue;
+    if (is_refusal && !mirror.has_been_live()) return unless_taken(traces.ending->reason(), mirror);
     if (traces.ending) {
       *ended[uid].mutable_end() = *traces.ending;
     } else if (const auto* withdraw = std::get_if<Withdraw>(&asked.request.action)) {
@@ -197,7 +204,6 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
     if (op.scheduled() && traces.at) op.set_at(*traces.at);
   }
   parts.merge(ended);
-  const bool is_refusal = traces.ending && traces.ending->result() == Receipt::REFUSED;
   return queue(asked, listed, std::move(parts), false, is_refusal ? traces.ending : std::nullopt);
 }
 
@@ -205,9 +211,8 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
 Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_the_show) {
   if (rejection.refusal == Refusal::none) return unavailable(rejection.reason);
   const auto wait_for = [&](const Mirror& mirror) {
-    return unavailable(
-        fmt::format("{}, unless {} {}, and it has not been heard yet", rejection.reason, mirror.device().name,
-                    rejection.refusal == Refusal::unknown_name && !is_by_the_show ? "has it" : "took an earlier try"));
+    const bool may_have_it = rejection.refusal == Refusal::unknown_name && !is_by_the_show;
+    return may_have_it ? unless_taken(rejection.reason, mirror, "has it") : unless_taken(rejection.reason, mirror);
   };
   if (const Mirror* unheard = is_for_all(asked.request) ? receivers_.unheard() : nullptr) return wait_for(*unheard);
   const proto::Op::End refusal = refusal_of(rejection.refusal, rejection.reason);

@@ -91,7 +91,6 @@ std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, L
   std::vector<Started> started;
   if (!time) return started;
   if (!roll_call_ends_) roll_call_ends_ = std::max(now, addresses_by_.value_or(now)) + kLongestRollCall;
-  media::SampleTime earliest;  // for those behind a scene that has moved, which must not overtake it
   for (; !scenes_.empty() && is_ready(scenes_.front(), now); scenes_.pop_front()) {
     const Scene& scene = scenes_.front();
     Started& its = started.emplace_back(Started{scene.request, scene.digest, {}, scene.receivers});
@@ -100,17 +99,15 @@ std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, L
       const Duration to_send = sending(scene.receivers);
       const std::optional<media::SampleTime> armed = armed_at(scene);
       const bool joins_others = armed && media::time_of(*armed) > *time + kLongestAnswer;
-      at = joins_others ? *armed : std::max(at, earliest);
-      if (!joins_others && media::time_of(at) < *time + to_send + kLeastLead)
+      // A scene stays behind one that has been moved.
+      if (at >= moved_from_) at = std::max(at, moved_to_ + std::min(at - moved_from_, media::samples_in(kSceneLead)));
+      if (media::time_of(at) < *time + to_send + kLeastLead || media::time_of(at) > *time + kLongestLead)
         at = whole_millisecond_after(*time + to_send + kSceneLead);
-      if (at != scene.at) earliest = std::max(earliest, at + media::samples_in(kSceneLead));
+      if (joins_others) at = *armed;
+      if (at != scene.at) std::tie(moved_from_, moved_to_) = std::pair(scene.at, at);
       if (joins_others || (!armed && at != scene.at)) its.moved_to = at;
     }
     start(scene, at, *time, now);
-  }
-  for (Scene& scene : scenes_) {
-    if (scene.is_movable && scene.at < earliest)
-      scene.at = std::exchange(earliest, earliest + media::samples_in(kSceneLead));
   }
   return started;
 }

@@ -70,6 +70,8 @@ class SceneTimer {
   Mirrors& mirrors_;
   std::deque<Scene> scenes_;
   std::map<Uid, media::SampleTime> last_samples_;
+  media::SampleTime moved_from_;  ///< these two are of the last scene that was given another sample
+  media::SampleTime moved_to_;
   Duration commit_took_{};  ///< the slowest of late
   std::optional<LocalTime> addresses_by_;
   std::optional<LocalTime> roll_call_ends_;

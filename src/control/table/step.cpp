@@ -316,8 +316,7 @@ bool has_run(const Table& table, const proto::Op& op) {
            (table.show().id() == op.show().id() || table.show().number() > op.show().number());
   const Receipt* receipt = table.receipt(op.request(), op.digest());
   if (op.has_close()) return !receipt || !receipt->revocable();
-  return receipt && (receipt->digest() == op.digest() || receipt->digest() == 0 || op.digest() == 0 ||
-                     receipt->has_legacy_parts());
+  return receipt && (is_for(*receipt, op.digest()) || op.digest() == 0);
 }
 
 void step(Table& table, const proto::Op& op) {

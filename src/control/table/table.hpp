@@ -38,6 +38,12 @@ inline bool is_closed(const proto::Receipt& receipt) {
   return receipt.result() != proto::Receipt::PENDING && !receipt.revocable() && !receipt.unsaved();
 }
 
+/// Whether a receipt for a request's id is for these contents too. Format 3 kept only a short digest, or none.
+inline bool is_for(const proto::Receipt& receipt, std::uint64_t digest) {
+  return receipt.digest() == 0 || receipt.digest() == digest ||
+         (receipt.has_legacy_parts() && receipt.digest() == 1 + digest % 127);
+}
+
 /// One for each output of the receiver.
 using Outputs = std::vector<proto::Output>;
 

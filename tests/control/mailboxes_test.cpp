@@ -1,0 +1,133 @@
+// Tickets, backlogs, and what a leader forgets when its store proves old.
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+class Mailboxes : public AtTheDesk {
+ protected:
+  Mailboxes() { model.store().keeps_past = model.node(0).disk.keeps_past = false; }
+
+  void restart_with(Contents store, Duration then_wait = 2s) {
+    reboot_with(model.controller(), std::move(store));
+    model.run_for(then_wait);
+  }
+
+  ApplyShow removal_of_rack_0() {
+    const auto remove_it = [](Plant& plant) {
+      plant.devices[0].removed = true;
+      plant.devices[0].outputs = 0;
+      plant.devices[0].feeds.clear();
+    };
+    return {.file = model.edited_file(remove_it), .may_remove = {"*"}, .switched_off = {rack(0)}};
+  }
+};
+
+TEST_F(Mailboxes, AStaleTicketStartsNothingAndItsReplyGivesTheNext) {
+  Request patch = request(add(0, 4, 1));
+  patch.ticket = desk().ticket();
+  restart_with(model.store().contents);
+  const Reply stale = ask(patch);
+  model.run_for(1s);
+  EXPECT_EQ(stale.outcome, Outcome::unavailable);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+  patch.ticket = stale.ticket;
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  restart_with(model.store().contents);
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged) << "the log answers under any ticket";
+}
+
+TEST_F(Mailboxes, AnOldStoreForgetsItsEntriesAndNoLateCopyBringsThemBack) {
+  model.node(0).power_off();
+  Request given_up = request(add(0, 4, 1));
+  ask(given_up);
+  const Contents with_entry = model.store().contents;
+  restart_with({});
+  model.node(0).power_on();
+  ASSERT_EQ(ask(add(0, 4, 2), 2s).outcome, Outcome::acknowledged);
+
+  model.node(0).cut = {true, true};
+  restart_with(with_entry);
+  given_up.ticket = desk().ticket();
+  ASSERT_EQ(ask(given_up).outcome, Outcome::pending);
+  model.node(0).cut = {};
+  model.run_for(2s);
+  EXPECT_EQ(model.outcome_of(given_up.id).outcome, Outcome::unavailable);
+  EXPECT_EQ(ask(given_up).outcome, Outcome::unavailable);
+  model.run_for(1s);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+  given_up.ticket = desk().ticket();
+  EXPECT_EQ(ask(given_up).outcome, Outcome::acknowledged) << "a client that still waits can send it again";
+}
+
+TEST_F(Mailboxes, ABacklogOfManyMessagesDrainsInOrderAndHoldsUpNoOtherRack) {
+  model.node(0).power_off();
+  Reply last;
+  for (int i = 0; i < 900; ++i) last = desk().submit(request(add(0, 2 * (i % 4), i % 7)));
+  model.run_for(1s);
+  model.loss = 0.1;
+  model.node(0).power_on();
+  model.run_for(500ms);
+  EXPECT_EQ(ask(add(1, 4, 1), 200ms).outcome, Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(10s, last), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(2, 1), stereo(4, 2), stereo(6, 3)}));
+  for (const LogEntry& entry : desk().log(0, 1000)) EXPECT_NE(entry.outcome, Outcome::pending) << entry.id;
+}
+
+TEST_F(Mailboxes, OneEditSendsAndWritesNoMoreWithManyScenesThanWithNone) {
+  const auto cost_of_an_edit = [&](int mix) {
+    model.run_for(1s);
+    const Contents before = model.store().contents;
+    model.wiretap.clear();
+    EXPECT_EQ(ask(add(0, 4, mix), 1s).outcome, Outcome::acknowledged);
+    std::size_t bytes = 0;
+    for (const Model::Datagram& datagram : model.wiretap) bytes += datagram.bytes.size();
+    for (const auto& [key, value] : model.store().contents)
+      bytes += before.contains(key) && before.at(key) == value ? 0 : value.size();
+    return bytes;
+  };
+  const std::size_t with_none = cost_of_an_edit(1);
+  for (int scene = 0; scene < 256; ++scene) ask(SaveScene{fmt::format("scene {}", scene)}, 20ms);
+  ASSERT_EQ(desk().scenes().size(), 256);
+  EXPECT_LT(cost_of_an_edit(2), with_none * 5 / 4);
+}
+
+TEST_F(Mailboxes, AFileThatNoNodeRunsDecidesNothing) {
+  const Request patch = request(add(0, 4, 1));
+  ASSERT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  model.file = removal_of_rack_0().file;
+  model.controller().cut = {true, true};
+  restart_with({}, 10s);
+  EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
+  const Reply queued = ask(add(1, 4, 1), 10s);
+  EXPECT_EQ(queued.outcome, Outcome::pending);
+  model.controller().cut = {};
+  EXPECT_EQ(outcome_after(3s, queued), Outcome::unavailable) << "its names were read by that file";
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+}
+
+TEST_F(Mailboxes, ARemovedRacksEntriesAreSupersededForGood) {
+  model.node(0).power_off();
+  const Request patch = request(add(0, 4, 1));
+  const Reply waiting = ask(patch, 5s);
+  ASSERT_EQ(ask(removal_of_rack_0(), 3s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(1s, waiting), Outcome::superseded);
+  restart_with({}, 5s);
+  EXPECT_EQ(ask(patch).outcome, Outcome::superseded);
+}
+
+TEST_F(Mailboxes, RemovingAnUnheardRackOnAnOldStoreChangesNoOutcome) {
+  model.node(0).cut = {true, true};
+  const Request patch = request(add(0, 4, 1));
+  ask(patch);
+  const Contents with_entry = model.store().contents;
+  model.node(0).cut = {};
+  ASSERT_EQ(ask(patch, 2s).outcome, Outcome::acknowledged);
+  model.node(0).power_off();
+  restart_with(with_entry, 5s);
+  ASSERT_EQ(ask(removal_of_rack_0(), 3s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
+}
+
+}  // namespace
+}  // namespace corvane::control::test
