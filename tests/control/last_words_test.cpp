@@ -780,7 +780,7 @@ TEST_F(Words, AnAcknowledgedPatchIsNotRefusedForTheFormerNameOfARackThatIsAway) 
   const Request patch = request(add(0, 4, 1));
   ask(patch);
   ask(add(1, 4, 1));
-  model.plant().devices[0].name = "stack";
+  ASSERT_EQ(ask(ApplyShow{file_that_calls(0, "stack")}).outcome, Outcome::acknowledged);
   cut(0);
   lose_the_store(10s);
   EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
@@ -893,6 +893,7 @@ TEST_F(Words, ASupersededPatchStaysSoThoughAnotherHasPutTheSameRouteBack) {
 }
 
 TEST_F(Words, APatchIsNotCalledSupersededBeforeItsRackCouldStopALateCopy) {
+  model.silent_streams = {1};
   cut(0);
   const Reply first = ask(add(0, 4, 1));
   ask(add(0, 4, 2));

@@ -10,8 +10,10 @@ namespace {
 
 using proto::Receipt;
 
-/// For what no report prompts: a witness that has fallen silent, or a removed receiver that has gone.
-constexpr Duration kBetweenReviews = 100ms;
+/// For what no report prompts, such as a removed receiver that has gone.
+constexpr Duration kBetweenReviews = 500ms;
+/// The same for a request that waits only for receivers with no part, which may fall silent.
+constexpr Duration kBetweenLastReviews = 20ms;
 /// By then a new leader has heard a removed receiver that is still running.
 constexpr Duration kTimeToBeHeard = 3500ms;
 
@@ -350,7 +352,10 @@ bool Outcomes::awaits_witness(Key key, const Entry& entry, LocalTime now) {
   bool is_queued = false;
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
     const bool has_entry = mirror.mailbox().find(key.first, key.second) != nullptr;
-    if (has_entry && mirror.is_responsive(now)) return true;
+    if (has_entry && mirror.is_responsive(now)) {
+      review_at_ = std::min(review_at_, now + kBetweenLastReviews);
+      return true;
+    }
     is_queued |= has_entry;
     is_saved = is_saved || has_saved(mirror);
   }
