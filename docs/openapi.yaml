@@ -381,6 +381,7 @@ components:
       required: [edits]
       properties:
         id: &id { type: string, maxLength: 64, description: A retry with the same id takes effect once }
+        ticket: &ticket { type: string, description: "From the last reply. Under a stale one the request starts nothing, and the 503 has a new one" }
         who: &who { type: string, maxLength: 64, description: For the log. A token's name overrides it }
         emergency: &emergency { type: boolean, description: One network is enough; it is never acknowledged }
         edits: { type: array, maxItems: 50000, items: { $ref: "#/components/schemas/Edit" } }
@@ -400,21 +401,22 @@ components:
         first_channel: { type: integer, minimum: 1, default: 1, description: For add and swap }
         channels: { type: integer, minimum: 1, description: Exactly so many outputs; else the rest of the stream or the whole route }
         if_version: { type: integer, minimum: 0, description: Refuse it if the routes have changed since the receiver had this version }
-        delay_samples: { type: integer, minimum: 0, description: For delay; and for add instead of the receiver's own }
+        delay_samples: { type: integer, minimum: 0, description: For delay; and for add unless each output is to keep its own }
     Save:
       type: object
       properties:
         id: *id
+        ticket: *ticket
         who: *who
         emergency: *emergency
         receivers: { type: array, items: *text, description: Else those that `routes` names or else all }
         routes: { type: array, items: { $ref: "#/components/schemas/SceneRoute" }, description: Else the live patch }
     Recall:
       type: object
-      properties: { id: *id, who: *who, emergency: *emergency, at: *time, offset: *offset }
+      properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency, at: *time, offset: *offset }
     Deletion:
       type: object
-      properties: { id: *id, who: *who, emergency: *emergency }
+      properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency }
     ShowFile:
       type: object
       required: [text]
@@ -428,6 +430,7 @@ components:
       required: [text]
       properties:
         id: *id
+        ticket: *ticket
         who: *who
         emergency: *emergency
         text: *toml
@@ -442,6 +445,7 @@ components:
       type: object
       properties:
         id: *id
+        ticket: *ticket
         who: *who
         side: { type: string, description: A node or a box that runs the side to keep. Else the side that most boxes run }
         may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove; or *" }
@@ -451,6 +455,7 @@ components:
       description: The keys of a [[device]] or [[grandmaster]] block in a show file
       properties:
         id: *id
+        ticket: *ticket
         who: *who
         name: { type: string, description: In the show. Else the box's own }
         kind: { enum: [stage-box, console, amplifier, camera, led-processor] }
@@ -464,6 +469,7 @@ components:
       required: [node]
       properties:
         id: *id
+        ticket: *ticket
         who: *who
         node: { type: string, description: A device or a grandmaster. It keeps its name }
         switched_off: { type: array, items: *text, description: "Nodes that are off, and need not save it; or *" }
@@ -507,7 +513,8 @@ components:
         order: &count { type: integer, minimum: 0 }
         at: *time
         at_sample: &sample { type: [integer, "null"], description: Counted at 48 kHz from 1970 }
-        refusal: { enum: [invalid, unknown-name, overload, id-reused, would-remove] }
+        refusal: { enum: [invalid, unknown-name, overload, id-reused, would-remove, changed] }
+        ticket: { type: string, description: For the next try or request }
         error: *text
         removals: &removals
           type: array

@@ -1,5 +1,6 @@
 #include "commands/plant_arguments.hpp"
 
+#include "assembly/routing_settings.hpp"
 #include "cli/show_options.hpp"
 #include "os/key_file.hpp"
 #include "show/names.hpp"
@@ -105,7 +106,7 @@ show::LoadOptions PlantArguments::load_options() const {
 
 Result<show::Show> PlantArguments::load_show() const {
   Result<show::Show> loaded = show::load_show(show, load_options());
-  const Result<> room = loaded ? check_room_for_headers(*loaded) : Result<>();
+  const Result<> room = loaded ? assembly::admit(*loaded) : Result<>();
   if (room) return loaded;
   std::error_code unread;
   const bool has_run = !disks.empty() && !std::filesystem::is_empty(disks, unread) && !unread;

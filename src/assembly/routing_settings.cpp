@@ -11,6 +11,7 @@
 #include "assembly/timing_settings.hpp"
 #include "base/random.hpp"
 #include "control/stored.hpp"
+#include "control/table/admission.hpp"
 #include "show/addresses.hpp"
 #include "show/box_names.hpp"
 #include "show/budget.hpp"
@@ -353,5 +354,7 @@ nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
   }
   return config;
 }
+
+Result<> admit(const show::Show& file) { return control::admit_file(plant_of(file)); }
 
 }  // namespace corvane::assembly

@@ -12,6 +12,9 @@ control::CompiledShow compile(show::Show show);
 /// As its own file gives them: at version zero.
 control::NodeSettings node_settings(const show::Show& show, NodeId node);
 
+/// Whether a plant can begin from this file: the same question that a controller asks of each change.
+Result<> admit(const show::Show& file);
+
 /// Where a modelled plant has its controllers.
 nodes::Peers controllers_of(const show::Show& show);
 

@@ -7,6 +7,7 @@
 
 #include "api/request_reader.hpp"
 #include "cli/controller_arguments.hpp"
+#include "cli/table.hpp"
 #include "control/table/table.hpp"
 #include "os/control_socket.hpp"
 #include "show/units.hpp"
@@ -34,6 +35,14 @@ bool take_ticket(const http::Response& response, Json& body) {
   return reply.contains("ticket") && std::exchange(body["ticket"], reply["ticket"]) != reply["ticket"];
 }
 
+/// One output's number may have stood for a wider route.
+void print_outputs(const Json& receiver) {
+  std::string ranges;
+  for (const Json& range : receiver.value("outputs", Json::array()))
+    ranges += (ranges.empty() ? "" : ", ") + span_text(range["output"], range["channels"]);
+  if (!ranges.empty()) fmt::print("Outputs set: {}:{}\n", receiver["receiver"].get<std::string>(), ranges);
+}
+
 void print_reply(const Json& reply, Duration took) {
   const std::string outcome = reply["outcome"];
   const std::string reason = reply["reason"];
@@ -42,6 +51,7 @@ void print_reply(const Json& reply, Duration took) {
     line += fmt::format(" at {} receivers", count);
   if (reply.value("at", Json()).is_string()) line += ", switching at " + reply["at"].get<std::string>().substr(11, 12);
   fmt::print("{}{}{}\n", line, reason.empty() ? "" : ": ", reason);
+  if (reply.value("receivers", Json()).size() == 1) print_outputs(reply["receivers"][0]);
   if (outcome == "pending" && reply.contains("receivers")) {
     fmt::print("It completes by itself. `corvane log` shows how it stands; --id {} waits for it again.\n",
                reply["id"].get<std::string>());

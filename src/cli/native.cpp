@@ -7,6 +7,7 @@
 #include <csignal>
 #include <memory>
 
+#include "assembly/routing_settings.hpp"
 #include "base/log.hpp"
 #include "cli/json_lines.hpp"
 #include "cli/service_notifier.hpp"
@@ -167,6 +168,10 @@ Result<Exit> run_native(const std::string& name, const ControllerArguments& offi
     const bool disk_will_do = on_disk && (!file || on_disk->show.uid == file->uid);
     const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });
     if (!node && !disk_will_do) return tl::unexpected(node.error());
+    // A plant that is in service must be able to start again.
+    if (const Result<> room = node ? assembly::admit(*file) : Result<>();
+        !room && !disk_will_do && !(controls && show_in_store(office.store, arguments.show)))
+      return fail("{}: {}", arguments.show.string(), room.error().message);
     if (node) boot.file = &*file;
     is_unnamed = file && !node;
     boot.folder = std::filesystem::absolute(arguments.show).parent_path();
@@ -176,7 +181,7 @@ Result<Exit> run_native(const std::string& name, const ControllerArguments& offi
   spdlog::set_pattern("%T.%e %l " + name + ": %v");
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
-  if (const Result<> room = boot.file ? check_room_for_headers(*boot.file) : Result<>(); !room)
+  if (const Result<> room = boot.file ? assembly::admit(*boot.file) : Result<>(); !room)
     spdlog::warn("{}: {}", arguments.show.string(), room.error().message);
   if (!mistake.empty())
     spdlog::warn("it goes by its {}, as its file cannot be read: {}", controls ? "store" : "disk", mistake);

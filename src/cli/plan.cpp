@@ -2,8 +2,10 @@
 
 #include <memory>
 
+#include "assembly/routing_settings.hpp"
 #include "cli/show_options.hpp"
 #include "show/export.hpp"
+#include "show/identity.hpp"
 #include "show/plan.hpp"
 
 namespace corvane::cli {
@@ -20,7 +22,11 @@ void PlanArguments::declare(CLI::App& options) {
 Result<show::Show> PlanArguments::load() const {
   Result<show::Show> loaded = show::load_show(show, reading);
   if (!loaded) return loaded;
-  if (const Result<> room = check_room_for_headers(*loaded); !room) return fail("{}: {}", show, room.error().message);
+  show::Show on_real_gear = *loaded;
+  on_real_gear.any_address = true;
+  show::assign_identities(on_real_gear);
+  const Result<> room = assembly::admit(*loaded).and_then([&] { return assembly::admit(on_real_gear); });
+  if (!room) return fail("{}: {}", show, room.error().message);
   return loaded;
 }
 

@@ -12,6 +12,9 @@
 
 namespace corvane::control {
 
+/// With the longest headers that its senders may come to need, media may fill this share of a link.
+inline constexpr double kMostShareWithHeaders = 0.99;
+
 /// The longest that audio waits at a link: last in a millisecond's burst of `audio_bytes`, and behind one frame of
 /// video.
 Duration queueing_time(double audio_bytes, double line_rate);

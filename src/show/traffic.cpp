@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "control/plant.hpp"
 #include "media/packetiser.hpp"
 #include "wire/ethernet.hpp"
 #include "wire/frame.hpp"
@@ -32,7 +33,7 @@ Load load_of(const media::Stream& stream) {
   const std::size_t longest =
       std::min(packetiser.largest_packet() + (stream.dialect ? 0 : added), wire::kMaxDatagramPayload);
   const double most = rate * static_cast<double>(wire::line_size(wire::kUdpFrameOverhead + longest) * 8);
-  load.reserved = std::max(load.bits_per_second, most * kMostLinkShare / kMostShareWithHeaders);
+  load.reserved = std::max(load.bits_per_second, most * kMostLinkShare / control::kMostShareWithHeaders);
 
   const auto* video = std::get_if<media::VideoFormat>(&stream.format);
   const bool whole_frames = video && video->pacing == media::Pacing::burst;
@@ -90,22 +91,6 @@ std::vector<Hop> overloaded(const Show& show, std::span<const LinkLoad> loads) {
     }
   }
   return hops;
-}
-
-Result<> check_room_for_headers(const Show& show) {
-  const std::vector<LinkLoad> loads = link_loads(show, show.routes);
-  for (LinkId id = 0; id < loads.size(); ++id) {
-    const Link& link = show.links[id];
-    const double reserved = std::max(loads[id].down.reserved, loads[id].up.reserved);
-    const double share = reserved / static_cast<double>(link.bits_per_second);
-    if (share <= kMostLinkShare) continue;
-    return fail(
-        "link \"{}\" could be {:.0f}% full once its packets have longer headers, as after a rename, a change of "
-        "latency "
-        "or the loss of the controller; raise its `rate` or its streams' `packet_samples`, or send fewer across it",
-        link.name, 100 * share * kMostShareWithHeaders / kMostLinkShare);
-  }
-  return {};
 }
 
 }  // namespace corvane::show

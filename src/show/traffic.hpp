@@ -14,9 +14,6 @@ namespace corvane::show {
 /// Media may fill this share of a link. The rest is for timing, control and catching up after a burst.
 inline constexpr double kMostLinkShare = 0.9;
 
-/// With the longest headers that its senders may come to need, media may fill this share.
-inline constexpr double kMostShareWithHeaders = 0.99;
-
 struct Load {
   std::uint32_t streams = 0;
   double packets_per_second = 0;
@@ -44,9 +41,5 @@ std::vector<LinkLoad> link_loads(const Show& show, std::span<const Route> routes
 
 /// The hops that `loads` fills beyond kMostLinkShare.
 std::vector<Hop> overloaded(const Show& show, std::span<const LinkLoad> loads);
-
-/// Whether every link has what its streams reserve. This is not asked when a file is read, since earlier builds did not
-/// ask it, and a plant that they set up must still start.
-Result<> check_room_for_headers(const Show& show);
 
 }  // namespace corvane::show

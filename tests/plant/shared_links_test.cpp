@@ -272,8 +272,7 @@ TEST(SharedLinks, AChangeOfLatencyIsRefusedOnALinkThatAnEarlierBuildFilled) {
   for (const auto& gap : run.facts<media::Gap>("rack")) ASSERT_LT(gap.when, TrueTime{} + 4s);
 }
 
-// An open bug: tests/bugs/native-plant-has-no-room-for-headers.
-TEST(SharedLinks, DISABLED_ANativePlantThatFillsATrunkPlaysWithoutItsController) {
+TEST(SharedLinks, ANativePlantThatFillsATrunkPlaysWithoutItsController) {
   show::Show show = load_show(kInEars, 4ms);
   show.any_address = true;
   show::assign_identities(show);

@@ -353,7 +353,15 @@ Result<> admit_file(const Plant& plant) {
     for (const Feed& feed : device.feeds) streams.insert(stream_key(plant.stream(feed.stream).source.stream));
     admission.claim(device.uid, streams);
   }
-  return admission.check();
+  for (Admission::Lane lane = 0; lane < admission.load_.size(); ++lane) {
+    if (admission.check({{lane, admission.load_[lane]}})) continue;
+    const Plant::Link& link = plant.links[lane / 2];
+    return fail(
+        "link \"{}\" could be {:.0f}% full once its packets have longer headers, as with keys or after a change of "
+        "latency; raise its `rate` or its streams' `packet_samples`, or send fewer across it",
+        link.name, 100 * kMostShareWithHeaders * admission.load_[lane] / link.bits_per_second);
+  }
+  return {};
 }
 
 }  // namespace corvane::control

@@ -43,6 +43,8 @@ class Admission {
   Result<> check() const;
 
  private:
+  friend Result<> admit_file(const Plant& plant);
+
   /// A link in one direction: twice its id, plus one for up.
   using Lane = std::uint32_t;
   using StreamIds = std::set<StreamId>;
@@ -80,7 +82,7 @@ class Admission {
   std::unordered_map<std::uint64_t, int> takers_;  ///< by crossing
 };
 
-/// Whether the routes of the show file can play.
+/// Whether the routes of a show file leave room for longer headers. Reading the file has checked the rest.
 Result<> admit_file(const Plant& plant);
 
 }  // namespace corvane::control
