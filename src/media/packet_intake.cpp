@@ -51,9 +51,6 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
                                                          const wire::Datagram& datagram, LocalTime arrived) {
   const auto opened = subscription.packetiser.open(datagram.payload);
   if (!opened || (opened->ssrc ^ rules_.plant_id) != subscription.packetiser.ssrc() ||
-      !(opened->extension.empty() && has_no_fingerprint(datagram.payload)
-            ? subscription.name.takes_plain_packets()
-            : subscription.name.takes({rules_.names, datagram.payload, opened->extension, clock_.local_now()})) ||
       (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived, actions_))) [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
     return opened ? Verdict::unwanted : Verdict::malformed;
@@ -119,7 +116,7 @@ void PacketIntake::compare_times(const Renumbering& sender, std::uint16_t sequen
 
 /// Returns the latency that others may have for this stamp, which is the sender's, or zero if the packet does not tell.
 Duration PacketIntake::hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp) {
-  const std::optional<LatencyClaim> claim = latency_in(extension, sequence_offset, rules_.names.has_controller);
+  const std::optional<LatencyClaim> claim = latency_in(extension, sequence_offset, rules_.has_controller);
   return claim ? latency_.hear(*claim, stamp, clock_.local_now()) : 0ns;
 }
 

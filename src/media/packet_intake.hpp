@@ -15,7 +15,7 @@ enum class Verdict : std::uint8_t { taken, malformed, unwanted };
 /// What control has settled about the packets of every stream.
 struct IntakeRules {
   std::uint32_t plant_id = 0;  ///< the SSRCs of the show's own streams differ from ssrc_of() by these bits
-  NameRules names;
+  bool has_controller = true;  ///< if not, every sender goes by its file
 };
 
 /// Safe in real time.

@@ -93,13 +93,7 @@ class Receiver {
 
   /// See IntakeRules.
   void set_plant_id(std::uint32_t plant_id);
-
-  /// What this device calls the streams. One that is not listed has its first name, on a controller's word.
-  /// For the rest, see NameRules and NameCheck.
-  void set_namings(std::vector<Naming> namings, bool has_controller, std::vector<Fingerprint> fingerprints = {},
-                   std::vector<Fingerprint> wrong_inputs = {});
-  void set_expects_to_know_renames(bool expects);
-  void forget_file();
+  void set_has_controller(bool has_controller);
 
   /// A SAP packet, which may give the new offset of a foreign sender that has restarted.
   void on_announcement(Bytes packet);
@@ -135,7 +129,6 @@ class Receiver {
     Duration room_for{};  ///< the longest latency that its merge has had
     std::size_t routes = 0;
     bool is_prepared = false;
-    std::list<Naming> namings{};  ///< all that it has had
   };
 
   struct Patched {
@@ -148,7 +141,6 @@ class Receiver {
   void publish_index(std::vector<Joined> dropped = {});
   Joined& subscribe(const Stream& stream);
   const Subscription* subscription_to(const Stream& stream) const;
-  void name(Joined& joined);
   void leave_unused();
   void collect_routes();
   void make_room_for(std::size_t outputs, std::span<const SampleTime> silent_from = {});
@@ -176,8 +168,6 @@ class Receiver {
   bool is_disputed_ = false;
 
   IntakeRules rules_;
-  std::vector<Naming> namings_;
-  bool remembers_file_ = false;
 
   std::multimap<StreamId, Joined> joined_;
   bool is_index_stale_ = false;

@@ -57,7 +57,7 @@ void Receiver::follow_latency(ShowTime horizon) {
     latency_due_ = due - ahead;
     if (claim.before && patch_stamp() < sample_at(due)) change_latency(*claim.before, {});
   }
-  player_.intake_.latency_listener().follow(tracker_, latency_, rules_.names.has_controller);
+  player_.intake_.latency_listener().follow(tracker_, latency_, rules_.has_controller);
 }
 
 void Receiver::change_latency(Duration latency, SampleTime wanted) {

@@ -27,7 +27,6 @@ Receiver::Joined& Receiver::subscribe(const Stream& stream) {
   if (Joined* found = find_stream(joined_, stream)) return *found;
   Joined& joined =
       joined_.emplace(stream.id, Joined{std::make_unique<Subscription>(stream, latency_), latency_})->second;
-  name(joined);
   is_index_stale_ = true;
   actions_.join(stream);
   return joined;
@@ -71,32 +70,9 @@ void Receiver::set_plant_id(std::uint32_t plant_id) {
   publish_rules();
 }
 
-void Receiver::set_namings(std::vector<Naming> namings, bool has_controller, std::vector<Fingerprint> fingerprints,
-                           std::vector<Fingerprint> wrong_inputs) {
-  rules_.names = {has_controller, rules_.names.expects_to_know_renames, std::move(fingerprints),
-                  std::move(wrong_inputs)};
-  namings_ = std::move(namings);
-  remembers_file_ = true;
-  for (auto& [id, joined] : joined_) name(joined);
+void Receiver::set_has_controller(bool has_controller) {
+  rules_.has_controller = has_controller;
   publish_rules();
-}
-
-void Receiver::set_expects_to_know_renames(bool expects) {
-  if (std::exchange(rules_.names.expects_to_know_renames, expects) != expects) publish_rules();
-}
-
-void Receiver::name(Joined& joined) {
-  Naming naming = naming_of(joined.subscription->stream.uid, namings_);
-  if (joined.namings.empty() || joined.namings.back() != naming) joined.namings.push_back(std::move(naming));
-  player_.steps_.add([check = &joined.subscription->name, kept = &joined.namings.back(),
-                      has_controller = rules_.names.has_controller] { check->set(*kept, has_controller); });
-}
-
-void Receiver::forget_file() {
-  if (!std::exchange(remembers_file_, false)) return;
-  for (const auto& each : joined_)
-    player_.steps_.add([check = &each.second.subscription->name] { check->forget_file(); });
-  publish();
 }
 
 void Receiver::on_announcement(Bytes packet) {

@@ -18,21 +18,18 @@ class Sender {
         info_{.sequence_offset = sequence_offset_for(latency), .is_first = true} {}
 
   /// For a description of the stream that has the same SSRC. It goes on with the next packet.
-  void reconfigure(const Stream& stream, const Naming& naming) {
+  void reconfigure(const Stream& stream, bool has_only_a_file) {
     stream_ = stream;
-    naming_ = naming;
+    has_only_a_file_ = has_only_a_file;
   }
 
-  /// Brings what its packets say of the latency, the stream's name and the plant up to date.
+  /// Brings what its packets say of the latency and the plant up to date.
   void set_latency(Duration in_force, const LatencyClaim& claim, bool has_controller, std::uint32_t plant_id = 0) {
     latency_ = in_force;
     const bool is_full = packetiser_.largest_packet() + kLongestExtension > wire::kMaxDatagramPayload;
-    const SenderInfo said = sender_info(info_.sequence_offset, naming_, claim, has_controller, is_full);
+    const SenderInfo said = sender_info(info_.sequence_offset, has_only_a_file_, claim, has_controller, is_full);
     info_.sequence_offset = said.sequence_offset;
     info_.elements = said.elements;
-    info_.name = said.name;
-    info_.reused = said.reused;
-    info_.is_displaced = said.is_displaced;
     info_.plant_id = plant_id;
   }
 
@@ -45,7 +42,6 @@ class Sender {
   }
 
   void set_tags(const SourceTags& tags) { info_.tags = tags; }
-  void set_fingerprints(const Fingerprints& fingerprints) { info_.fingerprints = fingerprints; }
 
   /// Takes all that has been set in `described`, and keeps its own progress. Safe in real time.
   void follow(const Sender& described) {
@@ -152,7 +148,7 @@ class Sender {
   Packetiser packetiser_;
   Duration latency_;
   SenderInfo info_;
-  Naming naming_;
+  bool has_only_a_file_ = false;
   Duration first_total_{};  ///< the renumbering of its first packet
   std::optional<PacketNumber> next_;
   ShowTime next_time_;

@@ -8,17 +8,16 @@
 namespace corvane::media {
 namespace {
 
-constexpr wire::RtpElement kName{.id = 3, .size = 5};
-constexpr wire::RtpElement kSiblings{.id = 4, .size = 16};
+/// The sender has only its file. The bytes are unused, and are as many as release 0.1.0 sends and expects.
+constexpr wire::RtpElement kHasOnlyAFile{.id = 4, .size = 16};
 /// In bits: 52 of the version, 42 of its first millisecond, and 17 each of the latency's samples from and before then.
 constexpr wire::RtpElement kLatency{.id = 5, .size = 16};
 constexpr wire::RtpElement kAdrift{.id = 7, .size = 1};
 
-/// wire::kCompact goes on with these flags, and then a name or a fingerprint.
+/// wire::kCompact goes on with these flags, and then four unused bytes.
 constexpr std::size_t kCompactFlags = 6;
-constexpr std::uint8_t kReused = 1, kHasName = 2, kHasFingerprint = 4, kIsAdrift = 8;
-constexpr std::uint8_t kIsDisplaced = 2;  // only in the last byte of kName, beside kReused
-constexpr int kTimeNameShift = 4;         // the flags' other bits, which are all that kAdrift holds
+constexpr std::uint8_t kIsAdrift = 8;
+constexpr int kTimeNameShift = 4;  // the flags' other bits, which are all that kAdrift holds
 
 constexpr std::int64_t kLastMillisecond = 24h * 365 * 97 / 1ms;
 
@@ -47,10 +46,6 @@ struct Additions {
   std::size_t bytes() const { return std::size_t{4} * source_count + elements.bytes(); }
 };
 
-std::uint32_t fingerprint_for(const Fingerprints& fingerprints, std::uint64_t packet) {
-  return fingerprints.all[packet % fingerprints.count] | (fingerprints.is_from_file ? 1u : 0u);
-}
-
 std::uint8_t part_of_time_name(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet) {
   const auto sequence = static_cast<std::uint16_t>(packet + info.sequence_offset);
   return static_cast<std::uint8_t>(renumbering.time_name >> first_told_bit(sequence) << kTimeNameShift);
@@ -62,14 +57,6 @@ Additions in_full(const SenderInfo& info, const Renumbering& renumbering, std::u
   for (std::size_t each = 0; each < generations; ++each) {
     for (const Leg leg : kLegs) full.add_source(info.tags.by_generation[(packet + each) % info.tags.generations][leg]);
   }
-  const std::size_t fingerprints = info.fingerprints.count == 0 ? 0 : in_turn ? 1 : info.fingerprints.count | 1;
-  for (std::size_t each = 0; each < fingerprints; ++each)
-    full.add_source(fingerprint_for(info.fingerprints, packet + each));
-  if (info.name) {
-    const MutableBytes bytes = full.elements.add(kName);
-    store_be(bytes.data(), *info.name);
-    bytes[4] = (info.reused ? kReused : 0) | (info.is_displaced ? kIsDisplaced : 0);
-  }
   if (renumbering.total != 0ns || renumbering.age)
     wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), renumbering.age, full.elements);
   if (renumbering.is_adrift && !renumbering.age)  // there may not be room for both
@@ -77,21 +64,13 @@ Additions in_full(const SenderInfo& info, const Renumbering& renumbering, std::u
   return full;
 }
 
-/// The two legs' tags take turns. A name leaves no room for a fingerprint, so it is then marked as one not to be
-/// guessed at.
+/// The two legs' tags take turns.
 Additions compacted(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet) {
   Additions compact{.elements = info.elements};
   if (info.tags.generations > 0)
     compact.add_source(info.tags.by_generation[packet / 2 % info.tags.generations][kLegs[packet % 2]]);
   const MutableBytes bytes = compact.elements.add(wire::kCompact);
   store_be<std::int64_t, kCompactFlags>(bytes.data(), floor<std::chrono::milliseconds>(renumbering.total).count());
-  if (info.name) {
-    bytes[kCompactFlags] = info.reused || info.fingerprints.count > 0 ? kHasName | kReused : kHasName;
-    store_be(&bytes[kCompactFlags + 1], *info.name);
-  } else if (info.fingerprints.count > 0) {
-    bytes[kCompactFlags] = kHasFingerprint;
-    store_be(&bytes[kCompactFlags + 1], fingerprint_for(info.fingerprints, packet));
-  }
   if (renumbering.is_adrift) bytes[kCompactFlags] |= kIsAdrift | part_of_time_name(info, renumbering, packet);
   if (renumbering.age) wire::add_renumbering_age(*renumbering.age, compact.elements);
   return compact;
@@ -124,19 +103,16 @@ std::uint16_t sequence_offset_for(Duration latency) {
   return samples_meant_by(offset) == samples ? static_cast<std::uint16_t>(offset) : 0;
 }
 
-SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, const LatencyClaim& claim,
+SenderInfo sender_info(std::uint16_t sequence_offset, bool has_only_a_file, const LatencyClaim& claim,
                        bool has_controller, bool is_full) {
-  SenderInfo info{.sequence_offset = sequence_offset, .reused = naming.reused, .is_displaced = naming.is_displaced};
-  if (naming.is_renamed()) info.name = naming.name;
-  if (naming.is_from_file()) {
-    if (!has_controller && !naming.is_renamed()) return info;
-    if (is_full) return {.name = info.name, .reused = info.reused, .is_displaced = info.is_displaced};
-    const MutableBytes bytes = info.elements.add(kSiblings);
-    store_be(bytes.data(), naming.siblings->high);
-    store_be(&bytes[8], naming.siblings->low);
+  SenderInfo info{.sequence_offset = sequence_offset};
+  if (has_only_a_file) {
+    if (!has_controller) return info;
+    if (is_full) return {};
+    std::ranges::fill(info.elements.add(kHasOnlyAFile), 0);
   } else if (claim.version > LatencyClaim::kNeverChanged ||
              samples_in(claim.latency) != samples_meant_by(sequence_offset)) {
-    if (is_full) return {.name = info.name, .reused = info.reused};
+    if (is_full) return {};
     const MutableBytes bytes = info.elements.add(kLatency);
     const auto from = static_cast<std::uint64_t>((claim.from - ShowTime{}) / 1ms);
     const auto samples = [](Duration latency) { return low_bits(static_cast<std::uint64_t>(samples_in(latency)), 17); };
@@ -153,18 +129,6 @@ std::optional<std::uint32_t> source_tag_in(Bytes packet, Leg leg, std::size_t pa
   return load_be<std::uint32_t>(&packet[wire::kRtpHeaderSize + 4 * wanted]);
 }
 
-std::optional<SaidFingerprint> fingerprint_in(Bytes packet, Bytes extension, std::size_t from_last) {
-  const auto read = [](const std::uint8_t* at) {
-    const auto said = load_be<std::uint32_t>(at);
-    return std::optional(SaidFingerprint{said & ~1u, (said & 1) != 0});
-  };
-  if (const Bytes bytes = wire::find_element(extension, wire::kCompact); !bytes.empty())
-    return bytes[kCompactFlags] & kHasFingerprint && from_last == 0 ? read(&bytes[kCompactFlags + 1]) : std::nullopt;
-  const std::size_t sources = packet[0] & 0x0f;
-  if (has_no_fingerprint(packet) || from_last >= sources) return std::nullopt;
-  return read(&packet[wire::kRtpHeaderSize + 4 * (sources - 1 - from_last)]);
-}
-
 bool says_adrift(Bytes extension) {
   const Bytes compact = wire::find_element(extension, wire::kCompact);
   return compact.empty() ? !wire::find_element(extension, kAdrift).empty() : (compact[kCompactFlags] & kIsAdrift) != 0;
@@ -174,26 +138,6 @@ std::uint32_t time_name_in(Bytes extension, std::uint16_t sequence) {
   const Bytes compact = wire::find_element(extension, wire::kCompact);
   const Bytes said = compact.empty() ? wire::find_element(extension, kAdrift) : compact.subspan(kCompactFlags);
   return said.empty() ? 0 : std::uint32_t{said[0]} >> kTimeNameShift << first_told_bit(sequence);
-}
-
-Naming naming_in(Bytes extension, Uid stream, bool has_controller) {
-  Naming naming{stream, stream};
-  if (const Bytes bytes = wire::find_element(extension, kName); !bytes.empty()) {
-    naming.name = load_be<Uid>(bytes.data());
-    naming.reused = (bytes[4] & kReused) != 0;
-    naming.is_displaced = (bytes[4] & kIsDisplaced) != 0;
-  }
-  if (const Bytes bytes = wire::find_element(extension, wire::kCompact);
-      !bytes.empty() && bytes[kCompactFlags] & kHasName) {
-    naming.name = load_be<Uid>(&bytes[kCompactFlags + 1]);
-    naming.reused = (bytes[kCompactFlags] & kReused) != 0;
-  }
-  if (const Bytes bytes = wire::find_element(extension, kSiblings); !bytes.empty()) {
-    naming.siblings = {.low = load_be<std::uint64_t>(&bytes[8]), .high = load_be<std::uint64_t>(bytes.data())};
-  } else if (!has_controller) {
-    naming.siblings.emplace();
-  }
-  return naming;
 }
 
 std::optional<LatencyClaim> latency_in(Bytes extension, std::uint16_t sequence_offset, bool has_controller) {
@@ -208,7 +152,7 @@ std::optional<LatencyClaim> latency_in(Bytes extension, std::uint16_t sequence_o
   }
   const std::optional<Duration> latency = latency_of(static_cast<std::uint64_t>(samples_meant_by(sequence_offset)));
   if (!latency) return std::nullopt;
-  const bool is_from_file = !has_controller || !wire::find_element(extension, kSiblings).empty();
+  const bool is_from_file = !has_controller || !wire::find_element(extension, kHasOnlyAFile).empty();
   return LatencyClaim{*latency, is_from_file ? LatencyClaim::kFromFile : LatencyClaim::kNeverChanged};
 }
 

@@ -1,6 +1,6 @@
-// What a sender's packets say of the show as the sender knows it: its name for the stream, and the latency.
+// What a sender's packets say beside their content: the latency, any renumbering, and tags.
 //
-// In the usual case, a stream that has its first name and a latency that has never changed, this takes no bytes.
+// In the usual case, a latency that has never changed, this takes no bytes.
 // docs/media.md gives the layout.
 #pragma once
 
@@ -10,7 +10,6 @@
 
 #include "base/ids.hpp"
 #include "media/latency.hpp"
-#include "media/naming.hpp"
 #include "media/renumbering.hpp"
 #include "wire/rtp.hpp"
 
@@ -27,41 +26,16 @@ struct SourceTags {
 /// A packet that is short of room has red's tag or blue's, and then that one is returned for either leg.
 std::optional<std::uint32_t> source_tag_in(Bytes packet, Leg leg, std::size_t pair = 0);
 
-/// Those that a sender knows for a stream: its file's, or those of the files that have been applied. It says them
-/// while it may have missed a rename, as an odd number of contributing sources after any tags. If room is short, they
-/// take turns.
-struct Fingerprints {
-  static constexpr std::size_t kMost = 9;
-
-  std::array<Fingerprint, kMost> all{};
-  std::uint8_t count = 0;
-  bool is_from_file = false;
-};
-
-struct SaidFingerprint {
-  Fingerprint value = 0;
-  bool is_from_file = false;
-};
-/// Counts from the last. Beyond the first fingerprint come the tags, which match none.
-std::optional<SaidFingerprint> fingerprint_in(Bytes packet, Bytes extension, std::size_t from_last = 0);
-
-/// True if fingerprint_in() need not be asked about a packet that has no extension.
-inline bool has_no_fingerprint(Bytes packet) { return (packet[0] & 1) == 0; }
-
 struct SenderInfo {
   /// RFC 3550 leaves the first sequence number to the sender. This is the latency when the sender began, or
   /// zero if that does not fit.
   std::uint16_t sequence_offset = 0;
-  wire::RtpElements elements;  ///< all but the name and the renumbering
-  std::optional<Uid> name{};   ///< if the stream has been renamed
-  bool reused = false;
-  bool is_displaced = false;
+  wire::RtpElements elements;  ///< all but the renumbering
   std::uint32_t plant_id = 0;  ///< the bits that are flipped in the SSRC
   bool is_first = false;       ///< nothing has been sent before it
   SourceTags tags{};
-  Fingerprints fingerprints{};
 
-  bool is_plain() const { return elements.empty() && !name && tags.generations + fingerprints.count == 0; }
+  bool is_plain() const { return elements.empty() && tags.generations == 0; }
 };
 
 /// The most bytes that write_info() adds. Only a sender whose addresses the show does not fix has sources to list.
@@ -76,8 +50,8 @@ MutableBytes write_info(const SenderInfo& info, const Renumbering& renumbering, 
 std::uint16_t sequence_offset_for(Duration latency);
 
 /// In a show that has no controller every sender goes by its file, so none needs to say so.
-/// A packet that `is_full` has room only for the name, and where that is not enough it tells no latency at all.
-SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, const LatencyClaim& claim,
+/// A packet that `is_full` has no room for an element, and where it would need one it tells no latency at all.
+SenderInfo sender_info(std::uint16_t sequence_offset, bool has_only_a_file, const LatencyClaim& claim,
                        bool has_controller, bool is_full = false);
 
 /// A packet that gives the age of a renumbering may leave this out.
@@ -86,8 +60,7 @@ bool says_adrift(Bytes extension);
 /// The told_bits() of the name of such a sender's time.
 std::uint32_t time_name_in(Bytes extension, std::uint16_t sequence);
 
-/// What a packet of `stream` says, or implies by saying nothing.
-Naming naming_in(Bytes extension, Uid stream, bool has_controller);
+/// What a packet says, or implies by saying nothing.
 std::optional<LatencyClaim> latency_in(Bytes extension, std::uint16_t sequence_offset, bool has_controller);
 
 }  // namespace corvane::media

@@ -7,7 +7,6 @@
 #include "base/relaxed.hpp"
 #include "media/copy_check.hpp"
 #include "media/merged_stream.hpp"
-#include "media/name_check.hpp"
 #include "media/packetiser.hpp"
 #include "media/repacketiser.hpp"
 #include "media/source_filter.hpp"
@@ -51,7 +50,6 @@ struct Subscription {
   std::optional<PacketNumber> newest;     ///< content is not kept, so no route can begin or end at or before this
   std::optional<Duration> settled_shift;  ///< of the last packet that came while neither end had just been renumbered
   std::optional<PacketNumber> patched_from;  ///< while a patch of its routes is only partly made
-  NameCheck name;
   MergedStream merged;
   ShowTime stats_reported;
   const Stream stream;

@@ -65,7 +65,7 @@ void Device::reconfigure(const DeviceConfig& config) {
   if (time_kept_) keep_time();
   engine_.set_mutes_when_unlocked(config.mute_when_unlocked);
   timekeeper_.reconfigure(config.timing);
-  receiver_.set_namings(config.namings, has_controller_, config.known_fingerprints, config.wrong_inputs);
+  receiver_.set_has_controller(has_controller_);
   receiver_.set_latency(config.latency, config.latency_change, config.show_version);
   set_senders(config);
   if (!config.keeper) {
@@ -86,22 +86,18 @@ void Device::reconfigure(const DeviceConfig& config) {
 void Device::set_senders(const DeviceConfig& config) {
   std::vector<MediaEngine::Sending> senders;
   for (const media::Stream& stream : config.streams) {
-    const auto goes_on = std::ranges::find(
-        senders_, media::ssrc_of(stream), [](const MediaEngine::Sending& it) { return it.sender.packetiser().ssrc(); });
+    const auto goes_on =
+        std::ranges::find(senders_, media::ssrc_of(stream) ^ stream.ssrc_salt,
+                          [](const MediaEngine::Sending& it) { return it.sender.packetiser().ssrc(); });
     auto& [sender, port, dscp] =
         senders.emplace_back(goes_on == senders_.end() ? MediaEngine::Sending{{stream, config.latency}} : *goes_on);
-    sender.reconfigure(stream, media::naming_of(stream.uid, config.namings));
+    sender.reconfigure(stream, config.show_version == 0);
     dscp = sender.packetiser().cadence().is_video() ? network_.marks().video : network_.marks().audio;
   }
   senders_ = std::move(senders);
   pace_catching_up(senders_);
   key_state_.reset();
-  fingerprints_ = config.sent_fingerprints;
-  fingerprints_.resize(senders_.size());
-  is_from_file_ = config.show_version == 0;
-  saying_.reset();
   follow_keys();
-  follow_contact(platform_.clock.now());
 
   if (config.announced.empty()) {
     announcer_.reset();
@@ -127,8 +123,7 @@ void Device::publish_senders() {
 
 /// True if the keys or this device's addresses have changed, and with them what the senders say.
 bool Device::follow_keys() {
-  const KeyState state{
-      platform_.keys.revision(), {network_.address(Leg::red), network_.address(Leg::blue)}, has_earlier_builds_};
+  const KeyState state{platform_.keys.revision(), {network_.address(Leg::red), network_.address(Leg::blue)}};
   if (std::exchange(key_state_, state) == state) return false;
   const control::Keyring& ring = platform_.keys.ring();
   for (auto& [sender, port, dscp] : senders_) {
@@ -137,31 +132,11 @@ bool Device::follow_keys() {
     if (sender.stream().flows.red.source == wire::Ipv4{}) port = media::pairing_port(state.addresses);
   }
   SourceKeys keys;
-  // Earlier builds refuse a key file that has a plant number.
-  if (ring.is_secret() && !(has_earlier_builds_ && ring.plant_id == 0)) {
+  if (ring.is_secret()) {
     for (const control::KeyGeneration& generation : ring.generations) keys.generations.push_back(generation.plant);
   }
   engine_.set_source_keys(std::move(keys));
   return true;
-}
-
-/// A sender says its fingerprints only while it may have missed a rename, so that the usual packet has none.
-void Device::follow_contact(LocalTime now) {
-  if (timekeeper_.status().state == timing::LockState::unlocked) unlocked_at_ = now;
-  const bool expects_to_know = !is_from_file_ && contact_.last > unlocked_at_;
-  receiver_.set_expects_to_know_renames(expects_to_know);
-  Saying saying = is_from_file_ || expects_to_know ? Saying::all : Saying::all_but_routes;
-  if (!is_from_file_ && contact_.steady_until >= now) saying = Saying::nothing;
-  if (std::exchange(saying_, saying) == saying) return;
-  for (std::size_t each = 0; each < senders_.size(); ++each) {
-    media::Fingerprints said{.is_from_file = is_from_file_};
-    for (const media::Fingerprint fingerprint : fingerprints_[each]) {
-      const bool is_said = saying == Saying::all || (saying != Saying::nothing && !(fingerprint & media::kOfRoutes));
-      if (is_said && said.count < said.all.size()) said.all[said.count++] = fingerprint;
-    }
-    senders_[each].sender.set_fingerprints(said);
-  }
-  publish_senders();
 }
 
 void Device::hear_notice(const wire::Datagram& datagram) {
@@ -253,7 +228,6 @@ LocalTime Device::run_media() {
   const LocalTime now = platform_.clock.now();
   if (follow_keys()) publish_senders();
   if (clock) {
-    follow_contact(now);
     answer_dispute(now);
   }
   const LocalTime engine_due = platform_.media_thread ? LocalTime::never() : engine_.run();

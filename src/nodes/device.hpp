@@ -26,10 +26,6 @@ struct DeviceConfig {
   Uid uid = 0;
   std::uint64_t show_version = 0;  ///< zero if these come from a file
   media::LatencyChange latency_change{};
-  std::vector<media::Naming> namings{};
-  std::vector<std::vector<media::Fingerprint>> sent_fingerprints{};  ///< for each of `streams`
-  std::vector<media::Fingerprint> known_fingerprints{};
-  std::vector<media::Fingerprint> wrong_inputs{};
 };
 
 /// This is its control side, which tells a MediaEngine what to do. It sends and plays nothing until it has show time.
@@ -40,16 +36,6 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
 
   /// Touches only what differs. Its uid is the same.
   void reconfigure(const DeviceConfig& config);
-
-  /// How it stands with the controllers, which would have told it of any rename.
-  struct Contact {
-    std::optional<LocalTime> last;          ///< beacon, since one of them answered it
-    std::optional<LocalTime> steady_until;  ///< if they have been heard for a while
-  };
-  void set_contact(const Contact& contact) { contact_ = contact; }
-
-  /// A plant is being upgraded, so a sender that has no tags may be honest.
-  void set_earlier_builds(bool present) { has_earlier_builds_ = present; }
 
   /// Silences its outputs and leaves its streams, before it is replaced on the same network.
   void shut_down();
@@ -77,7 +63,6 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   void set_senders(const DeviceConfig& config);
   void publish_senders();
   bool follow_keys();
-  void follow_contact(LocalTime now);
   void hear_notice(const wire::Datagram& datagram);
   void answer_dispute(LocalTime now);
   wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
@@ -110,7 +95,6 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   struct KeyState {
     std::uint32_t revision = 0;
     PerLeg<wire::Ipv4> addresses;
-    bool has_earlier_builds = false;
 
     bool operator==(const KeyState&) const = default;
   };
@@ -125,14 +109,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   bool at_ease_ = false;              ///< nothing but media has come since the last run(), and no route waits to retire
   LocalTime time_due_;                ///< when the timekeeper next needs a turn, if it hears nothing
   HostTimekeeper timekeeper_;
-  std::vector<MediaEngine::Sending> senders_;                  ///< as control describes them. The engine's copies send
-  std::vector<std::vector<media::Fingerprint>> fingerprints_;  ///< for each sender
-  bool is_from_file_ = true;
-  Contact contact_;
-  std::optional<LocalTime> unlocked_at_;  ///< last, as it is whenever it is cut off
-  enum class Saying : std::uint8_t { nothing, all, all_but_routes };
-  std::optional<Saying> saying_;
-  bool has_earlier_builds_ = false;
+  std::vector<MediaEngine::Sending> senders_;  ///< as control describes them. The engine's copies send
   std::optional<KeyState> key_state_;
   std::uint64_t gaps_lost_ = 0;  ///< of the engine's findings, as last taken
   std::uint64_t differing_copies_ = 0;

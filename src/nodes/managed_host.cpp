@@ -128,9 +128,6 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   config.latency_change = settings.latency_change;
   for (const control::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
-    config.sent_fingerprints.emplace_back();
-    if (settings.show.version == 0)
-      config.namings.push_back({input.source.stream.uid, input.source.stream.uid, false, media::NameFilter{}});
     if (announces_) config.announced.push_back(input.source);
   }
   if (settings.has_controller) {

@@ -92,18 +92,17 @@ TEST(LatencyChange, TheLastPacketsBeforeItAreInTimeByTheOldLatency) {
 }
 
 TEST(SenderInfo, TheUsualPacketHasNoExtensionAndStillTellsTheLatency) {
-  const SenderInfo info = sender_info(sequence_offset_for(4ms), {7, 7}, {4ms, kNeverChanged}, true);
+  const SenderInfo info = sender_info(sequence_offset_for(4ms), false, {4ms, kNeverChanged}, true);
   EXPECT_TRUE(info.elements.empty());
   EXPECT_EQ(latency_in({}, info.sequence_offset, true).value().latency, 4ms);
 }
 
 TEST(SenderInfo, EveryElementAtOnceFitsBesideTheLargestPicturePacket) {
   const Packetiser packetiser(stream_of(0, VideoFormat{.width = 186, .height = 6}));
-  const SenderInfo info = sender_info(192, {7, 8, true}, {2s, 1'800'000'000'000'000, kNoon, 4ms}, true);
+  const SenderInfo info = sender_info(192, false, {2s, 1'800'000'000'000'000, kNoon, 4ms}, true);
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
   const auto opened = packetiser.open(packetiser.begin(1'000'000, buffer, {-5ms, 20ms}, info).packet).value();
   EXPECT_EQ(opened.renumbering.total, -5ms);
-  EXPECT_EQ(naming_in(opened.extension, 7, true).name, 8u);
   const LatencyClaim claim = latency_in(opened.extension, 192, true).value();
   EXPECT_EQ(claim.before, 4ms);
   EXPECT_EQ(std::tuple(claim.latency, claim.version, claim.from), std::tuple(2s, 1'800'000'000'000'000u, kNoon));
@@ -113,7 +112,6 @@ TEST(WhatASenderSays, FitsBesideTheLargestPayloadAndItsTags) {
   for (const Format& format : {Format{AudioFormat{10, 48}}, Format{AudioFormat{2}}, Format{VideoFormat{560, 4}}}) {
     const Stream stream = stream_of(7, format);
     Sender sender(stream, 4ms);
-    sender.reconfigure(stream, {7, 8});
     sender.set_latency(6ms, {6ms, 1'800'000'000'000'000, kNoon, 4ms}, true);
     sender.set_tags({.by_generation = {{{1, 2}}}, .generations = 1});
     for (const Renumbering& renumbering : {Renumbering{}, Renumbering{1s}, Renumbering{1s, 5ms}}) {
@@ -126,7 +124,6 @@ TEST(WhatASenderSays, FitsBesideTheLargestPayloadAndItsTags) {
       const auto opened = sender.packetiser().open(packet);
       ASSERT_TRUE(opened);
       EXPECT_EQ(opened->renumbering.total, renumbering.total);
-      EXPECT_EQ(naming_in(opened->extension, 7, true).name, 8);
       EXPECT_TRUE(renumbering.total != 0ns || source_tag_in(packet, Leg::blue) == 2u);
     }
   }
@@ -142,43 +139,35 @@ TEST(WhatASenderSays, HasTheTagsOfEveryGenerationOfKeysInEveryPacketThatHasRoom)
   EXPECT_THAT(tags, testing::UnorderedElementsAre(2, 4, 6));
 }
 
-TEST(WhatASenderSays, AgainstAFilesWordStandsWhenTheReceiverIsGivenThatFileAgain) {
+TEST(WhatASenderSays, IsNotPlayedIfItsStreamHasTheSameUidAndAnotherBirth) {
   ReceiverBench bench;
-  const Stream& stream = bench.route.stream;
-  const Naming from_file{stream.uid, stream.uid, false, NameFilter{}, {44}};
-  bench.receiver.set_namings({from_file}, true, {});
-  Sender sender(stream, kLatency);
-  sender.set_latency(kLatency, {}, true);
+  Stream stream = bench.route.stream;
+  stream.ssrc_salt = 0x1000;
+  const Sender sender(stream, kLatency);
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
   for (std::int64_t n = 0; n < 20; ++n) {
-    sender.set_fingerprints(n < 5 ? Fingerprints{.all = {40}, .count = 1} : Fingerprints{});
-    std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
-    const Bytes packet = sender.packetiser().begin(bench.origin + n, buffer, {}, sender.info()).packet;
-    bench.deliver(bench.sent(n) + kTransit, Leg::red, stream, {packet.begin(), packet.end()});
+    const Bytes next = sender.packetiser().begin(bench.origin + n, buffer, {}, sender.info()).packet;
+    bench.deliver(bench.sent(n) + kTransit, Leg::red, stream, {next.begin(), next.end()});
   }
-  bench.run_until(bench.sent(10));
-  bench.receiver.set_namings({from_file}, true, {});
   bench.run_until(bench.sent(30));
   EXPECT_THAT(bench.played(), testing::IsEmpty());
 }
 
 TEST(WhatASenderSays, HasEachLegsTagInEveryOtherPacketAtLeastHoweverFull) {
   for (const Format& format : {Format{AudioFormat{10, 48}}, Format{AudioFormat{2}}, Format{VideoFormat{186, 6}}}) {
-    for (const Uid name : {7, 8}) {
+    for (const bool has_only_a_file : {false, true}) {
       const Stream stream = stream_of(7, format);
       Sender sender(stream, 4ms);
-      sender.reconfigure(stream, {7, name});
+      sender.reconfigure(stream, has_only_a_file);
       sender.set_latency(6ms, {6ms, 1'800'000'000'000'000, kNoon, 4ms}, true);
       sender.set_tags({.by_generation = {{{1, 2}}}, .generations = 1});
-      sender.set_fingerprints({.all = {40}, .count = 1});
       for (const Renumbering& renumbering : {Renumbering{}, Renumbering{-24h * 365 * 60}, Renumbering{1s, 5ms}}) {
         PerLeg<bool> tagged;
         for (const PacketNumber number : {1000, 1001}) {
           std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
           const Bytes packet = sender.packetiser().begin(number, buffer, renumbering, sender.info()).packet;
           const auto opened = sender.packetiser().open(packet).value();
-          const Naming said = naming_in(opened.extension, 7, true);
-          EXPECT_EQ(std::pair(opened.renumbering.total, said.name), std::pair(renumbering.total, name));
-          EXPECT_TRUE(said.reused || fingerprint_in(packet, opened.extension).value().value == 40);
+          EXPECT_EQ(opened.renumbering.total, renumbering.total);
           tagged.red |= source_tag_in(packet, Leg::red) == 1u;
           tagged.blue |= source_tag_in(packet, Leg::blue) == 2u;
         }

@@ -1,6 +1,6 @@
 // The register that holds the show: its keepers, founding, forks, and beginning afresh.
 #include "plant/show_edits.hpp"
-#include "show/document.hpp"
+#include "platform/absent_disk.hpp"
 
 namespace corvane::test {
 namespace {
