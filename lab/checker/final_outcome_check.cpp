@@ -62,8 +62,6 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
   });
 }
 
-bool took_effect(Outcome outcome) { return outcome == Outcome::acknowledged || outcome == Outcome::unprotected; }
-
 bool may_be_forgotten(const CheckContext& context, TrueTime said, TrueTime unsaid) {
   const auto meanwhile = [&](TrueTime loss) { return said <= loss && loss <= unsaid; };
   if (std::ranges::none_of(store_losses(context), meanwhile)) return false;
@@ -88,19 +86,25 @@ void judge_supersessions(CheckContext& context, const Rack& rack) {
 }
 
 void judge_changes_of_mind(CheckContext& context) {
+  std::map<evidence::NameKey, std::set<std::uint64_t>> contents;
+  for (const Request& request : context.requests.all()) contents[request.head.request].insert(request.asked.digest);
   for (const auto& [id, words] : context.requests.last_words()) {
     for (std::size_t next = 1; next < words.size(); ++next) {
       const auto& [said, before] = words[next - 1];
       const auto& [unsaid, after] = words[next];
-      if (took_effect(before.outcome) == took_effect(after.outcome)) continue;
-      // A request that is turned away at the door may have other contents than the one with its id.
-      if (before.order == 0 || after.order == 0) continue;
+      if (before.outcome == after.outcome) continue;
+      // A request that is turned away may have other contents than the one with its id.
+      if ((before.order == 0 || after.order == 0) && (contents[id].size() != 1 || contents[id].contains(0))) continue;
       if (may_be_forgotten(context, said, unsaid)) continue;
+      const auto in_words = [](Outcome outcome) {
+        const bool failed = outcome == Outcome::superseded || outcome == Outcome::refused;
+        return failed ? fmt::format("was {}, and so had failed", name(outcome)) : fmt::format("was {}", name(outcome));
+      };
+      const bool fails = before.outcome == Outcome::acknowledged && after.outcome != Outcome::unprotected;
       context.report[Promise::ack].add(
           {unsaid, "the crew",
-           took_effect(after.outcome)
-               ? fmt::format("was told that request {} had failed, and then that it was acknowledged", after.order)
-               : fmt::format("was told that request {} was acknowledged, and then that it had failed", before.order)});
+           fmt::format("was told that request {} {}, and then that it {}", std::max(before.order, after.order),
+                       in_words(before.outcome), fails ? "had failed" : in_words(after.outcome))});
     }
   }
 }

@@ -5,6 +5,7 @@
 
 #include "api/request_reader.hpp"
 #include "base/overloaded.hpp"
+#include "base/text.hpp"
 #include "show/document.hpp"
 #include "show/export.hpp"
 
@@ -48,6 +49,7 @@ Json json_of(const std::vector<control::Edit>& edits, bool with_verbs) {
 
 http::Request http_of(const control::Request& request, const char* query) {
   Json body{{"id", request.id}, {"who", request.who}, {"emergency", request.emergency}};
+  body["ticket"] = request.ticket.value_or(0) == 0 ? "none" : std::to_string(*request.ticket);
   if (request.at) body["at"] = api::format_time(*request.at);
   const auto to = [&](const char* method, const std::string& path) {
     return http::Request{method, "/api/v1/" + path + query, {{"content-type", "application/json"}}, api::text_of(body)};
@@ -69,9 +71,13 @@ http::Request http_of(const control::Request& request, const char* query) {
                  [&](const control::RecallScene& recall) { return to("POST", scene(recall) + "/recall"); },
                  [&](const control::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
                  [&](const control::ApplyShow& apply) {
-                   body.update({{"text", text_of_file(apply)}, {"may_remove", apply.may_remove}});
+                   using Kind = control::ApplyShow::Kind;
+                   body["may_remove"] = apply.may_remove;
                    if (!apply.switched_off.empty()) body["switched_off"] = apply.switched_off;
-                   return to("PUT", "show");
+                   if (!apply.side.empty()) body["side"] = apply.side;
+                   if (apply.kind == Kind::keep) return to("POST", "show/keep");
+                   body["text"] = text_of_file(apply);
+                   return apply.kind == Kind::reset ? to("POST", "show/reset") : to("PUT", "show");
                  }},
       request.action);
 }
@@ -83,6 +89,13 @@ Outcome outcome_of(const Result<http::Response>& response) {
     if (reply.contains("outcome") && reply["outcome"] == name(outcome)) return outcome;
   }
   return Outcome::refused;
+}
+
+/// Zero if it has none.
+control::Ticket ticket_in(const Result<http::Response>& response) {
+  const Json reply = Json::parse(response ? response->body : "", nullptr, false);
+  if (!reply.contains("ticket") || !reply["ticket"].is_string()) return 0;
+  return whole_number<control::Ticket>(reply["ticket"].get<std::string>()).value_or(0);
 }
 
 std::optional<ShowTime> show_time_in(const Result<http::Response>& response) {
@@ -152,7 +165,8 @@ void ApiIntercom::work(const std::stop_token& stop) {
   }
 }
 
-Outcome ApiIntercom::try_each_controller(Call& call, Lines& lines) const {
+Outcome ApiIntercom::try_each_controller(Call& call, Lines& lines) {
+  call.request.ticket = ticket_;
   http::Request request = call.ahead ? http::Request{"GET", "/api/v1/armed?unconfirmed=true"}
                                      : http_of(call.request, call.tried ? kNoWait : kFirstWait);
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
@@ -163,6 +177,10 @@ Outcome ApiIntercom::try_each_controller(Call& call, Lines& lines) const {
       return Outcome::pending;
     }
     if (const Outcome outcome = outcome_of(response); !call.ahead && outcome != Outcome::unavailable) return outcome;
+    if (const control::Ticket ticket = ticket_in(response); ticket != 0 && ticket != call.request.ticket) {
+      ticket_ = ticket;
+      return try_each_controller(call, lines);
+    }
 
     // A standby names the leader, which may be on another machine.
     const auto leader = http::Address::parse(response ? http::field(response->headers, "location") : "");

@@ -1,6 +1,7 @@
 // The crew's way to the controllers in the rig: the HTTP API, as an outside client would use it.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <map>
@@ -35,9 +36,10 @@ class ApiIntercom final : public worlds::Intercom {
   };
 
   void work(const std::stop_token& stop);
-  control::Outcome try_each_controller(Call& call, Lines& lines) const;
+  control::Outcome try_each_controller(Call& call, Lines& lines);
 
   std::string call_sign_;
+  std::atomic<control::Ticket> ticket_ = 0;  ///< the latest that a leader has given
   std::string token_;
   std::filesystem::path certificate_;
   std::vector<http::Address> controllers_;

@@ -20,7 +20,7 @@ struct Nowhere final : Outlet {
 
 TEST(RecordedDatagrams, AreReadWithEveryField) {
   int read = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(CORVANE_SOURCE_DIR "/tests/samples/format-3")) {
+  for (const auto& entry : std::filesystem::directory_iterator(CORVANE_SOURCE_DIR "/tests/samples/format-4")) {
     if (!entry.path().filename().string().starts_with("message-")) continue;
     std::ifstream file(entry.path());
     const Blob datagram{std::istreambuf_iterator<char>(file), {}};

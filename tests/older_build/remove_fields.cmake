@@ -14,6 +14,6 @@ endfunction()
 copy_without(schema.proto "(\n) +sint64 mean_skew = [0-9]+." "(\n) +uint64 bits_out = [0-9]+."
              "(message LogEntry {[^}]*)bytes who = [0-9]+.")
 copy_without(schema.cpp "(RouteStats,[^)]*),[ \n]+mean_skew" "(PortReport,[^)]*),[ \n]+bits_out"
-             "(History::Entry,[^)]*),[ \n]+who")
+             "(RequestLog::Entry,[^)]*),[ \n]+who")
 # The structs keep those members, which are then never sent or stored.
 copy_without(proto_mapping.hpp "(static_assert.boost::pfr::tuple_size_v<Type>) == BOOST_PP_VARIADIC_SIZE.__VA_ARGS__.")

@@ -23,7 +23,7 @@ std::string bytes_of(const fs::path& file) {
 
 class PositionalFormat : public testing::Test {
  protected:
-  static constexpr char kWhy[] = "it is in stored format 2, and this corvane reads only format 3";
+  static constexpr char kWhy[] = "it is in stored format 2, and this corvane reads only formats 3 and 4";
 
   fs::path copy_of(const char* name) {
     fs::copy_file(samples / name, folder.path() / name);
