@@ -68,6 +68,8 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
 bool Requests::is_pending(const Request& request) const {
   const auto refused = refused_again_.find(request.head.request);
   if (request.closed != TrueTime::never()) return false;
+  // A late copy with a ticket is dropped if the leader forgets it.
+  if (request.asked.ticket && last_words_.contains(request.head.request)) return false;
   // One with no order was only being refused again, by a controller that then lost the lead.
   return refused == refused_again_.end() || (refused->second < request.accepted && request.reply.order > 0);
 }

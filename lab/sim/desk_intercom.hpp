@@ -50,6 +50,8 @@ class DeskIntercom final : public Intercom {
     return next;
   }
 
+  std::size_t unanswered() const { return calls_.size(); }
+
  private:
   struct Call {
     control::Request request;

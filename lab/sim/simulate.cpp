@@ -36,7 +36,7 @@ Usage usage_now() {
 
 /// Returns the true time at which the run ended.
 TrueTime play(const show::Show& show, const physics::Sources& sources, const show::Scenario& scenario,
-              const RunOptions& options, Recorder& recorder) {
+              const RunOptions& options, Recorder& recorder, std::size_t* unanswered) {
   std::optional<Conductor> conductor;
   sim::VirtualPlant plant(show, scenario.inventory, sources, options, recorder,
                           [&](NodeId node, const timing::ClockStatus& status) { conductor->observe(node, status); });
@@ -54,6 +54,7 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
     if (!options.on_progress(conductor->progress(plant.now()))) break;
     progress_due = WallClock::now() + kProgressInterval;
   }
+  if (unanswered) *unanswered = intercom.unanswered();
   conductor->finish(plant.now());
   plant.finish();
   return plant.now();
@@ -61,12 +62,13 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
 
 }  // namespace
 
-Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenario, const RunOptions& options) {
+Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
+                            std::size_t* unanswered) {
   CORVANE_ASSERT(!scenario.hardware || scenario.hardware->nodes.size() == show.nodes.size());
   if (options.stamps == physics::Stamps::kernel) {
     RunOptions modelled = options;
     modelled.stamps = physics::Stamps::modelled_kernel;
-    return simulate(allowing_for(modelled.stamps, show), allowing_for(modelled.stamps, scenario), modelled);
+    return simulate(allowing_for(modelled.stamps, show), allowing_for(modelled.stamps, scenario), modelled, unanswered);
   }
   if (show.nodes.size() >= kLargePlant || scenario.duration >= kLongRun) sim::prefer_huge_pages(256 << 20);
   const Usage before = usage_now();
@@ -75,7 +77,7 @@ Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenar
   const auto recorder = Recorder::open("sim", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
 
-  const TrueTime ended = play(show, *sources, scenario, with_keys_for(scenario, options), **recorder);
+  const TrueTime ended = play(show, *sources, scenario, with_keys_for(scenario, options), **recorder, unanswered);
 
   const Usage after = usage_now();
   RunOutcome outcome{.duration = ended - TrueTime{},

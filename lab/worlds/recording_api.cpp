@@ -46,8 +46,8 @@ control::Reply RecordingApi::submit(const control::Request& request) {
   control::Reply reply = desk_.submit(request);
   follow_show();
   // A refusal that the desk remembers was judged when it was first given, and says nothing of how things stand now.
-  const bool known =
-      earlier.order > 0 || (earlier.outcome == control::Outcome::refused && earlier.reason == reply.reason);
+  const bool known = (earlier.order > 0 && earlier.outcome != control::Outcome::unavailable) ||
+                     (earlier.outcome == control::Outcome::refused && earlier.reason == reply.reason);
   if (reply.outcome == control::Outcome::unavailable) return reply;
   if (is_being_refused(reply)) {
     const bool is_new = !(before && is_being_refused(*before)) && !reply.reason.ends_with(control::kRefusedBefore);
@@ -183,7 +183,7 @@ void RecordingApi::forget_before(std::uint64_t newest) const {
 }
 
 void RecordingApi::record(const control::Reply& reply) const {
-  if (is_being_refused(reply)) return;
+  if (is_being_refused(reply) || reply.outcome == control::Outcome::unavailable) return;
   follow_show();
   const evidence::NameKey request = key_of(reply.id);
   const auto [said, first] = said_.try_emplace({request, reply.order}, reply.outcome);

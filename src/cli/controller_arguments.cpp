@@ -8,7 +8,7 @@
 #include "api/service.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
-#include "control/show_server.hpp"
+#include "control/show/show_leader.hpp"
 #include "control/stored.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
@@ -106,11 +106,11 @@ std::filesystem::path show_log_of(const ControllerArguments& arguments, const st
 /// An apply may have added other controllers to a SQLite store's show. The store stays with the one that came first.
 bool owns(const show::Node& controller, const std::filesystem::path& store) {
   const Contents contents = store::peek(store);
-  const auto record = contents.find(control::ShowServer::kStoreKey);
+  const auto record = contents.find(control::ShowLeader::kRegisterKey);
   const auto stored =
-      record == contents.end() ? std::nullopt : control::from_stored<control::StoredShow>(record->second);
+      record == contents.end() ? std::nullopt : control::from_stored<control::proto::RegisterRecord>(record->second);
   if (!stored) return false;
-  const Result<show::Show> kept = show::from_document(stored->document);
+  const Result<show::Show> kept = show::from_document(control::bytes_in(stored->running().version().document()));
   if (!kept) return false;
   const auto first = std::ranges::find_if(
       kept->nodes, [](const show::Node& node) { return node.role == show::Role::controller && !node.removed; });

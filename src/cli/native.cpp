@@ -11,7 +11,7 @@
 #include "base/log.hpp"
 #include "cli/json_lines.hpp"
 #include "cli/service_notifier.hpp"
-#include "control/show_server.hpp"
+#include "control/show/show_leader.hpp"
 #include "control/stored.hpp"
 #include "native/jack_server.hpp"
 #include "native/native_node.hpp"
@@ -130,11 +130,12 @@ void place_evidence(const Arguments& arguments, const std::filesystem::path& sto
 /// The show in a controller's store, if real gear has run it. It can stand in for the file.
 std::optional<show::Show> show_in_store(const std::string& store, const std::filesystem::path& file) {
   const Contents contents = peek_at(store, show::identity_in(file));
-  const auto record = contents.find(control::ShowServer::kStoreKey);
-  if (record == contents.end() || contents.contains(control::ShowServer::kProvisionalKey)) return std::nullopt;
-  const std::optional<control::StoredShow> stored = control::from_stored<control::StoredShow>(record->second);
+  const auto record = contents.find(control::ShowLeader::kRegisterKey);
+  if (record == contents.end()) return std::nullopt;
+  const std::optional<control::proto::RegisterRecord> stored =
+      control::from_stored<control::proto::RegisterRecord>(record->second);
   if (!stored) return std::nullopt;
-  Result<show::Show> show = show::from_document(stored->document);
+  Result<show::Show> show = show::from_document(control::bytes_in(stored->running().version().document()));
   if (!show || !show->any_address || show->is_wall_clock_rehearsal || show->has_kernel_stamps) return std::nullopt;
   return std::move(*show);
 }

@@ -72,6 +72,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (meeting) schedule = with_meeting(*show, schedule, *meeting, Dice(random.fork(42), temper));
   if (meeting && has_crew) schedule.text += random_crew(schedule.met - 4s, schedule.met + 2s, Dice(random.fork(43)));
   const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);
+  std::size_t unanswered = 0;
   return show::load_scenario(saved(folder / "scenario.toml", night), *show)
       .and_then([&](const show::Scenario& scenario) {
         return worlds::simulate(scenario.hardware.value_or(*show), scenario,
@@ -79,9 +80,15 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
                                  .seed = seed,
                                  .threads = 1,
                                  .late_copies_until = draws.copies ? schedule.healed : 0s,
-                                 .has_separate_stores = draws.two_stores});
+                                 .has_separate_stores = draws.two_stores},
+                                &unanswered);
       })
-      .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); });
+      .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); })
+      .map([&](checker::Report report) {
+        // The evidence has no record of a request that was always `unavailable`.
+        report.routes.pending = std::max<std::uint64_t>(report.routes.pending, unanswered);
+        return report;
+      });
 }
 
 bool passed(const checker::Report& report) {
