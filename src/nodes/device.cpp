@@ -98,6 +98,7 @@ void Device::set_senders(const DeviceConfig& config) {
   pace_catching_up(senders_);
   key_state_.reset();
   follow_keys();
+  publish_senders();
 
   if (config.announced.empty()) {
     announcer_.reset();
