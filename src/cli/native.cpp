@@ -7,10 +7,11 @@
 #include <csignal>
 #include <memory>
 
+#include "assembly/routing_settings.hpp"
 #include "base/log.hpp"
 #include "cli/json_lines.hpp"
 #include "cli/service_notifier.hpp"
-#include "control/show_server.hpp"
+#include "control/show/show_leader.hpp"
 #include "control/stored.hpp"
 #include "native/jack_server.hpp"
 #include "native/native_node.hpp"
@@ -129,11 +130,12 @@ void place_evidence(const Arguments& arguments, const std::filesystem::path& sto
 /// The show in a controller's store, if real gear has run it. It can stand in for the file.
 std::optional<show::Show> show_in_store(const std::string& store, const std::filesystem::path& file) {
   const Contents contents = peek_at(store, show::identity_in(file));
-  const auto record = contents.find(control::ShowServer::kStoreKey);
-  if (record == contents.end() || contents.contains(control::ShowServer::kProvisionalKey)) return std::nullopt;
-  const std::optional<control::StoredShow> stored = control::from_stored<control::StoredShow>(record->second);
+  const auto record = contents.find(control::ShowLeader::kRegisterKey);
+  if (record == contents.end()) return std::nullopt;
+  const std::optional<control::proto::RegisterRecord> stored =
+      control::from_stored<control::proto::RegisterRecord>(record->second);
   if (!stored) return std::nullopt;
-  Result<show::Show> show = show::from_document(stored->document);
+  Result<show::Show> show = show::from_document(control::bytes_in(stored->running().version().document()));
   if (!show || !show->any_address || show->is_wall_clock_rehearsal || show->has_kernel_stamps) return std::nullopt;
   return std::move(*show);
 }
@@ -167,6 +169,10 @@ Result<Exit> run_native(const std::string& name, const ControllerArguments& offi
     const bool disk_will_do = on_disk && (!file || on_disk->show.uid == file->uid);
     const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });
     if (!node && !disk_will_do) return tl::unexpected(node.error());
+    // A plant that is in service must be able to start again.
+    if (const Result<> room = node ? assembly::admit(*file) : Result<>();
+        !room && !disk_will_do && !(controls && show_in_store(office.store, arguments.show)))
+      return fail("{}: {}", arguments.show.string(), room.error().message);
     if (node) boot.file = &*file;
     is_unnamed = file && !node;
     boot.folder = std::filesystem::absolute(arguments.show).parent_path();
@@ -176,7 +182,7 @@ Result<Exit> run_native(const std::string& name, const ControllerArguments& offi
   spdlog::set_pattern("%T.%e %l " + name + ": %v");
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
-  if (const Result<> room = boot.file ? check_room_for_headers(*boot.file) : Result<>(); !room)
+  if (const Result<> room = boot.file ? assembly::admit(*boot.file) : Result<>(); !room)
     spdlog::warn("{}: {}", arguments.show.string(), room.error().message);
   if (!mistake.empty())
     spdlog::warn("it goes by its {}, as its file cannot be read: {}", controls ? "store" : "disk", mistake);
