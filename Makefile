@@ -49,6 +49,7 @@ test: everything
 lint: $(BUILD)/build.ninja
 	@clang-format --dry-run --Werror $(SOURCES)
 	cmake --build $(BUILD) --target console_types
+	$(PYTHON) tools/lint-scripts
 	@$(if $(ROOMY),$(TIDY),echo 'SKIPPED clang-tidy: it takes an hour of processor time. `make tidy` runs it')
 
 tidy: $(BUILD)/build.ninja

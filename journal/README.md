@@ -60,6 +60,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 
 | | What was decided |
 |---|---|
+| [product-and-laboratory](product-and-laboratory.md) | A rack's program has no simulator and no test signal. The laboratory attaches both through arguments. |
 | [platform](platform.md) | A node gets a raw oscillator and a line over it, and hands media over as it arrives. |
 | [show-files](show-files.md) | One grammar, in which any name may be many. |
 | [stand-ins](stand-ins.md) | How faults and hardware are modelled, so that they flatter nothing. |
