@@ -1,4 +1,4 @@
-# With the PI servo, a lock flickers after a cold start (open)
+# With the PI servo, a lock flickers after a cold start
 
 **Seen.** Devices that had locked said `holdover` or `unlocked` for up to 10 ms at a time, in a night's first seconds. No sound was lost, and no lock was false.
 
@@ -6,4 +6,4 @@
 
 **Cause.** Not traced.
 
-**Open.** The case is `pi-servo-lock-flickers`. No fix has been built. The default servo has not shown it.
+**Closed.** The PI servo [was removed](servos.md#pi-is-removed).

@@ -105,6 +105,8 @@ show::LoadOptions PlantArguments::load_options() const {
 
 Result<show::Show> PlantArguments::load_show() const {
   Result<show::Show> loaded = show::load_show(show, load_options());
+  if (loaded && loaded->timing.servo == timing::ServoKind::pi)
+    fmt::print(stderr, "corvane: warning: {}: {}\n", show, timing::kNoPiServo);
   const Result<> room = loaded ? check_room_for_headers(*loaded) : Result<>();
   if (room) return loaded;
   std::error_code unread;

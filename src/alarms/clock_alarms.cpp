@@ -327,6 +327,11 @@ void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms) {
   find_wrong_calendars(scene, alarms);
   find_grown_round_trips(scene, alarms);
   find_bad_references(scene, alarms);
+  if (scene.show.timing.servo == timing::ServoKind::pi) {
+    alarms.push_back({"servo", Cause::not_understood, Severity::warning,
+                      "The show asks for the PI servo, which has been removed", "The clocks use the default servo.",
+                      "Take `servo` out of the show file, and apply it."});
+  }
 }
 
 }  // namespace corvane::alarms

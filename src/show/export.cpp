@@ -173,7 +173,7 @@ std::string listing_of(const Show& revised, bool fixes_voters) {
   if (show.timing.time_zone_minutes != 0) out.put("time_zone_minutes", show.timing.time_zone_minutes);
   out.put("election", word_for(show.timing.election, kElectionWords));
   if (!fixes_voters && show.voters_in_file) out.put("voters", word_for(*show.voters_in_file, kVotersWords));
-  out.put("servo", word_for(show.timing.servo, kServoWords));
+  if (show.timing.servo == timing::ServoKind::pi) out.put("servo", word_for(show.timing.servo, kServoWords));
   out.put("delay_filter", word_for(show.timing.filter, kFilterWords));
   out.put("ptp_domain", show.timing.domain);
   out.put("uncalibrated", show.timing.uncalibrated);

@@ -31,6 +31,7 @@ std::vector<std::string> warnings_of(const Plan& plan) {
   if (std::ranges::count(show.nodes, Role::wall_socket, &Node::role) > 0) {
     warnings.emplace_back("a guest at a wall socket can patch a plant that has no keys; run it with --key");
   }
+  if (show.timing.servo == timing::ServoKind::pi) warnings.emplace_back(timing::kNoPiServo);
   if (plan.census.grandmasters < 2) warnings.emplace_back("there is no backup clock; add a second [[grandmaster]]");
   if (const auto network = std::ranges::find(show.nodes, true, &Node::undescribed); network != show.nodes.end()) {
     warnings.emplace_back("no switch is described, so trunks are left out of the loads and the latency budget");

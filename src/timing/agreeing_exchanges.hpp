@@ -6,7 +6,7 @@
 #include <cmath>
 #include <optional>
 
-#include "timing/estimator.hpp"
+#include "timing/fit.hpp"
 
 namespace corvane::timing {
 

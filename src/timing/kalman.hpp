@@ -1,24 +1,36 @@
 // A Kalman filter of offset and rate, which averages for seconds while oscillators are calm and lets go under heat.
 #pragma once
 
-#include "timing/estimator.hpp"
+#include "timing/fit.hpp"
 
 namespace corvane::timing {
 
-class Kalman final : public Estimator {
+class Kalman {
  public:
   /// Both oscillators wander by `wander_ppb` for each √s. A mere suspicion of heat loosens that to `loosest_ppb` at
   /// most.
   Kalman(double wander_ppb, double loosest_ppb)
       : calm_wander_(2 * wander_ppb * wander_ppb), loosest_wander_(loosest_ppb * loosest_ppb), wander_(calm_wander_) {}
 
-  void restart(const Measurement& first) override;
-  void add(const Measurement& measurement) override;
-  void expect_shift(double shift) override { fit_.offset_variance += shift * shift; }
-  void doubt_rate(double ppb) override { fit_.rate_variance += ppb * ppb; }
-  void expect_noise(double ratio) override;
-  double lag() const override;
-  const Fit& fit() const override { return fit_; }
+  /// Forgets everything but `first`.
+  void restart(const Measurement& first);
+
+  /// Measurements come in order of time, and any of them may be missing.
+  void add(const Measurement& measurement);
+
+  /// The next measurements may be shifted by `shift` ns for a known reason, which is not a change of rate.
+  void expect_shift(double shift) { fit_.offset_variance += shift * shift; }
+
+  /// The rate may be out by `ppb` more than the measurements show.
+  void doubt_rate(double ppb) { fit_.rate_variance += ppb * ppb; }
+
+  /// The latest measurements had `ratio` times the variance that they claimed. What looked like heat in them was noise.
+  void expect_noise(double ratio);
+
+  /// How far the latest measurements have kept to one side, in standard deviations, beyond what chance often does.
+  double lag() const;
+
+  const Fit& fit() const { return fit_; }
 
  private:
   void predict(LocalTime to);

@@ -89,6 +89,11 @@ double calm_coasting_variance(const Fit& fit, double calm_rate_variance, double 
          2 * square(wander_ppb) * age * age * age / 3;
 }
 
+Kalman make_estimator(FilterKind filter, double wander_ppb, double drift_ppb) {
+  // Late stamps keep to one side for a while too. A servo that took them for heat would let go for nothing.
+  return {wander_ppb, filter == FilterKind::lucky ? drift_ppb / 4 : 10'000};
+}
+
 struct Guess {
   double skew = 0;
   double deviation = 0;
@@ -119,8 +124,8 @@ Link::Link(const Settings& settings, const PortSettings& port)
       blind_(port.unaware_between),
       drift_ppb_(settings.profile.drift_ppb),
       wander_ppb_(settings.profile.wander_ppb),
-      profile_(settings.profile),
-      estimator_(make_estimator(settings.profile)),
+      show_filter_(settings.profile.filter),
+      estimator_(make_estimator(show_filter_, wander_ppb_, drift_ppb_)),
       noise_(declared_variance_, drift_ppb_),
       delay_(stamp_error_, settings.profile.filter) {
   choose_filter();
@@ -130,13 +135,12 @@ Link::Link(const Settings& settings, const PortSettings& port)
 /// cannot learn that stamps have gone bad.
 void Link::choose_filter() {
   const bool repeats = !blind_ && stamps_.lateness == 0ns && stamps_.noise < 1us;
-  Profile fitting = profile_;
-  if (fitting.filter == FilterKind::lucky && repeats) fitting.filter = FilterKind::levels;
-  if (fitting.filter == delay_.kind()) return;
+  const FilterKind fitting = show_filter_ == FilterKind::lucky && repeats ? FilterKind::levels : show_filter_;
+  if (fitting == delay_.kind()) return;
   const RoundTrip known = round_trip();
   forget_oscillator();
-  estimator_ = make_estimator(fitting);
-  delay_ = DelayFilter(declared_error_, fitting.filter);
+  estimator_ = make_estimator(fitting, wander_ppb_, drift_ppb_);
+  delay_ = DelayFilter(declared_error_, fitting);
   recall(known);
   declare_noise();
 }
@@ -254,7 +258,7 @@ Duration Link::untrusted_growth() const {
 void Link::add(const Exchange& exchange) {
   if (!started_) {
     origin_ = exchange.they_sent.ns - exchange.we_received.ns;
-    estimator_->restart({exchange.we_received, 0, variance_});
+    estimator_.restart({exchange.we_received, 0, variance_});
     agreeing_ = {};
   }
   const Sample sample = sample_of(exchange);
@@ -266,7 +270,7 @@ void Link::add(const Exchange& exchange) {
   // Only a known rate can prove that the round trip has become shorter, so a model with none learns from short ones.
   const auto is_short = [this](const Sample& it) { return delay_.is_outlier(it.round_trip + it.slack); };
   if (started_ && sample.slack > delay_.tolerance() / 2 && is_short(sample) && is_short(last_))
-    estimator_->add({sample.at, sample.offset, variance_ + square(sample.round_trip - last_.round_trip)});
+    estimator_.add({sample.at, sample.offset, variance_ + square(sample.round_trip - last_.round_trip)});
   const bool misjudged = delay_.add(sample.round_trip, sample.slack);
   const double excess = std::max(delay_.excess(sample.round_trip) - sample.slack, 0.0);
   const double alarming = delay_.tolerance() + (delay_.kind() == FilterKind::levels ? 0 : kAlarmingNs);
@@ -299,7 +303,7 @@ Link::Sample Link::sample_of(const Exchange& exchange) const {
   const auto inward = static_cast<double>(exchange.they_sent.ns - exchange.we_received.ns - origin_);
   const auto outward = static_cast<double>(exchange.they_received.ns - exchange.we_sent.ns - origin_);
   const Duration between = exchange.we_sent - exchange.we_received;
-  const Fit& fit = estimator_->fit();
+  const Fit& fit = estimator_.fit();
   return {.at = exchange.we_received + between / 2,
           .offset = (inward + outward + calibration_) / 2,
           .round_trip = outward - inward - fit.rate * seconds(between),
@@ -310,7 +314,7 @@ Link::Sample Link::sample_of(const Exchange& exchange) const {
 
 void Link::learn_noise(const Sample& sample) {
   noise_.add(sample.inward, sample.outward);
-  if (noise_.ratio() > 2 * ratio_told_) estimator_->expect_noise(noise_.ratio() / ratio_told_);
+  if (noise_.ratio() > 2 * ratio_told_) estimator_.expect_noise(noise_.ratio() / ratio_told_);
   if (noise_.ratio() > 2 * ratio_told_ || noise_.ratio() < ratio_told_ / 3) ratio_told_ = noise_.ratio();
   const double step = started_ ? std::min(std::abs(sample.round_trip - last_.round_trip), 8 * delay_.tolerance()) : 0;
   scatter_ += (square(step) / 8 - scatter_) / 3;
@@ -331,7 +335,7 @@ double Link::unlearned_variance() const { return scatter_ > 3 * variance_ && noi
 /// The heat that undeclared noise may be hiding from the model just now.
 double Link::hidden_by_noise() const {
   const double undeclared = std::sqrt(variance_) - std::sqrt(declared_variance_);
-  return 4 * estimator_->lag() * undeclared;
+  return 4 * estimator_.lag() * undeclared;
 }
 
 /// Until the rate is known, the slack can hide a delay. It puts the offset out by half of itself at the very most.
@@ -343,7 +347,7 @@ double Link::variance_of(const Sample& sample) const {
 }
 
 void Link::start(const Sample& sample, double excess) {
-  estimator_->restart({sample.at, sample.offset, variance_of(sample) + square(excess / 2)});
+  estimator_.restart({sample.at, sample.offset, variance_of(sample) + square(excess / 2)});
   started_ = true;
   started_at_ = measured_at_ = sample.at;
   doubt_ = excess / 2;
@@ -363,13 +367,13 @@ void Link::take_short(const Sample& sample, bool afresh) {
 }
 
 void Link::take_direct(const Sample& sample, double excess) {
-  if (doubt_ > delay_.tolerance()) estimator_->expect_shift(doubt_);
-  estimator_->expect_shift(std::sqrt(std::exchange(skew_variance_, 0)));
+  if (doubt_ > delay_.tolerance()) estimator_.expect_shift(doubt_);
+  estimator_.expect_shift(std::sqrt(std::exchange(skew_variance_, 0)));
   // Among delayed exchanges, one with a bad stamp can look direct. If it moves the model far, the next must confirm it.
   const double alone = detour_ && std::abs(residual(sample)) > kLockedNs ? 2 * std::abs(residual(sample)) : 0;
   if (detour_ && detour_->even) lately_ = 0;
   // Any change of rate under a delay may have been that delay passing to one direction, and then it has ended too.
-  if (witness_ && witness_->first) estimator_->doubt_rate(std::abs(fit().rate - witness_->first->rate));
+  if (witness_ && witness_->first) estimator_.doubt_rate(std::abs(fit().rate - witness_->first->rate));
   detour_.reset();
   witness_.reset();
   coast_ = {};
@@ -382,7 +386,7 @@ void Link::take_direct(const Sample& sample, double excess) {
   const double variance = variance_of(sample) + square(misfit / 2);
   // A weak measurement cannot undo what heat may have done while the model coasted, so the model must allow for that.
   const double heat = drift(sample.at - measured_at_, drift_ppb_) - drift(2 * kInterval, drift_ppb_);
-  if (variance > 2 * variance_ && heat > 0) estimator_->expect_shift(heat / 4);
+  if (variance > 2 * variance_ && heat > 0) estimator_.expect_shift(heat / 4);
   // A rough shortest is well over the true one, so any excess over it is a delay, and only part of that delay.
   const double rough = delay_.is_rough() && excess > 0 ? excess + delay_.tolerance() : 0;
   measure(sample, 0, variance, std::max({lately_ - delay_.tolerance() / 4, lasting_, rough, alone}) / 2);
@@ -402,7 +406,7 @@ void Link::take_delayed(const Sample& sample, double excess) {
 
   // No skew can be more than half the excess. If the model says otherwise, it is the model that is wrong.
   const double skew = std::clamp(detour_->skew, -excess / 2 - stamp_error_, excess / 2 + stamp_error_);
-  estimator_->expect_shift(detour_->skew - skew);
+  estimator_.expect_shift(detour_->skew - skew);
   detour_->skew = skew;
   detour_->doubt += unwitnessed_shift();
   measure(sample, skew, variance_, std::min(detour_->doubt + crept, excess / 2 + std::abs(skew) + stamp_error_));
@@ -466,7 +470,7 @@ void Link::follow_detour(const Sample& sample) {
   const double wandered = std::min(coasted, std::max(square(passage_.skew() / 2), calm));
 
   // The skew was found by the model's own rate, so these exchanges are no proof of that rate.
-  estimator_->expect_shift(std::max(10 * std::sqrt(coasted) - delay_.tolerance(), 0.0));
+  estimator_.expect_shift(std::max(10 * std::sqrt(coasted) - delay_.tolerance(), 0.0));
   if (!passage_.was_even(delay_.tolerance())) {
     skew_variance_ = 0;  // the detour's doubt has taken it in
     coast_ = {};
@@ -481,7 +485,7 @@ void Link::follow_detour(const Sample& sample) {
 /// The lucky samples outweigh the rest. If there are none for long, the model may have drifted towards the unlucky.
 void Link::take_by_luck(const Sample& sample, double excess) {
   if (excess > kLuckyNs) return take_stray(sample, excess);
-  if (doubt_ > kLuckyNs / 2) estimator_->expect_shift(doubt_);
+  if (doubt_ > kLuckyNs / 2) estimator_.expect_shift(doubt_);
   const double most_skew = delay_.excess(sample.round_trip + delay_.tolerance()) / 2;
   const auto [skew, deviation] = guess_skew(residual(sample), most_skew);
   measure(sample, skew, variance_ + square(deviation), delay_.lasting_excess() / 2);
@@ -533,10 +537,9 @@ void Link::update(const Measurement& measurement) {
   }
   const bool after_gap = measurement.at - fit().at > kLinkTimeout;
   const double moved = std::abs(measurement.offset - fit().offset_at(measurement.at)) - 2 * stamp_error_;
-  estimator_->add(measurement);
+  estimator_.add(measurement);
   // One measurement after a long gap gives the offset. Heat that has moved the offset has changed the rate too.
-  if (after_gap && moved > 0)
-    estimator_->doubt_rate(std::min(std::sqrt(2 * drift_ppb_ * moved) / 4, kMostRateDoubtPpb));
+  if (after_gap && moved > 0) estimator_.doubt_rate(std::min(std::sqrt(2 * drift_ppb_ * moved) / 4, kMostRateDoubtPpb));
   lag_ = std::min(std::abs(measurement.offset - fit().offset), drift({}, drift_ppb_));
 }
 
@@ -574,7 +577,7 @@ double Link::shared_wander(const Coast& theirs) const {
 }
 
 double Link::error_at(LocalTime time) const {
-  const Fit& fit = estimator_->fit();
+  const Fit& fit = estimator_.fit();
   const Uncertainty own{.doubt = doubt_,
                         .offset_variance = static_cast<float>(fit.offset_variance + kOneDraw * skew_variance_),
                         .rate_variance = static_cast<float>(fit.rate_variance),
@@ -637,7 +640,7 @@ LocalTime Link::to_local(PeerTime theirs, const Fit& fit) const {
 }
 
 bool Link::is_credible() const {
-  const Fit& fit = estimator_->fit();
+  const Fit& fit = estimator_.fit();
   const double their_reading = static_cast<double>(fit.at.ns + origin_) + fit.offset;
   // A claim with a wider variance would be refused as malformed, and with it the Delay_Req that could narrow it.
   if (fit.offset_variance + skew_variance_ > square(kUnknownNs / 10)) return false;
@@ -645,8 +648,8 @@ bool Link::is_credible() const {
 }
 
 Estimate Link::translate(const Estimate& theirs) const {
-  const auto local = [this](LocalTime reading) { return to_local({reading.ns}, estimator_->fit()); };
-  const Fit& fit = estimator_->fit();
+  const auto local = [this](LocalTime reading) { return to_local({reading.ns}, estimator_.fit()); };
+  const Fit& fit = estimator_.fit();
   const LocalTime their_reading{fit.at.ns + origin_ + std::llround(fit.offset)};
 
   Estimate ours = theirs;

@@ -4,13 +4,12 @@
 // of a chain settle at once, none amplifies another's noise, and a spare one is ready the moment that it is needed.
 #pragma once
 
-#include <memory>
 #include <optional>
 
 #include "timing/agreeing_exchanges.hpp"
 #include "timing/delay_filter.hpp"
 #include "timing/estimate.hpp"
-#include "timing/estimator.hpp"
+#include "timing/kalman.hpp"
 #include "timing/noise_meter.hpp"
 #include "timing/path_change_detector.hpp"
 #include "timing/reputation.hpp"
@@ -70,7 +69,7 @@ class Link {
   Duration untrusted_growth() const;
 
   double shortest_round_trip() const { return delay_.least(); }
-  const Fit& fit() const { return estimator_->fit(); }
+  const Fit& fit() const { return estimator_.fit(); }
   DelayFilter& delay() { return delay_; }
   Reputation& reputation() { return reputation_; }
   const Reputation& reputation() const { return reputation_; }
@@ -149,7 +148,7 @@ class Link {
   void measure(const Sample& sample, double skew, double variance, double doubt);
   void update(const Measurement& measurement);
   double unconfirmed_jump() const;
-  double residual(const Sample& sample) const { return sample.offset - estimator_->fit().offset_at(sample.at); }
+  double residual(const Sample& sample) const { return sample.offset - estimator_.fit().offset_at(sample.at); }
   double coasting_variance(const Fit& fit, LocalTime time) const;
   double calm_rate_variance() const;
   double error_at(LocalTime time) const;
@@ -174,8 +173,8 @@ class Link {
   std::optional<Cabling> cabled_;  ///< what the show accounts for, if it knows the way to this neighbour
   double drift_ppb_;
   double wander_ppb_;
-  Profile profile_;  ///< for the servo and the filter that the show asks for
-  std::unique_ptr<Estimator> estimator_;
+  FilterKind show_filter_;  ///< the filter that the show asks for
+  Kalman estimator_;
   NoiseMeter noise_;
   DelayFilter delay_;
   AgreeingExchanges agreeing_;

@@ -25,9 +25,10 @@ enum class ElectionKind : std::uint8_t {
 /// that the venue's switches run. See journal/profiles.md.
 enum class Standard : std::uint8_t { none, aes67, st2059_2 };
 
-/// `pi` is linuxptp's loop. It keeps devices about 20 ns closer in mild heat. Not the default, because in fierce heat
-/// it was locked for 61 to 65% of a run against 95%. Choose it only to compare with linuxptp. See journal/servos.md.
+/// Every clock runs the Kalman filter. A file or a stored show of 0.1.0 may name `pi`, and then gets kNoPiServo.
 enum class ServoKind : std::uint8_t { kalman, pi };
+inline constexpr std::string_view kNoPiServo =
+    "there is no PI servo any more, so the clocks use the default; take `servo` out of the show";
 
 /// How a link tells a delayed exchange from a good one.
 /// `lucky` settled at 92 to 126 ns under `kernel` stamps, where `levels` gave 309 ns and was locked for 44% of a night,
@@ -74,7 +75,6 @@ struct Profile {
 inline std::vector<std::string_view> keys_that_restart(const Profile& from, const Profile& to) {
   std::vector<std::string_view> keys;
   if (from.election != to.election) keys.emplace_back("election");
-  if (from.servo != to.servo) keys.emplace_back("servo");
   if (from.filter != to.filter) keys.emplace_back("delay_filter");
   if (from.domain != to.domain) keys.emplace_back("ptp_domain");
   if (from.drift_ppb != to.drift_ppb) keys.emplace_back("drift_ppb");

@@ -23,7 +23,7 @@ LOADS = {
     "standing queue": _FLOOD % "load = 0.9885, burst = 1",
 }
 
-NAIVE = {"servo": "pi", "delay_filter": "none"}
+NAIVE = {"delay_filter": "none"}
 UNAWARE = {"ptp": "unaware", "timing_priority": False}
 
 # The show's own keys, then those of every switch. Only the remedies that name priority have it.

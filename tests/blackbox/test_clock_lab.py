@@ -2,7 +2,7 @@
 
 import pytest
 from clock_lab import CALM, LOADS, REMEDIES, TWO_SWITCHES, heat, measure, varied
-from product import BAD_NIGHT, CLUB, PLANT_PROMISES, REPOSITORY, rehearse
+from product import BAD_NIGHT, CLUB, PLANT_PROMISES, REPOSITORY, as_file, corvane, rehearse
 
 FLOODS = pytest.mark.parametrize("load", ["bursts", "standing queue"])
 SILENT_CLUB = CLUB.read_text().split("[[stream]]")[0]
@@ -57,16 +57,19 @@ def test_the_bound_stays_true_through_the_clock_wars(switches, stamps):
     assert measure(varied(SILENT_CLUB, {}, {"ptp": switches}), wars, 2, "--timestamps", stamps).honest
 
 
-def test_the_kalman_servo_is_quieter_than_pi_and_both_keep_their_lock_in_heat():
-    def kalman_and_pi(scenario):
-        return [measure(varied(SILENT_CLUB, {"servo": servo}, {}), scenario, 1) for servo in ("kalman", "pi")]
+def test_the_servo_is_quiet_and_keeps_its_lock_in_heat():
+    assert measure(varied(SILENT_CLUB, {}, {}), CALM, 1).spread_ns < 30
+    hot = measure(varied(SILENT_CLUB, {}, {}), heat(250), 1)
+    assert hot.honest and hot.spread_ns < 200
+    assert hot.report["unexcused_unlocked_s"] == 0
 
-    kalman, pi = kalman_and_pi(CALM)
-    assert kalman.spread_ns < pi.spread_ns < 50
-    kalman, pi = kalman_and_pi(heat(250))
-    assert kalman.honest and pi.honest
-    assert kalman.spread_ns < 200 and pi.spread_ns < 200
-    assert kalman.report["unexcused_unlocked_s"] == pi.report["unexcused_unlocked_s"] == 0
+
+def test_a_show_that_names_the_pi_servo_gets_the_default_and_is_told_so(tmp_path):
+    show = varied(SILENT_CLUB, {"servo": "pi"}, {})
+    assert measure(show, CALM, 1).spread_ns == measure(varied(SILENT_CLUB, {}, {}), CALM, 1).spread_ns
+    file, night = as_file(show, tmp_path / "show.toml"), as_file('duration = "10ms"', tmp_path / "night.toml")
+    assert "no PI servo" in corvane("plan", file).stdout
+    assert "no PI servo" in corvane("rehearse", file, night, "--sim", "--out", tmp_path / "out").stderr
 
 
 def test_kernel_stamps_in_the_simulator_hold_and_are_said_to_be_a_model(tmp_path):

@@ -2086,7 +2086,7 @@ TEST_F(ShowEdits, APatchThatWasRefusedForAnUnknownReceiverDoesNotPlayOnceAnApply
   const Replacements side{{"device = [", R"(device = [{ name = "side", kind = "amplifier", switch = "stage" }, )"},
                           {"route = [", R"(route = [{ stream = "mix", to = "side" }, )"}};
   write("guest.toml", side);
-  write("draft.toml", {side[0], side[1], {R"(name = "Gig")", "name = 'Gig'\nservo = 'pi'"}});
+  write("draft.toml", {side[0], side[1], {R"(name = "Gig")", "name = 'Gig'\ndrift_ppb = 400"}});
   const std::string night = R"({ at = "1.4s", do = "apply-show", file = "draft.toml" },
     { at = "1.5s", do = "remove-route", node = "side", output = 1 },
     { at = "2s", do = "apply-show", file = "guest.toml" },

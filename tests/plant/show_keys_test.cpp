@@ -166,7 +166,8 @@ TEST_P(ClockSetting, ChangesWithEveryDeviceOffAndBreaksNoPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Keys, ClockSetting,
-                         testing::Values("drift_ppb = 400", "servo = 'pi'", "ptp_domain = 5", "election = 'stock'"));
+                         testing::Values("drift_ppb = 400", "delay_filter = 'lucky'", "ptp_domain = 5",
+                                         "election = 'stock'"));
 
 TEST(ADeviceWhoseFileHasOtherClockSettings, PlaysOnWhileItsClockStartsAgain) {
   const Rehearsal run = play(edited({}), {edited({on_top("drift_ppb = 400")})}, 14, R"(
@@ -313,7 +314,7 @@ std::vector<Change> changes() {
       at_top("dscp", "{ timing = 56, audio = 46 }", Outcome::refused),
       at_top("ptp_domain", "5", Outcome::refused),
       at_top("election", "'stock'", Outcome::refused),
-      at_top("servo", "'pi'", Outcome::refused),
+      at_top("servo", "'pi'"),
       at_top("delay_filter", "'lucky'", Outcome::refused),
       at_top("drift_ppb", "400", Outcome::refused),
       {"node.name", {{wedge, "name = 'fill', was = 'wedge'"}, {route, "to = 'fill'"}}},

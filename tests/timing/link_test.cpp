@@ -11,8 +11,7 @@ namespace {
 /// The neighbour's oscillator is 40 ppm fast and decades ahead, as a stock clock's would be, and it is show time.
 class Cable {
  public:
-  explicit Cable(ServoKind servo = ServoKind::kalman, Duration calibration = {})
-      : link({.profile = {.servo = servo}}, {calibration}) {}
+  explicit Cable(Duration calibration = {}) : link({}, {calibration}) {}
 
   void exchange(int times) {
     for (; times > 0; --times) {
@@ -54,14 +53,12 @@ class Cable {
   Random random_{7};
 };
 
-TEST(Link, LearnsOffsetAndRateWithEitherServo) {
-  for (const ServoKind servo : {ServoKind::kalman, ServoKind::pi}) {
-    Cable cable(servo);
-    cable.exchange(200);
-    EXPECT_LT(cable.error(), 20);
-    EXPECT_NEAR(cable.estimate().timeline.rate, 40e-6, 10e-9);
-    EXPECT_LT(cable.bound(), 100);
-  }
+TEST(Link, LearnsOffsetAndRate) {
+  Cable cable;
+  cable.exchange(200);
+  EXPECT_LT(cable.error(), 20);
+  EXPECT_NEAR(cable.estimate().timeline.rate, 40e-6, 10e-9);
+  EXPECT_LT(cable.bound(), 100);
 }
 
 TEST(Link, IsGoodEnoughToLockByAfterFiveExchanges) {
@@ -82,7 +79,7 @@ TEST(Link, DoesNotTakeSoftwareStampsThatAgreeForAccurate) {
 }
 
 TEST(Link, TakesOutACalibratedAsymmetry) {
-  Cable cable(ServoKind::kalman, 3us);
+  Cable cable(3us);
   cable.inward += 3us;
   cable.exchange(50);
   EXPECT_LT(cable.error(), 20);
@@ -289,17 +286,15 @@ TEST(Link, DoubtsInFullALastingDelayThatIsSmallerThanItsNoise) {
   EXPECT_GT(cable.estimate().uncertainty.doubt - before, 0.75 * 300 / 2);
 }
 
-TEST(Link, TakesNoRateFromTwoExchangesAMomentApartWithEitherServo) {
-  for (const ServoKind servo : {ServoKind::kalman, ServoKind::pi}) {
-    Cable cable(servo);
-    cable.link.delay().recall(20'000);
-    cable.turn = 10us;
-    cable.exchange(1);
-    cable.now += 1ms - kInterval;
-    cable.exchange(1);
-    const Fit& fit = cable.link.fit();
-    EXPECT_LE(std::abs(fit.rate - 40'000), 5 * std::sqrt(fit.rate_variance));
-  }
+TEST(Link, TakesNoRateFromTwoExchangesAMomentApart) {
+  Cable cable;
+  cable.link.delay().recall(20'000);
+  cable.turn = 10us;
+  cable.exchange(1);
+  cable.now += 1ms - kInterval;
+  cable.exchange(1);
+  const Fit& fit = cable.link.fit();
+  EXPECT_LE(std::abs(fit.rate - 40'000), 5 * std::sqrt(fit.rate_variance));
 }
 
 TEST(Link, KeepsTheDoubtOfALongRoundTripThatItForgetsUntilItHasMeasuredAgain) {

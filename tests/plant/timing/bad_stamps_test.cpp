@@ -85,9 +85,9 @@ TEST(AClockWithAGoodEstimate, IsNotMovedByTheDifferenceBetweenTwoBadLegs) {
   }
 }
 
-TEST(ThePiServo, GivesNoFalseLockWhenALongSpellOfBadStampsEnds) {
+TEST(TheServo, GivesNoFalseLockWhenALongSpellOfBadStampsEnds) {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
-    const Rehearsal run(silenced(load_show("servo = 'pi'\ndefaults.switch.ptp = 'transparent'\n" + kTwoRooms)), R"(
+    const Rehearsal run(silenced(load_show("defaults.switch.ptp = 'transparent'\n" + kTwoRooms)), R"(
       duration = "16s"
       event = [
         { at = "0.763s", do = "delay", link = "gm-main.red", traffic = "timing", direction = "down", by = "50us" },
@@ -98,9 +98,8 @@ TEST(ThePiServo, GivesNoFalseLockWhenALongSpellOfBadStampsEnds) {
   }
 }
 
-TEST(ThePiServo, GivesNoFalseLockAsTheLeadersStampsGoBad) {
+TEST(TheServo, GivesNoFalseLockAsTheLeadersStampsGoBad) {
   const show::Show show = load_show(R"(
-    servo = "pi"
     stamp_noise = "60ns"
     defaults.switch.ptp = "transparent"
     switch = [{ name = "core" }]
@@ -126,8 +125,8 @@ const std::string kEastAndWest = R"(
     { name = "west-{1..2}", kind = "amplifier", switch = "west" },
   ])";
 
-TEST(ThePiServo, GivesNoFalseLockUnderWildStampsFromPowerUp) {
-  const show::Show show = load_show("servo = 'pi'" + kEastAndWest, 4ms, show::Voters::few);
+TEST(TheServo, GivesNoFalseLockUnderWildStampsFromPowerUp) {
+  const show::Show show = load_show(kEastAndWest, 4ms, show::Voters::few);
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     const Rehearsal run(show, R"(
       duration = "9s"
@@ -161,16 +160,16 @@ TEST(TheLuckyFilter, GivesNoFalseLockWhenStampsGoBad) {
   }
 }
 
-TEST(ThePiServo, KeepsItsLockUnderHeat) {
-  const Rehearsal run(silenced(load_show("servo = 'pi'\n" + kTwoRooms)), R"(
+TEST(TheServo, KeepsItsLockUnderHeat) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "20s"
     event = [{ at = "5s", for = "7s", do = "heat", role = "grandmaster", ppm = 1, ramp = "4s" }])");
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 4s, 20s));
   EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
 }
 
-TEST(ThePiServo, LocksSoonAfterALongCut) {
-  const Rehearsal run(silenced(load_show("servo = 'pi'\n" + kTwoRooms)), R"(
+TEST(TheServo, LocksSoonAfterALongCut) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "112s"
     event = [
       { at = "5s", for = "100s", do = "cut", node = "far-1" },
