@@ -11,6 +11,9 @@
 
 namespace corvane::timing {
 
+/// A settled shortest round trip is kept over the true one by about this many errors of a stamp.
+inline constexpr double kShortestMargin = 0.8;
+
 /// For `lucky`: an exchange with no more excess than this can still see heat move an oscillator.
 inline constexpr double kLuckyNs = 800;
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "timing/election_policy.hpp"
 
 namespace corvane::timing {
 namespace {
@@ -12,18 +13,8 @@ namespace {
 /// How much less senior than its own time a reign may be for a clock to follow it: a few missed pulses.
 constexpr Duration kSenioritySlack = 4 * kInterval;
 
-/// A proposal stands for this long before it can succeed: enough to hear of a running show, or of a better proposal.
-constexpr Duration kListening = 5 * kInterval;
-constexpr Duration kStockListening = 2500ms;  // AES67 announces every two seconds
-
-/// A stock port that comes up, or loses its master, is silent for up to four Announce intervals.
-constexpr int kStockSilentIntervals = 4;
-
 /// Proposals that pause for longer may have come through a switch that has restarted, and is silent anew.
 constexpr Duration kLongestLull = 1s;
-
-/// A stock boundary clock announces a new grandmaster at once, and steps its own clock only some Syncs later.
-constexpr Duration kStockSettling = 3s;
 
 /// The offsetScaledLogVariance of 15 µs, which even the kernel's stamps keep within. Stating one puts our grandmasters
 /// ahead of a switch that has been left at its defaults.
@@ -39,28 +30,6 @@ constexpr Duration kNoPath = 60ms;
 
 /// An operator's order waits this long for its moment, and then lapses.
 constexpr Duration kPatientOrder = 3s;
-
-/// A handover waits less, so that it and the successor's own wait are over within an election's 2 s of the order.
-constexpr Duration kPatientTakeover = 1200ms;
-
-/// That wait begins once the grandmaster has the leader's time. One that has just started, or been joined again, has as
-/// long for that as a plant has to settle.
-constexpr Duration kLongestWaitForTime = 10s;
-
-/// A leader whose links have all been poor for this long has failed. A sound link that is new, or has met a step of
-/// delay, recovers sooner.
-constexpr Duration kFailing = 1s;
-
-/// A new leader's links may be poor for so long from noise that ended before its election. Later a lull is no excuse,
-/// as the stamps may be bad only now and then.
-constexpr Duration kUnlearning = 3s;
-
-/// In a stock election, a leader that failed takes the lead back once it has had a good link for this long, which
-/// is still within the 10 s that a plant has to settle. It does so only once, as a fault may come and go.
-constexpr Duration kRecovered = 5s;
-
-/// A backup that failed too when it tried to lead may try again after this long with a good link.
-constexpr Duration kWellAgain = 10s;
 
 constexpr double kWorthKeepingNs = 50;
 
@@ -82,67 +51,66 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
       listens_until_(boot),
       listening_since_(boot),
       since_(boot),
-      learning_since_(boot),
       had_grandmaster_at_(boot),
       leader_heard_at_(boot),
       leaders_heard_since_(boot),
       inherited_heard_at_(boot - kLongAgo),
-      takeover_ordered_at_(boot - kLongAgo),
-      takeover_waits_since_(boot - kLongAgo),
-      founding_ordered_at_(boot - kLongAgo) {
+      takeover_(settings.profile, boot),
+      founding_ordered_at_(boot - kLongAgo),
+      policy_(Policy::of(*this)) {
   claim_.estimate.timeline = calendar_;
   stand_by();
 }
 
+Election::~Election() = default;
+
+void Election::on(ElectionEvent event) {
+  const std::optional<ElectionState> next = next_state(state_, event);
+  CORVANE_ASSERT(next.has_value());
+  state_ = *next;
+}
+
 void Election::note_links(LinkQuality links, bool has_only_our_switches, LocalTime now) {
   has_only_our_switches_ = has_only_our_switches;
-  links_good_since_ = links == LinkQuality::good ? std::min(links_good_since_, now) : LocalTime::never();
-  if (links == LinkQuality::good || !leading_) links_poor_since_.reset();
-  if (links_good_since_ <= now - kRecovered && failures_ == 1) has_failed_ = false;
-  if (links_good_since_ <= now - kWellAgain) has_led_failing_ = false;
-  if (links == LinkQuality::recovering && !leading_ && !has_failed_ && tenure(now) < kFailing)
-    passed_over_in_ = claim_.reign.id;
-  if (!leading_) return;
-  if (links == LinkQuality::recovering) recovering_in_ = claim_.reign.id;
-  if ((links == LinkQuality::poor || links == LinkQuality::recovering) && !links_poor_since_) links_poor_since_ = now;
-  if (links == LinkQuality::unknown && !claim_.reign.failing) links_poor_since_.reset();
-  const bool is_excused = recovering_in_ == claim_.reign.id && tenure(now) < kUnlearning;
-  claim_.reign.failing = links_poor_since_ && now - *links_poor_since_ >= kFailing && !is_excused;
-  has_led_failing_ |= claim_.reign.failing;
+  if (!leading()) return health_.note_as_follower(links, claim_.reign.id, tenure(now), now);
+  claim_.reign.failing = health_.note_as_leader(links, claim_.reign, tenure(now), now);
 }
 
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
-  if (leading_ && estimate_) claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
+  if (leading() && estimate_) claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
   if (!estimate_ || only_guesses() || claim_.reign.office == LeaderKind::grandmaster) had_grandmaster_at_ = now;
   path_lost_at_ = best ? std::nullopt : std::optional(path_lost_at_.value_or(now));
   proposal_heard_ =
       best && (!best->neighbour->claim().reign.has_time() || would_demote(best->neighbour->claim().reign));
   if (best && accepts(*best)) {
     follow(*best, now);
-    if (is_stock() && settings_.role == ClockRole::candidate && estimate_ && !only_guesses() && source_has_settled(now))
-      qualified_ |= led_by_default() ? tenure(now) >= listening() : now - learning_since_ >= takeover_delay();
+    policy_->note_followed(now);
     if (should_succeed(now)) succeed(now);
-  } else if (!leading_) {
+  } else if (!leading()) {
     stand_by();
     if (only_guesses()) {
       estimate_.reset();
       listening_since_ = now;
       proposes_briefly_ = has_only_our_switches_;
     }
-    qualified_ &= estimate_.has_value();
+    if (!estimate_) policy_->note_time_given_up();
     if (now >= next_decision()) lead(now);
   }
-  if (leading_ && !estimate_ && grandmaster(now) != 0 && (now - founding_ordered_at_ < kPatientOrder || is_stock()))
+  const bool is_told_to_found = now - founding_ordered_at_ < kPatientOrder;
+  if (state_ == ElectionState::proposing && grandmaster(now) != 0 &&
+      (is_told_to_found || policy_->founds_without_devices()))
     found(now);
-  if (leading_ && now - founding_ordered_at_ < kPatientOrder) end_provisional();
-  review_takeover(now);
-  qualified_ |= is_stock() && leading_ && claim_.reign.office == LeaderKind::grandmaster;
+  if (leading() && is_told_to_found) end_provisional();
+  if (leads_with_time()) takeover_.cancel(now);
+  takeover_.review(takeover_.stands(now) && !is_fit_to_take_over(now), now);
+  if (leading() && claim_.reign.office == LeaderKind::grandmaster) policy_->note_leading_as_grandmaster();
 }
 
 void Election::succeed(LocalTime now) {
   // Just senior enough that the present leader gives way.
   seniority_ = claim_.reign.seniority + (claim_.reign.backed ? kSenioritySlack : 1ns);
-  const bool handed_over = claim_.reign.failing || (claim_.reign.held && (takeover_is_ordered(now) || is_stock()));
+  const bool handed_over =
+      claim_.reign.failing || (claim_.reign.held && (takeover_.stands(now) || policy_->hands_over_unordered()));
   lead(now, handed_over ? claim_.reign.id : 0);
 }
 
@@ -150,14 +118,14 @@ bool Election::accepts(const Source& source) const {
   const LeaderTerm& offered = source.neighbour->claim().reign;
   if (!offered.has_time()) {
     const bool preferred = offered.leader < own_dataset() && source.cost < kTroubleCost;
-    const bool ours_has_quorum = leading_ && claim_.reign.has_quorum(settings_.voters);
+    const bool ours_has_quorum = leading() && claim_.reign.has_quorum(settings_.voters);
     const bool better_than_ours =
         offered.has_quorum(settings_.voters) == ours_has_quorum ? preferred : !ours_has_quorum;
     return !estimate_ && (settings_.role != ClockRole::candidate || better_than_ours);
   }
   if (would_demote(offered) || is_implausible(source)) return false;
-  if (leading_) return outranks(offered, claim_.reign, settings_.profile.election);
-  if (is_stock() || provisional()) return true;
+  if (leading()) return outranks(offered, claim_.reign, settings_.profile.election);
+  if (!policy_->refuses_stale_leaders() || provisional()) return true;
   // A stale leader is refused. If no better one comes, this clock will lead, and the stale one will learn from it.
   return !patience() || !is_stale(source);
 }
@@ -187,21 +155,8 @@ bool Election::would_demote(const LeaderTerm& offered) const {
   return offered.provisional && estimate_ && !provisional() && offered.id != last_reign_.id;
 }
 
-Duration Election::takeover_patience() const { return kPatientTakeover + 2 * settings_.profile.grace; }
-
-bool Election::takeover_is_ordered(LocalTime now) const { return now - takeover_waits_since_ < takeover_patience(); }
-
 void Election::order_takeover(LocalTime now) {
-  if (leads_with_time()) return;
-  takeover_ordered_at_ = takeover_waits_since_ = now;
-}
-
-void Election::review_takeover(LocalTime now) {
-  if (leads_with_time() || !takeover_is_ordered(now)) {
-    takeover_waits_since_ = now - kLongAgo;
-  } else if (now - takeover_ordered_at_ < kLongestWaitForTime && !is_fit_to_take_over(now)) {
-    takeover_waits_since_ = now;
-  }
+  if (!leads_with_time()) takeover_.give(now);
 }
 
 bool Election::is_fit_to_take_over(LocalTime now) const {
@@ -222,38 +177,27 @@ bool Election::should_succeed(LocalTime now) const {
                        (claim_.reign.released && tenure(now) < graced(kLockWarrant) + kInterval);
   const bool shedding = claim_.reign.held || tenure(now) < graced(kLease + 2 * kInterval);
   const bool clearing = inherited > 0 ? inherited <= kAdoptedNs && shedding : pledged;
-  if (takeover_is_ordered(now) && is_fit_to_take_over(now) && !clearing) {
+  if (takeover_.stands(now) && is_fit_to_take_over(now) && !clearing) {
     // Just after a measurement, when what it inherits is at its best.
-    if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kTakeoverDelay) return true;
+    if (estimate_->uncertainty.as_of > takeover_.given_at() || now - takeover_.given_at() > kTakeoverDelay) return true;
   }
   // A successor that was not backed would at once give way again to a leader that is.
   const bool would_win = !claim_.reign.backed || now - estimate_->confirmed_at <= graced(kLease);
   if (would_win && should_replace_failing_leader(now)) return true;
-  if (is_stock()) return would_win && qualified_ && own_dataset() < claim_.reign.leader && !stays_back(clearing, now);
-  return claim_.reign.office == LeaderKind::acting && now - had_grandmaster_at_ >= takeover_delay();
+  return policy_->displaces_leader(would_win, clearing, now);
 }
 
-/// In a stock election, the better dataset waits while a change of leader would cost the plant its lock, or move it to
-/// a copy of show time that is still noisy.
-bool Election::stays_back(bool is_clearing, LocalTime now) const {
-  if (claim_.reign.office != LeaderKind::grandmaster) return false;
-  if (has_failed_ || passed_over_in_ == claim_.reign.id) return true;
-  if (claim_.reign.is_stock() || !source_->neighbour->link().could_give_a_lock()) return false;
-  if (estimate_->uncertainty.inherited > kLockedNs) return links_good_since_ > now;  // nobody is locked yet
-  if (is_clearing || !is_fit_to_take_over(now)) return true;
-  return estimate_->uncertainty.distance(1s) > kLockedNs && links_good_since_ > now - 2 * kFailing;
-}
-
-/// A backup must have reason to think that it would do better. Under noise on every link, its own may merely recover
-/// first, or be good for a moment. Behind switches that forward PTP, its only link is the one to the leader, and then
-/// it is enough that this link was good before. If it never was, either end may be at fault, so the backup tries once.
 bool Election::should_replace_failing_leader(LocalTime now) const {
-  if (!claim_.reign.failing) return false;
-  if (links_good_since_ <= now - 2 * kFailing) return true;
-  if (claim_.steps_removed != 1) return false;
-  if (well_followed_ == claim_.reign.id) return true;
-  return !has_led_failing_ && source_ && source_->neighbour->link().could_give_a_lock() && tenure(now) >= 2 * kFailing;
+  return claim_.reign.failing &&
+         health_.may_do_better(claim_.reign.id, claim_.steps_removed == 1,
+                               source_->neighbour->link().could_give_a_lock(), tenure(now), now);
 }
+
+std::optional<Dataset> Election::candidacy() const { return policy_->candidacy(); }
+
+bool Election::may_set_clock(LocalTime now) const { return policy_->may_set_clock(now); }
+
+bool Election::has_listened_for_others(LocalTime now) const { return policy_->has_listened_for_others(now); }
 
 /// A successor's rate must be good too, as the whole plant will take that on.
 Duration Election::takeover_delay() const {
@@ -261,27 +205,12 @@ Duration Election::takeover_delay() const {
   return claim_.cost < kTroubleCost ? kTakeoverDelay : 2 * kTakeoverDelay;
 }
 
-bool Election::may_set_clock(LocalTime now) const {
-  return !is_stock() || (had_grandmaster() && (leading_ || (source_ && source_has_settled(now))));
-}
-
-/// False while the source is a stock boundary clock that may not have stepped to its grandmaster's time yet.
-bool Election::source_has_settled(LocalTime now) const {
-  if (!source_->neighbour->is_stock() || source_->neighbour->claim().steps_removed == 0) return true;
-  return now - std::max(since_, source_->neighbour->stepped_at().value_or(since_)) >= kStockSettling;
-}
-
-Duration Election::listening() const {
-  if (!is_stock()) return kListening;
-  return std::max(kStockListening, kStockSilentIntervals * settings_.profile.announce_interval() + kListening);
-}
-
 /// It has heard show time too briefly, or over too bad a path, to set its clock by. That is nothing to lead with, or to
 /// hold on to.
 bool Election::only_guesses() const {
   if (clock_set_ || !estimate_) return false;
   // This part already plays by that guess, and waiting for a better one would leave it without a grandmaster.
-  if (last_reign_.is_guess && links_good_since_ != LocalTime::never()) return false;
+  if (last_reign_.is_guess && health_.has_good_link()) return false;
   return has_a_guess();
 }
 
@@ -302,7 +231,7 @@ std::optional<Duration> Election::patience() const {
 
 LocalTime Election::next_decision() const {
   if (source_) return source_->estimate.heard_at + graced(kLeaderTimeout);
-  if (leading_ || !patience()) return LocalTime::never();
+  if (leading() || !patience()) return LocalTime::never();
   const LocalTime timeout = leader_heard_at_ + *patience();
   if (estimate_ && listens_until_ > timeout) return listens_until_;
   return settings_.role == ClockRole::candidate && path_lost_at_ ? std::min(timeout, *path_lost_at_ + graced(kNoPath))
@@ -313,22 +242,17 @@ void Election::follow(const Source& source, LocalTime now) {
   const AnnounceData& upstream = source.neighbour->claim();
   const bool same_time = estimate_ && upstream.reign.id == last_reign_.id;
   const bool confirmed = same_time && !provisional();  // a slower path may not know that yet
-  if (leading_ && claim_.reign.failing && upstream.reign.predecessor == claim_.reign.id &&
+  if (leading() && claim_.reign.failing && upstream.reign.predecessor == claim_.reign.id &&
       own_dataset() < upstream.reign.leader) {
-    has_failed_ = true;
-    ++failures_;
+    health_.note_replaced();
   }
   // A grandmaster that gives up a time of its own must learn the running one, as it does at power-up.
-  if (provisional() && !same_time && !upstream.reign.provisional) qualified_ = false;
+  if (provisional() && !same_time && !upstream.reign.provisional) policy_->note_time_given_up();
   if (upstream.reign.backed) took_stale_time_ = false;
   if ((upstream.reign.id & kFoundingBits) != founding_ && is_stale(source)) took_stale_time_ = true;
-  // That handover may have been ordered after an order that has waited here for long.
-  const Duration waited = now - takeover_ordered_at_;
-  if (!same_time && upstream.reign.predecessor != 0 && waited >= takeover_patience() &&
-      may_have_begun_within(upstream.reign.id, waited, source.estimate.timeline.show_time(now)))
-    takeover_waits_since_ = now - kLongAgo;
+  if (!same_time) takeover_.note_new_leader(upstream.reign, source.estimate.timeline.show_time(now), now);
   enter(upstream.reign, now);
-  leading_ = false;
+  on(ElectionEvent::follow);
   quorum_lease_.reset();
   source_ = source;
   if (now - leader_heard_at_ > graced(kLongestLull)) leaders_heard_since_ = now;
@@ -350,7 +274,7 @@ void Election::follow(const Source& source, LocalTime now) {
 
   estimate_ = claim_.estimate;
   if (estimate_->uncertainty.inherited > 0) inherited_heard_at_ = now;
-  if (links_good_since_ <= now) well_followed_ = upstream.reign.id;
+  health_.note_followed(upstream.reign.id, now);
   // A clock behind a bad path must not pass its poor copy off as the plant's time.
   seniority_ = upstream.reign.seniority - (has_adopted(*estimate_) ? Duration{} : 2 * kSenioritySlack);
 }
@@ -389,17 +313,12 @@ void Election::enter(const LeaderTerm& reign, LocalTime now) {
   if (reign.id != last_reign_.id) keep_former(now);
   const bool lapsed = now - leader_heard_at_ >= graced(kLeaderTimeout);
   // After an early takeover, the old leader's last pulses may still come round by a slow path.
-  if (reign.id != last_reign_.id && estimate_ && (lapsed || (leading_ && path_lost_at_))) {
+  if (reign.id != last_reign_.id && estimate_ && (lapsed || (leading() && path_lost_at_))) {
     deposed_ = {last_reign_.id, estimate_->timeline.show_time(now), now + 2 * graced(kLease)};
   }
   if (reign.id != last_reign_.id || reign.office != last_reign_.office || (lapsed && !reign.has_time())) {
     since_ = now;
-    // Grandmasters that learn an acting leader's time together are ready together. If the best began again under the
-    // first to succeed, it would take over just as the plant had locked.
-    const bool goes_on = !lapsed && last_reign_.office == LeaderKind::acting && !last_reign_.is_stock() &&
-                         reign.office == LeaderKind::grandmaster && !reign.is_stock() &&
-                         reign.provisional == last_reign_.provisional;
-    if (!goes_on) learning_since_ = now;
+    policy_->note_new_term(reign, lapsed, now);
   }
   last_reign_ = reign;
   founding_ = reign.is_stock() ? 0 : reign.id & kFoundingBits;
@@ -412,7 +331,11 @@ void Election::keep_former(LocalTime now) {
 }
 
 void Election::stand_by() {
-  leading_ = false;
+  on(ElectionEvent::stand_by);
+  drop_leader();
+}
+
+void Election::drop_leader() {
   quorum_lease_.reset();
   source_.reset();
   claim_.reign = {.leader = {.clock_class = 255, .identity = settings_.identity}};
@@ -423,10 +346,10 @@ void Election::stand_by() {
 }
 
 void Election::lead(LocalTime now, TermId predecessor) {
-  const bool is_ordered = source_ && takeover_is_ordered(now);
-  stand_by();
-  leading_ = true;
-  proposal_held_since_.reset();
+  const bool is_ordered = source_ && takeover_.stands(now);
+  on(estimate_ ? ElectionEvent::take_lead : ElectionEvent::propose);
+  drop_leader();
+  if (!estimate_) policy_->note_proposal();
   claim_.cost = 0;
   claim_.reign = {.id = random_.next() | 1,
                   .office = LeaderKind::proposed,
@@ -467,9 +390,8 @@ void Election::lead(LocalTime now, TermId predecessor) {
 }
 
 void Election::found(LocalTime now) {
-  // A stock election listens for so long that a proposal's quorum may already have outlasted any rival's holdover.
-  const bool has_no_rival =
-      is_stock() && proposal_held_since_ && now - *proposal_held_since_ >= graced(kHoldoverWarrant);
+  on(ElectionEvent::found);
+  const bool has_no_rival = policy_->rules_out_rivals(now);
   estimate_ = {.timeline = calendar_.slewed(now, calendar_.rate),
                .uncertainty = {.inherited = kUnknownNs, .as_of = now},
                .confirmed_at = has_no_rival ? claim_.estimate.confirmed_at : now - kLongAgo};
@@ -508,7 +430,7 @@ void Election::take_votes(const VoteCollector::Result& votes, LocalTime now) {
   claim_.reign.support = votes.support;
   last_reign_.has_rival = claim_.reign.has_rival = votes.has_rival;
   if (!estimate_ && votes.has_listened) listened_for_ = claim_.reign.id;
-  if (!estimate_) note_proposals_quorum(votes, now);
+  if (!estimate_) policy_->note_votes_for_proposal(votes, now);
   if (!estimate_ && grandmaster(now) != 0 && (votes.has_device || !settings_.has_devices)) found(now);
   if (votes.released && quorum_lease_ && !std::exchange(claim_.reign.released, true)) {
     quorum_lease_->release(now);
@@ -524,12 +446,6 @@ void Election::take_votes(const VoteCollector::Result& votes, LocalTime now) {
   if (votes.pledged && quorum_lease_->acclaim(*votes.pledged, now)) pulse(now);
 }
 
-void Election::note_proposals_quorum(const VoteCollector::Result& votes, LocalTime now) {
-  const bool is_held = votes.confirmed && votes.support > 0;
-  if (!is_held || now - claim_.estimate.confirmed_at >= graced(kLease)) proposal_held_since_.reset();
-  if (is_held && !proposal_held_since_) proposal_held_since_ = now;
-}
-
 void Election::confirm(LocalTime sent, LocalTime now) {
   const bool held = quorum_lease_->held(now);
   quorum_lease_->confirm(sent, now);
@@ -539,11 +455,12 @@ void Election::confirm(LocalTime sent, LocalTime now) {
 }
 
 void Election::check_invariants() const {
-  CORVANE_ASSERT(!leading_ || !source_);
-  CORVANE_ASSERT(quorum_lease_.has_value() == (leading_ && estimate_));
-  CORVANE_ASSERT((claim_.reign.office == LeaderKind::vacant) == (!leading_ && !source_));
+  CORVANE_ASSERT(source_.has_value() == (state_ == ElectionState::following));
+  CORVANE_ASSERT(leads_with_time() == (leading() && estimate_));
+  CORVANE_ASSERT(quorum_lease_.has_value() == leads_with_time());
+  CORVANE_ASSERT((claim_.reign.office == LeaderKind::vacant) == (state_ == ElectionState::standby));
   CORVANE_ASSERT(!claim_.reign.has_time() || estimate_);
-  CORVANE_ASSERT(!leading_ || settings_.role == ClockRole::candidate || claim_.reign.office == LeaderKind::acting);
+  CORVANE_ASSERT(!leading() || settings_.role == ClockRole::candidate || claim_.reign.office == LeaderKind::acting);
   CORVANE_ASSERT(!clock_set_ || (estimate_ && !provisional()));
 }
 
@@ -554,12 +471,13 @@ void Election::wake(LocalTime now) {
 }
 
 void Election::listen_again(bool has_only_our_switches, LocalTime now) {
-  if (!is_stock() || settings_.role != ClockRole::candidate) return;
+  const std::optional<Duration> wait = policy_->listening_after_return(has_only_our_switches);
+  if (!wait) return;
   wake(now);
   last_reign_.id = 0;
-  qualified_ = false;
+  policy_->note_time_given_up();
   listening_since_ = now;
-  listens_until_ = now + (has_only_our_switches ? graced(kListening) : listening());
+  listens_until_ = now + *wait;
 }
 
 ClockIdentity Election::grandmaster(LocalTime now) const {
@@ -567,15 +485,10 @@ ClockIdentity Election::grandmaster(LocalTime now) const {
   if (claim_.reign.office == LeaderKind::vacant && now - leader_heard_at_ >= graced(kLeaderTimeout)) return 0;
   const LeaderKind office = last_reign_.office;
   const bool is_spared = proposes_briefly_ || listened_for_ == last_reign_.id;
-  const bool has_listened = tenure(now) >= kListening && (is_spared || now - listening_since_ >= listening());
+  const bool has_listened = tenure(now) >= kListening && (is_spared || now - listening_since_ >= policy_->listening());
   const bool elected =
       office == LeaderKind::grandmaster || led_by_default() || (office == LeaderKind::proposed && has_listened);
   return elected ? last_reign_.leader.identity : 0;
-}
-
-bool Election::has_listened_for_others(LocalTime now) const {
-  const LocalTime since = settings_.role == ClockRole::candidate ? listening_since_ : leaders_heard_since_;
-  return is_stock() && !leading_ && !estimate_ && now - since >= listening();
 }
 
 Dataset Election::own_dataset() const {

@@ -1,23 +1,27 @@
 // The state decision (IEEE 1588 9.3.3): whether this clock follows, waits or leads, and so what it claims.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "base/random.hpp"
+#include "timing/election_state.hpp"
+#include "timing/grandmaster_health.hpp"
 #include "timing/holdover.hpp"
 #include "timing/quorum_lease.hpp"
 #include "timing/selection.hpp"
+#include "timing/takeover_order.hpp"
 #include "timing/vote_collector.hpp"
 
 namespace corvane::timing {
-
-/// Of the best of a clock's links: whether it is certain enough for a lock. Unknown while no neighbour answers.
-enum class LinkQuality : std::uint8_t { unknown, poor, recovering, good };
 
 class Election {
  public:
   /// `calendar` is the time of day at `boot`, and serves only to found show time.
   Election(const Settings& settings, const Holdover& holdover, LocalTime boot, ShowTime calendar, Random random);
+  Election(const Election&) = delete;
+  Election& operator=(const Election&) = delete;
+  ~Election();
 
   /// For a grandmaster, before each decision.
   void note_links(LinkQuality links, bool has_only_our_switches, LocalTime now);
@@ -43,7 +47,7 @@ class Election {
   void listen_again(bool has_only_our_switches, LocalTime now);
 
   /// In a stock election: this grandmaster's dataset, once it holds the plant's time well enough to lead with it.
-  std::optional<Dataset> candidacy() const { return qualified_ ? std::optional(own_dataset()) : std::nullopt; }
+  std::optional<Dataset> candidacy() const;
 
   /// An operator's orders.
   void order_takeover(LocalTime now);
@@ -56,8 +60,8 @@ class Election {
   const AnnounceData& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }
   const Deposed& deposed() const { return deposed_; }
-  bool leading() const { return leading_; }
-  bool leads_with_time() const { return leading_ && estimate_; }
+  bool leading() const { return state_ == ElectionState::proposing || leads_with_time(); }
+  bool leads_with_time() const { return state_ == ElectionState::leading; }
   const std::optional<Source>& source() const { return source_; }
 
   /// Zero under an acting leader of our own, and under a proposal that is still new.
@@ -116,22 +120,21 @@ class Election {
   LocalTime extra_pulse() const { return quorum_lease_ ? quorum_lease_->clears_at() : LocalTime::never(); }
 
  private:
+  class Policy;
+  class QuorumPolicy;
+  class StockPolicy;
+
+  void on(ElectionEvent event);
   Duration graced(Duration limit) const { return limit + settings_.profile.grace; }
   bool accepts(const Source& source) const;
   bool is_stale(const Source& source) const;
   bool is_implausible(const Source& source) const;
   bool would_demote(const LeaderTerm& offered) const;
-  Duration takeover_patience() const;
-  bool takeover_is_ordered(LocalTime now) const;
-  void review_takeover(LocalTime now);
   bool should_succeed(LocalTime now) const;
   bool should_replace_failing_leader(LocalTime now) const;
   Duration takeover_delay() const;
-  Duration listening() const;
-  bool source_has_settled(LocalTime now) const;
   bool only_guesses() const;
   bool has_a_guess() const;
-  bool stays_back(bool is_clearing, LocalTime now) const;
   std::optional<Duration> patience() const;
   void succeed(LocalTime now);
   void follow(const Source& source, LocalTime now);
@@ -140,14 +143,13 @@ class Election {
   void enter(const LeaderTerm& reign, LocalTime now);
   void keep_former(LocalTime now);
   void stand_by();
+  void drop_leader();
   void lead(LocalTime now, TermId predecessor = 0);
   void found(LocalTime now);
-  void note_proposals_quorum(const VoteCollector::Result& votes, LocalTime now);
   void confirm(LocalTime sent, LocalTime now);
   void end_provisional() { last_reign_.provisional = claim_.reign.provisional = false; }
   void note_switches(bool has_all) { last_reign_.has_every_switch = claim_.reign.has_every_switch = has_all; }
   std::uint16_t relay_cost() const;
-  bool is_stock() const { return settings_.profile.election == ElectionKind::stock; }
 
   const Settings& settings_;
   const Holdover& holdover_;
@@ -160,24 +162,15 @@ class Election {
   std::optional<Estimate> estimate_;
   std::optional<Estimate> former_;
 
-  bool leading_ = false;
+  ElectionState state_ = ElectionState::standby;
   bool clock_set_ = false;
   bool proposal_heard_ = false;
-  bool qualified_ = false;  ///< see candidacy()
   bool has_only_our_switches_ = false;
   bool proposes_briefly_ = false;  ///< it has given up a guess, and its switches would tell it at once of any leader
   std::optional<TermId> listened_for_;  ///< its proposal, once a clock that follows that has listened
   LocalTime listens_until_;
   LocalTime listening_since_;  ///< for a time. Stock clocks hear nothing of proposals, so those do not interrupt it
-  std::optional<LocalTime> proposal_held_since_;  ///< by a quorum, without a break
-  LocalTime links_good_since_ = LocalTime::never();
-  std::optional<LocalTime> links_poor_since_;
-  bool has_failed_ = false;       ///< it led while failing, and has not recovered since
-  int failures_ = 0;              ///< how often a backup has taken over from it for that
-  bool has_led_failing_ = false;  ///< it led while failing, whether or not a backup took over
-  TermId recovering_in_ = 0;      ///< the last reign of its own in which a link's noise had stopped
-  TermId passed_over_in_ = 0;     ///< the last reign that another began while this clock was unlearning noise
-  TermId well_followed_ = 0;      ///< the last reign from which it had a good estimate
+  GrandmasterHealth health_;
   std::optional<QuorumLease> quorum_lease_;  ///< while it leads with show time
   ShowTime seniority_;                       ///< of the time that this clock holds
   LeaderTerm last_reign_;                    ///< that this clock followed or led
@@ -185,15 +178,14 @@ class Election {
   bool took_stale_time_ = false;  ///< as a stock election may, and no quorum has answered that time since
   Deposed deposed_;
   LocalTime since_;
-  LocalTime learning_since_;  ///< in a stock election: it has been learning the present time
   LocalTime had_grandmaster_at_;
   LocalTime leader_heard_at_;
   LocalTime leaders_heard_since_;          ///< one or another, with no long lull
   LocalTime inherited_heard_at_;           ///< when the leader last said that it carries an inherited error
   std::optional<LocalTime> path_lost_at_;  ///< while no neighbour offers any leader
-  LocalTime takeover_ordered_at_;
-  LocalTime takeover_waits_since_;  ///< that order, or when it last had no time to obey with
+  TakeoverOrder takeover_;
   LocalTime founding_ordered_at_;
+  std::unique_ptr<Policy> policy_;
 };
 
 }  // namespace corvane::timing

@@ -1,7 +1,9 @@
 // A reading of a neighbour's oscillator against ours, and the straight line that is fitted to such readings.
 #pragma once
 
-#include "base/time.hpp"
+#include <cmath>
+
+#include "timing/limits.hpp"
 
 namespace corvane::timing {
 
@@ -20,6 +22,13 @@ struct Fit {
   double rate_variance = 0;    ///< ppb²
 
   double offset_at(LocalTime time) const { return offset + rate * seconds(time - at); }
+
+  /// The variance of offset_at(), if both oscillators have only wandered since `at`.
+  double coasting_variance(LocalTime time, double wander_ppb) const {
+    const double age = seconds(time - at);
+    const double known = std::sqrt(offset_variance) + std::sqrt(rate_variance) * age;
+    return square(known) + 2 * square(wander_ppb) * age * age * age / 3;
+  }
 };
 
 /// The variance of the rate between two oscillators of which nothing is known yet.

@@ -1,0 +1,107 @@
+// Fits a line to a link's classified exchanges, and keeps count of the asymmetry that may have got into that line.
+#pragma once
+
+#include <optional>
+
+#include "timing/asymmetry_watch.hpp"
+#include "timing/exchange_classifier.hpp"
+#include "timing/kalman.hpp"
+#include "timing/path_change_detector.hpp"
+
+namespace corvane::timing {
+
+class LinkEstimator {
+ public:
+  /// `classifier` must outlive it.
+  LinkEstimator(const ExchangeClassifier& classifier, const Profile& profile);
+
+  /// Tunes the Kalman filter to the classifier's delay filter, after that has changed.
+  void retune();
+
+  /// The next exchange starts the model again.
+  void stop() { started_ = false; }
+  bool has_started() const { return started_; }
+
+  // For each exchange, in this order. The first only before a start, and the second only after noise was learned.
+  void reset_origin(LocalTime at) { kalman_.restart({at, 0, classifier_.variance()}); }
+  void note_noise(std::optional<double> growth);
+  void learn_rate_if_short(const LinkSample& sample);
+  void add(const LinkSample& sample, const Classification& verdict);
+
+  void add_doubt(double ns) { doubt_ += ns; }
+
+  const Fit& fit() const { return kalman_.fit(); }
+  const LinkSample& last() const { return last_; }
+  double residual(const LinkSample& sample) const { return sample.offset - fit().offset_at(sample.at); }
+
+  /// The asymmetry that may have got into the model, as of as_of().
+  double doubt() const { return doubt_; }
+  /// How far the latest measurements say that the model may be out, beyond its variances.
+  double surprise() const { return std::max(surprise_, unconfirmed_jump()) + hidden_by_noise(); }
+  /// The latest time up to which heat would have been seen.
+  LocalTime as_of() const { return measured_at_ - classifier_.heat_lag(); }
+  /// The bound on the model's own error.
+  double error_at(LocalTime time) const;
+  double skew_variance() const { return skew_variance_; }
+  /// True while the round trip holds still at a delay that was seen to come the same both ways.
+  bool has_even_delay() const { return detour_ && detour_->even; }
+
+  /// Adds the model's variances and straying to `path`. `upstream` is the coast of the path's last link, in our time.
+  void add_noise(Uncertainty& path, const std::optional<Coast>& upstream) const;
+
+ private:
+  void start(const LinkSample& sample, double excess);
+  void take_short(const LinkSample& sample, bool afresh);
+  void take_direct(const LinkSample& sample, double excess);
+  void take_delayed(const LinkSample& sample, double excess);
+  void follow_detour(const LinkSample& sample);
+  void take_by_luck(const LinkSample& sample, double excess);
+  void take_on_trust(const LinkSample& sample, double excess);
+  void take_stray(const LinkSample& sample, double excess);
+  void measure(const LinkSample& sample, double skew, double variance, double doubt);
+  void update(const Measurement& measurement);
+  double hidden_by_noise() const;
+  double unconfirmed_jump() const;
+  double calm_rate_variance() const;
+  double shared_wander(const Coast& theirs) const;
+  const DelayFilter& delay() const { return classifier_.delay(); }
+
+  const ExchangeClassifier& classifier_;
+  double drift_ppb_;
+  double wander_ppb_;
+  Kalman kalman_;
+
+  bool started_ = false;
+  LinkSample last_;
+  LocalTime started_at_;
+  LocalTime measured_at_;
+
+  double doubt_ = 0;
+  double surprise_ = 0;       ///< of the latest measurement
+  double lag_ = 0;            ///< of the model behind the latest measurement, as far as heat could explain that
+  double lately_ = 0;         ///< a short average of the small excesses, which no single sample shows
+  double lasting_ = 0;        ///< a long average of the same, in which noise has cancelled
+  double skew_variance_ = 0;  ///< of the skews that even passages have left in the model
+  Coast coast_;               ///< through the latest of those
+  PathChangeDetector passage_;
+
+  /// A longer round trip that holds still: what it does to the offset, and how well that is known.
+  struct Detour {
+    double round_trip = 0;
+    double skew = 0;
+    double doubt = 0;
+    int samples = 1;    ///< that have agreed with it, one after the other
+    bool even = false;  ///< it came the same both ways
+  };
+  std::optional<Detour> detour_;
+  std::optional<AsymmetryWatch> watch_;  ///< since the round trip was last at its shortest
+
+  /// A change of course that the model has followed, and that too few measurements have confirmed yet.
+  struct Jump {
+    Fit from;
+    int confirmations = 0;
+  };
+  std::optional<Jump> jump_;
+};
+
+}  // namespace corvane::timing
