@@ -110,7 +110,7 @@ add_test(NAME TheSwarmFound.AStockElectionsHandBackIsJudgedAsAHandover
          COMMAND swarm --stock --voters --sick-leaders --first 31420369 --seeds 1)
 add_test(NAME TheSwarmFound.ALegThatComesInTheOthersBurstIsPlayed COMMAND swarm --edits --first 88600047 --seeds 1)
 add_test(NAME TheSwarmFound.NodesWhoseEstimatesTurnPoorTogetherStayTogether
-         COMMAND swarm --harsh --pi --first 66100028 --seeds 1)
+         COMMAND swarm --harsh --first 66100028 --seeds 1)
 add_test(NAME TheSwarmFound.ANodeThatLeavesAGoodEstimateOfAnotherTimeSlewsAtFullSpeed
          COMMAND swarm --edits --first 71 --seeds 1)
 add_test(NAME TheSwarmFound.ANodeFollowsItsNeighbourOntoABetterCourseThatWasIssuedEarlier

@@ -85,9 +85,9 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
               (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") + (draws.splits ? " --splits" : "") +
               (draws.copies ? " --copies" : "") + (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") +
               (draws.armed ? " --armed" : "") + (draws.unseen_delays ? " --unseen-delays" : "") +
-              (draws.pi_servo ? " --pi" : "") + (draws.asymmetry ? " --asymmetry" : "") +
-              (draws.venues ? " --venues" : "") + (draws.voters ? " --voters" : "") +
-              (draws.sick_leaders ? " --sick-leaders" : "") + (draws.stock_election ? " --stock" : "") +
+              (draws.asymmetry ? " --asymmetry" : "") + (draws.venues ? " --venues" : "") +
+              (draws.voters ? " --voters" : "") + (draws.sick_leaders ? " --sick-leaders" : "") +
+              (draws.stock_election ? " --stock" : "") +
               (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
               (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
@@ -162,7 +162,6 @@ int main(int count, char** arguments) {
   options.add_flag("--keys", draws.keys, "Also changes of keys");
   options.add_flag("--unseen-delays", draws.unseen_delays, "Also delays that neither end of a link saw come");
   options.add_flag("--asymmetry", draws.asymmetry, "Also delays one way that are there from power-up");
-  options.add_flag("--pi", draws.pi_servo, "The clocks use the PI servo");
   options.add_flag("--voters", draws.voters, "Also declarations that some clocks miss, and files with other voters");
   options.add_flag("--sick-leaders", draws.sick_leaders, "Also grandmasters whose stamps or cables go bad");
   options.add_flag("--stock", draws.stock_election, "The clocks hold a stock election");

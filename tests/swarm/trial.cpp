@@ -34,10 +34,10 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   const bool has_crew = random.fork(3).chance(0.5);
   std::optional<Meeting> meeting = draws.meeting;
   if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
-  const std::string plant =
-      std::string(draws.stock_election ? "election = \"stock\"\n" : "") + (draws.pi_servo ? "servo = \"pi\"\n" : "") +
-      random_plant(Dice(random.fork(1), temper), voters, referenced) +
-      (has_crew ? more_to_patch(Dice(random.fork(4))) : "") + (meeting ? more_to_align(Dice(random.fork(41))) : "");
+  const std::string plant = std::string(draws.stock_election ? "election = \"stock\"\n" : "") +
+                            random_plant(Dice(random.fork(1), temper), voters, referenced) +
+                            (has_crew ? more_to_patch(Dice(random.fork(4))) : "") +
+                            (meeting ? more_to_align(Dice(random.fork(41))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks, draws.unseen_delays);

@@ -34,7 +34,6 @@ struct Draws {
   /// Delays also come before a link is first measured, or after both its ends have lost their disks.
   bool unseen_delays = false;
   bool asymmetry = false;  ///< delays one way from power-up
-  bool pi_servo = false;
 
   /// Declarations that some clocks miss, and files with other voters. With `edits`, voters are also removed and
   /// replaced.
