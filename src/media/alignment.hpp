@@ -34,13 +34,10 @@ class Alignment {
   /// Whether the output is not where its stamps say.
   bool is_astray() const { return wanted_ != shift_; }
 
-  /// Whether it is astray because its device has gone to a time that was founded apart, and not one that has drifted.
-  bool is_of_former_founding() const { return is_of_former_founding_; }
-
-  /// Takes the right shift from a packet that is newer than any played.
-  void want(Duration right, bool has_new_founding, ShowTime now) {
-    is_of_former_founding_ = has_new_founding || (is_astray() && is_of_former_founding_);
-    if (std::exchange(wanted_, right) != right) wanted_since_ = now;
+  /// Takes the right shift from a packet that is newer than any played. If the shift is new, it became right at
+  /// `since`.
+  void want(Duration right, ShowTime since) {
+    if (std::exchange(wanted_, right) != right) wanted_since_ = since;
   }
 
   /// What to do about that packet. `playable` says if it is in time under the right shift, which may be out by
@@ -76,7 +73,6 @@ class Alignment {
   static constexpr Duration kSilence = 150ms;
 
   bool leaving_ = false;
-  bool is_of_former_founding_ = false;
   bool sender_is_elsewhere_ = false;  ///< than in the time of this place
   Duration shift_{};
   Duration wanted_{};  ///< the right shift, as the newest packet had it

@@ -18,13 +18,12 @@ struct Copy {
   bool unsettled = false;    ///< no output may begin to sound with it: see is_unsettled()
   bool just_parted = false;  ///< but for one that begins in the old place: see has_just_parted()
 
-  Duration senders_latency{};     ///< zero if the packet does not tell, or is known to agree
-  Duration excess{};              ///< by which `stamp` was rounded up to a whole picture
-  bool follows_others = true;     ///< unless its sender says that it has sent nothing before
-  bool shares_time = false;       ///< sender and receiver both know show time, or may be near the same leader
-  bool shares_founding = false;   ///< their times may have been founded as one
-  bool has_new_founding = false;  ///< the receiver has just left a time for one that was founded apart
-  Duration clock_error{};         ///< how far the receiver's own estimate may be from its leader's time
+  Duration senders_latency{};  ///< zero if the packet does not tell, or is known to agree
+  Duration excess{};           ///< by which `stamp` was rounded up to a whole picture
+  bool follows_others = true;  ///< unless its sender says that it has sent nothing before
+  bool shares_time = false;    ///< sender and receiver both know show time, or their times may have been founded as one
+  Duration clock_error{};      ///< how far the receiver's own estimate may be from its leader's time
+  Duration parted_for{};       ///< while `just_parted`: since one end was renumbered
 
   /// `packet` is in the sender's count.
   static Copy place(const Cadence& cadence, Duration latency, Leg leg, PacketNumber packet, Duration shift,

@@ -56,7 +56,6 @@ class MediaClock {
   const Timeline& count() const { return mapping_.count; }
   const ClockQuality& quality() const { return mapping_.quality; }
   Renumbering renumbering() const { return mapping_.renumbering.at(local_now_); }
-  bool has_new_founding() const { return mapping_.renumbering.has_new_founding(local_now_); }
   bool has_the_only_time() const { return quality().is_known && quality().is_only_one; }
   bool is_unlocked() const { return local_now_ >= quality().unlocked_from; }
   bool is_off_course() const { return local_now_ < quality().off_course_until; }

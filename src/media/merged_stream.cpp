@@ -78,8 +78,9 @@ bool MergedStream::offer_while_astray(const Copy& copy, ShowTime now) {
   const bool sounding = alignment_.is_sounding(now);
   const bool is_old = newest_ < 0 ? alignment_.has_passed(kept.stamp) : kept.packet <= newest_;
   if (sounding && (is_old || kept.is_stray(now))) return merge_in(kept, now);
-  if (sounding) alignment_.want(copy.shift, copy.has_new_founding, now);
-  if (!copy.shares_time && !(copy.shares_founding && alignment_.is_of_former_founding())) alignment_.note_doubt(now);
+  // An output that began in the old place after the renumbering must leave that place when the others do.
+  if (sounding) alignment_.want(copy.shift, now - copy.parted_for);
+  if (!copy.shares_time) alignment_.note_doubt(now);
   const bool playable = copy.margin > 0ns && !copy.is_stray(now);
   const Alignment::Move move = alignment_.decide(playable, copy.clock_error, now);
   if (move == Alignment::Move::leave) return false;

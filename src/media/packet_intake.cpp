@@ -91,30 +91,28 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   }
   if (!opened->renumbering.age && !own.age) subscription.settled_shift = shift;
   copy.unsettled = is_unsettled(opened->renumbering, own, subscription.settled_shift);
-  if (copy.unsettled) [[unlikely]]
+  if (copy.unsettled) [[unlikely]] {
     copy.just_parted = subscription.settled_shift && has_just_parted(opened->renumbering, own);
+    if (copy.just_parted) copy.parted_for = own.age ? *own.age : *opened->renumbering.age;
+  }
   copy.senders_latency = senders_latency;
   copy.follows_others = opened->follows_others;
   copy.clock_error = clock_.quality().error;
   copy.shares_time = clock_.has_the_only_time() && !opened->renumbering.is_adrift && !opened->renumbering.age;
-  copy.has_new_founding = clock_.has_new_founding();
   if (!copy.shares_time) [[unlikely]]
-    compare_times(opened->renumbering, opened->sequence, copy);
+    copy.shares_time = may_share_founding(opened->renumbering, opened->sequence);
   offer(subscription, copy, arrived);
   return Verdict::taken;
 }
 
-void PacketIntake::compare_times(const Renumbering& sender, std::uint16_t sequence, Copy& copy) const {
+// Times that have only drifted apart count as one. A sender that has drifted looks just like packets that are slow, and
+// silence is safe in both cases. See journal/bug-late-output-behind-a-delay.md.
+bool PacketIntake::may_share_founding(const Renumbering& sender, std::uint16_t sequence) const {
   const std::uint32_t own = clock_.renumbering().time_name;
-  if (own == 0 || sender.age) return;
-  if (!sender.is_adrift) {
-    // The sender's time has a quorum now. It is taken for this device's, if that had one later than the old one.
-    copy.shares_founding = clock_.quality().is_latest_unbacked;
-    return;
-  }
-  const std::uint32_t differences = (sender.time_name ^ own) & told_bits(sequence);
-  copy.shares_founding = founding_of(differences) == 0;
-  copy.shares_time = differences == 0 && own != founding_of(own);
+  if (own == 0 || sender.age) return false;
+  // The sender's time has a quorum now. It is taken for this device's, if that had one later than the old one.
+  if (!sender.is_adrift) return clock_.quality().is_latest_unbacked;
+  return founding_of((sender.time_name ^ own) & told_bits(sequence)) == 0;
 }
 
 /// Returns the latency that others may have for this stamp, which is the sender's, or zero if the packet does not tell.

@@ -33,7 +33,7 @@ class PacketIntake {
   Verdict take(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   Verdict take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
-  void compare_times(const Renumbering& sender, std::uint16_t sequence, Copy& copy) const;
+  bool may_share_founding(const Renumbering& sender, std::uint16_t sequence) const;
   void refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;
   void finish_patch(const Subscription& subscription, PacketNumber packet);
   void offer(Subscription& subscription, const Copy& copy, LocalTime arrived);

@@ -39,7 +39,7 @@ void Receiver::set_clock(const Timeline& count, LocalTime now, Duration renumber
   mapping_.quality = quality;
   mapping_.renumbering.set(renumbering, latency_, now);
   mapping_.renumbering.note_whether_time_is_known(quality.is_known, now);
-  mapping_.renumbering.note_time_name(quality.time_name, now);
+  mapping_.renumbering.note_time_name(quality.time_name);
   player_.mapping_.publish(mapping_);
   if (threads_ == Threads::one) player_.move_to(now);
   now_ = count.show_time(now);

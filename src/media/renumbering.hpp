@@ -35,7 +35,7 @@ struct Renumbering {
   /// The device has not known show time for kAdriftAfter, so it may be on another time than the rest.
   bool is_adrift = false;
 
-  /// Which time it last knew: 16 bits for its founding, and 16 for the leader that the device is near. Zero is unknown.
+  /// Which time it last knew: the high 16 bits name its founding, and the rest are ignored. Zero is unknown.
   /// The packets of a sender that is adrift each tell a part, so only a run of them shows that two names are the same.
   std::uint32_t time_name = 0;
 };
@@ -78,12 +78,9 @@ class RenumberingTracker {
     adrift_from_ = is_known ? LocalTime::never() : std::min(adrift_from_, now + kAdriftAfter);
   }
 
-  void note_time_name(std::uint32_t name, LocalTime now) {
-    if (name != 0 && time_name_ != 0 && founding_of(name) != founding_of(time_name_)) new_until_ = now + kNewFounding;
-    time_name_ = name != 0 ? name : founding_of(time_name_);
+  void note_time_name(std::uint32_t name) {
+    if (name != 0) time_name_ = name;
   }
-
-  bool has_new_founding(LocalTime now) const { return now < new_until_; }
 
   Renumbering at(LocalTime now) const {
     if (now >= recent_until_) return {total_, std::nullopt, false, now >= adrift_from_, time_name_};
@@ -94,11 +91,8 @@ class RenumberingTracker {
   static constexpr Duration kRecent = kOldPlaceLeft + kAgreement;
   /// A device's two legs bring it their times within this.
   static constexpr Duration kStart = 5ms;
-  /// A device is renumbered within this of hearing a new time, and two times do not drift apart so soon.
-  static constexpr Duration kNewFounding = 5s;
 
   std::uint32_t time_name_ = 0;
-  LocalTime new_until_{std::numeric_limits<std::int64_t>::min()};
   std::optional<LocalTime> started_;
   bool was_at_start_ = false;
   Duration total_{};

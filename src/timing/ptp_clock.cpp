@@ -227,7 +227,7 @@ bool PtpClock::knows_show_time() const {
 
 std::uint32_t PtpClock::time_name() const {
   if (election_.founding() == 0 || nanoseconds(estimate_error()) >= kSameTimeNs) return 0;
-  return static_cast<std::uint32_t>(election_.founding() >> 32 | (election_.reign() & 0xffff));
+  return static_cast<std::uint32_t>(election_.founding() >> 32);
 }
 
 void PtpClock::list_round_trips(LinkMemory& into) const {
