@@ -65,6 +65,10 @@ void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
   if (!PacketRing::takes(group) || ring_frames_ == 0) socket_for({group.port, {}});
   joins_.add(group, source);
   memberships_.join(membership(group, source));
+  if (!is_stream(group)) return;
+  // A switch goes on sending for 2 s after a leave, and might stop between this join and the kernel's report of it.
+  reporter_.add(membership(group, source));
+  reporter_.send();
 }
 
 void KernelLeg::leave(wire::Endpoint group, wire::Ipv4 source) {
@@ -138,6 +142,13 @@ void KernelLeg::answer_query() {
   });
 }
 
+void KernelLeg::report_quiet_streams() {
+  joins_.for_each_quiet([&](wire::Endpoint group, wire::Ipv4 source) {
+    if (is_stream(group)) reporter_.add(membership(group, source));
+  });
+  reporter_.send();
+}
+
 void KernelLeg::open_card_clock() {
   card_clock_.reset();
   if (index_ == 0) return;
@@ -162,6 +173,7 @@ void KernelLeg::reopen() {
     note(PacketRing::open(ring_frames_).map([&](PacketRing opened) { ring_ = std::move(opened); }));
   if (ring_ && index_ != 0) note(ring_->move_to(index_));
   memberships_.move_to(index_);
+  reporter_.open(index_);
 }
 
 void KernelLeg::watch(std::vector<pollfd>& watched, bool with_media) const {
@@ -217,6 +229,10 @@ void KernelLeg::take_arrival(const Stamped& stamped, Turn& turn) {
   ++counters_.frames_in;
   const bool wanted = destination.is_multicast() ? joins_.cover(datagram, interface_.address())
                                                  : destination == interface_.address() && listening_.contains(udp_port);
+  if (wanted && datagram.source.address != interface_.address()) {
+    heard_in_ = ticks_;
+    if (is_stream(datagram.destination)) stream_heard_in_ = ticks_;
+  }
   if (stamped.truncated || !wanted) {
     ++(stamped.truncated ? counters_.malformed : counters_.unwanted);
   } else if (udp_port != kPtpEventPort) {

@@ -10,6 +10,7 @@
 
 #include "evidence/records.hpp"
 #include "native/host_clock.hpp"
+#include "native/igmp_reporter.hpp"
 #include "native/memberships.hpp"
 #include "native/packet_ring.hpp"
 #include "platform/joins.hpp"
@@ -63,8 +64,19 @@ class KernelLeg {
   void tick() {
     joins_.tick();
     has_answered_ = false;
+    ++ticks_;
   }
   static constexpr Duration kQuietAfter = 50ms;
+
+  /// True while the leg has its carrier, but its streams and all other traffic stopped together over 500 ms ago.
+  bool is_silently_cut() const {
+    return counters_.carrier && stream_heard_in_ && heard_in_ - *stream_heard_in_ <= 1 &&
+           ticks_ - heard_in_ > 500ms / kQuietAfter;
+  }
+
+  /// To be called every few milliseconds of a silent cut. The switches may have dropped this leg's streams meanwhile,
+  /// and nothing will say when the cut ends.
+  void report_quiet_streams();
 
   /// Adds its sockets to `watched`, PTP's event port before its general one.
   void watch(std::vector<pollfd>& watched, bool with_media) const;
@@ -115,6 +127,10 @@ class KernelLeg {
   std::set<std::uint16_t> listening_;
   platform::Joins joins_;
   Memberships memberships_;
+  IgmpReporter reporter_;
+  std::int64_t ticks_ = 0;
+  std::int64_t heard_in_ = 0;                    ///< the last tick in which a wanted datagram came from another host
+  std::optional<std::int64_t> stream_heard_in_;  ///< the same, for a stream's packet
   std::uint32_t checks_in_doubt_ = 0;
   bool has_answered_ = false;  ///< a query, since the last tick
   boost::circular_buffer<AwaitedStamp> awaited_{64};

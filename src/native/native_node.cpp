@@ -203,8 +203,10 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       if (changed || counters_due) witness_.write(legs_[leg].counters());
       if (tick_due) legs_[leg].tick();
       if (joins_due && !changed) legs_[leg].repeat_silent_joins(may_have_lost_ptp());
+      if (legs_[leg].is_silently_cut()) legs_[leg].report_quiet_streams();
     }
-    const bool both_up = legs_.red.counters().carrier && legs_.blue.counters().carrier;
+    const bool both_up = std::ranges::all_of(
+        kLegs, [&](Leg leg) { return legs_[leg].counters().carrier && !legs_[leg].is_silently_cut(); });
     links_due_ = clock_.now() + (both_up ? kLinkCheckInterval : kDeadLinkCheckInterval);
   }
 
