@@ -9,6 +9,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 |---|---|
 | [passing-time-down](passing-time-down.md) | Each link models two free oscillators, and an estimate goes down the chain, so no servo follows another. |
 | [servos](servos.md) | A Kalman filter, though PI is better in mild heat. |
+| [timing-structure](timing-structure.md) | `Link` and `Election` in parts, with the same evidence byte for byte. |
 | [switch-kinds](switch-kinds.md) | Switches are boundary clocks by default. Transparent and unaware ones were built too. |
 | [election](election.md) | The running time outranks priorities, and only a leader with most devices' votes may vouch for lock. |
 | [founding](founding.md) | A plant with no time waits 6 s for missing voters. Also pledges, and cables of declared length. |

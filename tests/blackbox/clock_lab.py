@@ -28,7 +28,7 @@ UNAWARE = {"ptp": "unaware", "timing_priority": False}
 
 # The show's own keys, then those of every switch. Only the remedies that name priority have it.
 REMEDIES = {
-    "unaware, naive servo": (NAIVE, UNAWARE),
+    "unaware, no filter": (NAIVE, UNAWARE),
     "unaware, priority": (NAIVE, {"ptp": "unaware"}),
     "unaware, levels filter": ({}, UNAWARE),
     "unaware, lucky filter": ({"delay_filter": "lucky"}, UNAWARE),

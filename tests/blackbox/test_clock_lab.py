@@ -15,9 +15,9 @@ def under(load, remedy):
 
 
 @FLOODS
-def test_50_us_of_queueing_one_way_puts_a_naive_servo_about_25_us_out_and_it_does_not_say_locked(load):
-    outcome = under(load, "unaware, naive servo")
-    assert 19_000 < outcome.bias_ns < 28_000
+def test_50_us_of_queueing_one_way_puts_a_clock_with_no_delay_filter_about_15_us_out_and_it_does_not_say_locked(load):
+    outcome = under(load, "unaware, no filter")
+    assert 11_000 < outcome.bias_ns < 20_000
     assert outcome.report["locked_share"] == 0
 
 
@@ -66,7 +66,9 @@ def test_the_servo_is_quiet_and_keeps_its_lock_in_heat():
 
 def test_a_show_that_names_the_pi_servo_gets_the_default_and_is_told_so(tmp_path):
     show = varied(SILENT_CLUB, {"servo": "pi"}, {})
-    assert measure(show, CALM, 1).spread_ns == measure(varied(SILENT_CLUB, {}, {}), CALM, 1).spread_ns
+    # The PI loop settled on half the mean delay, which is 25 µs.
+    keys, switches = REMEDIES["unaware, no filter"]
+    assert measure(varied(TWO_SWITCHES, keys | {"servo": "pi"}, switches), LOADS["bursts"], 1).bias_ns < 19_000
     file, night = as_file(show, tmp_path / "show.toml"), as_file('duration = "10ms"', tmp_path / "night.toml")
     assert "no PI servo" in corvane("plan", file).stdout
     assert "no PI servo" in corvane("rehearse", file, night, "--sim", "--out", tmp_path / "out").stderr
