@@ -11,7 +11,11 @@ namespace {
 constexpr Duration kSpan = 3s;
 constexpr double kDeparture = 6;
 
-/// A slower change than that, of about 30 ns a second, takes longer than this to part two clocks by a microsecond.
+/// A model whose rate is less certain than this, because it is young or warming, would not notice a passage in time.
+constexpr double kLoosestRatePpb = 8;
+
+/// A slower change than those deviations, of about 30 ns a second, takes longer than this to part two clocks by a
+/// microsecond.
 constexpr Duration kLongestWatch = 25s;
 
 /// Wander may hide more of a passage than a path has strayed. Each of two paths allows for so many deviations of it.
@@ -22,12 +26,13 @@ constexpr double kLeastStraying = 300;
 
 }  // namespace
 
-/// Once the rate has changed by more than wander, all that the change does to the offset is doubted. A slower passage
-/// looks like wander itself, so in the end that is doubted too.
+/// Once the rate has changed by more than wander, the whole delay is doubted: that may be heat, and heat can cancel any
+/// passage. A slower passage looks like wander itself, so in the end that is doubted too.
 double AsymmetryWatch::further_shift(const Fit& now, bool is_current) {
   const double wandered = 2 * square(wander_ppb_) * seconds(now.at - older_.at);
   const double noise = older_.rate_variance + std::min(now.rate_variance, older_.rate_variance);
   departed_ |= std::abs(now.rate - older_.rate) > kDeparture * std::sqrt(noise + wandered);
+  departed_ |= !first_ && now.rate_variance > square(kLoosestRatePpb);
   if (!departed_ && now.at - newer_.at >= kSpan) older_ = std::exchange(newer_, now);
   if (!first_ && is_current) first_ = now;  // the fit before that had coasted through the passage
   if (!first_) return 0;
@@ -35,7 +40,7 @@ double AsymmetryWatch::further_shift(const Fit& now, bool is_current) {
   const double unseen = 5 * std::sqrt(first_->coasting_variance(now.at, wander_ppb_));
   expired_ |= now.at - first_->at > kLongestWatch || strayed > std::max(kLockedNs, unseen);
   const double before = shift_;
-  if (departed_) shift_ = std::max(shift_, std::abs(now.offset - older_.offset_at(now.at)));
+  if (departed_) shift_ = kUnknownNs;
   if (expired_) shift_ = std::max(shift_, strayed + unseen);
   uncounted_ = expired_ ? 0 : (departed_ ? older_ : now).offset_at(now.at) - first_->offset_at(now.at);
   return shift_ - before;

@@ -30,7 +30,7 @@ class AsymmetryWatch {
   std::optional<Fit> first_;
   Fit older_;              ///< the model one to two spans ago
   Fit newer_;              ///< the model up to one span ago
-  bool departed_ = false;  ///< the model has left `older_` by more than wander explains
+  bool departed_ = false;  ///< the model has left `older_` by more than wander explains, or is too loose to tell
   bool expired_ = false;   ///< wander alone may by now have hidden too much
   double shift_ = 0;       ///< the most that may have passed, in ns
   double uncounted_ = 0;   ///< how far the model has strayed from `first_`, with its sign, beyond what `shift_` counts

@@ -151,7 +151,8 @@ void SampleClockSync::wait(bool asks, std::span<Port> ports, LocalTime now) {
 }
 
 void SampleClockSync::note_estimate(const SampleClock::Target& own, LocalTime now) {
-  if (own_ && abs(own.time.show_time(now) - own_->time.show_time(now)) > kOtherTime + own.error + own_->error) {
+  if (own_ && abs(own.time.show_time(now) - own_->time.show_time(now)) >
+                  from_nanoseconds(kAccurateNs) + own.error + own_->error) {
     former_time_ = own_->time;
     moved_at_ = now;
   }
@@ -161,6 +162,13 @@ void SampleClockSync::note_estimate(const SampleClock::Target& own, LocalTime no
 // A first estimate of a new time is poor. A neighbour that has yet to hear of that time would draw this node back.
 bool SampleClockSync::is_of_former_time(const Course& course, LocalTime now) const {
   if (!moved_at_ || now - *moved_at_ > kLeaderTimeout || course.rank.grade == kNoTime) return false;
+  if (abs(former_time_.show_time(now) - own_->time.show_time(now)) < 2 * kOtherTime) {
+    // A neighbour that has heard of so near a time slews all the way, so only its destination tells.
+    const LocalTime at = course.time.slew_ends == LocalTime::never() ? now : std::max(now, course.time.slew_ends);
+    const ShowTime destination = course.time.show_time(at);
+    const Duration from_own = abs(destination - own_->time.show_time(at));
+    return from_own > own_->error && from_own > 4 * abs(destination - former_time_.show_time(at));
+  }
   const ShowTime theirs = course.time.show_time(now);
   return abs(theirs - former_time_.show_time(now)) < kOtherTime && abs(theirs - own_->time.show_time(now)) > kOtherTime;
 }
