@@ -28,9 +28,13 @@ void Collector::NodeFile::write(const evidence::Record& record) {
   collector.recorder_.node(node).write({latest, record.fact});
 }
 
-void Collector::collect() {
+void Collector::collect(bool is_last) {
   const std::vector<FaultInjector::Harm> harms = parts_.faults.take_harms();
-  for (NodeFile& file : files_) rig::read_records(plant_.evidence_of(file.node), file);
+  for (NodeFile& file : files_) {
+    for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
+      rig::read_records(plant_.evidence_of(file.node, thread), file.threads.input(thread));
+    file.threads.release(file, is_last);
+  }
 
   // A harm is placed by its packet's timestamp. A host's is dated as its last record, since its next may be earlier.
   const auto is_switch = [&](NodeId node) { return parts_.show.nodes[node].role == show::Role::network_switch; };
@@ -54,7 +58,7 @@ void Collector::collect() {
 
 std::vector<std::string> Collector::finish() {
   thread_ = {};
-  collect();
+  collect(true);
   std::vector<std::string> losses;
   const auto note = [&](std::uint64_t lost, const std::string& what) {
     if (lost == 0) return;
@@ -62,7 +66,8 @@ std::vector<std::string> Collector::finish() {
         fmt::format("{} {} are missing, because the launcher could not write them fast enough", lost, what));
   };
   for (const NodeFile& file : files_) {
-    note(plant_.evidence_of(file.node).lost(), "records of " + parts_.show.nodes[file.node].name);
+    for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
+      note(plant_.evidence_of(file.node, thread).lost(), "records of " + parts_.show.nodes[file.node].name);
   }
   if (tap_) note(tap_->take_losses(), "frames of --pcap");
   return losses;

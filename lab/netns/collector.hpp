@@ -29,9 +29,10 @@ class Collector {
     NodeId node;
     TrueTime latest;
     bool ended = false;
+    evidence::RecordMerger threads{native::kMostThreads};
   };
 
-  void collect();
+  void collect(bool is_last = false);
 
   NativePlant::Parts parts_;
   const NativePlant& plant_;

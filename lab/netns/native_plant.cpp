@@ -262,7 +262,10 @@ void NativePlant::finish() {
 }
 
 void NativePlant::record(NodeId node, const evidence::Fact& fact) const {
-  rig::RecordWriter(evidence_of(node)).write({native::machine_now(), fact});
+  // The node has no process, so its lanes have ended.
+  for (std::size_t thread = 1; thread < native::kMostThreads; ++thread)
+    rig::RecordWriter(evidence_of(node, thread)).write(evidence::progress_mark(TrueTime::never()));
+  rig::RecordWriter(evidence_of(node, 0)).write({native::machine_now(), fact});
 }
 
 void NativePlant::report(NodeId node, const Result<>& outcome) {

@@ -43,7 +43,7 @@ class NativePlant final : public worlds::Plant {
   void finish();
 
   /// For any thread.
-  rig::Ring evidence_of(NodeId node) const { return nodes_[node].channel.evidence(); }
+  rig::Ring evidence_of(NodeId node, std::size_t thread) const { return nodes_[node].channel.evidence(thread); }
 
   /// One for each host, and for each switch that has a ptp4l.
   std::uint32_t processes() const;

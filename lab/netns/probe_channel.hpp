@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "assembly/controller_services.hpp"
+#include "native/node_log.hpp"
 #include "rig/ring.hpp"
 #include "rig/shared_memory.hpp"
 
@@ -22,7 +23,8 @@ class ProbeChannel {
   };
 
   static Result<ProbeChannel> create(std::size_t evidence_bytes) {
-    return rig::SharedMemory::create(evidence_offset() + rig::Ring::footprint(evidence_bytes)).map(&wrap);
+    return rig::SharedMemory::create(evidence_offset() + native::kMostThreads * rig::Ring::footprint(evidence_bytes))
+        .map(&wrap);
   }
   static Result<ProbeChannel> attach(Descriptor inherited) {
     return rig::SharedMemory::map(std::move(inherited)).map(&wrap);
@@ -34,8 +36,12 @@ class ProbeChannel {
   /// Each message is a platform::Press, for the node.
   rig::Ring presses() const { return rig::Ring(memory_.bytes().first(evidence_offset()).subspan(sizeof(Header))); }
 
-  /// Records dated by machine_now(), for the launcher. The launcher writes here only while the node has no process.
-  rig::Ring evidence() const { return rig::Ring(memory_.bytes().subspan(evidence_offset())); }
+  /// One thread's records, dated by machine_now(), for the launcher. The launcher writes here only while the node has
+  /// no process.
+  rig::Ring evidence(std::size_t thread) const {
+    const std::size_t bytes = (memory_.bytes().size() - evidence_offset()) / native::kMostThreads / 64 * 64;
+    return rig::Ring(memory_.bytes().subspan(evidence_offset() + thread * bytes, bytes));
+  }
 
  private:
   explicit ProbeChannel(rig::SharedMemory memory) : memory_(std::move(memory)) {}

@@ -20,10 +20,12 @@ class ChannelProbe final : public native::Probe {
       : wants_samples_(channel.header().wants_samples),
         hardware_{std::move(shows.hardware), channel.header().node},
         inventory_(std::move(shows.inventory)),
-        presses_(channel.presses()),
-        records_(channel.evidence()) {}
+        presses_(channel.presses()) {
+    for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
+      records_.emplace_back(channel.evidence(thread));
+  }
 
-  void write(const evidence::Record& record) override { records_.write(record); }
+  evidence::Sink& records(std::size_t thread) override { return records_[thread]; }
   const native::OwnShow& hardware() const override { return hardware_; }
   bool wants_samples() const override { return wants_samples_; }
 
@@ -40,7 +42,7 @@ class ChannelProbe final : public native::Probe {
   native::OwnShow hardware_;
   show::Inventory inventory_;
   rig::Ring presses_;
-  rig::RecordWriter records_;
+  std::vector<rig::RecordWriter> records_;
   std::optional<worlds::RecordingApi> door_;
 };
 

@@ -124,18 +124,24 @@ void JackPorts::read_delays() {
 }
 
 JackPorts::Wanted JackPorts::assign(const std::vector<routing::Input>& inputs, std::size_t outputs) {
-  files_.clear();
+  feeds_ = {};
   reports_with_time_ = 0;
   std::vector<InputPorts::Stream> streams;
   for (const auto& [source, wav, wav_name, fingerprints, card_inputs] : inputs) {
     const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
-    if (!wav.empty()) files_.insert(source.stream.uid);
+    if (!wav.empty()) feeds_.files.insert(source.stream.uid);
     if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels, card_inputs});
   }
   std::vector<std::vector<std::size_t>> assigned = input_ports_.assign(streams, is_from_file_);
-  feeds_.clear();
-  for (std::size_t each = 0; each < streams.size(); ++each) feeds_[streams[each].uid] = std::move(assigned[each]);
+  for (std::size_t each = 0; each < streams.size(); ++each)
+    feeds_.inputs[streams[each].uid] = std::move(assigned[each]);
+  for (Published<Feeds>& reader : readers_) reader.publish(feeds_);
   return {input_ports_.names(), outputs, input_ports_.card_inputs()};
+}
+
+Published<JackPorts::Feeds>& JackPorts::add_reader() {
+  readers_.emplace_back().publish(feeds_);
+  return readers_.back();
 }
 
 void JackPorts::follow(const routing::NodeSettings& settings) {
@@ -211,13 +217,14 @@ void JackPorts::set_time(recording::WordClock::Tick tick) {
   if (tick.reading != ShowTime{}) show_ahead_ = Duration{tick.reading.ns - tick.at.ns};
 }
 
-bool JackPorts::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
+bool JackPorts::capture(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet,
+                        MutableBytes content) {
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
-  if (!audio || files_.contains(stream.uid)) return true;
+  if (!audio || feeds.files.contains(stream.uid)) return true;
   // A new port takes a few periods to be made and to begin. With a server that has died, it never does.
   const bool has_waited = reports_with_time_ > 2;
-  const auto found = feeds_.find(stream.uid);
-  if (found == feeds_.end() || found->second.size() != audio->channels ||
+  const auto found = feeds.inputs.find(stream.uid);
+  if (found == feeds.inputs.end() || found->second.size() != audio->channels ||
       std::ranges::max(found->second) >= inputs_.size()) {
     if (has_waited) {
       ++lost_packets_;
@@ -233,7 +240,8 @@ bool JackPorts::capture(const media::Stream& stream, media::PacketNumber packet,
     bool has_come = false;
     for (const std::size_t input : found->second) {
       const std::optional<std::int32_t> level = bridge_->input(input).take(stamp);
-      if (level) has_begun_[input] = has_come = true;
+      if (level && !has_begun_[input]) has_begun_[input] = true;
+      has_come |= level.has_value();
       is_expected = is_expected || has_begun_[input];
       store_be<std::uint32_t, kSampleBytes>(&content[at], static_cast<std::uint32_t>(level.value_or(0)));
       at += kSampleBytes;
@@ -244,10 +252,10 @@ bool JackPorts::capture(const media::Stream& stream, media::PacketNumber packet,
   return is_whole;
 }
 
-Duration JackPorts::capture_delay(const media::Stream& stream) const {
-  const auto found = feeds_.find(stream.uid);
+Duration JackPorts::capture_delay(const Feeds& feeds, const media::Stream& stream) const {
+  const auto found = feeds.inputs.find(stream.uid);
   Duration longest{};
-  if (found == feeds_.end()) return longest;
+  if (found == feeds.inputs.end()) return longest;
   for (const std::size_t input : found->second) {
     if (input < inputs_.size()) longest = std::max(longest, bridge_->input_wait(input));
   }
@@ -298,7 +306,7 @@ void JackPorts::report() {
   if (show_ahead_.load() != 0ns) reports_with_time_ = std::min(reports_with_time_ + 1, 3);
   has_starved_inputs_ = lost_packets_ > 0;
   if (has_starved_inputs_)
-    spdlog::warn("JACK was late with {} packets, which were not sent", std::exchange(lost_packets_, 0));
+    spdlog::warn("JACK was late with {} packets, which were not sent", lost_packets_.exchange(0));
   if (const std::uint64_t jumps = bridge_->jumps(); std::exchange(jumps_told_, jumps) != jumps) {
     spdlog::warn("the sound card lost time, and has jumped back into step");
   }

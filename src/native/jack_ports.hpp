@@ -3,12 +3,13 @@
 
 #include <jack/jack.h>
 
-#include <bitset>
 #include <boost/lockfree/spsc_queue.hpp>
+#include <list>
 #include <map>
 #include <set>
 #include <thread>
 
+#include "base/published.hpp"
 #include "base/result.hpp"
 #include "media/block.hpp"
 #include "native/card_bridge.hpp"
@@ -36,17 +37,26 @@ class JackPorts {
   static Result<std::unique_ptr<JackPorts>> open(const show::Show& show, NodeId node, const CardOptions& options,
                                                  bool must_start);
 
+  /// Which ports each stream is taken from.
+  struct Feeds {
+    std::map<Uid, std::vector<std::size_t>> inputs;  ///< for each of its channels
+    std::set<Uid> files;                             ///< the streams that have a `wav` instead
+  };
+
+  /// For each lane, before the lanes run. Control publishes there whenever the feeds change.
+  Published<Feeds>& add_reader();
+
   /// The ports are silent until the device's clock has been set.
   void set_time(recording::WordClock::Tick tick);
 
   /// Leaves a picture or a file as it is. A channel is silent until its port has been made. Safe in real time.
   /// False if the server gave no channel some sample of the packet.
-  bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content);
+  bool capture(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet, MutableBytes content);
 
   /// Whether packets were lost between the last two calls of report().
   bool has_starved_inputs() const { return has_starved_inputs_; }
 
-  Duration capture_delay(const media::Stream& stream) const;
+  Duration capture_delay(const Feeds& feeds, const media::Stream& stream) const;
 
   /// False when the server has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
@@ -107,8 +117,8 @@ class JackPorts {
   std::array<Duration, 3> delays_told_{};  ///< the inputs' wait, the outputs' lead and the latency
   InputPorts input_ports_;
   bool is_from_file_ = true;
-  std::map<Uid, std::vector<std::size_t>> feeds_;  ///< the inputs of each stream's channels
-  std::set<Uid> files_;
+  Feeds feeds_;
+  std::list<Published<Feeds>> readers_;
   std::map<std::size_t, std::size_t> joined_;             ///< the card's input that each port was last joined to
   std::size_t card_outputs_ = CardBridge::kMostChannels;  ///< the first output that could not be joined to the card
   std::array<std::atomic<bool>, CardBridge::kMostChannels> goes_nowhere_{};  ///< of those, the ones that are unjoined
@@ -121,9 +131,9 @@ class JackPorts {
 
   std::atomic<Duration> show_ahead_{};  ///< of the crystal. Zero until the clock is set
   std::atomic<bool> server_left_ = false;
-  std::bitset<CardBridge::kMostChannels> has_begun_;  ///< the inputs that have given a sample
-  int reports_with_time_ = 0;                         ///< since the ports were last assigned
-  std::uint64_t lost_packets_ = 0;
+  std::array<std::atomic<bool>, CardBridge::kMostChannels> has_begun_{};  ///< the inputs that have given a sample
+  std::atomic<int> reports_with_time_ = 0;                                ///< since the ports were last assigned
+  std::atomic<std::uint64_t> lost_packets_ = 0;
   bool has_starved_inputs_ = false;
   std::uint64_t jumps_told_ = 0;
 
@@ -135,12 +145,18 @@ class JackPorts {
 /// Converters whose sound comes from and goes to JACK, where there are `ports`. Pictures and files pass through.
 class JackConverters final : public platform::Converters {
  public:
-  JackConverters(platform::Converters& rest, JackPorts* ports) : rest_(rest), ports_(ports) {}
+  JackConverters(platform::Converters& rest, JackPorts* ports)
+      : rest_(rest), ports_(ports), feeds_(ports ? &ports->add_reader() : nullptr) {}
+
+  /// Takes up what control has published.
+  void update() {
+    if (feeds_) feeds_->update();
+  }
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override {
     has_lost_capture_ = false;
     if (!rest_.capture(stream, packet, content)) return false;
-    has_lost_capture_ = ports_ && !ports_->capture(stream, packet, content);
+    has_lost_capture_ = ports_ && !ports_->capture(feeds_->get(), stream, packet, content);
     return !has_lost_capture_;
   }
 
@@ -151,7 +167,7 @@ class JackConverters final : public platform::Converters {
   }
 
   Duration capture_delay(const media::Stream& stream) const override {
-    return ports_ ? ports_->capture_delay(stream) : 0ns;
+    return ports_ ? ports_->capture_delay(feeds_->get(), stream) : 0ns;
   }
 
   bool play(const media::Block& block) override {
@@ -175,6 +191,7 @@ class JackConverters final : public platform::Converters {
  private:
   platform::Converters& rest_;
   JackPorts* ports_;
+  Published<JackPorts::Feeds>* feeds_;
   bool has_lost_capture_ = false;
 };
 

@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "routing/outlet.hpp"
+#include "wire/ptp.hpp"
+#include "wire/sap.hpp"
 
 namespace corvane::native {
 namespace {
@@ -14,9 +15,6 @@ constexpr std::uint16_t kPtpEventPort = 319;
 
 constexpr Duration kKernelNoise = 10us;
 
-/// About a tenth of a millisecond's work, so that a flood on one leg cannot keep the node from the other.
-constexpr std::size_t kRingBatch = 512;
-
 /// PTP and the controllers' beacons are often silent for longer than a stream may be.
 constexpr std::uint32_t kSilencesOfSlowGroups = 8;
 
@@ -25,25 +23,91 @@ wire::Membership membership(wire::Endpoint group, wire::Ipv4 source) {
   return {group.address, source == platform::kThisHost ? wire::Ipv4{} : source};
 }
 
-bool is_stream(wire::Endpoint group) { return PacketRing::takes(group) && group.port != routing::kUdpPort; }
+bool is_stream(wire::Endpoint group) {
+  constexpr std::array kOtherPorts{kPtpEventPort, wire::ptp::kGeneralPort, wire::ptp::kVoteGroup.port,
+                                   wire::kControlPort};
+  return group != wire::kSapGroup && std::ranges::count(kOtherPorts, group.port) == 0;
+}
 
 }  // namespace
 
-KernelLeg::KernelLeg(Leg leg, Interface interface, std::size_t ring_frames)
+KernelLeg::KernelLeg(Leg leg, Interface interface)
     : leg_(leg),
       interface_(std::move(interface)),
       index_(interface_.state().index),
-      ring_frames_(ring_frames),
       memberships_(interface_.name()),
       counters_{.port = port_of(leg)} {
   reopen();
 }
 
+MediaLeg& KernelLeg::add_lane(std::size_t ring_frames) {
+  std::optional<PacketRing> ring;
+  if (ring_frames > 0) note(PacketRing::open(ring_frames).map([&](PacketRing opened) { ring = std::move(opened); }));
+  if (ring && index_ != 0) note(ring->move_to(index_));
+  are_lanes_stale_ = true;
+  return *lanes_.emplace_back(Lane{std::make_unique<MediaLeg>(leg_, std::move(ring))}).leg;
+}
+
+void KernelLeg::set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports) {
+  source_ports_.clear();
+  for (const auto& [wanted, fallback] : ports) source_ports_[wanted] = fallback;
+  are_lanes_stale_ = true;
+  attend_lanes();
+}
+
+void KernelLeg::attend_lanes() {
+  for (const Lane& lane : lanes_) {
+    if (lane.leg->has_query() && lane.leg->take_query()) answer_query();
+  }
+  if (std::exchange(are_lanes_stale_, false) && !lanes_.empty()) publish_to_lanes();
+}
+
+void KernelLeg::publish_to_lanes() {
+  hear_lanes();
+  std::vector<StreamJoins::Join> streams;
+  joins_.for_each([&](wire::Endpoint group, wire::Ipv4 source) {
+    if (is_stream(group)) streams.push_back({group, source});
+  });
+  stream_joins_ = std::make_shared<StreamJoins>(streams);
+  const wire::Ipv4 address = interface_.address();
+  MediaLeg::Links links{address, counters_.carrier, stream_joins_};
+  for (const auto& [wanted, fallback] : source_ports_) {
+    if (address == wire::Ipv4{}) break;
+    SharedSocket socket = socket_for({wanted, address});
+    if (!socket) socket = socket_for({fallback, address});
+    if (socket) links.senders[wanted] = socket;
+  }
+  for (Lane& lane : lanes_) {
+    const std::map<std::uint16_t, SharedSocket> before = std::exchange(lane.receivers, {});
+    for (const auto& [group, source] : streams) {
+      if (lane.receivers.contains(group.port) || (lane.leg->ring() && PacketRing::takes(group))) continue;
+      lane.receivers[group.port] = before.contains(group.port) ? before.at(group.port) : open_socket({group.port, {}});
+    }
+    links.receivers.clear();
+    for (const auto& [port, socket] : lane.receivers) {
+      if (socket) links.receivers.push_back(socket);
+    }
+    lane.leg->publish(links);
+  }
+}
+
+void KernelLeg::hear_lanes() {
+  stream_joins_->take_heard([this](const StreamJoins::Join& join) {
+    joins_.note_heard(join.group, join.source);
+    if (join.source != platform::kThisHost && join.source != interface_.address())
+      stream_heard_in_ = heard_in_ = ticks_;
+  });
+}
+
+evidence::PortCounters KernelLeg::all_counters() const {
+  evidence::PortCounters all = counters_;
+  for (const Lane& lane : lanes_) lane.leg->add_counters_to(all);
+  return all;
+}
+
 void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
   const bool has_address = interface_.address() != wire::Ipv4{};
-  const UdpSocket* socket = has_address ? socket_for({datagram.source.port, interface_.address()}) : nullptr;
-  // Another program may have the port that a stream would rather come from.
-  if (socket == nullptr && has_address) socket = socket_for({datagram.destination.port, interface_.address()});
+  const UdpSocket* socket = has_address ? socket_for({datagram.source.port, interface_.address()}).get() : nullptr;
   if (socket == nullptr || !counters_.carrier) {
     ++counters_.no_carrier;
     return;
@@ -62,7 +126,8 @@ void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
 }
 
 void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
-  if (!PacketRing::takes(group) || ring_frames_ == 0) socket_for({group.port, {}});
+  if (!is_stream(group)) socket_for({group.port, {}});
+  are_lanes_stale_ = true;
   joins_.add(group, source);
   memberships_.join(membership(group, source));
   if (!is_stream(group)) return;
@@ -72,6 +137,7 @@ void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
 }
 
 void KernelLeg::leave(wire::Endpoint group, wire::Ipv4 source) {
+  are_lanes_stale_ = true;
   if (!joins_.remove(group, source)) return;
   // A join of the host's own stream and a join from any source are one membership in the kernel.
   const wire::Membership held = membership(group, source);
@@ -87,17 +153,23 @@ void KernelLeg::listen(std::uint16_t udp_port) {
 void KernelLeg::move_to(wire::Ipv4 address) {
   std::erase_if(sockets_, [](const auto& each) { return each.first.second != wire::Ipv4{}; });
   interface_.set_address(address);
+  are_lanes_stale_ = true;
   for (const std::uint16_t udp_port : listening_) listen(udp_port);
 }
 
-const UdpSocket* KernelLeg::socket_for(SocketName name) {
+const SharedSocket& KernelLeg::socket_for(SocketName name) {
   const auto [entry, is_new] = sockets_.try_emplace(name);
-  if (is_new && index_ != 0) {
-    note(UdpSocket::open(index_, {name.second, name.first}, stamper()).map([&, at = entry](UdpSocket opened) {
-      at->second = std::move(opened);
-    }));
-  }
-  return entry->second ? &*entry->second : nullptr;
+  if (is_new) entry->second = open_socket(name);
+  return entry->second;
+}
+
+SharedSocket KernelLeg::open_socket(SocketName name) {
+  SharedSocket socket;
+  if (index_ == 0) return socket;
+  note(UdpSocket::open(index_, {name.second, name.first}, stamper()).map([&](UdpSocket opened) {
+    socket = std::make_shared<UdpSocket>(std::move(opened));
+  }));
+  return socket;
 }
 
 void KernelLeg::note(const Result<>& outcome) {
@@ -106,11 +178,13 @@ void KernelLeg::note(const Result<>& outcome) {
 
 bool KernelLeg::check_link() {
   system_clock_.compare();  // so that two steps of that clock do not pass for one
+  hear_lanes();
   const LinkState state = interface_.state();
   const bool replaced = std::exchange(index_, state.index) != state.index;
   if (replaced) reopen();
   const bool up = state.carrier && interface_.address() != wire::Ipv4{};
   const bool changed = std::exchange(counters_.carrier, up) != up || replaced;
+  are_lanes_stale_ |= changed;
   // A switch forgets a port's groups with its carrier, and Linux says nothing when the carrier returns.
   if (changed && up) {
     joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t /*silences*/) {
@@ -137,6 +211,7 @@ void KernelLeg::repeat_silent_joins(bool may_have_lost_ptp) {
 // answer.
 void KernelLeg::answer_query() {
   if (std::exchange(has_answered_, true) || !memberships_.catch_up()) return;
+  hear_lanes();
   joins_.for_each_quiet([&](wire::Endpoint group, wire::Ipv4 source) {
     if (is_stream(group)) memberships_.report_again(membership(group, source));
   });
@@ -169,48 +244,30 @@ void KernelLeg::open_card_clock() {
 void KernelLeg::reopen() {
   open_card_clock();
   for (const auto& [name, old] : std::exchange(sockets_, {})) socket_for(name);
-  if (ring_frames_ > 0 && !ring_)
-    note(PacketRing::open(ring_frames_).map([&](PacketRing opened) { ring_ = std::move(opened); }));
-  if (ring_ && index_ != 0) note(ring_->move_to(index_));
+  for (Lane& lane : lanes_) {
+    lane.receivers.clear();
+    if (lane.leg->ring() && index_ != 0) note(lane.leg->ring()->move_to(index_));
+  }
   memberships_.move_to(index_);
   reporter_.open(index_);
 }
 
-void KernelLeg::watch(std::vector<pollfd>& watched, bool with_media) const {
+void KernelLeg::watch(std::vector<pollfd>& watched) const {
   for (const auto& [name, socket] : sockets_) {
-    if (socket && (with_media || !is_for_media(name))) watched.push_back({.fd = socket->number(), .events = POLLIN});
+    if (socket) watched.push_back({.fd = socket->number(), .events = POLLIN});
   }
-  if (ring_ && with_media) watched.push_back({.fd = ring_->number(), .events = POLLIN});
 }
 
-Haul KernelLeg::collect(const pollfd& ready, Inbox& inbox, Turn& turn) {
-  if (ring_ && ready.fd == ring_->number()) return collect_ring(ready, turn);
+void KernelLeg::collect(const pollfd& ready, Inbox& inbox, Turn& turn) {
   const auto found =
       std::ranges::find_if(sockets_, [&](auto& entry) { return entry.second && entry.second->number() == ready.fd; });
-  if (found == sockets_.end()) return {};
+  if (found == sockets_.end()) return;
 
   const bool departures = (ready.revents & POLLERR) != 0;
   const std::span<const Stamped> batch = departures ? found->second->departures(inbox) : found->second->arrivals(inbox);
   compare_clocks(found->first.first);
   turn.begin();
   for (const Stamped& stamped : batch) departures ? take_departure(stamped, turn) : take_arrival(stamped, turn);
-  return is_for_media(found->first) ? Haul{batch.size(), batch.size() == Inbox::kBatch} : Haul{};
-}
-
-Haul KernelLeg::collect_ring(const pollfd& ready, Turn& turn) {
-  if (ready.revents & POLLERR) ring_->clear_error();
-  const std::size_t count = ring_->waiting(kRingBatch);
-  system_clock_.compare();
-  turn.begin();
-  for (std::size_t taken = 0; taken < count; ++taken, ring_->pop()) {
-    const auto [stamped, outgoing, is_query] = ring_->front();
-    if (is_query) {
-      answer_query();
-    } else if (!outgoing || joins_.cover(stamped.datagram, interface_.address())) {
-      take_arrival(stamped, turn);
-    }
-  }
-  return {count, count == kRingBatch};
 }
 
 // Reading a card's clock crosses the bus, which is too slow to do for media.
@@ -229,10 +286,7 @@ void KernelLeg::take_arrival(const Stamped& stamped, Turn& turn) {
   ++counters_.frames_in;
   const bool wanted = destination.is_multicast() ? joins_.cover(datagram, interface_.address())
                                                  : destination == interface_.address() && listening_.contains(udp_port);
-  if (wanted && datagram.source.address != interface_.address()) {
-    heard_in_ = ticks_;
-    if (is_stream(datagram.destination)) stream_heard_in_ = ticks_;
-  }
+  if (wanted && datagram.source.address != interface_.address()) heard_in_ = ticks_;
   if (stamped.truncated || !wanted) {
     ++(stamped.truncated ? counters_.malformed : counters_.unwanted);
   } else if (udp_port != kPtpEventPort) {

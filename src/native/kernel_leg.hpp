@@ -11,9 +11,10 @@
 #include "evidence/records.hpp"
 #include "native/host_clock.hpp"
 #include "native/igmp_reporter.hpp"
+#include "native/media_leg.hpp"
 #include "native/memberships.hpp"
-#include "native/packet_ring.hpp"
 #include "platform/joins.hpp"
+#include "platform/media_thread.hpp"
 #include "platform/network.hpp"
 
 namespace corvane::native {
@@ -31,17 +32,18 @@ class Turn {
   virtual void departed(Leg leg, platform::StampTag tag, TrueTime at) = 0;
 };
 
-/// The media in one batch.
-struct Haul {
-  std::size_t packets = 0;
-  bool full = false;  ///< so more may be waiting
-};
-
 /// It shares nothing with the other leg, and never waits, so its failure cannot hold that one up.
+/// It belongs to control. Streams come and go through the MediaLeg that it keeps for each lane.
 class KernelLeg {
  public:
-  /// Media comes through a ring of `ring_frames`, or with none through sockets.
-  KernelLeg(Leg leg, Interface interface, std::size_t ring_frames);
+  KernelLeg(Leg leg, Interface interface);
+
+  /// The lane's media comes through a ring of `ring_frames`, or with none through sockets.
+  MediaLeg& add_lane(std::size_t ring_frames);
+  void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports);
+
+  /// At the end of each turn: tells the lanes what has changed, and answers a query that one has heard.
+  void attend_lanes();
 
   void send(const wire::Datagram& datagram, platform::StampTag tag);
   void join(wire::Endpoint group, wire::Ipv4 source);
@@ -79,15 +81,16 @@ class KernelLeg {
   void report_quiet_streams();
 
   /// Adds its sockets to `watched`, PTP's event port before its general one.
-  void watch(std::vector<pollfd>& watched, bool with_media) const;
+  void watch(std::vector<pollfd>& watched) const;
 
   /// Reads one batch at most, and nothing unless `ready` is one of its own sockets.
-  Haul collect(const pollfd& ready, Inbox& inbox, Turn& turn);
+  void collect(const pollfd& ready, Inbox& inbox, Turn& turn);
 
   const Interface& interface() const { return interface_; }
   Stamper stamper() const { return card_clock_ ? Stamper::card : Stamper::kernel; }
   const timing::StampQuality& stamp_quality() const { return stamp_quality_; }
   evidence::PortCounters& counters() { return counters_; }
+  evidence::PortCounters all_counters() const;  ///< with the lanes'
 
   /// The last thing that the kernel refused since the last call.
   std::optional<Error> take_trouble() { return std::exchange(trouble_, {}); }
@@ -101,14 +104,18 @@ class KernelLeg {
 
   using SocketName = std::pair<std::uint16_t, wire::Ipv4>;  ///< a port, then our address or zero
 
-  const UdpSocket* socket_for(SocketName name);
+  struct Lane {
+    std::unique_ptr<MediaLeg> leg;
+    std::map<std::uint16_t, SharedSocket> receivers{};
+  };
+
+  const SharedSocket& socket_for(SocketName name);
+  SharedSocket open_socket(SocketName name);
+  void publish_to_lanes();
+  void hear_lanes();
   void answer_query();
   void open_card_clock();
   void reopen();
-  Haul collect_ring(const pollfd& ready, Turn& turn);
-  static bool is_for_media(SocketName name) {
-    return name.second == wire::Ipv4{} && PacketRing::takes({{}, name.first});
-  }
   void note(const Result<>& outcome);
   void compare_clocks(std::uint16_t udp_port);
   std::optional<TrueTime> event_time(const Stamped& stamped) const;
@@ -118,12 +125,14 @@ class KernelLeg {
   Leg leg_;
   Interface interface_;
   int index_ = 0;
-  std::size_t ring_frames_;
-  std::optional<PacketRing> ring_;
+  std::vector<Lane> lanes_;
+  bool are_lanes_stale_ = false;
+  std::map<std::uint16_t, std::uint16_t> source_ports_;  ///< and the fallback of each
+  std::shared_ptr<const StreamJoins> stream_joins_ = std::make_shared<StreamJoins>();
   StampClock system_clock_;
   std::optional<StampClock> card_clock_;
   timing::StampQuality stamp_quality_;
-  std::map<SocketName, std::optional<UdpSocket>> sockets_;  ///< empty while there is no interface
+  std::map<SocketName, SharedSocket> sockets_;  ///< empty while there is no interface
   std::set<std::uint16_t> listening_;
   platform::Joins joins_;
   Memberships memberships_;

@@ -8,10 +8,9 @@
 #include "native/address_watch.hpp"
 #include "native/box_serial.hpp"
 #include "native/jack_ports.hpp"
-#include "native/kernel_leg.hpp"
+#include "native/media_lane.hpp"
 #include "native/node_log.hpp"
 #include "native/own_show.hpp"
-#include "native/pacer.hpp"
 #include "native/peer_exit_probe.hpp"
 #include "native/request_recorder.hpp"
 #include "native/software_clock.hpp"
@@ -69,49 +68,65 @@ Result<std::optional<ReferenceClock>> open_reference(const Options& options) {
   });
 }
 
-/// The node's records go to its log, and in a rehearsal to the probe as well.
-struct Records final : evidence::Sink {
-  Records(NodeLog& log, Probe* attached) : logbook(log), probe(attached) {}
+/// Room for a tenth of a second of stereo streams, and for a good many pictures' packets. Zero for sockets.
+std::size_t ring_frames(const show::Node& node, const Options& options) {
+  if (node.outputs == 0 || options.sockets) return 0;
+  const bool permitted = static_cast<bool>(Descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)));
+  spdlog::info("media comes through {}",
+               permitted ? "packet rings" : "sockets; with cap_net_raw it would cost far less");
+  return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
+}
 
-  void write(const evidence::Record& record) override {
-    if (probe) probe->write(record);
-    if (!probe || !std::holds_alternative<evidence::Tapped>(record.fact)) logbook.write(record);
+/// For a node that carries no media.
+struct NoConverters final : platform::Converters {
+  bool capture(const media::Stream& /*stream*/, media::PacketNumber /*packet*/, MutableBytes /*content*/) override {
+    return false;
   }
-
-  NodeLog& logbook;
-  Probe* probe;
+  bool play(const media::Block& /*block*/) override { return false; }
 };
 
+std::size_t lanes_of(const show::Node& node) { return node.role == show::Role::device ? 1 : 0; }
+
+/// A node's control side, and its media lanes if it is a device.
 class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
  public:
   NodeRuntime(assembly::Boot boot, const show::Show& show, const recording::KnownContent* known,
               PerLeg<KernelLeg>& legs, const Options& options, NodeLog& logbook, assembly::ControllerServices* office,
-              JackPorts* jack, PerLeg<wire::Ipv4> fixed)
+              JackPorts* jack, const show::Node& node)
       : legs_(legs),
         office_(office),
         jack_(jack),
-        addresses_(options.interfaces, {legs.red.interface().address(), legs.blue.interface().address()}, fixed),
+        addresses_(options.interfaces, {legs.red.interface().address(), legs.blue.interface().address()},
+                   node.addresses),
         exit_probe_(options.interfaces),
-        pacer_(show.latency),
-        records_(logbook, options.probe),
+        probe_(options.probe),
+        records_(0, logbook, options.probe),
         witness_(records_, machine_now()),
-        clock_(HostClock(options.error_ppm), from_seconds(options.error_seconds), witness_),
+        crystal_(options.error_ppm),
+        clock_(crystal_, from_seconds(options.error_seconds), witness_),
         numbers_(show),
-        converters_(numbers_, known, clock_, witness_,
-                    options.probe ? options.probe->wants_samples() : options.listen.has_value()),
-        through_jack_(converters_, jack),
-        inputs_(through_jack_, show, boot.folder, {.card = jack != nullptr, .known_content = known != nullptr}),
+        files_(show, boot.folder, {.card = jack != nullptr, .known_content = known != nullptr}),
+        lanes_(make_lanes(lanes_of(node),
+                          {show, numbers_, known, legs, ring_frames(node, options), files_, jack, crystal_, woken_,
+                           options.probe ? options.probe->wants_samples() : options.listen.has_value()},
+                          logbook)),
         status_recorder_(show, numbers_, witness_, *this),
         disk_(mount_disk(options)),
         link_disk_(mount_link_disk(options)),
         keys_(mount_keys(options)),
-        platform_{clock_, inputs_,   status_recorder_, office ? office->store() : *disk_,
-                  *keys_, entropy(), &panel_,          link_disk_.get()} {
+        platform_{clock_,           lanes_.empty() ? no_converters_ : lanes_.front()->converters(),
+                  status_recorder_, office ? office->store() : *disk_,
+                  *keys_,           entropy(),
+                  &panel_,          link_disk_.get()} {
     platform_.serial = box_serial(routing::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
+    if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
+    clock_.on_steer = [this](const std::optional<Timeline>& count) {
+      for (const auto& lane : lanes_) lane->set_sample_clock(count);
+    };
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
     boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
-      inputs_.follow(settings);
+      files_.follow(settings);
       if (jack_) jack_->follow(settings);
       for (const routing::Input& input : settings.inputs) {
         for (const Leg leg : kLegs) addresses_.set_fixed(leg, input.source.stream.flows[leg].source);
@@ -120,7 +135,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     };
     boot.has_card = options.card.connect;
     host_ = assembly::assemble_host(boot, platform_, *this, assembly::Guests::possible, &desk_);
-    if (desk_ && !options.evidence.folder.empty()) requests_.emplace(*desk_, logbook);
+    if (desk_ && !options.evidence.folder.empty()) requests_.emplace(*desk_, logbook.input(0));
     if (desk_ && options.probe) desk_ = &options.probe->watch(*desk_, witness_);
   }
 
@@ -129,55 +144,78 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     clock_.set_reference(reference);
     take_turn();
     if (const std::optional<Error> trouble = take_trouble()) return tl::unexpected(*trouble);
-    os::touch_all_memory();
-    os::wake_promptly();
-    while (!stop()) {
-      const bool resting = wait();
-      const Haul haul = collect();
-      if (!resting) pacer_.note(clock_.now(), haul.packets, !haul.full);
-      take_turn();
-      if (const std::optional<Error> trouble = take_trouble()) spdlog::warn(trouble->message);
+    if (lanes_.empty()) {
+      os::touch_all_memory();
+      run_control(stop);
+    } else {
+      run_first_lane(stop);
     }
+    clock_.begin_turn();
     clock_.write_reading();
     return {};
   }
 
  private:
-  /// True if it left the media alone.
-  bool wait() {
-    pacer_.set_latency(status_recorder_.latency());
-    const LocalTime rest_ends = pacer_.rest_ends(clock_.now());
-    const bool resting = rest_ends != LocalTime::never();
-    watched_.clear();
-    for (const Leg leg : kLegs) legs_[leg].watch(watched_, !resting);
-    const LocalTime until = std::min({wake_, links_due_, rest_ends});
-    const Duration left = std::max(0ns, until - clock_.now() - (machine_now() - witness_.now()));
-    const timespec timeout{left / 1s, (left % 1s).count()};
-    ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
-    return resting;
+  std::vector<std::unique_ptr<MediaLane>> make_lanes(std::size_t count, const MediaLane::Parts& parts, NodeLog& log) {
+    std::vector<std::unique_ptr<MediaLane>> lanes;
+    while (lanes.size() < count)
+      lanes.push_back(std::make_unique<MediaLane>(parts, ThreadRecords(lanes.size() + 1, log, probe_)));
+    return lanes;
   }
 
-  Haul collect() {
-    Haul all;
-    for (const pollfd& socket : watched_) {
-      if (socket.revents == 0) continue;
-      for (const Leg leg : kLegs) {
-        const Haul haul = legs_[leg].collect(socket, *inbox_, *this);
-        all = {all.packets + haul.packets, all.full || haul.full};
-      }
+  /// The process's own thread carries the media, since that is the one that a service gives its priority and its core.
+  void run_first_lane(const std::function<bool()>& stop) {
+    std::atomic<bool> has_control_turned = false;
+    const std::jthread control([&, priority = os::real_time_priority()](const std::stop_token& ending) {
+      pthread_setname_np(pthread_self(), "control");
+      os::set_real_time_priority(priority - 1);
+      run_control([&] {
+        has_control_turned = true;
+        return ending.stop_requested();
+      });
+    });
+    os::touch_all_memory();
+    os::prefer_short_time_slices();
+    os::wake_promptly();
+    // `stop` feeds the service's watchdog, so it is asked only while both threads are running.
+    while (!(has_control_turned && has_control_turned.exchange(false) && stop())) lanes_.front()->serve();
+  }
+
+  void run_control(const std::function<bool()>& stop) {
+    os::wake_promptly();
+    while (!stop()) {
+      wait();
+      collect();
+      take_turn();
+      if (const std::optional<Error> trouble = take_trouble()) spdlog::warn(trouble->message);
     }
-    return all;
+  }
+
+  void wait() {
+    watched_.assign(1, woken_.to_watch());
+    for (const Leg leg : kLegs) legs_[leg].watch(watched_);
+    wait_for(watched_, std::min(wake_, links_due_) - clock_.now() - (machine_now() - witness_.now()));
+  }
+
+  void collect() {
+    if (watched_.front().revents != 0) woken_.clear();
+    for (const pollfd& socket : std::span(watched_).subspan(1)) {
+      if (socket.revents == 0) continue;
+      for (const Leg leg : kLegs) legs_[leg].collect(socket, *inbox_, *this);
+    }
   }
 
   void take_turn() {
     end_turn();
     clock_.begin_turn();
     if (clock_.now() >= links_due_) check_links();
-    if (records_.probe) records_.probe->before_turn(panel_);
+    if (probe_) probe_->before_turn(panel_);
     if (office_) office_->attend(*desk_);
     wake_ = host_->run();
     if (requests_) requests_->record(witness_.now());
-    if (jack_) jack_->set_time(clock_.tick());
+    for (const Leg leg : kLegs) legs_[leg].attend_lanes();
+    for (const auto& lane : lanes_) lane->mark_progress_if_stopped();
+    records_.mark_progress(witness_.now());
   }
 
   /// A leader cannot tell whether clocks beyond a switch are asking it for the time in vain.
@@ -200,7 +238,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       const bool changed = legs_[leg].check_link();
       clock_.set_stamp_quality(leg, legs_[leg].stamp_quality());
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
-      if (changed || counters_due) witness_.write(legs_[leg].counters());
+      if (changed || counters_due) witness_.write(legs_[leg].all_counters());
       if (tick_due) legs_[leg].tick();
       if (joins_due && !changed) legs_[leg].repeat_silent_joins(may_have_lost_ptp());
       if (legs_[leg].is_silently_cut()) legs_[leg].report_quiet_streams();
@@ -256,15 +294,17 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   JackPorts* jack_;
   AddressWatch addresses_;
   PeerExitProbe exit_probe_;
-  Pacer pacer_;
+  Probe* probe_;
   routing::Desk* desk_ = nullptr;
-  Records records_;
+  ThreadRecords records_;
   recording::Witness witness_;
+  HostClock crystal_;
   SoftwareClock clock_;
   evidence::StreamNumbers numbers_;
-  recording::Converters converters_;
-  JackConverters through_jack_;
-  StreamInputs inputs_;
+  InputFiles files_;
+  WakeEvent woken_;  ///< by a lane
+  std::vector<std::unique_ptr<MediaLane>> lanes_;
+  NoConverters no_converters_;
   recording::StatusRecorder status_recorder_;
   std::unique_ptr<platform::Disk> disk_;
   std::unique_ptr<platform::Disk> link_disk_;
@@ -282,15 +322,6 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   std::optional<RequestRecorder> requests_;
   std::unique_ptr<platform::Host> host_;
 };
-
-/// Room for a tenth of a second of stereo streams, and for a good many pictures' packets. Zero for sockets.
-std::size_t ring_frames(const show::Node& node, const Options& options) {
-  if (node.outputs == 0 || options.sockets) return 0;
-  const bool permitted = static_cast<bool>(Descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)));
-  spdlog::info("media comes through {}",
-               permitted ? "packet rings" : "sockets; with cap_net_raw it would cost far less");
-  return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
-}
 
 /// One network is enough. The other is taken up when it comes.
 Result<Interface> find_interface(Leg leg, const PerLeg<std::string>& names, PerLeg<wire::Ipv4> fixed) {
@@ -337,8 +368,7 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
   for (const Result<Descriptor>& claim : claims) {
     if (!claim) return tl::unexpected(claim.error());
   }
-  const std::size_t frames = ring_frames(show.nodes[node], options);
-  PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red), frames), KernelLeg(Leg::blue, std::move(*blue), frames)};
+  PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red)), KernelLeg(Leg::blue, std::move(*blue))};
   show::Show loaded = show;
   const auto known = options.load_known_content ? options.load_known_content(loaded) : nullptr;
 
@@ -359,9 +389,8 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
   if (!reference) return fail("--reference: {}", reference.error().message);
   Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
   if (!sinks) return tl::unexpected(sinks.error());
-  NodeLog logbook(show, node, std::move(*sinks));
-  return NodeRuntime(boot, loaded, known.get(), legs, options, logbook, office->get(), jack->get(),
-                     show.nodes[node].addresses)
+  NodeLog logbook(show, node, 1 + lanes_of(show.nodes[node]), std::move(*sinks));
+  return NodeRuntime(boot, loaded, known.get(), legs, options, logbook, office->get(), jack->get(), show.nodes[node])
       .live(*reference ? &**reference : nullptr, stop);
 }
 

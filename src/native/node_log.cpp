@@ -13,8 +13,12 @@ namespace {
 constexpr Duration kDrainInterval = 10ms;
 constexpr Duration kReportInterval = 1s;
 
-/// About half a second: a record for each packet, and two more for each channel that is listened to.
-std::size_t room_for(const show::Node& node) { return 16'384 + 1'500 * std::size_t{node.outputs}; }
+/// About half a second. A lane has a record for each packet, and two more for each channel that is listened to. Without
+/// those, it has at most a few for each route in each sweep.
+std::size_t room_for(const show::Node& node, bool is_lane, bool with_packets) {
+  const std::size_t outputs = is_lane ? node.outputs : 0;
+  return with_packets ? 16'384 + 1'500 * outputs : 512 + 100 * outputs;
+}
 
 template <class Choice>
 const char* word(Choice choice) {
@@ -40,24 +44,31 @@ void tell_latency(const evidence::LatencyChanged& change) {
 
 }  // namespace
 
-NodeLog::NodeLog(const show::Show& show, NodeId node, std::vector<std::unique_ptr<evidence::Sink>> sinks)
-    : show_(show), sinks_(std::move(sinks)), queue_(room_for(show.nodes[node])), fired_(show.nodes[node].outputs) {
+NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
+                 std::vector<std::unique_ptr<evidence::Sink>> sinks)
+    : show_(show),
+      sinks_(std::move(sinks)),
+      wants_packets_(!sinks_.empty() || spdlog::should_log(spdlog::level::debug)),
+      merger_(threads),
+      fired_(show.nodes[node].outputs) {
+  for (std::size_t thread = 0; thread < threads; ++thread)
+    inputs_.emplace_back(room_for(show.nodes[node], thread > 0, wants_packets_));
   thread_ = std::jthread([this](const std::stop_token& stop) {
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
       std::this_thread::sleep_for(kDrainInterval);
-      drain();
+      drain(false);
       if (machine_now() < report_due) continue;
       report_due = machine_now() + kReportInterval;
       tell_gaps();
     }
-    drain();
+    drain(true);
     tell_gaps();
   });
 }
 
-void NodeLog::write(const evidence::Record& record) {
-  if (lost_ > 0 && queue_.push({record.at, evidence::Lost{lost_}})) lost_ = 0;
-  if (lost_ > 0 || !queue_.push(record)) ++lost_;
+void NodeLog::Input::write(const evidence::Record& record) {
+  if (lost > 0 && queue.push({record.at, evidence::Lost{lost}})) lost = 0;
+  if (lost > 0 || !queue.push(record)) lost += !evidence::is_progress_mark(record);
 }
 
 void NodeLog::name_stream(StreamId number, bool is_foreign, std::string_view name) {
@@ -72,11 +83,15 @@ std::string NodeLog::stream_name(StreamId stream) {
   return stream < show_.streams.size() ? show_.streams[stream].name : "a stream of an earlier table";
 }
 
-void NodeLog::drain() {
-  queue_.consume_all([this](const evidence::Record& record) {
-    for (const auto& sink : sinks_) sink->write(record);
-    tell(record);
-  });
+void NodeLog::drain(bool is_last) {
+  for (std::size_t thread = 0; thread < inputs_.size(); ++thread)
+    inputs_[thread].queue.consume_all([&](const evidence::Record& record) { merger_.input(thread).write(record); });
+  merger_.release(*this, is_last);
+}
+
+void NodeLog::write(const evidence::Record& record) {
+  for (const auto& sink : sinks_) sink->write(record);
+  tell(record);
 }
 
 void NodeLog::tell(const evidence::Record& record) {

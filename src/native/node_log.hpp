@@ -1,4 +1,4 @@
-// Takes a native node's records off its thread, and there tells people what changed and passes them on to be written.
+// Takes a native node's records off its threads, and there tells people what changed and passes them on to be written.
 #pragma once
 
 #include <boost/lockfree/spsc_queue.hpp>
@@ -10,26 +10,41 @@
 #include <thread>
 #include <vector>
 
-#include "evidence/records.hpp"
+#include "evidence/record_merger.hpp"
 #include "native/fired_tally.hpp"
 #include "show/show.hpp"
 
 namespace corvane::native {
 
-class NodeLog final : public evidence::Sink {
+/// Control is a node's thread 0, and the media lanes follow.
+inline constexpr std::size_t kMostThreads = 3;
+
+class NodeLog final : private evidence::Sink {
  public:
   /// Each of `sinks` gets every record, on the logbook's own thread.
-  NodeLog(const show::Show& show, NodeId node, std::vector<std::unique_ptr<evidence::Sink>> sinks);
+  NodeLog(const show::Show& show, NodeId node, std::size_t threads, std::vector<std::unique_ptr<evidence::Sink>> sinks);
 
   /// Safe in real time. Records that find no room are counted, and a Lost record takes their place.
-  void write(const evidence::Record& record) override;
+  evidence::Sink& input(std::size_t thread) { return inputs_[thread]; }
+
+  /// Whether anything reads the record of each packet.
+  bool wants_packets() const { return wants_packets_; }
 
   /// For a stream that the node's show lacks, or calls something else. It holds up the node for one look-up at most.
   void name_stream(StreamId number, bool is_foreign, std::string_view name);
 
  private:
+  struct Input final : evidence::Sink {
+    explicit Input(std::size_t room) : queue(room) {}
+    void write(const evidence::Record& record) override;
+
+    boost::lockfree::spsc_queue<evidence::Record> queue;
+    std::uint64_t lost = 0;  ///< only the writer uses this
+  };
+
+  void write(const evidence::Record& record) override;
   std::string stream_name(StreamId stream);
-  void drain();
+  void drain(bool is_last);
   void tell(const evidence::Record& record);
   void tell_clock(const timing::ClockStatus& status);
   void tell_port(const evidence::PortCounters& counters);
@@ -37,8 +52,9 @@ class NodeLog final : public evidence::Sink {
 
   const show::Show& show_;
   std::vector<std::unique_ptr<evidence::Sink>> sinks_;
-  boost::lockfree::spsc_queue<evidence::Record> queue_;
-  std::uint64_t lost_ = 0;  ///< only the node's thread uses this
+  bool wants_packets_;
+  std::deque<Input> inputs_;
+  evidence::RecordMerger merger_;
   std::optional<timing::ClockStatus> clock_;
   PerLeg<std::optional<bool>> carrier_;
   /// Since they were last told, by stream and by whether a wrong one came in its place.

@@ -8,6 +8,7 @@
 
 #include "wire/frame.hpp"
 #include "wire/igmp.hpp"
+#include "wire/ptp.hpp"
 #include "wire/sap.hpp"
 
 namespace corvane::native {
@@ -34,22 +35,24 @@ bool attach_filter(const Descriptor& socket) {
   sock_filter program[] = {{kByte, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_VLAN_TAG_PRESENT)},
                            {kIs, 2, 0, 0},
                            {kHalf, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_VLAN_TAG)},
-                           {BPF_JMP | BPF_JSET | BPF_K, 16, 0, 0xfff},
+                           {BPF_JMP | BPF_JSET | BPF_K, 18, 0, 0xfff},
                            {kHalf, 0, 0, 12},
-                           {kIs, 0, 14, ETH_P_IP},
+                           {kIs, 0, 16, ETH_P_IP},
                            {kByte, 0, 0, 23},
                            {kIs, 0, 2, IPPROTO_IGMP},
                            {BPF_LD | BPF_W | BPF_ABS, 0, 0, 30},  // a general query's destination
-                           {kIs, 9, 10, wire::kAllHosts.bits},
+                           {kIs, 11, 12, wire::kAllHosts.bits},
                            {kByte, 0, 0, 14},  // version, and a header without options
-                           {kIs, 0, 8, 0x45},
+                           {kIs, 0, 10, 0x45},
                            {kByte, 0, 0, 23},
-                           {kIs, 0, 6, IPPROTO_UDP},
+                           {kIs, 0, 8, IPPROTO_UDP},
                            {kByte, 0, 0, 30},  // the destination's first byte
-                           {kAtLeast, 0, 4, 224},
+                           {kAtLeast, 0, 6, 224},
                            {kHalf, 0, 0, 36},  // its port
-                           {kAtLeast, 0, 2, kLowestMediaPort},
-                           {kIs, 1, 0, wire::kSapPort},
+                           {kAtLeast, 0, 4, kLowestMediaPort},
+                           {kIs, 3, 0, wire::kSapPort},
+                           {kIs, 2, 0, wire::kControlPort},
+                           {kIs, 1, 0, wire::ptp::kVoteGroup.port},
                            {BPF_RET | BPF_K, 0, 0, 0xffff},
                            {BPF_RET | BPF_K, 0, 0, 0}};
   return set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{std::size(program), program});
@@ -57,7 +60,10 @@ bool attach_filter(const Descriptor& socket) {
 
 }  // namespace
 
-bool PacketRing::takes(wire::Endpoint group) { return group.port >= kLowestMediaPort && group.port != wire::kSapPort; }
+bool PacketRing::takes(wire::Endpoint group) {
+  return group.port >= kLowestMediaPort && group.port != wire::kSapPort && group.port != wire::kControlPort &&
+         group.port != wire::ptp::kVoteGroup.port;
+}
 
 Result<PacketRing> PacketRing::open(std::size_t frames) {
   PacketRing ring;

@@ -9,8 +9,8 @@
 
 namespace corvane::native {
 
-/// It takes every multicast datagram but PTP's and SAP's, in or out, and IGMP's general queries. The kernel still holds
-/// the memberships.
+/// It takes every multicast datagram but PTP's, SAP's and control's, in or out, and IGMP's general queries. The kernel
+/// still holds the memberships.
 class PacketRing {
  public:
   /// Making a ring and closing one each take tens of milliseconds, so a node keeps its rings for life.

@@ -8,9 +8,14 @@
 
 namespace corvane::native {
 
-/// write() gets every record of the node, dated by machine_now(). Only the node's own thread calls a probe.
-class Probe : public evidence::Sink {
+/// Only control calls a probe.
+class Probe {
  public:
+  virtual ~Probe() = default;
+
+  /// Gets every record of one of the node's threads, dated by machine_now(), on that thread. Safe in real time.
+  virtual evidence::Sink& records(std::size_t thread) = 0;
+
   /// The show by whose numbers the records are to name nodes and streams. The node's settings do not come from it.
   virtual const OwnShow& hardware() const = 0;
 

@@ -23,15 +23,13 @@ ShowTime SoftwareClock::calendar() const {
 void SoftwareClock::steer(const Timeline& timeline) {
   clocks_.steer(timeline, now());
   write_reading();
+  on_steer(clocks_.samples());
 }
 
 void SoftwareClock::steer_samples(const std::optional<Timeline>& count, Duration renumbering) {
-  if (clocks_.steer_samples(count, renumbering, now())) write_reading();
-}
-
-recording::WordClock::Tick SoftwareClock::tick() {
-  const TrueTime fresh = machine_now();
-  return {fresh, clocks_.samples() ? clocks_.samples()->show_time(crystal_.read(fresh)) : ShowTime{}};
+  if (!clocks_.steer_samples(count, renumbering, now())) return;
+  write_reading();
+  on_steer(clocks_.samples());
 }
 
 std::optional<timing::ReferenceReading> SoftwareClock::read_reference() {

@@ -1,10 +1,11 @@
 // A native node's steerable clock: a straight line over the crystal, kept in this process. No real clock is ever set.
 #pragma once
 
+#include <functional>
+
 #include "native/reference_clock.hpp"
 #include "platform/clock.hpp"
 #include "recording/clock_pair.hpp"
-#include "recording/converters.hpp"
 #include "recording/witness.hpp"
 
 namespace corvane::native {
@@ -12,7 +13,7 @@ namespace corvane::native {
 /// What the machine believes TAI to be.
 ShowTime machine_calendar();
 
-class SoftwareClock final : public platform::Clock, public recording::WordClock {
+class SoftwareClock final : public platform::Clock {
  public:
   SoftwareClock(HostClock crystal, Duration calendar_error, recording::Witness& witness)
       : crystal_(crystal), calendar_error_(calendar_error), witness_(witness), clocks_(witness) {}
@@ -21,7 +22,9 @@ class SoftwareClock final : public platform::Clock, public recording::WordClock 
   ShowTime calendar() const override;
   void steer(const Timeline& timeline) override;
   void steer_samples(const std::optional<Timeline>& count, Duration renumbering) override;
-  Tick tick() override;
+
+  /// Gets what the converters are to run on, whenever that may have changed.
+  std::function<void(const std::optional<Timeline>&)> on_steer;
 
   timing::StampQuality stamp_quality(PortId port) const override { return stamps_[leg_of(port)]; }
   void set_stamp_quality(Leg leg, const timing::StampQuality& quality) { stamps_[leg] = quality; }

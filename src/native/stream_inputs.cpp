@@ -27,14 +27,12 @@ std::filesystem::path first_found(const std::vector<std::filesystem::path>& plac
   return places.empty() ? std::filesystem::path() : places.front();
 }
 
-StreamInputs::StreamInputs(platform::Converters& rest, const show::Show& show, std::filesystem::path folder,
-                           Supplied supplied)
-    : rest_(rest), folder_(std::move(folder)), supplied_(supplied), start_(media::sample_at(show.start)) {
+InputFiles::InputFiles(const show::Show& show, std::filesystem::path folder, Supplied supplied)
+    : folder_(std::move(folder)), supplied_(supplied), start_(media::sample_at(show.start)) {
   for (const show::Stream& stream : show.streams) at_start_[media::ssrc_of(stream.media)] = stream.wav;
-  thread_ = std::jthread(std::bind_front(&StreamInputs::read_files, this));
 }
 
-void StreamInputs::read_files(const std::stop_token& stop) {
+void InputFiles::read_files(const std::stop_token& stop) {
   std::vector<std::shared_ptr<File>> failed;
   for (std::uint64_t round = 0; !stop.stop_requested(); ++round, std::this_thread::sleep_for(10ms)) {
     if (round % kRoundsBetweenTries == 0)
@@ -45,7 +43,7 @@ void StreamInputs::read_files(const std::stop_token& stop) {
   }
 }
 
-bool StreamInputs::read(File& file) {
+bool InputFiles::read(File& file) {
   Result<recording::WavLoop> loop = recording::WavLoop::load(first_found(file.places), file.channels, file.start);
   if (loop) {
     file.loop = std::move(*loop);
@@ -58,9 +56,9 @@ bool StreamInputs::read(File& file) {
   return loop.has_value();
 }
 
-void StreamInputs::follow(const routing::NodeSettings& settings) {
+void InputFiles::follow(const routing::NodeSettings& settings) {
   const media::SampleTime start = settings.start == ShowTime{} ? start_ : media::sample_at(settings.start);
-  std::map<std::uint32_t, std::shared_ptr<File>> before = std::exchange(files_, {});
+  Files before = std::exchange(files_, {});
   for (const routing::Input& input : settings.inputs) {
     const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
     const std::uint32_t ssrc = media::ssrc_of(input.source.stream);
@@ -81,29 +79,37 @@ void StreamInputs::follow(const routing::NodeSettings& settings) {
     file->channels = audio->channels;
     file->start = start;
     unread_.push(file);
+    if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&InputFiles::read_files, this));
   }
+  for (Published<Files>& reader : readers_) reader.publish(files_);
 }
 
-const StreamInputs::File* StreamInputs::file_of(const media::Stream& stream) const {
-  const auto found = files_.empty() ? files_.end() : files_.find(media::ssrc_of(stream));
-  return found == files_.end() ? nullptr : found->second.get();
+std::string_view InputFiles::trouble() const {
+  for (const auto& [ssrc, file] : files_) {
+    if (file->has_failed && !file->is_read) return file->trouble;
+  }
+  return {};
+}
+
+const InputFiles::File* StreamInputs::file_of(const media::Stream& stream) const {
+  const InputFiles::Files& files = files_.get();
+  const auto found = files.empty() ? files.end() : files.find(media::ssrc_of(stream));
+  return found == files.end() ? nullptr : found->second.get();
 }
 
 bool StreamInputs::has_source(const media::Stream& stream) const {
-  const File* file = file_of(stream);
+  const InputFiles::File* file = file_of(stream);
   return file ? file->is_read.load() : rest_.has_source(stream);
 }
 
 std::string_view StreamInputs::source_trouble() const {
-  for (const auto& [ssrc, file] : files_) {
-    if (file->has_failed && !file->is_read) return file->trouble;
-  }
-  return rest_.source_trouble();
+  const std::string_view trouble = owner_.trouble();
+  return trouble.empty() ? rest_.source_trouble() : trouble;
 }
 
 bool StreamInputs::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
   if (!rest_.capture(stream, packet, content)) return false;
-  const File* file = file_of(stream);
+  const InputFiles::File* file = file_of(stream);
   if (!file) return true;
   if (!file->is_read) {
     std::ranges::fill(content, 0);

@@ -4,11 +4,13 @@
 #include <atomic>
 #include <boost/lockfree/spsc_queue.hpp>
 #include <filesystem>
+#include <list>
 #include <map>
 #include <memory>
 #include <thread>
 #include <vector>
 
+#include "base/published.hpp"
 #include "platform/converters.hpp"
 #include "recording/wav_loop.hpp"
 #include "routing/show_messages.hpp"
@@ -25,17 +27,58 @@ std::filesystem::path first_found(const std::vector<std::filesystem::path>& plac
 
 /// Files are read on a thread of their own. A stream has no source until its file has been read, and a file that
 /// cannot be read is tried again.
-class StreamInputs final : public platform::Converters {
+class InputFiles {
  public:
-  /// What `rest` supplies.
+  /// What the other converters supply.
   struct Supplied {
     bool card = false;           ///< the sound of every stream that has no file
     bool known_content = false;  ///< the files of `show`, and the laboratory's test signal for its other streams
   };
 
-  StreamInputs(platform::Converters& rest, const show::Show& show, std::filesystem::path folder, Supplied supplied);
+  struct File {
+    std::vector<std::filesystem::path> places;  ///< none if the stream has no input
+    std::uint16_t channels = 0;
+    media::SampleTime start;
+    std::optional<recording::WavLoop> loop;
+    std::atomic<bool> is_read = false;
+    std::string trouble;  ///< of the first try. It is not written again once `has_failed` is set
+    std::atomic<bool> has_failed = false;
+  };
+
+  using Files = std::map<std::uint32_t, std::shared_ptr<File>>;  ///< by SSRC
+
+  InputFiles(const show::Show& show, std::filesystem::path folder, Supplied supplied);
 
   void follow(const routing::NodeSettings& settings);
+
+  /// See platform::Converters::source_trouble().
+  std::string_view trouble() const;
+
+  /// Before the first follow().
+  Published<Files>& add_reader() { return readers_.emplace_back(); }
+
+ private:
+  void read_files(const std::stop_token& stop);
+  static bool read(File& file);
+
+  std::filesystem::path folder_;
+  Supplied supplied_;
+  media::SampleTime start_;
+  std::map<std::uint32_t, std::filesystem::path> at_start_;  ///< by SSRC
+  Files files_;
+  std::list<Published<Files>> readers_;
+  boost::lockfree::spsc_queue<std::shared_ptr<File>> unread_{1024};
+  std::jthread thread_;  ///< once there is a file to read
+};
+
+/// One lane's view of the files.
+class StreamInputs final : public platform::Converters {
+ public:
+  StreamInputs(platform::Converters& rest, InputFiles& files)
+      : rest_(rest), owner_(files), files_(files.add_reader()) {}
+
+  /// Takes up what control has published.
+  void update() { files_.update(); }
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool has_lost_capture() const override { return rest_.has_lost_capture(); }
@@ -48,28 +91,11 @@ class StreamInputs final : public platform::Converters {
   std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return rest_.take_outage(now); }
 
  private:
-  struct File {
-    std::vector<std::filesystem::path> places;  ///< none if the stream has no input
-    std::uint16_t channels = 0;
-    media::SampleTime start;
-    std::optional<recording::WavLoop> loop;
-    std::atomic<bool> is_read = false;
-    std::string trouble;  ///< of the first try. It is not written again once `has_failed` is set
-    std::atomic<bool> has_failed = false;
-  };
-
-  const File* file_of(const media::Stream& stream) const;
-  void read_files(const std::stop_token& stop);
-  static bool read(File& file);
+  const InputFiles::File* file_of(const media::Stream& stream) const;
 
   platform::Converters& rest_;
-  std::filesystem::path folder_;
-  Supplied supplied_;
-  media::SampleTime start_;
-  std::map<std::uint32_t, std::filesystem::path> at_start_;  ///< by SSRC
-  std::map<std::uint32_t, std::shared_ptr<File>> files_;     ///< by SSRC
-  boost::lockfree::spsc_queue<std::shared_ptr<File>> unread_{1024};
-  std::jthread thread_;
+  const InputFiles& owner_;
+  Published<InputFiles::Files>& files_;
 };
 
 }  // namespace corvane::native

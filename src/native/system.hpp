@@ -3,10 +3,14 @@
 
 #include <net/if.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <span>
 #include <string>
 
+#include "base/time.hpp"
 #include "os/descriptor.hpp"
 #include "wire/datagram.hpp"
 
@@ -26,6 +30,12 @@ inline void enlarge_buffers(const Descriptor& socket) {
   constexpr int kBytes = 32 << 20;
   if (!set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, kBytes)) set_option(socket, SOL_SOCKET, SO_RCVBUF, kBytes);
   if (!set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, kBytes)) set_option(socket, SOL_SOCKET, SO_SNDBUF, kBytes);
+}
+
+inline void wait_for(std::span<pollfd> watched, Duration longest) {
+  longest = std::max(0ns, longest);
+  const timespec timeout{longest / 1s, (longest % 1s).count()};
+  ppoll(watched.data(), watched.size(), &timeout, nullptr);
 }
 
 inline ifreq request_for(const std::string& interface, void* data = nullptr) {

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -84,6 +85,30 @@ bool set_priority(Priority priority, int id) {
 
 bool may_run_in_real_time() {
   return std::async(std::launch::async, [] { return set_priority(Priority::network_switch); }).get();
+}
+
+int real_time_priority() {
+  sched_param parameters{};
+  sched_getparam(0, &parameters);
+  return parameters.sched_priority;
+}
+
+void set_real_time_priority(int priority) {
+  const sched_param parameters{priority};
+  if (priority <= 0 || sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) != 0)
+    set_priority(Priority::ordinary);
+}
+
+void prefer_short_time_slices() {
+  if ((sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_OTHER) return;
+  // The C library has no sched_setattr() yet.
+  const struct {
+    std::uint32_t size = 48, policy = SCHED_OTHER;
+    std::uint64_t flags = 1;  // SCHED_FLAG_RESET_ON_FORK
+    std::int32_t nice = getpriority(PRIO_PROCESS, 0), priority = 0;
+    std::uint64_t slice_ns = 300'000, deadline = 0, period = 0;
+  } attributes;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void wake_promptly() { prctl(PR_SET_TIMERSLACK, 1); }

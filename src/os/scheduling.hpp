@@ -27,6 +27,15 @@ bool keep_to(std::span<const Core> cores, int id = 0);
 bool set_priority(Priority priority, int id = 0);
 bool may_run_in_real_time();
 
+/// Of the calling thread. Zero if it is an ordinary one.
+int real_time_priority();
+
+/// The calling thread becomes an ordinary one if `priority` is not positive, or is not permitted.
+void set_real_time_priority(int priority);
+
+/// An ordinary thread then takes its core from a busy one as soon as it wakes. Linux before 6.12 ignores this.
+void prefer_short_time_slices();
+
 /// Makes the calling thread's sleeps end when they are due, not up to 50 µs later.
 void wake_promptly();
 

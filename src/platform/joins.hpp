@@ -15,6 +15,22 @@ class Joins {
  public:
   static constexpr wire::Ipv4 kThisHost = wire::Ipv4::of(127, 0, 0, 1);
 
+  using Key = std::pair<std::uint64_t, std::uint16_t>;
+
+  static Key key(wire::Endpoint group, wire::Ipv4 source) {
+    return {wire::Membership{group.address, source}.key(), group.port};
+  }
+
+  /// The table mixes the bits itself.
+  struct Hash {
+    std::size_t operator()(const Key& key) const { return key.first + key.second; }
+  };
+
+  /// The source of the join that takes `datagram` without naming its sender's address.
+  static wire::Ipv4 unnamed_source(const wire::Datagram& datagram, wire::Ipv4 own_address) {
+    return datagram.source.address == own_address ? kThisHost : wire::Ipv4{};
+  }
+
   void add(wire::Endpoint group, wire::Ipv4 source) { ++joins_[key(group, source)].count; }
 
   /// True when that was the membership's last join, on any UDP port.
@@ -38,10 +54,19 @@ class Joins {
     const Key exact = key(datagram.destination, datagram.source.address);
     if (covered_ == exact) return true;
     if (!hear(exact)) {
-      return hear(key(datagram.destination, datagram.source.address == own_address ? kThisHost : wire::Ipv4{}));
+      return hear(key(datagram.destination, unnamed_source(datagram, own_address)));
     }
     covered_ = exact;
     return true;
+  }
+
+  /// For a datagram that another thread has taken.
+  void note_heard(wire::Endpoint group, wire::Ipv4 source) const { hear(key(group, source)); }
+
+  /// Calls `visit(group, source)` for each join.
+  template <class Visit>
+  void for_each(const Visit& visit) const {
+    for (const auto& [joined, join] : joins_) visit(group_of(joined), source_of(joined));
   }
 
   /// Calls `visit(group, source, silences)` for each join. `silences` counts the calls in a row, this one included,
@@ -70,12 +95,6 @@ class Joins {
   }
 
  private:
-  using Key = std::pair<std::uint64_t, std::uint16_t>;
-
-  static Key key(wire::Endpoint group, wire::Ipv4 source) {
-    return {wire::Membership{group.address, source}.key(), group.port};
-  }
-
   static wire::Endpoint group_of(const Key& joined) {
     return {{static_cast<std::uint32_t>(joined.first >> 32)}, joined.second};
   }
@@ -95,11 +114,6 @@ class Joins {
     found->second.heard_in = ticks_;
     return true;
   }
-
-  /// The table mixes the bits itself.
-  struct Hash {
-    std::size_t operator()(const Key& key) const { return key.first + key.second; }
-  };
 
   mutable std::optional<Key> covered_;  ///< the last that was found: most hosts have one stream, and a cold cache
   boost::unordered_flat_map<Key, Join, Hash> joins_;

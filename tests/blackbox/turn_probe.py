@@ -53,8 +53,11 @@ class Rules:
     wait: str  # the one call that may block
     calls: dict  # the system calls, and the innermost frame that may make each
     may_allocate: str  # None to forbid only the calls that block, which is also all that is asked of a controller
+    for_devices: "Rules" = None  # if theirs differ
 
     def allow(self, site):
+        if self.for_devices and site.command == "device":
+            return self.for_devices.allow(site)
         if self.may_allocate is None or site.command == "controller":
             return not site.blocks() or self.is_listed(site)
         if site.call in ("allocate", "brk"):
@@ -83,11 +86,17 @@ RIG = Rules(
 RIG_WITHOUT_FAULTS = replace(RIG, may_allocate=f"{CONTROL}|{QUEUES}")
 ON_THE_WALL_CLOCK = Rules(wait="clock_nanosleep", calls={"clock_nanosleep": "rig/rig_clock.hpp"}, may_allocate=None)
 
-# A stream's first packet opens its socket.
+# An installed device's own thread runs only its media engine. It wakes control, and is woken, by an eventfd.
+NATIVE_DEVICE = Rules(
+    wait="ppoll",
+    calls=dict.fromkeys("ppoll read_clock recvmmsg sendmsg".split(), "/native/") | {"read": "/wake_event", "write": "/wake_event"},
+    may_allocate="(?!)",
+)
 NATIVE = Rules(
     wait="ppoll",
     calls=dict.fromkeys("ppoll read_clock ioctl recvmmsg sendmsg socket bind getsockopt setsockopt".split(), "/native/"),
     may_allocate=CONTROL + r"|KernelLeg::socket_for",
+    for_devices=NATIVE_DEVICE,
 )
 
 

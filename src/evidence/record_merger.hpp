@@ -1,0 +1,42 @@
+// Puts the records of one node's threads into one order of time.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "evidence/records.hpp"
+
+namespace corvane::evidence {
+
+/// Says only that its thread will write nothing dated earlier. At never, it says that the thread has ended.
+inline Record progress_mark(TrueTime at) { return {at, Lost{0}}; }
+
+inline bool is_progress_mark(const Record& record) {
+  const auto* lost = std::get_if<Lost>(&record.fact);
+  return lost != nullptr && lost->records == 0;
+}
+
+/// A record is held until every thread has reached its time. A thread counts from its first record on.
+class RecordMerger {
+ public:
+  explicit RecordMerger(std::size_t threads) : threads_(threads) {}
+
+  /// Takes one thread's records, in order. Give a thread that starts the others its records first.
+  Sink& input(std::size_t thread) { return threads_[thread]; }
+
+  /// With `all`, it holds nothing back.
+  void release(Sink& sink, bool all = false);
+
+ private:
+  struct Thread final : Sink {
+    void write(const Record& record) override;
+
+    std::deque<Record> held;
+    TrueTime reached = TrueTime::never();
+  };
+
+  std::vector<Thread> threads_;
+  TrueTime released_;
+};
+
+}  // namespace corvane::evidence

@@ -1,0 +1,134 @@
+#include "native/media_lane.hpp"
+
+#include <algorithm>
+#include <thread>
+
+namespace corvane::native {
+namespace {
+
+constexpr Duration kLongestSleep = 50ms;
+
+/// A socket on each leg for each output, should every stream have a port of its own.
+constexpr std::size_t kMostWatched = 2100;
+
+}  // namespace
+
+MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
+    : kernel_legs_(parts.legs),
+      legs_{&parts.legs.red.add_lane(parts.ring_frames), &parts.legs.blue.add_lane(parts.ring_frames)},
+      jack_(parts.jack),
+      crystal_(parts.crystal),
+      control_(parts.control),
+      records_(records),
+      witness_(records_, machine_now()),
+      converters_(parts.numbers, parts.known, *this, witness_, parts.is_tapped),
+      through_jack_(converters_, parts.jack),
+      inputs_(through_jack_, parts.files),
+      status_recorder_(parts.show, parts.numbers, witness_, *this),
+      pacer_(parts.show.latency) {
+  watched_.reserve(kMostWatched);
+  records_.mark_progress(witness_.now());
+}
+
+void MediaLane::start(platform::MediaTask& task) {
+  given_ = &task;
+  wake();
+}
+
+// The one place where control waits for a lane: the device is being replaced, and its sound ends anyway.
+void MediaLane::stop() {
+  platform::MediaTask* task = given_.exchange(nullptr);
+  if (task == nullptr) return;
+  wake();
+  while (is_serving_) std::this_thread::sleep_for(100us);
+  witness_.move_to(machine_now());
+  task->begin_turn(now());
+}
+
+void MediaLane::mark_progress_if_stopped() {
+  if (given_ == nullptr) records_.mark_progress(machine_now());
+}
+
+void MediaLane::serve() {
+  is_serving_ = true;
+  task_ = given_;
+  if (task_ != nullptr) take_turn(wait());
+  is_serving_.store(false, std::memory_order_release);
+  if (task_ != nullptr) return;
+  pollfd event = wake_.to_watch();
+  wait_for({&event, 1}, kLongestSleep);
+  wake_.clear();
+  due_ = {};
+}
+
+/// True if it left the media alone.
+bool MediaLane::wait() {
+  pacer_.set_latency(status_recorder_.latency());
+  const LocalTime rest_ends = pacer_.rest_ends(now());
+  const bool resting = rest_ends != LocalTime::never();
+  watched_.assign(1, wake_.to_watch());
+  for (const Leg leg : kLegs) {
+    if (!resting) legs_[leg]->watch(watched_);
+  }
+  const Duration span = std::min({due_, rest_ends, now() + kLongestSleep}) - now();
+  wait_for(watched_, span - (machine_now() - witness_.now()));
+  return resting;
+}
+
+void MediaLane::take_turn(bool has_rested) {
+  if (watched_.front().revents != 0) wake_.clear();
+  Haul all;
+  for (const pollfd& socket : std::span(watched_).subspan(1)) {
+    if (socket.revents == 0) continue;
+    for (const Leg leg : kLegs) {
+      const Haul haul = legs_[leg]->collect(socket, *inbox_, *this);
+      all = {all.packets + haul.packets, all.full || haul.full};
+    }
+  }
+  if (!has_rested) pacer_.note(now(), all.packets, !all.full);
+
+  const bool clocks_due = witness_.now() >= clocks_due_;
+  if (clocks_due) clocks_due_ = witness_.now() + kLongestSleep / 2;
+  for (const Leg leg : kLegs) {
+    legs_[leg]->update();
+    if (clocks_due) legs_[leg]->compare_clocks();
+    if (legs_[leg]->has_query()) wake_control();
+  }
+  has_unrun_batch_ = false;
+  begin_batch();
+  run_task();
+  records_.mark_progress(witness_.now());
+  if (jack_) jack_->set_time(tick());
+}
+
+void MediaLane::run_task() {
+  inputs_.update();
+  through_jack_.update();
+  due_ = task_->run();
+}
+
+// What is due to be sent does not wait for a second batch.
+void MediaLane::begin_batch() {
+  if (std::exchange(has_unrun_batch_, false) && now() >= due_) run_task();
+  witness_.move_to(machine_now());
+  task_->begin_turn(now());
+}
+
+// A stamp is never later than the turn that hears of it.
+void MediaLane::arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) {
+  has_unrun_batch_ = true;
+  task_->on_datagram(leg, datagram, crystal_.read(std::min(at, witness_.now())));
+}
+
+recording::WordClock::Tick MediaLane::tick() {
+  sample_clock_.update();
+  const std::optional<Timeline>& count = sample_clock_.get();
+  const TrueTime fresh = machine_now();
+  return {fresh, count ? count->show_time(crystal_.read(fresh)) : ShowTime{}};
+}
+
+void MediaLane::count_discard(PortId port, platform::Discard why) {
+  legs_[leg_of(port)]->count_discard(why == platform::Discard::malformed);
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,95 @@
+// A thread that runs a device's media engine and nothing else, with its own sockets, converters and records.
+#pragma once
+
+#include "native/jack_ports.hpp"
+#include "native/kernel_leg.hpp"
+#include "native/pacer.hpp"
+#include "native/stream_inputs.hpp"
+#include "native/thread_records.hpp"
+#include "native/wake_event.hpp"
+#include "platform/media_thread.hpp"
+#include "recording/status_recorder.hpp"
+
+namespace corvane::native {
+
+class MediaLane final : public platform::MediaThread,
+                        private recording::WordClock,
+                        private recording::DiscardCounter,
+                        private MediaLeg::Taker {
+ public:
+  /// All of these outlive the lane.
+  struct Parts {
+    const show::Show& show;
+    const evidence::StreamNumbers& numbers;
+    const recording::KnownContent* known;
+    PerLeg<KernelLeg>& legs;
+    std::size_t ring_frames;
+    InputFiles& files;
+    JackPorts* jack;
+    HostClock crystal;
+    WakeEvent& control;
+    bool is_tapped;  ///< see recording::Converters
+  };
+
+  MediaLane(const Parts& parts, const ThreadRecords& records);
+
+  /// For the lane's own thread: waits until the engine has something to do, for 50 ms at most, and has it done.
+  void serve();
+
+  // For control.
+  void start(platform::MediaTask& task) override;
+  void stop() override;
+  void wake() override { wake_.raise(); }
+  void set_source_ports(std::vector<SourcePort> ports) override {
+    for (const Leg leg : kLegs) kernel_legs_[leg].set_source_ports(ports);
+  }
+
+  /// What the converters run on.
+  void set_sample_clock(const std::optional<Timeline>& count) { sample_clock_.publish(count); }
+
+  /// In each of control's turns.
+  void mark_progress_if_stopped();
+
+  // For the engine. Control may ask the converters for source_trouble().
+  platform::Converters& converters() override { return inputs_; }
+  platform::Reporter& reporter() override { return status_recorder_; }
+  void send(Leg leg, const wire::Datagram& datagram) override { legs_[leg]->send(datagram); }
+  void wake_control() override { control_.raise(); }
+
+ private:
+  bool wait();
+  [[gnu::noinline]] void take_turn(bool has_rested);
+  void run_task();
+  LocalTime now() const { return crystal_.read(witness_.now()); }
+
+  Tick tick() override;
+  void count_discard(PortId port, platform::Discard why) override;
+  void begin_batch() override;
+  void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) override;
+
+  PerLeg<KernelLeg>& kernel_legs_;  ///< for control
+  PerLeg<MediaLeg*> legs_;
+  JackPorts* jack_;
+  HostClock crystal_;
+  WakeEvent& control_;
+  WakeEvent wake_;
+  Published<std::optional<Timeline>> sample_clock_;
+  ThreadRecords records_;
+  recording::Witness witness_;
+  recording::Converters converters_;
+  JackConverters through_jack_;
+  StreamInputs inputs_;
+  recording::StatusRecorder status_recorder_;
+  Pacer pacer_;
+  std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
+  std::vector<pollfd> watched_;
+  LocalTime due_;
+  TrueTime clocks_due_;
+  bool has_unrun_batch_ = false;
+
+  std::atomic<platform::MediaTask*> given_ = nullptr;
+  std::atomic<bool> is_serving_ = false;  ///< so it may be using the last task that it was given
+  platform::MediaTask* task_ = nullptr;
+};
+
+}  // namespace corvane::native

@@ -1,0 +1,95 @@
+#include "native/media_leg.hpp"
+
+#include <algorithm>
+
+namespace corvane::native {
+namespace {
+
+/// About a tenth of a millisecond's work, so that a flood on one leg cannot keep the lane from the other.
+constexpr std::size_t kRingBatch = 512;
+
+}  // namespace
+
+StreamJoins::StreamJoins(std::vector<Join> joins) : joins_(std::move(joins)), heard_(joins_.size()) {
+  for (std::uint32_t each = 0; each < joins_.size(); ++each)
+    numbers_[platform::Joins::key(joins_[each].group, joins_[each].source)] = each;
+}
+
+bool StreamJoins::cover(const wire::Datagram& datagram, wire::Ipv4 own_address) const {
+  return hear(datagram.destination, datagram.source.address) ||
+         hear(datagram.destination, platform::Joins::unnamed_source(datagram, own_address));
+}
+
+bool StreamJoins::hear(wire::Endpoint group, wire::Ipv4 source) const {
+  const auto found = numbers_.find(platform::Joins::key(group, source));
+  if (found == numbers_.end()) return false;
+  std::atomic<bool>& heard = heard_[found->second];
+  if (!heard.load(std::memory_order_relaxed)) heard.store(true, std::memory_order_relaxed);
+  return true;
+}
+
+void MediaLeg::add_counters_to(evidence::PortCounters& counters) const {
+  counters.frames_in += frames_in_.get();
+  counters.frames_out += frames_out_.get();
+  counters.bytes_out += bytes_out_.get();
+  counters.overflowed += overflowed_.get();
+  counters.no_carrier += no_carrier_.get();
+  counters.malformed += malformed_.get();
+  counters.unwanted += unwanted_.get();
+}
+
+void MediaLeg::send(const wire::Datagram& datagram) {
+  const Links& links = links_.get();
+  const auto socket = links.senders.find(datagram.source.port);
+  if (socket == links.senders.end() || !links.carrier) return no_carrier_.add(1);
+  if (!socket->second->send(datagram, false))
+    return (errno == EAGAIN || errno == ENOBUFS ? overflowed_ : no_carrier_).add(1);
+  frames_out_.add(1);
+  bytes_out_.add(datagram.payload.size());
+}
+
+void MediaLeg::watch(std::vector<pollfd>& watched) const {
+  for (const SharedSocket& socket : links_.get().receivers)
+    watched.push_back({.fd = socket->number(), .events = POLLIN});
+  if (ring_) watched.push_back({.fd = ring_->number(), .events = POLLIN});
+}
+
+Haul MediaLeg::collect(const pollfd& ready, Inbox& inbox, Taker& taker) {
+  if (ring_ && ready.fd == ring_->number()) return collect_ring(ready, taker);
+  const std::vector<SharedSocket>& sockets = links_.get().receivers;
+  const auto found = std::ranges::find(sockets, ready.fd, &UdpSocket::number);
+  if (found == sockets.end()) return {};
+
+  const std::span<const Stamped> batch = (*found)->arrivals(inbox);
+  system_clock_.compare();
+  taker.begin_batch();
+  for (const Stamped& stamped : batch) take_arrival(stamped, false, taker);
+  return {batch.size(), batch.size() == Inbox::kBatch};
+}
+
+Haul MediaLeg::collect_ring(const pollfd& ready, Taker& taker) {
+  if (ready.revents & POLLERR) ring_->clear_error();
+  const std::size_t count = ring_->waiting(kRingBatch);
+  system_clock_.compare();
+  taker.begin_batch();
+  for (std::size_t taken = 0; taken < count; ++taken, ring_->pop()) {
+    const auto [stamped, outgoing, is_query] = ring_->front();
+    if (is_query) {
+      has_query_ = true;
+    } else {
+      take_arrival(stamped, outgoing, taker);
+    }
+  }
+  return {count, count == kRingBatch};
+}
+
+void MediaLeg::take_arrival(const Stamped& stamped, bool is_outgoing, Taker& taker) {
+  const Links& links = links_.get();
+  const bool wanted = links.joins->cover(stamped.datagram, links.address);
+  if (is_outgoing && !wanted) return;
+  frames_in_.add(1);
+  if (stamped.truncated || !wanted) return count_discard(stamped.truncated);
+  taker.arrived(leg_, stamped.datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()));
+}
+
+}  // namespace corvane::native
