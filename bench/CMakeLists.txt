@@ -19,3 +19,6 @@ target_link_libraries(feeder PRIVATE corvane_rig)
 
 add_executable(exit_cost exit_cost.cpp)
 target_link_libraries(exit_cost PRIVATE corvane_rig)
+
+add_library(turn_times MODULE turn_times.cpp)
+target_compile_options(turn_times PRIVATE -U_FORTIFY_SOURCE)

@@ -44,6 +44,12 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT CORVANE_SANITIZER)
   set_target_properties(turn_probe PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 endif()
 
+# The turns of a wide media engine, for callgrind to count. blackbox/test_turn_work.py runs it.
+add_executable(engine_turns probe/engine_turns.cpp)
+target_include_directories(engine_turns PRIVATE .)
+target_link_libraries(engine_turns PRIVATE corvane_nodes)
+set_target_properties(engine_turns PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # Times sound on a JACK server from outside the device. blackbox/test_jack.py runs it.
 add_executable(jack_stopwatch probe/jack_stopwatch.cpp)
 target_link_libraries(jack_stopwatch PRIVATE PkgConfig::jack)

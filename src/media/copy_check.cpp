@@ -1,11 +1,17 @@
 #include "media/copy_check.hpp"
 
-#include <xxhash.h>
-
+#include <algorithm>
+#include <array>
 #include <bit>
+#include <cstring>
+#include <random>
 #include <utility>
 
-#include "media/playout.hpp"
+#include "base/assert.hpp"
+#include "base/random.hpp"
+#include "base/wide_vectors.hpp"
+#include "media/merge.hpp"
+#include "media/renumbering.hpp"
 
 namespace corvane::media {
 namespace {
@@ -19,6 +25,44 @@ std::size_t packets_to_remember(const Cadence& cadence, Duration latency) {
   return std::bit_ceil(static_cast<std::size_t>(packets) + static_cast<std::size_t>(cadence.packets_per_frame()));
 }
 
+constexpr std::size_t kWordsInBlock = 16;
+constexpr std::size_t kBlockBytes = kWordsInBlock * sizeof(std::uint32_t);
+using DigestKey = std::array<std::uint32_t, (wire::kMaxDatagramPayload / kBlockBytes + 1) * kWordsInBlock>;
+
+DigestKey draw_key() noexcept {
+  std::random_device source;
+  Random random(std::uint64_t{source()} << 32 | source());
+  DigestKey key;
+  for (std::uint32_t& word : key) word = static_cast<std::uint32_t>(random.next());
+  return key;
+}
+
+/// Digests never leave the process, so a forger cannot make content to match one.
+const DigestKey kDigestKey = draw_key();
+
+/// NH, the inner hash of UMAC (RFC 4418, 5.2.2), over content that is padded with zeros. Libraries offer it only inside
+/// the whole MAC, and xxHash took half of the engine's instructions. See journal/media-engine.md.
+CORVANE_WIDE_VECTORS std::uint32_t digest_of(Bytes content) {
+  CORVANE_ASSERT(content.size() <= wire::kMaxDatagramPayload);
+  const auto sum_of = [](const std::uint8_t* bytes, const std::uint32_t* key, std::size_t blocks) {
+    const auto word = [&](std::size_t index) {
+      std::uint32_t bits = 0;
+      std::memcpy(&bits, bytes + index * sizeof bits, sizeof bits);
+      return bits + key[index];
+    };
+    const std::size_t half = blocks * kWordsInBlock / 2;
+    std::uint64_t sum = 0;
+    for (std::size_t each = 0; each < half; ++each) sum += std::uint64_t{word(each)} * word(each + half);
+    return sum;
+  };
+  const std::size_t blocks = content.size() / kBlockBytes;
+  std::array<std::uint8_t, kBlockBytes> last{};
+  std::ranges::copy(content.subspan(blocks * kBlockBytes), last.begin());
+  const std::uint64_t sum =
+      sum_of(content.data(), kDigestKey.data(), blocks) + sum_of(last.data(), &kDigestKey[blocks * kWordsInBlock], 1);
+  return static_cast<std::uint32_t>(Random(sum).next());
+}
+
 }  // namespace
 
 CopyCheck::CopyCheck(const Cadence& cadence, Duration latency) : entries_(packets_to_remember(cadence, latency)) {}
@@ -28,7 +72,7 @@ bool CopyCheck::agrees(Leg leg, PacketNumber packet, Bytes content, LocalTime ar
   if (arrived - std::exchange(last_copy_, arrived) > kSilence) salt_ += 0x9e37'79b9;
   const std::uint32_t key = static_cast<std::uint32_t>(packet) + salt_;
   Entry& entry = entries_[static_cast<std::size_t>(packet) & (entries_.size() - 1)];
-  const auto digest = static_cast<std::uint32_t>(XXH3_64bits(content.data(), content.size())) | 1;
+  const std::uint32_t digest = digest_of(content) | 1;
   if (entry.key != key) entry = {key};
   if (entry.digests[leg] == 0) entry.digests[leg] = digest;
   if (entry.digests[leg] != digest) {

@@ -6,6 +6,7 @@
 
 #include <atomic>
 
+#include "base/assert.hpp"
 #include "native/system.hpp"
 
 namespace corvane::native {
@@ -14,7 +15,7 @@ class WakeEvent {
  public:
   /// From any thread. Only the first call since the last clear() makes a system call.
   void raise() {
-    if (!is_raised_.exchange(true)) eventfd_write(event_.number(), 1);
+    if (!is_raised_.exchange(true)) CORVANE_ASSERT(eventfd_write(event_.number(), 1) == 0);
   }
 
   pollfd to_watch() const { return {.fd = event_.number(), .events = POLLIN}; }

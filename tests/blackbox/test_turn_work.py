@@ -4,6 +4,8 @@ Lockstep hides all of these faults, since rig time waits for the slowest node. S
 The long nights of test_rig_nights.py and test_changeover.py are checked for forbidden calls too.
 """
 
+import re
+import subprocess
 import sys
 import time
 
@@ -115,6 +117,23 @@ def instructions_for_a_packet(folder, night, latency_ms, cables):
 def test_a_packet_costs_each_node_no_more_than_its_budget(tmp_path, cables):
     for node, cost in instructions_for_a_packet(tmp_path, CALM, 4, cables).items():
         assert cost < INSTRUCTIONS_FOR_A_PACKET[node], f"{node} is over its budget of instructions"
+
+
+# A tenth of a millisecond, at two instructions in a nanosecond.
+INSTRUCTIONS_THAT_CONTROL_MAY_ADD = 200_000
+
+
+def test_nothing_that_control_does_adds_much_to_a_turn_of_a_wide_engine(tmp_path):
+    counts = tmp_path / "counts"
+    callgrind = "valgrind", "--tool=callgrind", "--quiet", "--combine-dumps=yes", "--compress-strings=no"
+    subprocess.run([*callgrind, f"--callgrind-out-file={counts}", turn_probe.LIBRARY.with_name("engine_turns")], check=True)
+    worst = {}
+    for name, costs, total in re.findall(r"Client Request: (\w+)$(.*?)^totals: (\d+)", counts.read_text(), re.M | re.S):
+        worst[name] = max(worst.get(name, 0), int(total))
+        assert not re.findall(r"^fn=(malloc|free|operator new|operator delete|pthread_\w+)", costs, re.M), name
+    print(worst)
+    assert set(worst) == {"nothing", "recall", "edit", "keys", "meters", "latency", "apply"}
+    assert max(worst.values()) < worst["nothing"] + INSTRUCTIONS_THAT_CONTROL_MAY_ADD
 
 
 EVENTFUL_SHOW = """

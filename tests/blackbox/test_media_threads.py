@@ -1,0 +1,82 @@
+"""An installed device's threads do not depend on one another: each test stops one, and waits for the others' work."""
+
+import contextlib
+import ctypes
+import os
+import re
+import sys
+from pathlib import Path
+
+import pytest
+from guests import Plant
+from sound import write_noise
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+ALL_CHILDREN = 0x40000000
+
+
+def thread_named(program, name):
+    tasks = Path(f"/proc/{program.process.pid}/task").iterdir()
+    return next(int(task.name) for task in tasks if (task / "comm").read_text().strip() == name)
+
+
+@contextlib.contextmanager
+def stopped(thread):
+    def ptrace(request):
+        return ctypes.CDLL(None).ptrace(request, thread, None, None) == 0
+
+    if not ptrace(PTRACE_SEIZE):
+        pytest.skip("this machine does not let a test stop one thread of its child")
+    assert ptrace(PTRACE_INTERRUPT)
+    os.waitpid(thread, ALL_CHILDREN)
+    try:
+        yield
+    finally:
+        ptrace(PTRACE_DETACH)
+
+
+def await_packets_from(program, packets):
+    """Of the stereo stream, whose frames are longer than any of PTP's."""
+
+    def sent():
+        counts = re.search(r"blue:(.*)", Path(f"/proc/{program.process.pid}/net/dev").read_text())[1].split()
+        return int(counts[8]) // 342
+
+    before = sent()
+    program.await_that(lambda: sent() >= before + packets)
+
+
+@pytest.fixture
+def plant(hall):
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    plant.patch("music", "amp:1", outcome="acknowledged")
+    return plant
+
+
+def test_a_sender_goes_on_while_its_control_thread_is_stopped(plant):
+    with stopped(thread_named(plant.box, "control")):
+        await_packets_from(plant.box, 1000)
+    plant.patch("music", "amp:3", outcome="acknowledged")
+
+
+FLOOD = """
+import socket
+out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+for _ in range(3000):
+    out.sendto(bytes(100), ("224.0.0.200", 5320))
+"""
+
+
+def test_a_flood_of_control_messages_is_read_while_the_media_thread_is_stopped(plant):
+    def datagrams_read():
+        return int(re.findall(r"^Udp: (\S+)", Path(f"/proc/{plant.amp.process.pid}/net/snmp").read_text(), re.M)[1])
+
+    def flood():
+        assert plant.guest.run(sys.executable, "-c", FLOOD).returncode == 0
+        return datagrams_read() >= before + 30_000
+
+    with stopped(plant.amp.process.pid):
+        before = datagrams_read()
+        plant.amp.await_that(flood)

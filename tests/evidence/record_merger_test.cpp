@@ -1,0 +1,35 @@
+// The records of a node's threads come out in one order of time, with their own dates.
+#include "evidence/record_merger.hpp"
+
+#include <gmock/gmock.h>
+
+namespace corvane::evidence {
+namespace {
+
+using testing::ElementsAre;
+
+struct Dates final : Sink {
+  void write(const Record& record) override { all.push_back(record.at.ns); }
+  std::vector<std::int64_t> all;
+};
+
+TEST(RecordMerger, HoldsARecordUntilAStalledThreadHasPassedItsTime) {
+  RecordMerger merger(3);
+  Dates dates;
+  merger.input(0).write(progress_mark({10}));
+  for (const std::int64_t at : {5, 20, 40}) merger.input(1).write({{at}, Boot{}});
+  merger.release(dates);
+  EXPECT_THAT(dates.all, ElementsAre(5));
+
+  merger.input(0).write({{15}, Lost{1}});
+  merger.input(0).write(progress_mark({30}));
+  merger.release(dates);
+  EXPECT_THAT(dates.all, ElementsAre(5, 15, 20));
+
+  merger.input(0).write(progress_mark(TrueTime::never()));
+  merger.release(dates);
+  EXPECT_THAT(dates.all, ElementsAre(5, 15, 20, 40));
+}
+
+}  // namespace
+}  // namespace corvane::evidence
