@@ -9,6 +9,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 |---|---|
 | [passing-time-down](passing-time-down.md) | Each link models two free oscillators, and an estimate goes down the chain, so no servo follows another. |
 | [servos](servos.md) | A Kalman filter, though PI is better in mild heat. |
+| [timing-structure](timing-structure.md) | `Link` and `Election` in parts, with the same evidence byte for byte. |
 | [switch-kinds](switch-kinds.md) | Switches are boundary clocks by default. Transparent and unaware ones were built too. |
 | [election](election.md) | The running time outranks priorities, and only a leader with most devices' votes may vouch for lock. |
 | [founding](founding.md) | A plant with no time waits 6 s for missing voters. Also pledges, and cables of declared length. |
@@ -60,6 +61,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 
 | | What was decided |
 |---|---|
+| [product-and-laboratory](product-and-laboratory.md) | A rack's program has no simulator and no test signal. The laboratory attaches both through arguments. |
 | [platform](platform.md) | A node gets a raw oscillator and a line over it, and hands media over as it arrives. |
 | [show-files](show-files.md) | One grammar, in which any name may be many. |
 | [stand-ins](stand-ins.md) | How faults and hardware are modelled, so that they flatter nothing. |
@@ -515,7 +517,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-pi-locks-on-wild-stamps](bug-pi-locks-on-wild-stamps.md) | Under the PI servo, wild stamps from power-up gave a false lock |
 | [bug-pi-servo-coasts-through-bad-stamps](bug-pi-servo-coasts-through-bad-stamps.md) | The PI servo locked a microsecond out when bad stamps ended |
 | [bug-pi-servo-jumps-to-a-bad-stamp](bug-pi-servo-jumps-to-a-bad-stamp.md) | The PI servo jumped to a bad stamp, and said locked |
-| [bug-pi-servo-lock-flickers](bug-pi-servo-lock-flickers.md) | With the PI servo, a lock flickers after a cold start (open) |
+| [bug-pi-servo-lock-flickers](bug-pi-servo-lock-flickers.md) | With the PI servo, a lock flickers after a cold start |
 | [bug-pi-servo-slow-to-lock](bug-pi-servo-slow-to-lock.md) | The PI servo lost its lock under heat, and took 15 s to lock after a fault |
 | [bug-ptp-join-lost-beside-another-clock](bug-ptp-join-lost-beside-another-clock.md) | Native nodes stayed without their grandmaster after a trunk had blinked |
 | [bug-ptp-join-lost-where-the-leader-is](bug-ptp-join-lost-where-the-leader-is.md) | The rest of a native plant had no time source after the leader's trunk had blinked |

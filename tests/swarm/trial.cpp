@@ -35,7 +35,6 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   std::optional<Meeting> meeting = draws.meeting;
   if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
   const std::string plant = std::string(draws.stock_election ? "election = \"stock\"\n" : "") +
-                            (draws.pi_servo ? "servo = \"pi\"\n" : "") +
                             random_plant(Dice(random.fork(1), temper), voters, referenced) +
                             (has_crew ? more_to_patch(Dice(random.fork(4)), draws.two_stores) : "") +
                             (meeting ? more_to_align(Dice(random.fork(41))) : "");
