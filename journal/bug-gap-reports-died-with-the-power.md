@@ -13,8 +13,11 @@ That costs about four more commits for each outage, and none while a controller 
 Once a gap has had to be saved, each further piece is now saved at once: `Telemetry.TheEndOfALongOutageReachesAControllerThatWasAwayAtThePowerCut`. That takes 100 commits a second,
 which would wear a disk out while a sender is off, so there is an allowance of 1,000 that grows back by one a second: `Telemetry.AnOutageWithNoEndIsSavedOnlyAFewTimesASecond`.
 
-**Open** (`last-gaps-miss-the-show-log`). Once that allowance is spent, or while a controller takes the pieces, the last 310 ms before a power cut are still only in the evidence, though the log has that outage.
-An outage that ends just after the last save and one that goes on until the power cut leave the same disk, so only a save or a message for every piece could tell them apart.
+An outage that had ended just before a power cut still lacked up to 250 ms. We had thought that only a save for every piece could mend that, but one at the outage's end is enough.
+After 15 ms with no piece, the rest is told at once, and saved 20 ms later if no controller takes it. That costs a status and a save at most once a second: `Telemetry.ALongOutageThatEndsJustBeforeAPowerCutIsLoggedWhole`.
+
+**Open** (`last-gaps-miss-the-show-log`). An outage or a steady loss that lasts until the power cut is in the log, but its last 310 ms are only in the evidence.
+A cut 10 ms after the last save and one 240 ms after it leave the same disk, and a device cannot know when its power went. The log gives the packets that are certain, and makes up no others.
 No fix can keep the last 60 ms, in which a gap's cause is found, nor the commit itself.
 
 **Test.** `Telemetry.GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce` and `Telemetry.AGapReachesTheControllerAtOnce`.

@@ -150,6 +150,24 @@ TEST_F(Telemetry, DISABLED_TheEndOfAnOutageOfAMinuteReachesAControllerThatWasAwa
   EXPECT_EQ(gaps.back().first + gaps.back().packets, 60'100);
 }
 
+TEST_F(Telemetry, ALongOutageThatEndsJustBeforeAPowerCutIsLoggedWhole) {
+  media::PacketNumber next = 0;
+  for (const bool is_away : {false, true}) {
+    for (const int pieces : {1500, 1507, 1514}) {
+      if (is_away) model.controller().power_off();
+      for (int piece = 0; piece < pieces; ++piece, next += 10) {
+        logbook().note_gap({.first = next, .packets = 10});
+        model.run_for(10ms);
+      }
+      model.run_for(40ms);
+      model.node(0).reboot();
+      if (is_away) model.controller().power_on();
+      model.run_for(3s);
+      EXPECT_EQ(gaps.back().first + gaps.back().packets, next) << is_away << ' ' << pieces;
+    }
+  }
+}
+
 TEST_F(Telemetry, AnOutageWithNoEndIsSavedOnlyAFewTimesASecond) {
   model.controller().power_off();
   std::size_t saves = 0;

@@ -17,6 +17,10 @@ constexpr Duration kAnswerTime = 20ms;
 /// all night, so there are only so many such saves, and then one a second.
 constexpr int kMostQuickSaves = 1000;
 constexpr Duration kQuickSaveCosts = 1s;
+/// An outage has a piece every 10 ms, so after this long with none it has ended. Its last pieces then wait no longer.
+constexpr Duration kOutageEnded = 15ms;
+/// Steady loss is many short outages, which must not each cost a status and a save.
+constexpr Duration kBetweenFlushes = 1s;
 constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
@@ -45,6 +49,7 @@ LocalTime HealthReporter::note_gaps(LocalTime now) {
   if (incidents.has_gaps()) {
     if (!last_gap_ || now - *last_gap_ > kHealthInterval) gaps_since_ = now;
     last_gap_ = now;
+    flush_at_ = std::max(now + kOutageEnded, flush_after_.value_or(now));
     tell_gaps_at_ = std::min(tell_gaps_at_, now + (now - gaps_since_));
     save_gaps_at_ = std::min(save_gaps_at_, now + std::min(now - gaps_since_ + kAnswerTime, kSaveGapsAfter));
     if (disk_has_gaps_ && save_gaps_at_ > now && quick_saves_paid_at_ < now + kMostQuickSaves * kQuickSaveCosts) {
@@ -52,17 +57,26 @@ LocalTime HealthReporter::note_gaps(LocalTime now) {
       save_gaps_at_ = now;
     }
   } else {
-    tell_gaps_at_ = LocalTime::never();
+    flush_at_ = tell_gaps_at_ = LocalTime::never();
     save_gaps_at_ = disk_has_gaps_ ? now : LocalTime::never();
   }
-  return std::min({tell_gaps_at_, save_gaps_at_, last_report_ + kReminderInterval});
+  return std::min({tell_gaps_at_, save_gaps_at_, flush_at_, last_report_ + kReminderInterval});
 }
 
 LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!next_health_) next_health_ = now + from_seconds(phase_ * seconds(kHealthInterval));
+  LocalTime flush_due = flush_at_;
+  if (now >= flush_at_) {
+    flush_at_ = LocalTime::never();
+    flush_after_ = now + kBetweenFlushes;
+    tell_gaps_at_ = now;
+    flush_due = now + kAnswerTime;
+    if (save_gaps_at_ != LocalTime::never()) save_gaps_at_ = std::min(save_gaps_at_, flush_due);
+  }
   const auto next_report = [&] {
     const bool reminds = !status().confirmed || incidents.has_incidents();
-    return reminds ? std::min({*next_health_, last_report_ + kReminderInterval, tell_gaps_at_}) : *next_health_;
+    return reminds ? std::min({*next_health_, last_report_ + kReminderInterval, tell_gaps_at_, flush_due})
+                   : *next_health_;
   };
   changed_ |= now >= tell_gaps_at_;
   if (!std::exchange(is_asked_, false) && !changed_ && now < next_report()) return next_report();

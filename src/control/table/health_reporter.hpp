@@ -71,6 +71,8 @@ class HealthReporter {
   LocalTime save_gaps_at_ = LocalTime::never();
   LocalTime quick_saves_paid_at_;
   LocalTime tell_gaps_at_ = LocalTime::never();
+  LocalTime flush_at_ = LocalTime::never();  ///< when the outage counts as ended, unless it has another piece
+  std::optional<LocalTime> flush_after_;
   std::optional<LocalTime> last_gap_;
   LocalTime gaps_since_;  ///< with no long pause between them
 };
