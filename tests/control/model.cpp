@@ -74,7 +74,10 @@ Plant small_plant(std::size_t racks, std::uint16_t outputs) {
     plant.devices.push_back(device);
   }
   for (StreamId id = 0; id < 8; ++id)
-    plant.streams.push_back({{fmt::format("mix-{}", id), {.id = id, .uid = 100 + id}}, racks, 10e6});
+    plant.streams.push_back(
+        {{fmt::format("mix-{}", id), {.id = id, .uid = 100 + id, .sender = uid_of(static_cast<NodeId>(racks))}},
+         racks,
+         10e6});
   return plant;
 }
 

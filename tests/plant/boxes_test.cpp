@@ -114,7 +114,6 @@ class TwoBoxes : public testing::Test {
       desk.submit({"rename", "", control::ApplyShow{to_document(file)}});
       renamed.clear();
     }
-    if (each_turn) each_turn(show, desk);
     std::vector<alarms::Alarm> found;
     find_control_trouble(show, {.troubles = desk.troubles()}, found);
     for (const alarms::Alarm& each : found) alarms.insert(each.title);
@@ -132,7 +131,6 @@ class TwoBoxes : public testing::Test {
   }
 
   std::string renamed;  ///< a show to apply at 3 s
-  std::function<void(const show::Show&, control::ControllerApi&)> each_turn;
   control::KeyStore bench_keys;
   std::string desk_returns_as;
   int desk_lives = 0;
@@ -182,7 +180,7 @@ TEST_F(TwoBoxes, ABoxWhoseNameHasGoneToItsNeighbourKeepsItsPlaceWhenItLosesItsDi
   EXPECT_EQ(sent_by("bench", 0s), 0);
 }
 
-TEST_F(TwoBoxes, DISABLED_NorDoesItTakeThatPlaceFromALeaderThatHasHeardNeither) {
+TEST_F(TwoBoxes, NorDoesItTakeThatPlaceFromALeaderThatHasHeardNeither) {
   renamed = kHall;
   renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "bench", was = "desk")");
   renamed.replace(renamed.rfind(R"(name = "bench")"), 14, R"(name = "shelf", was = "bench")");
@@ -193,7 +191,7 @@ TEST_F(TwoBoxes, DISABLED_NorDoesItTakeThatPlaceFromALeaderThatHasHeardNeither) 
   EXPECT_EQ(sent_by("bench", 0s), 0);
 }
 
-TEST_F(TwoBoxes, ABoxThatIsGivenItsNodesNewNameKeepsItsPlace) {
+TEST_F(TwoBoxes, ABoxThatIsGivenItsNodesNewNameKeepsItsPlaceIfNoOtherBoxHadThatName) {
   renamed = kHall;
   renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "bench", was = "desk")");
   renamed.replace(renamed.rfind(R"(name = "bench")"), 14, R"(name = "shelf", was = "bench")");
@@ -201,10 +199,19 @@ TEST_F(TwoBoxes, ABoxThatIsGivenItsNodesNewNameKeepsItsPlace) {
   desk_returns_as = "bench";
   rehearse("bench", false, R"({ at = "6s", for = "1s", do = "power-off", node = "desk" },
                               { at = "6s", do = "power-off", node = "bench" })");
+  EXPECT_EQ(sent_by("desk", 12s, 15s), 0) << "that name means the box of the shelf";
+
+  renamed = kHall;
+  renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "foh", was = "desk")");
+  renamed.replace(renamed.find(R"(from = "desk")"), 13, R"(from = "foh")");
+  desk_returns_as = "foh";
+  desk_lives = bench_lives = 0;
+  rehearse("bench", false, R"({ at = "6s", for = "1s", do = "power-off", node = "desk" },
+                              { at = "6s", do = "power-off", node = "bench" })");
   EXPECT_EQ(sent_by("desk", 12s, 15s), 3000);
 }
 
-TEST_F(TwoBoxes, DISABLED_ASpareUnderAnOldNameDoesNotTakeThatPlaceWhileItsBoxIsOff) {
+TEST_F(TwoBoxes, ASpareUnderAnOldNameDoesNotTakeThatPlaceWhileItsBoxIsOff) {
   renamed = kHall;
   renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "bench", was = "desk")");
   renamed.replace(renamed.rfind(R"(name = "bench")"), 14, R"(name = "shelf", was = "bench")");
@@ -243,50 +250,6 @@ TEST_F(TwoBoxes, AReplacedBoxThatComesBackGivesWayAndBecomesASpare) {
   for (const auto& gap : run->facts<media::Gap>("amp-1")) {
     EXPECT_LT(gap.first + gap.packets, (run->show().start + 8s).ns / 1'000'000);
   }
-}
-
-using AnUpgrade = TwoBoxes;
-
-TEST_F(AnUpgrade, LeavesTheRetryOfAnApplyItsWordThoughTheFileIsReadMoreFully) {
-  std::vector<control::Outcome> outcomes;
-  each_turn = [&](const show::Show& show, control::ControllerApi& desk) {
-    if (outcomes.size() == 3 || desk.show_time() < show.start + 4s + 2s * std::ssize(outcomes)) return;
-    show::Show file = show;
-    if (!outcomes.empty()) file.streams.front().wav_name = "mix.wav";
-    if (outcomes.size() == 2) file.venue = "another";
-    outcomes.push_back(desk.submit({"once", "", control::ApplyShow{to_document(file)}}).outcome);
-  };
-  rehearse("bench", true, "");
-  using enum control::Outcome;
-  EXPECT_THAT(outcomes, ElementsAre(pending, acknowledged, testing::Ne(acknowledged)));
-}
-
-TEST_F(AnUpgrade, LeavesItToTheRetryOfAFileWhoseVotersWereWrittenOut) {
-  std::vector<control::Outcome> outcomes;
-  each_turn = [&](const show::Show& show, control::ControllerApi& desk) {
-    if (outcomes.size() == 2 || desk.show_time() < show.start + 4s + 2s * std::ssize(outcomes)) return;
-    show::Show file = show;
-    for (show::Node& node : file.nodes) {
-      if (outcomes.empty() && show::keeps_time(node.role)) node.voter_in_file = node.voter;
-    }
-    outcomes.push_back(desk.submit({"once", "", control::ApplyShow{to_document(file)}}).outcome);
-  };
-  rehearse("bench", true, "");
-  EXPECT_THAT(outcomes, ElementsAre(control::Outcome::pending, control::Outcome::acknowledged));
-}
-
-TEST_F(AnUpgrade, LeavesItToTheRetryOfAFileWithEqualLatenciesToo) {
-  std::vector<control::Outcome> outcomes;
-  each_turn = [&](const show::Show& show, control::ControllerApi& desk) {
-    if (outcomes.size() == 2 || desk.show_time() < show.start + 4s + 2s * std::ssize(outcomes)) return;
-    show::Show file = show;
-    file.streams.front().wav_name = "mix.wav";
-    file.rehearsal_latency = file.latency;
-    if (!outcomes.empty()) file.written_latency = file.latency;
-    outcomes.push_back(desk.submit({"once", "", control::ApplyShow{to_document(file)}}).outcome);
-  };
-  rehearse("bench", true, "");
-  EXPECT_THAT(outcomes, ElementsAre(control::Outcome::pending, control::Outcome::acknowledged));
 }
 
 }  // namespace

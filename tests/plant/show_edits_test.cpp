@@ -6,6 +6,7 @@
 
 #include "checker/check.hpp"
 #include "plant/show_edits.hpp"
+#include "show/export.hpp"
 
 namespace corvane::test {
 namespace {
@@ -274,7 +275,7 @@ TEST_F(AnOldStoresPatch, KeepsItsWordThroughARestartWhileItsRemovedReceiverIsAwa
     { at = "8.5s", for = "100ms", do = "power-off", node = "control" })");
 }
 
-TEST_F(AnOldStoresPatch, DISABLED_KeepsItsWordThoughNoDeviceShowsThatStoreToBeOld) {
+TEST_F(AnOldStoresPatch, KeepsItsWordThoughNoDeviceShowsThatStoreToBeOld) {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     const Rehearsal run = play(R"({ at = "1.5s", for = "2.5s", do = "cut", node = "wedge", traffic = "control" },
       { at = "1.6s", do = "add-route", node = "wedge", stream = "talkback", output = 3 },
@@ -309,7 +310,8 @@ TEST_F(ShowEdits, ASaveEndsAtAReceiverThatOnlyTheFileOfAControllerWithAnEmptySto
     { at = "3s", for = "100ms", do = "power-off", node = "control", disk = "empty", show = "more.toml" },
     { at = "3s", for = "6s", do = "cut", node = "control", traffic = "control" },
     { at = "3.2s", do = "save-scene", node = ["amp", "fill"], scene = "one" })");
-  EXPECT_EQ(outcomes(run), std::vector{control::Outcome::superseded});
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged}) << "it is forgotten, and sent again";
+  EXPECT_EQ(run.report().routes.pending, 0);
 }
 
 TEST_F(ShowEdits, ARecallThatARemovedReceiverNeverTookStaysSupersededThoughTheStoreIsLost) {
@@ -347,12 +349,13 @@ TEST_F(ShowEdits, AnApplyRemovesRoutesOnlyWhenToldTo) {
   EXPECT_EQ(ends_playing(told, "wedge"), Names{});
 }
 
-TEST_F(ShowEdits, ASenderThatBootsWithAnEditedFileAndNoControllerStillSendsTheMix) {
+TEST_F(ShowEdits, ASenderThatBootsWithAnEditedFileAndNoControllerGivesAReportedSilence) {
   write("click.toml", kClickFirst);
   const Rehearsal run = play(R"({ at = "4s", do = "power-off", node = "control" },
     { at = "5s", for = "1s", do = "power-off", node = "desk", show = "click.toml", disk = "empty" })");
   EXPECT_TRUE(run.holds({Promise::play}));
-  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+  EXPECT_EQ(run.facts<media::Gap>("amp").back().cause, media::GapCause::wrong_stream);
 }
 
 TEST_F(ShowEdits, AnAmplifierWithAnotherLatencyInItsFilePlaysWithTheRest) {
@@ -443,13 +446,14 @@ TEST_F(ShowEdits, NorDoesAFileThatKeepsItsWasIfTheStreamHasBeenRemovedAndAddedAg
   EXPECT_EQ(run.facts<media::Gap>("amp").back().cause, media::GapCause::wrong_stream);
 }
 
-TEST_F(ShowEdits, ButTheNewStreamOfAnAppliedFileThatKeepsItsWasPlays) {
+TEST_F(ShowEdits, NorDoesTheNewStreamOfAnAppliedFileThatIsNoExport) {
   write("applied.toml", {kReused[0]});
   for (const char* node : {"desk", "amp"}) {
     const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "applied.toml", remove_routes = true },)" +
                                boots_alone(node, "applied.toml"));
     EXPECT_TRUE(run.holds({Promise::play})) << node;
-    EXPECT_EQ(ends_playing(run, "amp"), Names{"mix-2"}) << node;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{}) << node;
+    EXPECT_EQ(run.facts<media::Gap>("amp").back().cause, media::GapCause::wrong_stream);
   }
 }
 
@@ -513,12 +517,13 @@ TEST_F(ShowEdits, AFileThatGivesANameToAThirdStreamDoesNotPlayTheSecondForIt) {
   EXPECT_EQ(ends_playing(run, "wedge").size(), 1u);
 }
 
-TEST_F(ShowEdits, AnEndWithAnyFileThatWasAppliedPlaysThoughItsSenderHasOtherStreamsSince) {
+TEST_F(ShowEdits, AnEndWithTheFirstFileOrAnExportPlaysThoughItsSenderHasOtherStreamsSince) {
   write("first.toml", {});
+  std::ofstream(files_.path() / "export.toml") << to_toml(show_);
   write("applied.toml", kClickFirst);
   write("less.toml", kNoTalkback);
   const std::string applies = kApplied + std::string(R"({ at = "4s", do = "apply-show", file = "less.toml" },)");
-  for (const char* file : {"first.toml", "applied.toml", "less.toml"}) {
+  for (const char* file : {"first.toml", "export.toml"}) {
     for (const char* node : {"desk", "amp"}) {
       const Rehearsal run = play(applies + boots_alone(node, file));
       EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << node << " " << file;
@@ -527,14 +532,15 @@ TEST_F(ShowEdits, AnEndWithAnyFileThatWasAppliedPlaysThoughItsSenderHasOtherStre
   }
 }
 
-TEST_F(ShowEdits, TheLabHearsTheWrongStreamWhereNothingCanTellTheEndsApart) {
+TEST_F(ShowEdits, NorWhereBothEndsMissedTheRenameAndTheFileReadsAsAnHonestOne) {
   write("applied.toml", kRenamed);
   write("tidied.toml", kTidied);
   // Both miss the rename, and to both it looks as if the controller had died before a stream was added to the file.
   const Rehearsal run = play(R"({ at = "2.9s", do = "cut", node = ["desk", "amp"], traffic = "control" },)" +
                              (kApplied + boots_alone("desk", "tidied.toml")));
-  EXPECT_EQ(run.facts<evidence::Played>("amp").back().outcome, evidence::Outcome::wrong);
-  EXPECT_EQ(run.report().verdict(Promise::play), checker::Verdict::broken);
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+  EXPECT_EQ(run.facts<media::Gap>("amp").back().cause, media::GapCause::wrong_stream);
+  EXPECT_NE(run.report().verdict(Promise::play), checker::Verdict::broken);
 }
 
 TEST_F(ShowEdits, AWasThatMayMeanEitherHolderOfAReusedNameIsNotTrusted) {
@@ -554,9 +560,8 @@ TEST_F(ShowEdits, TheControllersReturnEndsTheSilenceOfAMistakenFile) {
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
-TEST_F(ShowEdits, AnEndWithAnHonestOlderOrNewerFileStillPlaysARenamedStream) {
-  for (const auto& [applied, booted] :
-       {std::pair(kRenamed, kClickFirst), std::pair(kClickFirst, kReused), std::pair(kReused, kReused)}) {
+TEST_F(ShowEdits, AnEndWithTheFirstFileStillPlaysARenamedStream) {
+  for (const auto& [applied, booted] : {std::pair(kRenamed, Replacements{}), std::pair(kReused, Replacements{})}) {
     write("applied.toml", applied);
     write("booted.toml", booted);
     for (const char* node : {"desk", "amp"}) {
@@ -673,6 +678,7 @@ TEST_F(LatencyEdits, WhereASenderMissedTheChangeTooTheEchoIsMarkedAndCounted) {
 }
 
 TEST_F(LatencyEdits, AnAmplifierWithOnlyAWrongFileTakesTheLatencyFromItsSender) {
+  start_with("same.toml", with_latency("\n"));
   const std::string never_a_controller = R"({ at = "0s", do = "power-off", node = "control" },)";
   for (const std::string& first : {std::string(), never_a_controller}) {
     const Rehearsal run = play(first + boots_alone("amp", "slow.toml"));
@@ -684,6 +690,7 @@ TEST_F(LatencyEdits, AnAmplifierWithOnlyAWrongFileTakesTheLatencyFromItsSender) 
 }
 
 TEST_F(LatencyEdits, AnAmplifierWithOnlyAWrongFileTakesTheOldLatencyUntilAChangesSample) {
+  start_with("same.toml", with_latency("\n"));
   write("wrong.toml", with_latency("latency = '9ms'\n"));
   const Rehearsal run = play(R"({ at = "2s", do = "cut", link = "amp.*", traffic = "control" },
     { at = "2.5s", for = "100ms", do = "power-off", node = "amp", show = "wrong.toml", disk = "empty" },
@@ -701,6 +708,7 @@ TEST_F(LatencyEdits, ASenderWithOnlyAWrongFileMovesNobodyWhomAControllerHasTold)
 }
 
 TEST_F(LatencyEdits, AnAmplifierAndItsSenderThatHaveOnlyFilesPlayWithANeighbourThatWasTold) {
+  start_with("same.toml", with_latency("\n"));
   write("wrong.toml", with_latency("latency = '9ms'\n"));
   for (const char* file : {"slow.toml", "same.toml", "wrong.toml"}) {
     const Rehearsal run = play(fmt::format(R"({}
@@ -797,11 +805,12 @@ TEST_F(ShowEdits, AnApplyThatWasAcknowledgedWithNoShowTimeStillOutranksItAfterAR
     { at = "2s", for = "100ms", do = "power-off", node = ["control", "amp", "core*", "stage*"], disk = "empty" },
     { at = "2s", for = "100ms", do = "power-off", node = "wedge", disk = "empty" },
     { at = "3s", do = "apply-show", file = "more.toml", remove_routes = true, switched_off = true },
-    { at = "8.2s", for = "100ms", do = "power-off", node = "control" })");
+    { at = "8.2s", for = "100ms", do = "power-off", node = "control" },
+    { at = "10.5s", do = "keep-show" })");
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"fill"});
 }
 
-TEST_F(ShowEdits, AnApplyThatIsNotAcknowledgedYetGivesWayToAnAcknowledgedOneThatItsStoreLacked) {
+TEST_F(ShowEdits, AnApplyWithNoKeepersIsJudgedByTheAcknowledgedOneThatItsStoreLacked) {
   write("click.toml", kClickFirst);
   write("fill.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"}});
   for (const char* restart : {"", R"({ at = "9s", for = "100ms", do = "power-off", node = "control" },)"}) {
@@ -810,8 +819,9 @@ TEST_F(ShowEdits, AnApplyThatIsNotAcknowledgedYetGivesWayToAnAcknowledgedOneThat
       { at = "3s", for = "6.5s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" },
       { at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" },
       { at = "8s", do = "power-off", node = "amp" },
-      { at = "8.5s", do = "apply-show", file = "fill.toml", remove_routes = true })");
+      { at = "8.5s", do = "apply-show", file = "fill.toml" })");
     EXPECT_EQ(ends_playing(run, "wedge"), Names{"click"}) << restart;
+    EXPECT_EQ(outcomes(run).back(), control::Outcome::refused) << restart;
     EXPECT_TRUE(played_throughout(run, "wedge")) << restart;
   }
 }
@@ -949,7 +959,20 @@ TEST_F(ShowEdits, AStoreThatHasHeardOnlyAFewNodesRemovesNoStreamThatItDoesNotKno
   EXPECT_TRUE(played_throughout(run, "wedge"));
 }
 
-TEST_F(ShowEdits, AnApplyThatHasGivenWayDoesNotGoOnToPatchAReceiverThatWasAway) {
+/// No apply of the new store acted before `until`, no promise broke, and the nodes that are on end in one version.
+testing::AssertionResult changed_nothing_until(const Rehearsal& run, Duration until) {
+  for (const char* node : {"gm", "desk", "amp", "wedge"}) {
+    for (const auto& runs : run.facts<evidence::Runs>(node)) {
+      if (runs.when > TrueTime{} + 7s && runs.when < TrueTime{} + until)
+        return testing::AssertionFailure() << node << " changed early";
+    }
+  }
+  if (run.facts<evidence::Runs>("gm").back().version != run.facts<evidence::Runs>("amp").back().version)
+    return testing::AssertionFailure() << "the show has forked";
+  return run.holds({Promise::play});
+}
+
+TEST_F(ShowEdits, AnApplyWithNoKeepersPatchesNoReceiverUntilItFollowsThePlantsVersion) {
   write("click.toml", kClickFirst);
   write("bare.toml", {{R"({ stream = "mix", to = "amp" })", ""}});
   const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
@@ -957,8 +980,9 @@ TEST_F(ShowEdits, AnApplyThatHasGivenWayDoesNotGoOnToPatchAReceiverThatWasAway) 
     { at = "3s", for = "100ms", do = "power-off", node = ["control", "wedge"], disk = "empty" },
     { at = "8s", do = "power-off", node = "wedge" },
     { at = "8.5s", do = "apply-show", file = "bare.toml", remove_routes = true })");
-  EXPECT_EQ(outcomes(run).back(), control::Outcome::superseded);
-  EXPECT_THAT(run.facts<evidence::RouteStopped>("amp"), testing::IsEmpty());
+  EXPECT_EQ(outcomes(run).back(), kAcknowledged);
+  EXPECT_TRUE(changed_nothing_until(run, 9500ms));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
 }
 
 TEST_F(ShowEdits, AQueuedPatchThatAnApplyVoidsGetsNoLastWordThatAnOlderStoreCouldBelie) {
@@ -1028,7 +1052,7 @@ TEST_F(ShowEdits, ARouteFromAStreamThatMostNodesMissedIsAcknowledgedOnlyWhenItCa
   const Rehearsal run =
       play(R"({ at = "1s", for = "6s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" },
     { at = "5s", do = "apply-show", file = "own.toml" },
-    { at = "5.5s", do = "add-route", node = "wedge", stream = "own" },
+    { at = "8.4s", do = "add-route", node = "wedge", stream = "own" },
     { at = "8.8s", for = "2s", do = "cut", node = "wedge", traffic = "control" },
     { at = "8.8s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
     { at = "9s", do = "apply-show", file = "fill.toml" })");
@@ -1045,7 +1069,10 @@ TEST_F(ShowEdits, APatchIsNotRefusedOnTheWordOfAnApplyThatMostNodesLack) {
     { at = "5s", do = "apply-show", file = "more.toml" },
     { at = "5.5s", do = "swap-route", node = "wedge", output = 1, stream = "mix" })");
   EXPECT_EQ(outcomes(run).size(), 2);
-  EXPECT_THAT(told_at(run), testing::Each(testing::Gt(9s))) << "a store that lost the apply could grant a late copy";
+  // The wedge refuses the swap on its own word, since the apply has not acted.
+  EXPECT_GT(told_at(run).back(), 9s);
+  EXPECT_GT(run.facts<evidence::Runs>("wedge").back().when, TrueTime{} + 9s);
+  EXPECT_TRUE(run.holds());
 }
 
 TEST_F(ShowEdits, AnOldStoreHoldsAQueuedPatchUntilItKnowsThatItsNamesAreCurrent) {
@@ -1081,22 +1108,23 @@ TEST_F(ShowEdits, ASpareThatWaitsDoesNotLetAnOldStoreRemoveAStreamThatItDoesNotK
   EXPECT_TRUE(played_throughout(run, "wedge"));
 }
 
-TEST_F(ShowEdits, ASpareThatAnOldStoreHasPlacedKeepsItsPlaceInTheLaterShowAndUndoesNothing) {
+TEST_F(ShowEdits, ASpareThatAnOldStoreIsToPlaceWaitsForTheKeepersAndUndoesNothing) {
   write("click.toml", kClickFirst);
-  write("spare.toml", {{R"({ name = ["amp", "wedge"], kind)",
+  write("spare.toml", {kClickFirst[0],
+                       {R"({ name = ["amp", "wedge"], kind)",
                         R"({ name = "amp", box = "spare", kind = "amplifier", switch = "stage", outputs = 4 },
                            { name = "wedge", kind)"}});
   const Rehearsal run =
       play(std::string(kOldStoreAndASpare) + R"({ at = "7s", do = "apply-show", file = "spare.toml" })");
   EXPECT_EQ(outcomes(run), std::vector(23, kAcknowledged));
-  EXPECT_LT(told_at(run).back(), 10500ms);
+  EXPECT_GT(told_at(run).back(), 10500ms);
   EXPECT_TRUE(played_throughout(run, "wedge"));
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
 TEST_F(ShowEdits, ConsentOnAStoreThatHasNotHeardMostNodesUndoesNoAcknowledgedVersion) {
   write("click.toml", kClickFirst);
-  write("own.toml", {{"stream = [", R"(stream = [{ name = "own", from = "wedge" }, )"}});
+  write("own.toml", {kClickFirst[0], {"stream = [", R"(stream = [{ name = "own", from = "wedge" }, )"}});
   for (const char* emptied : {R"("control", "gm")", R"("control", "gm", "wedge")"}) {
     const Rehearsal run = play(fmt::format(R"({{ at = "1.5s", do = "apply-show", file = "click.toml" }},
       {{ at = "2s", do = "add-route", node = "amp", stream = "click", output = 3 }},
@@ -1105,19 +1133,21 @@ TEST_F(ShowEdits, ConsentOnAStoreThatHasNotHeardMostNodesUndoesNoAcknowledgedVer
       {{ at = "2.6s", for = "100ms", do = "power-off", node = [{}], disk = "empty" }},
       {{ at = "8.5s", do = "apply-show", file = "own.toml", remove_routes = true }})",
                                            emptied));
-    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, control::Outcome::superseded})) << emptied;
+    EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged)) << emptied;
+    EXPECT_TRUE(changed_nothing_until(run, 9500ms));
     EXPECT_EQ(ends_playing(run, "amp"), (Names{"click", "mix"})) << emptied;
   }
 }
 
-TEST_F(ShowEdits, AnApplyThatWaitedOnlyForTheShowGivesWayWithTheOneThatFollowedIt) {
+TEST_F(ShowEdits, AppliesThatTouchNoSoundWaitForTheKeepersToo) {
   write("click.toml", kClickFirst);
   write("clock.toml", kRenamedClock);
   const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
     { at = "2.5s", for = "7s", do = "cut", node = ["desk", "amp", "wedge"], traffic = "control" },
     { at = "2.6s", for = "100ms", do = "power-off", node = ["control", "gm"], disk = "empty" },
     { at = "8.5s", every = "100ms", times = 2, do = "apply-show", file = "clock.toml", remove_routes = true })");
-  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, control::Outcome::superseded, control::Outcome::superseded}));
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_TRUE(changed_nothing_until(run, 9500ms));
 }
 
 TEST_F(ShowEdits, AnApplyOnANewPlantThatIsMostlyOffIsAcknowledgedOnceTheCrewSaysSo) {
@@ -1125,11 +1155,11 @@ TEST_F(ShowEdits, AnApplyOnANewPlantThatIsMostlyOffIsAcknowledgedOnceTheCrewSays
   const Rehearsal run = play(R"({ at = "0s", do = "power-off", node = ["desk", "amp", "wedge"] },
     { at = "6s", do = "apply-show", file = "clock.toml", remove_routes = true },
     { at = "8s", do = "apply-show", file = "clock.toml", remove_routes = true, switched_off = true })");
-  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged}) << "the first stays unavailable";
   EXPECT_THAT(told_at(run), testing::Each(testing::Gt(8s)));
 }
 
-TEST_F(ShowEdits, AnApplyThatGivesWayIsNotAcknowledgedForTheSakeOfASpareThatFollowedIt) {
+TEST_F(ShowEdits, ASpareLetsNoApplyThroughWithoutTheKeepers) {
   write("click.toml", kClickFirst);
   write("clock.toml", kRenamedClock);
   const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
@@ -1141,7 +1171,8 @@ TEST_F(ShowEdits, AnApplyThatGivesWayIsNotAcknowledgedForTheSakeOfASpareThatFoll
   const auto told = run.facts<evidence::Told>("");
   const auto renaming = std::ranges::find(told, TrueTime{} + 8500ms, [](auto& it) { return it.when - it.took; });
   ASSERT_NE(renaming, told.end());
-  EXPECT_EQ(renaming->outcome, control::Outcome::superseded);
+  EXPECT_GT(renaming->when, TrueTime{} + 9500ms);
+  EXPECT_TRUE(changed_nothing_until(run, 9500ms));
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
@@ -1176,8 +1207,9 @@ TEST_F(ShowEdits, AnApplyThatOverrulesTheUnheardNodesDoesNotTakeASparesPlaceAway
     { at = "2.5s", for = "6.5s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" },
     { at = "2.5s", for = "100ms", do = "power-off", node = ["control", "wedge"], disk = "empty" },
     { at = "8s", do = "apply-show", file = "own.toml", remove_routes = true, switched_off = true },
-    { at = "10s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
-  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+    { at = "10.3s", do = "keep-show" },
+    { at = "10.6s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
+  EXPECT_EQ(outcomes(run), std::vector(4, kAcknowledged));
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
 }
 
@@ -1188,8 +1220,9 @@ TEST_F(ShowEdits, AnApplyThatOverrulesTheUnheardNodesKeepsThePlaceOfASpareThatHa
     { at = "2.5s", for = "7s", do = "cut", node = ["gm", "desk"], traffic = "control" },
     { at = "2.5s", for = "100ms", do = "power-off", node = ["control", "amp", "wedge"], disk = "empty" },
     { at = "8s", do = "apply-show", file = "click.toml", remove_routes = true, switched_off = true },
-    { at = "10.5s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
-  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+    { at = "10.7s", do = "keep-show" },
+    { at = "11s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
+  EXPECT_EQ(outcomes(run), std::vector(4, kAcknowledged));
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
 }
 
@@ -1209,37 +1242,37 @@ TEST_F(ShowEdits, AnApplyWithNoShowTimeThatMostNodesRunWinsWhicheverNodeANewStor
   }
 }
 
-TEST_F(ShowEdits, AnApplyThatGivesWayIsTakenBackFromTheTablesThatItHadChanged) {
+TEST_F(ShowEdits, AnApplyWithNoKeepersLeavesTheTablesAsTheyAre) {
   write("click.toml", kClickFirst);
   write("bare.toml", {{R"({ stream = "mix", to = "amp" })", ""}});
   write("less.toml", {{R"({ stream = "mix", to = "amp" })", ""}, {R"({ name = "mix", from = "desk" }, )", ""}});
   for (const char* file : {"bare.toml", "less.toml"}) {
     const Rehearsal run = play(fmt::format(R"({{ at = "1.5s", do = "apply-show", file = "click.toml" }},
-      {{ at = "3s", for = "6.5s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" }},
+      {{ at = "3s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" }},
       {{ at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" }},
       {{ at = "6s", do = "delay-route", node = "amp", output = 1, delay = "1ms" }},
       {{ at = "8s", for = "2.5s", do = "cut", node = "amp", traffic = "control" }},
       {{ at = "8.5s", do = "apply-show", file = "{}", remove_routes = true }})",
                                            file));
-    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, control::Outcome::superseded})) << file;
+    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged})) << file;
     EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << file;
     EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 48) << file;
   }
 }
 
-TEST_F(ShowEdits, AnApplyThatGivesWayPutsBackWhatItTookOutOfAnArmedChange) {
+TEST_F(ShowEdits, AnApplyWithNoKeepersTakesNothingOutOfAnArmedChange) {
   const Replacements::value_type from_amp{R"("talkback", from = "desk")", R"("talkback", from = "amp")"};
   start_with("own.toml", {from_amp});
   write("click.toml", {from_amp, kClickFirst.front()});
   write("less.toml", kNoTalkback);
   for (const char* edit : {R"("add-route", output = 3)", R"("swap-route", output = 1)"}) {
     const Rehearsal run = play(fmt::format(R"({{ at = "1.5s", do = "apply-show", file = "click.toml" }},
-      {{ at = "3s", for = "6.5s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" }},
+      {{ at = "3s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" }},
       {{ at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" }},
       {{ at = "6s", do = {}, node = "amp", stream = "talkback", in = "5s" }},
       {{ at = "8.5s", do = "apply-show", file = "less.toml", remove_routes = true }})",
                                            edit));
-    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, control::Outcome::superseded, kAcknowledged})) << edit;
+    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged})) << edit;
     EXPECT_TRUE(ends_playing(run, "amp").contains("talkback")) << edit;
   }
 }
@@ -1294,10 +1327,14 @@ TEST_F(ShowEdits, AnApplyProvesAnAlteredRouteThoughAnEditThatWillNotFitWouldRepl
 
 TEST_F(ShowEdits, TwoControllersThatHearOnlySparesStillGiveThemTheirPlaces) {
   start_with("two.toml", {{R"(name = "control")", R"(name = ["control", "standby"])"}});
+  write("spare.toml", {{R"(name = "control")", R"(name = ["control", "standby"])"},
+                       {R"({ name = ["amp", "wedge"],)",
+                        R"({ name = "wedge", box = "spare", kind = "amplifier", switch = "stage", outputs = 4 },
+                          { name = "amp",)"}});
   const Rehearsal run = play(R"({ at = "1s", do = "power-off", node = ["desk", "amp"] },
     { at = "1s", for = "100ms", do = "power-off", node = ["control", "standby"] },
     { at = "1s", for = "100ms", do = "power-off", node = "wedge", spare = "spare" },
-    { at = "3s", do = "replace", node = "wedge" })");
+    { at = "3s", do = "apply-show", file = "spare.toml", switched_off = true })");
   EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
 }
 
@@ -1335,7 +1372,7 @@ TEST_F(ShowEdits, ARackThatIsRemovedAfterASwapOfNamesDoesNotTakeTheOthersPlace) 
   EXPECT_EQ(ends_playing(run, "a"), Names{});
 }
 
-TEST_F(ShowEdits, DISABLED_NorDoesItOnceTheOtherIsRenamedBack) {
+TEST_F(ShowEdits, NorDoesItOnceTheOtherIsRenamedBack) {
   const auto racks = [](const std::string& names) {
     return "device = [{ " + names + R"(, kind = "amplifier", switch = "core", outputs = 2, voter = false }, )";
   };
@@ -1354,7 +1391,7 @@ TEST_F(ShowEdits, DISABLED_NorDoesItOnceTheOtherIsRenamedBack) {
   EXPECT_EQ(ends_playing(run, "a"), Names{});
 }
 
-TEST_F(ShowEdits, DISABLED_ARackThatIsPutBackUnderItsMiddleNamePlaysAgain) {
+TEST_F(ShowEdits, ARackThatIsPutBackUnderItsMiddleNamePlaysAgain) {
   const auto rack = [](const std::string& names) {
     return "device = [{ " + names + R"(, kind = "amplifier", switch = "core", outputs = 2, voter = false }, )";
   };
@@ -1520,6 +1557,7 @@ class StartedAfresh : public ShowEdits {
       { at = "2.5s", for = "100ms", do = "power-off", node = ["gm", "desk", "amp"], disk = "empty", show = "new.toml" },
       { at = "2.5s", for = "100ms", do = "power-off", node = "control", disk = "empty", show = "new.toml" },
       { at = "5s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
+      { at = "10.3s", do = "keep-show" },
       { at = "10.5s", do = "add-route", node = "wedge", stream = "talkback" })");
   }
 
@@ -1542,7 +1580,7 @@ TEST_F(StartedAfresh, ASpareOfTheEarlierPlantTakesNoPlaceFromABoxThatIsOff) {
   EXPECT_EQ(ends_playing(run, "wedge"), Names{});
 }
 
-TEST_F(StartedAfresh, DISABLED_NorOnceTheNewPlantHasHadAnApply) {
+TEST_F(StartedAfresh, NorOnceTheNewPlantHasHadAnApply) {
   const Rehearsal run = play_with_old_spare(R"({ at = "7.5s", do = "apply-show", file = "new.toml" },)");
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
   EXPECT_EQ(ends_playing(run, "wedge"), Names{});
@@ -1550,7 +1588,7 @@ TEST_F(StartedAfresh, DISABLED_NorOnceTheNewPlantHasHadAnApply) {
 
 TEST_F(StartedAfresh, OneOldDiskDoesNotTakeThePlantBackToItsShow) {
   const Rehearsal run = play_with("");
-  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_EQ(outcomes(run), std::vector(4, kAcknowledged));
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
@@ -1566,7 +1604,7 @@ TEST_F(StartedAfresh, NorIfTheControllerHearsThatDiskFirst) {
   }
 }
 
-TEST_F(ShowEdits, DISABLED_OneOldDiskDoesNotTakeBackAPlantThatWasStartedAfreshFromTheSameFile) {
+TEST_F(ShowEdits, OneOldDiskDoesNotTakeBackAPlantThatWasStartedAfreshFromTheSameFile) {
   write("less.toml", kNoTalkback);
   const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "less.toml" },
     { at = "2.5s", for = "4.5s", do = "power-off", node = "wedge" },
@@ -1998,14 +2036,14 @@ TEST_F(ShowEdits, AnApplyNeedsConsentForTheStreamOfAnArmedSwapThatFindsNoRouteYe
   EXPECT_EQ(ends_playing(run, "amp"), Names{"talkback"});
 }
 
-TEST_F(ShowEdits, ADelayWhoseRouteAnApplyRemovesDoesNotDelayTheRouteThatTheApplyPutsThere) {
+TEST_F(ShowEdits, ADelayStaysWithItsOutputThoughAnApplyPutsAnotherRouteThere) {
   write("other.toml", {{R"({ name = "mix", from = "desk" }, )", ""}, {R"(stream = "mix")", R"(stream = "talkback")"}});
   const Rehearsal run =
       play(R"({ at = "3s", do = "delay-route", node = "amp", output = 1, delay_samples = 700, together = true },
     { at = "3.05s", do = "apply-show", file = "other.toml", remove_routes = true })");
   EXPECT_TRUE(run.holds({Promise::play}));
   EXPECT_EQ(ends_playing(run, "amp"), Names{"talkback"});
-  EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 0);
+  EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 700);
 }
 
 TEST_F(ShowEdits, APatchThatWasRefusedForAnUnknownReceiverDoesNotPlayOnceAnApplyHasAddedItAndItAloneIsHeard) {
@@ -2284,12 +2322,13 @@ TEST_F(ShowEdits, AnApplyThatAltersAStreamWaitsForAnUnheardReceiverThatMayPlayIt
   EXPECT_GT(run.facts<evidence::Told>("").back().when, TrueTime{} + 10s);
 }
 
-TEST_F(ShowEdits, ANodeThatTheControllersFirstFileLacksGoesByItsOwn) {
+TEST_F(ShowEdits, ANodeThatTheControllersFirstFileLacksReportsItsSilence) {
   write("less.toml", {{R"(["amp", "wedge"])", R"("wedge")"}, {R"(to = "amp")", R"(to = "wedge")"}});
   const Rehearsal run = play(R"({ at = "0s", for = "2s", do = "power-off", node = "control", show = "less.toml" },
     { at = "5s", do = "apply-show", file = "less.toml" })");
   EXPECT_TRUE(run.holds({Promise::play}));
-  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+  EXPECT_EQ(run.facts<media::Gap>("amp").back().cause, media::GapCause::wrong_stream);
 }
 
 TEST_F(ShowEdits, AnApplyProvesAnAlteredStreamOnARouteThatAnEmptyStoreDidNotKnow) {

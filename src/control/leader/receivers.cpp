@@ -59,8 +59,9 @@ Result<std::size_t> Receivers::load(const Contents& store, LocalTime now) {
   return damaged;
 }
 
-void Receivers::follow(const ShowId& show, bool is_founded, bool is_from_nodes, LocalTime now) {
-  show_ = show;
+void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nodes, LocalTime now) {
+  show_ = show.id();
+  show_accepted_ = show.accepted;
   is_founded_ = is_founded;
   is_crowded_ = plant_.has_crowded_trunk();
   bool has_forgotten = false;
@@ -145,6 +146,7 @@ Duration Receivers::sending_time(const std::vector<Uid>& receivers) const {
 void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now) {
   const std::optional<ShowTime> time = time_.time_despite_slow_reports(now);
   if (time) op.set_accepted(media::sample_at(*time).n);
+  if (time && op.has_show() && show_accepted_) op.set_accepted(std::min(op.accepted(), show_accepted_->n));
   const bool is_timed = Mailbox::is_timed(op);
   if (is_timed) timer_.add(receiver, op, false);
   const bool may_join = op.has_patch() || op.has_recall();
@@ -214,9 +216,20 @@ std::optional<Result<>> Receivers::admit(const Mirror& mirror, const Mailbox::En
   return may_wait ? std::nullopt : std::optional(room.unheard);
 }
 
+std::string Receivers::doubt_of_names(const proto::Op& op) const {
+  for (const mapped::Source& source : op.sources()) {
+    if (op.has_show() || source.stream().has_dialect() || vouches_for_names_(source.stream().sender())) continue;
+    return fmt::format("the name {} may have changed, and neither its sender nor most keepers have been heard",
+                       source.name());
+  }
+  return {};
+}
+
 void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
   while (const Mailbox::Entry* next = mirror.next_to_clear()) {
     if (next->awaits_timer) return;
+    const auto is_urgent = [](const auto& each) { return each.second.op.emergency(); };
+    if (!doubt_of_names(next->op).empty() && std::ranges::none_of(mirror.mailbox().entries(), is_urgent)) return;
     // Its place among the armed changes must be known first.
     if (next->undated && !time_.show_time(now) && mirror.table().has_rows(Table::Kind::kCue)) return;
     const bool was_admitted = next->admitted;
@@ -248,7 +261,9 @@ std::string Receivers::mailbox_waits_for(const Mirror& mirror, LocalTime now) co
   if (!status.disk_trouble.empty()) return "it cannot save: " + status.disk_trouble;
   if (!status.time) return "it has no show time yet";
   if (mirror.mailbox().has_unsaved()) return "the controller has not saved it yet";
-  if (const Mailbox::Entry* next = mirror.next_to_clear(); next && !next->admitted) {
+  const Mailbox::Entry* next = mirror.next_to_clear();
+  if (std::string doubt = next ? doubt_of_names(next->op) : ""; !doubt.empty()) return doubt;
+  if (next && !next->admitted) {
     const Room room = room_for({{mirror.device().uid, mirror.streams_of(next->op)}});
     if (!room.unheard) return room.unheard.error().message;
   }

@@ -47,7 +47,7 @@ class Receivers {
   Result<std::size_t> load(const Contents& store, LocalTime now);
 
   /// The plant is now that of this version. If that `is_from_nodes`, every mailbox is emptied.
-  void follow(const ShowId& show, bool is_founded, bool is_from_nodes, LocalTime now);
+  void follow(const StoredShow& show, bool is_founded, bool is_from_nodes, LocalTime now);
 
   const Plant& plant() const { return plant_; }
   const Mirrors& mirrors() const { return mirrors_; }
@@ -98,6 +98,11 @@ class Receivers {
   void begin_save(Transaction& transaction);
   void end_save();
 
+  /// Says whether the names of a sender's streams are known to be current. An edit that uses one waits until they are.
+  void set_name_check(std::function<bool(Uid sender)> check) { vouches_for_names_ = std::move(check); }
+  /// What `op` waits for on that account, if anything.
+  std::string doubt_of_names(const proto::Op& op) const;
+
  private:
   void hear(Leg leg, Mirror& mirror, Status&& status, LocalTime arrived, LocalTime now);
   void hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now);
@@ -122,6 +127,8 @@ class Receivers {
   Listener& listener_;
   Life life_;
   Random random_;
+  std::function<bool(Uid)> vouches_for_names_;
+  std::optional<media::SampleTime> show_accepted_;
   ShowId show_;
   bool is_founded_ = false;
   bool may_lead_ = false;

@@ -63,12 +63,13 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
   if (is_renewal && !is_stale && obstacle.empty()) show_.applies().submit(request, asked.digest, now);
   if (is_logged) return *logged;
   if (!obstacle.empty()) return unavailable(obstacle);
-  if (is_stale) return unavailable("its ticket is stale: send it again with the ticket of this reply");
+  const std::optional<Reply> recorded = show_.applies().lookup(asked.key, asked.digest, now);
+  // The register outlives the log, and its answer starts nothing.
+  const bool is_recorded = recorded && recorded->refusal != Refusal::id_reused;
+  if (is_stale && !is_recorded) return unavailable("its ticket is stale: send it again with the ticket of this reply");
 
   const Traces traces = trace(asked);
-  const std::optional<Reply> recorded = show_.applies().lookup(asked.key, asked.digest, now);
-  if (recorded && recorded->refusal != Refusal::id_reused)
-    return outcomes_.add_recorded(entry_for(asked), *recorded, now);
+  if (is_recorded) return outcomes_.add_recorded(entry_for(asked), *recorded, now);
   if (traces.is_found) return resume(asked, traces);
   if (recorded || traces.is_reused || outcomes_.is_taken(asked.key, asked.digest))
     return reject(asked, {Refusal::id_reused, kIdReused}, false);
@@ -135,6 +136,10 @@ Reply Requests::begin(const Try& asked) {
   for (auto& [uid, op] : *parts) {
     op.set_request(asked.key);
     op.set_digest(asked.digest);
+    // In a mailbox it would hold up the edits behind it.
+    const bool is_near = show_.is_founded() && !asked.request.emergency && receivers_.at(uid).is_responsive(asked.now);
+    if (std::string doubt = is_near ? receivers_.doubt_of_names(op) : ""; !doubt.empty())
+      return unavailable(std::move(doubt));
   }
   if (std::string why = obstacle_to(*parts); !why.empty()) return unavailable(std::move(why));
   const Checked<> sound = intake_.set_time(asked.request, false, *parts, asked.now).and_then([&] {

@@ -18,7 +18,9 @@ Term::Term(const ShowLeader::Context& context, std::vector<Event>& events, const
       outcomes_(receivers_, show_, events, Random(random.next())),
       receivers_(context.show.plant, context.key_server, events, outcomes_, random.next() | 1),
       requests_(context.show, receivers_, show_, outcomes_),
-      retry_at_(now) {}
+      retry_at_(now) {
+  receivers_.set_name_check([this](Uid sender) { return show_.vouches_for_names(sender, now_); });
+}
 
 Result<> Term::load(const Contents& store, LocalTime now) {
   Result<std::size_t> damaged = receivers_.load(store, now);
@@ -28,7 +30,7 @@ Result<> Term::load(const Contents& store, LocalTime now) {
     *damaged += store.contains(key) && !format_of(store.at(key)) ? 1 : 0;
   if (*damaged > 0)
     damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", *damaged);
-  receivers_.follow(show_.id(), show_.is_founded(), false, now);
+  receivers_.follow(*show_.stored(), show_.is_founded(), false, now);
   requests_.index_names();
   return {};
 }
@@ -47,7 +49,7 @@ bool Term::has_requests() const {
 }
 
 void Term::on_show_changed(bool is_from_nodes) {
-  receivers_.follow(show_.id(), show_.is_founded(), is_from_nodes, now_);
+  receivers_.follow(*show_.stored(), show_.is_founded(), is_from_nodes, now_);
   requests_.index_names();
   events_.emplace_back(ShowChanged{show_.id().version});
 }

@@ -178,6 +178,7 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
   ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving);
   proto::ShowVersion version = child_of(running, revision.number, next->document, random);
   set_keepers(version, *next);
+  known.time ? version.set_accepted(media::sample_at(*known.time).n) : version.clear_accepted();
   for (const OtherVersion* fork : forks) {
     proto::ShowVersion parent = fork->value ? fork->value->version() : proto::ShowVersion{};
     *parent.mutable_id() = to_proto(fork->id);

@@ -57,6 +57,15 @@ Uses uses_in(const Table& table, const Outputs& outputs) {
   return uses;
 }
 
+/// Takes the outputs of `gone` out of `uses`.
+void cut(Uses& uses, const Use& gone, bool only_where_it_plays) {
+  for (const Use& use : std::exchange(uses, {})) {
+    Feeds left{use.feed};
+    if (!only_where_it_plays || use.agrees_with(gone)) control::apply({{gone.feed.outputs}, {}}, left);
+    for (const Feed& feed : left) uses.push_back({feed, use.source});
+  }
+}
+
 /// A swap that finds no route yet has no width, and counts as one output.
 Use use_of(const Table& table, const proto::Route& route) {
   const Span outputs{static_cast<media::OutputId>(route.output()),
@@ -152,8 +161,10 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
 
   const Uses before = uses_in_file(facts.show.plant, mirror.device());
   const Uses after = uses_in_file(next, *device);
+  for (const Use& old : before) {
+    if (std::ranges::count(after, old) == 0) cut(live, old, true);
+  }
   Streams streams;
-  std::vector<Span> patched;
   for (const Use& added : after) {
     if (std::ranges::count(before, added) > 0) continue;
     for (const Use& use : live) finder.displace(use, added);
@@ -163,17 +174,9 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
     route.set_stream(stream_key(added.source->stream));
     route.set_channel(added.feed.first_channel);
     streams.insert(route.stream());
-    patched.push_back(added.feed.outputs);
+    cut(live, added, false);
   }
-  for (const Use& use : live) {
-    Change gone{patched, {}};
-    for (const Use& old : before) {
-      if (old.agrees_with(use) && std::ranges::count(after, old) == 0) gone.cleared.push_back(old.feed.outputs);
-    }
-    Feeds left{use.feed};
-    control::apply(gone, left);
-    if (!left.empty()) streams.insert(stream_key(use.source->stream));
-  }
+  for (const Use& use : live) streams.insert(stream_key(use.source->stream));
   // What a pending request has removed, or an armed change is to bring, does not play in the outlook.
   Streams others = mirror.streams();
   for (const proto::Output& output : table.outputs()) others.erase(output.stream());

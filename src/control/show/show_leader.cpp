@@ -26,8 +26,13 @@ auto state_of(const proto::ShowReport& it) {
 
 StoredShow stored_show(const proto::ShowVersion& version) {
   const ShowId id = id_of(version.id());
-  return {id.uid,    id.version,        {version.document().begin(), version.document().end()},
-          id.digest, version.request(), {version.ancestors().begin(), version.ancestors().end()}};
+  return {id.uid,
+          id.version,
+          {version.document().begin(), version.document().end()},
+          id.digest,
+          version.request(),
+          {version.ancestors().begin(), version.ancestors().end()},
+          version.has_accepted() ? std::optional(media::SampleTime{version.accepted()}) : std::nullopt};
 }
 
 }  // namespace
@@ -246,7 +251,8 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
   // A node that has been renamed may be filled under each of its names.
   if (verdict.has_the_place && node != 0 && relation(id_of(report.runs())) <= Relation::behind)
     verdict = duplicates_by_node_.judge(node, report, now);
-  if (verdict.answer) answers_[signer.holder] = {std::move(*verdict.answer), signer, leg};
+  // At once, while the address of that name is still this box's.
+  if (verdict.answer) context_.transport.send(signer.holder, std::move(*verdict.answer), signer, leg);
   if (verdict.is_duplicate) context_.troubles.count(Trouble::Kind::duplicate, node, now);
   if (!verdict.has_the_place) return false;
 
@@ -315,8 +321,6 @@ void ShowLeader::review(LocalTime now) {
 
 LocalTime ShowLeader::run(LocalTime now) {
   now_ = now;
-  for (auto& [holder, answer] : std::exchange(answers_, {}))
-    context_.transport.send(holder, std::move(answer.directive), answer.signer, answer.leg);
   if (std::exchange(is_stirred_, false) || now >= review_at_) review(now);
   if (std::exchange(sent_revision_, register_.revision()) != register_.revision()) distributor_.schedule_all(now);
 
@@ -357,6 +361,13 @@ ShowLeader::Relation ShowLeader::relation(const ShowId& theirs) const {
   const auto other = others_.all().find(theirs.digest);
   const bool is_known = other != others_.all().end() && other->second.value;
   return theirs.uid == id().uid && theirs.version > id().version && !is_known ? Relation::ahead : Relation::fork;
+}
+
+bool ShowLeader::vouches_for_names(Uid sender, LocalTime now) const {
+  const Box* box = boxes_.box_of(sender);
+  return (was_vouched_for_ || !boxes_.member(sender) || (box && relation(box->runs()) <= Relation::behind) ||
+          is_attached()) &&
+         why_no_requests(now).empty();
 }
 
 bool ShowLeader::may_be_old(LocalTime now) const {

@@ -12,7 +12,7 @@
 
 namespace corvane::control {
 
-/// One for each life of a leader. It sends only from run().
+/// One for each life of a leader. Only run() changes anything at a box that has its place.
 class ShowLeader {
  public:
   static constexpr char kRegisterKey[] = "show";      ///< a proto::RegisterRecord
@@ -74,6 +74,9 @@ class ShowLeader {
   bool is_attached() const { return applies_.is_attached(); }
   std::uint64_t promise() const { return register_.record().promise(); }
 
+  /// False while a pending apply that the store lacks may have given the names of this sender's streams to others.
+  bool vouches_for_names(Uid sender, LocalTime now) const;
+
   /// Whether a box that is running may yet show that the version is an old one.
   bool may_be_old(LocalTime now) const;
   ControllerApi::Backing backing(LocalTime now) const;
@@ -92,12 +95,6 @@ class ShowLeader {
   const Applies& applies() const { return applies_; }
 
  private:
-  struct Answer {
-    proto::ShowDirective directive;
-    ControlTransport::Signer signer;
-    Leg leg;
-  };
-
   KeeperView view_of(const proto::Keeper& keeper) const;
   void note_troubles(const Box& box, LocalTime now);
   void survey(LocalTime now);
@@ -123,7 +120,6 @@ class ShowLeader {
   Applies applies_;
   DuplicateDetector duplicates_;  ///< by the name on the box
   DuplicateDetector duplicates_by_node_;
-  std::map<Holder, Answer> answers_;
 
   std::shared_ptr<const StoredShow> stored_;
   ShowId first_;  ///< the version that the file would found

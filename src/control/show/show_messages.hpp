@@ -27,8 +27,9 @@ struct StoredShow {
   ShowVersion version = 0;
   Blob document;  ///< for show::from_document()
   std::uint64_t digest = 0;
-  RequestKey request = 0;                  ///< of the last apply that led to it, if any
-  std::vector<std::uint64_t> ancestors{};  ///< their digests
+  RequestKey request = 0;                       ///< of the last apply that led to it, if any
+  std::vector<std::uint64_t> ancestors{};       ///< their digests
+  std::optional<media::SampleTime> accepted{};  ///< when that apply was taken
 
   ShowId id() const { return {uid, version, digest}; }
 };
