@@ -3,12 +3,15 @@
 
 #include <sys/types.h>
 
+#include <map>
+
 #include "api/controller_queue.hpp"
 #include "api/read_queue.hpp"
 #include "api/router.hpp"
 #include "api/show_log.hpp"
 #include "api/status_poller.hpp"
 #include "assembly/controller_services.hpp"
+#include "wire/sdp.hpp"
 
 namespace corvane::api {
 
@@ -97,6 +100,7 @@ class Service {
   Router router;
   StatusPoller lookout;
   std::deque<std::uint64_t> logged_orders;  ///< the marks of the last orders in the show log
+  std::map<Uid, wire::Sdp> given_sdps;      ///< the last of each of the show's streams
   std::optional<pid_t> launcher;            ///< the rig's, which can inject faults. Set it before start()
 
  private:

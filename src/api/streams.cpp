@@ -85,20 +85,31 @@ void get_sdp(Service& service, const Call& call) {
   }
   service.ask_leader(
       call, [](Desk& desk) { return desk.devices(); },
-      [&service, call, own](const auto& devices) { answer_with_sdp(call, sdp_of(service.show, devices, *own)); });
+      [&service, call, own](const auto& devices) { answer_with_sdp(call, sdp_of(service, devices, *own)); });
 }
 
 }  // namespace
 
-std::string sdp_of(const show::Show& show, const std::vector<routing::ListedDevice>& devices, StreamId stream) {
+std::string sdp_of(Service& service, const std::vector<routing::ListedDevice>& devices, StreamId stream) {
+  const show::Show& show = service.show;
   const show::Stream& own = show.streams[stream];
   const auto first = std::ranges::find(show.nodes, show::Role::grandmaster, &show::Node::role);
   timing::ClockIdentity grandmaster = first == show.nodes.end() ? 0 : show::identity_of(*first);
-  for (const routing::ListedDevice& device : devices) {
-    if (device.node != own.sender || !device.health || device.health->clock.grandmaster == 0) continue;
-    grandmaster = device.health->clock.grandmaster;
+  const auto sender = std::ranges::find(devices, own.sender, &routing::ListedDevice::node);
+  if (sender != devices.end() && sender->health && sender->health->clock.grandmaster != 0)
+    grandmaster = sender->health->clock.grandmaster;
+
+  wire::Sdp sdp = media::describe(own.name, own.media, {grandmaster, show.timing.domain});
+  if (sdp.origin == wire::Ipv4{} && sender != devices.end() && sender->addresses)
+    sdp.origin = media::origin_among(*sender->addresses);
+  wire::Sdp& given = service.given_sdps[own.media.uid];
+  sdp.version = given.version;
+  if (sdp != given) {
+    // The calendar keeps it rising across restarts. A device's announcements count milliseconds of TAI too.
+    sdp.version = std::max(sdp.version + 1, static_cast<std::uint64_t>(calendar_tai() / 1ms));
+    given = sdp;
   }
-  return wire::write_sdp(media::describe(own.name, own.media, {grandmaster, show.timing.domain}));
+  return wire::write_sdp(sdp);
 }
 
 void serve_streams(Service& service) {

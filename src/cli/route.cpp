@@ -57,7 +57,17 @@ struct EditArguments {
   std::string at;
   std::string sdp_file;
   bool announced = false;
+  bool is_whole_name = false;  ///< a stream is announced under all of `source`, though that may end like a channel
 };
+
+/// Other people's names may have colons, as Dante's "DEVICE : 2" does. Only digits straight after the last are
+/// channels.
+Result<Place> source_of(const EditArguments& arguments) {
+  const std::string& text = arguments.source;
+  const bool ends_in_channels = !text.ends_with(':') && text.find_last_not_of("0123456789-") == text.rfind(':');
+  const bool is_foreign = arguments.announced || !arguments.sdp_file.empty();
+  return arguments.is_whole_name || (is_foreign && !ends_in_channels) ? Place{text} : Place::parse(text);
+}
 
 Result<Json> edit_of(const EditArguments& arguments) {
   const Result<Place> output = Place::parse(arguments.output);
@@ -67,7 +77,7 @@ Result<Json> edit_of(const EditArguments& arguments) {
   Json width =
       output->count == 1 && !arguments.output.ends_with(fmt::format("-{}", output->first)) ? Json() : output->count;
   if (!arguments.source.empty()) {
-    const Result<Place> source = Place::parse(arguments.source);
+    const Result<Place> source = source_of(arguments);
     if (!source) return tl::unexpected(source.error());
     edit.update({{"stream", source->name}, {"first_channel", source->first}});
     if (!width.is_null() && !source->count.is_null() && width != source->count) {
@@ -101,6 +111,14 @@ Result<std::string> read_sdp(const std::string& file) {
 }
 
 Result<Exit> send_edit(EditArguments& arguments) {
+  if (arguments.announced && arguments.source.find(':') != std::string::npos) {
+    const Result<std::string> listed = arguments.client.fetch_for_change("/api/v1/streams");
+    if (!listed) return arguments.client.give_up(listed.error());
+    const Json answer = Json::parse(*listed, nullptr, false);
+    arguments.is_whole_name = answer.contains("streams") && std::ranges::any_of(answer["streams"], [&](const Json& it) {
+                                return it["name"] == arguments.source;
+                              });
+  }
   Result<Json> edit = edit_of(arguments);
   if (!edit) return tl::unexpected(edit.error());
   if (arguments.announced) (*edit)["sap"] = true;

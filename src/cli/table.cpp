@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace corvane::cli {
+namespace {
+
+/// The columns that UTF-8 takes on a terminal, which fmt tells only by how much it pads.
+std::size_t width_of(const std::string& text) {
+  return 2 * text.size() - fmt::formatted_size("{:{}}", text, text.size());
+}
+
+}  // namespace
 
 void print_table(const Row& headings, std::string_view alignments, std::vector<Row> rows) {
   if (rows.empty()) return;
@@ -10,14 +18,14 @@ void print_table(const Row& headings, std::string_view alignments, std::vector<R
   std::vector<std::size_t> widths(headings.size());
   for (const Row& row : rows) {
     for (std::size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
+      widths[column] = std::max(widths[column], width_of(row[column]));
     }
   }
   fmt::print("\n");
   for (const Row& row : rows) {
     std::string line;
     for (std::size_t column = 0; column < row.size(); ++column) {
-      const std::string padding(widths[column] - row[column].size(), ' ');
+      const std::string padding(widths[column] - width_of(row[column]), ' ');
       line += (alignments[column] == '<' ? row[column] + padding : padding + row[column]) + "  ";
     }
     fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));

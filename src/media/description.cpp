@@ -10,6 +10,11 @@
 namespace corvane::media {
 namespace {
 
+/// The elements of our header extension, which docs/media.md describes. An SDP declares them all (RFC 8285, 5), since
+/// any may come into use while the stream plays.
+constexpr std::pair<int, const char*> kExtensions[] = {{1, "shift"},   {2, "shift-age"}, {5, "latency"},
+                                                       {6, "compact"}, {7, "adrift"},    {14, "first"}};
+
 /// No longer than the sender's, so that recutting them adds as little wait as it can.
 Format format_of(const wire::SdpAudio& audio) {
   AudioFormat format = audio_format(audio.channels);
@@ -60,6 +65,8 @@ wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClo
              stream.format);
   sdp.media.ptp = clock;
   sdp.media.clock_offset = 0;
+  for (const auto& [id, meaning] : kExtensions)
+    sdp.extensions.push_back(fmt::format("{} urn:x-corvane:{}", id, meaning));
   for (const Leg leg : kLegs) {
     sdp.paths.push_back({stream.flows[leg].group, stream.flows[leg].source, std::string(corvane::name(leg))});
   }

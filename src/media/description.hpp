@@ -11,6 +11,11 @@ namespace corvane::media {
 /// Red's section comes first. `clock` is what the plant follows now.
 wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClock& clock);
 
+/// Which of a sender's addresses its SDP and SAP give as their origin.
+inline wire::Ipv4 origin_among(const PerLeg<wire::Ipv4>& addresses) {
+  return addresses.red == wire::Ipv4{} ? addresses.blue : addresses.red;
+}
+
 /// The foreign stream that `sdp` tells of, still without an id. To route it, put it in routing::Edit::foreign.
 /// Its `uid` is the SDP's session, which for one of the show's own streams is that stream's uid.
 /// Of two paths the first is red, unless they are named the other way. A lone path is listened for on both networks,

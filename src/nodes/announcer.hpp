@@ -6,31 +6,51 @@
 #include "platform/network.hpp"
 #include "routing/table.hpp"
 #include "timing/status.hpp"
+#include "wire/sdp.hpp"
 
 namespace corvane::nodes {
 
 /// Each stream is announced with both legs, and then on each network with that leg alone.
-/// It allocates only when the grandmaster changes, which every SDP names.
+/// It allocates only when the streams, the grandmaster or the device's address change.
 class Announcer {
  public:
-  Announcer(std::vector<routing::Source> streams, std::uint8_t ptp_domain, platform::Network& network)
-      : streams_(std::move(streams)), ptp_domain_(ptp_domain), network_(network) {}
+  explicit Announcer(platform::Network& network) : network_(network) {}
 
-  const std::vector<routing::Source>& streams() const { return streams_; }
-  std::uint8_t ptp_domain() const { return ptp_domain_; }
+  /// A stream that is unchanged keeps its version and its hash, and one that is gone is withdrawn.
+  void set_streams(std::vector<routing::Source> streams, std::uint8_t ptp_domain);
+
+  bool is_idle() const { return streams_.empty() && sessions_.empty(); }
 
   /// Only while the device has show time, and so is sending. Says when it next needs to run.
   LocalTime run(LocalTime now, ShowTime time, timing::ClockIdentity grandmaster);
 
- private:
-  void rewrite(ShowTime time);
+  /// Sends a deletion of every stream at once, for a device that will have no further turn.
+  void withdraw_all();
 
-  std::vector<routing::Source> streams_;
-  std::uint8_t ptp_domain_;
+ private:
+  struct Session {
+    wire::Sdp sdp;
+    std::optional<Leg> only_on;
+    std::uint16_t hash = 0;
+    std::vector<std::uint8_t> packet;
+    std::optional<int> deletions_left;  ///< to be sent, once it has been withdrawn
+
+    void withdraw();
+  };
+
+  std::vector<Session> wanted() const;
+  bool revise(ShowTime time);
+  void send(const Session& session);
+
   platform::Network& network_;
+  std::vector<routing::Source> streams_;
+  std::uint8_t ptp_domain_ = 0;
   timing::ClockIdentity grandmaster_ = 0;
-  std::vector<PerLeg<std::vector<std::uint8_t>>> packets_;
-  std::size_t next_packet_ = 0;
+  wire::Ipv4 origin_;
+  bool is_stale_ = false;      ///< one of the four above has changed since the sessions were written
+  std::uint64_t version_ = 0;  ///< the last that was given out
+  std::vector<Session> sessions_;
+  std::size_t next_session_ = 0;
   Duration pause_{};
   LocalTime due_ = LocalTime::never();
 };

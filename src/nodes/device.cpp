@@ -58,6 +58,7 @@ Device::~Device() {
 void Device::shut_down() {
   if (platform_.media_thread) platform_.media_thread->stop();
   receiver_.leave_all();
+  announcer_.withdraw_all();
 }
 
 void Device::reconfigure(const DeviceConfig& config) {
@@ -103,12 +104,7 @@ void Device::set_senders(const DeviceConfig& config) {
   follow_keys();
   follow_contact(platform_.clock.now());
 
-  if (config.announced.empty()) {
-    announcer_.reset();
-  } else if (!announcer_ || announcer_->streams() != config.announced ||
-             announcer_->ptp_domain() != config.timing.profile.domain) {
-    announcer_.emplace(config.announced, config.timing.profile.domain, network_);
-  }
+  announcer_.set_streams(config.announced, config.timing.profile.domain);
 }
 
 void Device::publish_senders() {
@@ -224,7 +220,7 @@ LocalTime Device::run() {
   if (const auto order = keeper_ ? keeper_->take_order() : std::nullopt) status_reporter_->obey(*order, timekeeper_);
   LocalTime due = keep_time();
   due = std::min(due, run_media());
-  if (announcer_) due = std::min(due, announce());
+  if (!announcer_.is_idle()) due = std::min(due, announce());
   if (keeper_) due = std::min({due, keeper_->run(timekeeper_.samples(), timekeeper_.status()), run_herald()});
   engine_.set_meter_stride(metered_until_ ? media::meter_stride(receiver_.outputs_in_use()) : 0);
   at_ease_ = !platform_.media_thread && timekeeper_.samples().count() && receiver_.patched();
@@ -245,7 +241,7 @@ LocalTime Device::announce() {
   const std::optional<Timeline> time = timekeeper_.samples().show_time();
   if (!time) return LocalTime::never();
   const LocalTime now = platform_.clock.now();
-  return announcer_->run(now, time->show_time(now), timekeeper_.status().grandmaster);
+  return announcer_.run(now, time->show_time(now), timekeeper_.status().grandmaster);
 }
 
 LocalTime Device::run_media() {

@@ -51,7 +51,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   /// A plant is being upgraded, so a sender that has no tags may be honest.
   void set_earlier_builds(bool present) { has_earlier_builds_ = present; }
 
-  /// Silences its outputs and leaves its streams, before it is replaced on the same network.
+  /// Silences its outputs, leaves their streams and withdraws its own, before it is replaced on the same network.
   void shut_down();
 
   /// What goes on in the hardware when one device replaces another within a power-up.
@@ -142,7 +142,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   std::optional<StatusReporter> status_reporter_;  ///< if it has a keeper
   std::optional<LocalTime> metered_until_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran
-  std::optional<Announcer> announcer_;
+  Announcer announcer_{network_};
 };
 
 }  // namespace corvane::nodes

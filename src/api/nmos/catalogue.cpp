@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "api/streams.hpp"
 #include "media/source_filter.hpp"
 #include "show/identity.hpp"
 #include "wire/ethernet.hpp"
@@ -16,9 +17,6 @@ constexpr char kAudio[] = "urn:x-nmos:format:audio";
 constexpr char kVideo[] = "urn:x-nmos:format:video";
 /// By show::DeviceKind.
 constexpr const char* kFunctions[] = {"Stage box", "Console", "Camera", "Amplifier", "LED processor"};
-
-/// A version only has to grow, across restarts too, and is needed before there is any show time.
-std::int64_t calendar_tai() { return Duration(std::chrono::system_clock::now().time_since_epoch() + 37s).count(); }
 
 std::string hyphenated(std::uint64_t bits, int bytes) {
   std::vector<std::uint8_t> parts;
@@ -215,7 +213,7 @@ void Catalogue::add_terminal(const Terminal& terminal, const std::string& label,
 }
 
 void Catalogue::publish(Kind kind, Json& resource) {
-  version_ = std::max(version_ + 1, calendar_tai());
+  version_ = std::max(version_ + 1, calendar_tai().count());
   resource["version"] = tai_text(version_);
   listener_(kind, resource);
 }

@@ -169,7 +169,7 @@ void Node::serve_connections(Kind kind) {
       service_.ask_leader(
           call, [](routing::Desk& desk) { return desk.devices(); },
           [this, call, &sender](const std::vector<routing::ListedDevice>& devices) {
-            const std::string sdp = sdp_of(service_.show, devices, sender.index);
+            const std::string sdp = sdp_of(service_, devices, sender.index);
             call.responder->respond({200, {{"content-type", "application/sdp"}, {"cache-control", "no-cache"}}, sdp});
           });
     });
