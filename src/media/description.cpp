@@ -103,6 +103,20 @@ wire::Sdp describe_foreign(std::string name, const Stream& stream) {
   return sdp;
 }
 
+std::optional<std::uint32_t> announced_offset(const Stream& stream, Bytes packet) {
+  if (!stream.is_foreign_on_show_time()) return std::nullopt;
+  const std::string_view text(reinterpret_cast<const char*>(packet.data()), packet.size());
+  for (const Flow& flow : {stream.flows.red, stream.flows.blue}) {
+    if (!flow.exists() || (!wire::is_compressed_sap(packet) && text.find(dotted(flow.group.address)) == text.npos))
+      continue;
+    const Result<wire::Sap> sap = wire::parse_sap(packet);
+    if (!sap || sap->deletion) break;
+    const Result<wire::Sdp> sdp = wire::parse_sdp(sap->sdp);
+    if (sdp && std::ranges::count(sdp->paths, flow.group, &wire::SdpPath::group) > 0) return sdp->media.clock_offset;
+  }
+  return std::nullopt;
+}
+
 Result<> check_foreign(const Stream& stream) {
   if (!stream.dialect) return fail("a foreign stream needs an SDP");
   if (!stream.flows.red.exists() && !stream.flows.blue.exists()) return fail("a stream needs at least one leg");

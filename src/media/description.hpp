@@ -25,6 +25,10 @@ Stream foreign_stream(const wire::Sdp& sdp);
 /// The reverse of that.
 wire::Sdp describe_foreign(std::string name, const Stream& stream);
 
+/// The clock offset that a SAP packet gives `stream`, if that is a foreign one on show time. This allocates only if the
+/// packet is compressed, or names a group of the stream.
+std::optional<std::uint32_t> announced_offset(const Stream& stream, Bytes packet);
+
 /// Whether it has a leg, and no group or port that is kept for something else.
 Result<> check_foreign(const Stream& stream);
 

@@ -17,6 +17,8 @@ constexpr Duration kSilence = 1s;
 /// A packet from a sender on show time that is further than this from its time has another offset, and is not just
 /// late.
 constexpr Duration kOtherOffset = 1s;
+/// No clock that follows PTP is this far ahead.
+constexpr Duration kPlainlyAhead = 5ms;
 
 /// The RTP timestamp of the nearest sample to `time`.
 std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
@@ -37,9 +39,18 @@ void ForeignClock::set_latency(Duration latency) {
   if (!described_) last_in_step_ = {};
 }
 
-bool ForeignClock::hear(const wire::RtpHeader& header, ShowTime arrival) {
-  if (!described_ && !cadence_.is_video()) rate_.hear(header, arrival);
-  const bool slipped = described_ ? follow_show_time(header, arrival) : follow_own_clock(header.timestamp, arrival);
+void ForeignClock::rebase(Duration by) {
+  last_in_step_ += by;
+  last_held_ += by;
+  adrift_since_ = early_since_ = window_began_ = std::nullopt;
+  // The sender counts as restarted, so that its offset is found again.
+  if (is_estimated()) ssrcs_ = {};
+}
+
+bool ForeignClock::hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival) {
+  if (!described_ && !cadence_.is_video()) rate_.hear(leg, header, arrival);
+  const bool slipped =
+      described_ ? follow_show_time(leg, header, arrival) : follow_own_clock(header.timestamp, arrival);
   if (slipped) {
     rate_.note_slip();
     last_in_step_ = last_held_ = arrival;
@@ -63,20 +74,26 @@ bool ForeignClock::follow_own_clock(std::uint32_t timestamp, ShowTime arrival) {
   return std::exchange(offset_, timestamp - now).has_value();
 }
 
-bool ForeignClock::follow_show_time(const wire::RtpHeader& header, ShowTime arrival) {
+bool ForeignClock::follow_show_time(Leg leg, const wire::RtpHeader& header, ShowTime arrival) {
   if (!is_just_early(age_by(*described_, header.timestamp, arrival))) {
     early_since_.reset();
   } else if (!early_since_) {
     early_since_ = arrival;
   }
   const Duration age = age_by(*offset_, header.timestamp, arrival);
-  if (std::chrono::abs(age) >= kOtherOffset) {
+  // A delay does not change the SSRC, so a new one that cannot be played has a new offset, however near.
+  const bool has_restarted = usual_age_ && ssrcs_.red != header.ssrc && ssrcs_.blue != header.ssrc;
+  // A receiver that comes later takes this for a sender that is always early, so to follow it would be an echo.
+  has_leapt_ahead_ = has_restarted && *usual_age_ >= 0ns && age < -kPlainlyAhead;
+  const bool can_play = fits(age) || (is_just_early(age) && !has_leapt_ahead_);
+  if (std::chrono::abs(age) >= kOtherOffset || (has_restarted && !can_play)) {
     if (arrival - last_in_step_ < kPatience) return false;
-    return take_exact_offset(header.timestamp, arrival) || estimate_offset(header, arrival);
+    if (take_exact_offset(header.timestamp, arrival)) return true;
+    return has_restarted && !early_since_ && estimate_offset(header.timestamp, arrival);
   }
   last_in_step_ = arrival;
   adrift_since_.reset();
-  ssrc_ = header.ssrc;
+  ssrcs_[leg] = header.ssrc;
   // This near, only an offset that has been given can be told from a delay. The choice must not rest on what this
   // receiver heard earlier, or one that came later would play apart from it.
   if (offset_ == exact_offset(header.timestamp, arrival)) {
@@ -84,34 +101,36 @@ bool ForeignClock::follow_show_time(const wire::RtpHeader& header, ShowTime arri
   } else if (arrival - last_held_ >= kPatience && take_exact_offset(header.timestamp, arrival)) {
     return true;
   }
-  if (offset_ != described_ && offset_ != announced_) return take_exact_offset(header.timestamp, arrival);
+  if (is_estimated()) return take_exact_offset(header.timestamp, arrival);
   note_age(age, arrival);
   return false;
 }
 
 bool ForeignClock::fits(Duration age) const { return age >= 0ns && age <= cadence_.deadline(0, latency_) - ShowTime{}; }
 
-// Every receiver begins with its route's own offset, so that one stands for as long as it plays, even if early.
+// The sender's own word comes first. Then the route's offset stands for as long as it plays, even if early.
 std::optional<std::uint32_t> ForeignClock::exact_offset(std::uint32_t timestamp, ShowTime arrival) const {
-  const Duration age = age_by(*described_, timestamp, arrival);
-  if (fits(age) || is_just_early(age)) return described_;
-  return announced_ && fits(age_by(*announced_, timestamp, arrival)) ? announced_ : std::nullopt;
+  const auto is_borne_out = [&](std::optional<std::uint32_t> offset) {
+    return offset && fits(age_by(*offset, timestamp, arrival));
+  };
+  if (is_borne_out(announced_)) return announced_;
+  if (is_borne_out(described_) || is_just_early(age_by(*described_, timestamp, arrival))) return described_;
+  return is_borne_out(hearsay_) ? hearsay_ : std::nullopt;
 }
 
 bool ForeignClock::take_exact_offset(std::uint32_t timestamp, ShowTime arrival) {
   const std::optional<std::uint32_t> offset = exact_offset(timestamp, arrival);
   // The burst after a stall may seem early by the route's own offset for a moment.
-  if (!offset || (early_since_ && arrival - *early_since_ < kPatience)) return false;
+  if (!offset || offset == offset_ || (early_since_ && arrival - *early_since_ < kPatience)) return false;
   offset_ = offset;
   return true;
 }
 
 // The path is the same after a restart, so the quickest packets are as old as the quickest were before. Each receiver
 // knows its own path, so they all find the same offset, to within the network's jitter.
-bool ForeignClock::estimate_offset(const wire::RtpHeader& header, ShowTime arrival) {
-  if (!usual_age_ || header.ssrc == ssrc_) return false;
-  const std::uint32_t offset = header.timestamp - timestamp_at(cadence_, arrival - *usual_age_);
-  if (!adrift_since_ || std::chrono::abs(age_by(estimate_, header.timestamp, arrival)) >= kOtherOffset) {
+bool ForeignClock::estimate_offset(std::uint32_t timestamp, ShowTime arrival) {
+  const std::uint32_t offset = timestamp - timestamp_at(cadence_, arrival - *usual_age_);
+  if (!adrift_since_ || std::chrono::abs(age_by(estimate_, timestamp, arrival)) >= kOtherOffset) {
     adrift_since_ = arrival;
     estimate_ = offset;
   }

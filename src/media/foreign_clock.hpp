@@ -18,16 +18,30 @@ class ForeignClock {
   ForeignClock(const Stream& stream, Duration latency);
 
   /// Give it every packet. True if this packet caused a slip.
-  bool hear(const wire::RtpHeader& header, ShowTime arrival);
+  bool hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival);
 
   /// A sender with its own clock that is out of step under this one slips at once.
   void set_latency(Duration latency);
 
-  /// True while a sender with its own clock counts its samples at another rate than ours, such as 44.1 kHz.
-  bool has_wrong_rate() const { return rate_.has_wrong_rate(); }
+  /// True while a sender of audio with its own clock has yet to show its sample rate. It must not be played.
+  bool is_being_timed() const {
+    return !described_ && !cadence_.is_video() && rate_.pace() == RateWatch::Pace::unproved;
+  }
 
-  /// Anyone can announce an offset, so it is used only if the described offset has failed and the packets fit this one.
-  void hear_announced(std::uint32_t offset) { announced_ = offset; }
+  /// True while the sender has another sample rate, or another offset that cannot be followed. It must not be played.
+  bool is_not_as_described() const { return rate_.pace() == RateWatch::Pace::wrong || has_leapt_ahead_; }
+
+  /// Whether the offset was worked out from the packets' age, and so holds only in the time in which that was done.
+  bool is_estimated() const {
+    return described_ && offset_ != described_ && offset_ != announced_ && offset_ != hearsay_;
+  }
+
+  /// An announced offset is used only if the packets fit it. Anyone can announce one, so unless it came `from_sender`,
+  /// the described offset must also have failed to play them.
+  void hear_announced(std::uint32_t offset, bool from_sender) { (from_sender ? announced_ : hearsay_) = offset; }
+
+  /// From now on, arrivals are given in a time that is later by `by`.
+  void rebase(Duration by);
 
   /// Of a packet's first sample, or of the picture that is nearest to it.
   SampleTime stamp(std::uint32_t timestamp, ShowTime near) const {
@@ -36,11 +50,11 @@ class ForeignClock {
 
  private:
   bool follow_own_clock(std::uint32_t timestamp, ShowTime arrival);
-  bool follow_show_time(const wire::RtpHeader& header, ShowTime arrival);
+  bool follow_show_time(Leg leg, const wire::RtpHeader& header, ShowTime arrival);
   bool fits(Duration age) const;
   std::optional<std::uint32_t> exact_offset(std::uint32_t timestamp, ShowTime arrival) const;
   bool take_exact_offset(std::uint32_t timestamp, ShowTime arrival);
-  bool estimate_offset(const wire::RtpHeader& header, ShowTime arrival);
+  bool estimate_offset(std::uint32_t timestamp, ShowTime arrival);
   void note_age(Duration age, ShowTime arrival);
 
   /// From the packet's stamp to its arrival, if the stream had this offset.
@@ -51,19 +65,21 @@ class ForeignClock {
   Cadence cadence_;
   Duration latency_;
   std::optional<std::uint32_t> described_;  ///< none for a sender with its own clock
-  std::optional<std::uint32_t> announced_;
+  std::optional<std::uint32_t> announced_;  ///< from the sender's own address
+  std::optional<std::uint32_t> hearsay_;    ///< announced from any other
   std::optional<std::uint32_t> offset_;
   ShowTime last_in_step_;
   std::optional<ShowTime> adrift_since_;
 
-  std::uint32_t ssrc_ = 0;             ///< of the last packet that was in step
-  std::optional<Duration> usual_age_;  ///< the least age in the last whole window
+  PerLeg<std::optional<std::uint32_t>> ssrcs_;  ///< of the last packet that was in step
+  std::optional<Duration> usual_age_;           ///< the least age in the last whole window
   Duration least_age_ = Duration::max();
   std::optional<ShowTime> window_began_;
   std::uint32_t estimate_ = 0;  ///< of a restarted sender's offset, while adrift
 
   ShowTime last_held_;                   ///< when a packet last bore out the offset of a sender on show time
   std::optional<ShowTime> early_since_;  ///< every packet has been just early by the described offset
+  bool has_leapt_ahead_ = false;         ///< the sender was on time, and is early since it restarted
 
   RateWatch rate_;
 };

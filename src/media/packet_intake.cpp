@@ -140,10 +140,14 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
   }
   // A foreign sender on show time says nothing of renumbering. One with its own clock is placed by our count.
   const Duration shift = subscription.stream.dialect->clock_offset ? -clock_.renumbering().total : 0ns;
-  const ShowTime at_sender =
-      clock_.show_time_of(arrived) - subscription.merged.shift_in_use(clock_.now()).value_or(shift);
+  const Duration in_use = subscription.merged.shift_in_use(clock_.now()).value_or(shift);
+  const ForeignClock& theirs = subscription.repacketiser->clock();
+  // The offset may have been estimated for a sender that was on the new time first. The outputs pause, and it is found
+  // again.
+  if (in_use != shift && theirs.is_estimated()) return Verdict::taken;
   const Cadence& cadence = subscription.packetiser.cadence();
-  for (const auto& [packet, content] : subscription.repacketiser->take(leg, datagram.payload, at_sender)) {
+  for (const auto& [packet, content] :
+       subscription.repacketiser->take(leg, datagram.payload, clock_.show_time_of(arrived), in_use)) {
     finish_patch(subscription,
                  packet + cadence.packets_in(std::max(0ns, subscription.merged.alignment().shift() - shift)));
     offer(
@@ -151,6 +155,7 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
         Copy::place(cadence, subscription.merged.latency(), leg, packet, shift, clock_.show_time_of(arrived), content),
         arrived);
   }
+  if (theirs.is_being_timed()) subscription.sources->note_on_trial(leg, arrived);
   subscription.heard.has_same_last_packet.set(subscription.repacketiser->has_same_last_packet());
   if (!subscription.repacketiser->has_wrong_format(leg)) return Verdict::taken;
   refuse(subscription, datagram.payload, arrived);

@@ -1,71 +1,67 @@
-// Times a foreign sender of audio that has its own clock, to find one that counts its samples at another rate.
+// Times a foreign sender of audio that has its own clock, since only its pace shows that it samples at 48 kHz.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
+#include "base/ids.hpp"
 #include "base/time.hpp"
 #include "wire/rtp.hpp"
 
 namespace corvane::media {
 
-/// A packet's bytes agree with its timestamps at any rate, so only their pace tells. An honest sender's pace changes
-/// too, as it stalls and catches up, but it never gets ahead of where it once was. Safe in real time.
+/// A packet's *age* is how much later it came than its timestamp says. At 48 kHz the ages stay level, and at any other
+/// rate they drift. The more a sender jitters, the longer that takes to tell. Safe in real time.
 class RateWatch {
  public:
-  void hear(const wire::RtpHeader& header, ShowTime arrival);
-  void note_slip() { has_slipped_adrift_ = drifts_ != 0; }
+  enum class Pace : std::uint8_t {
+    unproved,  ///< becomes `right` once the ages are level, or `wrong` once they drift
+    right,     ///< becomes `wrong` once they drift, or `unproved` when the sender starts again
+    wrong,     ///< becomes `right` once they have been level for a second
+  };
 
-  bool has_wrong_rate() const;
+  void hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival);
+
+  /// The last packet has caused a slip.
+  void note_slip();
+
+  Pace pace() const { return pace_; }
 
  private:
-  /// A packet's arrival, and how much later that was than its timestamp says, beyond the sender's first packet.
   struct Point {
     ShowTime at;
     Duration age{};
   };
 
-  /// From the quickest packet of one window to that of the next. Bursts and short stalls do not move those.
-  struct Step {
-    Duration time{};
-    Duration drift{};  ///< below zero if the sender is fast
+  /// The range of some packets' ages.
+  struct Spread {
+    Duration least = Duration::max();
+    Duration most = Duration::min();
+    std::size_t count = 0;
+    ShowTime first;
 
-    double slope() const { return seconds(drift) / seconds(time); }
+    /// True if the ages are still level with `point` among them.
+    bool add(Point point);
   };
 
-  class Windows {
-   public:
-    /// Returns a step when `point` begins a new window.
-    std::optional<Step> add(Point point, Duration length);
-    /// Of the last whole window.
-    Duration least_age() const { return before_->age; }
+  void close_window();
+  bool is_level() const;
+  bool drifts(std::size_t windows_in_step) const;
 
-   private:
-    std::optional<ShowTime> began_;
-    Point quickest_;
-    std::optional<Point> before_;
-  };
-
-  void look_for_usual_rate(Step step);
-  void follow_drift(Step step, Duration age);
-
-  std::optional<wire::RtpHeader> last_;
+  Pace pace_ = Pace::unproved;
+  PerLeg<std::optional<std::uint32_t>> ssrcs_;  ///< RFC 7104 lets each leg have its own
+  std::optional<std::uint32_t> last_timestamp_;
   ShowTime began_;
   std::int64_t samples_ = 0;  ///< from the first packet to the last
-  Windows short_;
-  Windows long_;
+  Duration age_{};            ///< of the last packet
+  Duration usual_age_{};      ///< while the pace was last level
+  PerLeg<Spread> spreads_;    ///< of every packet, while the pace is unproved
 
-  Step run_;  ///< the latest short steps that were alike, added up
-  int steps_in_run_ = 0;
-  std::optional<double> usual_slope_;  ///< of the usual rate that it has been found to have
-  bool has_kept_time_ = false;
-
-  int drifts_ = 0;  ///< long steps in a row that were much later than the one before, or if negative earlier
-  int leaps_ = 0;   ///< those in a row that were faster than any sender catches up
-  int steps_without_gain_ = 0;
-  std::optional<Duration> best_age_;  ///< the least in any whole long window
-  Duration lead_{};                   ///< how far the present gain has lowered that. A gentle one counts for less
-  bool has_slipped_adrift_ = false;   ///< during the drifts. A delay that only grows within the latency does no harm
+  ShowTime window_began_;
+  Point quickest_;  ///< of the open window. Bursts and short stalls do not move a window's quickest packet
+  std::array<Point, 32> windows_;  ///< the same of the closed ones, newest first
+  std::size_t closed_ = 0;
 };
 
 }  // namespace corvane::media

@@ -102,7 +102,7 @@ class Receiver {
   void forget_file();
 
   /// A SAP packet, which may give the new offset of a foreign sender that has restarted.
-  void on_announcement(Bytes packet);
+  void on_announcement(const wire::Datagram& datagram);
 
   /// When a packet of `stream` last arrived on `leg`, sound and in time.
   std::optional<LocalTime> last_arrival(const Stream& stream, Leg leg) const;

@@ -1,10 +1,8 @@
 // The streams that a Receiver has joined, and what it tells the player about them.
 #include <algorithm>
 
+#include "media/description.hpp"
 #include "media/receiver.hpp"
-#include "wire/address_text.hpp"
-#include "wire/sap.hpp"
-#include "wire/sdp.hpp"
 
 namespace corvane::media {
 namespace {
@@ -99,18 +97,14 @@ void Receiver::forget_file() {
   publish();
 }
 
-void Receiver::on_announcement(Bytes packet) {
-  const std::string_view text(reinterpret_cast<const char*>(packet.data()), packet.size());
+void Receiver::on_announcement(const wire::Datagram& datagram) {
   for (const auto& [id, joined] : joined_) {
     Subscription* subscription = joined.subscription.get();
-    const Stream& stream = subscription->stream;
-    const wire::Ipv4 group = (stream.flows.red.exists() ? stream.flows.red : stream.flows.blue).group.address;
-    if (!stream.is_foreign_on_show_time() || text.find(dotted(group)) == text.npos) continue;
-    const auto sdp = wire::parse_sap(packet).and_then([](const wire::Sap& sap) { return wire::parse_sdp(sap.sdp); });
-    const auto is_that_group = [&](const wire::SdpPath& path) { return path.group.address == group; };
-    if (!sdp || !sdp->media.clock_offset || std::ranges::none_of(sdp->paths, is_that_group)) continue;
-    player_.steps_.add(
-        [subscription, offset = *sdp->media.clock_offset] { subscription->repacketiser->hear_announced(offset); });
+    const std::optional<std::uint32_t> offset = announced_offset(subscription->stream, datagram.payload);
+    if (!offset) continue;
+    player_.steps_.add([subscription, offset, announcer = datagram.source.address] {
+      subscription->repacketiser->clock().hear_announced(*offset, subscription->sources->has_address(announcer));
+    });
   }
   publish();
 }

@@ -91,13 +91,26 @@ bool Repacketiser::fits(wire::RowSegment segment) const {
          segment.first_pixel + segment.bytes / their_unit_bytes_ * kGroupPixels <= video.width;
 }
 
-std::span<const Repacketiser::Whole> Repacketiser::take(Leg leg, Bytes packet, ShowTime arrival) {
+std::span<const Repacketiser::Whole> Repacketiser::take(Leg leg, Bytes packet, ShowTime arrival, Duration shift) {
   const wire::RtpPacket rtp = *wire::parse_rtp(packet);
-  arrival_ = arrival;
+  if (shift_ != shift) change_shift(shift);
+  arrival_ = arrival - shift;
   completed_.clear();
   if (!is_in_sequence(leg, rtp.header)) return {};
-  if (raster_ || bears_out(leg, rtp)) cut(leg, rtp.header, rtp.payload, arrival);
+  if (raster_ || bears_out(leg, rtp)) cut(leg, rtp.header, rtp.payload, arrival_);
   return completed_;
+}
+
+// Show time has jumped. A time or a packet number that stayed in the old one could hold the stream back for as long.
+void Repacketiser::change_shift(Duration shift) {
+  const Duration jump = shift_.value_or(shift) - shift;
+  shift_ = shift;
+  clock_.rebase(jump);
+  for (const Leg leg : kLegs) proofs_[leg].held_since += jump;
+  newest_ = resume_from_ = 0;
+  latest_ = {};
+  // Packet numbers that are past will come again, with other content.
+  if (jump < -latency_) std::ranges::fill(slots_, Slot{});
 }
 
 // A copy from one timestamp wrap ago has a fresh timestamp, but not the sequence number of the packets around it.
@@ -179,8 +192,8 @@ bool Repacketiser::bears_out(Leg leg, const wire::RtpPacket& rtp) {
 
 void Repacketiser::cut(Leg leg, const wire::RtpHeader& header, Bytes payload, ShowTime arrived) {
   leg_ = leg;
-  if (clock_.hear(header, arrived)) slip(header);
-  if (clock_.has_wrong_rate()) return;
+  if (clock_.hear(leg, header, arrived)) slip(header);
+  if (clock_.is_being_timed() || clock_.is_not_as_described()) return;
   const SampleTime stamp = clock_.stamp(header.timestamp, arrived);
   if (stamp.n < 0) return;
   if (time_of(stamp) > arrived + kMostEarly) return completed_.push_back({cadence_.first_from(stamp)});

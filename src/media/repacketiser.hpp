@@ -47,15 +47,16 @@ class Repacketiser {
   bool is_sound(Bytes packet) const;
 
   /// The packets of ours that a sound one completes on `leg`. They last until the next call.
-  std::span<const Whole> take(Leg leg, Bytes packet, ShowTime arrival);
+  /// They are in the sender's count, which is behind the receiver's count of `arrival` by `shift`.
+  std::span<const Whole> take(Leg leg, Bytes packet, ShowTime arrival, Duration shift);
 
   /// Whether the last packet on `leg` did not follow on from the one before, if both had the route's format, or has
-  /// another sample rate.
-  bool has_wrong_format(Leg leg) const { return proofs_[leg].is_wrong || clock_.has_wrong_rate(); }
+  /// another sample rate or offset.
+  bool has_wrong_format(Leg leg) const { return proofs_[leg].is_wrong || clock_.is_not_as_described(); }
 
   bool has_same_last_packet() const;
 
-  void hear_announced(std::uint32_t clock_offset) { clock_.hear_announced(clock_offset); }
+  ForeignClock& clock() { return clock_; }
 
  private:
   static constexpr std::size_t kRecent = 32;
@@ -84,6 +85,7 @@ class Repacketiser {
     FormatProof proof;
   };
 
+  void change_shift(Duration shift);
   bool is_in_sequence(Leg leg, const wire::RtpHeader& header);
   bool follows(const FormatProof& proof, const wire::RtpHeader& next) const;
   void release_if_followed(Leg leg, const wire::RtpHeader& next);
@@ -103,6 +105,7 @@ class Repacketiser {
   Cadence cadence_;
   std::optional<Raster> raster_;
   ForeignClock clock_;
+  std::optional<Duration> shift_;  ///< of the last packet
   std::size_t their_unit_bytes_ = 0;
   std::size_t our_unit_bytes_ = 0;
   std::size_t slot_bytes_ = 0;

@@ -42,6 +42,12 @@ bool SourceFilter::takes(const Packet& packet, const Arrivals& playable) {
   return chosen_[packet.leg] == packet.source;
 }
 
+bool SourceFilter::has_address(wire::Ipv4 address) const {
+  return address != wire::Ipv4{} && std::ranges::any_of(kLegs, [&](Leg leg) {
+           return fixed_[leg] == address || (chosen_[leg] && chosen_[leg]->address == address);
+         });
+}
+
 LocalTime SourceFilter::last_heard(Leg leg, const Arrivals& playable) const {
   return std::max(chosen_at_[leg], playable[leg].value_or(chosen_at_[leg]));
 }

@@ -46,6 +46,12 @@ class SourceFilter {
 
   bool is_chosen(Leg leg, const Source& source) const { return chosen_[leg] == source; }
 
+  /// Whether the sender has that address on either leg.
+  bool has_address(wire::Ipv4 address) const;
+
+  /// The chosen source is heard, and cannot be played until it has been timed. No rival may take its place meanwhile.
+  void note_on_trial(Leg leg, LocalTime now) { chosen_at_[leg] = now; }
+
  private:
   /// A packet that waits to be compared with the other leg's copy.
   struct Probe {

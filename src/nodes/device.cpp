@@ -197,7 +197,7 @@ void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arri
     at_ease_ = false;
     return is_latency_notice(datagram.payload) ? hear_notice(datagram) : keeper_->on_datagram(leg, datagram);
   }
-  if (datagram.destination == wire::kSapGroup) return receiver_.on_announcement(datagram.payload);
+  if (datagram.destination == wire::kSapGroup) return receiver_.on_announcement(datagram);
 
   if (platform_.media_thread) return platform_.reporter.discarded(port_of(leg), platform::Discard::unwanted);
   begin_turn();
