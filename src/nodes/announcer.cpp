@@ -94,6 +94,8 @@ bool Announcer::revise(ShowTime time) {
   for (Session& session : sessions_) {
     if (session.deletions_left || std::ranges::count(fresh, id_of(session), id_of) > 0) continue;
     session.withdraw();
+    // A stream that goes on under a new origin is soon announced, and the old address may be another host's by then.
+    if (session.sdp.origin != origin_) session.deletions_left = 1;
     has_news = true;
   }
   for (Session& session : fresh) {

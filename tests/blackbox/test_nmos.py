@@ -641,6 +641,14 @@ def test_a_foreign_sdp_with_one_leg_is_routed_and_is_not_acknowledged_while_noth
     assert client.active("wedge-3:5")["master_enable"] is False
 
 
+@pytest.mark.parametrize("sources", [["10.1.0.98", "10.2.0.98"], ["10.1.0.98"]], ids=["separate sources", "sent twice"])
+def test_one_section_with_two_copies_is_staged_on_both_legs(room, sources):
+    _, _, client = room
+    copies = f"a=source-filter: incl IN IP4 239.69.0.1 {' '.join(sources)}\na=ssrc-group:DUP 7 8\n"
+    staged = client.patch("wedge-3:5", {"transport_file": {"type": "application/sdp", "data": FOREIGN + copies}}).json
+    assert [(leg["source_ip"], leg["rtp_enabled"]) for leg in staged["transport_params"]] == [(sources[0], True), (sources[-1], True)]
+
+
 def test_each_output_is_a_display_or_an_audio_channel_as_its_device_says(tmp_path):
     screen = '{ name = "mixed", kind = "amplifier", switch = "core", outputs = 2, displays = 1, first_display = 2 },'
     show = as_file(show_file(tmp_path).read_text().replace("device = [", "device = [" + screen), tmp_path / "mixed.toml")
