@@ -50,6 +50,6 @@ def test_our_sdp_names_its_sender_and_has_a_new_version_only_when_it_changes(hal
     before = origin()
     hall.pace.sleep(0.1)
     assert origin() == before
-    plant.show.write_text(plant.show.read_text().replace("239.1.0.1", "239.1.0.9"))
+    plant.show.write_text(plant.show.read_text().replace('name = "music"', 'name = "band", was = "music"'))
     assert plant.ask("show", "apply", plant.show, "--wait", 30).returncode == 0
     assert int(origin()[2]) > int(before[2])

@@ -18,6 +18,8 @@ from sound import assert_played, assert_unbroken, write_noise
 FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "warning", "-y")
 FROM_SDP = ("-protocol_whitelist", "file,udp,rtp", "-buffer_size", "4000000", "-i")
 
+TIMED_S = 1  # ffmpeg is silent until its pace is proved
+
 WIDTH, HEIGHT = 128, 72
 PICTURE_BYTES = WIDTH * HEIGHT * 5 // 2
 
@@ -129,7 +131,7 @@ def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a
     plant.patch("lone", "amp:7", "--sdp", lone)
     plant.patch("laptop", "amp:1", "--sdp", await_sdp(hall.pace, written))
     plant.patch("dj", "amp:3", "--sap")
-    hall.pace.sleep(3)
+    hall.pace.sleep(TIMED_S + 3)
     routes = json.loads(plant.ask("route", "list", "--json").stdout)["routes"]
     assert [route["standing"] for route in routes] == ["unprotected", "unprotected", "acknowledged", "unprotected"]
     assert all("has its own clock" in route["reason"] for route in routes)
@@ -143,7 +145,7 @@ def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a
     plant.controller.process.kill()
     plant.start_amp()
     plant.amp.await_line("plays a foreign stream", times=4)
-    hall.pace.sleep(1.5)
+    hall.pace.sleep(TIMED_S + 1.5)
     assert_all_were_heard(seconds=1)
 
 

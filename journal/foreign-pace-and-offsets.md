@@ -1,0 +1,37 @@
+# When a foreign sender may be heard
+
+**Problem.** A sender with its own clock at 44.1 kHz sounded for 0.4 s, and one at 50 kHz for 2 minutes. A sender on show time that restarted with a near offset
+played late or not at all. After a stock leader's reboot, a stream could stay silent for as long as the leader's former uptime.
+
+## The pace
+
+`RateWatch` played a sender until it was shown wrong, by a list of usual rates and a budget for catching up. It now plays none until it is shown right, and both are gone.
+
+| Rule | Why |
+|---|---|
+| Every packet's age is level within 1% for 40 ms | Hardware and GStreamer are then proved inside the 100 ms for which a patch waits, so they start with no gap. |
+| Or the quickest packets of the first five 100 ms windows are | ffmpeg sleeps in steps of 10 ms. Four windows were considered: 50 kHz drifts 12.5 ms in them, and 10 ms of that can hide. |
+| Or those of any later ten or more | Each window is another try, so chance needs a higher bar. |
+| Three like steps of drift take the proof away | One stall makes one step. Steps of one window count only at a slip, since a busy host can make three. |
+| A slip of over 250 ms takes it away too | A pause and then 50 kHz is, packet for packet, a stall that is made up at 4%. |
+
+`RateWatch.JitterNeitherHidesAnotherRateNorSilencesTheRightOne` runs 200 seeds at each of 1, 10 and 30 ms of jitter. None of five wrong rates is ever taken, and 48 kHz is never doubted once taken.
+
+**Cost.** Every such sender loses its first 40 ms, and ffmpeg 0.5 s. One that is first heard while it catches up is silent until it has. That undoes
+[an earlier fix](bug-catching-up-at-4-percent-is-silenced.md), which chose sound where the two cases look alike. A sender that goes to 50 kHz after a pause of under 250 ms,
+with the same SSRC and unbroken timestamps, still sounds until it has made up the pause: 6 s at most. Silencing that would cost ffmpeg twenty times each short stall.
+
+## The offset
+
+- The sender's own announcement now outranks the route's offset. [An earlier try](bug-announcement-moves-a-playing-foreign-route.md) let anyone move a route. It had not looked at who announced.
+- A new SSRC whose packets cannot be played gets an estimated offset, however near. A delay does not change the SSRC.
+- `Repacketiser` kept times and packet numbers in the sender's count, and they stayed behind when show time jumped. They now move with it.
+- An estimate that was made before the jump left the output "out of place" for good. It is now dropped, at the cost of a 150 ms pause.
+
+## Two runs that look alike
+
+In one, the sender restarted 100 ms ahead before the receiver listened, and announces nothing. In the other it sends 100 ms early, as software senders may.
+Every packet is the same. Silence in both would end the second, which 0.1.0 documents and plays, so that receiver plays by the route's offset.
+
+A receiver that did hear the restart could follow it, but would then be 100 ms from that other receiver for good. So it falls silent and says why, and there is no echo.
+If the sender does announce, the two are apart from the late receiver's start until the next announcement.
