@@ -53,6 +53,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [native-world](native-world.md) | On real interfaces a node uses kernel sockets, and never steers a clock of the machine. |
 | [native-receiver](native-receiver.md) | Media comes in through packet rings. The races against GStreamer and ptp4l. |
 | [native-rehearsal](native-rehearsal.md) | Frames stay in the kernel until a fault diverts them to the rig's own fault code. It found joins that were never repeated. |
+| [packet-tags](packet-tags.md) | SipHash in a pair of CSRCs, which others step over, demanded from the first good one on. |
 | [foreign-pace-and-offsets](foreign-pace-and-offsets.md) | A sender is silent until its pace is proved, and its own announcement outranks its route's offset. |
 | [others-sdp-and-sap](others-sdp-and-sap.md) | Where real gear makes us part from the RFCs. |
 | [foreign-streams](foreign-streams.md) | They are recut into our packets before the merge, and slip rather than being resampled. |

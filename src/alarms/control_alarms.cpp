@@ -48,7 +48,7 @@ Wording wording_of(Kind kind) {
               "Find what else sends to that stream's group, and switch it off or give it another group."};
     case Kind::forged:
       return {"forged", Cause::duplicate, "Copies of one media packet have differed at {}",
-              "One of them was forged, and may have been played.",
+              "One of them was forged, or lacked its sender's tag. In a plant without keys it may have been played.",
               "Find what sends from that stream's addresses, and turn on source guard at the edge ports."};
     case Kind::input:
       return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",

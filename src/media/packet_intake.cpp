@@ -50,13 +50,18 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
 [[gnu::always_inline]] inline Verdict PacketIntake::take(Subscription& subscription, Leg leg,
                                                          const wire::Datagram& datagram, LocalTime arrived) {
   const auto opened = subscription.packetiser.open(datagram.payload);
-  if (!opened || (opened->ssrc ^ rules_.plant_id) != subscription.packetiser.ssrc() ||
-      !(opened->extension.empty() && has_no_fingerprint(datagram.payload)
+  if (!opened || (opened->ssrc ^ rules_.plant_id) != subscription.packetiser.ssrc()) [[unlikely]] {
+    refuse(subscription, datagram.payload, arrived);
+    return opened ? Verdict::unwanted : Verdict::malformed;
+  }
+  if (rules_.tag_keys.count > 0 && !passes_tag_check(subscription, datagram.payload, opened->content, arrived))
+    return Verdict::unwanted;
+  if (!(opened->extension.empty() && has_no_fingerprint(datagram.payload)
             ? subscription.name.takes_plain_packets()
             : subscription.name.takes({rules_.names, datagram.payload, opened->extension, clock_.local_now()})) ||
       (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived, actions_))) [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
-    return opened ? Verdict::unwanted : Verdict::malformed;
+    return Verdict::unwanted;
   }
   if (!clock_.is_set()) {
     subscription.note_arrival(leg, arrived);
@@ -69,6 +74,10 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   if (at_sender < ShowTime{} || at_sender > kLastCount) return Verdict::malformed;
   const auto packet = cadence.packet_at(cadence.moved(opened->place, -opened->renumbering.total), at_sender);
   if (!packet) return Verdict::malformed;
+  // A packet that is too far off to be played may be from another time, and so have been given the wrong number.
+  if (subscription.tags.is_demanded() && subscription.tags.is_replayed_at(cadence.stamp(*packet)) &&
+      abs(time_of(cadence.stamp(*packet)) - at_sender) < 2 * kLongestLatency) [[unlikely]]
+    return Verdict::malformed;
   const auto sequence_offset = static_cast<std::uint16_t>(opened->sequence - *packet);
   Duration senders_latency{};
   if (!opened->extension.empty() || !latency_.is_agreed(sequence_offset)) [[unlikely]] {
@@ -85,7 +94,8 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   if (copy.margin > -kSettleAfter && !copy.is_stray(clock_.now()) &&
       !subscription.copies.agrees(leg, *packet, copy.content, arrived)) [[unlikely]]
     actions_.copies_differ(subscription.stream);
-  if (subscription.copies.is_distrusted(leg, arrived, subscription.last_arrival)) [[unlikely]] {
+  if (subscription.copies.is_distrusted(leg, arrived, subscription.last_arrival) && !subscription.tags.is_demanded())
+      [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
     return Verdict::unwanted;
   }
@@ -103,6 +113,15 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
     copy.shares_time = may_share_founding(opened->renumbering, opened->sequence);
   offer(subscription, copy, arrived);
   return Verdict::taken;
+}
+
+bool PacketIntake::passes_tag_check(Subscription& subscription, Bytes packet, Bytes content, LocalTime arrived) {
+  const TagCheck::Verdict verdict = subscription.tags.check(rules_.tag_keys, packet, content, arrived);
+  if (verdict == TagCheck::Verdict::forged) {
+    actions_.copies_differ(subscription.stream);
+    refuse(subscription, packet, arrived);
+  }
+  return verdict == TagCheck::Verdict::passed;
 }
 
 // Times that have only drifted apart count as one. A sender that has drifted looks just like packets that are slow, and
@@ -177,7 +196,9 @@ void PacketIntake::finish_patch(const Subscription& subscription, PacketNumber p
     in_time = begins_in_old_place ? stream.offer_in_old_place(copy, *subscription.settled_shift, clock_.now())
                                   : stream.offer(copy, clock_.now());
   }
-  if (in_time) subscription.note_arrival(copy.leg, arrived);
+  if (!in_time) return;
+  subscription.note_arrival(copy.leg, arrived);
+  if (subscription.tags.is_demanded()) subscription.tags.note_played();
 }
 
 }  // namespace corvane::media

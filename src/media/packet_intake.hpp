@@ -14,6 +14,7 @@ enum class Verdict : std::uint8_t { taken, malformed, unwanted };
 
 /// What control has settled about the packets of every stream.
 struct IntakeRules {
+  TagKeys tag_keys;
   std::uint32_t plant_id = 0;  ///< the SSRCs of the show's own streams differ from ssrc_of() by these bits
   NameRules names;
 };
@@ -32,6 +33,7 @@ class PacketIntake {
  private:
   Verdict take(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   Verdict take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  bool passes_tag_check(Subscription& subscription, Bytes packet, Bytes content, LocalTime arrived);
   Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
   bool may_share_founding(const Renumbering& sender, std::uint16_t sequence) const;
   void refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;

@@ -93,6 +93,7 @@ class Receiver {
 
   /// See IntakeRules.
   void set_plant_id(std::uint32_t plant_id);
+  void set_tag_keys(const TagKeys& keys);
 
   /// What this device calls the streams. One that is not listed has its first name, on a controller's word.
   /// For the rest, see NameRules and NameCheck.

@@ -64,6 +64,11 @@ void Receiver::publish_rules() {
   publish();
 }
 
+void Receiver::set_tag_keys(const TagKeys& keys) {
+  rules_.tag_keys = keys;
+  publish_rules();
+}
+
 void Receiver::set_plant_id(std::uint32_t plant_id) {
   rules_.plant_id = plant_id;
   publish_rules();

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "media/packet_tag.hpp"
 #include "media/packetiser.hpp"
 #include "media/stream.hpp"
 
@@ -44,6 +45,16 @@ class Sender {
     speed_ = 1 + std::max(kSpareShare, kSpareBitsPerSecond / bits_per_second);
   }
 
+  void set_tag_keys(const TagKeys& keys) {
+    tag_keys_ = keys;
+    info_.packet_tags = has_room_for_tags(packetiser_) ? keys.count : 0;
+  }
+
+  /// Completes a packet that has its content.
+  void sign(PacketNumber packet, MutableBytes bytes) const {
+    if (info_.packet_tags > 0) write_tags(tag_keys_, packetiser_.cadence().stamp(packet), bytes);
+  }
+
   void set_tags(const SourceTags& tags) { info_.tags = tags; }
   void set_fingerprints(const Fingerprints& fingerprints) { info_.fingerprints = fingerprints; }
 
@@ -54,6 +65,7 @@ class Sender {
     latency_ = described.latency_;
     info_ = described.info_;
     info_.is_first = is_first;
+    tag_keys_ = described.tag_keys_;
     head_start_ = described.head_start_;
     speed_ = described.speed_;
   }
@@ -163,6 +175,7 @@ class Sender {
   double speed_ = 1;          ///< at which it catches up after that
   bool has_skipped_ = false;  ///< and has not caught up since
   Duration spent_{};          ///< of the head start
+  TagKeys tag_keys_;
 };
 
 }  // namespace corvane::media

@@ -39,7 +39,7 @@ constexpr std::int64_t samples_meant_by(std::int64_t offset) {
 
 /// What follows the fixed header.
 struct Additions {
-  std::array<std::uint32_t, 15> sources{};
+  std::array<std::uint32_t, 15 + 2 * kMostPacketTags> sources{};
   std::uint8_t source_count = 0;
   wire::RtpElements elements;
 
@@ -62,6 +62,7 @@ Additions in_full(const SenderInfo& info, const Renumbering& renumbering, std::u
   for (std::size_t each = 0; each < generations; ++each) {
     for (const Leg leg : kLegs) full.add_source(info.tags.by_generation[(packet + each) % info.tags.generations][leg]);
   }
+  for (int each = 0; each < 2 * info.packet_tags; ++each) full.add_source(0);
   const std::size_t fingerprints = info.fingerprints.count == 0 ? 0 : in_turn ? 1 : info.fingerprints.count | 1;
   for (std::size_t each = 0; each < fingerprints; ++each)
     full.add_source(fingerprint_for(info.fingerprints, packet + each));
@@ -102,7 +103,8 @@ Additions compacted(const SenderInfo& info, const Renumbering& renumbering, std:
 MutableBytes write_info(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, std::size_t room,
                         MutableBytes buffer) {
   Additions added = in_full(info, renumbering, packet, false);
-  if (added.bytes() > room) added = in_full(info, renumbering, packet, true);
+  if (added.bytes() > room || added.source_count > kLongestSourceList / 4)
+    added = in_full(info, renumbering, packet, true);
   if (added.bytes() > room) added = compacted(info, renumbering, packet);
   if (added.bytes() > room && renumbering.age) {
     Renumbering ageless = renumbering;

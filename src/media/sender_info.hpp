@@ -48,6 +48,10 @@ std::optional<SaidFingerprint> fingerprint_in(Bytes packet, Bytes extension, std
 /// True if fingerprint_in() need not be asked about a packet that has no extension.
 inline bool has_no_fingerprint(Bytes packet) { return (packet[0] & 1) == 0; }
 
+/// See media/packet_tag.hpp.
+inline constexpr std::size_t kPacketTagSize = 8;
+inline constexpr std::size_t kMostPacketTags = 3;
+
 struct SenderInfo {
   /// RFC 3550 leaves the first sequence number to the sender. This is the latency when the sender began, or
   /// zero if that does not fit.
@@ -56,12 +60,15 @@ struct SenderInfo {
   std::optional<Uid> name{};   ///< if the stream has been renamed
   bool reused = false;
   bool is_displaced = false;
-  std::uint32_t plant_id = 0;  ///< the bits that are flipped in the SSRC
-  bool is_first = false;       ///< nothing has been sent before it
+  std::uint32_t plant_id = 0;    ///< the bits that are flipped in the SSRC
+  bool is_first = false;         ///< nothing has been sent before it
+  std::uint8_t packet_tags = 0;  ///< for each, a pair of zeros follows the source tags, for write_tags() to fill in
   SourceTags tags{};
   Fingerprints fingerprints{};
 
-  bool is_plain() const { return elements.empty() && !name && tags.generations + fingerprints.count == 0; }
+  bool is_plain() const {
+    return elements.empty() && !name && tags.generations + packet_tags + fingerprints.count == 0;
+  }
 };
 
 /// The most bytes that write_info() adds. Only a sender whose addresses the show does not fix has sources to list.

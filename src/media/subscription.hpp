@@ -8,6 +8,7 @@
 #include "media/copy_check.hpp"
 #include "media/merged_stream.hpp"
 #include "media/name_check.hpp"
+#include "media/packet_tag.hpp"
 #include "media/packetiser.hpp"
 #include "media/repacketiser.hpp"
 #include "media/source_filter.hpp"
@@ -20,6 +21,7 @@ struct Subscription {
       : repacketiser(joined.dialect ? std::make_unique<Repacketiser>(joined, latency) : nullptr),
         sources(has_one_sender(joined) ? nullptr : std::make_unique<SourceFilter>(joined, latency)),
         packetiser(joined),
+        tags(packetiser),
         copies(packetiser.cadence(), latency),
         merged(joined, latency),
         stream(joined) {}
@@ -45,6 +47,7 @@ struct Subscription {
   std::unique_ptr<Repacketiser> repacketiser;  ///< of a foreign stream
   std::unique_ptr<SourceFilter> sources;
   Packetiser packetiser;
+  TagCheck tags;
   CopyCheck copies;
   PerLeg<std::optional<LocalTime>> last_arrival;
   Heard heard;

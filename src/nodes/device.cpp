@@ -127,7 +127,10 @@ bool Device::follow_keys() {
       platform_.keys.revision(), {network_.address(Leg::red), network_.address(Leg::blue)}, has_earlier_builds_};
   if (std::exchange(key_state_, state) == state) return false;
   const routing::Keyring& ring = platform_.keys.ring();
+  const media::TagKeys tag_keys = packet_tag_keys(ring);
+  receiver_.set_tag_keys(tag_keys);
   for (auto& [sender, port, dscp] : senders_) {
+    sender.set_tag_keys(tag_keys);
     sender.set_tags(source_tags(ring, sender.stream(), state.addresses));
     port.reset();
     if (sender.stream().flows.red.source == wire::Ipv4{}) port = media::pairing_port(state.addresses);

@@ -104,6 +104,7 @@ ShowTime MediaEngine::send_due(Sending& sending, ShowTime now) {
       sender.leave_out();
       continue;
     }
+    sender.sign(*packet, MutableBytes(buffer).first(blank.packet.size()));
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = stream.flows[leg].group;
       platform_.send(leg, {{.port = port.value_or(group.port)}, group, dscp, blank.packet});

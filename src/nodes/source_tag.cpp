@@ -32,6 +32,16 @@ media::SourceTags source_tags(const routing::Keyring& ring, const media::Stream&
   return tags;
 }
 
+media::TagKeys packet_tag_keys(const routing::Keyring& ring) {
+  media::TagKeys keys;
+  const std::size_t held = ring.is_secret() ? ring.generations.size() : 0;
+  // The oldest is the one that every box has. A device that was given the show's own file may hold more than a box
+  // does.
+  for (; keys.count < std::min(held, keys.all.size()); ++keys.count)
+    keys.all[keys.count] = routing::derive_key(ring.generations[(held - keys.count) % held].plant, "packet tag");
+  return keys;
+}
+
 bool SourceKeys::admit(const media::Stream& stream, Leg leg, wire::Ipv4 address,
                        std::optional<std::uint32_t> tag) const {
   if (generations.empty() || !needs_tag(stream, leg)) return true;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "media/packet_tag.hpp"
 #include "media/sender_info.hpp"
 #include "media/stream.hpp"
 #include "routing/keyring.hpp"
@@ -13,6 +14,9 @@ namespace corvane::nodes {
 /// For each of the ring's newest generations. None if the plant has no keys, or the show fixes both addresses.
 media::SourceTags source_tags(const routing::Keyring& ring, const media::Stream& stream,
                               const PerLeg<wire::Ipv4>& addresses);
+
+/// Those of the tags over each packet's content. None if the plant has no keys.
+media::TagKeys packet_tag_keys(const routing::Keyring& ring);
 
 /// The keys that a receiver checks tags with. With none, it asks for no tag.
 struct SourceKeys {

@@ -33,12 +33,15 @@ def sdp_by_hand(media, rtpmap, *groups, more=""):
 
 
 class Plant:
-    def __init__(self, hall, stream=MUSIC, displays=range(0)):
+    def __init__(self, hall, stream=MUSIC, displays=range(0), keys=False):
         self.hall, self.folder, self.pace = hall, hall.folder, hall.pace
         gear = GEAR.replace("outputs = 8", f"outputs = 8, first_display = {displays.start or 1}, displays = {len(displays)}")
         self.show = as_file(self.pace.show(gear) + f'stream = [{{ from = "box", {stream} }}]', hall.folder / "show.toml")
         self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
         self.guest = self.add_guest("guest", 99)
+        self.key = ("--key", self.folder / "show.key") if keys else ()
+        if keys:
+            hall.run(CORVANE, "key", "new", self.key[1], check=True)
 
     def add_guest(self, name, host_number):
         guest = self.hall.add_machine(name, host_number)
@@ -46,16 +49,16 @@ class Plant:
         return guest
 
     def start(self):
-        self.machines["gm"].start_node("grandmaster", self.show)
+        self.machines["gm"].start_node("grandmaster", self.show, *self.key)
         store = ("--store", self.folder / "control.db", "--api", API)
-        self.controller = self.machines["control"].start_node("controller", self.show, *store)
-        self.box = self.machines["box"].start_node("device", self.show)
+        self.controller = self.machines["control"].start_node("controller", self.show, *store, *self.key)
+        self.box = self.machines["box"].start_node("device", self.show, *self.key)
         self.start_amp()
         self.controller.await_that(lambda: self.ask("route", "list").returncode == 0)
 
     def start_amp(self):
         keeping = ("--listen", self.folder, "--disk", self.folder / "amp.disk")
-        self.amp = self.machines["amp"].start_node("device", self.show, *keeping)
+        self.amp = self.machines["amp"].start_node("device", self.show, *keeping, *self.key)
         self.amp.await_line("grandmaster gm")
 
     def ask(self, *command):

@@ -43,8 +43,8 @@ def test_every_name_that_is_listed_can_be_routed_whole_or_by_channel(hall):
 def test_our_sdp_names_its_sender_and_has_a_new_version_only_when_it_changes(hall):
     plant = started(hall)
 
-    def origin():
-        return plant.ask("stream", "sdp", "music").stdout.splitlines()[1].split()
+    def origin(name="music"):
+        return plant.ask("stream", "sdp", name).stdout.splitlines()[1].split()
 
     hall.pace.wait_for(lambda: origin()[5] == "10.1.0.5", 30, origin)
     before = origin()
@@ -52,4 +52,4 @@ def test_our_sdp_names_its_sender_and_has_a_new_version_only_when_it_changes(hal
     assert origin() == before
     plant.show.write_text(plant.show.read_text().replace('name = "music"', 'name = "band", was = "music"'))
     assert plant.ask("show", "apply", plant.show, "--wait", 30).returncode == 0
-    assert int(origin()[2]) > int(before[2])
+    assert int(origin("band")[2]) > int(before[2])

@@ -103,6 +103,18 @@ def test_gstreamer_plays_our_audio_bit_exact_from_our_sdp_also_when_it_loses_red
 
 
 @at_real_limits
+def test_ffmpeg_and_gstreamer_step_over_the_tags_of_a_plant_with_keys(hall):
+    noise = write_noise(hall.folder / "music.wav")
+    plant = Plant(hall, keys=True)
+    plant.start()
+    sdp, file = plant.save_sdp("music"), hall.folder / "gst"
+    big_endian = await_recording(start_gstreamer(plant, sdp, "rtpL24depay", file), file, 48_000 * 6)
+    assert_unbroken(big_endian.reshape(-1, 2, 3)[..., ::-1], noise, seconds=1)
+    await_end(plant.guest.start(*FFMPEG, *FROM_SDP, sdp, "-map", "0:0", "-t", "1", "-f", "s24le", hall.folder / "ffmpeg"))
+    assert_unbroken(np.fromfile(hall.folder / "ffmpeg", np.uint8).reshape(-1, 2, 3), noise, seconds=0.99)
+
+
+@at_real_limits
 def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a_power_cut(hall):
     write_noise(hall.folder / "music.wav")
     deep = write_noise(hall.folder / "24.wav", frames=40 * 48_000)

@@ -129,9 +129,9 @@ def test_a_stream_is_not_forged_from_any_address_but_its_senders(hall):
 
 
 @at_paces("deadlines")
-def test_a_stream_that_is_forged_from_its_senders_address_raises_an_alarm_and_plays_from_the_other_network(hall):
+def test_a_stream_that_is_forged_from_its_senders_address_raises_an_alarm_and_is_never_played(hall):
     plant = Plant(hall)
     plant.intruder.start(sys.executable, "-c", FORGER, "10.2.0.99", "10.1.0.5")
     plant.controller.await_that(lambda: "Copies of one media packet have differed" in plant.ask("status").stdout, seconds=10)
     hall.pace.sleep(4)
-    assert_unbroken(plant.heard()[-2 * 48_000 :], plant.noise, seconds=1.5)
+    assert_unbroken(plant.heard(), plant.noise, seconds=4)

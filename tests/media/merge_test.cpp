@@ -320,16 +320,6 @@ TEST(Merge, ALegThatBringsTwoDifferentCopiesIsNotPlayedWhileTheOtherLegWorks) {
   EXPECT_THAT(bench.gaps, IsEmpty());
 }
 
-// An open bug, which needs signed media: see journal/bug-forged-copy-raised-no-alarm.md.
-TEST(Merge, DISABLED_AForgedCopyThatComesFirstIsNotPlayed) {
-  ReceiverBench bench;
-  bench.arrive_on_both(0, 100);
-  bench.deliver(bench.sent(50), Leg::red, bench.route.stream, forged(bench, 50));
-  bench.finish(100);
-  for (const auto& block : bench.handed)
-    EXPECT_NE(block.content.back(), forged(bench, block.packet - bench.origin).back());
-}
-
 TEST(Merge, ASenderThatRestartsIntoPacketNumbersThatItHasUsedIsNoForger) {
   ReceiverBench bench;
   // In its first life it has been renumbered, and its count is 400 ms ahead. Only red brings that life.

@@ -1,0 +1,34 @@
+// What a packet's tag costs its sender, and a receiver that gets it on both legs.
+#include <benchmark/benchmark.h>
+
+#include "base/assert.hpp"
+#include "media/sender.hpp"
+
+namespace corvane::media {
+namespace {
+
+constexpr TagKeys kKeys{.count = 1};
+
+void tag(benchmark::State& state, Format format, bool is_checked) {
+  Sender sender({0, format}, 4ms);
+  sender.set_tag_keys(kKeys);
+  TagCheck check(sender.packetiser());
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
+  PacketNumber packet = 0;
+  for (auto _ : state) {
+    const auto blank = sender.packetiser().begin(++packet, buffer, {}, sender.info());
+    sender.sign(packet, MutableBytes(buffer).first(blank.packet.size()));
+    for (int copy = 0; is_checked && copy < 2; ++copy) {
+      CORVANE_ASSERT(check.check(kKeys, blank.packet, blank.content, {}) == TagCheck::Verdict::passed);
+      check.note_played();
+    }
+  }
+}
+
+BENCHMARK_CAPTURE(tag, stereo_signed, audio_format(2), false);
+BENCHMARK_CAPTURE(tag, stereo_signed_and_checked, audio_format(2), true);
+BENCHMARK_CAPTURE(tag, wide_signed, audio_format(64), false);
+BENCHMARK_CAPTURE(tag, wide_signed_and_checked, audio_format(64), true);
+
+}  // namespace
+}  // namespace corvane::media

@@ -1,0 +1,43 @@
+# A tag on each packet
+
+**Problem.** [A forged packet that came first was played](bug-forged-copy-raised-no-alarm.md). Others' receivers and 0.1.0's must go on playing our packets, and ours those of 0.1.0.
+
+## The MAC
+
+Nanoseconds for one call, the best of nine runs of 5,000, on one core of a shared AMD EPYC, with Debian 12's libraries.
+
+| | 156 bytes | 300 | 1,164 | 1,452 |
+|---|---|---|---|---|
+| **SipHash-2-4** (libsodium) | 57 | 100 | 362 | 449 |
+| Poly1305, with SipHash over its result | 103 | 135 | 331 | 393 |
+| AES-256-GMAC (libsodium) | 82 | 119 | 287 | 360 |
+| AES-128-GMAC (OpenSSL) | 176 | 186 | 274 | 308 |
+| ChaCha20-Poly1305 | 273 | 290 | 493 | 556 |
+| keyed BLAKE2b | 592 | 786 | 2,109 | 2,500 |
+| HMAC-SHA-512-256 | 1,160 | 1,345 | 2,691 | 3,072 |
+| XXH3, which is no MAC | 12 | 25 | 74 | 86 |
+
+GMAC is up to a third faster on large packets, but one repeated nonce gives its key away, and a sender that restarts may use its packet numbers again.
+libsodium's also needs x86's AES instructions. SipHash needs neither, and wins on small packets.
+
+In place (`micro_bench --benchmark_filter=^tag`, median of five), writing the headers and signing takes 138 ns for stereo and 470 ns for 64 channels. Checking both legs' copies takes 165 and 391 ns.
+So a stream of 64 channels costs its receiver 0.3% of a core, and 1080p50 would cost about 9%. During a change of keys a sender signs up to three times. A plant without keys computes nothing.
+
+## Where it goes
+
+| Place | Against it |
+|---|---|
+| A header extension | PipeWire 0.3.65 cannot step over one. |
+| SRTP's trailer | Others would take it for samples. |
+| **Two CSRCs** | Nothing. 0.1.0 reads the first pairs as source tags and an odd count as fingerprints, so the pair goes between them. |
+
+One CSRC's 32 bits would let a forger at line rate through a few times a day. Admission reserves nothing more for tags: the usual 8 bytes lie within its allowance for longer headers, unless that is all in use.
+
+## Who must have one
+
+The first idea was that the controller says when every device has tags. One absent box would then put them off for all. A receiver now learns it from the stream itself.
+
+**Two runs look alike.** In one a sender of 0.1.0 sends. In the other the sender is off, and a forger sends the same bytes from its address. The first must play, so a receiver that has had no good tag plays both.
+Once it has had one, it plays neither.
+
+A packet with 1,440 bytes of audio has 20 to spare, and a renumbered sender needs all of those. Such streams have no tags.

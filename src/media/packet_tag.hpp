@@ -1,0 +1,75 @@
+// The tag by which a packet of the show's own streams proves that a holder of the plant's keys sent it.
+//
+// A tag is a pair of contributing sources, which any RTP receiver steps over. docs/media.md gives the layout, and
+// journal/packet-tags.md the reasons and the cost.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+#include "media/packetiser.hpp"
+
+namespace corvane::media {
+
+/// One for each generation of the plant's keys that a device holds. A plant without keys has none.
+struct TagKeys {
+  using Key = std::array<std::uint8_t, 32>;
+
+  std::array<Key, kMostPacketTags> all{};
+  std::uint8_t count = 0;
+};
+
+/// Whether the stream's packets have room for tags beside the longest header. Both ends know this from the format.
+bool has_room_for_tags(const Packetiser& packetiser);
+
+/// Fills in the tags that SenderInfo::packet_tags has left room for, once the packet has its content.
+void write_tags(const TagKeys& keys, SampleTime stamp, MutableBytes packet);
+
+/// A receiver's check of one stream's tags. Version 0.1.0 sends none, so they are demanded from the first good one on.
+/// Safe in real time, once it is made.
+class TagCheck {
+ public:
+  explicit TagCheck(const Packetiser& packetiser);
+
+  enum class Verdict : std::uint8_t {
+    passed,
+    undecided,  ///< it has no good tag, and a true sender has not yet had the time to show one
+    forged,
+  };
+
+  /// `content` is the end of `packet`, which is sound RTP.
+  Verdict check(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived);
+
+  bool is_demanded() const { return is_demanded_; }
+
+  /// Whether the packet that last passed was made whole wraps of the RTP timestamp away from `stamp`.
+  bool is_replayed_at(SampleTime stamp) const;
+
+  /// Every route has taken the packet that last passed. No later copy's content can be played, so only its header is
+  /// checked.
+  void note_played();
+
+ private:
+  /// Of a packet with a good tag.
+  struct Passed {
+    std::uint64_t header_digest = 0;
+    LocalTime arrived;
+    std::uint16_t sequence = 0;
+    std::uint8_t era = 0;
+  };
+
+  Verdict judge_untagged(LocalTime arrived);
+
+  bool has_room_;
+  bool is_demanded_ = false;
+  Duration wait_for_tag_;
+  std::optional<LocalTime> first_untagged_;
+  std::optional<Passed> last_;
+  std::vector<Passed> played_;  ///< by sequence number
+};
+
+}  // namespace corvane::media

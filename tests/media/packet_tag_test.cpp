@@ -1,0 +1,130 @@
+// In a plant with keys, only what a stream's sender has tagged is played.
+#include "media/receiver_bench.hpp"
+#include "media/sender.hpp"
+
+namespace corvane::media {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Packet = std::vector<std::uint8_t>;
+
+constexpr std::uint8_t kTrueContent = 0x55;
+
+TagKeys generations(std::initializer_list<std::uint8_t> numbers) {
+  TagKeys keys;
+  for (const std::uint8_t number : numbers) keys.all[keys.count++].fill(number);
+  return keys;
+}
+
+Packet made_by(const Sender& sender, PacketNumber number, const Renumbering& renumbering = {}) {
+  Packet bytes(wire::kMaxDatagramPayload);
+  const Packetiser::Blank blank = sender.packetiser().begin(number, bytes, renumbering, sender.info());
+  std::ranges::fill(blank.content, kTrueContent);
+  bytes.resize(blank.packet.size());
+  sender.sign(number, bytes);
+  return bytes;
+}
+
+class Tags : public testing::Test {
+ protected:
+  Tags() { bench.receiver.set_tag_keys(generations({1})); }
+
+  Packet packet(std::int64_t n, const TagKeys& keys = generations({1})) const {
+    Sender sender(bench.route.stream, kLatency);
+    sender.set_tag_keys(keys);
+    return made_by(sender, bench.origin + n);
+  }
+
+  void send(Leg leg, int first, int end, const TagKeys& keys = generations({1})) {
+    for (int n = first; n < end; ++n) bench.deliver(bench.sent(n) + kTransit, leg, bench.route.stream, packet(n, keys));
+  }
+
+  /// On red, with other content, and ahead of the true copies unless it is `late`.
+  void forge(int n, Packet bytes, Duration late = {}) {
+    bytes.back() ^= 1;
+    bench.deliver(bench.sent(n) + late, Leg::red, bench.route.stream, bytes);
+  }
+
+  void TearDown() override {
+    for (const auto& block : bench.handed) ASSERT_THAT(block.content, testing::Each(kTrueContent));
+  }
+
+  ReceiverBench bench;
+};
+
+TEST_F(Tags, AForgedCopyThatComesFirstIsNotPlayedEvenAsTheRouteBegins) {
+  for (const Leg leg : kLegs) send(leg, 0, 100);
+  forge(0, packet(0, {}));
+  forge(50, packet(50));
+  forge(60, packet(60, {}));
+  forge(70, packet(70, generations({9})));
+  bench.finish(100);
+  EXPECT_EQ(bench.played(), range(0, 100));
+  EXPECT_EQ(bench.differing_copies, 3);
+}
+
+TEST_F(Tags, NoBitOfAPacketCanBeChanged) {
+  send(Leg::red, 0, 50);
+  for (std::size_t bit = 0; bit < 8 * packet(50).size(); ++bit) {
+    Packet bytes = packet(50);
+    bytes[bit / 8] ^= static_cast<std::uint8_t>(1 << bit % 8);
+    bench.deliver(bench.sent(50), Leg::red, bench.route.stream, bytes);
+  }
+  bench.finish(100);
+  EXPECT_EQ(bench.played(), range(0, 50));
+}
+
+TEST_F(Tags, AForgerIsNotPlayedOnceTheSenderHasGoneAndTheGapSaysWhy) {
+  send(Leg::blue, 0, 100);
+  for (int n = 100; n < 5000; ++n) forge(n, packet(n, {}));
+  bench.finish(5000);
+  EXPECT_THAT(bench.missed(), ElementsAre(Missed{100, 4900, GapCause::wrong_stream}));
+}
+
+TEST_F(Tags, ALegWithAForgerOnItStillMendsTheOther) {
+  send(Leg::red, 0, 100), send(Leg::blue, 0, 50), send(Leg::blue, 55, 100);
+  for (int n = 0; n < 100; ++n) forge(n, packet(n)), forge(n, packet(n), 2 * kTransit);
+  bench.finish(100);
+  EXPECT_THAT(bench.gaps, IsEmpty());
+}
+
+TEST_F(Tags, ATruePacketFromThreeTimestampWrapsAgoIsNotPlayed) {
+  const Packet old = packet(5 - (std::int64_t{3} << 32) / 48);
+  ASSERT_EQ(wire::parse_rtp(old)->header, wire::parse_rtp(packet(5))->header);
+  bench.deliver(bench.sent(5), Leg::red, bench.route.stream, old);
+  bench.finish(10);
+  EXPECT_THAT(bench.played(), IsEmpty());
+}
+
+TEST_F(Tags, ASenderOfTheFirstReleaseIsPlayedAndSoIsItsUpgrade) {
+  send(Leg::red, 0, 100, {}), send(Leg::red, 100, 200);
+  bench.finish(200);
+  EXPECT_EQ(bench.played(), range(40, 200));
+}
+
+TEST_F(Tags, AChangeOfKeysLosesNothing) {
+  send(Leg::red, 0, 50), send(Leg::red, 50, 150, generations({1, 3, 2})), send(Leg::red, 150, 200, generations({3}));
+  bench.run_until(bench.sent(100));
+  bench.receiver.set_tag_keys(generations({2, 3}));
+  bench.finish(200);
+  EXPECT_EQ(bench.played(), range(0, 200));
+}
+
+TEST(TagLayout, TagsFitBesideAllElseAndLeaveTheSourceTagsWhereTheFirstReleaseLooks) {
+  for (const Format& format : std::vector<Format>{AudioFormat{1}, AudioFormat{19, 24}, VideoFormat{3840, 2160}}) {
+    Sender sender(stream_of(0, format), kLatency);
+    sender.set_latency(kLatency, {kLatency, 5}, true);
+    sender.set_tags({{{{11, 12}, {11, 12}, {11, 12}}}, 3});
+    sender.set_tag_keys(generations({1, 2, 3}));
+    const Packet bytes = made_by(sender, 1000, {.total = 20ms, .age = 5ms});
+    EXPECT_EQ(bytes[0] % 2, 0) << "an odd count of contributing sources meant fingerprints";
+    EXPECT_EQ(source_tag_in(bytes, Leg::blue), 12);
+    const Bytes content = sender.packetiser().open(bytes).value().content;
+    EXPECT_EQ(TagCheck(sender.packetiser()).check(generations({3}), bytes, content, {}), TagCheck::Verdict::passed);
+    EXPECT_NE(TagCheck(sender.packetiser()).check(generations({4}), bytes, content, {}), TagCheck::Verdict::passed);
+  }
+}
+
+}  // namespace
+}  // namespace corvane::media
