@@ -130,10 +130,16 @@ void serve_changes(Service& service) {
   add("DELETE", "/api/v1/armed/{request}", read_withdrawal);
   add("POST", "/api/v1/boxes/{name}/adopt", read_adoption);
   add("POST", "/api/v1/boxes/{name}/replace", read_replacement);
-  service.router.add(
-      {"PUT", "/api/v1/show", Role::operator_, [&service, changes](const Call& call, std::string_view body) {
-         changes->submit(call, read_apply(call, body, service.show));
-       }});
+  service.router.add({"PUT", "/api/v1/show", Role::operator_,
+                      [&service, changes](const Call& call, std::string_view body) {
+                        service.in_background(
+                            call,
+                            [head = Call{.caller = call.caller}, text = std::string(body)](const show::Show& running) {
+                              return read_apply(head, text, running);
+                            },
+                            [changes, call](auto request) { changes->submit(call, std::move(request)); });
+                      },
+                      kLongestShowBody});
   service.router.add({"GET", "/api/v1/requests/{id}", Role::viewer, [changes](const Call& call, std::string_view) {
                         changes->look_up(call, call.text("id"), wait_of(call, 0), 404);
                       }});

@@ -20,6 +20,7 @@ class ReadQueue final : public http::Site {
       : router_(router), server_(server), controller_queue_(hatch) {}
 
   std::optional<http::Response> screen(const http::Request& head) override { return router_.screen(head); }
+  std::size_t longest_body(const http::Request& head) override { return router_.longest_body(head); }
   void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
   http::Response error(int status, std::string_view why) override { return router_.error(status, why); }
 

@@ -113,6 +113,11 @@ std::optional<http::Response> Router::refusal_of(const http::Request& head) cons
   return with_header(error_response(401, why), "www-authenticate", "Bearer");
 }
 
+std::size_t Router::longest_body(const http::Request& head) {
+  http::Fields unused;
+  return (*find(head, unused))->longest_body;
+}
+
 void Router::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
   if (access_.is_from_peer(request.headers))
     responder = std::make_shared<http::ResponseFilter>(std::move(responder), readable_elsewhere);

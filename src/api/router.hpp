@@ -35,6 +35,7 @@ struct Endpoint {
   std::string path;    ///< a part in braces matches any one part: /api/v1/scenes/{name}
   Role needs = Role::operator_;
   Handler handler;
+  std::size_t longest_body = http::kLongestBody;
 };
 
 class Router final : public http::Site {
@@ -52,6 +53,7 @@ class Router final : public http::Site {
   const std::vector<Endpoint>& endpoints() const { return endpoints_; }
 
   std::optional<http::Response> screen(const http::Request& head) override;
+  std::size_t longest_body(const http::Request& head) override;
   void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
   http::Response error(int status, std::string_view why) override { return error_response(status, why); }
 

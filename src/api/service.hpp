@@ -15,6 +15,9 @@
 
 namespace corvane::api {
 
+/// Of a request that carries a show file: the longest file, with its quotes and line ends escaped.
+inline constexpr std::size_t kLongestShowBody = 40 << 20;
+
 class Service {
  public:
   /// `file` is the show until the controller has read its store. `notice` is called on the server's thread.
@@ -72,6 +75,36 @@ class Service {
         });
   }
 
+  /// For work on a whole show file, which would hold up other clients. `work` is given a copy of the show on another
+  /// thread, and may throw BadRequest. Then `use` is given its result on the server's thread.
+  template <class Work, class Use>
+  void in_background(const Call& call, Work work, Use use) {
+    constexpr int kMostWaiting = 8;
+    if (in_background_ == kMostWaiting)
+      return call.refuse(503, "the controller is reading other show files; try again");
+    ++in_background_;
+    using Outcome = tl::expected<std::invoke_result_t<Work, const show::Show&>, http::Response>;
+    const auto outcome = std::make_shared<Outcome>(tl::unexpect, http::Response{});
+    server->in_background(
+        [outcome, work = std::move(work), running = show] {
+          try {
+            *outcome = work(running);
+          } catch (const BadRequest& bad) {
+            *outcome = tl::unexpected(error_response(400, bad.why));
+          } catch (const std::exception& error) {
+            *outcome = tl::unexpected(error_response(500, error.what()));
+          }
+        },
+        [this, outcome, call, use = std::move(use)] {
+          --in_background_;
+          try {
+            *outcome ? use(std::move(**outcome)) : call.responder->respond(outcome->error());
+          } catch (const BadRequest& bad) {
+            call.refuse(400, bad.why);
+          }
+        });
+  }
+
   static void refuse_old_show(const Call& call) {
     call.refuse(503, "the controller's show may be older than the nodes'; try again");
   }
@@ -108,6 +141,7 @@ class Service {
 
   ReadQueue reads_{router, *server, hatch};
   NodeId home_;
+  int in_background_ = 0;
   std::vector<std::function<void()>> show_listeners_;
   std::string name_;
   std::function<assembly::StoreNotice()> notice_;

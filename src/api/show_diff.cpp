@@ -10,31 +10,58 @@
 namespace corvane::api {
 namespace {
 
-void post_diff(Service& service, const Call& call, std::string_view body) {
-  const show::Show file = read_show_file(body, service.show);
+struct File {
+  std::shared_ptr<const show::Show> show;
+  Blob document;
+};
+
+Result<Json> changes_to(const show::Show& running, const show::Show& file) {
+  return revise(running, file).map([&](const show::Show& next) {
+    Json changes = Json::array();
+    for (const auto& [change, kind, its_name, detail] : differences(running, next)) {
+      changes.push_back({{"change", name(change)}, {"kind", kind}, {"name", its_name}, {"detail", detail}});
+    }
+    return changes;
+  });
+}
+
+void answer(Service& service, const Call& call, const File& file, const std::vector<routing::Loss>& losses) {
+  service.in_background(
+      call, [file](const show::Show& running) { return changes_to(running, *file.show); },
+      [call, losses, version = service.version](Result<Json> changes) {
+        if (!changes) return call.refuse(422, changes.error().message);
+        call.answer({{"version", version},
+                     {"changes", std::move(*changes)},
+                     {"removals", view_of(losses)},
+                     {"removals_digest", routing::digest_of(losses)}});
+      });
+}
+
+void compare(Service& service, const Call& call, const File& file) {
   service.ask_about_show(
-      call, [apply = routing::ApplyShow{.file = to_document(file)}](routing::Desk& desk) { return desk.losses(apply); },
+      call, [apply = routing::ApplyShow{.file = file.document}](routing::Desk& desk) { return desk.losses(apply); },
       [&service, call, file](const Result<std::vector<routing::Loss>>& losses) {
-        if (!losses) return call.refuse(422, losses.error().message);
-        const Result<show::Show> next = revise(service.show, file);
-        if (!next) return call.refuse(422, next.error().message);
-        Json changes = Json::array();
-        for (const auto& [change, kind, its_name, detail] : differences(service.show, *next)) {
-          changes.push_back({{"change", name(change)}, {"kind", kind}, {"name", its_name}, {"detail", detail}});
-        }
-        call.answer({{"version", service.version},
-                     {"changes", std::move(changes)},
-                     {"removals", view_of(*losses)},
-                     {"removals_digest", routing::digest_of(*losses)}});
+        losses ? answer(service, call, file, *losses) : call.refuse(422, losses.error().message);
       },
       call.text("unconfirmed") == "true");
+}
+
+void post_diff(Service& service, const Call& call, std::string_view body) {
+  service.in_background(
+      call,
+      [text = std::string(body)](const show::Show& running) {
+        const auto show = std::make_shared<const show::Show>(read_show_file(text, running));
+        return File{show, to_document(*show)};
+      },
+      [&service, call](const File& file) { compare(service, call, file); });
 }
 
 }  // namespace
 
 void serve_show_diff(Service& service) {
   service.router.add({"POST", "/api/v1/show/diff", Role::operator_,
-                      [&service](const Call& call, std::string_view body) { post_diff(service, call, body); }});
+                      [&service](const Call& call, std::string_view body) { post_diff(service, call, body); },
+                      kLongestShowBody});
 }
 
 }  // namespace corvane::api

@@ -19,6 +19,9 @@ struct ManualServer final : http::Server {
   void stop() override {}
   void post(std::function<void()> work) override { due.push_back(std::move(work)); }
   void after(Duration, std::function<void()> work) override { due.push_back(std::move(work)); }
+  void in_background(std::function<void()> work, std::function<void()> then) override {
+    due.insert(due.end(), {work, then});
+  }
 
   void run() {
     for (; !due.empty(); due.pop_front()) due.front()();
@@ -84,6 +87,21 @@ TEST_F(AFloodOfReads, IsRefusedBeyondALimitThatIsOnlyItsCallers) {
   for (std::size_t i = 0; i <= ReadQueue::kMostWaiting; ++i) ASSERT_EQ(send("ben", "GET", "/page"), 0);
   EXPECT_EQ(send("ben", "GET", "/page"), 429);
   EXPECT_EQ(send("anna", "GET", "/page"), 0);
+}
+
+TEST(AShowFile, IsNotReadOnTheThreadThatTakesEdits) {
+  const evidence::Scratch folder;
+  const show::Show show =
+      show::parse_show("grandmaster = [{ name = 'gm' }]\ncontroller = [{ name = 'control' }]", "show.toml").value();
+  Service service(show, *find_node(show, "control"), std::make_unique<ManualServer>(), {},
+                  ShowLog::open(folder.path() / "log").value(), [] { return assembly::StoreNotice{}; });
+  for (const auto& [method, path] : {std::pair("POST", "/api/v1/show/diff"), std::pair("PUT", "/api/v1/show")}) {
+    const auto client = std::make_shared<Client>();
+    service.site().handle({method, path, {}, R"({"text": "no show"})"}, client);
+    EXPECT_EQ(client->status, 0);
+    static_cast<ManualServer&>(*service.server).run();
+    EXPECT_EQ(client->status, 400);
+  }
 }
 
 TEST(AFloodOfReadsWithNmos, IsQueuedAndRefusedAllTheSame) {

@@ -45,6 +45,7 @@ class CrowdedServer : public testing::Test, Site {
  private:
   std::optional<Response> screen(const Request&) override { return screened_.release(), std::nullopt; }
   Response error(int status, std::string_view) override { return {status}; }
+  std::size_t longest_body(const Request&) override { return kLongestBody; }
   void handle(Request request, std::shared_ptr<Responder> responder) override {
     request.target == "/events" ? responder->begin_stream({}) : responder->respond({});
   }

@@ -26,6 +26,10 @@ class FrontDesk {
     http::Address address() const override { return {}; }
     void start(http::Site&) override {}
     void stop() override {}
+    void in_background(std::function<void()> work, std::function<void()> then) override {
+      work();
+      post(std::move(then));
+    }
     void post(std::function<void()> work) override { posted.push_back(std::move(work)); }
     void after(Duration, std::function<void()> work) override { timers.push_back(std::move(work)); }
 

@@ -1,5 +1,6 @@
 #include "api/http/server.hpp"
 
+#include <boost/asio/thread_pool.hpp>
 #include <set>
 #include <thread>
 
@@ -120,7 +121,7 @@ class Connection {
   awaitable<std::optional<Response>> read(Request& request) {
     Parser parser;
     parser.header_limit(kLongestHead);
-    parser.body_limit(kLongestBody);
+    parser.body_limit(UINT64_MAX);  // until the head says what the request is for
     error_code error;
     wire_.plain.expires_after(kPatience);
     co_await beast::http::async_read_header(wire_, buffer_, parser, asio::redirect_error(use_awaitable, error));
@@ -134,9 +135,14 @@ class Connection {
     if (only_looks(request) && (parser.chunked() || parser.content_length().value_or(0) > kLongestIdleBody)) {
       co_return site_.error(413, "that method takes no body");
     }
+    const std::size_t longest = site_.longest_body(request);
+    const auto too_long = [&] { return site_.error(413, fmt::format("a body holds at most {} MiB", longest >> 20)); };
+    if (parser.content_length().value_or(0) > longest) co_return too_long();
+    parser.body_limit(longest);
     claim(only_looks(request) ? Claim::none : Claim::changing);
     if (field(request.headers, "expect") == "100-continue") co_await write("HTTP/1.1 100 Continue\r\n\r\n");
     co_await beast::http::async_read(wire_, buffer_, parser, asio::redirect_error(use_awaitable, error));
+    if (error == beast::http::error::body_limit) co_return too_long();
     if (error) co_return answer_to(error);
     request.body = std::move(parser.get().body());
     co_return std::nullopt;
@@ -153,7 +159,6 @@ class Connection {
 
   Response answer_to(const error_code& error) {
     using enum beast::http::error;
-    if (error == body_limit) return site_.error(413, fmt::format("a body holds at most {} MiB", kLongestBody >> 20));
     if (error == header_limit) return site_.error(431, fmt::format("headers hold at most {} KiB", kLongestHead >> 10));
     if (error == buffer_overflow) return site_.error(431, "a chunk's header or the trailers are too long");
     if (error == end_of_stream || error.category() != make_error_code(end_of_stream).category()) {
@@ -238,6 +243,7 @@ class AsioServer final : public Server {
   void stop() override {
     context_.stop();
     if (thread_.joinable()) thread_.join();
+    background_.reset();
   }
 
   void post(std::function<void()> work) override { asio::post(context_, std::move(work)); }
@@ -245,6 +251,14 @@ class AsioServer final : public Server {
   void after(Duration delay, std::function<void()> work) override {
     const auto timer = std::make_shared<asio::steady_timer>(context_, delay);
     timer->async_wait([timer, work = std::move(work)](const error_code&) { work(); });
+  }
+
+  void in_background(std::function<void()> work, std::function<void()> then) override {
+    if (!background_) background_.emplace(1);
+    asio::post(*background_, [this, work = std::move(work), then = std::move(then)]() mutable {
+      work();
+      post(std::move(then));
+    });
   }
 
  private:
@@ -286,6 +300,7 @@ class AsioServer final : public Server {
   tcp::acceptor acceptor_;
   Address address_;
   std::thread thread_;
+  std::optional<asio::thread_pool> background_;
 };
 
 }  // namespace

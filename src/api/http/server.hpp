@@ -36,6 +36,9 @@ class Site {
   /// Sees a request before its body is read, and may turn it away.
   virtual std::optional<Response> screen(const Request& head) = 0;
 
+  /// Of a request that screen() has let through.
+  virtual std::size_t longest_body(const Request& head) = 0;
+
   virtual void handle(Request request, std::shared_ptr<Responder> responder) = 0;
 
   /// Words for an error that the server finds by itself.
@@ -67,6 +70,9 @@ class Server {
   /// From any thread: has `work` done on the server's.
   virtual void post(std::function<void()> work) = 0;
   virtual void after(Duration delay, std::function<void()> work) = 0;
+
+  /// From the server's thread: has `work` done on another, after any given before, and then `then` on the server's.
+  virtual void in_background(std::function<void()> work, std::function<void()> then) = 0;
 };
 
 }  // namespace corvane::http

@@ -13,6 +13,7 @@ class RequestFilter final : public http::Site {
   explicit RequestFilter(http::Site& site) : site_(site) {}
 
   std::optional<http::Response> screen(const http::Request& head) override;
+  std::size_t longest_body(const http::Request& head) override { return site_.longest_body(head); }
   void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
   http::Response error(int status, std::string_view why) override { return site_.error(status, why); }
 

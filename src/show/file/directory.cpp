@@ -2,6 +2,7 @@
 
 #include <cctype>
 
+#include "show/file/limits.hpp"
 #include "show/identity.hpp"
 
 namespace corvane::show::file {
@@ -37,15 +38,24 @@ void Directory::add(const std::string& name, std::uint32_t id, const Place& plac
   entries_.push_back({name, id, place.line});
 }
 
-void Directory::append_matches(const std::string& pattern, std::vector<std::uint32_t>& ids) const {
+void Directory::append_matches(const std::string& pattern, const Place& place, std::vector<std::uint32_t>& ids) const {
   if (!is_pattern(pattern)) {
     if (const auto found = by_name_.find(pattern); found != by_name_.end()) ids.push_back(entries_[found->second].id);
     return;
   }
+  // Only the names that begin as the pattern does are tried, so a site's patterns cost nothing at other sites.
+  const std::string start = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  std::vector<std::size_t> matched;
+  for (auto each = by_name_.lower_bound(start); each != by_name_.end() && each->first.starts_with(start); ++each) {
+    WorkLimit::count(
+        WorkLimit::kStepsPerName / 4 + (pattern.size() - start.size()) * (each->first.size() - start.size()) / 2,
+        place);
+    if (matches(pattern, each->first)) matched.push_back(each->second);
+  }
+  std::ranges::sort(matched);
   const std::size_t before = ids.size();
-  for (const Entry& entry : entries_) {
-    const bool just_added = ids.size() > before && ids.back() == entry.id;
-    if (!just_added && matches(pattern, entry.name)) ids.push_back(entry.id);
+  for (const std::size_t entry : matched) {
+    if (ids.size() == before || ids.back() != entries_[entry].id) ids.push_back(entries_[entry].id);
   }
 }
 
@@ -53,7 +63,8 @@ std::vector<std::uint32_t> Directory::select(const Value& names) const {
   std::vector<std::uint32_t> ids;
   for (const std::string& name : names.names()) {
     const std::size_t before = ids.size();
-    append_matches(name, ids);
+    append_matches(name, names, ids);
+    WorkLimit::count((ids.size() - before) * WorkLimit::kStepsPerName, names);
     if (ids.size() > 2 * kMostNames) names.reject("this matches too many names; split the block");
     if (ids.size() > before) continue;
     names.reject("no {} {} \"{}\"; {}", sort_, is_pattern(name) ? "matches" : "is named", name,

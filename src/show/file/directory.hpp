@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
-#include <unordered_map>
 #include <unordered_set>
 #include <vector>
 
@@ -40,11 +40,11 @@ class Directory {
     std::uint32_t line = 0;
   };
 
-  void append_matches(const std::string& pattern, std::vector<std::uint32_t>& ids) const;
+  void append_matches(const std::string& pattern, const Place& place, std::vector<std::uint32_t>& ids) const;
 
   std::string_view sort_;
   std::vector<Entry> entries_;
-  std::unordered_map<std::string, std::size_t> by_name_;
+  std::map<std::string, std::size_t> by_name_;
 };
 
 /// The names that a block defines, from its `name` and `count`.

@@ -21,7 +21,9 @@ struct Place {
   /// Say what is wrong, then a semicolon, then the fix.
   template <class... Args>
   [[noreturn]] void reject(fmt::format_string<Args...> format, Args&&... args) const {
-    const std::string what = fmt::format(format, std::forward<Args>(args)...);
+    constexpr std::size_t kKeptAtEachEnd = 500;  // of a message that quotes something very long
+    std::string what = fmt::format(format, std::forward<Args>(args)...);
+    if (what.size() > 2 * kKeptAtEachEnd) what.replace(kKeptAtEachEnd, what.size() - 2 * kKeptAtEachEnd, "...");
     throw Mistake{{line == 0 ? fmt::format("{}: {}", file, what) : fmt::format("{}:{}: {}", file, line, what)}};
   }
 };

@@ -1,5 +1,6 @@
 // Reads the nodes of a show, and cables them into one tree for each network.
 #include "show/file/draft.hpp"
+#include "show/file/limits.hpp"
 #include "show/file/node_keys.hpp"
 #include "show/tree.hpp"
 
@@ -155,7 +156,7 @@ class PlantReader {
 
   NodeId add_node(const Node& node, const Place& place) {
     const auto id = static_cast<NodeId>(show_.nodes.size());
-    if (id == kMostNames) place.reject("a show can have {} nodes at most; split it", kMostNames);
+    if (id == kMostNodes) place.reject("a show can have {} nodes at most; split it", kMostNodes);
     nodes_.add(node.name, id, place);
     show_.nodes.push_back(node);
     return id;

@@ -2,10 +2,16 @@
 #include "media/description.hpp"
 #include "routing/plant.hpp"
 #include "show/file/draft.hpp"
+#include "show/file/limits.hpp"
 #include "show/file/node_keys.hpp"
 
 namespace corvane::show::file {
 namespace {
+
+void check_room(const Table& block, const Show& show, std::size_t more) {
+  if (show.routes.size() + show.foreign_routes.size() + more > kMostRoutes)
+    block.reject("a show can have {} routes at most; split it", kMostRoutes);
+}
 
 /// Every stream to every receiver, or with `deal` the longer list shared out over the shorter.
 std::vector<std::pair<StreamId, NodeId>> read_pairs(Table& block, const Draft& draft) {
@@ -21,6 +27,7 @@ std::vector<std::pair<StreamId, NodeId>> read_pairs(Table& block, const Draft& d
     return pairs;
   }
   if (streams.size() > kMostOutputs) block.reject("no device has {} outputs; add `deal = true`", streams.size());
+  check_room(block, draft.show, streams.size() * receivers.size());
   for (const NodeId receiver : receivers) {
     for (const StreamId stream : streams) pairs.emplace_back(stream, receiver);
   }
@@ -87,6 +94,7 @@ Stream read_foreign(Table& block, const Value& text, const Show& show) {
     block.reject("give a foreign stream a name of 1 to {} plain characters", routing::kLongestName);
   stream.media = routing::foreign_source(stream.name, media::foreign_stream(*sdp)).stream;
   if (const Result<> sound = media::check_foreign(stream.media); !sound) text.reject("{}", sound.error().message);
+  WorkLimit::count(show.streams.size() * WorkLimit::kStepsPerByte, block);
   for (const Stream& own : show.streams) {
     if (own.name != stream.name && !media::shares_a_group(stream.media, own.media)) continue;
     block.reject("this has the name or a group of the show's own \"{}\"; change it, or leave out `sdp`", own.name);
@@ -111,6 +119,7 @@ void read_routes(std::span<Table> blocks, Draft& draft) {
   for (Table& block : blocks) {
     std::size_t member = 0;
     const auto next = [&](const Stream& stream, NodeId receiver) {
+      check_room(block, show, 1);
       block.speak_for(member++);
       return read_route(block, stream, show, receiver, outputs[receiver]);
     };

@@ -2,6 +2,7 @@
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
 #include "show/file/draft.hpp"
+#include "show/file/limits.hpp"
 #include "show/file/sites.hpp"
 #include "show/identity.hpp"
 #include "show/narrow.hpp"
@@ -100,6 +101,8 @@ void read_settings(Table& top, Show& show) {
   show.name = std::filesystem::path(top.file).stem();
   top.read("name", show.name);
   top.read("was", show.was);
+  if (std::max(show.name.size(), show.was.size()) > kMostTitleBytes)
+    top.reject("the show's name is too long; use {} bytes at most", kMostTitleBytes);
   top.read("id", show.uid, kLeastUid, kGreatestUid);
   if (const auto key = top.find("key")) {
     key->reject(
@@ -135,6 +138,7 @@ void check_boxes(Table& top, const Show& show) {
 }
 
 Show read_show(Table& top, const LoadOptions& options) {
+  const WorkLimit limit;
   Draft draft;
   read_settings(top, draft.show);
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);

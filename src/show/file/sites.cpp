@@ -1,6 +1,7 @@
 #include "show/file/sites.hpp"
 
 #include "show/file/document.hpp"
+#include "show/file/limits.hpp"
 #include "show/file/node_keys.hpp"
 
 namespace corvane::show::file {
@@ -50,6 +51,7 @@ const Sites::Document& Sites::open(Table& block) {
   const std::string path = (std::filesystem::path(block.file).parent_path() / named.text()).string();
   const Result<std::string> text = read_text(path);
   if (!text) named.reject("{}", text.error().message);
+  WorkLimit::count(2 * text->size() * WorkLimit::kStepsPerByte, named);
   Result<toml::table> top = parse_toml(*text, path);
   if (!top) throw Mistake{top.error()};
   return documents_.emplace_back(Document{path, std::move(*top)});
@@ -57,6 +59,7 @@ const Sites::Document& Sites::open(Table& block) {
 
 /// A site's patterns reach whatever begins with its prefix, so no prefix may begin with another.
 std::string_view Sites::prefix_for(const std::string& name, const Place& place) {
+  if (prefixes_.size() == kMostSites) place.reject("a show can have {} sites at most; split it", kMostSites);
   const std::string prefix = name + '-';
   for (const std::string& taken : prefixes_) {
     if (!taken.starts_with(prefix) && !prefix.starts_with(taken)) continue;

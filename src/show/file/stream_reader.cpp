@@ -7,6 +7,7 @@
 #include "show/addresses.hpp"
 #include "show/card_inputs.hpp"
 #include "show/file/draft.hpp"
+#include "show/file/limits.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::show::file {
@@ -156,7 +157,7 @@ void read_streams(std::span<Table> blocks, Draft& draft) {
       block.speak_for(member);
       Stream stream{.name = names[member], .sender = dealt(senders, member, names.size()), .was = former[member]};
       stream.media.id = static_cast<StreamId>(draft.show.streams.size());
-      if (stream.media.id == kMostNames) block.reject("a show can have {} streams at most; split it", kMostNames);
+      if (stream.media.id == kMostStreams) block.reject("a show can have {} streams at most; split it", kMostStreams);
       if (const auto picture = block.find("picture")) {
         stream.media.format = read_video(block, *picture);
       } else {

@@ -1,5 +1,7 @@
 #include "show/file/table.hpp"
 
+#include "show/file/limits.hpp"
+
 namespace corvane::show::file {
 
 Table::Table(const toml::table& table, std::string_view path, std::string_view prefix)
@@ -42,6 +44,7 @@ std::vector<Table> Table::blocks(std::string_view key) {
   if (!list || !(list->empty() || list->is_array_of_tables())) {
     Value(*node, key, file).expected(fmt::format("blocks, each headed [[{}]]", key));
   }
+  WorkLimit::count(list->size() * (WorkLimit::kStepsPerName + sizeof(Table) * WorkLimit::kStepsPerByte), *this);
   std::vector<Table> tables;
   for (const toml::node& each : *list) tables.emplace_back(*each.as_table(), file, prefix_);
   return tables;

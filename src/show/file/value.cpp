@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "show/file/limits.hpp"
 #include "show/units.hpp"
 
 namespace corvane::show::file {
@@ -42,7 +43,10 @@ bool Value::flag() const {
 
 std::string Value::text() const {
   if (!is_text()) expected("text in quotes");
-  return single().ref<std::string>();
+  const auto& text = single().ref<std::string>();
+  if (text.size() > kMostTextBytes) reject("`{}` is too long; a text holds {} bytes at most", key_, kMostTextBytes);
+  WorkLimit::count(text.size() * WorkLimit::kStepsPerByte, *this);
+  return text;
 }
 
 std::int64_t Value::integer(std::int64_t least, std::int64_t most) const {
@@ -102,7 +106,11 @@ std::vector<std::string> Value::names() const {
     if (!more || all.size() == kMostNames) {
       each.expected(fmt::format("at most {} names, with braces like {{1..12}} or {{left,right}}", kMostNames));
     }
-    for (const std::string& name : *more) all.push_back(std::string(prefix_) + name);
+    for (const std::string& name : *more) {
+      if (name.size() > kMostTitleBytes) each.expected(fmt::format("names of {} bytes at most", kMostTitleBytes));
+      WorkLimit::count(WorkLimit::kStepsPerName + name.size() * WorkLimit::kStepsPerByte, each);
+      all.push_back(std::string(prefix_) + name);
+    }
   };
   if (const toml::array* list = node_->as_array()) {
     for (const toml::node& each : *list) add(Value(each, key_, file));
