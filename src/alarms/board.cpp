@@ -25,6 +25,10 @@ bool covers(const Alarm& wider, const Alarm& alarm) {
 
 }  // namespace
 
+std::string key_of(const Alarm& finding) {
+  return fmt::format("{}{}{}", name(finding.cause), finding.key.empty() ? "" : " ", finding.key);
+}
+
 Duration Board::patience_for(const Alarm& finding) const {
   const auto mending = [&](const auto& each) { return each.second.shown && covers(each.second.alarm, finding); };
   if (std::ranges::any_of(entries_, mending)) return kCablesWake;
@@ -40,7 +44,7 @@ bool Board::is_overtaken(const Entry& entry, Duration now) const {
 
 std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::vector<Change>& changes) {
   for (Alarm& finding : findings) {
-    finding.key = fmt::format("{}{}{}", name(finding.cause), finding.key.empty() ? "" : " ", finding.key);
+    finding.key = key_of(finding);
     const auto [place, is_new] = entries_.try_emplace(finding.key);
     Entry& entry = place->second;
     finding.raised = is_new ? now : entry.alarm.raised;

@@ -26,6 +26,9 @@ struct Succession {
 
 using Change = std::variant<Raised, Cleared, Verdict, Succession>;
 
+/// The key of the alarm that a finding becomes.
+std::string key_of(const Alarm& finding);
+
 class Board {
  public:
   /// Returns the alarms that stand, the worst first, and adds to `changes`.

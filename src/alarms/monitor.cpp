@@ -113,8 +113,14 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   if (waking && present != Verdict::protected_) return Verdict::unknown;
   const Verdict verdict = steadied(present, now);
   if (verdict == Verdict::failing) name_recent_failure(now);
-  // A clock can fail the show while no route has a symptom.
+  // A clock or a lost receiver can fail the show while no route has a symptom. Its alarm then cannot wait to be sure.
   if (grave && last_failure_.routes == 0) {
+    std::vector<Alarm>& alarms = assessment_.alarms;
+    if (alarms.empty() || alarms.front().severity != Severity::failing) {
+      Alarm& early = *alarms.insert(alarms.begin(), *grave);
+      early.key = key_of(*grave);
+      early.raised = now;
+    }
     last_failure_.routes = grave->routes;
     last_failure_.receivers = grave->receivers;
     last_failure_.effect = fmt::format("{}. {}", grave->title, grave->effect);
@@ -133,7 +139,7 @@ void Monitor::name_recent_failure(Duration now) {
     return;
   }
   std::vector<Alarm>& alarms = assessment_.alarms;
-  if (last_failure_.routes == 0 || (!alarms.empty() && alarms.front().severity > Severity::warning)) return;
+  if (!alarms.empty() && alarms.front().severity > Severity::warning) return;
   last_failure_.title = "Routes were failing a moment ago";
   if (last_failure_.effect.empty())
     last_failure_.effect =

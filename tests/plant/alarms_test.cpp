@@ -100,6 +100,10 @@ Night watch(const std::vector<std::string>& events, Duration lasting = 5s,
     return std::make_unique<Watched>(plant, node, platform, ports, desk, night);
   };
   Rehearsal(std::move(show), scenario + "]", options);
+  for (const alarms::Assessment& each : night.surveys) {
+    EXPECT_FALSE(each.verdict == Verdict::failing && each.routes.failing == 0 && each.alarms.empty())
+        << "failing with no reason at " << seconds(each.at) << " s";
+  }
   return night;
 }
 
@@ -111,7 +115,7 @@ TEST(Alarms, AHealthyShowIsProtectedAndRaisesNone) {
   EXPECT_EQ(night.after(9s).routes.protected_, load_show("shows/club.toml").routes.size());
 }
 
-TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceThoughItsAlarmWaitsToBeSure) {
+TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceAndIsNamed) {
   const show::Show show = load_show("shows/club.toml");
   const auto& [receiver, route] = show.routes.front();
   alarms::Survey survey{{.leading = true}};
@@ -130,6 +134,8 @@ TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceThoughItsAlarmWaitsToBeSure) {
   survey.notices[receiver].bulletin.clock.state = timing::LockState::unlocked;
   monitor.observe(survey, 2200ms);
   EXPECT_EQ(monitor.assessment().verdict, Verdict::failing);
+  ASSERT_EQ(monitor.assessment().alarms.size(), 1);
+  EXPECT_EQ(monitor.assessment().alarms.front().cause, alarms::Cause::clock_adrift);
 }
 
 TEST(Alarms, AnOutputThatCannotMoveToItsPlaceFailsTheShowAndIsNamed) {
