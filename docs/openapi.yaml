@@ -5,7 +5,7 @@ info:
   description: >
     Live patching of a show. api.md explains it. Outputs and channels count from 1. Version 1 will only gain paths
     and fields. Any request may be answered with an Error: 307 from a standby, with the leader in Location;
-    400 malformed; 401 no token or a wrong one; 403 not allowed; 404 no such name; 413 a body over 8 MiB;
+    400 malformed; 401 no token or a wrong one; 403 not allowed; 404 no such name; 413 too long a body;
     429 too many of your reads are waiting; 503 no leader just now.
 servers: [{ url: "http://127.0.0.1:8480" }]
 security: [{}, { token: [] }]
@@ -351,7 +351,7 @@ components:
       properties: { error: &text { type: string }, leader: *text }
     Time: &time
       type: [string, "null"]
-      description: Show time, on the calendar of the show file's `start`
+      description: Show time, which is TAI in spite of the Z. Add the show's `time_of_day_offset_s` for the time of day
       pattern: '^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,9})?Z$'
 
     # ---- What is asked
@@ -514,6 +514,7 @@ components:
               name: *text
               sender: { type: string, description: A device or the announcer's address }
               format: *text
+              kind: { enum: [audio, video] }
               channels: { type: integer, description: 1 for a picture }
               groups: { type: array, items: *text, description: One for each leg }
               clock: { enum: [ptp, own] }
@@ -657,10 +658,12 @@ components:
         name: *text
         version: { type: integer, description: Grows with each apply }
         confirmed: { type: boolean, description: "False until the leader has heard most nodes, which may have a later version" }
+        time_zone_minutes: { type: integer, description: How far the time of day is ahead of UTC }
+        time_of_day_offset_s: { type: integer, description: How far it is ahead of show time }
         latency_ms: *number
         devices:
           type: array
-          items: { type: object, properties: { name: *text, kind: *text, zone: *text, outputs: *count, delay_samples: *count } }
+          items: { type: object, properties: { name: *text, kind: *text, zone: *text, outputs: *count, displays: *count, first_display: *ordinal, delay_samples: *count } }
         streams:
           type: array
           items: { type: object, properties: { name: *text, sender: *text, kind: { enum: [audio, video] }, channels: *ordinal } }
@@ -731,6 +734,7 @@ components:
     Telemetry:
       type: object
       properties:
+        grandmaster: *maybe
         clocks: { type: object, description: By name. Silent nodes are left out, additionalProperties: { $ref: "#/components/schemas/Clock" } }
         loads:
           type: array

@@ -19,6 +19,11 @@ Json name_of(const show::Show& show, std::optional<NodeId> node) {
   return node ? Json(show.nodes[*node].name) : Json();
 }
 
+Json grandmaster_of(const show::Show& show, const alarms::Assessment& now) {
+  return now.foreign_grandmaster ? Json(fmt::format("{:016x}", *now.foreign_grandmaster))
+                                 : name_of(show, now.grandmaster);
+}
+
 Json rounded(double value, double steps) {
   return std::isnan(value) ? Json() : Json(std::round(value * steps) / steps);
 }
@@ -114,8 +119,7 @@ Json view_of_health(const show::Show& show, const StatusPoller& lookout) {
             {"unprotected", now.routes.unprotected},
             {"failing", now.routes.failing},
             {"pending", now.routes.pending}}},
-          {"grandmaster", now.foreign_grandmaster ? Json(fmt::format("{:016x}", *now.foreign_grandmaster))
-                                                  : name_of(show, now.grandmaster)},
+          {"grandmaster", grandmaster_of(show, now)},
           {"notes", now.notes},
           {"alarms", std::move(standing)},
           {"patch_digest", fmt::format("{:016x}", lookout.patch_digest())}};
@@ -125,7 +129,8 @@ Json view_of_telemetry(const show::Show& show, const StatusPoller& lookout) {
   const alarms::Hearsay hearsay(lookout.survey(), show.nodes.size());
   Json clocks = Json::object();
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (const auto* said = hearsay.from(node); said && !show.nodes[node].removed)
+    if (const auto* said = hearsay.from(node);
+        said && !show.nodes[node].removed && node != lookout.vanished_grandmaster())
       clocks[show.nodes[node].name] = assembly::clock_json(show, node, said->clock);
   }
   for (const NodeId node : lookout.monitor().assessment().cannot_lock) {
@@ -146,7 +151,8 @@ Json view_of_telemetry(const show::Show& show, const StatusPoller& lookout) {
                          {"from", name_of(show, succession.from)},
                          {"to", name_of(show, succession.to)}});
   }
-  return {{"clocks", std::move(clocks)},
+  return {{"grandmaster", grandmaster_of(show, lookout.monitor().assessment())},
+          {"clocks", std::move(clocks)},
           {"loads", std::move(loads)},
           {"ailing", ailing_routes(show, lookout.monitor())},
           {"cleared", std::move(cleared)},

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "api/service.hpp"
+#include "api/time_of_day.hpp"
 #include "api/views.hpp"
 #include "base/overloaded.hpp"
 
@@ -143,6 +144,9 @@ void serve_show_log(Service& service, ShowLog opened) {
   service.add_to_show_log = [&service, log](const Json& details) {
     Json entry{{"time", json_of(service.lookout.show_time_at(StatusPoller::now()))}};
     entry.update(details);
+    const std::optional<ShowTime> time =
+        entry["time"].is_string() ? parse_time(entry["time"].get<std::string>()) : std::nullopt;
+    entry["local_time"] = time ? Json(TimeZone{1min * service.show.timing.time_zone_minutes}.format(*time)) : Json();
     log->add(entry);
   };
   const auto write = [&service](const auto& news) {

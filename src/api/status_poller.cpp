@@ -81,8 +81,13 @@ void StatusPoller::take(alarms::Survey survey) {
   // Held still, so that the time at which an alarm began does not flicker between two seconds.
   if (survey_.time && (!origin_ || abs(*survey_.time - at - *origin_) > 500ms)) origin_ = *survey_.time - at;
   patch_digest_ = digest_of(survey_.devices);
+  const std::optional<NodeId> grandmaster = monitor_.assessment().grandmaster;
   const std::vector<alarms::Change> changes = monitor_.observe(survey_, at);
-  history_.add(alarms::Hearsay(survey_, show_.nodes.size()), monitor_.beats(), at);
+  const alarms::Hearsay hearsay(survey_, show_.nodes.size());
+  if (vanished_ && hearsay.age(*vanished_) < vanished_age_) vanished_.reset();
+  if (grandmaster && monitor_.assessment().grandmaster != grandmaster) vanished_ = grandmaster;
+  if (vanished_) vanished_age_ = hearsay.age(*vanished_);
+  history_.add(hearsay, monitor_.beats(), at);
   for (const alarms::Change& change : changes) {
     if (const auto* over = std::get_if<alarms::Cleared>(&change)) remember(cleared_, {at, over->alarm});
     if (const auto* succession = std::get_if<alarms::Succession>(&change)) remember(successions_, {at, *succession});

@@ -30,6 +30,9 @@ class StatusPoller {
   /// What show time was at `when`, if it is known now.
   std::optional<ShowTime> show_time_at(Duration when) const;
 
+  /// The last grandmaster, if it has not been heard since the clocks left it. It has probably died.
+  std::optional<NodeId> vanished_grandmaster() const { return vanished_; }
+
   /// Changes when any route, or how it stands, does.
   std::uint64_t patch_digest() const { return patch_digest_; }
 
@@ -50,6 +53,8 @@ class StatusPoller {
   alarms::History history_;
   std::optional<ShowTime> origin_;  ///< of now()
   std::uint64_t patch_digest_ = 0;
+  std::optional<NodeId> vanished_;
+  Duration vanished_age_{};  ///< of its last report, at the last survey
   std::deque<std::pair<Duration, alarms::Alarm>> cleared_;
   std::deque<std::pair<Duration, alarms::Succession>> successions_;
   std::vector<std::deque<routing::Incident>> gaps_;

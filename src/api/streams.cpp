@@ -35,6 +35,7 @@ Json view_of(const wire::Sdp& sdp, std::string_view sender, std::optional<Durati
   return {{"name", sdp.name},
           {"sender", sender},
           {"format", std::visit([](const auto& format) { return format_text(format); }, sdp.media.format)},
+          {"kind", audio ? "audio" : "video"},
           {"channels", audio ? audio->channels : 1},
           {"groups", std::move(groups)},
           {"clock", sdp.media.ptp && sdp.media.clock_offset ? "ptp" : "own"},

@@ -1,5 +1,6 @@
 #include "api/views.hpp"
 
+#include "api/time_of_day.hpp"
 #include "assembly/status_json.hpp"
 #include "base/overloaded.hpp"
 #include "show/words.hpp"
@@ -148,6 +149,8 @@ Json view_of(const show::Show& show) {
                        {"kind", show::word_for(node.kind, show::kKindWords)},
                        {"zone", node.zone},
                        {"outputs", node.outputs},
+                       {"displays", std::clamp<int>(node.outputs - node.first_display, 0, node.displays)},
+                       {"first_display", node.first_display + 1},
                        {"delay_samples", node.delay_samples}});
   }
   Json streams = Json::array();
@@ -160,6 +163,8 @@ Json view_of(const show::Show& show) {
   }
   return {{"name", show.name},
           {"latency_ms", milliseconds(show.latency)},
+          {"time_zone_minutes", show.timing.time_zone_minutes},
+          {"time_of_day_offset_s", TimeZone{1min * show.timing.time_zone_minutes}.offset() / 1s},
           {"devices", std::move(devices)},
           {"streams", std::move(streams)}};
 }

@@ -31,21 +31,23 @@ std::string state_of(const Json& change) {
   return "armed at " + some_of(change["armed"]);
 }
 
-void print_changes(const Json& answer) {
+void print_changes(ControllerClient& client, const Json& answer) {
   std::vector<Row> rows;
   for (const Json& change : answer["changes"]) {
-    std::string time = text(change["at"]).substr(0, 23);
-    std::ranges::replace(time, 'T', ' ');
-    rows.push_back({text(change["id"]), time, text(change["who"]), text(change["what"]), state_of(change)});
+    rows.push_back({text(change["id"]), client.date_and_time(change["at"]), text(change["who"]), text(change["what"]),
+                    state_of(change)});
   }
   if (rows.empty() && !answer.contains("unheard")) fmt::print("Nothing is armed.\n");
-  print_table({"REQUEST", "SHOW TIME", "WHO", "WHAT", "STATE"}, "<<<<<", rows);
+  print_table({"REQUEST", "TIME", "WHO", "WHAT", "STATE"}, "<<<<<", rows);
 }
 
 Action declare_list(CLI::App& options) {
   auto arguments = std::make_shared<Arguments>();
   arguments->client.declare(options);
-  return [arguments] { return arguments->client.list("/api/v1/armed?unconfirmed=true", print_changes); };
+  return [arguments] {
+    return arguments->client.list("/api/v1/armed?unconfirmed=true",
+                                  [&](const Json& answer) { print_changes(arguments->client, answer); });
+  };
 }
 
 Action declare_withdraw(CLI::App& options) {

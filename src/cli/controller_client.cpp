@@ -27,13 +27,13 @@ std::string error_in(const http::Response& response) {
   return fmt::format("that is not a controller: it answered with status {}", response.status);
 }
 
-void print_reply(const Json& reply, Duration took) {
+void print_reply(ControllerClient& client, const Json& reply, Duration took) {
   const std::string outcome = reply["outcome"];
   const std::string reason = reply["reason"];
   std::string line = outcome == "acknowledged" ? fmt::format("acknowledged in {} ms", took / 1ms) : outcome;
   if (const std::size_t count = reply.value("receivers", Json()).size(); count > 1)
     line += fmt::format(" at {} receivers", count);
-  if (reply.value("at", Json()).is_string()) line += ", switching at " + reply["at"].get<std::string>().substr(11, 12);
+  if (reply.value("at", Json()).is_string()) line += ", switching at " + client.date_and_time(reply["at"]).erase(0, 11);
   fmt::print("{}{}{}\n", line, reason.empty() ? "" : ": ", reason);
   if (outcome == "pending" && reply.contains("receivers")) {
     fmt::print("It completes by itself. `corvane log` shows how it stands; --id {} waits for it again.\n",
@@ -111,10 +111,12 @@ Result<http::Response> ControllerClient::persist(http::Request request) {
   Result<http::Response> best = fail("no controller leads");
   Duration patience = kFirstPatience;
   bool was_redirected = false;
-  for (std::size_t tries = 0, next = 0, in_turn = 0; tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
+  for (std::size_t tries = 0, next = last_to_answer_, in_turn = next;
+       tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
     const Clock::time_point sent = Clock::now();
     Result<http::Response> response = controllers_[next].send(request, patience);
     const int status = response ? response->status : 0;
+    if (status == 200 || status == 202) last_to_answer_ = next;
     if (response && status != 202 && status != 307 && status != 503) return response;
     if (!response && Clock::now() - sent >= patience) patience += 200ms;
 
@@ -207,7 +209,7 @@ Result<Json> ControllerClient::post(const std::string& target, const Json& body)
   return parsed(fetch(http::Request{"POST", target, {{"content-type", "application/json"}}, api::text_of(body)}));
 }
 
-Result<Exit> ControllerClient::list(const std::string& target, void (*print)(const Json&)) {
+Result<Exit> ControllerClient::list(const std::string& target, const std::function<void(const Json&)>& print) {
   return get(target).map([&](const Json& answer) {
     remote_.json ? fmt::print("{}\n", answer.dump(2)) : print(answer);
     if (const Json unheard = answer.value("unheard", Json::array()); !unheard.empty() && !remote_.json) {
@@ -240,7 +242,7 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
     std::fflush(stdout);
   }
   if (reply["outcome"] == "refused") return fail("refused: {}", error_in(*response));
-  if (!remote_.json) print_reply(reply, Clock::now() - began);
+  if (!remote_.json) print_reply(*this, reply, Clock::now() - began);
   std::fflush(stdout);  // The exit code is the change's, whether or not this could be written.
   if (reply["outcome"] == "unprotected") return Exit::unprotected;
   return reply["outcome"] == "acknowledged" ? Exit::ok : Exit::failed;
@@ -306,11 +308,29 @@ Result<std::string> ControllerClient::time_of_first_try(const std::string& path,
   return std::string();
 }
 
+Result<api::TimeZone> ControllerClient::time_zone() {
+  const auto read = [](const http::Response& response) -> Result<api::TimeZone> {
+    const Json show = Json::parse(response.body, nullptr, false);
+    if (!show.contains("time_zone_minutes")) return fail("the controller does not give the show's time zone");
+    return api::TimeZone{1min * show["time_zone_minutes"].get<int>()};
+  };
+  if (!time_zone_) time_zone_ = persist({"GET", "/api/v1/show?unconfirmed=true"}).and_then(read);
+  return *time_zone_;
+}
+
+std::string ControllerClient::date_and_time(const Json& time) {
+  const std::optional<ShowTime> parsed = time.is_string() ? api::parse_time(time.get<std::string>()) : std::nullopt;
+  if (!parsed) return "-";
+  const std::string text = time_zone().value_or(api::TimeZone{}).format(*parsed);
+  return fmt::format("{} {}{}", text.substr(0, 10), text.substr(11, 12), time_zone() ? "" : " UTC");
+}
+
 Result<std::string> ControllerClient::resolve_time(const std::string& text) {
-  if (api::parse_time(text)) return text;
+  // A time that is copied from the API, with its nine decimals, keeps its meaning.
+  if (const auto copied = api::parse_time(text); copied && api::format_time(*copied) == text) return text;
   const std::optional<Duration> ahead = text.starts_with('+') ? show::parse_duration(text.substr(1)) : std::nullopt;
-  const std::optional<ShowTime> of_day = api::parse_time("1970-01-01T" + text + "Z");
-  if (!ahead && !of_day) return fail("--at {}: write +10s, 21:30:00, or 2027-07-11T21:30:00Z", text);
+  if (!ahead && !api::TimeZone{}.parse(text, {}))
+    return fail("--at {}: write +10s, 21:30:00, or 2027-07-11T21:30:00", text);
   const Result<Json> status = get("/api/v1/status");
   if (!status) return tl::unexpected(status.error());
   const Json& time = (*status)["time"];
@@ -319,9 +339,8 @@ Result<std::string> ControllerClient::resolve_time(const std::string& text) {
   if (!now) return fail("--at {}: no device has told the controller the show time yet", text);
   // A reply gives the time of a sample, so only such a time can be read back for a retry.
   if (ahead) return api::format_time(media::time_of(routing::whole_millisecond_after(*now + *ahead)));
-  // The nearest such time, so that one just missed is refused rather than put off until tomorrow.
-  const Duration day = 24h;
-  return api::format_time(*now + (*of_day - ShowTime{now->ns % day.count()} + day + day / 2) % day - day / 2);
+  is_unavailable_ = !time_zone();
+  return time_zone().map([&](api::TimeZone zone) { return api::format_time(*zone.parse(text, *now)); });
 }
 
 }  // namespace corvane::cli

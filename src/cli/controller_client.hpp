@@ -4,11 +4,13 @@
 #include <vector>
 
 #include "api/http/client.hpp"
+#include "api/time_of_day.hpp"
 #include "cli/remote.hpp"
 
 namespace corvane::cli {
 
-inline constexpr char kTimeHelp[] = "Switch at this show time: +10s, 21:30:00.5, or 2027-07-11T21:30:00Z";
+inline constexpr char kTimeHelp[] =
+    "Switch at this time: +10s, 21:30, 21:30:00.5 or 2027-07-11T21:30, in the show's time zone";
 
 class ControllerClient {
  public:
@@ -35,7 +37,7 @@ class ControllerClient {
   Result<Json> post(const std::string& target, const Json& body);
 
   /// Prints the answer: as it is with --json, or else with `print`.
-  Result<Exit> list(const std::string& target, void (*print)(const Json&));
+  Result<Exit> list(const std::string& target, const std::function<void(const Json&)>& print);
 
   /// Sends the same request, under one id, until its outcome is final or the time is up; and prints how it stands.
   /// `explain` may print more about a refusal.
@@ -52,7 +54,12 @@ class ControllerClient {
   /// As fetch(), but empty if there is no such thing and the change may be a retry, which only the controller can tell.
   Result<std::string> fetch_for_change(const std::string& target);
 
+  /// One of the API's times as the crew's watches show it, with its date. If the controller does not give the show's
+  /// time zone, it is in UTC and says so.
+  std::string date_and_time(const Json& time);
+
  private:
+  Result<api::TimeZone> time_zone();
   Result<std::string> body_of(Result<http::Response> response);
   Result<std::string> resolve_time(const std::string& text);
   Result<std::string> time_of_first_try(const std::string& path, const Json& body);
@@ -75,6 +82,8 @@ class ControllerClient {
   bool emergency_ = false;
   bool is_unavailable_ = false;  ///< the last read found no controller that could answer
   std::vector<http::Client> controllers_;
+  std::size_t last_to_answer_ = 0;                  ///< of `controllers_`; it is asked first
+  std::optional<Result<api::TimeZone>> time_zone_;  ///< once it has been asked for
 };
 
 }  // namespace corvane::cli

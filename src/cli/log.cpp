@@ -27,11 +27,9 @@ Result<std::deque<Json>> latest_entries(Arguments& arguments) {
   }
 }
 
-Row row_of(const Json& entry) {
-  std::string time = text(entry["time"]).substr(0, 23);
-  std::ranges::replace(time, 'T', ' ');
+Row row_of(ControllerClient& client, const Json& entry) {
   const std::string reason = entry["reason"];
-  return {text(entry["order"]), time, text(entry["who"]), text(entry["outcome"]),
+  return {text(entry["order"]), client.date_and_time(entry["time"]), text(entry["who"]), text(entry["outcome"]),
           text(entry["what"]) + (reason.empty() ? "" : " (" + reason + ")")};
 }
 
@@ -47,9 +45,9 @@ Action declare_log(CLI::App& options) {
         fmt::print("{}\n", Json{{"entries", entries}}.dump(2));
       } else {
         std::vector<Row> rows;
-        std::ranges::transform(entries, std::back_inserter(rows), row_of);
+        for (const Json& entry : entries) rows.push_back(row_of(arguments->client, entry));
         if (rows.empty()) fmt::print("Nothing has been changed.\n");
-        print_table({"#", "SHOW TIME", "WHO", "OUTCOME", "WHAT"}, "><<<<", rows);
+        print_table({"#", "TIME", "WHO", "OUTCOME", "WHAT"}, "><<<<", rows);
       }
       return Exit::ok;
     });

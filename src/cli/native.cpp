@@ -11,6 +11,7 @@
 #include "cli/json_lines.hpp"
 #include "cli/service_notifier.hpp"
 #include "native/jack_server.hpp"
+#include "native/log_time.hpp"
 #include "native/native_node.hpp"
 #include "native/own_show.hpp"
 #include "os/key_file.hpp"
@@ -173,7 +174,10 @@ Result<Exit> run_native(const std::string& name, const ControllerArguments& offi
   }
 
   start_log();
-  spdlog::set_pattern("%T.%e %l " + name + ": %v");
+  if (boot.file) native::LogTime::set_time_zone(boot.file->timing.time_zone_minutes);
+  auto lines = std::make_unique<spdlog::pattern_formatter>();
+  lines->add_flag<native::LogTime>('T').set_pattern("%T.%e %l " + name + ": %v");
+  spdlog::set_formatter(std::move(lines));
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
   if (const Result<> room = boot.file ? check_room_for_headers(*boot.file) : Result<>(); !room)

@@ -115,13 +115,39 @@ void print_health(const Json& health) {
   for (const Json& note : health.value("notes", Json::array())) fmt::print("  {:<11}  {}\n", "note", text(note));
 }
 
-void print_health_of_rig(const Json& status, const ControllerClient& client) {
+Exit exit_for(const Json& health) { return health["verdict"] == "failing" ? Exit::failed : Exit::ok; }
+
+Exit print_health_of_rig(const Json& status, const ControllerClient& client) {
   std::vector<std::string> addresses;
   for (const Json& each : status["controllers"]) addresses.push_back(each["api"]);
-  if (addresses.empty()) return;
+  if (addresses.empty()) return Exit::ok;
   const Result<Json> health = client.health(addresses);
   health ? print_health(*health) : fmt::print("NO VERDICT: {}\n", health.error().message);
   fmt::print("\n");
+  return health ? exit_for(*health) : Exit::ok;
+}
+
+void print_clocks(const Json& nodes, const Arguments& arguments) {
+  Json clocks = Json::array();
+  std::ranges::copy_if(nodes, std::back_inserter(clocks), is_worth_a_row);
+  print_table({"CLOCK", "STATE", "BOUND", "SOURCE", "GRANDMASTER", "REASON"}, "<<><<<",
+              rows_of(clocks, "name", arguments, is_locked, clock_row));
+}
+
+void print_route_rows(const char* last_heading, const std::vector<Row>& rows) {
+  print_table({"RECEIVER", "OUT", "STREAM", "RED got / lost / late", "BLUE got / lost / late", "SKEW", "MARGIN", "GAPS",
+               last_heading},
+              "<<<>>>>><", rows);
+}
+
+Result<> check_names(const Json& nodes, const Arguments& arguments) {
+  std::vector<std::string_view> names;
+  for (const Json& node : nodes) names.emplace_back(node["name"].get_ref<const std::string&>());
+  for (const std::string& wanted : arguments.nodes) {
+    if (std::ranges::none_of(names, [&](std::string_view name) { return show::matches(wanted, std::string(name)); }))
+      return fail("no node matches \"{}\"; {}", wanted, show::suggestion(wanted, names));
+  }
+  return {};
 }
 
 void print_status(const Json& status, const Arguments& arguments) {
@@ -137,46 +163,84 @@ void print_status(const Json& status, const Arguments& arguments) {
   for (const Json& failure : status["failures"]) fmt::print("FAILED: {}\n", text(failure));
   for (const Json& warning : status["warnings"]) fmt::print("warning: {}\n", text(warning));
 
-  Json clocks = Json::array();
-  std::ranges::copy_if(nodes, std::back_inserter(clocks), is_worth_a_row);
-  print_table({"CLOCK", "STATE", "BOUND", "SOURCE", "GRANDMASTER", "REASON"}, "<<><<<",
-              rows_of(clocks, "name", arguments, is_locked, clock_row));
-  print_table({"RECEIVER", "OUT", "STREAM", "RED got / lost / late", "BLUE got / lost / late", "SKEW", "MARGIN", "GAPS",
-               "LAST GAP"},
-              "<<<>>>>><", rows_of(routes, "receiver", arguments, is_clean, route_row));
+  print_clocks(nodes, arguments);
+  print_route_rows("LAST GAP", rows_of(routes, "receiver", arguments, is_clean, route_row));
   if (arguments.nodes.empty() && std::max(nodes.size(), routes.size()) > kScreenful) {
     fmt::print("\nLong lists show only what needs a look. Name nodes to see theirs, or '*' for all.\n");
   }
 }
 
+Row reported_route_row(const Json& route) {
+  Row row{text(route["receiver"]),
+          span_text(route["output"], route["channels"]),
+          text(route["stream"]),
+          "-",
+          "-",
+          "-",
+          "-",
+          "-"};
+  if (Json counted = route["counters"]; !counted.is_null()) {
+    counted.update(route);
+    counted["last_gap"] = nullptr;
+    row = route_row(counted);
+  }
+  row.push_back(text(route["standing"]));
+  return row;
+}
+
+/// The clocks and routes of the named nodes, as they last reported them to the controller.
+Result<> print_named_nodes(Arguments& arguments) {
+  Json all;
+  // Only the leader answers the first, and it is then asked for the others.
+  for (const char* target : {"/api/v1/status", "/api/v1/topology?unconfirmed=true", "/api/v1/telemetry"}) {
+    const Result<Json> answer = arguments.client.get(target);
+    if (!answer) return tl::unexpected(answer.error());
+    all.update(*answer);
+  }
+  for (Json& node : all["nodes"]) {
+    node["clock"] = all["clocks"].value(text(node["name"]), Json());
+    node["power"] = node["clock"].is_null() && keeps_time(node) ? "not heard" : "on";
+  }
+  Json routes = Json::array();
+  for (const Json& device : all["devices"])
+    routes.insert(routes.end(), device["routes"].begin(), device["routes"].end());
+  return check_names(all["nodes"], arguments).map([&] {
+    print_clocks(all["nodes"], arguments);
+    print_route_rows("STANDING", rows_of(routes, "receiver", arguments, is_clean, reported_route_row));
+  });
+}
+
 /// Real gear has no launcher to ask, and neither has a rig on another machine.
-Result<Exit> ask_controller(const ControllerClient& client, const std::vector<std::string>& addresses) {
+Result<Exit> ask_controller(Arguments& arguments, const std::vector<std::string>& addresses) {
+  const ControllerClient& client = arguments.client;
   const Result<Json> health = client.health(addresses);
   if (client.wants_json())
     fmt::print("{}\n", health.value_or(Json{{"error", health ? "" : health.error().message}}).dump(2));
   if (!health) return tl::unexpected(health.error());
-  if (client.wants_json()) return Exit::ok;
+  if (client.wants_json()) return exit_for(*health);
   print_health(*health);
   if (!(*health)["grandmaster"].is_null()) fmt::print("Time comes from {}.\n", text((*health)["grandmaster"]));
-  return Exit::ok;
+  return (arguments.nodes.empty() ? Result<>() : print_named_nodes(arguments)).map([&] { return exit_for(*health); });
 }
 
-Result<Exit> look(const Arguments& arguments) {
+Result<Exit> look(Arguments& arguments) {
   const ControllerClient& client = arguments.client;
-  if (!client.named().empty() && client.remote().plant.empty()) return ask_controller(client, client.named());
+  if (!client.named().empty() && client.remote().plant.empty()) return ask_controller(arguments, client.named());
   if (client.remote().plant.empty() && os::running_plants().empty() && client.health({kUsualApi})) {
-    return ask_controller(client, {kUsualApi});
+    return ask_controller(arguments, {kUsualApi});
   }
-  return client.remote().ask({"status"}).map([&](const Json& status) {
+  return client.remote().ask({"status"}).and_then([&](const Json& status) -> Result<Exit> {
     if (client.wants_json()) return Exit::ok;
-    print_health_of_rig(status, client);
-    print_status(status, arguments);
-    return Exit::ok;
+    return check_names(status["nodes"], arguments).map([&] {
+      const Exit exit = print_health_of_rig(status, client);
+      print_status(status, arguments);
+      return exit;
+    });
   });
 }
 
 /// Until Ctrl-C. A plant that has gone leaves only the reason on the screen, never its last figures.
-[[noreturn]] void watch(const Arguments& arguments) {
+[[noreturn]] void watch(Arguments& arguments) {
   const bool redraw = isatty(STDOUT_FILENO) != 0 && !arguments.client.wants_json();
   for (;; std::this_thread::sleep_for(1s)) {
     if (redraw) fmt::print("\033[H\033[2J");

@@ -6,6 +6,7 @@
 #include "evidence/clock_number.hpp"
 #include "evidence/forms.hpp"
 #include "native/host_clock.hpp"
+#include "native/log_time.hpp"
 
 namespace corvane::native {
 namespace {
@@ -53,6 +54,7 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
       fired_(show.nodes[node].outputs) {
   for (std::size_t thread = 0; thread < threads; ++thread)
     inputs_.emplace_back(room_for(show.nodes[node], thread > 0, wants_packets_));
+  LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
       std::this_thread::sleep_for(kDrainInterval);

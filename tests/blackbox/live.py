@@ -147,7 +147,7 @@ def running(*arguments, under=(), rig=RIG, program=CORVANE):
     )
     plant = Plant(launcher)
     try:
-        eventually(lambda: launcher.poll() is not None or plant.ask("status").returncode == 0)
+        eventually(lambda: launcher.poll() is not None or plant.ask("status", "--json").returncode == 0)
         assert launcher.poll() is None, plant.wait()
         plants.append(plant)
         eventually(lambda: all(node["power"] == "on" for node in plant.status()["nodes"]))
