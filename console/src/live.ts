@@ -5,6 +5,7 @@ import { useLeader } from "./leader";
 import { Plant } from "./plant";
 import { withAilments } from "./tones";
 import { Alarm, Health, Route, Show, Telemetry, Topology } from "./types";
+import { setTimeOfDayOffset } from "./words";
 
 export interface Live {
   plant: Plant;
@@ -38,6 +39,7 @@ export function useLive(isOperator: boolean) {
   // A controller that comes back may have another show under the same version.
   const connection = error === undefined && health && `${health.controller.name} ${health.show_version}`;
   const show = usePoll<Show>("/show?unconfirmed=true", null, connection).value;
+  if (show) setTimeOfDayOffset(show.time_of_day_offset_s);
   const topology = usePoll<Topology>("/topology?unconfirmed=true", null, connection).value;
   const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);
   // A second's lag would let the views contradict the verdict, so news of it brings the rest at once.
@@ -62,12 +64,12 @@ export function useLive(isOperator: boolean) {
         plant,
         alarms: health.alarms,
         notes: health.notes ?? [],
-        grandmaster: health.grandmaster,
+        grandmaster: telemetry.grandmaster,
         telemetry,
         routes: routes ?? [],
         forbidden,
       },
-    [plant, telemetry, routes, forbidden, health?.grandmaster, JSON.stringify(health?.alarms)],
+    [plant, telemetry, routes, forbidden, JSON.stringify(health?.alarms)],
   );
   return { live, health, staleMs, error };
 }

@@ -3,10 +3,12 @@ import "uplot/dist/uPlot.min.css";
 import "./style/base.css";
 import "./style/views.css";
 import "./style/patch.css";
+import "./style/phone.css";
 
 import { JSX, render } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { Refusal, token, usePoll } from "./api";
+import { ignoreDoublePresses } from "./double_press";
 import { Live, useLive } from "./live";
 import { Banner } from "./parts/banner";
 import { Login } from "./parts/login";
@@ -80,7 +82,7 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
             from {health.controller.name}
           </span>
         )}
-        <time title="Show time">{staleMs === null && health ? timeOfDay(health.time) : "--:--:--"}</time>
+        <time title="The time of day in the show's time zone">{staleMs === null && health ? timeOfDay(health.time) : "--:--:--"}</time>
         {caller.name && (
           <button id="caller" onClick={onLeave} title="Log out">
             {caller.name}, {caller.role} · log out
@@ -102,4 +104,5 @@ function Door() {
   return <Console caller={value.you} onLeave={() => (token.forget(), again())} />;
 }
 
+ignoreDoublePresses();
 render(<Door />, document.body);

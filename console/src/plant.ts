@@ -23,6 +23,15 @@ export function groupBy<T, Key>(items: Iterable<T>, keyOf: (item: T) => Key): Ma
   return groups;
 }
 
+export const kindOfOutput = ({ first_display, displays }: Device, output: number): Stream["kind"] =>
+  first_display <= output && output < first_display + displays ? "video" : "audio";
+
+/** Whether that output, or else any of the device's, takes that kind of stream. */
+export const takes = (device: Device, { kind }: Stream, output?: number) =>
+  (output ? [output] : [1, device.first_display, device.first_display + device.displays]).some(
+    (each) => each <= device.outputs && kindOfOutput(device, each) === kind,
+  );
+
 const byName = <T extends { name: string }>(items: T[]) => new Map(items.map((item) => [item.name, item]));
 
 export class Plant {

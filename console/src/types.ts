@@ -17,21 +17,23 @@ export interface Device {
   kind: string;
   zone: string;
   outputs: number;
+  /** So many outputs, from `first_display` on, take only video. The others take only audio. */
+  displays: number;
+  first_display: number;
   delay_samples: number;
 }
 export interface Stream {
   name: string;
+  /** Empty for another maker's stream. */
   sender: string;
-  kind: "audio" | "video" | "foreign";
+  kind: "audio" | "video";
   channels: number;
 }
-export interface Described {
-  name: string;
-  channels: number;
-}
+export type Described = Pick<Stream, "name" | "kind" | "channels">;
 export interface Show {
   name: string;
   latency_ms: number;
+  time_of_day_offset_s: number;
   devices: Device[];
   streams: Stream[];
 }
@@ -108,6 +110,7 @@ export interface Clock {
 }
 
 export interface Telemetry {
+  grandmaster: string | null;
   clocks: Record<string, Clock | undefined>;
   loads: [down: number | null, up: number | null][];
   ailing: { receiver: string; output: number; severity: "unprotected" | "failing"; network: Network | null }[];
@@ -177,6 +180,7 @@ export interface Entry {
   verdict?: Verdict;
   name?: string;
   leading?: boolean;
+  id?: string;
   order?: number;
   cause?: string;
   clock?: Clock;
@@ -186,6 +190,7 @@ export interface Entry {
 }
 
 export interface Request {
+  id: string;
   time: string | null;
   who: string;
   what: string;

@@ -3,8 +3,14 @@ export const number = (value: number) => value.toLocaleString("en-GB");
 
 export const counted = (count: number, noun: string) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 
-/** Show time has no zone, so it is shown as it is written. */
-export const timeOfDay = (time: string | null) => time?.slice(11, 19) ?? "–";
+let timeOfDayOffsetS: number | undefined;
+export const setTimeOfDayOffset = (seconds: number) => (timeOfDayOffsetS = seconds);
+
+/** The API gives show time, which is TAI. This is what the crew's watches say at that moment. */
+export const timeOfDay = (time: string | null) =>
+  time && timeOfDayOffsetS !== undefined
+    ? new Date(Date.parse(`${time.slice(0, 19)}Z`) + 1000 * timeOfDayOffsetS).toISOString().slice(11, 19)
+    : "–";
 
 export const range = (first: number, count: number) => (count > 1 ? `${first}–${first + count - 1}` : `${first}`);
 

@@ -1,7 +1,9 @@
 """The console in real Chromium, worked as a person would work it."""
 
 import contextlib
+import math
 import os
+import time
 
 from live import eventually
 from selenium import webdriver
@@ -9,10 +11,19 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
+# Within this time and distance the console takes a second click for part of the first (console/src/double_press.ts).
+DOUBLE_PRESS_S, SAME_PLACE_PX = 0.7, 24
+
+CENTRE = """
+  arguments[0].scrollIntoView({ block: "nearest" });
+  const box = arguments[0].getBoundingClientRect();
+  return [box.x + box.width / 2, box.y + box.height / 2];"""
+
 
 class Page:
     def __init__(self, driver):
         self.driver = driver
+        self.last_press = (-math.inf, (0, 0))
 
     def run(self, script, *arguments):
         return self.driver.execute_script(script, *arguments)
@@ -30,13 +41,34 @@ class Page:
     def find(self, selector):
         return self.until(lambda: self.driver.find_elements(By.CSS_SELECTOR, selector))[0]
 
-    def press(self, label):
-        """The button with that text or label, once it can be pressed."""
+    def button(self, label):
+        """The first with that text or label, once it can be pressed."""
         path = f"//button[not(@disabled) and (normalize-space()='{label}' or @aria-label='{label}')]"
-        self.until(lambda: self.driver.find_elements(By.XPATH, path))[0].click()
+        return self.until(lambda: self.driver.find_elements(By.XPATH, path))[0]
+
+    def press(self, label):
+        """On purpose, and so never as the second half of a double click."""
+        place, (when, where) = self.run(CENTRE, self.button(label)), self.last_press
+        if math.dist(place, where) < 10 * SAME_PLACE_PX:  # the page may still shift
+            time.sleep(max(0, when + DOUBLE_PRESS_S - time.monotonic()))
+        self.button(label).click()
+        self.last_press = (time.monotonic(), place)
+
+    def click_at(self, x, y, **more):
+        for kind in ("mousePressed", "mouseReleased"):
+            event = {"type": kind, "x": x, "y": y, "button": "left", "clickCount": 1, **more}
+            self.driver.execute_cdp_cmd("Input.dispatchMouseEvent", event)
+
+    def press_twice(self, label, between):
+        """The two clicks are stamped 300 ms apart, however long `between` takes on this host."""
+        place, first = self.run(CENTRE, self.button(label)), time.time()
+        self.click_at(*place, timestamp=first)
+        between()
+        self.click_at(*place, timestamp=first + 0.3)
+        self.last_press = (time.monotonic() + 0.3, place)
 
     def type(self, selector, *keys):
-        self.find(selector).send_keys(Keys.CONTROL, "a", Keys.NULL, Keys.DELETE, *keys)
+        self.find(selector + ":enabled").send_keys(Keys.CONTROL, "a", Keys.NULL, Keys.DELETE, *keys)
 
     def open(self, url, token=None):
         self.driver.get("about:blank")

@@ -58,6 +58,7 @@ def page(house, url):
     page = house[1]
     page.open(url, OPERATOR)
     page.find("main > *")
+    page.run("localStorage.clear()")
     yield page
     complaints = [each["message"] for each in page.driver.get_log("browser") if each["source"] != "network"]
     assert not complaints

@@ -17,7 +17,7 @@ export function Alarms({ live }: { live: Live }) {
       {cleared.length > 0 && (
         <section class="card">
           <h2>Lately over</h2>
-          <table class="list dim">
+          <table class="list wide dim">
             <tr>
               <th>Began</th>
               <th>Lasted</th>
@@ -28,7 +28,7 @@ export function Alarms({ live }: { live: Live }) {
             {cleared.slice(0, mostOver).map((alarm) => (
               <tr>
                 <td>{timeOfDay(alarm.raised)}</td>
-                <td>{lasted(alarm.lasted_s)}</td>
+                <td data-heading="for">{lasted(alarm.lasted_s)}</td>
                 <td>{alarm.severity}</td>
                 <td class="wraps">{alarm.title}</td>
                 <td class="wraps">{alarm.effect}</td>

@@ -95,7 +95,7 @@ export function Boxes({ live }: { live: Live }) {
         New boxes
         <span class="dim">{live.forbidden ?? "A spare takes over the streams, routes and scenes of the box it replaces."}</span>
       </h2>
-      <table class="list">
+      <table class="list wide">
         {boxes.map((box) => (
           <Row key={box.name} live={live} box={box} changes={changes} />
         ))}

@@ -26,8 +26,10 @@ function Cable({ live, device, network }: { live: Live; device: string; network:
   );
 }
 
-const Count = ({ of }: { of?: number }) => (
-  <td class={`figure ${of ? "strong" : "dim"}`}>{of === undefined ? "–" : number(of)}</td>
+const Count = ({ of, heading }: { of?: number; heading: string }) => (
+  <td class={`figure ${of ? "strong" : "dim"}`} data-heading={heading}>
+    {of === undefined ? "–" : number(of)}
+  </td>
 );
 
 /** One packet that a busy host held up says little of the networks, so the mean comes first. */
@@ -65,13 +67,15 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
       </td>
       {networks.map((network) => (
         <>
-          <Count of={counters?.[network].lost} />
-          <Count of={counters?.[network].late} />
+          <Count of={counters?.[network].lost} heading={`${network} lost`} />
+          <Count of={counters?.[network].late} heading={`${network} late`} />
         </>
       ))}
-      <td class="figure">{arrives && counters.skew_ms !== 0 ? <Skew {...counters} /> : "–"}</td>
-      <td class="figure">{arrives ? counters.margin_ms.toFixed(1) : "–"}</td>
-      <Count of={counters?.gaps} />
+      <td class="figure" data-heading="skew, ms">
+        {arrives && counters.skew_ms !== 0 ? <Skew {...counters} /> : "–"}
+      </td>
+      <td class="figure" data-heading="margin, ms">{arrives ? counters.margin_ms.toFixed(1) : "–"}</td>
+      <Count of={counters?.gaps} heading="gaps" />
     </tr>
   );
 }
@@ -83,7 +87,7 @@ function Routes({ live, path, routes }: { live: Live; path: string; routes: Rout
     worstFirst(toneOfStanding[one.standing], toneOfStanding[other.standing]),
   );
   return (
-    <table class="list" id="routes">
+    <table class="list wide" id="routes">
       <tr>
         <th>Output</th>
         <th>Stream</th>
@@ -111,7 +115,7 @@ function Routes({ live, path, routes }: { live: Live; path: string; routes: Rout
 function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
   if (gaps.length === 0) return <p class="dim">None reported since this controller started.</p>;
   return (
-    <table class="list" id="gaps">
+    <table class="list wide" id="gaps">
       <tr>
         <th>Reported</th>
         <th>Output</th>
@@ -122,9 +126,9 @@ function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
       {gaps.map(({ incident, length_ms }) => (
         <tr>
           <td>{timeOfDay(incident.time)}</td>
-          <td>{incident.output}</td>
+          <td data-heading="output">{incident.output}</td>
           <td>{incident.stream}</td>
-          <td class="figure">{number(+length_ms.toFixed(1))}</td>
+          <td class="figure" data-heading="length, ms">{number(+length_ms.toFixed(1))}</td>
           <td>{gapCauses[incident.cause]}</td>
         </tr>
       ))}

@@ -30,7 +30,7 @@ function Receives({ routes = [] }: { routes?: Route[] }) {
 function Table({ live, listed, toneOf }: Listing) {
   const routes = groupBy(live.routes, (route) => route.receiver);
   return (
-    <table class="list" id="devices">
+    <table class="list wide" id="devices">
       <tr>
         <th>Device</th>
         <th class="spare">Kind and zone</th>
@@ -59,7 +59,7 @@ function Table({ live, listed, toneOf }: Listing) {
             <ClockState live={live} of={name} />
           </td>
           {networks.map((network) => (
-            <td class="wraps dim">
+            <td class="wraps dim" data-heading={`${network}:`}>
               <CableState live={live} of={name} network={network} />
             </td>
           ))}

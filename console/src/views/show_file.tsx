@@ -38,7 +38,7 @@ interface Chosen {
 }
 
 const Differences = ({ changes }: Diff) => (
-  <table class="list" id="differences">
+  <table class="list wide" id="differences">
     {changes.map(({ change, kind, name, detail }) => (
       <tr>
         <td class={change === "remove" ? "strong" : ""}>{change}</td>
@@ -51,7 +51,7 @@ const Differences = ({ changes }: Diff) => (
 );
 
 const Removals = ({ removals }: Diff) => (
-  <table class="list" id="removals">
+  <table class="list wide" id="removals">
     <tr>
       <th>In</th>
       <th>Receiver</th>
@@ -63,7 +63,7 @@ const Removals = ({ removals }: Diff) => (
       <tr>
         <td>{armed ? "an armed change" : scene ? `scene ${scene}` : <State tone="warning">the live patch</State>}</td>
         <td class="strong">{receiver}</td>
-        <td>{range(output, channels)}</td>
+        <td data-heading="output">{range(output, channels)}</td>
         <td>{stream}</td>
         <td class="wraps">{why}</td>
       </tr>
@@ -71,9 +71,19 @@ const Removals = ({ removals }: Diff) => (
   </table>
 );
 
-async function compare(name: string, text: string): Promise<Chosen> {
+const mostBytes = 32 << 20;
+
+async function compare(file: File): Promise<Chosen> {
+  const { name } = file;
+  if (file.size > mostBytes) return { name, text: "", mistake: `${name}: a show file holds at most 32 MiB` };
+  const text = await file
+    .arrayBuffer()
+    .then((bytes) => new TextDecoder("utf-8", { fatal: true }).decode(bytes))
+    .catch(() => null);
+  if (text === null) return { name, text: "", mistake: `${name} cannot be read as UTF-8. Save it in that encoding.` };
   try {
-    return { name, text, diff: await ask<Diff>("/show/diff", { method: "POST", body: { file: name, text } }) };
+    const body = { file: name, text };
+    return { name, text, diff: await ask<Diff>("/show/diff", { method: "POST", body, patienceMs: 60_000 }) };
   } catch (error) {
     return { name, text, mistake: error instanceof Refusal ? error.message : "The controller is not answering." };
   }
@@ -88,10 +98,9 @@ export function ShowFile({ live }: { live: Live }) {
   const choose = async (input: HTMLInputElement) => {
     const file = input.files?.[0];
     if (!file) return;
-    const text = await file.text();
     input.value = ""; // so that the same file can be chosen again after an edit
     setAgreed(false);
-    setChosen(await compare(file.name, text));
+    setChosen(await compare(file));
   };
   const apply = ({ name, text }: Chosen, { version, removals, removals_digest }: Diff) => {
     setChosen(null);
@@ -119,7 +128,7 @@ export function ShowFile({ live }: { live: Live }) {
           </label>
           <span class="dim">{live.forbidden ?? "You will see what it changes before anything happens."}</span>
         </div>
-        {!chosen && changes.news && (
+        {!chosen && changes.news?.text.startsWith("Apply ") && (
           <p id="news">
             <State tone={changes.news.tone}>{changes.news.text}</State>
           </p>

@@ -10,6 +10,7 @@ const mostEntries = 1000;
 const mostRequests = 100;
 
 interface Line {
+  run: number;
   time: string;
   since?: string;
   tone: Tone;
@@ -31,20 +32,50 @@ function phraseOf(entry: Entry): [Tone, string] | undefined {
   if (kind === "incidents-lost") return ["warning", "More happened than could be kept"];
 }
 
-function linesOf(entries: Entry[], requests: Request[]): Line[] {
+/**
+ * Splits the log wherever a controller starts or its own time goes back, as it does when a rig starts again. Times
+ * can be compared only within such a run. A device's entry bears the device's time, which may be well before.
+ */
+function runsOf(entries: Entry[]): Entry[][] {
+  const runs: Entry[][] = [[]];
+  let latest = 0;
+  for (const entry of entries) {
+    const time = entry.time && !entry.device ? Date.parse(entry.time) : null;
+    if (entry.kind === "controller" || (time ?? latest) < latest - 2000) runs.push([]), (latest = 0);
+    latest = time ?? latest;
+    runs[runs.length - 1].push(entry);
+  }
+  return runs;
+}
+
+function happeningsOf(entries: Entry[], run: number): Line[] {
   const told = entries.filter((entry) => entry.time && phraseOf(entry));
   const alike = groupBy(told, (entry) => `${entry.time!.slice(0, 19)} ${phraseOf(entry)}`);
-  const happenings = [...alike.values()].map((group) => {
+  return [...alike.values()].map((group) => {
     const [tone, words] = phraseOf(group[0])!;
     const devices = [...new Set(group.flatMap(({ device }) => device ?? []))].sort();
-    return { time: group[0].time!, tone, words: devices.length > 0 ? `${words} at ${someOf(devices)}` : words };
+    return { run, time: group[0].time!, tone, words: devices.length > 0 ? `${words} at ${someOf(devices)}` : words };
   });
-  const changes = requests.map(({ time, who, what, outcome }) => ({
-    time: time ?? "",
-    tone: toneOfOutcome(outcome),
-    words: `${who || "Somebody"}: ${what}: ${outcome}`,
-  }));
-  return [...happenings, ...changes].sort((one, other) => one.time.localeCompare(other.time));
+}
+
+function linesOf(runs: Entry[][], requests: Request[]): Line[] {
+  const firstRuns = new Map(runs.flatMap((entries, run) => entries.map(({ id }) => [id, run] as const)).reverse());
+  let run = 0;
+  const changes = requests.map(({ id, time, who, what, outcome }) => {
+    // The entries lack a request that is older than they are, or that another controller took.
+    const reaches = (entries: Entry[], i: number) => i >= run && entries.some((it) => (it.time ?? "") >= (time ?? ""));
+    const found = firstRuns.get(id) ?? runs.findIndex(reaches);
+    run = found < 0 ? runs.length - 1 : found;
+    return { run, time: time ?? "", tone: toneOfOutcome(outcome), words: `${who || "Somebody"}: ${what}: ${outcome}` };
+  });
+  const lines = [...runs.flatMap(happeningsOf), ...changes];
+  return lines.sort((one, other) => one.run - other.run || one.time.localeCompare(other.time));
+}
+
+/** A store that was lost counts afresh, so an earlier run's numbers may be higher. */
+function latestOrder(runs: Entry[][]) {
+  const highest = runs.map((entries) => Math.max(0, ...entries.map(({ order = 0 }) => order)));
+  return highest.filter((order) => order > 0).pop() ?? 0;
 }
 
 /** A gap that goes on is reported every second, and must not bury all else. */
@@ -53,7 +84,7 @@ function withoutRepeats(lines: Line[]): Line[] {
   const latest = new Map<string, Line>();
   for (const line of lines) {
     const before = latest.get(line.words);
-    if (before && line.words.startsWith("Gaps (") && Date.parse(line.time) - Date.parse(before.time) < 2500) {
+    if (before?.run === line.run && line.words.startsWith("Gaps (") && Date.parse(line.time) - Date.parse(before.time) < 2500) {
       Object.assign(before, { since: before.since ?? before.time, time: line.time });
     } else {
       latest.set(line.words, line);
@@ -64,16 +95,18 @@ function withoutRepeats(lines: Line[]): Line[] {
 }
 
 export function ShowLog() {
-  const entries = usePoll<{ entries: Entry[] }>(`/show-log?last=${mostEntries}`, 2000).value?.entries ?? [];
-  const after = Math.max(0, ...entries.map(({ order = 0 }) => order - mostRequests));
-  const requests = usePoll<{ entries: Request[] }>(`/log?after=${after}&limit=${2 * mostRequests}`, 2000).value;
+  const log = usePoll<{ entries: Entry[] }>(`/show-log?last=${mostEntries}`, 2000);
+  const runs = runsOf(log.value?.entries ?? []);
+  const after = Math.max(0, latestOrder(runs) - mostRequests);
+  const path = `/log?after=${after}&limit=${2 * mostRequests}`;
+  const requests = usePoll<{ entries: Request[] }>(path, null, log.heardAt).value;
   return (
     <section class="card" id="show-log">
       <h2>
         Show log<span class="dim">It outlives the controller. The latest is first.</span>
       </h2>
       <table class="list">
-        {withoutRepeats(linesOf(entries, requests?.entries ?? []))
+        {withoutRepeats(linesOf(runs, requests?.entries ?? []))
           .reverse()
           .map(({ time, since, tone, words }) => (
             <tr>

@@ -1,10 +1,12 @@
 // The recalls and patches that wait for their time, each with the means to withdraw it.
+import { Fragment } from "preact";
 import { useState } from "preact/hooks";
 import { usePoll } from "../../api";
 import { Live } from "../../live";
 import { State } from "../../parts/marks";
-import { counted } from "../../words";
+import { counted, timeOfDay } from "../../words";
 import { Changes } from "./changes";
+import { Confirmation } from "./confirmation";
 
 interface ArmedChange {
   id: string;
@@ -29,13 +31,11 @@ export function Armed({ live, changes }: { live: Live; changes: Changes }) {
   const [chosen, setChosen] = useState<string | null>(null);
   if (!listed || (!listed.changes.length && !listed.unheard)) return null;
 
-  const withdraw = ({ id, what }: ArmedChange) => {
-    setChosen(null);
+  const withdraw = ({ id, what }: ArmedChange) =>
     changes.send({ label: `Withdraw “${what}”`, path: `/armed/${encodeURIComponent(id)}`, method: "DELETE" });
-  };
   const when = ({ at }: ArmedChange) => {
     const seconds = Math.round((Date.parse(at) - Date.parse(listed.time ?? at)) / 1000);
-    return at.slice(11, 19) + (seconds > 0 ? `, in ${seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`}` : "");
+    return timeOfDay(at) + (seconds > 0 ? `, in ${seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`}` : "");
   };
   return (
     <section class="card" id="armed">
@@ -43,23 +43,26 @@ export function Armed({ live, changes }: { live: Live; changes: Changes }) {
       {listed.unheard && <State tone="unknown">Not known for {someOf(listed.unheard)}</State>}
       <fieldset disabled={!!live.forbidden}>
         {listed.changes.map((change) => (
-          <div class="scene" key={change.id}>
-            <div>
-              <b>{change.what}</b>
-              <small>{[when(change), change.who].filter(Boolean).join(" · ")}</small>
-              <Standing change={change} />
+          <Fragment key={change.id}>
+            <div class="scene">
+              <div>
+                <b>{change.what}</b>
+                <small>{[when(change), change.who].filter(Boolean).join(" · ")}</small>
+                <Standing change={change} />
+              </div>
+              {change.withdrawing.length === 0 && (
+                <button onClick={() => (changes.clearNews(), setChosen(change.id))}>Withdraw</button>
+              )}
             </div>
-            {chosen === change.id ? (
-              <>
-                <button onClick={() => setChosen(null)}>Cancel</button>
-                <button class="primary" onClick={() => withdraw(change)}>
-                  Withdraw now
-                </button>
-              </>
-            ) : (
-              change.withdrawing.length === 0 && <button onClick={() => setChosen(change.id)}>Withdraw</button>
+            {chosen === change.id && (
+              <Confirmation
+                question={`Withdraw “${change.what}”? This cannot be undone.`}
+                verb="Withdraw"
+                onConfirm={() => withdraw(change)}
+                onClose={() => setChosen(null)}
+              />
             )}
-          </div>
+          </Fragment>
         ))}
       </fieldset>
     </section>

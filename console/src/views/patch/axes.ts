@@ -62,7 +62,13 @@ export class Axis {
 export class Grid {
   private readonly cells = new Map<number, Set<Route>>();
 
-  constructor(readonly rows: Axis, readonly columns: Axis, routes: Route[]) {
+  constructor(
+    readonly rows: Axis,
+    readonly columns: Axis,
+    routes: Route[],
+    /** False where video meets a loudspeaker, or audio a display. */
+    readonly canMeet: (row: Line, column: Line) => boolean,
+  ) {
     for (const route of routes) {
       for (let i = 0; i < route.channels; ++i) {
         for (const row of rows.linesOf(route.receiver, route.output + i)) {

@@ -26,6 +26,10 @@ interface Done {
   showVersion?: number;
   /** False until the change has had its first answer, and `before` and `after` are known. */
   isKnown: boolean;
+  /** Such a change is listed too, so that Undo does not reach past it unasked. */
+  isIrreversible?: boolean;
+  /** A declined one stays the latest until the operator skips it. */
+  undo?: "under way" | "declined";
 }
 
 /** For a change whose outputs are not known yet. */
@@ -60,6 +64,7 @@ const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part)
 /** A change that has no outcome yet. It is not `accepted` again after a failure, in which the controller may lose it. */
 interface Open {
   change: Change;
+  emergency: boolean;
   accepted: boolean;
   /** The controller's last answer was that it cannot take it yet. */
   isPutOff?: boolean;
@@ -88,10 +93,11 @@ async function awaitTurn(mine: Open) {
 }
 
 async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
-  const mine = { change, accepted: false };
+  const mine = { change, emergency: desk.emergency, accepted: false };
+  desk.emergency = false;
   open.push(mine);
   try {
-    if (mustWait(mine)) tell(change.label, "pending", "it waits for an earlier change");
+    tell(change.label, "pending", mustWait(mine) ? "it waits for an earlier change" : "");
     await awaitTurn(mine);
     await work(mine);
   } finally {
@@ -102,7 +108,7 @@ async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
 /** A retry has the same id, so the change is made once however often it has to be sent. */
 async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>) {
   const { label, path, method = "POST", body } = mine.change;
-  const request = { id: freshId(), who: "console", emergency: desk.emergency, ...body };
+  const request = { id: freshId(), who: "console", emergency: mine.emergency, ...body };
   ownIds.add(request.id);
   const turn = ++desk.sending;
   const report = (outcome: string, reason?: string) =>
@@ -151,10 +157,9 @@ async function isShared(reply: Reply, since: number) {
 
 function send(change: Change) {
   const { label } = change;
-  if (!change.touches) return inTurn(change, deliver);
   const earlier = open.map((it) => it.change);
   // It is listed at once, so that an early Undo does not take back the change before it.
-  const done: Done = { label, touches: change.touches, before: [], isKnown: false };
+  const done: Done = { label, touches: change.touches ?? [], before: [], isKnown: false };
   desk.done.push(done);
   const mistake = change.rest?.then((rest) => {
     if (typeof rest === "string") return rest;
@@ -170,7 +175,7 @@ function send(change: Change) {
     const why = await mistake;
     if (why) return tell(label, "not sent", why);
     const { touches, bodyFor } = change;
-    if (!touches) return forget(), deliver(mine);
+    if (!touches) return deliver(mine, async () => void Object.assign(done, { isIrreversible: true, isKnown: true }));
     const isCorrection = earlier.some((it) => orderMatters(it, change));
     const look = async () => ({ version: await showVersion(), since: await endOfLog(), before: await feedsOn(touches) });
     let seen = await look().catch(() => null);
@@ -193,42 +198,60 @@ const lacking = (feeds: Feed[], others: Feed[]) => {
   return feeds.filter((feed) => !known.has(JSON.stringify(feed)));
 };
 
-/** Only the routes that differ are touched, and all on one sample. It will not overwrite somebody else's later work. */
+/** The edits that take a change back, or why there are none. They never overwrite somebody else's later work. */
+async function reversalOf(done: Done) {
+  if (done.isIrreversible) return "it cannot be taken back";
+  const [now, version] = [await feedsOn([...done.touches, ...done.before]), await showVersion()];
+  const gone = lacking(done.before, now);
+  const come = lacking(now, done.before);
+  if (gone.length + come.length === 0) return "there is nothing to take back";
+  if (version !== done.showVersion) return "a show file has been applied since";
+  if (!done.after) return "another change to that receiver came at the same time";
+  if (JSON.stringify(now) !== JSON.stringify(done.after)) return "those outputs have been changed since";
+  return [
+    ...come.map(({ receiver, output, channels }) => ({ action: "remove", receiver, output, channels })),
+    ...gone.map((feed) => ({ action: "add", ...feed })),
+  ];
+}
+
+const undoable = (): Done | undefined => desk.done.filter((done) => done.undo !== "under way").pop();
+const unlist = (done?: Done) => ((desk.done = desk.done.filter((it) => it !== done)), redraw());
+
 async function undo() {
-  const last = desk.done.pop();
+  const last = undoable();
   if (!last) return;
+  const undosAhead = desk.done.filter((done) => done.undo === "under way");
+  last.undo = "under way";
   const label = `Undo “${last.label}”`;
   await inTurn({ label, path: "/routes", touches: [...last.touches, ...last.before] }, async (mine) => {
-    while (!last.isKnown) await pause(50);
-    const look = async () => ({ now: await feedsOn([...last.touches, ...last.before]), version: await showVersion() });
-    const seen = await look().catch(() => null);
-    if (!seen) return desk.done.push(last), tell(label, "not sent", "the controller is not answering");
-    const { now, version } = seen;
-    const gone = lacking(last.before, now);
-    const come = lacking(now, last.before);
-    if (gone.length + come.length === 0) return tell(label, "not sent", "there is nothing to take back");
-    if (version !== last.showVersion)
-      return tell(label, "not sent", "a show file has been applied since");
-    if (!last.after) return tell(label, "not sent", "another change to that receiver came at the same time");
-    if (JSON.stringify(now) !== JSON.stringify(last.after))
-      return tell(label, "not sent", "those outputs have been changed since");
-    const edits = [
-      ...come.map(({ receiver, output }) => ({ action: "remove", receiver, output })),
-      ...gone.map((feed) => ({ action: "add", ...feed })),
-    ];
+    while (!last.isKnown || undosAhead.some((done) => done.undo === "under way")) await pause(50);
+    if (undosAhead.some((done) => done.undo === "declined")) return delete last.undo;
+    const edits = await reversalOf(last).catch(() => "the controller is not answering");
+    if (typeof edits === "string") return tell(label, "not sent", edits);
     mine.change.body = { edits, together: true };
-    await deliver(mine);
+    await deliver(mine, async () => (delete last.undo, unlist(last)));
   });
+  if (last.undo) last.undo = "declined";
+  redraw();
 }
 
 export function useChanges() {
   const [, setDrawn] = useState(0);
   useEffect(() => {
     redraw = () => setDrawn((drawn) => drawn + 1);
-    return () => (redraw = () => {});
+    redraw(); // News may have come since the first drawing.
+    return () => ((redraw = () => {}), (desk.emergency = false));
   }, []);
-  const setEmergency = (on: boolean) => ((desk.emergency = on), redraw());
-  return { ...desk, send, tell, undo, setEmergency, undoable: desk.done[desk.done.length - 1]?.label };
+  return {
+    ...desk,
+    send,
+    tell,
+    undo,
+    undoable: undoable(),
+    skipUndo: () => unlist(undoable()),
+    clearNews: () => ((desk.news = null), redraw()),
+    setEmergency: (on: boolean) => ((desk.emergency = on), redraw()),
+  };
 }
 
 export type Changes = ReturnType<typeof useChanges>;

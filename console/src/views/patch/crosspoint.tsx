@@ -3,61 +3,13 @@ import { useState } from "preact/hooks";
 import { sdpOf } from "../../api";
 import { Live } from "../../live";
 import { State } from "../../parts/marks";
+import { takes } from "../../plant";
 import { toneOfStanding } from "../../tones";
 import { Device, Feed, Route, Stream } from "../../types";
-import { pageOf, range, samplesIn } from "../../words";
+import { pageOf, range } from "../../words";
 import { Line } from "./axes";
 import { Changes, overlap } from "./changes";
-
-type Unit = keyof typeof samplesIn;
-
-const onSubmit = (act: () => void) => (event: Event) => (event.preventDefault(), act());
-
-function Delay({ route, changes }: { route: Route; changes: Changes }) {
-  const [unit, setUnit] = useState<Unit>("ms");
-  const [typed, setTyped] = useState<string | null>(null);
-  const inUnit = (samples: number, each: Unit) => +(samples / samplesIn[each]).toFixed(2);
-  const samples = typed === null ? route.delay_samples : Math.round(+typed * samplesIn[unit]);
-  const { receiver, output } = route;
-  const set = () => {
-    const edits = [{ action: "delay", receiver, output, delay_samples: samples }];
-    changes.send({
-      label: `Delay ${receiver} ${output} by ${inUnit(samples, unit)} ${unit}`,
-      path: "/routes",
-      body: { edits },
-      touches: [route],
-    });
-    setTyped(null);
-  };
-  const units = Object.keys(samplesIn) as Unit[];
-  return (
-    <form class="delay" onSubmit={onSubmit(set)}>
-      <small>Delay</small>
-      <input
-        type="number"
-        min={0}
-        step="any"
-        required
-        aria-label="Delay"
-        value={typed ?? inUnit(samples, unit)}
-        onInput={(event) => setTyped(event.currentTarget.value)}
-      />
-      <select aria-label="Unit" value={unit} onChange={(event) => setUnit(event.currentTarget.value as Unit)}>
-        {units.map((each) => (
-          <option value={each}>{each}</option>
-        ))}
-      </select>
-      <button disabled={samples === route.delay_samples}>Set delay</button>
-      <small>
-        ={" "}
-        {units
-          .filter((each) => each !== unit)
-          .map((each) => `${inUnit(samples, each)} ${each}`)
-          .join(" = ")}
-      </small>
-    </form>
-  );
-}
+import { Delay } from "./delay";
 
 function Patched({ route, only, changes }: { route: Route; only?: number; changes: Changes }) {
   const outputs = { receiver: route.receiver, output: only ?? route.output, channels: only ? 1 : route.channels };
@@ -76,7 +28,12 @@ function Patched({ route, only, changes }: { route: Route; only?: number; change
       <p>
         Channel {range(route.first_channel, route.channels)} on output {range(route.output, route.channels)}
       </p>
-      <Delay route={route} changes={changes} />
+      <Delay
+        outputs={outputs}
+        isWholeRoute={outputs.channels === route.channels}
+        present={route.delay_samples}
+        changes={changes}
+      />
       <button class="act" onClick={unpatch}>
         Unpatch output {where}
       </button>
@@ -84,11 +41,18 @@ function Patched({ route, only, changes }: { route: Route; only?: number; change
   );
 }
 
-function firstFree(device: Device, routes: Route[], channels: number) {
-  for (let output = 1; output + channels - 1 <= device.outputs; ++output) {
-    if (!routes.some((route) => overlap(route, { receiver: device.name, output, channels }))) return output;
-  }
-  return 1;
+/** As much of the stream as fits: on the chosen output, or else on the first free ones that take its kind. */
+function suggestion({ device, stream, row, column }: Ends, routes: Route[]) {
+  const wanted = column.channel ? 1 : stream.channels;
+  const places = (row.channel ? [row.channel] : Array.from({ length: device.outputs }, (_, i) => i + 1)).map((output) => {
+    let channels = 0;
+    while (channels < wanted && takes(device, stream, output + channels)) ++channels;
+    return { receiver: device.name, output, channels };
+  });
+  const most = Math.max(...places.map(({ channels }) => channels));
+  const widest = places.filter(({ channels }) => channels === most);
+  const { output, channels } = widest.find((place) => !routes.some((route) => overlap(route, place))) ?? widest[0];
+  return { first_channel: column.channel ?? 1, channels, output };
 }
 
 /** A delay belongs to the loudspeaker, so each output keeps the one that it has. Outputs that differ get a route each. */
@@ -111,22 +75,13 @@ interface Ends {
   column: Line;
 }
 
-function NewRoute({
-  ends: { device, stream, row, column },
-  routes,
-  changes,
-}: {
-  ends: Ends;
-  routes: Route[];
-  changes: Changes;
-}) {
-  const [draft, setDraft] = useState(() => {
-    const channels = column.channel ? 1 : Math.min(stream.channels, device.outputs + 1 - (row.channel ?? 1));
-    return { first_channel: column.channel ?? 1, channels, output: row.channel ?? firstFree(device, routes, channels) };
-  });
+function NewRoute({ ends, routes, changes }: { ends: Ends; routes: Route[]; changes: Changes }) {
+  const { device, stream } = ends;
+  const [draft, setDraft] = useState(() => suggestion(ends, routes));
   const feed = { ...draft, receiver: device.name, stream: stream.name };
   const ousted = [...new Set(routes.filter((route) => overlap(route, feed)).map((route) => route.stream))];
-  const patch = () => {
+  const patch = (event: Event) => {
+    event.preventDefault();
     const label = `Patch ${stream.name} to ${device.name} ${range(feed.output, feed.channels)}`;
     const adding = (source?: object) => ({
       bodyFor: (before: Feed[]) => ({
@@ -137,7 +92,7 @@ function NewRoute({
       sdpOf(stream.name)
         .then((sdp) => adding({ sdp, sap: true }))
         .catch(() => "no one stream is announced under that name");
-    const source = stream.kind === "foreign" ? { rest: announced() } : adding();
+    const source = stream.sender ? adding() : { rest: announced() };
     changes.send({ label, path: "/routes", touches: [feed], ...source });
   };
   const field = (key: keyof typeof draft, label: string, most: number) => (
@@ -154,7 +109,7 @@ function NewRoute({
     </label>
   );
   return (
-    <form class="draft" onSubmit={onSubmit(patch)}>
+    <form class="draft" onSubmit={patch}>
       {field("first_channel", "From channel", stream.channels)}
       {field("channels", "How many", stream.channels + 1 - draft.first_channel)}
       {field("output", "To output", device.outputs + 1 - draft.channels)}
@@ -180,7 +135,12 @@ export function Crosspoint({ live, stream, row, column, routes, changes }: Props
   }
   const outputOf = (route: Route) =>
     row.channel ?? (column.channel && route.output + column.channel - route.first_channel);
-  const draft = (
+  const draft = !takes(device, stream, row.channel) ? (
+    <p class="dim">
+      {stream.name} is {stream.kind}, which {row.channel && `output ${row.channel} of `}
+      {device.name} does not take.
+    </p>
+  ) : (
     <NewRoute
       key={`${row.key} ${column.key}`}
       ends={{ device, stream, row, column }}
@@ -197,7 +157,7 @@ export function Crosspoint({ live, stream, row, column, routes, changes }: Props
       </h3>
       <fieldset disabled={!!live.forbidden}>
         {routes.map((route) => (
-          <Patched key={`${route.receiver} ${route.output}`} route={route} only={outputOf(route)} changes={changes} />
+          <Patched key={`${row.key} ${column.key} ${route.output}`} route={route} only={outputOf(route)} changes={changes} />
         ))}
         {routes.length === 0 ? (
           draft

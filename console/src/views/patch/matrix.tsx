@@ -1,7 +1,7 @@
 // The scrolling crosspoint matrix. Pointing only ever chooses a cell: nothing is patched by a stray touch.
-import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { Grid, Line } from "./axes";
-import { cell, labelHeight, labelWidth, paint } from "./paint";
+import { cell, labelSizes, paint } from "./paint";
 
 interface Props {
   grid: Grid;
@@ -29,22 +29,26 @@ export function Matrix({ grid, whenEmpty, row, column, onChoose, onToggle, onEnt
   const canvas = useRef<HTMLCanvasElement>(null);
   const rows = grid.rows.lines;
   const columns = grid.columns.lines;
+  const [size, setSize] = useState<[number, number]>([0, 0]);
+  const { labelWidth, labelHeight } = labelSizes(...size);
 
   const repaint = () => {
     const { clientWidth: width, clientHeight: height, scrollLeft: left, scrollTop: top } = frame.current!;
     const sheet = canvas.current!;
-    const size = { width: Math.round(width * devicePixelRatio), height: Math.round(height * devicePixelRatio) };
-    if (sheet.width !== size.width || sheet.height !== size.height) Object.assign(sheet, size);
+    const pixels = { width: Math.round(width * devicePixelRatio), height: Math.round(height * devicePixelRatio) };
+    if (sheet.width !== pixels.width || sheet.height !== pixels.height) Object.assign(sheet, pixels);
     Object.assign(sheet.style, { width: `${width}px`, height: `${height}px` });
     const pen = sheet.getContext("2d", { alpha: false })!;
     pen.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
-    paint(pen, grid, { left, top, width, height, row, column });
+    paint(pen, grid, { left, top, width, height, row, column, labelWidth, labelHeight });
   };
+  useLayoutEffect(repaint, [grid, row, column, size]);
   useLayoutEffect(() => {
-    const watcher = new ResizeObserver(repaint);
-    watcher.observe(frame.current!);
+    const box = frame.current!;
+    const watcher = new ResizeObserver(() => setSize([box.offsetWidth, box.offsetHeight]));
+    watcher.observe(box);
     return () => watcher.disconnect();
-  }, [grid, row, column]);
+  }, []);
   useEffect(() => {
     const box = frame.current!;
     if (row < 0 || column < 0) return;

@@ -6,14 +6,20 @@ import { Route } from "../../types";
 import { Grid, Line } from "./axes";
 
 export const cell = 32;
-export const labelWidth = 220;
-export const labelHeight = 170;
+
+/** On a small screen the names give way, so that there are always cells to touch. */
+export const labelSizes = (width: number, height: number) => ({
+  labelWidth: Math.min(220, Math.round(0.4 * width)),
+  labelHeight: Math.min(170, Math.round(0.42 * height)),
+});
 
 export interface Sight {
   left: number;
   top: number;
   width: number;
   height: number;
+  labelWidth: number;
+  labelHeight: number;
   /** The cursor. Negative if there is none. */
   row: number;
   column: number;
@@ -80,6 +86,7 @@ function inSight(lines: Line[], scrolled: number, margin: number, extent: number
 }
 
 export function paint(pen: Pen, grid: Grid, sight: Sight) {
+  const { labelWidth, labelHeight } = sight;
   const rows = inSight(grid.rows.lines, sight.top, labelHeight, sight.height);
   const columns = inSight(grid.columns.lines, sight.left, labelWidth, sight.width);
   pen.textBaseline = "middle";
@@ -88,7 +95,8 @@ export function paint(pen: Pen, grid: Grid, sight: Sight) {
     for (const column of columns) {
       const isSummary = row.line.depth === 0 || column.line.depth === 0;
       const lit = row.index === sight.row || column.index === sight.column;
-      fill(pen, lit ? "chosen" : isSummary ? "raised" : "card", column.at + 1, row.at + 1, cell - 1, cell - 1);
+      if (grid.canMeet(row.line, column.line))
+        fill(pen, lit ? "chosen" : isSummary ? "raised" : "card", column.at + 1, row.at + 1, cell - 1, cell - 1);
       const routes = grid.routesAt(row.index, column.index);
       if (routes) mark(pen, routes, column.at, row.at, isSummary);
       if (row.index !== sight.row || column.index !== sight.column) continue;

@@ -1,17 +1,19 @@
 // The patch view: searches above the matrix, and beside it the chosen crosspoint and the scenes.
-import { useMemo, useState } from "preact/hooks";
+import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { Live } from "../../live";
 import { State } from "../../parts/marks";
+import { takes } from "../../plant";
 import { toneOfStanding } from "../../tones";
 import { Standing } from "../../types";
 import { Armed } from "./armed";
-import { Grid } from "./axes";
+import { Grid, Line } from "./axes";
 import { useChanges } from "./changes";
 import { Crosspoint } from "./crosspoint";
 import { Matrix } from "./matrix";
 import { Only, Outline, useOutlines } from "./outlines";
 import { Scenes } from "./scenes";
 import { useSources } from "./sources";
+import { Undo } from "./undo";
 
 const Search = ({ outline, label }: { outline: Outline; label: string }) => (
   <input
@@ -30,15 +32,40 @@ function nothingToShow(only: Only, searched: boolean) {
   return "Nothing matches.";
 }
 
+/** A change removes or disables the button that made it. The keyboard then carries on from the matrix. */
+function useFocusFallback() {
+  useLayoutEffect(() => {
+    const view = document.querySelector("main")!;
+    let focused: Element | null = null;
+    const onFocus = (event: Event) => (focused = event.target as Element);
+    const watcher = new MutationObserver(() => {
+      const isLost = focused && (!focused.isConnected || focused.matches(":disabled"));
+      if (isLost && [focused, document.body].includes(document.activeElement))
+        view.querySelector<HTMLElement>(".matrix")?.focus({ preventScroll: true });
+    });
+    view.addEventListener("focusin", onFocus);
+    watcher.observe(view, { subtree: true, childList: true, attributeFilter: ["disabled"] });
+    return () => (watcher.disconnect(), view.removeEventListener("focusin", onFocus));
+  }, []);
+}
+
 export function Patch({ live, subject }: { live: Live; subject?: string }) {
   const [only, setOnly] = useState<Only>(null);
   const sources = useSources(live);
   const outlines = useOutlines(live, sources, only, subject);
   const { rows, columns } = outlines;
-  const grid = useMemo(() => new Grid(rows.axis, columns.axis, live.routes), [rows.axis, columns.axis, live.routes]);
+  const canMeet = (down: Line, across: Line) => {
+    const [device, stream] = [live.plant.devices.get(down.name ?? ""), sources.get(across.name ?? "")];
+    return !device || !stream || takes(device, stream, down.channel);
+  };
+  const grid = useMemo(
+    () => new Grid(rows.axis, columns.axis, live.routes, canMeet),
+    [rows.axis, columns.axis, live.routes],
+  );
   const [cursor, setCursor] = useState<string[]>([]);
   const [row, column] = [rows.axis.indexOf(cursor[0]), columns.axis.indexOf(cursor[1])];
   const changes = useChanges();
+  useFocusFallback();
   const anyClosed = [...rows.axis.lines, ...columns.axis.lines].some((line) => line.depth === 0 && !line.open);
 
   return (
@@ -54,14 +81,9 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
             Only {each}
           </button>
         ))}
-        <button
-          id="undo"
-          disabled={!changes.undoable || !!live.forbidden}
-          onClick={changes.undo}
-          title={changes.undoable}
-        >
-          Undo
-        </button>
+      </div>
+      <div class="outcome">
+        <Undo changes={changes} forbidden={!!live.forbidden} />
         <span id="news" role="status">
           {changes.news && <State tone={changes.news.tone}>{changes.news.text}</State>}
         </span>
@@ -97,7 +119,7 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
               disabled={!!live.forbidden}
               onChange={(event) => changes.setEmergency(event.currentTarget.checked)}
             />
-            Emergency: one network is enough
+            Emergency: one network is enough for the next change
           </label>
         </section>
         <Armed live={live} changes={changes} />

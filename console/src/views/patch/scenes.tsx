@@ -1,26 +1,38 @@
-// Saves the live patch under a name, and recalls it. What cannot be taken back unheard asks twice.
+// Saves the live patch under a name, and recalls it. A recall, a deletion and a replacement each ask first.
+import { Fragment } from "preact";
 import { useState } from "preact/hooks";
 import { ask, usePoll } from "../../api";
 import { Live } from "../../live";
 import { counted } from "../../words";
 import { anyOutputs, Changes } from "./changes";
+import { Confirmation } from "./confirmation";
 
-interface Scene {
-  name: string;
-  receivers: number;
-  routes: number;
+interface Listing {
+  scenes: { name: string; receivers: number; routes: number }[];
+  unheard?: string[];
 }
-type Verb = "Recall" | "Delete" | "Replace" | "Save";
+
+const questions = {
+  Recall: (scene: string) => `Switch the live patch to “${scene}”?`,
+  Delete: (scene: string) => `Delete “${scene}”? This cannot be undone.`,
+  Replace: (scene: string) => `Replace “${scene}” with the live patch? This cannot be undone.`,
+};
+type Verb = keyof typeof questions;
+
+const listing = "/scenes?unconfirmed=true";
+const pathOf = (scene: string) => `/scenes/${encodeURIComponent(scene)}`;
+
+/** Two names that look the same on the page are the same name. */
+const tidied = (name: string) => name.normalize().trim().replace(/\s+/g, " ");
 
 export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
-  const listed = usePoll<{ scenes: Scene[]; unheard?: string[] }>("/scenes?unconfirmed=true", 5000, changes.news).value;
-  const scenes = listed?.scenes ?? [];
+  const listed = usePoll<Listing>(listing, 5000, changes.news).value;
   const [name, setName] = useState("");
-  const [armed, setArmed] = useState<[Verb, string] | null>(null);
+  const [asking, setAsking] = useState<{ verb: Verb; scene: string } | null>(null);
+  const askFirst = (verb: Verb, scene: string) => (changes.clearNews(), setAsking({ verb, scene }));
 
   const act = (verb: Verb, scene: string) => {
-    setArmed(null);
-    const path = `/scenes/${encodeURIComponent(scene)}`;
+    const path = pathOf(scene);
     const label = `${verb} ${scene}`;
     if (verb !== "Recall") return changes.send({ label, path, method: verb === "Delete" ? "DELETE" : "PUT" });
     const rest = ask<{ receivers: string[] }>(path)
@@ -30,35 +42,43 @@ export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
   };
   const save = (event: Event) => {
     event.preventDefault();
-    scenes.some((scene) => scene.name === name) ? setArmed(["Replace", name]) : act("Save", name);
+    const scene = tidied(name);
     setName("");
+    if (!scene) return changes.tell("Save", "not sent", "a scene needs a name");
+    // The list is read afresh, because somebody else may have just used the name.
+    const rest = ask<Listing>(listing)
+      .catch(() => listed)
+      .then((now) => {
+        const taken = now?.scenes.find((each) => tidied(each.name) === scene);
+        if (taken) askFirst("Replace", taken.name);
+        return taken ? "there is a scene of that name" : {};
+      });
+    changes.send({ label: `Save ${scene}`, path: pathOf(scene), method: "PUT", rest });
   };
-  const buttons = (scene: string) =>
-    armed?.[1] === scene ? (
-      <>
-        <button onClick={() => setArmed(null)}>Cancel</button>
-        <button class="primary" onClick={() => act(...armed)}>
-          {armed[0]} now
-        </button>
-      </>
-    ) : (
-      <>
-        <button onClick={() => setArmed(["Recall", scene])}>Recall</button>
-        <button onClick={() => setArmed(["Delete", scene])}>Delete</button>
-      </>
-    );
+  const confirmation = asking && (
+    <Confirmation
+      question={questions[asking.verb](asking.scene)}
+      verb={asking.verb}
+      onConfirm={() => act(asking.verb, asking.scene)}
+      onClose={() => setAsking(null)}
+    />
+  );
 
   return (
     <fieldset disabled={!!live.forbidden}>
       {listed?.unheard && <small>There may be more, on {counted(listed.unheard.length, "receiver")} not yet heard.</small>}
-      {scenes.map((scene) => (
-        <div class="scene" key={scene.name}>
-          <div>
-            <b>{scene.name}</b>
-            <small>{counted(scene.routes, "route")}</small>
+      {listed?.scenes.map((scene) => (
+        <Fragment key={scene.name}>
+          <div class="scene">
+            <div>
+              <b>{scene.name}</b>
+              <small>{counted(scene.routes, "route")}</small>
+            </div>
+            <button onClick={() => askFirst("Recall", scene.name)}>Recall</button>
+            <button onClick={() => askFirst("Delete", scene.name)}>Delete</button>
           </div>
-          {buttons(scene.name)}
-        </div>
+          {asking?.scene === scene.name && asking.verb !== "Replace" && confirmation}
+        </Fragment>
       ))}
       <form class="scene" onSubmit={save}>
         <input
@@ -71,6 +91,7 @@ export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
         />
         <button>Save</button>
       </form>
+      {asking?.verb === "Replace" && confirmation}
     </fieldset>
   );
 }
