@@ -20,7 +20,6 @@ export interface Device {
   /** So many outputs, from `first_display` on, take only video. The others take only audio. */
   displays: number;
   first_display: number;
-  delay_samples: number;
 }
 export interface Stream {
   name: string;

@@ -68,6 +68,12 @@ def wedge(plant):
     return {(output, stream) for _, output, stream in playing(plant, "wedge")}
 
 
+def clear_wedge_and_its_delays(plant, api):
+    api.acknowledged(add("keys", "wedge", delay_samples=0))
+    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1, "channels": 2})
+    eventually(lambda: wedge(plant) == set())
+
+
 def test_a_route_is_patched_by_keyboard_acknowledged_delayed_and_undone(plant, page, url):
     page.choose_crosspoint("keys", "wedge")
     page.find(".matrix").send_keys(Keys.ENTER)
@@ -90,6 +96,7 @@ def test_a_route_is_patched_by_keyboard_acknowledged_delayed_and_undone(plant, p
     eventually(lambda: wedge(plant) == set())
 
 
+@pytest.mark.xfail(strict=True, reason="a delay does not yet belong to its output")
 def test_repatching_a_crosspoint_keeps_each_outputs_delay(plant, page, url):
     api = Api(url, OPERATOR)
     api.acknowledged(*(add("vocal", "wedge", output=n, delay_samples=480 * n) for n in (1, 2)))
@@ -98,9 +105,8 @@ def test_repatching_a_crosspoint_keeps_each_outputs_delay(plant, page, url):
     page.press("Patch to output 1–2")
     page.shows("#news", "Patch keys to wedge 1–2: acknowledged")
     routes = api.get("/routes?receiver=wedge")["routes"]
+    clear_wedge_and_its_delays(plant, api)
     assert [(r["stream"], r["first_channel"], r["delay_samples"]) for r in routes] == [("keys", 1, 480), ("keys", 2, 960)]
-    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1, "channels": 2})
-    eventually(lambda: wedge(plant) == set())
 
 
 def test_a_scene_is_recalled_and_undo_spares_what_somebody_else_has_changed_since(plant, page, url):
@@ -294,6 +300,7 @@ def test_a_recall_keeps_its_place_while_its_scene_is_being_read(plant, page, url
     eventually(lambda: wedge(plant) == set())
 
 
+@pytest.mark.xfail(strict=True, reason="a delay does not yet belong to its output")
 def test_a_repatch_keeps_a_delay_that_was_still_on_its_way(plant, page, url):
     api = Api(url, OPERATOR)
     api.acknowledged(add("main", "wedge"))
@@ -305,9 +312,9 @@ def test_a_repatch_keeps_a_delay_that_was_still_on_its_way(plant, page, url):
     patch_output_1(page, "keys")
     page.run("window.released = true")
     eventually(lambda: outcomes_since(api, earlier) == [True, True])
-    assert [(r["stream"], r["delay_samples"]) for r in api.get("/routes?receiver=wedge")["routes"]] == [("keys", 4800)]
-    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1})
-    eventually(lambda: wedge(plant) == set())
+    routes = api.get("/routes?receiver=wedge")["routes"]
+    clear_wedge_and_its_delays(plant, api)
+    assert [(r["stream"], r["delay_samples"]) for r in routes] == [("keys", 4800)]
 
 
 def test_undo_does_not_patch_a_stream_that_has_been_given_the_old_ones_name(plant, page, url):

@@ -13,8 +13,6 @@ export interface Change {
   touches?: Outputs[];
   /** The rest of it, which the controller has been asked for, or why it cannot be sent. It keeps its place meanwhile. */
   rest?: Promise<Partial<Change> | string>;
-  /** In place of `body`, if that depends on what feeds those outputs when it has its turn. */
-  bodyFor?: (before: Feed[]) => object;
 }
 
 interface Done {
@@ -174,7 +172,7 @@ function send(change: Change) {
   return inTurn(change, async (mine) => {
     const why = await mistake;
     if (why) return tell(label, "not sent", why);
-    const { touches, bodyFor } = change;
+    const { touches } = change;
     if (!touches) return deliver(mine, async () => void Object.assign(done, { isIrreversible: true, isKnown: true }));
     const isCorrection = earlier.some((it) => orderMatters(it, change));
     const look = async () => ({ version: await showVersion(), since: await endOfLog(), before: await feedsOn(touches) });
@@ -183,7 +181,6 @@ function send(change: Change) {
     while (!seen && isCorrection) seen = await pause(500).then(look).catch(() => null);
     if (!seen) return tell(label, "not sent", "the controller is not answering");
     const { version, since, before } = seen;
-    if (bodyFor) change.body = bodyFor(before);
     await deliver(mine, async (reply) => {
       // The request or its answer may have been slow. The difference is its own work only if nobody else has patched.
       const after = await feedsOn([...touches, ...before]);

@@ -5,7 +5,7 @@ import { Live } from "../../live";
 import { State } from "../../parts/marks";
 import { takes } from "../../plant";
 import { toneOfStanding } from "../../tones";
-import { Device, Feed, Route, Stream } from "../../types";
+import { Device, Route, Stream } from "../../types";
 import { pageOf, range } from "../../words";
 import { Line } from "./axes";
 import { Changes, overlap } from "./changes";
@@ -55,19 +55,6 @@ function suggestion({ device, stream, row, column }: Ends, routes: Route[]) {
   return { first_channel: column.channel ?? 1, channels, output };
 }
 
-/** A delay belongs to the loudspeaker, so each output keeps the one that it has. Outputs that differ get a route each. */
-function keepingDelays(feed: Omit<Feed, "delay_samples">, routes: Feed[], usual: number) {
-  const parts: (typeof feed & { delay_samples?: number })[] = [];
-  for (let i = 0; i < feed.channels; ++i) {
-    const part = { ...feed, output: feed.output + i, first_channel: feed.first_channel + i, channels: 1 };
-    const delay_samples = routes.find((route) => overlap(route, part))?.delay_samples;
-    const last = parts[parts.length - 1];
-    if (last && (last.delay_samples ?? usual) === (delay_samples ?? usual)) ++last.channels;
-    else parts.push({ ...part, delay_samples });
-  }
-  return parts;
-}
-
 interface Ends {
   device: Device;
   stream: Stream;
@@ -83,11 +70,7 @@ function NewRoute({ ends, routes, changes }: { ends: Ends; routes: Route[]; chan
   const patch = (event: Event) => {
     event.preventDefault();
     const label = `Patch ${stream.name} to ${device.name} ${range(feed.output, feed.channels)}`;
-    const adding = (source?: object) => ({
-      bodyFor: (before: Feed[]) => ({
-        edits: keepingDelays(feed, before, device.delay_samples).map((part) => ({ action: "add", ...part, ...source })),
-      }),
-    });
+    const adding = (source?: object) => ({ body: { edits: [{ action: "add", ...feed, ...source }] } });
     const announced = () =>
       sdpOf(stream.name)
         .then((sdp) => adding({ sdp, sap: true }))
