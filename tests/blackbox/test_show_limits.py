@@ -32,9 +32,10 @@ OVERSIZED = {
     ),
     "patterns": (lambda: show(amplifiers(10_000), more="link = [" + '{ name = "*" },' * 20_000 + "]"), "too large"),
     "lists": (lambda: show(amplifiers(10_000, ', earlier_names = "b{1..60000}"')), "too large"),
+    "grandmasters": (lambda: show(amplifiers(14_000)).replace('"gm"', '"gm", count = 14000'), "35 grandmasters"),
     "zone": (lambda: show(amplifiers(5000, f', zone = "{"z" * 16_000}"')), "255 bytes"),
     "text": (lambda: show(name="x" * 7_000_000), "16384 bytes"),
-    "values": (lambda: show(more="x = [" + "1," * 9_000_000 + "]"), "1200000 values"),
+    "values": (lambda: show(more="x = [" + "1," * 9_000_000 + "]"), "2000000 values"),
     "bytes": (lambda: show(more="#" * (32 << 20)), "32 MiB"),
 }
 
@@ -61,8 +62,9 @@ def test_too_many_sites_are_refused(tmp_path):
     assert "1000 sites" in plan_within_bounds(as_file(sites, tmp_path / "show.toml")).stderr
 
 
-def test_twenty_thousand_devices_fit_as_sites_and_listed(tmp_path):
-    text = (REPOSITORY / "shows" / "ten-sites.toml").read_text().replace("..10}", "..34}").replace('"devices"', '"few"')
+def test_twenty_thousand_devices_fit_as_sites_and_listed(tmp_path, monkeypatch):
+    monkeypatch.delenv("CORVANE_VOTERS")
+    text = (REPOSITORY / "shows" / "ten-sites.toml").read_text().replace("..10}", "..34}")
     text = text[: text.rindex("[[route]]")]  # its desks have no room for so many sites
     text = text.replace('"stenholt.toml"', f'"{REPOSITORY}/shows/stenholt.toml"')
     listed = corvane("plan", as_file(text, tmp_path / "sites.toml"), "--listed")

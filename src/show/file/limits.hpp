@@ -8,13 +8,14 @@
 namespace corvane::show::file {
 
 inline constexpr std::size_t kMostFileBytes = 32 << 20;
-inline constexpr std::size_t kMostValues = 1'200'000;
+inline constexpr std::size_t kMostValues = 2'000'000;
 inline constexpr std::size_t kMostNodes = 30'000;
 inline constexpr std::size_t kMostStreams = 20'000;
 inline constexpr std::size_t kMostRoutes = 100'000;
 inline constexpr std::size_t kMostSites = 1'000;
-inline constexpr std::size_t kMostTextBytes = 16 << 10;  ///< an SDP fits
-inline constexpr std::size_t kMostTitleBytes = 255;      ///< of the show's name, or a zone's
+inline constexpr std::size_t kMostGrandmastersTimesNodes = 1'000'000;  ///< each one's witness is sought among all
+inline constexpr std::size_t kMostTextBytes = 16 << 10;                ///< an SDP fits
+inline constexpr std::size_t kMostTitleBytes = 255;                    ///< of the show's name, or a zone's
 
 /// A short file can multiply a pattern, a list or a text by a count, and stay within every limit above. So while a
 /// WorkLimit exists, the readers on its thread count their steps, of a nanosecond or two each, and stop at too many.

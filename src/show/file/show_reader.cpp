@@ -181,7 +181,11 @@ Show read_show(Table& top, const LoadOptions& options) {
   if (options.narrow) narrow(draft.show);
 
   const bool follows_others = draft.show.timing.election == timing::ElectionKind::stock;
-  if (!follows_others && std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role) == 0) {
+  const auto grandmasters = std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role);
+  if (const std::size_t most = kMostGrandmastersTimesNodes / draft.show.nodes.size();
+      std::cmp_greater(grandmasters, most))
+    top.reject("a show of this size can have {} grandmasters at most; take some away", most);
+  if (!follows_others && grandmasters == 0) {
     top.reject("the show has no clock; add a [[grandmaster]], or follow another maker's with `ptp_profile`");
   }
   choose_voters(draft.show, options.voters.value_or(voters));
