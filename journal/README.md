@@ -44,6 +44,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [controller-store](controller-store.md) | SQLite's write-ahead log for one controller, and a fenced log in etcd for several. |
 | [armed-changes](armed-changes.md) | An armed change can be withdrawn, and is `superseded` only once no receiver can switch. |
 | [api](api.md) | The server has its own thread, and a standby redirects. |
+| [crew-mistakes](crew-mistakes.md) | A double click is told by its place. Also times of day, takes, a strict `rp_filter`, and the limits of a show. |
 | [console](console.md) | Alarms name causes, from bulletins that use PTP as the probe. The page polls. |
 
 ## Other people's gear

@@ -19,6 +19,8 @@ using Clock = std::chrono::steady_clock;
 /// Short, so that a frozen leader is soon given up for its successor.
 constexpr char kHold[] = "?wait_ms=300";
 constexpr Duration kFirstPatience = 800ms;
+/// A large show file takes the controller seconds to read, and to send it again would only start that afresh.
+constexpr Duration kPatiencePerByte = 1us;
 constexpr Duration kBetweenTries = 50ms;
 
 std::string error_in(const http::Response& response) {
@@ -109,7 +111,7 @@ Result<http::Response> ControllerClient::persist(http::Request request) {
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
   const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
   Result<http::Response> best = fail("no controller leads");
-  Duration patience = kFirstPatience;
+  Duration patience = kFirstPatience + std::ssize(request.body) * kPatiencePerByte;
   bool was_redirected = false;
   for (std::size_t tries = 0, next = last_to_answer_, in_turn = next;
        tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
