@@ -56,3 +56,8 @@ That also passed the API's 8 MiB. And the command gave up on each try after 0.8 
 | patterns | 0.40 s | 41 MiB |
 | names in lists | 0.50 s | 91 MiB |
 | nodes, listed one by one: 200,000 (not in that test) | 0.73 s | 222 MiB |
+
+With the reading on another thread, an apply of 20,000 absent devices and 80,000 routes still stopped the API: an edit beside it had no answer in 16 s.
+A profile put that in the alarms, and not in the apply. Each lost device was compared with every route, and each new alarm with every other.
+With both indexed by link, the apply was acknowledged in 5.2 s, and the slowest edit beside it in 2.8 s (one run each, on the same busy host).
+Beside a mere comparison of that file the slowest edit took 0.35 s.

@@ -19,8 +19,9 @@ bool is_break(const Alarm& alarm) { return alarm.cause <= Cause::node_lost; }
 /// Whether `wider` is a break that accounts for `alarm`.
 bool covers(const Alarm& wider, const Alarm& alarm) {
   const auto is_its = [&](LinkId link) { return std::ranges::count(wider.links, link) > 0; };
-  return is_break(wider) && wider.key != alarm.key && std::ranges::any_of(alarm.links, is_its) &&
-         (alarm.cause == Cause::cable_cut || alarm.cause == Cause::path_down || !is_break(alarm));
+  return is_break(wider) && wider.key != alarm.key &&
+         (alarm.cause == Cause::cable_cut || alarm.cause == Cause::path_down || !is_break(alarm)) &&
+         std::ranges::any_of(alarm.links, is_its);
 }
 
 }  // namespace
@@ -29,20 +30,27 @@ std::string key_of(const Alarm& finding) {
   return fmt::format("{}{}{}", name(finding.cause), finding.key.empty() ? "" : " ", finding.key);
 }
 
-Duration Board::patience_for(const Alarm& finding) const {
-  const auto mending = [&](const auto& each) { return each.second.shown && covers(each.second.alarm, finding); };
-  if (std::ranges::any_of(entries_, mending)) return kCablesWake;
-  return is_break(finding) ? kWitnessesAgree : kCauseShows;
-}
-
-/// A better explanation has been found, so this is no mending that has to last.
-bool Board::is_overtaken(const Entry& entry, Duration now) const {
-  return std::ranges::any_of(entries_, [&](const auto& each) {
-    return each.second.shown && each.second.found == now && covers(each.second.alarm, entry.alarm);
+bool Board::is_covered(const Alarm& alarm, const Breaks& breaks, Duration since) {
+  return std::ranges::any_of(alarm.links, [&](LinkId link) {
+    const auto [first, last] = breaks.equal_range(link);
+    return std::any_of(first, last, [&](const auto& each) {
+      return each.second->found >= since && covers(each.second->alarm, alarm);
+    });
   });
 }
 
+Duration Board::patience_for(const Alarm& finding, const Breaks& breaks) {
+  if (is_covered(finding, breaks, Duration::min())) return kCablesWake;
+  return is_break(finding) ? kWitnessesAgree : kCauseShows;
+}
+
 std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::vector<Change>& changes) {
+  Breaks breaks;
+  const auto note = [&](const Entry& entry) {
+    if (!entry.shown || !is_break(entry.alarm)) return;
+    for (const LinkId link : entry.alarm.links) breaks.emplace(link, &entry);
+  };
+  for (const auto& [key, entry] : entries_) note(entry);
   for (Alarm& finding : findings) {
     finding.key = key_of(finding);
     const auto [place, is_new] = entries_.try_emplace(finding.key);
@@ -53,21 +61,24 @@ std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::v
     if (entry.shown && finding.severity < entry.alarm.severity && now - entry.this_bad < kBetterMustLast) continue;
 
     const bool news =
-        entry.shown ? finding.severity > entry.alarm.severity : now - finding.raised >= patience_for(finding);
+        entry.shown ? finding.severity > entry.alarm.severity : now - finding.raised >= patience_for(finding, breaks);
     entry = {std::move(finding), entry.shown || news, now, now};
+    note(entry);
     if (news) changes.emplace_back(Raised{entry.alarm});
   }
 
   std::vector<Alarm> standing;
-  for (auto each = entries_.begin(); each != entries_.end();) {
-    Entry& entry = each->second;
+  std::vector<std::string> ended;
+  for (auto& [key, entry] : entries_) {
     if (entry.found != now) entry.alarm.gone = entry.found;
-    const bool over =
-        entry.found != now && (!entry.shown || now - entry.found >= kBetterMustLast || is_overtaken(entry, now));
+    // Where a better explanation has been found, this is no mending that has to last.
+    const bool over = entry.found != now &&
+                      (!entry.shown || now - entry.found >= kBetterMustLast || is_covered(entry.alarm, breaks, now));
     if (entry.shown && over) changes.emplace_back(Cleared{entry.alarm});
     if (entry.shown && !over) standing.push_back(entry.alarm);
-    each = over ? entries_.erase(each) : std::next(each);
+    if (over) ended.push_back(key);
   }
+  for (const std::string& key : ended) entries_.erase(key);
   std::ranges::stable_sort(standing, {}, [](const Alarm& alarm) {
     return std::tuple(-static_cast<int>(alarm.severity), alarm.cause, alarm.raised);
   });

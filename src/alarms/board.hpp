@@ -42,8 +42,12 @@ class Board {
     Duration this_bad{};  ///< and as severe as it is shown
   };
 
-  Duration patience_for(const Alarm& finding) const;
-  bool is_overtaken(const Entry& entry, Duration now) const;
+  /// The shown breaks, by each of their links.
+  using Breaks = std::multimap<LinkId, const Entry*>;
+
+  /// Whether a break that was last found at `since` or later accounts for `alarm`.
+  static bool is_covered(const Alarm& alarm, const Breaks& breaks, Duration since);
+  static Duration patience_for(const Alarm& finding, const Breaks& breaks);
 
   std::map<std::string, Entry> entries_;
 };

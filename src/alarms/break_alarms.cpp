@@ -8,16 +8,32 @@
 namespace corvane::alarms {
 namespace {
 
-bool crosses(std::span<const show::Hop> path, const Break& found) {
-  return std::ranges::any_of(path, [&](const show::Hop& hop) { return std::ranges::count(found.links, hop.link) > 0; });
-}
+using Traces = std::vector<const Trace*>;
 
-bool touches(const Scene& scene, const Break& found, const Trace& trace) {
-  return std::ranges::any_of(kLegs, [&](Leg leg) {
-    if (found.cause == Cause::path_down && !trace.blocked[leg]) return false;
-    return crosses(trace.path[leg], found) ||
-           (trace.unseen && crosses(show::path_between(scene.show, scene.home, trace.receiver, leg), found));
-  });
+/// For each break, the routes that cross it or that it hides from the controller. It goes through the routes only once,
+/// since every device of a site that is switched off is a break.
+std::vector<Traces> touched_by(const Scene& scene, std::span<const Break> breaks) {
+  if (breaks.empty()) return {};
+  std::vector<std::vector<std::size_t>> breaks_on(scene.show.links.size());
+  for (std::size_t each = 0; each < breaks.size(); ++each) {
+    for (const LinkId link : breaks[each].links) breaks_on[link].push_back(each);
+  }
+  std::vector<Traces> touched(breaks.size());
+  const auto follow = [&](const Trace& trace, Leg leg, std::span<const show::Hop> path) {
+    for (const show::Hop& hop : path) {
+      for (const std::size_t each : breaks_on[hop.link]) {
+        if (breaks[each].cause == Cause::path_down && !trace.blocked[leg]) continue;
+        if (touched[each].empty() || touched[each].back() != &trace) touched[each].push_back(&trace);
+      }
+    }
+  };
+  for (const Trace& trace : scene.traces) {
+    for (const Leg leg : kLegs) {
+      follow(trace, leg, trace.path[leg]);
+      if (trace.unseen) follow(trace, leg, show::path_between(scene.show, scene.home, trace.receiver, leg));
+    }
+  }
+  return touched;
 }
 
 const char* state_of_carrier(const Scene& scene, const show::Link& link) {
@@ -105,9 +121,7 @@ std::string effect_of(const Scene& scene, const Alarm& alarm, const Alarm& faili
                      rest == 0 ? "" : fmt::format(" Another {} unprotected.", rest));
 }
 
-}  // namespace
-
-Alarm alarm_for(const Scene& scene, const Break& found) {
+Alarm alarm_for(const Scene& scene, const Break& found, const Traces& touched) {
   Alarm alarm = found.cause == Cause::cable_cut   ? name_cable(scene, found)
                 : found.cause == Cause::path_down ? name_path(scene, found)
                                                   : name_node(scene, found);
@@ -116,16 +130,24 @@ Alarm alarm_for(const Scene& scene, const Break& found) {
   if (found.node) alarm.nodes = {*found.node};
 
   Alarm failing;
-  for (const Trace& trace : scene.traces) {
-    if (!touches(scene, found, trace)) continue;
-    add_victim(alarm, trace);
-    if (trace.is_failing() || found.cause == Cause::node_lost) add_victim(failing, trace);
+  for (const Trace* trace : touched) {
+    add_victim(alarm, *trace);
+    if (trace->is_failing() || found.cause == Cause::node_lost) add_victim(failing, *trace);
   }
   if (alarm.routes > 0) alarm.severity = failing.routes > 0 ? Severity::failing : Severity::unprotected;
   const bool standby = found.node && scene.show.nodes[*found.node].role == show::Role::controller;
   alarm.effect = standby ? fmt::format("It cannot take over the patch from {}.", scene.show.nodes[scene.home].name)
                          : effect_of(scene, alarm, failing);
   return alarm;
+}
+
+}  // namespace
+
+std::vector<Alarm> alarms_for(const Scene& scene, std::span<const Break> breaks) {
+  std::vector<Alarm> alarms;
+  for (const Traces& touched : touched_by(scene, breaks))
+    alarms.push_back(alarm_for(scene, breaks[alarms.size()], touched));
+  return alarms;
 }
 
 }  // namespace corvane::alarms

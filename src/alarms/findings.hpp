@@ -17,8 +17,8 @@ struct Scene {
   bool foreign_leader = false;  ///< another maker's clock leads
 };
 
-/// Names the break, and what it leaves unprotected or silent.
-Alarm alarm_for(const Scene& scene, const Break& found);
+/// Names each break, and what it leaves unprotected or silent.
+std::vector<Alarm> alarms_for(const Scene& scene, std::span<const Break> breaks);
 
 /// Loss, skew, margin and gaps that no break explains, each placed where the suffering routes' paths meet.
 void find_symptoms(const Scene& scene, std::vector<Alarm>& alarms);

@@ -82,8 +82,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   const timing::ClockIdentity leader = most_followed_clock(show_, hearsay);
   const Scene scene{show_, home_, hearsay, traces_, grandmaster_with(show_, leader), is_foreign_clock(show_, leader)};
 
-  std::vector<Alarm> findings;
-  for (const Break& found : breaks) findings.push_back(alarm_for(scene, found));
+  std::vector<Alarm> findings = alarms_for(scene, breaks);
   find_symptoms(scene, findings);
   find_clock_trouble(scene, findings);
   find_control_trouble(show_, survey, findings);
