@@ -40,6 +40,12 @@ NOTE_CHANGES = """
     return real(url, options);
   };"""
 
+# A host that stalls must not make the page give up a request, or call its data stale and disable its buttons.
+BE_PATIENT = """
+  const now = performance.now.bind(performance), start = now();
+  performance.now = () => start + (now() - start) / 1000;
+  AbortController.prototype.abort = () => {};"""
+
 IS_IN_SIGHT = """
   const box = arguments[0].getBoundingClientRect();
   return arguments[0].contains(document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2));"""
@@ -80,7 +86,8 @@ def page(house, api):
     page.resize(1440, 900)
     page.open(api.address.geturl())
     page.find("main > *")
-    page.run("localStorage.clear();" + NOTE_CHANGES)
+    page.run("localStorage.clear();" + NOTE_CHANGES + BE_PATIENT)
+    page.find("main:not(.stale)")
     yield page
     assert not [each["message"] for each in page.driver.get_log("browser") if each["source"] != "network"]
 
@@ -99,11 +106,11 @@ def delays(api):
     return {route["output"] + i: route["delay_samples"] for route in routes for i in range(route["channels"])}
 
 
-def patch(page, stream="keys", outputs="1–2", outcome="acknowledged"):
+def patch(page, stream="keys", outputs="1–2"):
     page.choose_crosspoint(stream, "wedge")
     page.press(f"Patch to output {outputs}")
-    page.shows("#news", f"Patch {stream} to wedge {outputs}: {outcome}")
-    page.find(".patched")
+    page.shows("#news", f"Patch {stream} to wedge {outputs}: acknowledged")
+    page.shows(".patched > .state", "acknowledged")
 
 
 def changes_sent(page):
@@ -210,6 +217,7 @@ def test_emergency_is_for_one_change(page):
     page.choose_crosspoint("keys", "wedge")
     page.find(".check input").click()
     page.press("Patch to output 1–2")
+    page.shows("#news", "Patch keys")
     page.find(".patched")
     assert not page.find(".check input").is_selected()
     patch(page, "main", "3–4")
