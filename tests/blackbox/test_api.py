@@ -362,7 +362,7 @@ def test_a_streams_own_sdp_routes_it_and_a_damaged_one_is_refused_with_its_line(
     assert "keys" in [stream["name"] for stream in api.get("/streams")["streams"]]
     sdp = api.send("GET", "/streams/keys/sdp").body.decode()
     damaged = api.send("POST", "/routes", {"edits": [add("guest", "wedge-1") | {"sdp": sdp.replace("L24", "L8")}]})
-    assert damaged.status == 400 and b"line 9 of the SDP" in damaged.body and api.routes() == MAIN
+    assert damaged.status == 400 and b"line 15 of the SDP" in damaged.body and api.routes() == MAIN
 
     api.acknowledged(add("guest", "wedge-1") | {"sdp": sdp})
     assert api.routes() == MAIN | {("wedge-1", 1, "keys")}
