@@ -22,6 +22,9 @@ class ReceiverActions {
   virtual void join(const Stream& stream) = 0;
   virtual void leave(const Stream& stream) = 0;
 
+  /// After a run of join() calls.
+  virtual void streams_joined() {}
+
   /// Receiver::latency() has changed.
   virtual void latency_adopted() {}
 
@@ -125,6 +128,12 @@ class Receiver {
         if (stats.update()) visit(stats.get());
       }
     }
+  }
+
+  /// Gives `visit` each stream that it has joined.
+  template <class Visit>
+  void for_each_stream(const Visit& visit) const {
+    for (const auto& [id, joined] : joined_) visit(joined.subscription->stream);
   }
 
   /// Of the last patch.

@@ -49,6 +49,7 @@ void Receiver::leave_unused() {
 
 /// The step keeps the `dropped` streams until the player has the new index.
 void Receiver::publish_index(std::vector<Joined> dropped) {
+  if (is_index_stale_) actions_.streams_joined();
   if (!std::exchange(is_index_stale_, false) && dropped.empty()) return;
   std::vector<Subscription*> subscriptions;
   subscriptions.reserve(joined_.size());

@@ -8,6 +8,7 @@
 
 #include "native/interface.hpp"
 #include "native/netlink.hpp"
+#include "native/wake_event.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::native {
@@ -19,16 +20,28 @@ class AddressWatch {
         addresses_{first.red, first.blue},
         fixed_{fixed.red, fixed.blue},
         thread_([this](const std::stop_token& stop) {
-          for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) look();
+          const std::stop_callback waker(stop, [this] { woken_.raise(); });
+          for (; !stop.stop_requested(); await_change()) look();
         }) {}
 
   /// Safe in real time.
   wire::Ipv4 address(Leg leg) const { return addresses_[leg]; }
 
   /// Receivers take the node's streams only from this address, so it is used whenever the interface has it.
-  void set_fixed(Leg leg, wire::Ipv4 address) { fixed_[leg] = address; }
+  void set_fixed(Leg leg, wire::Ipv4 address) {
+    if (fixed_[leg].exchange(address) != address) woken_.raise();
+  }
 
  private:
+  /// It also looks now and then, in case the last look failed.
+  void await_change() {
+    std::array watched{woken_.to_watch(), pollfd{.fd = changes_.number(), .events = POLLIN}};
+    wait_for(watched, changes_ ? 2000ms : 100ms);
+    woken_.clear();
+    for (char unread = 0; recv(changes_.number(), &unread, 1, 0) >= 0 || errno == ENOBUFS;) {
+    }
+  }
+
   void look() {
     for (const Leg leg : kLegs) {
       check_path_filter(leg);
@@ -59,6 +72,8 @@ class AddressWatch {
   PerLeg<bool> has_strict_filter_{};
   PerLeg<std::atomic<wire::Ipv4>> addresses_;
   PerLeg<std::atomic<wire::Ipv4>> fixed_;
+  Descriptor changes_ = watch_interfaces();
+  WakeEvent woken_;
   std::jthread thread_;
 };
 

@@ -40,12 +40,22 @@ KernelLeg::KernelLeg(Leg leg, Interface interface)
   reopen();
 }
 
-MediaLeg& KernelLeg::add_lane(std::size_t ring_frames) {
-  std::optional<PacketRing> ring;
-  if (ring_frames > 0) note(PacketRing::open(ring_frames).map([&](PacketRing opened) { ring = std::move(opened); }));
-  if (ring && index_ != 0) note(ring->move_to(index_));
+MediaLeg& KernelLeg::add_lane(WakeEvent& wake) {
   are_lanes_stale_ = true;
-  return *lanes_.emplace_back(Lane{std::make_unique<MediaLeg>(leg_, std::move(ring))}).leg;
+  return *lanes_.emplace_back(Lane{std::make_unique<MediaLeg>(leg_), &wake}).leg;
+}
+
+// For a moment both rings take packets, so none is lost.
+void KernelLeg::open_rings(std::size_t frames) {
+  for (Lane& lane : lanes_) {
+    Result<PacketRing> ring = PacketRing::open(frames);
+    const Result<> ready =
+        ring.and_then([this](const PacketRing& it) { return index_ != 0 ? it.move_to(index_) : Result<>(); });
+    if (!ready) return note(ready);
+    if (!lane.rings.empty()) lane.rings.back()->stop_taking();
+    lane.rings.push_back(std::make_shared<PacketRing>(std::move(*ring)));
+    publish_to_lanes();
+  }
 }
 
 void KernelLeg::set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports) {
@@ -80,14 +90,16 @@ void KernelLeg::publish_to_lanes() {
   for (Lane& lane : lanes_) {
     const std::map<std::uint16_t, SharedSocket> before = std::exchange(lane.receivers, {});
     for (const auto& [group, source] : streams) {
-      if (lane.receivers.contains(group.port) || (lane.leg->ring() && PacketRing::takes(group))) continue;
+      if (lane.receivers.contains(group.port) || (!lane.rings.empty() && PacketRing::takes(group))) continue;
       lane.receivers[group.port] = before.contains(group.port) ? before.at(group.port) : open_socket({group.port, {}});
     }
+    links.rings = lane.rings;
     links.receivers.clear();
     for (const auto& [port, socket] : lane.receivers) {
       if (socket) links.receivers.push_back(socket);
     }
     lane.leg->publish(links);
+    lane.wake->raise();
   }
 }
 
@@ -246,7 +258,7 @@ void KernelLeg::reopen() {
   for (const auto& [name, old] : std::exchange(sockets_, {})) socket_for(name);
   for (Lane& lane : lanes_) {
     lane.receivers.clear();
-    if (lane.leg->ring() && index_ != 0) note(lane.leg->ring()->move_to(index_));
+    if (!lane.rings.empty() && index_ != 0) note(lane.rings.back()->move_to(index_));
   }
   memberships_.move_to(index_);
   reporter_.open(index_);

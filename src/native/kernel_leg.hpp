@@ -13,6 +13,7 @@
 #include "native/igmp_reporter.hpp"
 #include "native/media_leg.hpp"
 #include "native/memberships.hpp"
+#include "native/wake_event.hpp"
 #include "platform/joins.hpp"
 #include "platform/media_thread.hpp"
 #include "platform/network.hpp"
@@ -38,8 +39,10 @@ class KernelLeg {
  public:
   KernelLeg(Leg leg, Interface interface);
 
-  /// The lane's media comes through a ring of `ring_frames`, or with none through sockets.
-  MediaLeg& add_lane(std::size_t ring_frames);
+  MediaLeg& add_lane(WakeEvent& wake);
+
+  /// Gives each lane a ring, or a longer one in place of the one that it has. Until then, media comes through sockets.
+  void open_rings(std::size_t frames);
   void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports);
 
   /// At the end of each turn: tells the lanes what has changed, and answers a query that one has heard.
@@ -106,7 +109,9 @@ class KernelLeg {
 
   struct Lane {
     std::unique_ptr<MediaLeg> leg;
+    WakeEvent* wake;
     std::map<std::uint16_t, SharedSocket> receivers{};
+    std::vector<std::shared_ptr<PacketRing>> rings{};
   };
 
   const SharedSocket& socket_for(SocketName name);

@@ -15,7 +15,8 @@ constexpr std::size_t kMostWatched = 2100;
 
 MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
     : kernel_legs_(parts.legs),
-      legs_{&parts.legs.red.add_lane(parts.ring_frames), &parts.legs.blue.add_lane(parts.ring_frames)},
+      rings_(parts.rings),
+      legs_{&parts.legs.red.add_lane(wake_), &parts.legs.blue.add_lane(wake_)},
       jack_(parts.jack),
       crystal_(parts.crystal),
       control_(parts.control),

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "native/jack_ports.hpp"
-#include "native/kernel_leg.hpp"
 #include "native/pacer.hpp"
+#include "native/ring_sizer.hpp"
 #include "native/stream_inputs.hpp"
 #include "native/thread_records.hpp"
 #include "native/wake_event.hpp"
@@ -23,7 +23,7 @@ class MediaLane final : public platform::MediaThread,
     const evidence::StreamNumbers& numbers;
     const recording::KnownContent* known;
     PerLeg<KernelLeg>& legs;
-    std::size_t ring_frames;
+    RingSizer& rings;
     InputFiles& files;
     JackPorts* jack;
     HostClock crystal;
@@ -40,6 +40,7 @@ class MediaLane final : public platform::MediaThread,
   void start(platform::MediaTask& task) override;
   void stop() override;
   void wake() override { wake_.raise(); }
+  void make_room_for(std::size_t packets) override { rings_.make_room_for(packets); }
   void set_source_ports(std::vector<SourcePort> ports) override {
     for (const Leg leg : kLegs) kernel_legs_[leg].set_source_ports(ports);
   }
@@ -68,11 +69,12 @@ class MediaLane final : public platform::MediaThread,
   void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) override;
 
   PerLeg<KernelLeg>& kernel_legs_;  ///< for control
+  RingSizer& rings_;                ///< likewise
+  WakeEvent wake_;
   PerLeg<MediaLeg*> legs_;
   JackPorts* jack_;
   HostClock crystal_;
   WakeEvent& control_;
-  WakeEvent wake_;
   Published<std::optional<Timeline>> sample_clock_;
   ThreadRecords records_;
   recording::Witness witness_;

@@ -51,11 +51,13 @@ void MediaLeg::send(const wire::Datagram& datagram) {
 void MediaLeg::watch(std::vector<pollfd>& watched) const {
   for (const SharedSocket& socket : links_.get().receivers)
     watched.push_back({.fd = socket->number(), .events = POLLIN});
-  if (ring_) watched.push_back({.fd = ring_->number(), .events = POLLIN});
+  for (const auto& ring : links_.get().rings) watched.push_back({.fd = ring->number(), .events = POLLIN});
 }
 
 Haul MediaLeg::collect(const pollfd& ready, Inbox& inbox, Taker& taker) {
-  if (ring_ && ready.fd == ring_->number()) return collect_ring(ready, taker);
+  for (const auto& ring : links_.get().rings) {
+    if (ready.fd == ring->number()) return collect_ring(*ring, ready, taker);
+  }
   const std::vector<SharedSocket>& sockets = links_.get().receivers;
   const auto found = std::ranges::find(sockets, ready.fd, &UdpSocket::number);
   if (found == sockets.end()) return {};
@@ -67,13 +69,13 @@ Haul MediaLeg::collect(const pollfd& ready, Inbox& inbox, Taker& taker) {
   return {batch.size(), batch.size() == Inbox::kBatch};
 }
 
-Haul MediaLeg::collect_ring(const pollfd& ready, Taker& taker) {
-  if (ready.revents & POLLERR) ring_->clear_error();
-  const std::size_t count = ring_->waiting(kRingBatch);
+Haul MediaLeg::collect_ring(PacketRing& ring, const pollfd& ready, Taker& taker) {
+  if (ready.revents & POLLERR) ring.clear_error();
+  const std::size_t count = ring.waiting(kRingBatch);
   system_clock_.compare();
   taker.begin_batch();
-  for (std::size_t taken = 0; taken < count; ++taken, ring_->pop()) {
-    const auto [stamped, outgoing, is_query] = ring_->front();
+  for (std::size_t taken = 0; taken < count; ++taken, ring.pop()) {
+    const auto [stamped, outgoing, is_query] = ring.front();
     if (is_query) {
       has_query_ = true;
     } else {

@@ -61,6 +61,7 @@ class MediaLeg {
     std::shared_ptr<const StreamJoins> joins = std::make_shared<StreamJoins>();
     std::map<std::uint16_t, SharedSocket> senders{};  ///< by the port that a stream wants to be sent from
     std::vector<SharedSocket> receivers{};
+    std::vector<std::shared_ptr<PacketRing>> rings{};  ///< all but the last take nothing new
   };
 
   /// Takes what a leg has collected from one socket.
@@ -75,11 +76,10 @@ class MediaLeg {
     virtual void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) = 0;
   };
 
-  MediaLeg(Leg leg, std::optional<PacketRing> ring) : leg_(leg), ring_(std::move(ring)) {}
+  explicit MediaLeg(Leg leg) : leg_(leg) {}
 
   // For control.
 
-  const std::optional<PacketRing>& ring() const { return ring_; }
   void publish(Links links) { links_.publish(std::move(links)); }
   void add_counters_to(evidence::PortCounters& counters) const;
 
@@ -104,11 +104,10 @@ class MediaLeg {
   void count_discard(bool is_malformed) { (is_malformed ? malformed_ : unwanted_).add(1); }
 
  private:
-  Haul collect_ring(const pollfd& ready, Taker& taker);
+  Haul collect_ring(PacketRing& ring, const pollfd& ready, Taker& taker);
   void take_arrival(const Stamped& stamped, bool is_outgoing, Taker& taker);
 
   Leg leg_;
-  std::optional<PacketRing> ring_;
   StampClock system_clock_;
   Relaxed<std::uint64_t> frames_in_;
   Relaxed<std::uint64_t> frames_out_;

@@ -34,7 +34,7 @@ std::uint64_t entropy() {
   return std::uint64_t{source()} << 32 | source();
 }
 
-/// A node touches all its memory before it starts, and each of its threads would otherwise have 8 MiB.
+/// A service locks all its memory, and each of its threads would otherwise have 8 MiB.
 void use_small_stacks() {
   pthread_attr_t attributes;
   pthread_attr_init(&attributes);
@@ -68,13 +68,12 @@ Result<std::optional<ReferenceClock>> open_reference(const Options& options) {
   });
 }
 
-/// Room for a tenth of a second of stereo streams, and for a good many pictures' packets. Zero for sockets.
-std::size_t ring_frames(const show::Node& node, const Options& options) {
-  if (node.outputs == 0 || options.sockets) return 0;
+bool uses_rings(const show::Node& node, const Options& options) {
+  if (node.outputs == 0 || options.sockets) return false;
   const bool permitted = static_cast<bool>(Descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)));
   spdlog::info("media comes through {}",
                permitted ? "packet rings" : "sockets; with cap_net_raw it would cost far less");
-  return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
+  return permitted;
 }
 
 /// For a node that carries no media.
@@ -105,9 +104,10 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         crystal_(options.error_ppm),
         clock_(crystal_, from_seconds(options.error_seconds), witness_),
         numbers_(show),
+        rings_(legs),
         files_(show, boot.folder, {.card = jack != nullptr, .known_content = known != nullptr}),
         lanes_(make_lanes(lanes_of(node),
-                          {show, numbers_, known, legs, ring_frames(node, options), files_, jack, crystal_, woken_,
+                          {show, numbers_, known, legs, rings_, files_, jack, crystal_, woken_,
                            options.probe ? options.probe->wants_samples() : options.listen.has_value()},
                           logbook)),
         status_recorder_(show, numbers_, witness_, *this),
@@ -120,6 +120,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
                   &panel_,          link_disk_.get()} {
     platform_.serial = box_serial(routing::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
+    if (uses_rings(node, options)) rings_.open(node.outputs, show.latency);
     if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
     clock_.on_steer = [this](const std::optional<Timeline>& count) {
       for (const auto& lane : lanes_) lane->set_sample_clock(count);
@@ -145,7 +146,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     take_turn();
     if (const std::optional<Error> trouble = take_trouble()) return tl::unexpected(*trouble);
     if (lanes_.empty()) {
-      os::touch_all_memory();
+      os::touch_all_memory(os::Stacks::own);
       run_control(stop);
     } else {
       run_first_lane(stop);
@@ -174,7 +175,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         return ending.stop_requested();
       });
     });
-    os::touch_all_memory();
+    os::touch_all_memory(os::Stacks::own);
     os::prefer_short_time_slices();
     os::wake_promptly();
     // `stop` feeds the service's watchdog, so it is asked only while both threads are running.
@@ -301,6 +302,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   HostClock crystal_;
   SoftwareClock clock_;
   evidence::StreamNumbers numbers_;
+  RingSizer rings_;
   InputFiles files_;
   WakeEvent woken_;  ///< by a lane
   std::vector<std::unique_ptr<MediaLane>> lanes_;

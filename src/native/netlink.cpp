@@ -89,6 +89,14 @@ Result<std::vector<InterfaceAddress>> addresses_of(int interface_index) {
   return ask_kernel(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{AF_INET}, note).map([&] { return std::move(addresses); });
 }
 
+Descriptor watch_interfaces() {
+  Descriptor kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const sockaddr_nl groups{.nl_family = AF_NETLINK,
+                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | 1U << (RTNLGRP_IPV4_NETCONF - 1)};
+  return bind(kernel.number(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) == 0 ? std::move(kernel)
+                                                                                               : Descriptor();
+}
+
 Result<bool> loosen_path_filter(int interface_index) {
   // Linux goes by the greater of the machine's setting and the interface's.
   if (std::max(path_filter_of(NETCONFA_IFINDEX_ALL), path_filter_of(interface_index)) != kStrict) return false;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.hpp"
+#include "os/descriptor.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::native {
@@ -21,5 +22,8 @@ Result<std::vector<InterfaceAddress>> addresses_of(int interface_index);
 /// it came in on. Two link-local networks have one route between them, so it drops all of one network's packets.
 /// If the filter is strict on this interface, this makes it loose there, and returns true.
 Result<bool> loosen_path_filter(int interface_index);
+
+/// A socket that gets a message whenever an interface, an IPv4 address or such a setting changes. None if refused.
+Descriptor watch_interfaces();
 
 }  // namespace corvane::native

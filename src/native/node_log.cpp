@@ -12,13 +12,16 @@ namespace corvane::native {
 namespace {
 
 constexpr Duration kDrainInterval = 10ms;
+/// While records are few and go only to the log.
+constexpr Duration kQuietDrainInterval = 80ms;
+constexpr std::size_t kFewRecords = 200;
 constexpr Duration kReportInterval = 1s;
 
-/// About half a second. A lane has a record for each packet, and two more for each channel that is listened to. Without
-/// those, it has at most a few for each route in each sweep.
+/// A tenth of a second or more. With packets, a lane has a record for each, and two more for each channel that is
+/// listened to. Without, it has at most a few for each route in each sweep.
 std::size_t room_for(const show::Node& node, bool is_lane, bool with_packets) {
-  const std::size_t outputs = is_lane ? node.outputs : 0;
-  return with_packets ? 16'384 + 1'500 * outputs : 512 + 100 * outputs;
+  if (!is_lane) return node.role == show::Role::controller ? 16'384 : 2048;
+  return with_packets ? 16'384 + 1'500 * std::size_t{node.outputs} : 1024 + 100 * std::size_t{node.outputs};
 }
 
 template <class Choice>
@@ -56,9 +59,10 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
     inputs_.emplace_back(room_for(show.nodes[node], thread > 0, wants_packets_));
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
+    bool is_quiet = false;
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
-      std::this_thread::sleep_for(kDrainInterval);
-      drain(false);
+      std::this_thread::sleep_for(is_quiet ? kQuietDrainInterval : kDrainInterval);
+      is_quiet = drain(false) < kFewRecords && sinks_.empty();
       if (machine_now() < report_due) continue;
       report_due = machine_now() + kReportInterval;
       tell_gaps();
@@ -85,10 +89,14 @@ std::string NodeLog::stream_name(StreamId stream) {
   return stream < show_.streams.size() ? show_.streams[stream].name : "a stream of an earlier table";
 }
 
-void NodeLog::drain(bool is_last) {
+/// Returns how many records it took.
+std::size_t NodeLog::drain(bool is_last) {
+  std::size_t taken = 0;
   for (std::size_t thread = 0; thread < inputs_.size(); ++thread)
-    inputs_[thread].queue.consume_all([&](const evidence::Record& record) { merger_.input(thread).write(record); });
+    taken +=
+        inputs_[thread].queue.consume_all([&](const evidence::Record& record) { merger_.input(thread).write(record); });
   merger_.release(*this, is_last);
+  return taken;
 }
 
 void NodeLog::write(const evidence::Record& record) {

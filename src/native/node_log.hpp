@@ -44,7 +44,7 @@ class NodeLog final : private evidence::Sink {
 
   void write(const evidence::Record& record) override;
   std::string stream_name(StreamId stream);
-  void drain(bool is_last);
+  std::size_t drain(bool is_last);
   void tell(const evidence::Record& record);
   void tell_clock(const timing::ClockStatus& status);
   void tell_port(const evidence::PortCounters& counters);

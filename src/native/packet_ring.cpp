@@ -90,6 +90,11 @@ Result<> PacketRing::move_to(int interface_index) const {
   return {};
 }
 
+void PacketRing::stop_taking() const {
+  sock_filter nothing{BPF_RET | BPF_K, 0, 0, 0};
+  set_option(socket_, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &nothing});
+}
+
 void PacketRing::Unmap::operator()(std::uint8_t* memory) const { munmap(memory, bytes); }
 
 tpacket2_hdr& PacketRing::frame(std::size_t ahead) const {

@@ -20,6 +20,9 @@ class PacketRing {
   /// It takes nothing until it has an interface, or after that has been removed.
   Result<> move_to(int interface_index) const;
 
+  /// It takes nothing more, and keeps what it has.
+  void stop_taking() const;
+
   int number() const { return socket_.number(); }
 
   struct Entry {

@@ -118,6 +118,7 @@ void Device::publish_senders() {
     }
   }
   if (platform_.media_thread) platform_.media_thread->set_source_ports(std::move(ports));
+  make_room();
   engine_.set_senders(senders_);
 }
 
@@ -311,6 +312,19 @@ LocalTime Device::keep_time() {
     platform_.media_thread->wake();
   }
   return time_due_;
+}
+
+void Device::make_room() {
+  if (!platform_.media_thread) return;
+  std::size_t packets = 0;
+  const auto add = [&](const media::Stream& stream) {
+    const media::Cadence cadence(stream.format);
+    packets +=
+        platform::packets_to_hold(cadence.packets_per_second(), receiver_.latency()) + cadence.packets_per_frame() - 1;
+  };
+  receiver_.for_each_stream(add);
+  for (const MediaEngine::Sending& each : senders_) add(each.sender.stream());
+  platform_.media_thread->make_room_for(packets);
 }
 
 void Device::join(const media::Stream& stream) {

@@ -86,11 +86,13 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   LocalTime announce();
   LocalTime run_media();
   LocalTime run_herald();
+  void make_room();
   void take_gaps();
   void take_findings();
 
   void join(const media::Stream& stream) override;
   void leave(const media::Stream& stream) override;
+  void streams_joined() override { make_room(); }
   void wake_player() override { platform_.media_thread->wake(); }
   void latency_adopted() override {
     at_ease_ = false;

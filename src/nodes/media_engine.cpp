@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kShortestSleep = 100ns;
 
 /// Between looks for a source that is missing.
-constexpr Duration kSourceWait = 1ms;
+constexpr Duration kSourceWait = 20ms;
 
 }  // namespace
 

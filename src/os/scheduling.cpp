@@ -124,16 +124,19 @@ void sleep_lightly() {
 }
 
 // mlockall() would do this too, but an ordinary user may lock only 8 MiB.
-void touch_all_memory() {
+void touch_all_memory(Stacks stacks) {
   if (&__sanitizer_print_stack_trace != nullptr) return;  // its shadow memory is mapped by the terabyte
   touch_stack();
   touch_spare_heap();
   std::ifstream maps("/proc/self/maps");
+  std::uintptr_t guard_end = 0;  // a thread's stack lies just above one page that cannot be read
   for (std::string line; std::getline(maps, line);) {
     std::uintptr_t start = 0;
     std::uintptr_t end = 0;
     char access[5] = {};
-    if (std::sscanf(line.c_str(), "%lx-%lx %4s", &start, &end, access) != 3 || access[0] != 'r') continue;
+    if (std::sscanf(line.c_str(), "%lx-%lx %4s", &start, &end, access) != 3) continue;
+    if (access[0] != 'r' && std::cmp_equal(end - start, getpagesize())) guard_end = end;
+    if (access[0] != 'r' || (stacks == Stacks::own && start == guard_end)) continue;
     const bool code = access[2] == 'x';
     const bool data = access[1] == 'w' && line.find('/') == std::string::npos;
     if (!code && !data) continue;

@@ -1,6 +1,7 @@
 // What the rig asks of the host's scheduler and memory. Every request may be refused, and the rig runs on without it.
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -43,8 +44,11 @@ void wake_promptly();
 void rouse(int id);
 void sleep_lightly();
 
+/// Those of all threads, or only the part of the caller's that a turn uses.
+enum class Stacks : std::uint8_t { all, own };
+
 /// Takes now the page faults that this process's heap, stack and code would otherwise take in real time.
-void touch_all_memory();
+void touch_all_memory(Stacks stacks = Stacks::all);
 
 /// The launcher holds two or more descriptors for each node, and the usual soft limit is 1,024.
 void raise_descriptor_limit();

@@ -9,6 +9,11 @@
 
 namespace corvane::platform {
 
+/// An older packet can no longer be played, and is only counted.
+inline std::size_t packets_to_hold(double packets_per_second, Duration latency) {
+  return static_cast<std::size_t>(packets_per_second * seconds(latency + 20ms));
+}
+
 /// Only the engine calls these, and each is safe in real time.
 class MediaPlatform {
  public:
@@ -44,6 +49,9 @@ class MediaThread : public MediaPlatform {
 
   /// Gives the task a turn soon. Never waits.
   virtual void wake() = 0;
+
+  /// So many packets, coming and going, may have to wait on each leg while the task is held up.
+  virtual void make_room_for(std::size_t packets) = 0;
 
   struct SourcePort {
     std::uint16_t wanted = 0;

@@ -80,3 +80,16 @@ def test_a_flood_of_control_messages_is_read_while_the_media_thread_is_stopped(p
     with stopped(plant.amp.process.pid):
         before = datagrams_read()
         plant.amp.await_that(flood)
+
+
+def test_a_small_device_has_short_rings_until_it_is_given_a_stream_that_needs_long_ones(hall):
+    def ring_mib():
+        rings = re.findall(r"^(\w+)-(\w+) .* socket:", Path(f"/proc/{plant.amp.process.pid}/maps").read_text(), re.M)
+        return max(int(end, 16) - int(start, 16) for start, end in rings) / 2**20
+
+    plant = Plant(hall, 'name = "view", picture = "1280x720", rate = 1', displays=range(8, 9))
+    plant.show.write_text(re.sub(r'latency = "\w+"', 'latency = "4ms"', plant.show.read_text()))
+    plant.start()
+    assert ring_mib() < 3
+    plant.patch("view", "amp:8", outcome="acknowledged")
+    assert ring_mib() > 12
