@@ -1,4 +1,6 @@
 // Writes a session description.
+#include <cmath>
+
 #include "wire/address_text.hpp"
 #include "wire/sdp.hpp"
 
@@ -7,7 +9,8 @@ namespace {
 
 std::string format_lines(int payload_type, const SdpAudio& audio) {
   std::string lines = fmt::format("a=rtpmap:{} L{}/48000/{}\r\n", payload_type, audio.bits, audio.channels);
-  if (audio.samples_per_packet) lines += fmt::format("a=ptime:{:.3g}\r\n", *audio.samples_per_packet / 48.0);
+  if (audio.samples_per_packet)
+    lines += fmt::format("a=ptime:{:g}\r\n", std::round(*audio.samples_per_packet * 1000 / 48.0) / 1000);
   return lines;
 }
 

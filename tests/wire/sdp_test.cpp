@@ -73,6 +73,10 @@ TEST(Sdp, ASectionsClocksOverrideTheSessionsAndASourcesOverrideBoth) {
   EXPECT_EQ(desk("", "a=mediaclk:id=ZGVzaw== direct=8\n").value().media.clock_offset, 8);
 }
 
+TEST(Sdp, ALongPacketTimeIsWrittenToTheSample) {
+  EXPECT_THAT(write_sdp(desk("", "a=ptime:10.125").value()), HasSubstr("a=ptime:10.125\r"));
+}
+
 TEST(Sdp, EveryFormOfAPtpClockIsRead) {
   for (const std::string clock :
        {"ptp=traceable", "ptp=IEEE802.1AS-2011:00-11-22-FF-FE-33-44-55",
