@@ -37,12 +37,14 @@ class Sender {
     info_.plant_id = plant_id;
   }
 
-  /// Of all the audio that its device sends, which falls behind together. After a skip, that catches up no faster than
-  /// a full link has room for, after a head start that a port's buffer holds. Until this is called there is no such
-  /// limit.
-  void set_audio_rate(double bits_per_second) {
+  /// Of all that its device sends in this stream's class of traffic, which falls behind together. After a head start
+  /// that a port's buffer holds, a backlog goes only so fast. Until this is called there is no such limit.
+  /// journal/catching-up.md says why there are two speeds.
+  void set_device_rate(double bits_per_second) {
     head_start_ = std::max(kLeastHeadStart, from_seconds(kHeadStartBits / bits_per_second));
-    speed_ = 1 + std::max(kSpareShare, kSpareBitsPerSecond / bits_per_second);
+    speed_ = 1 + std::max(kUsualSpareShare, kUsualSpareBitsPerSecond / bits_per_second);
+    speed_after_skip_ = 1 + std::max(kSpareShare, kSpareBitsPerSecond / bits_per_second);
+    if (packetiser_.cadence().is_video()) speed_after_skip_ = speed_;
   }
 
   void set_tag_keys(const TagKeys& keys) {
@@ -68,6 +70,7 @@ class Sender {
     tag_keys_ = described.tag_keys_;
     head_start_ = described.head_start_;
     speed_ = described.speed_;
+    speed_after_skip_ = described.speed_after_skip_;
   }
 
   const Stream& stream() const { return stream_; }
@@ -130,6 +133,8 @@ class Sender {
   static constexpr Duration kLeastHeadStart = 4ms;     ///< so that no packet is left less time than at that latency
   static constexpr double kSpareShare = 0.1;           ///< what admission leaves of any link
   static constexpr double kSpareBitsPerSecond = 80e6;  ///< and a little less than that of 1 Gb/s
+  static constexpr double kUsualSpareShare = 0.5;      ///< what a link has left when it is two thirds full
+  static constexpr double kUsualSpareBitsPerSecond = 300e6;  ///< and a little less than that of 1 Gb/s
 
   void begin_burst(ShowTime now) {
     const ShowTime last_burst = next_burst_ - kBetweenBursts;
@@ -137,12 +142,14 @@ class Sender {
     // On a starved host turns may stay further apart than a burst is long, and the backlog would then only grow.
     const bool was_behind = burst_ends_ < last_burst;
     Duration length = std::max(kLongestBurst, was_behind ? 2 * gap : 0ns);
-    // A backlog that is whole must go soon, or a second short pause would cost some of it.
-    has_skipped_ &= next_time_ + kLeastHeadStart < now;
-    if (!has_skipped_) spent_ = 0ns;
-    if (head_start_ && has_skipped_) {
+    const bool has_backlog = next_time_ + kLeastHeadStart < now;
+    has_skipped_ &= has_backlog;
+    if (!has_backlog) spent_ = 0ns;
+    if (head_start_ && has_backlog) {
+      // A backlog that is whole must go soon, or a second short pause would cost some of it.
+      const double speed = has_skipped_ ? speed_after_skip_ : speed_;
       const bool is_starved = was_behind && gap > *head_start_ && gap < latency_;
-      spent_ = gap > *head_start_ ? 0ns : std::max(0ns, spent_ - from_seconds(speed_ * seconds(gap)));
+      spent_ = gap > *head_start_ ? 0ns : std::max(0ns, spent_ - from_seconds(speed * seconds(gap)));
       if (!is_starved) length = std::min(length, *head_start_ - spent_);
     }
     burst_ends_ = next_time_ + length;
@@ -172,7 +179,8 @@ class Sender {
   ShowTime next_burst_;
   Duration lead_{};  ///< the time in hand of the first packet after a skip
   std::optional<Duration> head_start_;
-  double speed_ = 1;          ///< at which it catches up after that
+  double speed_ = 1;  ///< at which it catches up after that
+  double speed_after_skip_ = 1;
   bool has_skipped_ = false;  ///< and has not caught up since
   Duration spent_{};          ///< of the head start
   TagKeys tag_keys_;

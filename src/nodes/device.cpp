@@ -22,16 +22,17 @@ constexpr std::uint64_t kReadingsToAPicture = 4;
 constexpr Duration kNoticeInterval = 200ms;
 
 void pace_catching_up(std::vector<MediaEngine::Sending>& senders) {
-  double bits_per_second = 0;
-  for (const auto& [sender, port, dscp] : senders) {
-    const media::Packetiser& packetiser = sender.packetiser();
-    if (packetiser.cadence().is_video()) continue;
+  double audio = 0;
+  double video = 0;
+  const auto rate_of = [&](const media::Sender& sender) -> double& {
+    return sender.packetiser().cadence().is_video() ? video : audio;
+  };
+  for (const MediaEngine::Sending& each : senders) {
+    const media::Packetiser& packetiser = each.sender.packetiser();
     const std::size_t bytes = wire::line_size(wire::kUdpFrameOverhead + packetiser.largest_packet());
-    bits_per_second += packetiser.cadence().packets_per_second() * static_cast<double>(8 * bytes);
+    rate_of(each.sender) += packetiser.cadence().packets_per_second() * static_cast<double>(8 * bytes);
   }
-  for (auto& [sender, port, dscp] : senders) {
-    if (!sender.packetiser().cadence().is_video()) sender.set_audio_rate(bits_per_second);
-  }
+  for (MediaEngine::Sending& each : senders) each.sender.set_device_rate(rate_of(each.sender));
 }
 
 }  // namespace

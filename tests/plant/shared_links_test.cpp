@@ -200,8 +200,7 @@ TEST(SharedLinks, AThawedSenderCatchesUpWithoutOverflowingAPort) {
   for (const auto& port : run.facts<evidence::PortCounters>("core-red")) ASSERT_EQ(port.overflowed, 0);
 }
 
-// An open bug: tests/bugs/woken-sender-overflows-a-shared-port.
-TEST(SharedLinks, DISABLED_NoPortOverflowsAfterAPauseThatIsShorterThanTheLatency) {
+TEST(SharedLinks, NoPortOverflowsAfterAPauseThatIsShorterThanTheLatency) {
   const Rehearsal run(load_show(R"(
     switch = [{ name = "core" }]
     grandmaster = [{ name = "gm", switch = "core" }]
@@ -217,8 +216,7 @@ TEST(SharedLinks, DISABLED_NoPortOverflowsAfterAPauseThatIsShorterThanTheLatency
   EXPECT_EQ(packets_lost(run, "recorder", "box"), 0);
 }
 
-// An open bug: tests/bugs/woken-sender-overflows-a-shared-port.
-TEST(SharedLinks, DISABLED_NoPortOverflowsAfterAPauseOfACamera) {
+TEST(SharedLinks, NoPortOverflowsAfterAPauseOfACamera) {
   const Rehearsal run(load_show(R"(
     switch = [{ name = "core" }]
     grandmaster = [{ name = "gm", switch = "core" }]
@@ -234,6 +232,23 @@ TEST(SharedLinks, DISABLED_NoPortOverflowsAfterAPauseOfACamera) {
   EXPECT_EQ(packets_lost(run, "wall", "cam-2"), 0);
 }
 
+// An open bug: tests/bugs/woken-sender-overflows-a-shared-port.
+TEST(SharedLinks, DISABLED_ANearlyFullPortDoesNotOverflowAfterAShortPause) {
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "ctl", switch = "core" }]
+    device = [{ name = ["recorder", "desk", "box"], kind = "console", switch = "core" }]
+    stream = [{ name = "vocal", count = 55, from = "box", channels = 8 },
+              { name = "stem", count = 30, from = "desk", channels = 8 }]
+    route = [{ stream = ["vocal-*", "stem-*"], to = "recorder" }])",
+                                100ms),
+                      R"(
+    duration = "5s"
+    event = [{ at = "2s", every = "611.3ms", times = 4, do = "freeze", node = "desk", for = "80ms" }])");
+  EXPECT_EQ(packets_lost(run, "recorder", "box"), 0);
+}
+
 TEST(SharedLinks, ASenderHasCaughtUpOnAShortPauseBeforeTheNext) {
   const Rehearsal run(load_show(R"(
     switch = [{ name = "core" }]
@@ -246,10 +261,9 @@ TEST(SharedLinks, ASenderHasCaughtUpOnAShortPauseBeforeTheNext) {
     duration = "8s"
     event = [{ at = "3s", every = "1.6s", times = 2, do = "freeze", node = "desk", for = "600ms" }])");
   EXPECT_TRUE(run.holds({checker::Promise::play}));
-  // The desk's own port still overflows a little.
   std::uint64_t lost = 0;
   for (const auto& gap : run.facts<media::Gap>("recorder")) lost += gap.packets;
-  EXPECT_LT(lost, 400);
+  EXPECT_EQ(lost, 0);
 }
 
 /// Twelve of its mixes fill 88% of the trunk, and 106% once they tell of a change of latency.

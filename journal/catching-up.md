@@ -1,0 +1,25 @@
+# How fast a sender catches up
+
+## The problem
+
+A sender that wakes has a backlog. Sent fast, it overflows a port that others share. Sent slowly, it is still there at the next pause, which then loses sound.
+After a pause shorter than the latency, and for video, it went at ten times the stream's rate. That overflowed a port that was 60% full, and the sender's own.
+
+## Options
+
+| | Result |
+|---|---|
+| 10% or 80 Mb/s faster, always | [Tried before](bug-thawed-sender-overflowed-a-port.md): two short pauses lost half a second. It stays for audio that has skipped. |
+| **50% or 300 Mb/s faster** after a short pause, and for video | Chosen. The other sender on a port that is 60% full loses nothing, for audio or video. Two pauses of 600 ms, a second apart, lose nothing. Senders under 30 Mb/s are as before. |
+| Live packets on time, and the backlog in a lower class | Not built. On a full port it loses a backlog that slow pacing delivers whole. |
+| Slow pacing, and a fast second copy in a lower class | Not built. It is safe on any port with priorities, but doubles a sender's work just when its host is short of time. |
+| The controller tells each sender what its routes' links have spare | Not built. Admission knows the figure, and this is the real cure. |
+
+**Cost.** A heavy sender's margin returns in one to two times the length of the pause, where it took a ninth.
+
+**Test.** `SharedLinks.NoPortOverflowsAfterAPause*` and `ASenderHasCaughtUpOnAShortPauseBeforeTheNext`.
+
+## Two nights that a sender cannot tell apart
+
+A desk with 30 streams wakes. In `woken-sender-overflows-a-shared-port` its recorder's port is 85% full, and over 150 Mb/s more costs another sender's packets.
+In `short-pause-after-a-long-one` the port is empty, and under 190 Mb/s more costs its own at the next pause. No one speed is safe in both, so both stay open until a sender is told its room.
