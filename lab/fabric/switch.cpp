@@ -120,6 +120,26 @@ void Switch::follow(const routing::SwitchSettings& settings) {
       timing_.ports[port] = settings.timing.ports[static_cast<std::size_t>(found - settings.neighbours.begin())];
   }
   boundary_->reconfigure(timing_);
+  const auto is_known = [this](Uid neighbour) {
+    return neighbour == 0 || std::ranges::count(neighbours_, neighbour) > 0;
+  };
+  const bool knows_all = std::ranges::all_of(settings.neighbours, is_known);
+  shows_neighbours_ = knows_all && settings.neighbours != neighbours_ ? settings.neighbours : std::vector<Uid>();
+}
+
+// This switch was cabled from a file. The controllers read its report by the port numbers of their stored show.
+void Switch::send_status() {
+  if (shows_neighbours_.empty()) return status_reporter_.send();
+  auto& reports = status_reporter_.bulletin().ports;
+  auto own = std::exchange(reports, {});
+  reports.resize(shows_neighbours_.size());
+  for (std::size_t port = 0; port < own.size(); ++port) {
+    const auto found = std::ranges::find(shows_neighbours_, neighbours_[port]);
+    if (found != shows_neighbours_.end())
+      reports[static_cast<std::size_t>(found - shows_neighbours_.begin())] = own[port];
+  }
+  status_reporter_.send();
+  reports = std::move(own);
 }
 
 // This is the only place where the switch treats PTP unlike other traffic.
@@ -184,7 +204,7 @@ LocalTime Switch::run() {
   const LocalTime timing_due = boundary_ ? boundary_->run() : LocalTime::never();
   if (boundary_ && status_reporter_.has_news(*boundary_)) {
     gauge_ports();
-    status_reporter_.send();
+    send_status();
   }
   return std::min(
       {disk_due, timing_due, multicast_.run(clock_.now()), boundary_ ? status_reporter_.due() : LocalTime::never()});

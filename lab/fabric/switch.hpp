@@ -62,6 +62,7 @@ class Switch final : public platform::Node,
   void pass_on(PortId port, Bytes frame);
   bool is_taken(PortId port) const { return kinds_[port] == fabric::PortKind::host && stations_.any_on(port); }
   void gauge_ports();
+  void send_status();
   LocalTime keep_settings();
   void follow(const routing::SwitchSettings& settings);
 
@@ -94,6 +95,7 @@ class Switch final : public platform::Node,
   StatusReporter status_reporter_;
   timing::Settings timing_;
   std::vector<Uid> neighbours_;
+  std::vector<Uid> shows_neighbours_;  ///< by the stored show's port numbers, where those differ
   SwitchStore store_;
 };
 

@@ -157,7 +157,6 @@ def test_tonights_file_plays_tomorrow_though_its_nodes_are_in_other_positions(tm
             Run(tmp_path / "out", *plant.interrupt(), "").assert_holds("play")
 
 
-@pytest.mark.xfail(reason="an open bug: the switches' ports are numbered by the file, and not by the stored show", strict=True)
 def test_only_the_cable_that_is_cut_is_named_tomorrow_though_a_rack_has_been_dropped(tmp_path):
     show, disks = show_file(tmp_path), ("--disks", tmp_path / "disks")
     text = show.read_text().replace("device = [", 'device = [{ name = "rack", kind = "amplifier", switch = "core" },')
