@@ -271,6 +271,8 @@ Spans OutputAccount::excused_by_two_times(const Delivery& delivery, const Spans&
     if (!sounded_until(gap.lower(), gaps - moves_) || !books_.excuses.only_renumbering_near(delivery, at)) continue;
     const std::int64_t right = cadence_.packets_in(books_.hearing.right_shift(stream_, receiver_, at + playout_));
     const std::int64_t early_by = right - shift_before(gap.lower() * units_per_packet_);
+    // An output that is late by all the time that its packets have in hand cannot move. It may be silent, not to echo.
+    if (early_by < 0 && -early_by > cadence_.packets_in(floor<std::chrono::milliseconds>(playout_) - 2ms)) continue;
     const auto next = shifts_.lower_bound(gap.lower() * units_per_packet_);
     // A late output skips only under its new stamps, and so before the first sound in their ledger.
     const bool may_skip = is_sequel_ && next == std::next(shifts_.begin());
