@@ -28,6 +28,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | | What was decided |
 |---|---|
 | [merge](merge.md) | Copies are placed by timestamp and the receiver's clock, and never by sequence number. |
+| [catching-up](catching-up.md) | A sender that wakes has two speeds, since it does not know its links. |
 | [multicast](multicast.md) | A stream stops only when a fresh challenge is answered "no". |
 | [hostile-input](hostile-input.md) | Sources are checked at the edge, and PTP is signed. What an intruder and the fuzzers found. |
 | [keys](keys.md) | A key for each box, derived from the show's. Nodes sign with the old and the new until all have the new. |
@@ -404,6 +405,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-gap-reports-died-with-the-power](bug-gap-reports-died-with-the-power.md) | Gaps that a device had reported never reached the show log |
 | [bug-gentle-slew-after-two-times-meet](bug-gentle-slew-after-two-times-meet.md) | A gentle slew parted outputs when two times met |
 | [bug-guessing-grandmaster-parts-outputs](bug-guessing-grandmaster-parts-outputs.md) | A grandmaster that led with a guess put outputs apart |
+| [bug-heat-hides-a-turning-delay](bug-heat-hides-a-turning-delay.md) | Heat can hide a delay that changes direction (open) |
 | [bug-histories-that-numbers-cannot-order](bug-histories-that-numbers-cannot-order.md) | Of two histories the older won, because it had the higher number or was heard first |
 | [bug-id-in-use-refusal-plays-later](bug-id-in-use-refusal-plays-later.md) | A patch that was refused because a waiting refusal had its id played later |
 | [bug-ignored-box-line-undoes-a-replacement](bug-ignored-box-line-undoes-a-replacement.md) | A `box` line threw out a running box |
@@ -446,7 +448,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-native-tests-fail-on-a-starved-sender](bug-native-tests-fail-on-a-starved-sender.md) | Two tests of native nodes failed when the host starved their sender |
 | [bug-native-trunk-flap-cost-packets](bug-native-trunk-flap-cost-packets.md) | Native nodes lost packets after a trunk's carrier had returned |
 | [bug-neighbours-echo-behind-transparent-switches](bug-neighbours-echo-behind-transparent-switches.md) | Neighbours on a transparent switch echoed when its trunk was faulty |
-| [bug-neighbours-leave-outlasts-a-silent-cut](bug-neighbours-leave-outlasts-a-silent-cut.md) | A neighbour's leave makes a silent cut last longer (open) |
+| [bug-neighbours-leave-outlasts-a-silent-cut](bug-neighbours-leave-outlasts-a-silent-cut.md) | A neighbour's leave makes a silent cut last longer |
 | [bug-network-test-missed-a-blocked-ptp-port](bug-network-test-missed-a-blocked-ptp-port.md) | `network-test` passed a network that blocked one of PTP's ports |
 | [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
 | [bug-new-election-steps-every-clock](bug-new-election-steps-every-clock.md) | A new `election` stepped every clock, and left a silence that was not reported |
@@ -533,6 +535,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-rare-nights-of-a-stock-election](bug-rare-nights-of-a-stock-election.md) | Why random nights with a stock election still fail (open) |
 | [bug-rare-nights-of-wrong-content](bug-rare-nights-of-wrong-content.md) | Rare nights of wrong content or unreported silence, traced |
 | [bug-rare-nights-that-the-checker-misjudges](bug-rare-nights-that-the-checker-misjudges.md) | Four more rare nights, traced |
+| [bug-rare-nights-with-no-edits](bug-rare-nights-with-no-edits.md) | The rare nights with no edits of the show, traced |
 | [bug-real-stamps-test-fails-on-a-busy-host](bug-real-stamps-test-fails-on-a-busy-host.md) | The test of real stamps between machines failed on a busy host |
 | [bug-recall-names-the-stragglers-sample](bug-recall-names-the-stragglers-sample.md) | After a lost store, a recall's reply gave a late receiver's sample as its own |
 | [bug-receipt-keeps-too-few-bits](bug-receipt-keeps-too-few-bits.md) | After a lost store, another request could pass for a retry |
@@ -623,7 +626,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-streams-without-tags](bug-streams-without-tags.md) | Some packets had no tags: a guest was played, or the real sender was not |
 | [bug-superseded-apply-leaves-its-patch](bug-superseded-apply-leaves-its-patch.md) | An apply that had given way still took a route from its receiver |
 | [bug-superseded-at-a-removed-receiver](bug-superseded-at-a-removed-receiver.md) | A superseded recall became acknowledged |
-| [bug-swap-back-after-two-seconds-has-a-gap](bug-swap-back-after-two-seconds-has-a-gap.md) | A swap back after 2 s has a gap (open) |
+| [bug-swap-back-after-two-seconds-has-a-gap](bug-swap-back-after-two-seconds-has-a-gap.md) | A swap back after 2 s has a gap |
 | [bug-swap-behind-an-armed-change](bug-swap-behind-an-armed-change.md) | Edits that were to switch together were made only in part |
 | [bug-swap-of-a-removed-stream-is-lost](bug-swap-of-a-removed-stream-is-lost.md) | A cue that added a route and then swapped it fell silent when the first stream was removed |
 | [bug-swap-split-after-lost-store](bug-swap-split-after-lost-store.md) | A swap was made at one receiver, and was impossible at the other |

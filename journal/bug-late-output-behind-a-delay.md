@@ -31,9 +31,18 @@ So it does if it has left that founding for a time with no quorum, and its sende
 
 **Cost.** No message is longer. A reign's id has 47 random bits of its own, and had 63. Two foundings in 65,536 share a name, and then the echo lasts as before. So it does with a sender of an earlier build.
 
-**Open** (`late-output-echoes-while-adrift`). An output that has drifted, with no new founding, still echoes if its sender has long had no timing. No fix is possible that keeps `play`.
+## It still echoed if it had drifted, and its sender had no timing
+
 In one night the sender kept show time, and its packets grew slower by 4 ms. In the other the packets are prompt, and the sender's oscillator lost 4 ms. Sender and receiver see the same in both.
-`align` asks for silence in the first, and `play` for sound in the second.
+We had kept the sound, and so echoed in the first.
+
+**Fix.** Silence is safe in both. Only the founding's bits of a name now count, so the output falls silent after 1.2 s unless its sender's time was founded apart. That deleted the rest of the comparison.
+The same leader had never proved much: a nearer receiver can play a drifted sender in its right place while this one cannot.
+
+**Test.** `ALateOutput.ThatHasDriftedFallsSilentThoughItsSenderHasNoTiming` has both nights.
+
+**Cost.** In the second night the output is now silent, like every other on show time, until its sender has timing again. The gap is reported. The checker had owed that sound.
+It now excuses it while the two ends are apart, and only for an output that is late by all the time that its packets have in hand.
 
 ## One whose own clock was poor fell silent
 

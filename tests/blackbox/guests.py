@@ -49,7 +49,7 @@ class Plant:
         return guest
 
     def start(self):
-        self.machines["gm"].start_node("grandmaster", self.show, *self.key)
+        self.grandmaster = self.machines["gm"].start_node("grandmaster", self.show, *self.key)
         store = ("--store", self.folder / "control.db", "--api", API)
         self.controller = self.machines["control"].start_node("controller", self.show, *store, *self.key)
         self.box = self.machines["box"].start_node("device", self.show, *self.key)

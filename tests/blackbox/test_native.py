@@ -238,6 +238,46 @@ def test_a_switch_that_has_forgotten_a_stream_and_asks_is_told_at_once(hall):
         CONTENT.wait_for(is_joined, 0)
 
 
+@at_paces("deadlines")
+def test_a_switch_that_drops_a_stream_while_a_device_hears_nothing_is_told_within_10_ms(hall):
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    plant.patch("music", "amp", outcome="acknowledged")
+    with hall.pace.held():
+        hall.pace.send(signal.SIGSTOP, [node.process.pid for node in (plant.box, plant.controller, plant.grandmaster)])
+        hall.pace.sleep(0.7)
+        for _ in range(4):  # more often than Linux repeats a report by itself
+            hall.run("/usr/sbin/bridge", *"mdb del dev red port amp-red grp 239.1.0.1".split())
+            hall.pace.sleep(0.01)
+            CONTENT.wait_for(lambda: "port amp-red grp 239.1.0.1" in hall.run("/usr/sbin/bridge", "mdb", "show").stdout, 0)
+
+
+# Says when an IGMPv3 report of the stream's group leaves by red.
+AWAIT_REPORT = """
+import socket
+ear = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+ear.bind(("red", 3))
+print("listening", flush=True)
+while not ((packet := ear.recv(2000))[16:20] == bytes([224, 0, 0, 22]) and bytes([239, 1, 0, 1]) in packet):
+    pass
+print("reported", flush=True)
+"""
+
+
+@at_paces("deadlines")
+def test_a_join_does_not_wait_for_the_kernels_report(hall):
+    """A switch's timer for an earlier leave could run out meanwhile. The kernel speaks IGMPv2 here, so that its reports can be told apart."""
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.machines["amp"].run("sh", "-c", "echo 2 > /proc/sys/net/ipv4/conf/red/force_igmp_version", check=True)
+    plant.start()
+    ear = plant.machines["amp"].start(sys.executable, "-c", AWAIT_REPORT, keeps_time=False)
+    CONTENT.wait_for(lambda: "listening" in ear.log.read_text(), 0)
+    plant.patch("music", "amp", outcome="acknowledged")
+    CONTENT.wait_for(lambda: "reported" in ear.log.read_text(), 0)
+
+
 # Syncs and Announces of another domain. They are broadcast, to reach a port as those from its own switch would.
 OTHER_CLOCK = """
 import socket, struct, time

@@ -24,11 +24,9 @@ ON_THE_WALL_CLOCK = {
     "check-blames-an-ordered-native-handover",
     "late-copy-of-a-save-is-superseded-after-a-restart",
     "lone-controller-lists-its-file",
-    "neighbours-leave-outlasts-a-silent-cut",
     "old-store-acknowledges-an-old-name",
     "one-legged-foreign-route-needs-no-cable",
     "restart-drops-a-same-stream-route-under-a-wide-add",
-    "swap-back-after-two-seconds-has-a-gap",
 }
 
 LONGEST_S = 150

@@ -158,6 +158,16 @@ TEST(Alarms, AnOutputThatCannotMoveToItsPlaceFailsTheShowAndIsNamed) {
   EXPECT_EQ(night.after(19s).routes.failing, alarm->routes);
 }
 
+TEST(Alarms, AShowThatNamesThePiServoIsToldThatItHasTheDefault) {
+  const Night night = watch({}, 8s, load_show(R"(
+    servo = "pi"
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm-{1,2}", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    device = [{ name = "amp", kind = "amplifier", switch = "core" }])"));
+  EXPECT_THAT(night.keys(), ElementsAre("not-understood servo"));
+}
+
 TEST(Alarms, ACutUplinkIsOneAlarmAtOnceAndClearsOnlyWhenItHasStayedMended) {
   const Night night = watch({"do = 'cut', link = 'field-blue.up', for = '4s'"}, 15s);
   EXPECT_THAT(night.keys(), ElementsAre("cable-cut field-blue.up"));

@@ -161,6 +161,23 @@ TEST(ALateOutput, ThatHasDriftedFallsSilentBehindSlowPacketsThoughNoGrandmasterI
   EXPECT_TRUE(run.holds({align}));
 }
 
+// The two ends see the same in both nights: in one the packets grow slower, and in the other the sender drifts too.
+TEST(ALateOutput, ThatHasDriftedFallsSilentThoughItsSenderHasNoTiming) {
+  for (const char* cause :
+       {R"({ at = "5s", do = "delay", node = "far-amp-1", traffic = "media", by = "4ms", ramp = "34s" })",
+        R"({ at = "5s", do = "heat", node = "desk", ppm = -100, ramp = "1s" })"}) {
+    const Rehearsal run(load_show("tests/cases/two-fields.toml", 4ms, show::Voters::few), fmt::format(R"(
+      duration = "46s"
+      event = [{{ at = "4s", for = "36s", do = "cut", node = "far-amp-1", traffic = "timing" }},
+               {{ at = "5s", do = "heat", node = "far-amp-1", ppm = -100, ramp = "1s" }},
+               {{ at = "4s", do = "cut", node = "desk", traffic = "timing" }}, {}])",
+                                                                                                      cause));
+    EXPECT_TRUE(run.holds({align, gaps})) << cause;
+    const auto reported = run.facts<media::Gap>("far-amp-1");
+    EXPECT_TRUE(!reported.empty() && reported.back().when > TrueTime{} + 45s) << cause;
+  }
+}
+
 TEST(ALateOutput, PlaysOnIfItsSenderIsStillOnTheOldTimeAndTheNewOneHasLostItsGrandmasters) {
   const Rehearsal run = with_a_late_output(R"(
     { at = "4s", do = "cut", node = "desk", traffic = "timing" },
@@ -239,6 +256,22 @@ TEST(ADelayBothWays, ThatEndsWhileItPassesToOneDirectionLeavesNoFalseRate) {
     const Rehearsal run(show, "duration = '190s'\nevent = [" + events + "]");
     EXPECT_TRUE(run.holds({time})) << us;
     EXPECT_TRUE(stayed(run, "amp-1", LockState::locked, 186s, 190s)) << us;
+  }
+}
+
+TEST(ADelayBothWays, ThatComesToAYoungWarmingLinkAndTurnsGivesNoFalseLock) {
+  const show::Show show = load_show("tests/cases/noisy-chain.toml", 4ms, show::Voters::few);
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "20s"
+      event = [
+        { at = "1.64s", do = "heat", node = "amp-*", ppm = 0.4, ramp = "4s" },
+        { at = "3.85s", for = "1s", do = "delay", link = "far-*.up", by = "4us" },
+        { at = "4.85s", for = "10s", do = "delay", link = "far-*.up", direction = "down", from = "4us", by = "0us", ramp = "10s" },
+        { at = "4.85s", for = "10s", do = "delay", link = "far-*.up", direction = "up", from = "4us", by = "8us", ramp = "10s" },
+      ])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_EQ(run.report().verdict(time), checker::Verdict::held) << seed;
   }
 }
 

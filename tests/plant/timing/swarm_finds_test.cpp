@@ -283,6 +283,14 @@ Rehearsal replayed(std::uint64_t seed, show::Voters voters = show::Voters::devic
 
 TEST(TheSwarmFound, AColdStartThatLosesItsLeadersLocksInTime) { EXPECT_TRUE(replayed(40595861).holds({status})); }
 
+TEST(TheSwarmFound, AnOutputThatBeginsInTheOldPlaceLeavesItWithTheOthers) {
+  EXPECT_TRUE(replayed(1300100158).holds({align}));
+}
+
+TEST(TheSwarmFound, ACourseOfANearFormerTimeDoesNotDrawANodeBack) {
+  EXPECT_TRUE(replayed(1401400253, show::Voters::few).holds({align}));
+}
+
 TEST(TheSwarmFound, JitterOnHalfOfAMixedPlantLeavesTheSoundPathsLocked) {
   EXPECT_TRUE(replayed(880000546).holds({status}));
 }

@@ -1,0 +1,36 @@
+# Heat can hide a delay that changes direction (open)
+
+**Seen.** Two locked clocks were 1.03 µs apart in one night of twelve, with heat and a turning delay in a plant's first 6 s.
+
+**Reproduced.** We drew nights for `tests/cases/noisy-chain.toml`: 0.5 to 4 µs both ways on both trunks, which passes to one direction over 2 to 10 s, and heat of 20 to 240 ppb a second at one end.
+With both in the first 6 s, 54 of 1,000 broke `time`, one by 4.2 µs. Ten seconds later, 8 of 300 still did.
+
+**Causes.** The offset moves by the passage plus the heat.
+
+1. Once a link saw its rate change, it doubted only how far the offset had moved. If heat pulls the other way, the passage is more than that.
+2. A young model's rate is so loose that it sees no change at all.
+3. If the two cancel, there is nothing to see.
+
+| Tried | Of those 54, still broken |
+|---|---|
+| A change of rate doubts the whole delay | 51 |
+| That, at 4 deviations and not 6 | 49 |
+| A model looser than 8 ppb counts as changed | 29 |
+| The first, and looser than 12 ppb | 9 |
+| **The first, and looser than 8 ppb** | **0** |
+
+It does nothing for the later nights: 9 of those 300. Nor did 4.5 deviations (8), or distrusting a model that lags as the delay comes (8).
+
+**Test.** `ADelayBothWays.ThatComesToAYoungWarmingLinkAndTurnsGivesNoFalseLock`.
+
+**Cost.** A delay that comes to a young or warming link gives no lock until it ends or is accepted. With 25 µs on every link of the towers, 3 nights of 60 broke `status`, against 2.
+
+**Open** (`heat-hides-a-turning-delay`). The third cause. Take two nights behind boundary clocks, with 2 µs both ways on an amplifier's cables from 10 s on.
+
+| Night | From 14 s | Asked for |
+|---|---|---|
+| A | nothing happens | `status`: a lock for 25 s |
+| B | the amplifier warms by 0.1 ppm, and the delay passes to one direction over 20 s | `time`: no lock. It is 1.8 µs out after 18 s, on 12 seeds of 12 |
+
+The stamps differ by less than their noise. `holdover` is safe in both, so the only cure is to give up the lock in A: any longer round trip would then need `accept-cable` at once.
+That withdraws [a promise](even-delays.md), and has not been done. Noisy stamps widen the hole, since the two need then cancel only roughly.
