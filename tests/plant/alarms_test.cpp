@@ -165,7 +165,7 @@ TEST(Alarms, AShowThatNamesThePiServoIsToldThatItHasTheDefault) {
     grandmaster = [{ name = "gm-{1,2}", switch = "core" }]
     controller = [{ name = "controller", switch = "core" }]
     device = [{ name = "amp", kind = "amplifier", switch = "core" }])"));
-  EXPECT_THAT(night.keys(), ElementsAre("not-understood servo"));
+  EXPECT_EQ(night.alarm().key, "not-understood servo");
 }
 
 TEST(Alarms, ACutUplinkIsOneAlarmAtOnceAndClearsOnlyWhenItHasStayedMended) {
