@@ -22,6 +22,9 @@ class ReceiverActions {
   virtual void join(const Stream& stream) = 0;
   virtual void leave(const Stream& stream) = 0;
 
+  /// After a run of join() calls.
+  virtual void streams_joined() {}
+
   /// Receiver::latency() has changed.
   virtual void latency_adopted() {}
 
@@ -93,6 +96,7 @@ class Receiver {
 
   /// See IntakeRules.
   void set_plant_id(std::uint32_t plant_id);
+  void set_tag_keys(const TagKeys& keys);
 
   /// What this device calls the streams. One that is not listed has its first name, on a controller's word.
   /// For the rest, see NameRules and NameCheck.
@@ -102,7 +106,7 @@ class Receiver {
   void forget_file();
 
   /// A SAP packet, which may give the new offset of a foreign sender that has restarted.
-  void on_announcement(Bytes packet);
+  void on_announcement(const wire::Datagram& datagram);
 
   /// When a packet of `stream` last arrived on `leg`, sound and in time.
   std::optional<LocalTime> last_arrival(const Stream& stream, Leg leg) const;
@@ -124,6 +128,12 @@ class Receiver {
         if (stats.update()) visit(stats.get());
       }
     }
+  }
+
+  /// Gives `visit` each stream that it has joined.
+  template <class Visit>
+  void for_each_stream(const Visit& visit) const {
+    for (const auto& [id, joined] : joined_) visit(joined.subscription->stream);
   }
 
   /// Of the last patch.

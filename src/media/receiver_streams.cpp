@@ -1,10 +1,8 @@
 // The streams that a Receiver has joined, and what it tells the player about them.
 #include <algorithm>
 
+#include "media/description.hpp"
 #include "media/receiver.hpp"
-#include "wire/address_text.hpp"
-#include "wire/sap.hpp"
-#include "wire/sdp.hpp"
 
 namespace corvane::media {
 namespace {
@@ -51,6 +49,7 @@ void Receiver::leave_unused() {
 
 /// The step keeps the `dropped` streams until the player has the new index.
 void Receiver::publish_index(std::vector<Joined> dropped) {
+  if (is_index_stale_) actions_.streams_joined();
   if (!std::exchange(is_index_stale_, false) && dropped.empty()) return;
   std::vector<Subscription*> subscriptions;
   subscriptions.reserve(joined_.size());
@@ -64,6 +63,11 @@ void Receiver::publish_index(std::vector<Joined> dropped) {
 void Receiver::publish_rules() {
   player_.steps_.add([this, rules = rules_]() mutable { player_.intake_.swap_rules(rules); });
   publish();
+}
+
+void Receiver::set_tag_keys(const TagKeys& keys) {
+  rules_.tag_keys = keys;
+  publish_rules();
 }
 
 void Receiver::set_plant_id(std::uint32_t plant_id) {
@@ -99,18 +103,14 @@ void Receiver::forget_file() {
   publish();
 }
 
-void Receiver::on_announcement(Bytes packet) {
-  const std::string_view text(reinterpret_cast<const char*>(packet.data()), packet.size());
+void Receiver::on_announcement(const wire::Datagram& datagram) {
   for (const auto& [id, joined] : joined_) {
     Subscription* subscription = joined.subscription.get();
-    const Stream& stream = subscription->stream;
-    const wire::Ipv4 group = (stream.flows.red.exists() ? stream.flows.red : stream.flows.blue).group.address;
-    if (!stream.is_foreign_on_show_time() || text.find(dotted(group)) == text.npos) continue;
-    const auto sdp = wire::parse_sap(packet).and_then([](const wire::Sap& sap) { return wire::parse_sdp(sap.sdp); });
-    const auto is_that_group = [&](const wire::SdpPath& path) { return path.group.address == group; };
-    if (!sdp || !sdp->media.clock_offset || std::ranges::none_of(sdp->paths, is_that_group)) continue;
-    player_.steps_.add(
-        [subscription, offset = *sdp->media.clock_offset] { subscription->repacketiser->hear_announced(offset); });
+    const std::optional<std::uint32_t> offset = announced_offset(subscription->stream, datagram.payload);
+    if (!offset) continue;
+    player_.steps_.add([subscription, offset, announcer = datagram.source.address] {
+      subscription->repacketiser->clock().hear_announced(*offset, subscription->sources->has_address(announcer));
+    });
   }
   publish();
 }

@@ -2,6 +2,7 @@
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
 #include "show/file/draft.hpp"
+#include "show/file/limits.hpp"
 #include "show/file/sites.hpp"
 #include "show/identity.hpp"
 #include "show/narrow.hpp"
@@ -100,6 +101,8 @@ void read_settings(Table& top, Show& show) {
   show.name = std::filesystem::path(top.file).stem();
   top.read("name", show.name);
   top.read("was", show.was);
+  if (std::max(show.name.size(), show.was.size()) > kMostTitleBytes)
+    top.reject("the show's name is too long; use {} bytes at most", kMostTitleBytes);
   top.read("id", show.uid, kLeastUid, kGreatestUid);
   if (const auto key = top.find("key")) {
     key->reject(
@@ -135,6 +138,7 @@ void check_boxes(Table& top, const Show& show) {
 }
 
 Show read_show(Table& top, const LoadOptions& options) {
+  const WorkLimit limit;
   Draft draft;
   read_settings(top, draft.show);
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
@@ -177,7 +181,11 @@ Show read_show(Table& top, const LoadOptions& options) {
   if (options.narrow) narrow(draft.show);
 
   const bool follows_others = draft.show.timing.election == timing::ElectionKind::stock;
-  if (!follows_others && std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role) == 0) {
+  const auto grandmasters = std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role);
+  if (const std::size_t most = kMostGrandmastersTimesNodes / draft.show.nodes.size();
+      std::cmp_greater(grandmasters, most))
+    top.reject("a show of this size can have {} grandmasters at most; take some away", most);
+  if (!follows_others && grandmasters == 0) {
     top.reject("the show has no clock; add a [[grandmaster]], or follow another maker's with `ptp_profile`");
   }
   choose_voters(draft.show, options.voters.value_or(voters));
