@@ -132,17 +132,22 @@ void serve_changes(Service& service) {
   add("DELETE", "/api/v1/armed/{request}", read_withdrawal);
   add("POST", "/api/v1/boxes/{name}/adopt", read_adoption);
   add("POST", "/api/v1/boxes/{name}/replace", read_replacement);
-  service.router.add(
-      {"PUT", "/api/v1/show", Role::operator_, [&service, changes](const Call& call, std::string_view body) {
-         changes->submit(call, read_apply(call, body, service.show));
-       }});
   add("POST", "/api/v1/show/keep", read_keep);
-  service.router.add(
-      {"POST", "/api/v1/show/reset", Role::operator_, [&service, changes](const Call& call, std::string_view body) {
-         control::Request request = read_apply(call, body, service.show);
-         std::get<control::ApplyShow>(request.action).kind = control::ApplyShow::Kind::reset;
-         changes->submit(call, std::move(request));
-       }});
+  const auto add_with_file = [&](const char* method, const char* path, control::ApplyShow::Kind kind) {
+    const auto serve = [&service, changes, kind](const Call& call, std::string_view body) {
+      service.in_background(
+          call,
+          [head = Call{.caller = call.caller}, text = std::string(body), kind](const show::Show& running) {
+            control::Request request = read_apply(head, text, running);
+            std::get<control::ApplyShow>(request.action).kind = kind;
+            return request;
+          },
+          [changes, call](auto request) { changes->submit(call, std::move(request)); });
+    };
+    service.router.add({method, path, Role::operator_, serve, kLongestShowBody});
+  };
+  add_with_file("PUT", "/api/v1/show", control::ApplyShow::Kind::apply);
+  add_with_file("POST", "/api/v1/show/reset", control::ApplyShow::Kind::reset);
   service.router.add({"GET", "/api/v1/requests/{id}", Role::viewer, [changes](const Call& call, std::string_view) {
                         changes->look_up(call, call.text("id"), wait_of(call, 0), 404);
                       }});

@@ -11,6 +11,11 @@ namespace corvane::media {
 /// Red's section comes first. `clock` is what the plant follows now.
 wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClock& clock);
 
+/// Which of a sender's addresses its SDP and SAP give as their origin.
+inline wire::Ipv4 origin_among(const PerLeg<wire::Ipv4>& addresses) {
+  return addresses.red == wire::Ipv4{} ? addresses.blue : addresses.red;
+}
+
 /// The foreign stream that `sdp` tells of, still without an id. To route it, put it in control::Edit::foreign.
 /// Its `uid` is the SDP's session, which for one of the show's own streams is that stream's uid.
 /// Of two paths the first is red, unless they are named the other way. A lone path is listened for on both networks,
@@ -19,6 +24,10 @@ Stream foreign_stream(const wire::Sdp& sdp);
 
 /// The reverse of that.
 wire::Sdp describe_foreign(std::string name, const Stream& stream);
+
+/// The clock offset that a SAP packet gives `stream`, if that is a foreign one on show time. This allocates only if the
+/// packet is compressed, or names a group of the stream.
+std::optional<std::uint32_t> announced_offset(const Stream& stream, Bytes packet);
 
 /// Whether it has a leg, and no group or port that is kept for something else.
 Result<> check_foreign(const Stream& stream);

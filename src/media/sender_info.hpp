@@ -26,16 +26,21 @@ struct SourceTags {
 /// A packet that is short of room has red's tag or blue's, and then that one is returned for either leg.
 std::optional<std::uint32_t> source_tag_in(Bytes packet, Leg leg, std::size_t pair = 0);
 
+/// See media/packet_tag.hpp.
+inline constexpr std::size_t kPacketTagSize = 8;
+inline constexpr std::size_t kMostPacketTags = 3;
+
 struct SenderInfo {
   /// RFC 3550 leaves the first sequence number to the sender. This is the latency when the sender began, or
   /// zero if that does not fit.
   std::uint16_t sequence_offset = 0;
-  wire::RtpElements elements;  ///< all but the renumbering
-  std::uint32_t plant_id = 0;  ///< the bits that are flipped in the SSRC
-  bool is_first = false;       ///< nothing has been sent before it
+  wire::RtpElements elements;    ///< all but the renumbering
+  std::uint32_t plant_id = 0;    ///< the bits that are flipped in the SSRC
+  bool is_first = false;         ///< nothing has been sent before it
+  std::uint8_t packet_tags = 0;  ///< for each, a pair of zeros follows the source tags, for write_tags() to fill in
   SourceTags tags{};
 
-  bool is_plain() const { return elements.empty() && tags.generations == 0; }
+  bool is_plain() const { return elements.empty() && tags.generations + packet_tags == 0; }
 };
 
 /// The most bytes that write_info() adds. Only a sender whose addresses the show does not fix has sources to list.

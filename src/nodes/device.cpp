@@ -22,16 +22,17 @@ constexpr std::uint64_t kReadingsToAPicture = 4;
 constexpr Duration kNoticeInterval = 200ms;
 
 void pace_catching_up(std::vector<MediaEngine::Sending>& senders) {
-  double bits_per_second = 0;
-  for (const auto& [sender, port, dscp] : senders) {
-    const media::Packetiser& packetiser = sender.packetiser();
-    if (packetiser.cadence().is_video()) continue;
+  double audio = 0;
+  double video = 0;
+  const auto rate_of = [&](const media::Sender& sender) -> double& {
+    return sender.packetiser().cadence().is_video() ? video : audio;
+  };
+  for (const MediaEngine::Sending& each : senders) {
+    const media::Packetiser& packetiser = each.sender.packetiser();
     const std::size_t bytes = wire::line_size(wire::kUdpFrameOverhead + packetiser.largest_packet());
-    bits_per_second += packetiser.cadence().packets_per_second() * static_cast<double>(8 * bytes);
+    rate_of(each.sender) += packetiser.cadence().packets_per_second() * static_cast<double>(8 * bytes);
   }
-  for (auto& [sender, port, dscp] : senders) {
-    if (!sender.packetiser().cadence().is_video()) sender.set_audio_rate(bits_per_second);
-  }
+  for (MediaEngine::Sending& each : senders) each.sender.set_device_rate(rate_of(each.sender));
 }
 
 }  // namespace
@@ -58,6 +59,7 @@ Device::~Device() {
 void Device::shut_down() {
   if (platform_.media_thread) platform_.media_thread->stop();
   receiver_.leave_all();
+  announcer_.withdraw_all();
 }
 
 void Device::reconfigure(const DeviceConfig& config) {
@@ -100,12 +102,7 @@ void Device::set_senders(const DeviceConfig& config) {
   follow_keys();
   publish_senders();
 
-  if (config.announced.empty()) {
-    announcer_.reset();
-  } else if (!announcer_ || announcer_->streams() != config.announced ||
-             announcer_->ptp_domain() != config.timing.profile.domain) {
-    announcer_.emplace(config.announced, config.timing.profile.domain, network_);
-  }
+  announcer_.set_streams(config.announced, config.timing.profile.domain);
 }
 
 void Device::publish_senders() {
@@ -119,6 +116,7 @@ void Device::publish_senders() {
     }
   }
   if (platform_.media_thread) platform_.media_thread->set_source_ports(std::move(ports));
+  make_room();
   engine_.set_senders(senders_);
 }
 
@@ -127,7 +125,10 @@ bool Device::follow_keys() {
   const KeyState state{platform_.keys.revision(), {network_.address(Leg::red), network_.address(Leg::blue)}};
   if (std::exchange(key_state_, state) == state) return false;
   const control::Keyring& ring = platform_.keys.ring();
+  const media::TagKeys tag_keys = packet_tag_keys(ring);
+  receiver_.set_tag_keys(tag_keys);
   for (auto& [sender, port, dscp] : senders_) {
+    sender.set_tag_keys(tag_keys);
     sender.set_tags(source_tags(ring, sender.stream(), state.addresses));
     port.reset();
     if (sender.stream().flows.red.source == wire::Ipv4{}) port = media::pairing_port(state.addresses);
@@ -177,7 +178,7 @@ void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arri
     at_ease_ = false;
     return is_latency_notice(datagram.payload) ? hear_notice(datagram) : keeper_->on_datagram(leg, datagram);
   }
-  if (datagram.destination == wire::kSapGroup) return receiver_.on_announcement(datagram.payload);
+  if (datagram.destination == wire::kSapGroup) return receiver_.on_announcement(datagram);
 
   if (platform_.media_thread) return platform_.reporter.discarded(port_of(leg), platform::Discard::unwanted);
   begin_turn();
@@ -200,7 +201,7 @@ LocalTime Device::run() {
   if (const auto order = keeper_ ? keeper_->take_order() : std::nullopt) status_reporter_->obey(*order, timekeeper_);
   LocalTime due = keep_time();
   due = std::min(due, run_media());
-  if (announcer_) due = std::min(due, announce());
+  if (!announcer_.is_idle()) due = std::min(due, announce());
   if (keeper_) due = std::min({due, keeper_->run(timekeeper_.samples(), timekeeper_.status()), run_herald()});
   engine_.set_meter_stride(metered_until_ ? media::meter_stride(receiver_.outputs_in_use()) : 0);
   at_ease_ = !platform_.media_thread && timekeeper_.samples().count() && receiver_.patched();
@@ -221,7 +222,7 @@ LocalTime Device::announce() {
   const std::optional<Timeline> time = timekeeper_.samples().show_time();
   if (!time) return LocalTime::never();
   const LocalTime now = platform_.clock.now();
-  return announcer_->run(now, time->show_time(now), timekeeper_.status().grandmaster);
+  return announcer_.run(now, time->show_time(now), timekeeper_.status().grandmaster);
 }
 
 LocalTime Device::run_media() {
@@ -287,6 +288,19 @@ LocalTime Device::keep_time() {
     platform_.media_thread->wake();
   }
   return time_due_;
+}
+
+void Device::make_room() {
+  if (!platform_.media_thread) return;
+  std::size_t packets = 0;
+  const auto add = [&](const media::Stream& stream) {
+    const media::Cadence cadence(stream.format);
+    packets +=
+        platform::packets_to_hold(cadence.packets_per_second(), receiver_.latency()) + cadence.packets_per_frame() - 1;
+  };
+  receiver_.for_each_stream(add);
+  for (const MediaEngine::Sending& each : senders_) add(each.sender.stream());
+  platform_.media_thread->make_room_for(packets);
 }
 
 void Device::join(const media::Stream& stream) {

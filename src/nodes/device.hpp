@@ -37,7 +37,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   /// Touches only what differs. Its uid is the same.
   void reconfigure(const DeviceConfig& config);
 
-  /// Silences its outputs and leaves its streams, before it is replaced on the same network.
+  /// Silences its outputs, leaves their streams and withdraws its own, before it is replaced on the same network.
   void shut_down();
 
   /// What goes on in the hardware when one device replaces another within a power-up.
@@ -71,11 +71,13 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   LocalTime announce();
   LocalTime run_media();
   LocalTime run_herald();
+  void make_room();
   void take_gaps();
   void take_findings();
 
   void join(const media::Stream& stream) override;
   void leave(const media::Stream& stream) override;
+  void streams_joined() override { make_room(); }
   void wake_player() override { platform_.media_thread->wake(); }
   void latency_adopted() override {
     at_ease_ = false;
@@ -119,7 +121,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   std::optional<StatusReporter> status_reporter_;  ///< if it has a keeper
   std::optional<LocalTime> metered_until_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran
-  std::optional<Announcer> announcer_;
+  Announcer announcer_{network_};
 };
 
 }  // namespace corvane::nodes

@@ -18,6 +18,8 @@ from sound import assert_played, assert_unbroken, write_noise
 FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "warning", "-y")
 FROM_SDP = ("-protocol_whitelist", "file,udp,rtp", "-buffer_size", "4000000", "-i")
 
+TIMED_S = 1  # ffmpeg is silent until its pace is proved
+
 WIDTH, HEIGHT = 128, 72
 PICTURE_BYTES = WIDTH * HEIGHT * 5 // 2
 
@@ -101,6 +103,18 @@ def test_gstreamer_plays_our_audio_bit_exact_from_our_sdp_also_when_it_loses_red
 
 
 @at_real_limits
+def test_ffmpeg_and_gstreamer_step_over_the_tags_of_a_plant_with_keys(hall):
+    noise = write_noise(hall.folder / "music.wav")
+    plant = Plant(hall, keys=True)
+    plant.start()
+    sdp, file = plant.save_sdp("music"), hall.folder / "gst"
+    big_endian = await_recording(start_gstreamer(plant, sdp, "rtpL24depay", file), file, 48_000 * 6)
+    assert_unbroken(big_endian.reshape(-1, 2, 3)[..., ::-1], noise, seconds=1)
+    await_end(plant.guest.start(*FFMPEG, *FROM_SDP, sdp, "-map", "0:0", "-t", "1", "-f", "s24le", hall.folder / "ffmpeg"))
+    assert_unbroken(np.fromfile(hall.folder / "ffmpeg", np.uint8).reshape(-1, 2, 3), noise, seconds=0.99)
+
+
+@at_real_limits
 def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a_power_cut(hall):
     write_noise(hall.folder / "music.wav")
     deep = write_noise(hall.folder / "24.wav", frames=40 * 48_000)
@@ -129,7 +143,7 @@ def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a
     plant.patch("lone", "amp:7", "--sdp", lone)
     plant.patch("laptop", "amp:1", "--sdp", await_sdp(hall.pace, written))
     plant.patch("dj", "amp:3", "--sap")
-    hall.pace.sleep(3)
+    hall.pace.sleep(TIMED_S + 3)
     routes = json.loads(plant.ask("route", "list", "--json").stdout)["routes"]
     assert [route["standing"] for route in routes] == ["unprotected", "unprotected", "acknowledged", "unprotected"]
     assert all("has its own clock" in route["reason"] for route in routes)
@@ -143,7 +157,7 @@ def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a
     plant.controller.process.kill()
     plant.start_amp()
     plant.amp.await_line("plays a foreign stream", times=4)
-    hall.pace.sleep(1.5)
+    hall.pace.sleep(TIMED_S + 1.5)
     assert_all_were_heard(seconds=1)
 
 
