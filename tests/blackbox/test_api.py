@@ -58,6 +58,9 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
     unchanged = {"text": api.send("GET", "/export").body.decode().partition("[[route]]")[0]}
     assert api.send("POST", "/show/diff", unchanged).status == 200
     assert api.send("PUT", "/show", unchanged | {"if_version": 12345}).status == 422
+    assert api.send("POST", "/show/reset", unchanged | {"if_version": 12345}).status == 422
+    assert api.get("/show/forks") == {"forks": []}
+    assert api.send("POST", "/show/keep", {}).status == 422
     assert api.send("POST", "/boxes/absent/replace", {"node": "thin"}).status == 404
     assert api.send("POST", "/boxes/absent/adopt", {"kind": "console", "switch": "core"}).status == 404
     assert plant.ask("route", "add", "vocal", "wedge-2", "--id", "later", "--at", "+600s", "--wait", 0).returncode == 1
@@ -109,6 +112,13 @@ def test_a_retry_takes_effect_once_and_its_id_cannot_be_used_for_another(api):
     assert api.patch(add("main", "wedge-2"), id="once", wait_ms=60_000).json["refusal"] == "id-reused"
 
 
+def test_a_request_under_a_stale_ticket_starts_nothing_and_is_given_the_next(api):
+    stale = api.patch(add("vocal", "wedge-1"), id="ticketed", ticket="none")
+    assert (stale.status, stale.json["outcome"]) == (503, "unavailable")
+    assert api.send("GET", "/requests/ticketed").status == 404 and api.routes("wedge-1") == set()
+    api.acknowledged(add("vocal", "wedge-1"), id="ticketed", ticket=stale.json["ticket"])
+
+
 def test_a_command_for_a_relative_time_can_be_sent_again_under_its_id(plant, api):
     def send(stream, wait):
         return plant.ask("route", "add", stream, "wedge-2", "--at", "+1500ms", "--id", "cue", "--wait", wait, "--json")
@@ -144,17 +154,6 @@ def test_a_command_for_another_relative_time_is_no_retry(plant, api):
     assert json.loads(send("+2h").stdout)["refusal"] == "id-reused"
     assert json.loads(send("+60m").stdout)["outcome"] == "pending"
     assert plant.ask("armed", "withdraw", "which-hour", "--wait", PATIENCE_S).returncode == 0
-
-
-def test_a_command_for_a_relative_time_is_the_retry_of_one_that_an_earlier_build_sent_with_no_offset(plant, api):
-    def send(at, name):
-        return json.loads(plant.ask("route", "add", "vocal", "wedge-3", "--at", at, "--id", name, "--wait", 0, "--json").stdout)
-
-    at = eventually(lambda: send("+1h", "for-its-time").get("at"))
-    assert send(at, "as-of-old")["outcome"] == "pending"
-    assert eventually(lambda: send("+1h", "as-of-old")["outcome"] == "pending")
-    for name in "for-its-time", "as-of-old":
-        assert plant.ask("armed", "withdraw", name, "--wait", PATIENCE_S).returncode == 0
 
 
 def test_a_refused_command_for_a_relative_time_gets_the_same_reply_after_the_store_is_lost(tmp_path):

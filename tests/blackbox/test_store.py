@@ -64,7 +64,7 @@ def test_a_command_waits_out_a_restart_and_takes_effect_once(room):
     assert [entry["id"] for entry in api.get("/log")["entries"]].count("patient") == 1
 
 
-WEDGE_1 = b"table/1d8e1523"  # its uid, which follows from its name and the show's
+WEDGE_1 = b"receiver/1d8e1523/table/2/0"  # its outputs. The uid follows from its name and the show's
 DAMAGE = {
     "header": lambda data: [(0, 100)],
     "pages": lambda data: [(4096, len(data) - 4096)],

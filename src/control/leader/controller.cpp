@@ -142,6 +142,12 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   first_heard_ = std::min(first_heard_, arrived);
   if (challenge) key_server_.send(delivery.from, *challenge);
   if (is_stale) return true;
+  // A new leader must learn the show from the boxes, which would else report only within a second.
+  if (term_ && delivery.message && !term_->show().boxes().find(delivery.signer.holder)) {
+    const Member* member = nodes_.contains(delivery.from) ? member_at(nodes_.at(delivery.from)) : nullptr;
+    if (member && member->has_settings() && (member->is_keeper || !term_->show().is_founded()))
+      transport_.send(delivery.signer.holder, proto::ShowDirective{}, delivery.signer, leg);
+  }
   if (auto* bulletin = delivery.message ? std::get_if<StatusReport>(&*delivery.message) : nullptr) {
     hear(leg, delivery.from, std::move(*bulletin), arrived);
     return true;
@@ -162,9 +168,6 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     troubles_.note_total(Trouble::Kind::directive_not_understood, delivery.from, status->not_understood, arrived);
     troubles_.note_total(Trouble::Kind::forged, delivery.from, status->differing_copies, arrived);
     note_second_sender(delivery.from, *status, arrived);
-    // An empty store must learn the show from the boxes, which would else report only within a second.
-    if (!term_->show().is_founded() && !term_->show().boxes().find(delivery.signer.holder))
-      transport_.send(delivery.signer.holder, proto::ShowDirective{}, delivery.signer, leg);
   }
   term_->receivers().hear(leg, delivery.from, std::move(*delivery.message), arrived, now_());
   return true;
@@ -312,7 +315,12 @@ Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {
   return std::as_const(term_->show()).applies().losses(apply, now_());
 }
 
-bool Controller::may_have_old_show() const { return !term_ || term_->show().may_be_old(now_()); }
+bool Controller::may_have_old_show() const {
+  if (!term_ || !term_->show().why_no_requests(now_()).empty()) return true;
+  // A live device is not ahead of the store.
+  const auto is_heard = [](const auto& each) { return each.second.is_live() || each.second.device().removed; };
+  return term_->show().may_be_old(now_()) && !std::ranges::all_of(term_->receivers().mirrors(), is_heard);
+}
 
 ControllerApi::Backing Controller::show_backing() const {
   return term_ ? term_->show().backing(now_()) : Backing::unheard;
