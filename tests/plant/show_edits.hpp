@@ -1,4 +1,4 @@
-// A small plant, and edits of its show file. Its keepers are gm, desk and amp.
+// A small plant, and edits of its show file. Its keepers are gm, amp and wedge.
 #pragma once
 
 #include <gmock/gmock.h>

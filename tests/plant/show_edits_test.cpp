@@ -13,6 +13,11 @@ namespace {
 
 const Replacements kRenamedClock{{R"(name = "gm", switch)", R"(name = "clock", was = "gm", switch)"}};
 
+/// The keepers are then gm, desk and amp.
+const Replacements kWedgeIsNoKeeper{
+    {R"({ name = ["amp", "wedge"],)", R"({ name = "amp", kind = "amplifier", switch = "stage", outputs = 4 },
+  { name = "wedge", keeper = false,)"}};
+
 const Replacements kSwappedNames{{R"(name = "mix")", R"(name = "talkback", was = "mix")"},
                                  {R"({ name = "talkback", from)", R"({ name = "mix", was = "talkback", from)"},
                                  {R"(stream = "mix")", R"(stream = "talkback")"}};
@@ -926,6 +931,7 @@ TEST_F(ShowEdits, NorDoesItWhileThatReceiverIsAllThatItHasHeard) {
 }
 
 TEST_F(ShowEdits, NorDoesItWhenThatReceiverReturnsFirstToAPatchThatWasQueued) {
+  start_with("first.toml", kWedgeIsNoKeeper);
   write("swapped.toml", kSwappedNames);
   const Rehearsal run = play(R"({ at = "1.5s", for = "7s", do = "cut", node = "wedge", traffic = "control" },
     { at = "1.5s", for = "5s", do = "cut", node = "gm", traffic = "control" },
@@ -1076,6 +1082,7 @@ TEST_F(ShowEdits, APatchIsNotRefusedOnTheWordOfAnApplyThatMostNodesLack) {
 }
 
 TEST_F(ShowEdits, AnOldStoreHoldsAQueuedPatchUntilItKnowsThatItsNamesAreCurrent) {
+  start_with("first.toml", kWedgeIsNoKeeper);
   write("swapped.toml", kSwappedNames);
   const Rehearsal run = play(R"({ at = "1.5s", for = "7s", do = "cut", node = "wedge", traffic = "control" },
     { at = "1s", every = "100ms", times = 20, do = "delay-route", node = "amp", output = 1, delay = "1ms" },
@@ -1123,6 +1130,7 @@ TEST_F(ShowEdits, ASpareThatAnOldStoreIsToPlaceWaitsForTheKeepersAndUndoesNothin
 }
 
 TEST_F(ShowEdits, ConsentOnAStoreThatHasNotHeardMostNodesUndoesNoAcknowledgedVersion) {
+  start_with("first.toml", kWedgeIsNoKeeper);
   write("click.toml", kClickFirst);
   write("own.toml", {kClickFirst[0], {"stream = [", R"(stream = [{ name = "own", from = "wedge" }, )"}});
   for (const char* emptied : {R"("control", "gm")", R"("control", "gm", "wedge")"}) {
@@ -1308,13 +1316,13 @@ TEST_F(ShowEdits, AnOldRouteThatWaitsForItsSuccessorPlaysOnThoughAnApplyAltersIt
   }
 }
 
-TEST_F(ShowEdits, AnApplyProvesAnAlteredRouteThoughAnEditThatWillNotFitWouldReplaceIt) {
+TEST_F(ShowEdits, AnApplyProvesAnAlteredRouteAtAReceiverThatTakesAnEditAndTwoVersionsAtOnce) {
   const Replacements::value_type moved{R"(name = "mix", from = "desk")", R"(name = "mix", from = "wedge")"};
   write("moved.toml", {moved});
   write("mono.toml", {moved, {R"(name = "talkback")", R"(name = "talkback", channels = 1)"}});
   const Rehearsal run = play(R"({ at = "2s", for = "5s", do = "power-off", node = "amp" },
     { at = "2s", for = "100ms", do = "power-off", node = "control" },
-    { at = "4s", do = "add-route", node = "amp", stream = "talkback", output = 1 },
+    { at = "4s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
     { at = "5s", do = "apply-show", file = "moved.toml" },
     { at = "5.5s", do = "apply-show", file = "mono.toml", remove_routes = true },
     { at = "6s", for = "4s", do = "cut", node = "wedge", traffic = "media" })");
@@ -2012,7 +2020,7 @@ TEST_F(ShowEdits, SuchAnEditIsKnownAfterTheReceiverHasRestartedToo) {
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
 
-TEST_F(ShowEdits, AnApplyThatOutlivesTwoStoresUndoesNeitherALaterCueNorALaterEdit) {
+TEST_F(ShowEdits, AnApplyThatOutlivesTwoStoresIsAcknowledgedOnlyWithItsRouteOnTopOfTheEditsThatCameFirst) {
   write("click.toml", {kMore[0], kClickFirst[0]});
   for (const char* later :
        {R"({ at = "2.6s", in = "1.3s", do = "add-route", node = "wedge", stream = "mix", output = 3 },)",
@@ -2021,7 +2029,8 @@ TEST_F(ShowEdits, AnApplyThatOutlivesTwoStoresUndoesNeitherALaterCueNorALaterEdi
     night.replace(night.find("more.toml"), 9, "click.toml");
     const Rehearsal run =
         play(night + R"({ at = "10.3s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
-    EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"}) << later;
+    EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"})) << later;
+    EXPECT_TRUE(run.holds({Promise::play, Promise::ack})) << later;
   }
 }
 

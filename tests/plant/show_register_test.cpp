@@ -41,7 +41,7 @@ TEST_F(ShowRegister, AnApplyWaitsForMostKeepersAndAPatchDoesNot) {
 
 TEST_F(ShowRegister, APlantWhoseGrandmasterHasNoDiskFoundsItsShowAndChangesIt) {
   write("more.toml", {{"route = [", R"(route = [{ stream = "talkback", to = "wedge" }, )"}});
-  for (const Names& diskless : {Names{"gm"}, Names{"gm", "desk"}}) {
+  for (const Names& diskless : {Names{"gm"}, Names{"gm", "amp"}}) {
     const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "more.toml" },
       { at = "5s", for = "100ms", do = "power-off", node = ["control", "gm"], disk = "empty" },
       { at = "9s", do = "add-route", node = "wedge", stream = "mix", output = 3 })",
@@ -78,7 +78,7 @@ class Forked : public ShowEdits {
 
 TEST_F(Forked, BothSidesPlayOnUntilTheCrewChooses) {
   const Rehearsal run = play_with("");
-  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged)) << "the forced apply waits for the desk";
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "click"}));
   EXPECT_NE(ends_running(run, "amp"), ends_running(run, "wedge"));
 }
@@ -86,7 +86,8 @@ TEST_F(Forked, BothSidesPlayOnUntilTheCrewChooses) {
 TEST_F(Forked, APlainKeepKeepsTheSideThatMostBoxesRunWithItsRoutes) {
   const Rehearsal run = play_with(R"({ at = "10s", do = "keep-show" },
     { at = "11s", do = "add-route", node = "wedge", stream = "mix" },)");
-  EXPECT_EQ(outcomes(run), std::vector(5, kAcknowledged));
+  EXPECT_EQ(outcomes(run),
+            (std::vector{kAcknowledged, kAcknowledged, Outcome::superseded, kAcknowledged, kAcknowledged}));
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "click"}));
   EXPECT_TRUE(played_throughout(run, "amp"));
   EXPECT_EQ(ends_running(run, "amp"), ends_running(run, "wedge"));

@@ -110,12 +110,13 @@ void Receivers::claim(const Mirror& mirror) {
   admission_.claim(uid, streams);
 }
 
-void Receivers::keep_room_of(const std::function<bool(Uid)>& is_leaving) {
-  std::erase_if(leaving_, [&](const auto& each) {
-    if (is_leaving(each.first)) return false;
-    admission_.claim(each.first, {});
-    return true;
-  });
+void Receivers::keep_room_of(const std::function<std::map<Uid, Streams>()>& leaving) {
+  if (leaving_.empty()) return;
+  std::map<Uid, Streams> left = leaving();
+  for (auto& [uid, streams] : std::exchange(leaving_, {})) {
+    if (left.contains(uid)) (leaving_[uid] = std::move(streams)).merge(left[uid]);
+    claim(at(uid));
+  }
 }
 
 const Mirror* Receivers::unheard() const {
@@ -185,6 +186,7 @@ void Receivers::queue_version(Mirror& mirror, LocalTime now) {
 
 /// Through the mailbox, and so behind any withdrawal.
 void Receivers::queue_closings(Mirror& mirror, LocalTime now) {
+  if (awaits_apply_(mirror.device().uid)) return;
   for (const std::uint64_t id : mirror.table().open_receipts()) {
     const proto::Receipt& receipt = mirror.table().find(Table::Kind::kReceipt, id)->receipt();
     const proto::Cue* cue = receipt.revocable() ? mirror.table().cue(id) : nullptr;

@@ -82,7 +82,7 @@ class Receivers {
   std::string mailbox_waits_for(const Mirror& mirror, LocalTime now) const;
 
   /// Removed receivers that may still be playing keep their room on the links.
-  void keep_room_of(const std::function<bool(Uid)>& is_leaving);
+  void keep_room_of(const std::function<std::map<Uid, Streams>()>& leaving);
 
   /// `receiver` must have a mirror.
   void hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived, LocalTime now);
@@ -100,7 +100,9 @@ class Receivers {
 
   /// Says whether the names of a sender's streams are known to be current. An edit that uses one waits until they are.
   void set_name_check(std::function<bool(Uid sender)> check) { vouches_for_names_ = std::move(check); }
-  /// What `op` waits for on that account, if anything.
+  /// Says whether an apply that has yet to commit changes a receiver. Its fired cues stay open, and so on top of that.
+  void set_apply_check(std::function<bool(Uid receiver)> check) { awaits_apply_ = std::move(check); }
+  /// What `op` waits for on account of its names, if anything.
   std::string doubt_of_names(const proto::Op& op) const;
 
  private:
@@ -128,6 +130,7 @@ class Receivers {
   Life life_;
   Random random_;
   std::function<bool(Uid)> vouches_for_names_;
+  std::function<bool(Uid)> awaits_apply_;
   std::optional<media::SampleTime> show_accepted_;
   ShowId show_;
   bool is_founded_ = false;

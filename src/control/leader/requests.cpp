@@ -154,11 +154,11 @@ Reply Requests::begin(const Try& asked) {
 std::string Requests::obstacle_to(const Parts& parts) const {
   const Applies& applies = std::as_const(show_).applies();
   for (const auto& [uid, op] : parts) {
-    std::string name = applies.is_being_removed(uid) && !op.has_erase() ? receivers_.at(uid).device().name : "";
+    std::string name = applies.is_being_changed(uid) && !op.has_erase() ? receivers_.at(uid).device().name : "";
     for (const mapped::Source& source : op.sources()) {
-      if (!source.stream().has_dialect() && applies.is_being_removed(source.stream().uid())) name = source.name();
+      if (!source.stream().has_dialect() && applies.is_being_changed(source.stream().uid())) name = source.name();
     }
-    if (!name.empty() && !op.has_withdraw()) return fmt::format("an apply that removes or narrows {} is pending", name);
+    if (!name.empty() && !op.has_withdraw()) return fmt::format("an apply that changes {} is pending", name);
   }
   return {};
 }

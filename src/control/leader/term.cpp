@@ -20,6 +20,8 @@ Term::Term(const ShowLeader::Context& context, std::vector<Event>& events, const
       requests_(context.show, receivers_, show_, outcomes_),
       retry_at_(now) {
   receivers_.set_name_check([this](Uid sender) { return show_.vouches_for_names(sender, now_); });
+  receivers_.set_apply_check(
+      [this](Uid receiver) { return std::as_const(show_).applies().is_being_changed(receiver); });
 }
 
 Result<> Term::load(const Contents& store, LocalTime now) {
@@ -80,7 +82,7 @@ std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {
 LocalTime Term::run(bool may_lead, LocalTime now) {
   now_ = now;
   LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
-  receivers_.keep_room_of([this](Uid receiver) { return std::as_const(show_).applies().is_leaving(receiver); });
+  receivers_.keep_room_of([this] { return std::as_const(show_).applies().leaving(); });
   next = std::min(next, outcomes_.run(now));
   next = std::min(next, receivers_.run(may_lead, now));
   return now < retry_at_ ? std::min(next, retry_at_) : next;

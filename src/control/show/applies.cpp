@@ -163,7 +163,9 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
     revision.number = std::max(revision.number, other.id.version + 1);
     if (other.value) sides.push_back(bytes_in(other.value->version().document()));
   }
+  const OtherVersion* kept = nullptr;
   const auto keep = [&](const OtherVersion* side) {
+    kept = side;
     return compiler.keep(side ? bytes_in(side->value->version().document()) : sides.front(), sides, revision);
   };
   Result<CompiledShow> next = apply.kind == Kind::keep ? side_to_keep(apply, now).and_then(keep)
@@ -171,11 +173,7 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
                                                              context_.show.document, apply.file, revision);
   if (!next) return tl::unexpected(next.error());
 
-  std::set<Uid> leaving;
-  for (const Plant::Device& device : context_.show.plant.devices) {
-    if (device.removed && is_leaving(device.uid)) leaving.insert(device.uid);
-  }
-  ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving);
+  ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving());
   proto::ShowVersion version = child_of(running, revision.number, next->document, random);
   set_keepers(version, *next);
   known.time ? version.set_accepted(media::sample_at(*known.time).n) : version.clear_accepted();
@@ -186,7 +184,7 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
     if (const Result<CompiledShow> theirs = compiler.compile(bytes_in(parent.document())))
       std::ranges::copy(losses_on_fork(known, fork->id, *theirs, *next), std::back_inserter(plan.losses));
   }
-  return Proposal{std::move(*next), std::move(version), std::move(plan)};
+  return Proposal{std::move(*next), std::move(version), std::move(plan), kept};
 }
 
 Result<std::vector<Loss>> Applies::losses(const ApplyShow& apply, LocalTime now) const {
@@ -220,15 +218,29 @@ tl::expected<Applies::Proposal, Reply> Applies::judge(const Request& request, Lo
       .map([&] { return std::move(*proposal); });
 }
 
+/// Every side's outcomes stand. An apply that is pending only on a side that loses is superseded.
+void Applies::merge_receipts(const OtherVersion* kept) {
+  proto::RegisterValue& value = context_.shared.edit();
+  std::vector<proto::RegisterValue> sides{value};
+  for (const auto& [digest, other] : context_.others.all()) {
+    if (other.value) sides.push_back(*other.value);
+  }
+  if (kept) *value.mutable_receipts() = kept->value.value().receipts();
+  for (const bool open : {false, true}) {
+    for (const proto::RegisterValue& side : sides) {
+      for (const proto::ShowReceipt& theirs : side.receipts()) {
+        const proto::ShowReceipt* ours = find_receipt(value, theirs.request(), theirs.digest());
+        if (is_open(theirs) != open || (ours && (open || !is_open(*ours)))) continue;
+        put_receipt(value, open ? closed(theirs, Outcome::superseded) : theirs);
+      }
+    }
+  }
+}
+
 void Applies::write(const Request& request, std::uint64_t digest, Proposal proposal) {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   proto::RegisterValue& value = context_.shared.edit();
-  for (const auto& [id, other] : context_.others.all()) {
-    if (apply.kind == Kind::apply || !other.value) continue;
-    for (const proto::ShowReceipt& theirs : other.value->receipts()) {
-      if (!find_receipt(value, theirs.request(), theirs.digest())) put_receipt(value, theirs);
-    }
-  }
+  if (apply.kind != Kind::apply) merge_receipts(proposal.kept);
   proto::ShowReceipt& receipt = proposal.plan.receipt;
   receipt.set_request(key_of(request.id));
   receipt.set_digest(digest);
@@ -246,7 +258,7 @@ void Applies::write(const Request& request, std::uint64_t digest, Proposal propo
   }
   proposal.version.set_request(receipt.request());
   *value.mutable_version() = std::move(proposal.version);
-  note_removals();
+  note_changes();
 }
 
 Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime now) {
@@ -356,35 +368,42 @@ Reply Applies::progress_of(const proto::ShowReceipt& receipt, LocalTime now) con
   return reply;
 }
 
-bool Applies::is_leaving(Uid receiver) const {
+Leaving Applies::leaving() const {
+  Leaving leaving;
   for (const proto::ShowReceipt& receipt : context_.shared.running().receipts()) {
     for (const proto::ApplyPart& part : receipt.parts()) {
-      if (part.receiver() == receiver && part.proof() == proto::ApplyPart::SILENT) return true;
+      if (part.proof() == proto::ApplyPart::SILENT)
+        leaving[part.receiver()] = {part.streams().begin(), part.streams().end()};
     }
   }
-  return false;
+  return leaving;
 }
 
-void Applies::note_removals() {
+void Applies::note_changes() {
   const Register& shared = context_.shared;
   const ShowId coming = shared.is_changing_version() ? id_of(shared.latest()) : ShowId{};
-  if (std::exchange(removals_of_, coming) == coming) return;
-  being_removed_.clear();
+  if (std::exchange(changes_of_, coming) == coming) return;
+  being_changed_.clear();
   forced_off_.clear();
   if (!shared.is_changing_version()) return;
   const Result<CompiledShow> next = context_.compiler.compile(bytes_in(shared.latest().version().document()));
   if (!next) return;
+  for (const proto::ShowReceipt& receipt : shared.latest().receipts()) {
+    for (const proto::ApplyPart& part : receipt.parts()) {
+      if (receipt.version() == coming.version && !part.added().empty()) being_changed_.insert(part.receiver());
+    }
+  }
   for (const Plant::Device& device : context_.show.plant.devices) {
-    if (shrinks(device, next->plant)) being_removed_.insert(device.uid);
+    if (shrinks(device, next->plant)) being_changed_.insert(device.uid);
   }
   for (const Plant::Stream& stream : context_.show.plant.streams) {
-    if (shrinks(stream, next->plant)) being_removed_.insert(stream.source.stream.uid);
+    if (shrinks(stream, next->plant)) being_changed_.insert(stream.source.stream.uid);
   }
 }
 
 LocalTime Applies::run(LocalTime now) {
   Register& shared = context_.shared;
-  note_removals();
+  note_changes();
   for (const proto::ShowReceipt& receipt : shared.record().open().receipts()) {
     if (!has_read_store_) waiting_.try_emplace({receipt.request(), receipt.digest()});
   }

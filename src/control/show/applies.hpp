@@ -65,11 +65,10 @@ class Applies {
 
   Result<std::vector<Loss>> losses(const ApplyShow& apply, LocalTime now) const;
 
-  /// Whether a version that has yet to commit removes or narrows this stream or device.
-  bool is_being_removed(Uid uid) const { return being_removed_.contains(uid); }
+  /// Whether a version that has yet to commit removes or narrows this stream or device, or patches this device.
+  bool is_being_changed(Uid uid) const { return being_changed_.contains(uid); }
 
-  /// Whether a removed receiver may still be playing, and so keeps its room on the links.
-  bool is_leaving(Uid receiver) const;
+  Leaving leaving() const;
 
   // ---- For the ShowLeader
 
@@ -97,6 +96,7 @@ class Applies {
     CompiledShow next;
     proto::ShowVersion version;
     ApplyPlan plan;
+    const OtherVersion* kept = nullptr;  ///< the side of a fork, unless it is the leader's
   };
 
   Verdict check_ready(const ApplyShow& apply, LocalTime now);
@@ -105,19 +105,20 @@ class Applies {
   Result<const OtherVersion*> side_to_keep(const ApplyShow& apply, LocalTime now) const;
   tl::expected<Proposal, Reply> judge(const Request& request, LocalTime now);
   void write(const Request& request, std::uint64_t digest, Proposal proposal);
+  void merge_receipts(const OtherVersion* kept);
   ApplyFacts facts(LocalTime now) const;
   const proto::ShowReceipt* find(RequestKey request, std::uint64_t digest) const;
   Reply while_committing(Reply outcome) const;
   Reply progress_of(const proto::ShowReceipt& receipt, LocalTime now) const;
   std::string show_waits_for(const proto::ShowReceipt& receipt, LocalTime now) const;
-  void note_removals();
+  void note_changes();
 
   Context context_;
   Random random_;
   mutable std::map<Key, Waiting> waiting_;
   std::map<RequestKey, LocalTime> first_asked_;
-  std::set<Uid> being_removed_;
-  ShowId removals_of_;
+  std::set<Uid> being_changed_;
+  ShowId changes_of_;
   /// The `switched_off` that counts while a request is being judged, or while is_attached() is.
   mutable const std::vector<std::string>* judged_off_ = nullptr;
   std::vector<std::string> forced_off_;  ///< that of a request which waits for the open write

@@ -210,7 +210,7 @@ bool shrinks(const Plant::Stream& stream, const Plant& next) {
 }
 
 ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const std::vector<std::string>& switched_off,
-                     const std::set<Uid>& leaving) {
+                     const Leaving& leaving) {
   const Plant& current = facts.show.plant;
   next.plant.foreign.insert(current.foreign.begin(), current.foreign.end());
   ApplyPlan plan;
@@ -232,7 +232,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
     if (found == facts.mirrors.end()) continue;
     const Mirror& mirror = found->second;
     const Streams taken = mirror.streams();
-    if (leaving.contains(old.uid) && !covers(switched_off, old.name)) meanwhile.claim(old.uid, taken);
+    if (leaving.contains(old.uid) && !covers(switched_off, old.name)) meanwhile.claim(old.uid, leaving.at(old.uid));
     if (old.removed) continue;
     if (const std::optional<Status>& status = mirror.link().status()) {
       for (Admission* each : {&afterwards, &meanwhile}) each->set_sound_system(old.uid, status->health.sound_system);
@@ -250,6 +250,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
       if ((!is_unheard && taken.empty()) || covers(switched_off, old.name)) continue;
       part.set_proof(proto::ApplyPart::SILENT);
       for (const std::string& box : facts.boxes.member(old.uid)->boxes) part.add_boxes(box);
+      part.mutable_streams()->Add(taken.begin(), taken.end());
     } else if (later->placed != old.placed || later->birth != old.birth) {
       part.set_proof(later->birth == old.birth ? proto::ApplyPart::ALL : proto::ApplyPart::SAVED);
     } else if (std::ranges::any_of(plan.receipt.altered_streams(), is_taken) ||

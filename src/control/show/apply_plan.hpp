@@ -27,9 +27,12 @@ struct ApplyPlan {
   Result<> room_beside_unheard;  ///< even for the routes that the store may have lost
 };
 
-/// It changes nothing. The removed receivers that are `leaving` keep their room on the links.
+/// The removed receivers that may still be playing these streams, and so keep their room on the links.
+using Leaving = std::map<Uid, std::set<StreamKey>>;
+
+/// It changes nothing.
 ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next,
-                     const std::vector<std::string>& switched_off = {}, const std::set<Uid>& leaving = {});
+                     const std::vector<std::string>& switched_off = {}, const Leaving& leaving = {});
 
 /// What `next` takes from the routes that the receivers on another side of a fork say they play.
 std::vector<Loss> losses_on_fork(const ApplyFacts& facts, const ShowId& fork, const CompiledShow& theirs,
