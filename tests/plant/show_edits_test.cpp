@@ -122,7 +122,7 @@ TEST_F(TightTrunk, ARetryAfterALostStoreDoesNotEndARemovalThatIsPending) {
     { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
     { at = "8.5s", for = "100ms", do = "power-off", node = "control" },
     { at = "10s", do = "add-route", node = "wedge", stream = "talkback", output = 1 })");
-  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, control::Outcome::superseded, control::Outcome::refused}));
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, control::Outcome::refused}));
 }
 
 TEST_F(TightTrunk, AfterALostStoreAnApplyWaitsForAReceiverThatMayFillIt) {
@@ -1230,7 +1230,7 @@ TEST_F(ShowEdits, AnApplyThatOverrulesTheUnheardNodesKeepsThePlaceOfASpareThatHa
     { at = "8s", do = "apply-show", file = "click.toml", remove_routes = true, switched_off = true },
     { at = "10.7s", do = "keep-show" },
     { at = "11s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
-  EXPECT_EQ(outcomes(run), std::vector(4, kAcknowledged));
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, control::Outcome::superseded, kAcknowledged, kAcknowledged}));
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
 }
 

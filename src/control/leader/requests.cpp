@@ -145,7 +145,10 @@ Reply Requests::begin(const Try& asked) {
   const Checked<> sound = intake_.set_time(asked.request, false, *parts, asked.now).and_then([&] {
     return intake_.vet(*parts, asked.now);
   });
-  if (!sound) return reject(asked, sound.error(), false);
+  // The keepers may know that a removed receiver has given up its room.
+  if (!sound)
+    return reject(asked, sound.error(),
+                  sound.error().refusal == Refusal::overload && !std::as_const(show_).applies().leaving().empty());
   const std::vector<Uid> listed = receivers_in(*parts);
   return queue(asked, listed, std::move(*parts), true);
 }

@@ -54,11 +54,13 @@ bool Applies::excuses(const proto::Keeper& keeper) const {
   });
 }
 
-bool Applies::is_attached() const {
+bool Applies::is_attached() const { return context_.shared.has_committed() && has_most_keepers(); }
+
+/// Whoever the crew says is off.
+bool Applies::has_most_keepers() const {
   const std::vector<std::string> none;
   const auto* before = std::exchange(judged_off_, &none);
-  const bool has_quorum =
-      context_.shared.has_committed() && context_.shared.missing_keepers(context_.shared.running().version()).empty();
+  const bool has_quorum = context_.shared.missing_keepers(context_.shared.running().version()).empty();
   judged_off_ = before;
   return has_quorum;
 }
@@ -287,7 +289,7 @@ Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime no
 }
 
 Reply Applies::record(Reply outcome, std::uint64_t digest) {
-  if (!is_attached()) {
+  if (!context_.shared.may_write() || !has_most_keepers()) {
     return {outcome.id, Outcome::unavailable,
             {},         outcome.reason + "; but that is not final, as most keepers of the show cannot be reached",
             0,          {},

@@ -99,6 +99,7 @@ class Applies {
     const OtherVersion* kept = nullptr;  ///< the side of a fork, unless it is the leader's
   };
 
+  bool has_most_keepers() const;
   Verdict check_ready(const ApplyShow& apply, LocalTime now);
   Verdict check_keepers(const proto::ShowVersion& version, bool is_merge) const;
   Result<Proposal> propose(const ApplyShow& apply, std::uint64_t random, LocalTime now) const;

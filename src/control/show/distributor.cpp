@@ -23,7 +23,6 @@ bool may_follow(const Box& box, const proto::ShowVersion& version) {
 }
 
 void Distributor::publish(LocalTime now) {
-  if (published() == id_of(register_.running())) return;
   copy_ = encrypt_copy(register_.running(), keys_.ring());
   is_copied_ = has_enough_copies();
   byte_time_ = Plant::kLeastByteTime;

@@ -103,7 +103,8 @@ void Register::update() {
     if (saved_revision_ < sendable_from_ || !short_of_quorum(record_.open().version(), has_accepted).empty()) return;
     record_.set_allocated_running(record_.release_open());
     record_.set_was_committed(true);
-    has_committed_ = has_unsaved_commit_ = true;
+    committed_in_ = nonce_;
+    has_unsaved_commit_ = true;
     ++revision_;
   }
   if (is_edited_) begin_write();
@@ -222,11 +223,11 @@ void Register::begin_save() {
   if (std::exchange(has_unsaved_commit_, false)) saving_commit_ = record_.running();
 }
 
-bool Register::end_save() {
+void Register::end_save() {
   saved_revision_ = saving_revision_;
-  if (!saving_commit_) return false;
+  if (!saving_commit_) return;
   running_ = *std::exchange(saving_commit_, std::nullopt);
-  return true;
+  has_committed_ = committed_in_ == nonce_;
 }
 
 }  // namespace corvane::control

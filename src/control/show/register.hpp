@@ -98,8 +98,7 @@ class Register {
   void abandon_first_version() { record_.set_abandoned(id_of(running_).digest); }
   bool is_saved() const { return saved_revision_ == revision_; }
   void begin_save();
-  /// True if running() has changed.
-  bool end_save();
+  void end_save();
 
  private:
   using Test = std::function<bool(const KeeperView&)>;
@@ -136,6 +135,7 @@ class Register {
   std::uint64_t saving_revision_ = 0;
   std::uint64_t saved_revision_ = 0;
   std::uint64_t sendable_from_ = 0;  ///< the revision that has the present promise and stamp
+  std::uint64_t committed_in_ = 0;   ///< the nonce of the round
   bool has_unsaved_commit_ = false;
   std::optional<proto::RegisterValue> saving_commit_;
 };

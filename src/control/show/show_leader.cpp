@@ -326,7 +326,8 @@ LocalTime ShowLeader::run(LocalTime now) {
 
   LocalTime next = review_at_;
   if (is_founded() && saved_ == id()) {
-    if (std::exchange(published_, id()) != id()) {
+    // The copies are made again when an apply ends, so that they tell its outcome.
+    if (std::exchange(published_, id()) != id() || std::exchange(has_closed_an_apply_, false)) {
       distributor_.publish(now);
       switches_.follow(id().version);
       serve_keys();
@@ -346,8 +347,13 @@ void ShowLeader::begin_save(Transaction& transaction) {
 void ShowLeader::end_save(LocalTime now) {
   now_ = now;
   saved_ = saving_;
-  is_stirred_ |= !register_.is_saved();
-  if (!register_.end_save() || id_of(register_.running()) == id()) return;
+  if (register_.is_saved()) return;
+  const auto open_applies = [&] { return std::ranges::count_if(register_.running().receipts(), is_open); };
+  const auto open_before = open_applies();
+  register_.end_save();
+  is_stirred_ = true;
+  has_closed_an_apply_ |= open_applies() < open_before;
+  if (!is_founded() || id_of(register_.running()) == id()) return;
   Result<CompiledShow> next = context_.compiler.compile(bytes_in(register_.running().version().document()));
   if (next) follow(std::move(*next), !register_.is_own_version());
 }

@@ -127,6 +127,7 @@ class ShowLeader {
   ShowId saved_;  ///< nothing of a version reaches a node before the store has it
   ShowId published_;
   bool was_vouched_for_ = false;  ///< it has been attached since it last took a version from the nodes
+  bool has_closed_an_apply_ = false;
   bool has_unsaved_seats_ = false;
   bool is_stirred_ = true;
   LocalTime review_at_;

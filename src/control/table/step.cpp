@@ -439,7 +439,7 @@ Outputs outputs_of(const Table& table, const proto::Share& share) {
 
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   Outputs outputs = outputs_for(table, op);
-  Edits edits = op.has_show() ? edits_between(table.show(), op.show(), outputs) : edits_of(table, op);
+  Edits edits = op.has_show() ? edits_between(table.show(), op.show(), table.outputs()) : edits_of(table, op);
   // The table may not have their streams yet, and an edit that is cut needs none.
   for (proto::Edit& edit : edits) edit.set_cut_to(0);
   return run_edits(edits, table, outputs).set;
