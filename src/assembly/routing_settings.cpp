@@ -68,6 +68,11 @@ control::Plant plant_of(const show::Show& show) {
   control::Plant plant;
   std::vector<std::size_t> positions(show.nodes.size());
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::controller && !show.nodes[node].removed) {
+      const PerLeg<std::vector<LinkId>> way = device_of(show, node).to_root;
+      for (const Leg leg : kLegs)
+        plant.controllers_trunks.insert(plant.controllers_trunks.end(), way[leg].begin() + 1, way[leg].end());
+    }
     if (show.nodes[node].role != show::Role::device) continue;
     positions[node] = plant.devices.size();
     plant.devices.push_back(device_of(show, node));

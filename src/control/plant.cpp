@@ -35,6 +35,7 @@ double Plant::slowest_link_to(const Device& device) const {
 
 double Plant::slowest_trunk_to(const Device& device) const {
   double slowest = std::numeric_limits<double>::infinity();
+  for (const LinkId link : controllers_trunks) slowest = std::min(slowest, links[link].bits_per_second);
   for (const Leg leg : kLegs) {
     for (std::size_t hop = 1; hop < device.to_root[leg].size(); ++hop)
       slowest = std::min(slowest, links[device.to_root[leg][hop]].bits_per_second);
@@ -89,6 +90,7 @@ void Plant::follow(Plant next) {
   for (Stream& each : next.streams) each.sender = positions.at(next.devices[*each.sender].uid);
   streams = std::move(next.streams);
   links = std::move(next.links);
+  controllers_trunks = std::move(next.controllers_trunks);
   latency = next.latency;
   packet_time = next.packet_time;
   skew_window = next.skew_window;

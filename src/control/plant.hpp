@@ -53,9 +53,10 @@ struct Plant {
     Duration cable{};
   };
 
-  std::deque<Device> devices;   ///< each stays where it is in memory, for its Ledger
-  std::vector<Stream> streams;  ///< by StreamId
-  std::vector<Link> links;      ///< by LinkId
+  std::deque<Device> devices;                ///< each stays where it is in memory, for its Ledger
+  std::vector<Stream> streams;               ///< by StreamId
+  std::vector<Link> links;                   ///< by LinkId
+  std::vector<LinkId> controllers_trunks{};  ///< the links between switches from each controller up to the root
 
   /// The latency holds the wait for a packet's last sample, the way across the network, and the later leg's skew.
   Duration latency = 1s;
@@ -75,7 +76,7 @@ struct Plant {
   /// In bits each second.
   double slowest_link_to(const Device& device) const;
 
-  /// The same, of the links between switches that it shares with others. Infinite if there is none.
+  /// The same, of the links between switches between it and any controller. Infinite if there is none.
   double slowest_trunk_to(const Device& device) const;
 
   /// Of the controller's messages to it: 200 Mb/s, or less if that is over a quarter of a trunk, where they go ahead of

@@ -145,7 +145,7 @@ TEST(Changeover, AnOutputIsNotKeptSilentByItsNeighboursLongerDelay) {
     duration = "12s"
     event = [{ at = "4s", do = "add-route", node = "amp-1", output = 3, channels = 1, stream = "mics", delay_samples = 96000 },
              { at = "4s", do = "add-route", node = "amp-1", output = 4, channels = 1, stream = "mics" },
-             { at = "7s", do = "add-route", node = "amp-1", output = 3, channels = 2, stream = "mix" },
+             { at = "7s", do = "add-route", node = "amp-1", output = 3, channels = 2, stream = "mix", delay_samples = 0 },
              { at = "11s", do = "remove-route", node = "amp-1", output = 3 }])");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
   std::map<media::OutputId, media::SampleTime> from;

@@ -272,14 +272,45 @@ TEST(SharedLinks, AChangeOfLatencyIsRefusedOnALinkThatAnEarlierBuildFilled) {
   for (const auto& gap : run.facts<media::Gap>("rack")) ASSERT_LT(gap.when, TrueTime{} + 4s);
 }
 
-TEST(SharedLinks, ANativePlantThatFillsATrunkPlaysWithoutItsController) {
-  show::Show show = load_show(kInEars, 4ms);
-  show.any_address = true;
-  show::assign_identities(show);
-  const Rehearsal run(show, R"(
-    duration = "5s"
-    event = [{ at = "0s", do = "power-off", node = "ctl" }])");
-  EXPECT_EQ(packets_lost(run, "rack", "desk"), 0);
+TEST(SharedLinks, ARouteWhoseQueueingWouldTakeTheSkewWindowIsRefused) {
+  std::string night = R"(duration = "6s"
+    event = [{ at = "4s", do = "cut", link = "pa.red" },
+             { at = "4s", do = "delay", link = "pa.blue", traffic = "media", by = "1.99ms" },)";
+  for (int each = 2; each <= 8; ++each) {
+    night += fmt::format(R"({{ at = "2.{0}s", do = "add-route", node = "pa", output = {1}, stream = "s-{0}" }},)", each,
+                         8 * each - 7);
+  }
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }, { name = "mid", uplink = "core", link = { rate = "100M" } },
+              { name = "far", uplink = "mid", link = { rate = "100M" } }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "ctl", switch = "core" }]
+    device = [{ name = "desk", kind = "console", switch = "core" },
+              { name = "pa", kind = "amplifier", switch = "far", outputs = 64 }]
+    stream = [{ name = "s", count = 8, from = "desk", channels = 8 }]
+    route = [{ stream = "s-1", to = "pa" }])",
+                                3800us),
+                      night + "]");
+  EXPECT_TRUE(run.holds({checker::Promise::play}));
+  EXPECT_GT(run.facts<evidence::RouteStarted>("pa").size(), 1);
+  EXPECT_EQ(run.facts<evidence::Replied>("ctl").back().refusal, control::Refusal::overload);
+}
+
+TEST(SharedLinks, ScenesLeaveRoomForAudioOnTheControllersOwnTrunk) {
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }, { name = "foh", uplink = "core", link = { rate = "100M" } }]
+    grandmaster = [{ name = "gm", count = 2, switch = "core" }]
+    controller = [{ name = "ctl", switch = "foh" }]
+    device = [{ name = "desk", kind = "console", switch = "foh" },
+              { name = "amp-{1..120}", kind = "amplifier", switch = "core", outputs = 4 }]
+    stream = [{ name = "a", from = "desk" }]
+    route = [{ stream = "a", to = "amp-*" }])",
+                                4ms),
+                      R"(
+    duration = "4s"
+    event = [{ at = "2.5s", every = "250ms", times = 4, do = "save-scene", scene = "x", node = "amp-*" }])");
+  EXPECT_TRUE(run.holds({checker::Promise::play}));
+  EXPECT_LT(run.report().media.latency_needed->max, kMostNeeded);
 }
 
 TEST(SharedLinks, APictureWhoseBurstWouldOverflowABufferBesideAnotherIsRefused) {

@@ -130,6 +130,8 @@ void Attachment::publish() {
   hurry();
 }
 
+bool Attachment::is_long() const { return report_.ByteSizeLong() > kOneDatagram; }
+
 void Attachment::hurry() {
   is_hurried_ = true;
   backoff_ = kFirstRepeat;
@@ -144,8 +146,7 @@ LocalTime Attachment::report_due(bool is_wanted) const {
 
 const proto::TableReport& Attachment::report(LocalTime now) {
   // A long one is sent again as it was, so that its pieces add up.
-  if (std::exchange(is_hurried_, false) || report_.ByteSizeLong() < kOneDatagram)
-    report_.set_sequence(report_.sequence() + 1);
+  if (std::exchange(is_hurried_, false) || !is_long()) report_.set_sequence(report_.sequence() + 1);
   repeat_at_ = now + backoff_;
   backoff_ = std::min(2 * backoff_, kSlowestRepeat);
   return report_;

@@ -44,6 +44,8 @@ class Attachment {
   bool has_news() const { return session() != 0 && (has_news_ || snapshot_); }
 
   std::uint64_t reports_sent() const { return report_.sequence(); }
+  /// The report needs several datagrams.
+  bool is_long() const;
   void hurry();
   void set_held(std::uint64_t batch) { report_.set_held(batch); }
 

@@ -103,6 +103,8 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
   return next_report();
 }
 
+bool HealthReporter::was_regular(LocalTime now) const { return next_health_ == now + kHealthInterval; }
+
 void HealthReporter::load(const Contents& disk) {
   const auto saved = disk.find(kGapsKey);
   const std::optional<SavedGaps> gaps = saved == disk.end() ? std::nullopt : from_stored<SavedGaps>(saved->second);

@@ -39,6 +39,9 @@ class HealthReporter {
   }
   LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
 
+  /// Whether its regular report went at that time.
+  bool was_regular(LocalTime now) const;
+
   void load(const Contents& disk);
   LocalTime save_due() const { return save_gaps_at_; }
   void begin_save(Transaction& transaction, LocalTime now);

@@ -108,7 +108,7 @@ bool RouteClient::on_datagram(Bytes datagram) {
                  [&](Order& order) { order_ = order; },
                  [&](Poll& poll) { health_.hear(from, poll); },
                  [&](proto::Invite& invite) {
-                   if (const auto hello = attachment_.answer(invite)) transport_.send(from, *hello, health_.place());
+                   if (const auto hello = attachment_.answer(invite)) transport_.send(from, *hello);
                  },
                  [&](proto::Grant& grant) { hear(from, grant); },
                  [&](proto::Ops& ops) { hear(std::move(ops)); },
@@ -358,8 +358,16 @@ LocalTime RouteClient::report(LocalTime now) {
     held_told_at_ = now;
     attachment_.hurry();
   }
-  if (now >= attachment_.report_due(prover_.wants_report()))
-    transport_.send(health_.leader, attachment_.report(now), health_.place());
+  const LocalTime due = attachment_.report_due(prover_.wants_report());
+  // Once a second a short one goes ahead of audio even on a crowded trunk, so that no flood hides it.
+  const bool is_regular = due != LocalTime::never() && health_.was_regular(now);
+  if (now >= due || is_regular) {
+    using enum ControlTransport::Place;
+    transport_.send(health_.leader, attachment_.report(now),
+                    attachment_.is_long() ? behind
+                    : is_regular          ? ahead
+                                          : health_.place());
+  }
   return attachment_.report_due(prover_.wants_report());
 }
 

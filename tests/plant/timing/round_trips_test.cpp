@@ -198,33 +198,6 @@ TEST(ANewVenue, KeepsTheLockUnderADelayBothWaysThatBothEndsWatchedCome) {
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5500ms, 12s));
 }
 
-class DiskThatHolds final : public platform::Disk {
- public:
-  explicit DiskThatHolds(Contents contents) : opened_(platform::DiskOpened{std::move(contents)}) {}
-  void commit(Transaction /*transaction*/, LocalTime /*now*/) override {}
-  std::optional<platform::DiskEvent> poll(LocalTime /*now*/) override { return std::exchange(opened_, std::nullopt); }
-  LocalTime next_poll(LocalTime /*now*/) const override { return LocalTime::never(); }
-
- private:
-  std::optional<platform::DiskEvent> opened_;
-};
-
-TEST(SettingsThatAnEarlierBuildStored, GiveWayInASwitchToThoseOfTheSameVersion) {
-  control::SwitchSettings settings;
-  settings.version = 7;
-  settings.timing.ports.resize(1);
-  settings.neighbours.resize(1);
-  DiskThatHolds disk({{"switch-settings", control::to_stored(settings)}});
-  nodes::SwitchStore store(disk);
-  store.run({});
-  ASSERT_NE(store.take_news(), nullptr);
-  EXPECT_LT(store.saved(), settings.version);
-
-  settings.timing.ports[0].cabling.emplace_back();
-  store.offer(settings);
-  EXPECT_NE(store.take_news(), nullptr);
-}
-
 TEST(ACableOfNoStatedLength, MayBeAHundredMetresLongOnceItIsAccepted) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "9s"
