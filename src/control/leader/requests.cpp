@@ -145,7 +145,10 @@ Reply Requests::begin(const Try& asked) {
   const Checked<> sound = intake_.set_time(asked.request, false, *parts, asked.now).and_then([&] {
     return intake_.vet(*parts, asked.now);
   });
-  if (!sound) return reject(asked, sound.error(), false);
+  // The keepers may know that a removed receiver has given up its room.
+  if (!sound)
+    return reject(asked, sound.error(),
+                  sound.error().refusal == Refusal::overload && !std::as_const(show_).applies().leaving().empty());
   const std::vector<Uid> listed = receivers_in(*parts);
   return queue(asked, listed, std::move(*parts), true);
 }
@@ -154,11 +157,11 @@ Reply Requests::begin(const Try& asked) {
 std::string Requests::obstacle_to(const Parts& parts) const {
   const Applies& applies = std::as_const(show_).applies();
   for (const auto& [uid, op] : parts) {
-    std::string name = applies.is_being_removed(uid) && !op.has_erase() ? receivers_.at(uid).device().name : "";
+    std::string name = applies.is_being_changed(uid) && !op.has_erase() ? receivers_.at(uid).device().name : "";
     for (const mapped::Source& source : op.sources()) {
-      if (!source.stream().has_dialect() && applies.is_being_removed(source.stream().uid())) name = source.name();
+      if (!source.stream().has_dialect() && applies.is_being_changed(source.stream().uid())) name = source.name();
     }
-    if (!name.empty() && !op.has_withdraw()) return fmt::format("an apply that removes or narrows {} is pending", name);
+    if (!name.empty() && !op.has_withdraw()) return fmt::format("an apply that changes {} is pending", name);
   }
   return {};
 }
