@@ -39,6 +39,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 
 | | What was decided |
 |---|---|
+| [control-plane](control-plane.md) | Each receiver writes its own table, and the show is one register. It replaces the designs of the next three pages. |
 | [routes](routes.md) | Whole tables, versioned by show time, in the store first and then on the receiver's disk. |
 | [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
 | [retries](retries.md) | Both disks remember a receiver's last 4,096 requests, in pages that are sent once. |

@@ -25,7 +25,7 @@ What the third sync costs, in the sim with modelled disks of 1 to 5 ms (`plant_t
 | answer, then save | 8 to 9 ms | 12 to 22 ms | 31 ms | 241 ms |
 | save, then answer | 11 ms | 22 ms | 35 ms | 244 ms |
 
-The rig's figures are in [routes.md](../docs/routes.md#measured). A scene's receivers are still saved lazily, and only the last forces a commit.
+The rig's figures are in `docs/routes.md` at `c984229`. A scene's receivers are still saved lazily, and only the last forces a commit.
 
 ## Refusals
 

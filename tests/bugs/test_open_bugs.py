@@ -22,9 +22,7 @@ CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 # These run real processes, so the host's speed can hide the bug or stop the case. The others give one answer anywhere.
 ON_THE_WALL_CLOCK = {
     "check-blames-an-ordered-native-handover",
-    "late-copy-of-a-save-is-superseded-after-a-restart",
     "lone-controller-lists-its-file",
-    "old-store-acknowledges-an-old-name",
     "one-legged-foreign-route-needs-no-cable",
     "restart-drops-a-same-stream-route-under-a-wide-add",
 }

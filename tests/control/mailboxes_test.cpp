@@ -129,5 +129,62 @@ TEST_F(Mailboxes, RemovingAnUnheardRackOnAnOldStoreChangesNoOutcome) {
   EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
 }
 
+TEST_F(Mailboxes, ALateCopyOfASaveKeepsItsOutcomeThroughALostStoreAndARestart) {
+  const Request save = request(SaveScene{"one", {}, std::vector{add(0, 0, 1)}});
+  ASSERT_EQ(ask(save).outcome, Outcome::acknowledged);
+  model.node(1).cut = {true, true};
+  restart_with({});
+  const Reply copy = ask(save);
+  ASSERT_EQ(copy.outcome, Outcome::pending);
+  restart_with(model.store().contents);
+  model.node(1).cut = {};
+  EXPECT_EQ(outcome_after(2s, copy), Outcome::acknowledged);
+}
+
+TEST_F(Mailboxes, AnOldStoreCarriesOutNoPatchUnderARacksFormerName) {
+  const Contents older = model.store().contents;
+  const Blob renamed = model.edited_file([](Plant& plant) { plant.devices[0].name = "stage"; });
+  ASSERT_EQ(ask(ApplyShow{renamed}).outcome, Outcome::acknowledged);
+  model.controller().cut = {true, true};
+  restart_with(older);
+  const Request patch = request(add(0, 4, 1));
+  ASSERT_EQ(ask(patch).outcome, Outcome::pending);
+  model.controller().cut = {};
+  model.run_for(3s);
+  EXPECT_EQ(ask(patch).outcome, Outcome::refused);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Mailboxes, ARackThatSwitchedLateIsNamedAfterAnyRestart) {
+  model.node(1).cut = {true, true};
+  const Request scene = request(Patch{{add(0, 4, 1), add(1, 4, 1)}, true});
+  const Reply first = ask(scene);
+  const Contents pending = model.store().contents;
+  model.node(1).cut = {};
+  model.run_for(2s);
+  for (const Contents& store : {pending, Contents{}}) {
+    model.node(1).reboot();
+    restart_with(store);
+    EXPECT_EQ(ask(scene).reason, "switched late: rack-1");
+    EXPECT_EQ(ask(scene).at, first.at);
+  }
+}
+
+TEST_F(Mailboxes, ASwapsOldRouteStaysAwayWheneverTheLeaderDiesAndTheRackThenRestarts) {
+  for (Duration dies_after = 10ms; dies_after < 30ms; dies_after += 2ms) {
+    ask(swap(0, 0, 0));
+    ask(swap(0, 0, 1), dies_after);
+    model.controller().power_off();
+    model.run_for(100ms);
+    ASSERT_EQ(playing(0), Feeds{stereo(0, 1)});
+    model.silent_streams = {1};
+    model.node(0).reboot();
+    model.controller().power_on();
+    model.run_for(2s);
+    EXPECT_EQ(playing(0), Feeds{stereo(0, 1)});
+    model.silent_streams = {};
+  }
+}
+
 }  // namespace
 }  // namespace corvane::control::test
