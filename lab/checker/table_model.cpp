@@ -80,6 +80,20 @@ TableModel::Outputs TableModel::outputs_at(std::size_t position) const {
 
 AllowedRoutes TableModel::routes() const { return routes_of(outputs_at(made_.size())); }
 
+void TableModel::run_cues(const std::function<bool(const Change&)>& is_meant, Outputs& outputs) const {
+  std::multimap<std::optional<std::int64_t>, const Change*> cues;
+  for (const Change& cue : armed_) {
+    if (is_meant(cue)) cues.emplace(cue.cue, &cue);
+  }
+  for (const auto& [sample, cue] : cues) run(cue->edits, outputs);
+}
+
+AllowedRoutes TableModel::routes_at(std::optional<std::int64_t> sample) const {
+  Outputs outputs = outputs_at(made_.size());
+  run_cues([&](const Change& cue) { return cue.cue <= sample; }, outputs);
+  return routes_of(outputs);
+}
+
 std::size_t TableModel::position(const std::function<bool(const Change&)>& come_later) const {
   std::size_t position = made_.size();
   while (position > 0 && made_[position - 1].is_revocable && come_later(made_[position - 1])) --position;
@@ -120,11 +134,7 @@ std::vector<TableModel::Effect> TableModel::settle() {
 
 Feeds TableModel::live_patch(std::size_t position) const {
   Outputs outputs = outputs_at(position);
-  std::vector<Change> cues = armed_;
-  std::ranges::stable_sort(cues, {}, &Change::cue);
-  for (const Change& cue : cues) {
-    if (!cue.is_revocable) run(cue.edits, outputs);
-  }
+  run_cues([](const Change& cue) { return !cue.is_revocable; }, outputs);
   return routes_of(outputs).feeds;
 }
 

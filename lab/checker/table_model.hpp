@@ -56,6 +56,8 @@ class TableModel {
   explicit TableModel(std::int32_t default_delay = 0) : default_delay_(default_delay) {}
 
   AllowedRoutes routes() const;
+  /// The same, once the cues up to that sample have fired.
+  AllowedRoutes routes_at(std::optional<std::int64_t> sample) const;
   const std::map<evidence::NameKey, std::shared_ptr<const Share>>& scenes() const { return scenes_; }
   const std::vector<Change>& armed() const { return armed_; }
 
@@ -93,6 +95,7 @@ class TableModel {
   static Span route_at(const Outputs& outputs, std::int64_t output);
   static AllowedRoutes routes_of(const Outputs& outputs);
   Spans run(const std::vector<Edit>& edits, Outputs& outputs) const;
+  void run_cues(const std::function<bool(const Change&)>& is_meant, Outputs& outputs) const;
   Outputs outputs_at(std::size_t position) const;
   void cut_to_fit(const ShowChange& change);
   std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs) const;

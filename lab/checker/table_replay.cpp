@@ -34,6 +34,8 @@ struct Tenure {
   TableStatePtr held;  ///< by the box's word
   TableStatePtr owed;  ///< the same, unless that lacks a step which was promised
   TrueTime owed_since{-kForever};
+  TrueTime stepped_at{};  ///< when the box last took a request or fired a cue
+  TrueTime show_since{};
   std::vector<Replaced> replaced{};
   std::vector<Allowance> allowances{};
 
@@ -85,6 +87,7 @@ class Replay {
     }
     std::map<NodeId, std::vector<Allowance>> allowances = std::move(beside_tenures_);
     for (Tenure& tenure : tenures_) {
+      note_forms(tenure, TrueTime::never());
       tenure.allowances.push_back({between(tenure.owed_since, TrueTime::never()), tenure.owed->routes});
       for (const Replaced& each : tenure.replaced)
         tenure.allowances.push_back({between(each.since, TrueTime::never()), each.routes});
@@ -192,6 +195,7 @@ class Replay {
       tenure->held = table_named(*tenure, said);
     } else if (said.cause != TableCause::other) {
       if (request && said.done) make_earlier_steps(*tenure, *request);
+      tenure->stepped_at = now_;
       const bool is_same = tenure->held == tenure->owed;
       tenure->held = stepped(*tenure, tenure->held, request, said);
       owe(*tenure, is_same ? tenure->held : stepped(*tenure, tenure->owed, request, said),
@@ -296,6 +300,11 @@ class Replay {
     Device& device = devices_.at(tenure.device);
     const Request& request = *step.request;
     std::erase(device.awaited, &step);
+    if (request.is_apply() && waits_in_the_mailbox(tenure, request)) {
+      if (now_ < context_.history.end())
+        agenda_.emplace(now_ + kSwitchOver, [this, &device, &step] { keep_promise(*device.latest, step); });
+      return;
+    }
     make(tenure, step, true);
     const std::uint64_t key = request.is_apply() ? request.version : request.head.request;
     TableCause last = TableCause::other;
@@ -309,12 +318,23 @@ class Replay {
     if (request.head.deed == Deed::apply) judge_removals(tenure, request, *effect);
     // An apply waits only for what it changed itself, and for no route that was still waiting for its stream.
     Spans touched = effect->touched;
-    if (request.is_apply() && effect->earlier_show != show_before(context_, request)) touched.clear();
+    if (request.is_apply() && (effect->earlier_show != show_before(context_, request) || now_ > step.must))
+      touched.clear();
+    if (request.is_apply()) touched -= differences(effect->after, tenure.owed->routes);
     if (request.is_apply()) touched -= in_doubt_before(tenure, *effect) - differences(effect->before, effect->after);
     if (request.reply.stamp) (step.before = effect->before) += replaced_routes(tenure);
     step.touched = touched;
     step.after = effect->after;
     end_replaced(tenure, last, key);
+  }
+
+  /// An apply does not wait for a table that it will leave as it is, once the requests before it have been taken.
+  bool waits_in_the_mailbox(const Tenure& tenure, const Request& apply) {
+    if (devices_.at(tenure.device).steps.has(*tenure.owed, TableCause::took_show, apply.version)) return false;
+    if (tenure.owed->model.armed().empty() && tenure.stepped_at + kCatchingUp < now_) return false;
+    return std::ranges::any_of(racks_.at(tenure.device).expected.steps(), [&](const Step& it) {
+      return !it.request->is_apply() && it.request->accepted <= apply.closed && it.request->closed > apply.accepted;
+    });
   }
 
   static AllowedRoutes replaced_routes(const Tenure& tenure) {
@@ -397,13 +417,36 @@ class Replay {
       tenure.allowances.push_back({between(from, now_), next->routes.within(changed)});
       if (!changed.empty()) tenure.replaced.push_back({now_, last->routes.within(changed), last->steps});
     }
+    if (last != next && !last->model.armed().empty()) allow_prepared_cues(tenure, *next);
     if (last->show != next->show) {
+      note_forms(tenure, switched(tenure.cables, now_));
+      tenure.show_since = now_;
       const ShowChange change(context_.versions, last->show, next->show, tenure.device);
       for (const Feed& feed : next->routes.feeds) {
         if (change.alters(feed.stream)) note_join(tenure, feed.stream, from);
       }
     }
     tenure.owed = next;
+  }
+
+  /// A table has each stream in the form of the last version that it took in.
+  void note_forms(const Tenure& tenure, TrueTime until) const {
+    if (!context_.versions.empty() && !tenure.owed->is_blank)
+      context_.running[tenure.cables][tenure.owed->show] += between(tenure.show_since, until) & tenure.time;
+  }
+
+  /// The outputs are made ready for a cue shortly before its sample, and may switch as the table stood then.
+  void allow_prepared_cues(Tenure& tenure, const TableState& next) const {
+    const TableState& last = *tenure.owed;
+    for (const TableModel::Change& cue : last.model.armed()) {
+      const Request* armed = cue.request;
+      if (!armed || (armed->head.ahead && (now_ < earliest_turn(context_, tenure.cables, *armed) ||
+                                           is_ruled_out(context_, tenure.device, *armed))))
+        continue;
+      const AllowedRoutes prepared = last.model.routes_at(cue.cue);
+      const Spans outputs = differences(prepared, next.model.routes_at(cue.cue)) & differences(prepared, last.routes);
+      if (!outputs.empty()) tenure.replaced.push_back({now_, prepared.within(outputs), last.steps});
+    }
   }
 
   /// The outputs that this step set may no longer play what they had in any state without it.

@@ -82,7 +82,7 @@ void RecordingApi::follow_show() const {
   const evidence::VersionId leads = stored->version > 0 && desk_.leadership().leading ? stored->digest : 0;
   if (std::exchange(leads_, leads) == leads) return;
   if (leads == 0) return write(evidence::Leads{});
-  const bool is_first = stored->ancestors.empty() && show_records_.is_first(show_);
+  const bool is_first = stored->request == 0 && show_records_.is_first(show_);
   show_records_.write_version(*stored, show_, is_first ? evidence::kFirstShow : show_records_.write(show_, now_()),
                               now_());
 }

@@ -35,6 +35,11 @@ ShowEditor::ShowEditor(const show::Show& show) : file_(toml::parse(to_toml(show)
   for (const show::Node& node : show.nodes) {
     if (node.votes()) voters_.insert(node.name);
   }
+  // Half the crews edit an export, which has ids, and half a file of their own.
+  if (show.nodes.size() % 2 == 0) return;
+  for (const char* kind : {"switch", "grandmaster", "controller", "device", "stream"}) {
+    for (toml::node& block : blocks(kind)) block.as_table()->erase("id");
+  }
 }
 
 void ShowEditor::edit(Dice& dice) {
@@ -85,6 +90,7 @@ void ShowEditor::reuse_old_name(toml::table renamed, Dice& dice) {
   if (std::ranges::any_of(blocks("stream"), [&](const toml::node& it) { return text_at(it, "name") == old; })) return;
   renamed.insert_or_assign("name", old);
   renamed.erase("was");
+  renamed.erase("id");
   blocks("stream").push_back(std::move(renamed));
   for (toml::node& route : blocks("route")) {
     if (text_at(route, "stream") == name && dice.chance(0.3)) route.as_table()->insert_or_assign("stream", old);
