@@ -39,6 +39,8 @@ class StatusLink {
   bool reachable(Leg leg, LocalTime now) const;
   bool reachable(LocalTime now) const { return reachable(Leg::red, now) || reachable(Leg::blue, now); }
   bool heard_since(LocalTime time) const { return heard_.red > time || heard_.blue > time; }
+  /// The sequence of the latest status that came on that network.
+  std::uint64_t sequence_on(Leg leg) const { return sequence_[leg]; }
   Leg last_leg() const { return heard_.blue > heard_.red ? Leg::blue : Leg::red; }
 
   /// What the device's clock reads, or a little less.

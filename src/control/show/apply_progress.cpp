@@ -95,6 +95,7 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
   if (made.version < apply.version() && !is_silent)
     return wait(status->time ? "it has not switched yet" : "it has no show time yet");
   if (apply.emergency()) progress.outcome = Outcome::unprotected;
+  const auto switched = first_switched_.try_emplace({part.receiver(), status->device}, status->sequence).first;
 
   std::vector<bool> is_added(outputs.size());
   bool was_overtaken = false;
@@ -121,9 +122,10 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
                               has_one_leg ? "" : missing_legs(seen.arriving)));
     }
   }
+  // A removal has no stream to show that a network is alive, so the news of the switch must have come on both.
   for (const Leg leg : kLegs) {
-    if (!apply.emergency() && !mirror.link().reachable(leg, facts.now))
-      return wait(fmt::format("it cannot be reached on {}", name(leg)));
+    const bool is_alive = mirror.link().reachable(leg, facts.now) && mirror.link().sequence_on(leg) >= switched->second;
+    if (!apply.emergency() && !is_alive) return wait(fmt::format("it cannot be reached on {}", name(leg)));
   }
   if (const Box* box = facts.boxes.box_of(part.receiver()); is_spare && box && !box->report.input_trouble().empty())
     return wait(box->report.input_trouble());

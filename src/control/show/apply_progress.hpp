@@ -20,7 +20,8 @@ class ApplyProgress {
   bool is_sender_off(const media::Stream& stream, Uid receiver, const ApplyFacts& facts);
 
   std::map<Uid, Progress> ended_;
-  std::map<std::pair<Uid, StreamId>, LocalTime> missing_since_;  ///< of foreign streams at spares
+  std::map<std::pair<Uid, Life>, std::uint64_t> first_switched_;  ///< the sequence of the first status that said so
+  std::map<std::pair<Uid, StreamId>, LocalTime> missing_since_;   ///< of foreign streams at spares
 };
 
 }  // namespace corvane::control
