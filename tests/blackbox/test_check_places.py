@@ -2,7 +2,7 @@
 
 import pytest
 from forgery import SECOND, Forgery, stamp_at
-from product import as_file, rehearse
+from product import as_file, key_file, rehearse
 
 SHOW = """name = "Gig"
 latency = "4ms"
@@ -22,9 +22,9 @@ def with_box(show, node, box):
     return show.replace(f'name = "{node}",', f'name = "{node}", box = "{box}",')
 
 
-def night(folder, later, events):
+def night(folder, later, events, seconds=22, options=("--sim",)):
     as_file(later, folder / "later.toml")
-    run = rehearse(folder, SHOW, f'duration = "22s"\nevent = [{events}]', "--sim")
+    run = rehearse(folder, SHOW, f'duration = "{seconds}s"\nevent = [{events}]', *options)
     assert run.code == 0, run.stdout
     return run
 
@@ -78,4 +78,28 @@ def test_a_box_whose_place_goes_to_another_nodes_box_is_owed_nothing_and_that_bo
     later = "".join(line for line in SHOW.splitlines(True) if '"wedge"' not in line)
     forged = Forgery(night(tmp_path, with_box(later, "amp", "wedge"), APPLY), tmp_path)
     stop_route(forged, "wedge", 0, 16)
+    assert "owed, but the route was not running" in forged.check().stdout
+
+
+def test_a_spare_is_owed_its_routes_while_the_apply_waits_for_another_device(tmp_path):
+    later = with_box(SHOW, "amp", "spare").replace('"mix", to = "fill"', '"vocal", to = "fill"')
+    events = SPARE.replace("wedge", "amp") + '{ at = "6s", do = "power-off", node = "fill" }, ' + APPLY + ADD
+    forged = Forgery(night(tmp_path, later, events), tmp_path)
+    stop_route(forged, "amp", 2, 16)
+    assert "owed, but the route was not running" in forged.check().stdout
+
+
+def test_a_spare_is_owed_its_routes_after_it_is_carried_to_its_own_cables(tmp_path):
+    carried = '{ at = "12s", do = "power-off", node = "wedge" }, { at = "14s", for = "0.2s", do = "power-off", node = "amp", spare = "spare" }'
+    forged = Forgery(night(tmp_path, with_box(SHOW, "amp", "spare"), SPARE + APPLY + carried, 26), tmp_path)
+    stop_route(forged, "amp", 0, 20)
+    assert "owed, but the route was not running" in forged.check().stdout
+
+
+def test_boxes_that_changed_places_on_an_earlier_night_are_owed_the_routes_of_their_new_ones(tmp_path):
+    kept = "--lockstep", "--key", key_file(tmp_path), "--disks", tmp_path / "disks"
+    later = with_box(with_box(SHOW, "amp", "wedge"), "wedge", "amp")
+    night(tmp_path / "friday", later, '{ at = "3s", do = "apply-show", file = "later.toml" }', 8, kept)
+    forged = Forgery(night(tmp_path / "saturday", later, "", 8, kept), tmp_path)
+    stop_route(forged, "wedge", 0, 6)
     assert "owed, but the route was not running" in forged.check().stdout

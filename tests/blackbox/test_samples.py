@@ -36,7 +36,7 @@ def numbered(schema):
 
 @pytest.mark.parametrize("recorded", sorted(SAMPLES.glob("format-4/*.proto")), ids=lambda path: path.name)
 def test_no_field_of_a_recorded_schema_has_been_changed_or_its_number_reused(recorded):
-    present = numbered(REPOSITORY / "src" / recorded.name.replace("-", "/", 1))
+    present = numbered(REPOSITORY / "src" / recorded.name.replace("-", "/"))
     for place, field in numbered(recorded).items():
         assert present.get(place, "gone") in (field, None), place
 
