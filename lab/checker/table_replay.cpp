@@ -190,7 +190,9 @@ class Replay {
     Tenure* tenure = on_cables_.at(cables);
     if (!tenure) return;
     Device& device = devices_.at(tenure->device);
-    const Request* request = try_taken(tenure->device, said.key);
+    const std::vector<TableModel::Change>& armed = tenure->held->model.armed();
+    const auto cue = std::ranges::find(armed, said.key, &TableModel::Change::key);
+    const Request* request = cue == armed.end() ? try_taken(tenure->device, said.key) : cue->request;
     if (said.cause == TableCause::loaded || said.cause == TableCause::restored) {
       tenure->held = table_named(*tenure, said);
     } else if (said.cause != TableCause::other) {

@@ -57,7 +57,7 @@ def test_routes_scenes_cues_and_receipts_all_come_back(tmp_path, archive, lost):
         live = LIVE if lost == "store" else LIVE | {WAITING}
         eventually(lambda: api.is_settled() and api.routes() == live, PATIENCE_S, explain=api.routes)
         assert scene_of(api) == {("array", 1, "main"): 0, ("wedge", 1, "piano"): 199, ("tower", 1, "main"): 96}
-        assert [each["id"] for each in api.get("/armed")["armed"]] == ["cue"]
+        assert [each["id"] for each in api.get("/armed")["changes"]] == ["cue"]
 
         retries = {
             "oldest": ([add("vocal", "wedge")], "acknowledged"),
