@@ -29,7 +29,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
       converters_(sources.numbers(), &sources, *this, witness_, spec.listen),
       status_recorder_(show, sources.numbers(), witness_, ports_),
       platform_{clock_,       converters_,  status_recorder_,
-                world.disk(), world.keys(), draws_for(spec, Draw::entropy).next()},
+                world.disk(), world.keys(), draws_for(spec, Draw::entropy).next() ^ spec.salt},
       keys_given_(world.keys().ring().newest().number),
       wake_(spec.power_up.at),
       counters_due_(spec.power_up.at + 1s) {

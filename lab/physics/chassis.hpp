@@ -21,6 +21,7 @@ struct ChassisSpec {
   bool listen = false;
   std::vector<PortId> pcap_ports;
   Duration kernel_lateness{};  ///< see timing::StampQuality
+  std::uint64_t salt = 0;      ///< makes the node's own random numbers differ between runs with one seed
 };
 
 /// A world builds one, seats a node in it, and then repeats: obey() and receive() whatever has come, and turn().

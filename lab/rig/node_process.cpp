@@ -5,6 +5,7 @@
 #include <fstream>
 #include <iterator>
 #include <optional>
+#include <random>
 #include <thread>
 #include <utility>
 
@@ -121,6 +122,8 @@ std::unique_ptr<Cables> plug_in(const Briefing& briefing, const std::optional<Ho
 physics::ChassisSpec measured_spec(const show::Show& show, const Briefing& briefing, const physics::PowerUp& power_up) {
   physics::ChassisSpec spec = worlds::chassis_spec(show, briefing.options, briefing.node, power_up);
   if (spec.stamps == physics::Stamps::kernel) spec.kernel_lateness = measure_kernel_lateness();
+  // Disks outlive a run, so a controller must not draw the sessions, tickets and versions of an earlier one again.
+  if (show.nodes[briefing.node].role == show::Role::controller) spec.salt = Random(std::random_device()()).next();
   return spec;
 }
 

@@ -2,6 +2,7 @@
 #include "control/leader/request_log.hpp"
 #include "control/messages.hpp"
 #include "control/messages.pb.h"
+#include "control/request.pb.h"
 #include "control/shared_schema.hpp"
 #include "timing/round_trip.hpp"
 #include "timing/settings.hpp"
