@@ -19,7 +19,7 @@ With both in the first 6 s, 54 of 1,000 broke `time`, one by 4.2 µs. Ten second
 | The first, and looser than 12 ppb | 9 |
 | **The first, and looser than 8 ppb** | **0** |
 
-It does nothing for the later nights: 9 of those 300. Nor did 4.5 deviations (8), or distrusting a model that lags as the delay comes (8).
+None of 500 fresh nights of that kind broke `time`. But it does nothing for the later nights: 9 of those 300. Nor did 4.5 deviations (8), or distrusting a model that lags as the delay comes (8).
 
 **Test.** `ADelayBothWays.ThatComesToAYoungWarmingLinkAndTurnsGivesNoFalseLock`.
 

@@ -11,6 +11,6 @@ The kernel cannot be made to do it: each leave and join puts its report's timer 
 
 Three cuts of 4 s on Linux bridges then silenced the output for 3,997, 4,003 and 3,998 ms.
 
-**Test.** `test_a_switch_that_drops_a_stream_while_a_device_hears_nothing_is_told_within_10_ms`.
+**Test.** `test_a_device_that_hears_nothing_at_all_reports_its_streams_in_any_10_ms`.
 
 **What is left.** Up to 5 ms and the switches' own time after such a cut, reported as a gap. No receiver can see that a silent cut has ended. The checker still owes those packets: 16 in the run above.

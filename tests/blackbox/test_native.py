@@ -238,21 +238,6 @@ def test_a_switch_that_has_forgotten_a_stream_and_asks_is_told_at_once(hall):
         CONTENT.wait_for(is_joined, 0)
 
 
-@at_paces("deadlines")
-def test_a_switch_that_drops_a_stream_while_a_device_hears_nothing_is_told_within_10_ms(hall):
-    write_noise(hall.folder / "music.wav")
-    plant = Plant(hall)
-    plant.start()
-    plant.patch("music", "amp", outcome="acknowledged")
-    with hall.pace.held():
-        hall.pace.send(signal.SIGSTOP, [node.process.pid for node in (plant.box, plant.controller, plant.grandmaster)])
-        hall.pace.sleep(0.7)
-        for _ in range(4):  # more often than Linux repeats a report by itself
-            hall.run("/usr/sbin/bridge", *"mdb del dev red port amp-red grp 239.1.0.1".split())
-            hall.pace.sleep(0.01)
-            CONTENT.wait_for(lambda: "port amp-red grp 239.1.0.1" in hall.run("/usr/sbin/bridge", "mdb", "show").stdout, 0)
-
-
 # Says when an IGMPv3 report of the stream's group leaves by red.
 AWAIT_REPORT = """
 import socket
@@ -265,17 +250,38 @@ print("reported", flush=True)
 """
 
 
-@at_paces("deadlines")
-def test_a_join_does_not_wait_for_the_kernels_report(hall):
-    """A switch's timer for an earlier leave could run out meanwhile. The kernel speaks IGMPv2 here, so that its reports can be told apart."""
+def plant_whose_amp_has_an_igmpv2_kernel(hall):
+    """Any IGMPv3 report from the amplifier is then the node's own."""
     write_noise(hall.folder / "music.wav")
     plant = Plant(hall)
     plant.machines["amp"].run("sh", "-c", "echo 2 > /proc/sys/net/ipv4/conf/red/force_igmp_version", check=True)
     plant.start()
+    return plant
+
+
+def assert_amp_reports_during(plant, action):
     ear = plant.machines["amp"].start(sys.executable, "-c", AWAIT_REPORT, keeps_time=False)
     CONTENT.wait_for(lambda: "listening" in ear.log.read_text(), 0)
-    plant.patch("music", "amp", outcome="acknowledged")
+    action()
     CONTENT.wait_for(lambda: "reported" in ear.log.read_text(), 0)
+
+
+@at_paces("deadlines")
+def test_a_join_does_not_wait_for_the_kernels_report(hall):
+    """A switch's timer for an earlier leave could run out meanwhile."""
+    plant = plant_whose_amp_has_an_igmpv2_kernel(hall)
+    assert_amp_reports_during(plant, lambda: plant.patch("music", "amp", outcome="acknowledged"))
+
+
+@at_paces("deadlines")
+def test_a_device_that_hears_nothing_at_all_reports_its_streams_in_any_10_ms(hall):
+    plant = plant_whose_amp_has_an_igmpv2_kernel(hall)
+    plant.patch("music", "amp", outcome="acknowledged")
+    with hall.pace.held():
+        hall.pace.send(signal.SIGSTOP, [node.process.pid for node in (plant.box, plant.controller, plant.grandmaster)])
+        hall.pace.sleep(0.7)
+        for _ in range(3):
+            assert_amp_reports_during(plant, lambda: hall.pace.sleep(0.01))
 
 
 # Syncs and Announces of another domain. They are broadcast, to reach a port as those from its own switch would.
