@@ -11,8 +11,8 @@ function(copy_without file)
   file(WRITE ${TO}/${file} "${text}")
 endfunction()
 
-copy_without(schema.proto "(\n) +sint64 mean_skew = [0-9]+." "(\n) +uint64 bits_out = [0-9]+."
-             "(message LogEntry {[^}]*)bytes who = [0-9]+.")
+copy_without(schema.proto "(\n) +sint64 mean_skew = [0-9]+." "(\n) +uint64 bits_out = [0-9]+.")
+copy_without(request.proto "(message LogEntry {[^}]*)bytes who = [0-9]+.")
 copy_without(schema.cpp "(RouteStats,[^)]*),[ \n]+mean_skew" "(PortReport,[^)]*),[ \n]+bits_out"
              "(RequestLog::Entry,[^)]*),[ \n]+who")
 # The structs keep those members, which are then never sent or stored.

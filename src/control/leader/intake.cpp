@@ -296,15 +296,21 @@ Checked<> Intake::set_time(const Request& request, bool is_retry, Parts& parts, 
 Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
   const std::optional<ShowTime> time = receivers_.time().time_despite_slow_reports(now);
   std::map<Uid, Streams> wanted;
-  for (auto [uid, op] : parts) {
+  for (const auto& [uid, part] : parts) {
     const Mirror& mirror = receivers_.at(uid);
     if (!mirror.has_been_live()) {
       if (parts.size() == 1) continue;
-      if (needs_a_route(op) && (mirror.is_in_doubt() || !mirror.has_served()))
+      if (needs_a_route(part) && (mirror.is_in_doubt() || !mirror.has_served()))
         return reject(Refusal::none, "{} has not been heard, and may no longer have that route", mirror.device().name);
     }
+    // A draft costs as much as there are scenes, and the routes of a save have been checked already.
+    const Table& outlook = mirror.outlook();
+    if (part.has_save() && !outlook.has_rows(Table::Kind::kCue) &&
+        (outlook.share_count() < Table::kMostShares || outlook.share(part.save().scene())))
+      continue;
+    proto::Op op = part;
     if (time) op.set_accepted(media::sample_at(*time).n);
-    Table draft = mirror.outlook().draft();
+    Table draft = outlook.draft();
     foresee(draft, op);
     const proto::Receipt* receipt = draft.receipt(op.request(), op.digest());
     if (!receipt) return reject(Refusal::invalid, "no receiver could carry that out");

@@ -145,8 +145,7 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
     listed.held = listed.version;
     list_playing(receivers.plant(), mirror, lister, listed, now);
   } else {
-    const auto patches = [](const Mailbox::Entry& it) { return it.op.has_patch() || it.op.has_recall(); };
-    listed.may_lack_edits = lister.has_changes_under_way() || has_entry(mirror, patches);
+    listed.may_lack_edits = lister.has_changes_under_way() || mirror.mailbox().has_changes();
   }
   return listed;
 }

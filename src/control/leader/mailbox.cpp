@@ -12,6 +12,7 @@ Result<std::size_t> Mailbox::load(const Contents& store, LocalTime now) {
     if (!stored) return void(unsaved_.insert(number));
     is_understood &= is_valid(stored->op());
     numbers_[identity(stored->op())] = number;
+    if (stored->op().has_patch() || stored->op().has_recall()) changes_.insert(number);
     entries_[number] = {stored->op(), stored->admitted(), is_timed(stored->op()), true};
     if (!stored->op().has_accepted()) entries_[number].undated = now;
   });
@@ -26,6 +27,7 @@ const Mailbox::Entry* Mailbox::find(RequestKey request, std::uint64_t digest) co
 
 void Mailbox::push(Entry entry) {
   numbers_[identity(entry.op)] = end_;
+  if (entry.op.has_patch() || entry.op.has_recall()) changes_.insert(end_);
   // Any leader can tell from the mirror that a cue is to be closed.
   if (!entry.op.has_close()) unsaved_.insert(end_);
   entries_[end_++] = std::move(entry);
@@ -39,6 +41,7 @@ std::optional<std::uint64_t> Mailbox::number_of(RequestKey request, std::uint64_
 Mailbox::Entries::iterator Mailbox::erase(Entries::iterator entry) {
   numbers_.erase(identity(entry->second.op));
   if (!entry->second.op.has_close()) unsaved_.insert(entry->first);
+  changes_.erase(entry->first);
   return entries_.erase(entry);
 }
 

@@ -34,6 +34,8 @@ class Mailbox {
   Result<std::size_t> load(const Contents& store, LocalTime now);
 
   const Entries& entries() const { return entries_; }
+  /// Whether any entry is a patch or a recall, or was queued as one.
+  bool has_changes() const { return !changes_.empty(); }
   bool empty() const { return entries_.empty(); }
 
   /// Null if that request has no entry. The closing of its cue does not count as one.
@@ -72,6 +74,7 @@ class Mailbox {
   std::string prefix_;
   Entries entries_;
   std::map<std::pair<RequestKey, std::uint64_t>, std::uint64_t> numbers_;
+  std::set<std::uint64_t> changes_;
   std::uint64_t end_ = 1;  ///< the next entry's number
   std::uint64_t saving_end_ = 1;
   std::uint64_t saved_end_ = 1;

@@ -10,10 +10,8 @@ namespace {
 
 using proto::Receipt;
 
-/// For what no report prompts, such as a removed receiver that has gone.
-constexpr Duration kBetweenReviews = 500ms;
-/// The same for a request that waits only for receivers with no part, which may fall silent.
-constexpr Duration kBetweenLastReviews = 20ms;
+/// For what no report prompts: a receiver with no part that has fallen silent, or a removed one that has gone.
+constexpr Duration kBetweenReviews = 40ms;
 /// By then a new leader has heard a removed receiver that is still running.
 constexpr Duration kTimeToBeHeard = 3500ms;
 
@@ -68,7 +66,9 @@ Outcomes::Outcomes(Receivers& receivers, ShowLeader& show, std::vector<Event>& e
 
 std::size_t Outcomes::load(const Contents& store, LocalTime now) {
   opened_ = now_ = review_at_ = now;
-  return accepted_.load(store) + refused_.load(store);
+  const std::size_t damaged = accepted_.load(store) + refused_.load(store);
+  review_all();
+  return damaged;
 }
 
 // ---- Telling
@@ -138,7 +138,6 @@ Reply Outcomes::add(Entry entry, bool has_ticket, LocalTime now) {
   const Entry& added = log.add(std::move(entry));
   if (has_ticket) ticketed_.insert(key);
   stirred_.insert(key);
-  review_at_ = std::min(review_at_, now + kBetweenReviews);
   const Reply reply = tell(log, added, now);
   if (&log == &accepted_) events_.emplace_back(reply);
   return reply;
@@ -193,10 +192,12 @@ void Outcomes::on_live(const Mirror& mirror) {
       if (const Found found = find_open(key); found.entry)
         follow_list(key, found, mirror.table().receivers(*receipt), *receipt);
       take_receipt(key, mirror, *receipt);
+    } else if (const Found found = find_open(key); found.entry && !mirror.mailbox().find(key.first, key.second)) {
+      if (std::ranges::count(found.entry->receivers, mirror.device().uid) > 0) stirred_.insert(key);
     }
   }
   pass_on_withdrawals(mirror);
-  review_at_ = std::min(review_at_, now_ + 1ms);
+  if (!receivers_.unheard()) stirred_.merge(awaiting_all_);
 }
 
 void Outcomes::take_receipt(Key key, const Mirror& mirror, const Receipt& receipt) {
@@ -269,7 +270,11 @@ void Outcomes::disarm(const Mirror& mirror, RequestKey target) {
 
 void Outcomes::on_forgotten() {
   ticket_ = random_.next() | 1;
-  review_at_ = now_;
+  review_all();
+}
+
+void Outcomes::review_all() {
+  for (const Key& key : open_keys()) watched_.insert(key);
 }
 
 void Outcomes::on_moved(RequestKey request, std::uint64_t digest, media::SampleTime at) {
@@ -282,9 +287,8 @@ void Outcomes::on_moved(RequestKey request, std::uint64_t digest, media::SampleT
 LocalTime Outcomes::run(LocalTime now) {
   now_ = now;
   if (now >= review_at_) {
-    const std::vector<Key> keys = open_keys();
-    stirred_.insert(keys.begin(), keys.end());
-    review_at_ = keys.empty() ? LocalTime::never() : now + kBetweenReviews;
+    stirred_.merge(std::exchange(watched_, {}));
+    review_at_ = now + kBetweenReviews;
     if (const auto time = receivers_.time().show_time(now)) accepted_.date_patches(*time);
   }
   while (!stirred_.empty()) {
@@ -292,7 +296,7 @@ LocalTime Outcomes::run(LocalTime now) {
     review(key, now);
     stirred_.erase(key);
   }
-  return review_at_;
+  return watched_.empty() ? LocalTime::never() : review_at_;
 }
 
 void Outcomes::review(Key key, LocalTime now) {
@@ -303,14 +307,16 @@ void Outcomes::review(Key key, LocalTime now) {
   if (is_its && recorded->outcome != Outcome::pending) return on_recorded(key.first, key.second, *recorded);
   if (is_recorded(*found.entry)) {
     if (!recorded) give_up(found, kForgotten);
+    if (recorded) watched_.insert(key);
     return;
   }
   if (std::string lost = review_parts(key, found, now); !lost.empty()) return give_up(found, std::move(lost));
   const Entry& entry = *found.entry;
   if (entry.reply.outcome == Outcome::unavailable) found.edit().reply.outcome = Outcome::pending;
   if (std::ranges::count(entry.reply.receivers, Outcome::pending, &Progress::outcome) > 0) return;
-  if (entry.awaits_all && (receivers_.unheard() || awaits_witness(key, entry, now))) return;
-  conclude(key, found);
+  if (entry.awaits_all && receivers_.unheard()) return void(awaiting_all_.insert(key));
+  awaiting_all_.erase(key);
+  if (!entry.awaits_all || !awaits_witness(key, entry, now)) conclude(key, found);
 }
 
 /// Returns why the request cannot be answered until it is sent again, if that is so.
@@ -327,7 +333,9 @@ std::string Outcomes::review_parts(Key key, const Found& found, LocalTime now) {
     if (progress.outcome != Outcome::pending) continue;
 
     const bool is_near = mirror.link().reachable(now);
-    if (!receipt && !mirror.mailbox().find(key.first, key.second)) {
+    const bool is_missing = !receipt && !mirror.mailbox().find(key.first, key.second);
+    if ((is_missing || mirror.device().removed) && found.entry->reply.outcome == Outcome::pending) watched_.insert(key);
+    if (is_missing) {
       // The table that is about to be reported may have its receipt.
       if (mirror.is_live() || !is_near || found.entry->reply.outcome == Outcome::unavailable) lost = kForgotten;
     } else if (mirror.device().removed && !is_near && (mirror.is_live() || now - opened_ > kTimeToBeHeard)) {
@@ -353,7 +361,7 @@ bool Outcomes::awaits_witness(Key key, const Entry& entry, LocalTime now) {
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
     const bool has_entry = mirror.mailbox().find(key.first, key.second) != nullptr;
     if (has_entry && mirror.is_responsive(now)) {
-      review_at_ = std::min(review_at_, now + kBetweenLastReviews);
+      watched_.insert(key);
       return true;
     }
     is_queued |= has_entry;
@@ -377,6 +385,7 @@ void Outcomes::conclude(Key key, const Found& found) {
   }
   // No table has the outcome at a removed receiver, so the register must.
   const bool needs_register = std::ranges::count(reply.receivers, kRemoved, &Progress::reason) > 0;
+  if (needs_register) watched_.insert(key);
   if (needs_register && show_.applies().record(reply, key.second).outcome == Outcome::unavailable) return;
   Entry& entry = found.edit();
   if (!needs_register) entry.reply = std::move(reply);

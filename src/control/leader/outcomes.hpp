@@ -47,6 +47,8 @@ class Outcomes final : public Receivers::Listener {
   void on_forgotten() override;
   void on_moved(RequestKey request, std::uint64_t digest, media::SampleTime at) override;
 
+  /// Call it when the show has changed.
+  void review_all();
   LocalTime run(LocalTime now);
 
   bool has_unsaved() const { return accepted_.has_unsaved() || refused_.has_unsaved(); }
@@ -88,6 +90,8 @@ class Outcomes final : public Receivers::Listener {
   std::set<Key> ticketed_;  ///< the open requests that came with a ticket, whose clients have had no outcome yet
   std::map<RequestKey, proto::Op> withdrawals_;  ///< that tables had when they attached, by their targets
   std::set<Key> stirred_;
+  std::set<Key> watched_;       ///< these wait for something that no report tells of
+  std::set<Key> awaiting_all_;  ///< and these only for the last receiver to be heard
   LocalTime opened_;
   LocalTime now_;  ///< of the last turn
   LocalTime review_at_;

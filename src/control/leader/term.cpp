@@ -53,6 +53,7 @@ bool Term::has_requests() const {
 void Term::on_show_changed(bool is_from_nodes) {
   receivers_.follow(*show_.stored(), show_.is_founded(), is_from_nodes, now_);
   requests_.index_names();
+  outcomes_.review_all();
   events_.emplace_back(ShowChanged{show_.id().version});
 }
 

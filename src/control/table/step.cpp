@@ -14,7 +14,6 @@ namespace {
 using Kind = Table::Kind;
 using proto::Receipt;
 
-constexpr std::size_t kMostShares = 256;
 constexpr std::ptrdiff_t kMostCues = 256;
 
 bool is_imminent(const proto::Cue& cue) { return cue.fired() == 0 && !cue.scheduled(); }
@@ -207,8 +206,8 @@ Result<> check_unarmed(const Table& table, const std::string& scene) {
 Result<> save(Table& table, const proto::Op& op, Receipt& receipt) {
   const std::string& scene = op.save().scene();
   if (Result<> unarmed = check_unarmed(table, scene); !unarmed) return unarmed;
-  if (!table.share(scene) && table.shares().size() >= kMostShares)
-    return fail("{} is in {} scenes already: delete one", table.show().name(), kMostShares);
+  if (!table.share(scene) && table.share_count() >= Table::kMostShares)
+    return fail("{} is in {} scenes already: delete one", table.show().name(), Table::kMostShares);
 
   constexpr std::uint32_t kUnnamed = ~std::uint32_t{};
   Outputs outputs = outputs_for(table, op);

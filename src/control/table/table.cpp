@@ -177,6 +177,7 @@ Table Table::draft() const {
   Table copy;
   copy.head_ = head_;
   copy.rows_.insert(rows_.begin(), rows_.lower_bound({Kind::kReceivers, 0}));
+  copy.share_count_ = share_count_;
   copy.sources_ = sources_;
   copy.references_ = references_;
   for (const std::uint64_t id : open_) copy.set({Kind::kReceipt, id}, rows_.at({Kind::kReceipt, id}));
@@ -204,6 +205,7 @@ void Table::index(const Stored& stored, int step) {
   refer(Kind::kReceivers, row.receipt().receivers());
 
   auto& by_age = receipts_by_age_[row.receipt().result() == proto::Receipt::NO_PART ? 1 : 0];
+  if (row.has_share()) share_count_ += step;
   if (step < 0) {
     if (row.has_source()) sources_.erase(row.id());
     if (row.has_receipt()) open_.erase(row.id());

@@ -52,6 +52,7 @@ class Table {
   using Kind = proto::Row::KindCase;
   using Key = std::pair<Kind, std::uint64_t>;
 
+  static constexpr std::size_t kMostShares = 256;
   static constexpr std::size_t kMostReceipts = 4224;
 
   // ---- Reading. A pointer lasts until its row changes.
@@ -75,6 +76,7 @@ class Table {
   std::vector<const proto::Cue*> cues() const;
   const proto::Cue* cue(RequestKey request) const;
   std::vector<const proto::Share*> shares() const;
+  std::size_t share_count() const { return share_count_; }
   const proto::Share* share(std::string_view scene) const;
 
   /// The refusal of this id with these contents, or else the receipt that the id stands for, whatever its contents.
@@ -146,6 +148,7 @@ class Table {
   std::set<std::uint64_t> open_;
   /// By version and id. Those of requests in which it had no part are counted apart, so that they push no others out.
   std::array<std::set<std::pair<std::uint64_t, std::uint64_t>>, 2> receipts_by_age_;
+  std::size_t share_count_ = 0;
   std::set<Key> changed_;
   std::set<Key> unsaved_;
   std::set<Key> saving_;
