@@ -78,13 +78,13 @@ def test_a_box_gets_its_place_while_most_racks_are_off_if_the_crew_says_so(tmp_p
 
 
 def test_an_apply_that_waits_for_racks_says_what_to_do_and_that_works(tmp_path):
-    show = show_file(tmp_path)
+    show, swapped = show_file(tmp_path), tmp_path / "swapped.toml"
+    swapped.write_text(show.read_text().replace('"vocal", "keys", "drums"]', '"keys", "vocal", "drums"], was = ["main", "vocal", "keys", "drums"]'))
     with patchable(tmp_path, "--also", show) as (plant, api):
-        for rack in ["array", "wedge-2", "wedge-3", "thin"]:
-            plant.fault("power-off", f"node={rack}")
-        first = {"id": "first", "text": show.read_text()}
+        plant.fault("power-off", "node=wedge-3")
+        first = {"id": "first", "text": swapped.read_text()}
         eventually(lambda: "--switched-off" in api.send("PUT", "/show?wait_ms=0", first).json["reason"])
-        assert plant.ask("show", "apply", show, "--switched-off", "*").returncode == 0
+        assert plant.ask("show", "apply", swapped, "--switched-off", "*").returncode == 0
         eventually(lambda: api.get("/requests/first")["outcome"] == "acknowledged")
 
 

@@ -45,7 +45,7 @@ class Plant:
         for name in names:
             kept = self.hall.folder / name
             role, *options = {
-                "gm": ("grandmaster",),
+                "gm": ("grandmaster", "--disk", f"{kept}.disk"),
                 "control": ("controller", "--store", self.hall.folder / store, "--api", API),
                 "desk": ("device", "--disk", f"{kept}.disk"),
                 "amp": ("device", "--disk", f"{kept}.disk", "--listen", self.hall.folder),
@@ -144,14 +144,14 @@ def test_nodes_with_no_file_and_any_address_get_the_show_follow_an_edit_and_then
     assert plant.heard() == ["click"]
 
 
-def test_a_file_that_would_give_one_stream_the_uid_of_another_is_refused_with_its_fix(plant):
+def test_a_file_that_has_lost_its_was_changes_no_stream(plant):
     plant.start(SHOW, "gm", "control", "desk", "amp")
     plant.change("route", "add", "mix", "amp:1")
     reused = SHOW.replace('{ name = "mix",', '{ name = "mix", from = "desk", wav = "click.wav" }, { name = "support", was = "mix",')
     reused = reused.replace('stream = "mix"', 'stream = "support"')
     plant.change("show", "apply", plant.file(reused))
     done = plant.ask("show", "apply", plant.file(reused.replace(' was = "mix",', "")))
-    assert done.returncode != 0 and "write id = 0x" in done.stdout + done.stderr, done.stdout + done.stderr
+    assert done.returncode == 0 and "makes no change" in done.stdout + done.stderr, done.stdout + done.stderr
 
 
 def test_an_apply_removes_no_stream_that_an_unheard_receiver_may_play(plant):

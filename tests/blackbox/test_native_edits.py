@@ -30,7 +30,7 @@ class EditedPlant:
         self.noise = write_noise(hall.folder / "music.wav")
         self.show = self.write("show.toml", streams, routes, gear)
         self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
-        self.grandmaster = self.machines["gm"].start_node("grandmaster", self.show)
+        self.grandmaster = self.machines["gm"].start_node("grandmaster", self.show, "--disk", hall.folder / "gm.disk")
 
     def write(self, name, streams, routes, gear=GEAR):
         gear = self.hall.pace.show(gear.replace('"stage-box",', '"stage-box", outputs = 2,'))

@@ -208,6 +208,8 @@ bool Receivers::runs_the_show(const Mirror& mirror) const {
 std::optional<Result<>> Receivers::admit(const Mirror& mirror, const Mailbox::Entry& entry, LocalTime now) const {
   const Room room = room_for({{mirror.device().uid, mirror.streams_of(entry.op)}});
   const Mailbox::Entries& entries = mirror.mailbox().entries();
+  // The keepers may be about to show that a removed receiver has given up its room.
+  if (!room.known && !leaving_.empty() && now - opened_ < kTimeToBeHeard) return std::nullopt;
   // The entries before it may be about to make room.
   if (!room.known) return &entry == &entries.begin()->second ? std::optional(room.known) : std::nullopt;
   if (room.unheard) return room.unheard;

@@ -12,6 +12,10 @@ constexpr Duration kLongestJoin = 3s;
 
 constexpr char kOutOfReach[] = "it cannot be reached";
 
+std::string if_it_is_off(const proto::ApplyPart& part) {
+  return fmt::format("if it is off, run `corvane show apply FILE --switched-off {}`", part.name());
+}
+
 bool is_said_to_be_off(const proto::ShowReceipt& apply, const proto::ApplyPart& part, const Member* member) {
   const auto is_named = [&](const std::string& name) { return covers(apply.switched_off(), name); };
   return is_named(part.name()) || (member && (is_named(member->name) || std::ranges::any_of(member->boxes, is_named)));
@@ -38,7 +42,7 @@ std::string silence_waits_for(const proto::ShowReceipt& apply, const proto::Appl
   if (is_heard || (box && box->is_in_reach(facts.now))) return "it has not saved its removal yet";
   const PerLeg<std::uint64_t> cards{box ? box->report.red_card() : 0, box ? box->report.blue_card() : 0};
   if (is_said_to_be_off(apply, part, member) || outlet.has_stopped(part.receiver(), cards)) return {};
-  return "it cannot be reached, and plays on until it hears of its removal; if it is off, say so with --switched-off";
+  return "it may play on until it is reached; " + if_it_is_off(part);
 }
 
 std::string save_waits_for(const proto::ShowReceipt& apply, const proto::ApplyPart& part, const ApplyFacts& facts) {
@@ -47,7 +51,7 @@ std::string save_waits_for(const proto::ShowReceipt& apply, const proto::ApplyPa
     return {};
   if (box && box->is_in_reach(facts.now)) return "it has not saved it yet";
   if (is_said_to_be_off(apply, part, facts.boxes.member(part.receiver()))) return {};
-  return "it cannot be reached, and must learn that a name has a new meaning; if it is off, say so with --switched-off";
+  return "it must learn that a name has a new meaning; " + if_it_is_off(part);
 }
 
 std::string_view missing_legs(PerLeg<bool> arriving) {

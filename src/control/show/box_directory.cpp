@@ -72,10 +72,15 @@ bool BoxDirectory::has_heard_all() const {
          std::ranges::all_of(by_uid_, [&](const auto& each) { return each.second->removed || box_of(each.first); });
 }
 
+bool BoxDirectory::is_replaced(const Box& box) const {
+  const Member* former = box.member || box.runs().uid != show_.uid ? nullptr : member(box.report.node());
+  return former && !former->removed && std::ranges::count(former->former_names, box.report.box()) > 0;
+}
+
 std::vector<Stranger> BoxDirectory::strangers(LocalTime now) const {
   std::vector<Stranger> listed;
   for (const auto& [holder, box] : boxes_) {
-    if (!box.has_place() && box.is_in_reach(now))
+    if (!box.has_place() && box.is_in_reach(now) && !is_replaced(box))
       listed.push_back({box.report.box(), box.report.is_grandmaster(), now - box.heard});
   }
   std::ranges::sort(listed, {}, &Stranger::name);

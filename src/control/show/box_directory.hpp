@@ -64,6 +64,9 @@ class BoxDirectory {
     return (first_heard_ && now - *first_heard_ >= kListening) || has_heard_all();
   }
 
+  /// Whether the box still runs as a node whose place has been given to a spare.
+  bool is_replaced(const Box& box) const;
+
   std::vector<Stranger> strangers(LocalTime now) const;
 
  private:

@@ -99,7 +99,7 @@ bool Distributor::add_version(const Box& box, proto::ShowDirective& directive) c
   const proto::ShowReport& report = box.report;
   directive.set_replaces(box.runs().digest);
   if (!box.member) {
-    directive.set_release(box.runs().uid == show_.uid && box.runs().version > 0);
+    directive.set_release((box.runs().uid == show_.uid && box.runs().version > 0) || boxes_.is_replaced(box));
     return directive.release();
   }
   // Copies go first: a version of which no copy survived would leave an old store waiting for the crew.

@@ -231,10 +231,8 @@ void ShowLeader::note_troubles(const Box& box, LocalTime now) {
   const proto::ShowReport& report = box.report;
   TroubleLog& troubles = context_.troubles;
   if (!box.has_place()) {
-    const Member* former = boxes_.member(report.node());
-    if (!box.member && former && !former->removed && box.runs().uid == id().uid &&
-        relation(box.runs()) == Relation::behind && std::ranges::count(former->former_names, report.box()) > 0)
-      troubles.count(duplicate, former->uid, now,
+    if (boxes_.is_replaced(box) && relation(box.runs()) == Relation::behind)
+      troubles.count(duplicate, report.node(), now,
                      fmt::format("It is {}, which was replaced, and is now listed as a spare", report.box()));
     return;
   }
