@@ -19,6 +19,7 @@ m=audio 5004 RTP/AVP 96
 c=IN IP4 239.69.0.1/32
 a=rtpmap:96 L16/48000/2
 """
+WEDGES = "wedge-1", "wedge-2", "wedge-3"
 
 
 @pytest.fixture(scope="module")
@@ -28,12 +29,21 @@ def registries():
 
 
 @pytest.fixture(scope="module")
-def room(tmp_path_factory, registries):
+def running_room(tmp_path_factory, registries):
     folder = tmp_path_factory.mktemp("nmos")
     tokens = as_file(f"operator anna {OPERATOR}\nviewer producer {VIEWER}\n", folder / "tokens")
     urls = ",".join(registry.url for registry in registries)
     with patchable(folder, "--nmos", urls, "--tokens", tokens, token=OPERATOR) as (plant, api):
         yield plant, api, Client(api)
+
+
+@pytest.fixture
+def room(running_room):
+    """An output keeps its delay, so those of the last test are set back."""
+    api = running_room[1]
+    api.acknowledged(*(add("vocal", wedge, output, delay_samples=0) for wedge in WEDGES for output in range(1, 5)),
+                     *(remove(wedge, 1, channels=4) for wedge in WEDGES))
+    return running_room
 
 
 def outcome_of(api, response):
@@ -74,7 +84,7 @@ def test_an_activation_is_a_route_in_the_log_and_a_route_is_active(room):
     assert client.resource("receivers", "wedge-1:3")["subscription"] == {"sender_id": vocal, "active": True}
 
     assert outcome_of(api, client.patch("wedge-1:3", client.connection_to("main"))) == "acknowledged"
-    assert [route["delay_samples"] for route in api.get("/routes?receiver=wedge-1")["routes"]] == [480]
+    assert [route["delay_samples"] for route in api.get("/routes?receiver=wedge-1")["routes"]] == [480, 0]
     assert outcome_of(api, client.patch("wedge-1:3", {"master_enable": False, "activation": NOW})) == "acknowledged"
     eventually(lambda: playing(plant, "wedge-1") == set())
 
@@ -269,8 +279,8 @@ def test_a_split_route_that_is_moved_to_its_second_output_has_both_channels(room
     if disabled:
         assert outcome_of(api, client.patch("wedge-1:1", OFF)) == "acknowledged"
     assert outcome_of(api, client.patch("wedge-1:2", client.connection_to("keys"))) == "acknowledged"
-    last = api.get("/routes?receiver=wedge-1")["routes"][-1]
-    assert [last[key] for key in ("output", "first_channel", "channels", "delay_samples")] == [2, 1, 2, 480]
+    moved = api.get("/routes?receiver=wedge-1")["routes"][-2:]
+    assert [[it[key] for key in ("output", "first_channel", "channels", "delay_samples")] for it in moved] == [[2, 1, 1, 480], [3, 2, 1, 0]]
     api.acknowledged(remove("wedge-1", 1, channels=3))
 
 

@@ -23,8 +23,6 @@ CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 ON_THE_WALL_CLOCK = {
     "check-blames-an-ordered-native-handover",
     "lone-controller-lists-its-file",
-    "one-legged-foreign-route-needs-no-cable",
-    "restart-drops-a-same-stream-route-under-a-wide-add",
 }
 
 LONGEST_S = 150

@@ -1,0 +1,65 @@
+// Conditions on an edit: the sound systems at its ends, the version of its table, and the arrival of its stream.
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+class SoundSystems : public AtTheDesk {
+ protected:
+  SoundSystems() : AtTheDesk(plant()) {}
+
+  static Plant plant() {
+    Plant plant = small_plant(3);
+    plant.latency = 5ms;
+    plant.packet_time = 1ms;
+    for (Plant::Stream& stream : plant.streams) stream.audio_bytes = 300;
+    return plant;
+  }
+
+  void report(NodeId device, SoundSystem delays) {
+    model.node(device).agent->logbook().note_sound_system(delays);
+    model.run_for(1100ms);
+  }
+};
+
+TEST_F(SoundSystems, ARouteOrAnApplyIsRefusedIfItsTwoEndsTogetherLeaveNoTime) {
+  report(3, {.input = 3300us});
+  report(0, {.output = 2200us});
+  EXPECT_EQ(ask(add(1, 2, 1)).outcome, Outcome::acknowledged);
+  for (const Reply& reply : {ask(add(0, 2, 1)), ask(ApplyShow{.file = {1}}, 2s)}) {
+    EXPECT_EQ(reply.outcome, Outcome::refused);
+    EXPECT_THAT(reply.reason,
+                HasSubstr("latency of 5.0 ms: the sound systems take 3.3 ms coming in and 2.2 ms going out"));
+  }
+}
+
+TEST_F(AtTheDesk, ASwapBackWaitsForItsJoinOnlyWhileTheSwitchMayBeEndingTheLeave) {
+  for (const auto& [away, at_once] : {std::pair(1500ms, true), {2000ms, false}, {2500ms, true}}) {
+    ask(swap(0, 0, 1), away);
+    const Reply back = ask(swap(0, 0, 0), 35ms);
+    EXPECT_EQ(playing(0) == Feeds{stereo(0, 0)}, at_once) << away.count();
+    EXPECT_EQ(outcome_after(1s, back), Outcome::acknowledged);
+  }
+}
+
+TEST_F(AtTheDesk, AnEditForAVersionOfTheTableIsRefusedOnceTheRoutesHaveChanged) {
+  Edit edit = swap(0, 0, 1);
+  edit.if_version = desk().devices()[0].version;
+  ask(SaveScene{"no change"});
+  EXPECT_EQ(ask(edit).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(edit).refusal, Refusal::changed);
+}
+
+TEST_F(AtTheDesk, ARouteOfAWideAddsOwnStreamPlaysOnUnderItThroughARestart) {
+  ask(Patch{{{Verb::add, rack(0), 2, "mix-1", 0, 1}, {Verb::add, rack(0), 3, "mix-7", 0, 1}}});
+  const Feeds before = playing(0);
+  model.silent_streams = {7};
+  ask(add(0, 2, 7));
+  model.node(0).reboot();
+  model.controller().reboot();
+  model.run_for(2s);
+  EXPECT_EQ(playing(0), before);
+}
+
+}  // namespace
+}  // namespace corvane::control::test
