@@ -32,10 +32,12 @@ def plant(room):
 
 @pytest.fixture
 def api(room):
-    """Each test finds the wedges blank."""
+    """Each test finds the wedges blank, and without delays."""
     yield room[1]
     for receiver, output, _ in room[1].routes() - MAIN:
         room[1].acknowledged(remove(receiver, output))
+    room[1].acknowledged(*(add("vocal", wedge, output, delay_samples=0) for wedge in WEDGES for output in range(1, 9)),
+                         *(remove(wedge, 1, channels=8) for wedge in WEDGES))
 
 
 def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(plant, api):
@@ -87,6 +89,14 @@ def test_the_commands_add_swap_delay_and_remove_what_really_plays(plant, api):
     assert [(each["who"], each["what"].split()[0]) for each in entries] == [
         ("anna", verb) for verb in ("add", "swap", "set", "remove")
     ]
+
+
+def test_a_range_means_exactly_those_outputs_and_the_reply_names_them(plant, api):
+    api.acknowledged(add("keys", "wedge-1"))
+    assert "Outputs set: wedge-1:1-2\n" in plant.ask("route", "delay", "wedge-1:2", "48").stdout
+    assert "Outputs set: wedge-1:2\n" in plant.ask("route", "swap", "drums:3", "wedge-1:2-2").stdout
+    routes = api.get("/routes?receiver=wedge-1")["routes"]
+    assert [(it["stream"], it["first_channel"], it["channels"], it["delay_samples"]) for it in routes] == [("keys", 1, 1, 48), ("drums", 3, 1, 48)]
 
 
 def test_a_recalled_scene_switches_every_receiver_on_the_sample_that_was_asked_for(plant, api):

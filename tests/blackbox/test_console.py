@@ -96,7 +96,6 @@ def test_a_route_is_patched_by_keyboard_acknowledged_delayed_and_undone(plant, p
     eventually(lambda: wedge(plant) == set())
 
 
-@pytest.mark.xfail(strict=True, reason="a delay does not yet belong to its output")
 def test_repatching_a_crosspoint_keeps_each_outputs_delay(plant, page, url):
     api = Api(url, OPERATOR)
     api.acknowledged(*(add("vocal", "wedge", output=n, delay_samples=480 * n) for n in (1, 2)))
@@ -300,7 +299,6 @@ def test_a_recall_keeps_its_place_while_its_scene_is_being_read(plant, page, url
     eventually(lambda: wedge(plant) == set())
 
 
-@pytest.mark.xfail(strict=True, reason="a delay does not yet belong to its output")
 def test_a_repatch_keeps_a_delay_that_was_still_on_its_way(plant, page, url):
     api = Api(url, OPERATOR)
     api.acknowledged(add("main", "wedge"))

@@ -119,7 +119,6 @@ def changes_sent(page):
     return len(page.run("return window.sent"))
 
 
-@pytest.mark.xfail(strict=True, reason="the API takes no `channels` in a delay")
 def test_a_delay_for_one_output_of_a_route_moves_only_that_output(page, api):
     api.acknowledged(add("main", "wedge"))
     page.choose_crosspoint("main", "wedge")
@@ -132,7 +131,6 @@ def test_a_delay_for_one_output_of_a_route_moves_only_that_output(page, api):
     assert delays(api) == {1: 0, 2: 1399}
 
 
-@pytest.mark.xfail(strict=True, reason="a delay does not yet belong to its output")
 def test_an_output_keeps_its_delay_when_it_is_unpatched_and_patched_again(page, api):
     api.acknowledged(add("main", "wedge", delay_samples=12576))
     page.choose_crosspoint("main", "wedge")

@@ -306,3 +306,23 @@ def test_a_bad_sdp_or_sap_gets_a_clear_error_and_changes_nothing(hall):
     assert plant.ask("log").stdout == before
     hall.pace.sleep(1)
     assert_played(hall.pace, plant.heard()[:, :2], noise, seconds=1)
+
+
+def test_the_alarm_for_a_cut_cable_counts_a_foreign_route_with_one_leg(hall):
+    write_noise(hall.folder / "music.wav", width=2)
+    plant = Plant(hall)
+    plant.start()
+    plant.guest.start(sys.executable, "-c", RELAY)
+    sdp = sdp_by_hand("audio", "L16/48000/2", "239.69.0.1").replace("5004", "6000")
+    plant.patch("relayed", "amp:1", "--sdp", as_file(sdp, hall.folder / "relay.sdp"))
+
+    def fetch(path):
+        return json.loads(plant.machines["control"].run(sys.executable, "-c", FETCH, f"http://{API}/api/v1{path}").stdout or "{}")
+
+    def has_counted():
+        return any(route["counters"] and route["counters"]["red"]["received"] for route in fetch("/devices/amp").get("routes", []))
+
+    hall.pace.wait_for(has_counted, 5, lambda: fetch("/devices/amp"))
+    hall.ip("link set dev amp-red down")
+    hall.pace.wait_for(lambda: any(it["cause"] == "cable-cut" and it["routes"] == 1 for it in fetch("/status").get("alarms", [])),
+                       10, lambda: fetch("/status"))
