@@ -69,7 +69,10 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     const auto [place, is_new] = mirrors_.try_emplace(device.uid, device, life_, Random(random_.next()));
     Mirror& mirror = place->second;
     if (is_new) std::ignore = mirror.load(unclaimed_, now);
-    if (is_new || is_from_nodes) has_forgotten |= mirror.forget_all();
+    // An earlier life may have queued requests by another file, before it had founded any show.
+    const proto::ShowPart& queued = mirror.outlook().show();
+    const bool is_of_another_file = queued.id() == 0 && !queued.name().empty() && queued.birth() != device.birth;
+    if (is_new || is_from_nodes || is_of_another_file) has_forgotten |= mirror.forget_all();
     if (device.removed) leaving_.try_emplace(device.uid, mirror.streams());
     if (!device.removed) leaving_.erase(device.uid);
     mirror.follow(device);
