@@ -62,6 +62,8 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
   });
 }
 
+}  // namespace
+
 bool may_be_forgotten(const CheckContext& context, TrueTime said, TrueTime unsaid) {
   const auto meanwhile = [&](TrueTime loss) { return said <= loss && loss <= unsaid; };
   if (std::ranges::none_of(store_losses(context), meanwhile)) return false;
@@ -71,8 +73,6 @@ bool may_be_forgotten(const CheckContext& context, TrueTime said, TrueTime unsai
   }
   return false;
 }
-
-}  // namespace
 
 void judge_supersessions(CheckContext& context, const Rack& rack) {
   for (const Request& request : context.requests.all()) {
@@ -94,7 +94,11 @@ void judge_changes_of_mind(CheckContext& context) {
       const auto& [unsaid, after] = words[next];
       if (before.outcome == after.outcome) continue;
       // A request that is turned away may have other contents than the one with its id.
-      if ((before.order == 0 || after.order == 0) && (contents[id].size() != 1 || contents[id].contains(0))) continue;
+      const auto is_turned_away = [](const auto& it) {
+        return it.order == 0 || it.refusal == control::Refusal::id_reused;
+      };
+      if ((is_turned_away(before) || is_turned_away(after)) && (contents[id].size() != 1 || contents[id].contains(0)))
+        continue;
       if (may_be_forgotten(context, said, unsaid)) continue;
       const auto in_words = [](Outcome outcome) {
         const bool failed = outcome == Outcome::superseded || outcome == Outcome::refused;

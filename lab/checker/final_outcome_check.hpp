@@ -9,7 +9,10 @@ namespace corvane::checker {
 /// A patch or a recall is `superseded` at a receiver only if something may have overwritten it there, or lost it.
 void judge_supersessions(CheckContext& context, const Rack& rack);
 
-/// A last word stands, unless the store and a device that kept it have both come back old or empty.
+/// Whether the store and a device that keeps last words have both come back old or empty between those times.
+bool may_be_forgotten(const CheckContext& context, TrueTime said, TrueTime unsaid);
+
+/// A last word stands, unless it may have been forgotten.
 void judge_changes_of_mind(CheckContext& context);
 
 }  // namespace corvane::checker

@@ -86,7 +86,7 @@ std::optional<Edited> meaning_of(const CheckContext& context, const Request& req
 }  // namespace
 
 void reread_names(CheckContext& context) {
-  if (context.versions.empty()) return;
+  if (context.versions.empty() || !context.has_table_steps()) return;
   for (Request& request : context.requests.all()) {
     std::map<NodeId, std::vector<Edited>> meant;
     bool is_misread = false;

@@ -6,6 +6,7 @@
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
+#include "checker/reused_names.hpp"
 #include "checker/table_replay.hpp"
 #include "control/validate.hpp"
 
@@ -248,9 +249,9 @@ void PlayJudge::judge_silent_routes() {
     }
     const NodeId sender = context_.show.streams[stream].sender;
     // The crew may take a route away before the plant has ever had a time, or before its sender has had the stream.
-    Spans unready;
+    Spans unready = with_other_ids(context_, stream, sender, route.receiver);
     if (until < context_.history.end()) {
-      unready = racks_.at(route.receiver).without_time;
+      unready += racks_.at(route.receiver).without_time;
       if (racks_.contains(sender)) unready += racks_.at(sender).without_time;
       if (context_.not_in_show.contains(stream)) unready += context_.not_in_show.at(stream);
     }

@@ -60,7 +60,9 @@ Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender
   Spans times;
   for (const auto& [sending, sent] : spans_of(context.runs.at(sender))) {
     for (const auto& [playing, played] : spans_of(context.runs.at(receiver))) {
-      if (sent == played || !intersects(sending, playing)) continue;
+      // Even if both ends change at once, the packets that are on their way have the old id.
+      const Span on_the_way = between(start_of(sending), end_of(sending) + 1ms);
+      if (sent == played || !intersects(on_the_way, playing)) continue;
       const std::optional<std::uint64_t> birth = birth_under(context, sent, original);
       if (birth && birth == birth_under(context, played, original)) continue;
       // Within one line of versions, only what the crew asked for gives a stream another id.
@@ -69,7 +71,7 @@ Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender
                                 !is_born_again(context, played.version, sent.version, {true, original})) ||
                                (context.lineage.includes(played.version, sent.version) &&
                                 !is_born_again(context, sent.version, played.version, {true, original})));
-      if (!is_unasked) times += sending & playing;
+      if (!is_unasked) times += on_the_way & playing;
     }
   }
   // The receiver has the new id only once its table has taken the version in, and it has joined the stream.

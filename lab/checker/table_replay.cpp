@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "checker/final_outcome_check.hpp"
 #include "checker/limits.hpp"
 #include "checker/places.hpp"
 #include "checker/running_versions.hpp"
@@ -235,11 +236,28 @@ class Replay {
   TableStatePtr stepped(const Tenure& tenure, const TableStatePtr& state, const Request* request,
                         const TableChange& said) {
     TableSteps& steps = devices_.at(tenure.device).steps;
-    if (said.cause == TableCause::took) return request && said.done ? steps.take(state, *request, said) : state;
+    if (said.cause == TableCause::took)
+      return request && said.done && !was_over(*request, tenure.device) ? steps.take(state, *request, said) : state;
     if (said.cause == TableCause::folded) return steps.fold(state, said.key);
     if (said.cause == TableCause::fired) return fired(tenure, state, said.key, true);
-    const Lineage::Version* version = context_.lineage.find(said.key);
-    return version && version->led <= now_ ? steps.take_show(state, said) : state;
+    TableChange show = said;
+    // What a store queued before it had a show is of the file that it has founded since.
+    for (const Lineage::Version* first : context_.lineage.all()) {
+      if (said.key == 0 && first->ancestors.empty() && first->led_by && first->led <= now_) show.key = first->id;
+    }
+    const Lineage::Version* version = context_.lineage.find(show.key);
+    return version && version->led <= now_ ? steps.take_show(state, show) : state;
+  }
+
+  /// Whether an earlier try of a recall had been answered without this device. A late copy must not bring it in.
+  bool was_over(const Request& request, NodeId device) const {
+    if (request.head.deed != Deed::recall) return false;
+    const auto [first, end] = tries_.equal_range(request.head.request);
+    return std::any_of(first, end, [&](const auto& each) {
+      const Request& it = *each.second;
+      return it.closed < request.accepted && it.is_acknowledged() && !it.settled.contains(device) &&
+             !may_be_forgotten(context_, it.closed, now_);
+    });
   }
 
   /// With `is_said`, only if the cue's time has come, and no client has been told that it will never switch.

@@ -175,7 +175,9 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
 
 void TableSteps::note_removals(const TableState& state, const ShowChange& change, Effect& effect) {
   const auto is_removed = [&](const Feed& feed) { return change.removes_unasked(feed); };
-  std::ranges::copy_if(state.routes.feeds, std::inserter(effect.removed, effect.removed.end()), is_removed);
+  // A route that the crew has already asked to be rid of, at the earliest safe sample, needs no consent.
+  const Feeds wanted = state.model.live_patch(position_of(state, nullptr, std::nullopt));
+  std::ranges::copy_if(wanted, std::inserter(effect.removed, effect.removed.end()), is_removed);
   for (const auto& [scene, share] : state.model.scenes()) {
     if (std::ranges::none_of(share->feeds, is_removed)) continue;
     effect.cut_saves += share->saved_by ? number_of(TableCause::took, share->saved_by->head.request) : kEarlierRuns;

@@ -218,7 +218,7 @@ def test_a_packet_that_two_routes_share_may_be_reported_by_each_and_no_more(tmp_
     scenario = """duration = "8s"
         event = [{ at = "3s", do = "delay-route", node = "bar-amp", output = 1, delay_samples = 1 },
                  { at = "4s", do = "power-off", node = "foh-desk" },
-                 { at = "5s", do = "add-route", node = "bar-amp", output = 1, stream = "bar", in = "1s" }]"""
+                 { at = "5s", do = "add-route", node = "bar-amp", output = 1, stream = "bar", delay_samples = 0, in = "1s" }]"""
     run = rehearse(tmp_path, CLUB, scenario, "--sim")
     run.assert_holds("gaps")
     forged = Forgery(run, tmp_path)

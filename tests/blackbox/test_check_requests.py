@@ -45,6 +45,9 @@ def rename_request(forged, old, new):
         for record in forged.records(witness):
             if record[1] in ("request", "reply", "told") and record[2] == old:
                 record[2] = new
+    for step in forged.find("amp", "table-step") + forged.find("wedge", "table-step"):
+        if step[4] == old:
+            step[4] = new
 
 
 def forget_requests(forged, start, end):
@@ -134,12 +137,12 @@ def test_only_the_first_acknowledgement_of_a_withdrawal_says_who_was_late(tmp_pa
     assert ("nobody asked for" in forged.check().stdout) != first_names_it
 
 
-@pytest.mark.parametrize("disk", ["kept", "empty"])
-def test_an_acknowledged_patch_runs_again_only_if_its_receiver_has_lost_its_disk(tmp_path, disk):
-    forged = night(tmp_path, add(3, "click"), off(4, 0.1, "amp", f', disk = "{disk}"'), add(8, "dj"),
+@pytest.mark.parametrize("disk, at", [("kept", 9), ("empty", 4), ("empty", 9)])
+def test_an_acknowledged_patch_runs_again_only_if_its_receiver_has_lost_its_disk_with_the_store(tmp_path, disk, at):
+    forged = night(tmp_path, add(3, "click"), off(at, 0.1, "amp", f', disk = "{disk}"'), add(8, "dj"),
                    off(9, 0.1, "control", ', disk = "empty"'), add(12, "click"))
     rename_request(forged, id_at(forged, 12), id_at(forged, 3))
-    assert ("nobody asked for" in forged.check().stdout) == (disk == "kept")
+    assert ("nobody asked for" in forged.check().stdout) == ((disk, at) != ("empty", 9))
 
 
 def test_a_late_copy_of_a_recall_that_switches_a_receiver_which_has_joined_the_scene_since(tmp_path):

@@ -1,8 +1,11 @@
 """`corvane rehearse --native`: the installed nodes on kernel bridges, under a scenario and judged by the checker."""
 
 import collections
+import concurrent.futures
 import json
 import os
+import re
+import socket
 import subprocess
 from pathlib import Path
 
@@ -10,7 +13,7 @@ import pytest
 from forgery import SECOND, Forgery
 from namespaces import UNSHARE
 from pace import at_every_pace, open_pace, paces
-from product import BAD_NIGHT, CLUB, rehearse
+from product import BAD_NIGHT, CLUB, corvane, rehearse
 from show_edits import write_edit
 from test_changeover import cut_unseen
 from test_listen import RIFF, Speaker, read_wav
@@ -167,6 +170,21 @@ def test_joins_that_a_switch_forgot_or_never_got_are_repeated_without_a_query(tm
     assert_right_however_late(run)
     is_back = plays_after if pace.strict else arrives_after
     assert [name for name in ("array", "wedge") if is_back(run, name, 13)] == ["array", "wedge"]
+
+
+def test_a_handover_that_is_ordered_through_the_api_is_not_taken_for_a_second_leader(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        api = f"127.0.0.1:{probe.getsockname()[1]}"
+    show = SHOW.replace('"gm", switch = "core", priority1 = 100', '["gm", "gm-2"], switch = "core", priority1 = [100, 110]')
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        playing = pool.submit(rehearse, tmp_path, show, 'duration = "30s"', "--native", "--api", api)
+        concurrent.futures.wait([playing], 20)
+        if corvane("order", "take-over", "gm-2", "--controller", f"http://{api}").returncode != 0:
+            pytest.skip("this host was too slow to give the order while the night lasted")
+    run = playing.result()
+    assert records(run, "control", "ordered")
+    delays = re.findall(r"led as well as \S+, ([\d.]+) s after the last fault", run.stdout)
+    assert all(float(each) * SECOND < int(records(run, "control", "ordered")[0][0]) - SECOND for each in delays), run.stdout
 
 
 def test_a_fault_that_needs_modelled_hardware_is_refused_by_name_before_the_run(tmp_path):

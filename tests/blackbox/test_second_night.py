@@ -138,7 +138,8 @@ def test_a_night_is_judged_by_the_show_that_was_applied_the_night_before(tmp_pat
     assert saturday.code == 0, saturday.stdout
 
     evidence = Forgery(saturday, tmp_path)
-    evidence.find("conductor", "show-latency")[0][3] += 10**6
+    for witness in "conductor", "control":
+        evidence.find(witness, "show-latency")[0][3] += 10**6
     assert "took a latency that no show has" in evidence.check().stdout
 
 

@@ -57,6 +57,11 @@ def test_every_store_opens_again_after_switches_are_moved_changed_and_removed(fi
     assert_all_hold(first, seeds, "--recabling", voters=())
 
 
+def test_a_night_of_hundreds_of_requests_in_doubt_is_played_and_judged_in_seconds_of_processor_time():
+    command = ["prlimit", "--cpu=60", SWARM, "--edits", "--stores", "--copies", "--first=88100153", "--seeds=1"]
+    assert subprocess.run(command).returncode == 0
+
+
 def test_requests_end_at_a_removed_box_whose_key_has_been_retired():
     assert_all_hold(1_300_500_075, 1, "--edits", "--keys", voters=())
 
