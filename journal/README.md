@@ -43,6 +43,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [routes](routes.md) | Whole tables, versioned by show time, in the store first and then on the receiver's disk. |
 | [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
 | [retries](retries.md) | Both disks remember a receiver's last 4,096 requests, in pages that are sent once. |
+| [migration](migration.md) | Format 3 is converted once, where a disk or a store is opened. |
 | [controller-store](controller-store.md) | SQLite's write-ahead log for one controller, and a fenced log in etcd for several. |
 | [armed-changes](armed-changes.md) | An armed change can be withdrawn, and is `superseded` only once no receiver can switch. |
 | [api](api.md) | The server has its own thread, and a standby redirects. |
@@ -99,6 +100,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 
 | | What was decided |
 |---|---|
+| [checker-model](checker-model.md) | One sequential model, in the order that each receiver gives, replaces a search of all orders. |
 | [evidence](evidence.md) | Every packet is recorded, as text, with like packets joined in runs. |
 | [show-evidence](show-evidence.md) | Native nodes keep rotating records, and a second checker accuses only on what is certain without true time. |
 | [foreign-switches](foreign-switches.md) | A show need not describe its switches. Alarms then name hosts and no cable, and a clock that can never lock gives a note. |
@@ -325,16 +327,16 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-check-blames-a-swap-with-a-spare](bug-check-blames-a-swap-with-a-spare.md) | The checker blamed a file that swapped a spare with another node's first box |
 | [bug-check-blames-an-older-disks-routes](bug-check-blames-an-older-disks-routes.md) | The checker blamed the routes of an older disk that no controller could reach |
 | [bug-check-blames-an-ordered-native-handover](bug-check-blames-an-ordered-native-handover.md) | The checker blames a handover that was ordered in a native rehearsal |
-| [bug-check-blames-the-night-after-a-swap-of-boxes](bug-check-blames-the-night-after-a-swap-of-boxes.md) | The checker blames the night after two boxes changed places (open) |
+| [bug-check-blames-the-night-after-a-swap-of-boxes](bug-check-blames-the-night-after-a-swap-of-boxes.md) | The checker blames the night after two boxes changed places |
 | [bug-check-excuses-a-box-that-leaves](bug-check-excuses-a-box-that-leaves.md) | `check` excused a box that gave up its place unasked |
 | [bug-check-false-alarms](bug-check-false-alarms.md) | `corvane check` broke promises on right nights |
 | [bug-check-forgets-a-second-leader-at-a-fault](bug-check-forgets-a-second-leader-at-a-fault.md) | The checker forgets a second leader if any fault comes while it leads |
 | [bug-check-ignores-the-time-of-a-kept-cue](bug-check-ignores-the-time-of-a-kept-cue.md) | On a second night, `check` demanded nothing of an output with an armed change |
-| [bug-check-is-slow-over-many-requests-in-doubt](bug-check-is-slow-over-many-requests-in-doubt.md) | The checker takes minutes over a night with many requests in doubt (open) |
+| [bug-check-is-slow-over-many-requests-in-doubt](bug-check-is-slow-over-many-requests-in-doubt.md) | The checker takes minutes over a night with many requests in doubt |
 | [bug-check-lets-a-displaced-box-play-all-night](bug-check-lets-a-displaced-box-play-all-night.md) | The checker let a displaced box play on all night |
 | [bug-check-lets-a-moved-box-forget-with-the-store](bug-check-lets-a-moved-box-forget-with-the-store.md) | The checker let a moved box forget its routes with the store |
-| [bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending](bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending.md) | The checker owed moved boxes nothing while the apply was pending (partly open) |
-| [bug-check-owes-nothing-to-a-spare-that-is-carried-home](bug-check-owes-nothing-to-a-spare-that-is-carried-home.md) | The checker owes nothing to a spare that is carried to its place's own cables (open) |
+| [bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending](bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending.md) | The checker owed moved boxes nothing while the apply was pending |
+| [bug-check-owes-nothing-to-a-spare-that-is-carried-home](bug-check-owes-nothing-to-a-spare-that-is-carried-home.md) | The checker owes nothing to a spare that is carried to its place's own cables |
 | [bug-check-owes-swapped-boxes-nothing](bug-check-owes-swapped-boxes-nothing.md) | The checker owes two boxes nothing once they have changed places |
 | [bug-check-passes-a-forced-time](bug-check-passes-a-forced-time.md) | `corvane check` passed a plant that a grandmaster had left unlocked all night |
 | [bug-check-passes-requests-out-of-turn](bug-check-passes-requests-out-of-turn.md) | `corvane check` passed requests that were taken out of turn, taken twice, or read by the wrong names |

@@ -12,4 +12,6 @@ and a patch no longer copies the scenes. The check now ends after 170 s of CPU, 
 
 Replaying only from the first step that has changed was not built, as it could alter verdicts: retried saves, recalls and edits near an armed change all read what has been allowed up to the present turn.
 
-**Open.** The case is `check-is-slow-over-many-requests-in-doubt`. It keeps the night's evidence, since any change to the plant gives that seed another night.
+**At first left open.** The case was `check-is-slow-over-many-requests-in-doubt`. It keeps the night's evidence, since any change to the plant gives that seed another night.
+
+**Mended** by [the sequential model](checker-model.md). The test is in `test_swarm.py`.

@@ -13,4 +13,6 @@
 **Test.** `test_a_moved_box_is_owed_its_routes_while_the_apply_waits_for_another_device`.
 
 **Open.** A spare on its node's own cables is still owed nothing under a pending apply. Nor is a moved box that was out of touch in those 3 s, or whose store is lost later.
-The case is `check-owes-a-spare-nothing-under-a-pending-apply`. Reading the box's own `place` records has not been tried.
+The case was `check-owes-a-spare-nothing-under-a-pending-apply`. Reading the box's own `place` records has not been tried.
+
+**Mended** by [the sequential model](checker-model.md). The test is in `test_check_places.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** `follow_box` asks whose cables a box is on only at a version's first moment.
 
-**Open.** The case is `check-owes-nothing-to-a-spare-that-is-carried-home`. No fix was built. It could ask for each life, as `stays_of` does.
+**At first left open.** The case was `check-owes-nothing-to-a-spare-that-is-carried-home`. No fix was built. It could ask for each life, as `stays_of` does.
+
+**Mended** by [the sequential model](checker-model.md). The test is in `test_check_places.py`.

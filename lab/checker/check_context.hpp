@@ -133,7 +133,9 @@ struct CheckContext {
   std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked
   std::vector<std::vector<Join>> joins_of_all;  ///< by receiver: when it had all its streams to join, lives first
   std::map<std::pair<StreamId, NodeId>, std::vector<Join>> joins;  ///< by the stream's original form
-  std::map<StreamId, media::Format> foreign;                       ///< as their receivers described them
+  /// When a receiver's table had yet to take in a version that ended a stream's id.
+  std::map<std::pair<StreamId, NodeId>, Spans> old_ids;
+  std::map<StreamId, media::Format> foreign;  ///< as their receivers described them
 };
 
 /// Raises `worst` to `value`.

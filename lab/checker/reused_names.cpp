@@ -57,7 +57,8 @@ Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender
   if (media::is_foreign(stream) || context.versions.empty()) return {};
   if (!context.has_table_steps()) return context.uninformed.at(sender) + context.uninformed.at(receiver);
   const StreamId original = context.versions.original_of(stream);
-  Spans times;
+  const auto old = context.old_ids.find({original, receiver});
+  Spans times = old == context.old_ids.end() ? Spans{} : old->second;
   for (const auto& [sending, sent] : spans_of(context.runs.at(sender))) {
     for (const auto& [playing, played] : spans_of(context.runs.at(receiver))) {
       // Even if both ends change at once, the packets that are on their way have the old id.

@@ -445,6 +445,10 @@ class Replay {
       for (const Feed& feed : next->routes.feeds) {
         if (change.alters(feed.stream)) note_join(tenure, feed.stream, from);
       }
+      for (const auto& [stream, form] : context_.versions.at(last->show).streams) {
+        if (change.channels_left(stream) == 0 || is_born_again(context_, last->version, next->version, {true, stream}))
+          context_.old_ids[{stream, tenure.cables}] += between(from, switched(tenure.cables, now_));
+      }
     }
     tenure.owed = next;
   }
