@@ -79,6 +79,21 @@ TrueTime surely_told(const CheckContext& context, const Request& apply, const Sp
                     TrueTime::never());
 }
 
+/// Whether `apply` or a version before it has had the name of the node's own box. An apply that adds a node under
+/// a new name takes in no box for its `was`.
+bool knows_the_box(const CheckContext& context, const Request& apply, NodeId node) {
+  const auto said = context.said_runs.find(node);
+  if (said == context.said_runs.end() || context.versions.at(evidence::kFirstShow).nodes.contains(node)) return true;
+  return std::ranges::any_of(context.lineage.all(), [&](const Lineage::Version* it) {
+    const ShowVersion& show = context.versions.at(it->show);
+    const auto is_named = [&](const auto& word) {
+      return word.second.box == show.node_names.at(node) || word.second.box == show.nodes.at(node).name;
+    };
+    return context.lineage.includes(apply.version, it->id) && show.nodes.contains(node) &&
+           std::ranges::any_of(said->second, is_named);
+  });
+}
+
 /// As surely_applied(), but for the box on the node's cables, whatever place it has.
 TrueTime surely_applied_on(const CheckContext& context, const Request& apply, NodeId cables) {
   if (!took_effect(apply)) return TrueTime::never();
@@ -261,7 +276,7 @@ TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeI
       life ? context.versions.boot_at(node, start_of(history.lives[*life])) : evidence::BootsWith{};
   const bool is_unknown =
       boot.kind == BootKind::spare && version.nodes.contains(node) && version.nodes.at(node).name != boot.key;
-  return is_unknown ? TrueTime::never() : told;
+  return is_unknown || !knows_the_box(context, apply, node) ? TrueTime::never() : told;
 }
 
 std::vector<const ShowVersion*> versions_during(const CheckContext& context, NodeId node, Span span) {
