@@ -33,6 +33,7 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, show::Show show, sho
   options.threads = arguments.threads;
   options.window = arguments.window_us * 1us;
   if (arguments.sim) return worlds::simulate(show, scenario, options);
+  worlds::take_kept_uids(show, arguments.disks, options.keys);
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
   if (!arguments.native)

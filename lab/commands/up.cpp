@@ -68,6 +68,7 @@ void announce(const Arguments& arguments, const show::Show& show, const rig::Set
 Result<worlds::RunOutcome> run(const Arguments& arguments, show::Show show, show::Scenario scenario,
                                worlds::RunOptions options, rig::Settings settings) {
   settings.rehearsal = false;
+  worlds::take_kept_uids(show, arguments.disks, options.keys);
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
   worlds::allow_for_moved_nodes(show, scenario, options.disks, options.kept_store(), options.keys);

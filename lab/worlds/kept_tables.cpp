@@ -13,6 +13,8 @@
 #include "migration/convert.hpp"
 #include "nodes/managed_host.hpp"
 #include "show/document.hpp"
+#include "show/identity.hpp"
+#include "show/tree.hpp"
 #include "worlds/show_records.hpp"
 
 namespace corvane::worlds {
@@ -140,6 +142,26 @@ void write_kept_tables(const show::Show& hardware, const std::filesystem::path& 
     if (mirror.show().id() != 0 && (!own || control::compare(mirror.stamp(), own->stamp()) > 0))
       write_table(id, mirror, true, numbers, evidence);
   }
+}
+
+void take_kept_uids(show::Show& file, const std::filesystem::path& disks, const control::Keyring& keys) {
+  if (disks.empty() || file.any_address) return;
+  const KeptShows found = find_kept_shows(file, disks, {}, keys);
+  if (!found.whole.contains(found.winner())) return;
+  const Result<show::Show> kept = show::from_document(control::bytes_in(found.whole.at(found.winner()).document()));
+  if (!kept) return;
+  std::vector<show::Node> nodes = file.nodes;
+  std::set<Uid> uids;
+  for (show::Node& node : nodes) {
+    const std::optional<NodeId> named = find_node(*kept, node.name);
+    const show::Node* same = named ? &kept->nodes[*named] : nullptr;
+    if (same && same->role == show::Role::device && node.role == same->role &&
+        (node.was.empty() || node.was == same->was))
+      node.uid = same->uid;
+    if (!uids.insert(node.uid).second) return;
+  }
+  file.nodes = std::move(nodes);
+  assign_identities(file);
 }
 
 void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const std::filesystem::path& disks,

@@ -16,6 +16,10 @@ namespace corvane::worlds {
 void write_kept_tables(const show::Show& hardware, const std::filesystem::path& disks, const Contents& store,
                        evidence::Sink& evidence);
 
+/// A file that has lost its `was` lines gives its nodes other uids than the show on the disks. This gives them those
+/// of that show, so that each box starts on its own disk and cables.
+void take_kept_uids(show::Show& file, const std::filesystem::path& disks, const control::Keyring& keys);
+
 /// A rig's addresses follow from its file's order. This leaves them open if a show in `store` or on the disks has a
 /// node elsewhere, or left them open itself.
 void allow_for_moved_nodes(show::Show& hardware, show::Scenario& scenario, const std::filesystem::path& disks,

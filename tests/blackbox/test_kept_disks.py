@@ -88,7 +88,6 @@ def renumbered(folder, was):
     return as_file(show_file(folder).read_text().replace("device = [", "device = [" + racks), folder / f"{len(was)}.toml")
 
 
-@pytest.mark.xfail(reason="an open bug: the rig knows its nodes by the file's uids, and not by the stored show's", strict=True)
 def test_racks_that_were_renumbered_play_tomorrow_though_the_file_has_lost_its_was_lines(tmp_path):
     whole, tidied, disks = renumbered(tmp_path, 'was = ["amp-1", "amp-2"],'), renumbered(tmp_path, ""), ("--disks", tmp_path / "disks")
     night(whole, disks, ("route", "add", "keys", "amp-2"), ("route", "add", "keys", "amp-3"))
@@ -98,7 +97,6 @@ def test_racks_that_were_renumbered_play_tomorrow_though_the_file_has_lost_its_w
         assert "3 routes, 3 acknowledged" in plant.ask("route", "list").stdout
 
 
-@pytest.mark.xfail(reason="an open bug: the rig knows its nodes by the file's uids, and not by the stored show's", strict=True)
 def test_so_do_racks_that_once_ran_under_their_first_names(tmp_path):
     whole, tidied, disks = renumbered(tmp_path, 'was = ["amp-1", "amp-2"],'), renumbered(tmp_path, ""), ("--disks", tmp_path / "disks")
     first = as_file(tidied.read_text().replace('["amp-2", "amp-3"]', '["amp-1", "amp-2"]'), tmp_path / "first.toml")
@@ -127,7 +125,6 @@ def test_nodes_that_swap_their_names_keep_their_own_disks(tmp_path):
     assert [(disks / f"{name}.disk.note").read_text().strip() for name in "ab"] == ["a", "b"]
 
 
-@pytest.mark.xfail(reason="an open bug: it starts on the removed rack's disk, and so stays removed", strict=True)
 def test_a_rack_that_was_renamed_twice_to_a_removed_racks_name_plays_tomorrow(tmp_path):
     show, disks = show_file(tmp_path), ("--disks", tmp_path / "disks")
     rack = lambda names: show.read_text().replace("device = [", f'device = [{{ {names}, kind = "amplifier", switch = "core", outputs = 2 }},')
