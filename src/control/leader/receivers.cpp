@@ -182,6 +182,8 @@ void Receivers::queue_version(Mirror& mirror, LocalTime now) {
     return;
   Streams streams;
   for (const auto& [key, source] : outlook.sources()) streams.insert(key);
+  // The version may be taken in before a cue fires which, in the outlook, has replaced these already.
+  for (const auto& [number, entry] : mirror.mailbox().entries()) streams.merge(mirror.streams_of(entry.op));
   proto::Op op;
   set_show(op, show_.digest, show_.version, plant_, mirror.device(), streams);
   if (!has_run(outlook, op)) enqueue(mirror.device().uid, std::move(op), true, now);
