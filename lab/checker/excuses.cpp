@@ -179,6 +179,8 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery, NodeId sender)
       paths.legs[leg].blocked = blocked(context_, paths.legs[leg].hops, traffic);
   }
   paths.end_outages = context_.history.node(sender).not_in_show + outages_of(context_, delivery.receiver);
+  // Packets are tagged under the show's keys.
+  for (const NodeId end : {sender, delivery.receiver}) paths.end_outages += context_.history.node(end).without_keys;
   paths.end_outages += times_not_sent(context_, delivery.stream, sender);
   paths.end_outages += with_other_ids(context_, delivery.stream, sender, delivery.receiver);
   return paths;

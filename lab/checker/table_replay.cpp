@@ -174,9 +174,9 @@ class Replay {
       tenure->replaced = device.latest->replaced;
       if (run.version != 0 && context_.lineage.includes(run.version, context_.lineage.latest_at(now_)))
         device.latest = tenure;
-      // It has no table of its new place until it has attached.
+      // It starts again as another node, and has no table of its new place until it has attached.
       const Spans& apart = racks_.at(cables).expected.unconfirmable();
-      const Span waiting = between(start_of(time), first_clear(apart, now_, kCatchingUp));
+      const Span waiting = between(start_of(time), first_clear(apart, now_ + kStartUp, kCatchingUp));
       beside_tenures_[cables].push_back({waiting, {}});
       context_.joins_of_all[cables].push_back({waiting});
     }
@@ -301,13 +301,24 @@ class Replay {
     }
   }
 
+  /// A recall leaves out a receiver that has yet to take an earlier request which ends its part in the scene.
+  bool is_being_dropped(const Tenure& tenure, const Request& recall) {
+    if (recall.head.deed != Deed::recall || recall.settled.contains(tenure.device)) return false;
+    return std::ranges::any_of(context_.requests.all(), [&](const Request& it) {
+      const bool is_save = it.head.deed == Deed::save_live || it.head.deed == Deed::save_routes;
+      return it.head.scene == recall.head.scene && it.accepted <= recall.accepted && it.closed > recall.accepted &&
+             (it.head.deed == Deed::forget || (is_save && !names_receiver(context_, it, tenure.device))) &&
+             !devices_.at(tenure.device).steps.has(*tenure.owed, TableCause::took, it.head.request);
+    });
+  }
+
   void make(Tenure& tenure, const Step& step, bool fires) {
     Device& device = devices_.at(tenure.device);
     const Request& request = *step.request;
     TableStatePtr state = tenure.owed;
     if (request.is_apply()) {
       state = device.steps.take_show(state, {.key = request.version});
-    } else if (device.steps.has_a_part(*state, request)) {
+    } else if (device.steps.has_a_part(*state, request) && !is_being_dropped(tenure, request)) {
       state = device.steps.take(state, request, {.cue = request.reply.stamp});
     }
     if (fires) state = fired(tenure, state, request.head.request, false);
