@@ -57,10 +57,13 @@ Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender
   if (media::is_foreign(stream) || context.versions.empty()) return {};
   if (!context.has_table_steps()) return context.uninformed.at(sender) + context.uninformed.at(receiver);
   const StreamId original = context.versions.original_of(stream);
-  Spans times;
+  const auto old = context.old_ids.find({original, receiver});
+  Spans times = old == context.old_ids.end() ? Spans{} : old->second;
   for (const auto& [sending, sent] : spans_of(context.runs.at(sender))) {
     for (const auto& [playing, played] : spans_of(context.runs.at(receiver))) {
-      if (sent == played || !intersects(sending, playing)) continue;
+      // Even if both ends change at once, the packets that are on their way have the old id.
+      const Span on_the_way = between(start_of(sending), end_of(sending) + 1ms);
+      if (sent == played || !intersects(on_the_way, playing)) continue;
       const std::optional<std::uint64_t> birth = birth_under(context, sent, original);
       if (birth && birth == birth_under(context, played, original)) continue;
       // Within one line of versions, only what the crew asked for gives a stream another id.
@@ -69,7 +72,7 @@ Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender
                                 !is_born_again(context, played.version, sent.version, {true, original})) ||
                                (context.lineage.includes(played.version, sent.version) &&
                                 !is_born_again(context, sent.version, played.version, {true, original})));
-      if (!is_unasked) times += sending & playing;
+      if (!is_unasked) times += on_the_way & playing;
     }
   }
   // The receiver has the new id only once its table has taken the version in, and it has joined the stream.

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "checker/final_outcome_check.hpp"
 #include "checker/limits.hpp"
 #include "checker/places.hpp"
 #include "checker/running_versions.hpp"
@@ -173,9 +174,9 @@ class Replay {
       tenure->replaced = device.latest->replaced;
       if (run.version != 0 && context_.lineage.includes(run.version, context_.lineage.latest_at(now_)))
         device.latest = tenure;
-      // It has no table of its new place until it has attached.
+      // It starts again as another node, and has no table of its new place until it has attached.
       const Spans& apart = racks_.at(cables).expected.unconfirmable();
-      const Span waiting = between(start_of(time), first_clear(apart, now_, kCatchingUp));
+      const Span waiting = between(start_of(time), first_clear(apart, now_ + kStartUp, kCatchingUp));
       beside_tenures_[cables].push_back({waiting, {}});
       context_.joins_of_all[cables].push_back({waiting});
     }
@@ -235,11 +236,28 @@ class Replay {
   TableStatePtr stepped(const Tenure& tenure, const TableStatePtr& state, const Request* request,
                         const TableChange& said) {
     TableSteps& steps = devices_.at(tenure.device).steps;
-    if (said.cause == TableCause::took) return request && said.done ? steps.take(state, *request, said) : state;
+    if (said.cause == TableCause::took)
+      return request && said.done && !was_over(*request, tenure.device) ? steps.take(state, *request, said) : state;
     if (said.cause == TableCause::folded) return steps.fold(state, said.key);
     if (said.cause == TableCause::fired) return fired(tenure, state, said.key, true);
-    const Lineage::Version* version = context_.lineage.find(said.key);
-    return version && version->led <= now_ ? steps.take_show(state, said) : state;
+    TableChange show = said;
+    // What a store queued before it had a show is of the file that it has founded since.
+    for (const Lineage::Version* first : context_.lineage.all()) {
+      if (said.key == 0 && first->ancestors.empty() && first->led_by && first->led <= now_) show.key = first->id;
+    }
+    const Lineage::Version* version = context_.lineage.find(show.key);
+    return version && version->led <= now_ ? steps.take_show(state, show) : state;
+  }
+
+  /// Whether an earlier try of a recall had been answered without this device. A late copy must not bring it in.
+  bool was_over(const Request& request, NodeId device) const {
+    if (request.head.deed != Deed::recall) return false;
+    const auto [first, end] = tries_.equal_range(request.head.request);
+    return std::any_of(first, end, [&](const auto& each) {
+      const Request& it = *each.second;
+      return it.closed < request.accepted && it.is_acknowledged() && !it.settled.contains(device) &&
+             !may_be_forgotten(context_, it.closed, now_);
+    });
   }
 
   /// With `is_said`, only if the cue's time has come, and no client has been told that it will never switch.
@@ -283,13 +301,24 @@ class Replay {
     }
   }
 
+  /// A recall leaves out a receiver that has yet to take an earlier request which ends its part in the scene.
+  bool is_being_dropped(const Tenure& tenure, const Request& recall) {
+    if (recall.head.deed != Deed::recall || recall.settled.contains(tenure.device)) return false;
+    return std::ranges::any_of(context_.requests.all(), [&](const Request& it) {
+      const bool is_save = it.head.deed == Deed::save_live || it.head.deed == Deed::save_routes;
+      return it.head.scene == recall.head.scene && it.accepted <= recall.accepted && it.closed > recall.accepted &&
+             (it.head.deed == Deed::forget || (is_save && !names_receiver(context_, it, tenure.device))) &&
+             !devices_.at(tenure.device).steps.has(*tenure.owed, TableCause::took, it.head.request);
+    });
+  }
+
   void make(Tenure& tenure, const Step& step, bool fires) {
     Device& device = devices_.at(tenure.device);
     const Request& request = *step.request;
     TableStatePtr state = tenure.owed;
     if (request.is_apply()) {
       state = device.steps.take_show(state, {.key = request.version});
-    } else if (device.steps.has_a_part(*state, request)) {
+    } else if (device.steps.has_a_part(*state, request) && !is_being_dropped(tenure, request)) {
       state = device.steps.take(state, request, {.cue = request.reply.stamp});
     }
     if (fires) state = fired(tenure, state, request.head.request, false);
@@ -426,6 +455,10 @@ class Replay {
       const ShowChange change(context_.versions, last->show, next->show, tenure.device);
       for (const Feed& feed : next->routes.feeds) {
         if (change.alters(feed.stream)) note_join(tenure, feed.stream, from);
+      }
+      for (const auto& [stream, form] : context_.versions.at(last->show).streams) {
+        if (change.channels_left(stream) == 0 || is_born_again(context_, last->version, next->version, {true, stream}))
+          context_.old_ids[{stream, tenure.cables}] += between(from, switched(tenure.cables, now_));
       }
     }
     tenure.owed = next;

@@ -69,7 +69,10 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     const auto [place, is_new] = mirrors_.try_emplace(device.uid, device, life_, Random(random_.next()));
     Mirror& mirror = place->second;
     if (is_new) std::ignore = mirror.load(unclaimed_, now);
-    if (is_new || is_from_nodes) has_forgotten |= mirror.forget_all();
+    // An earlier life may have queued requests by another file, before it had founded any show.
+    const proto::ShowPart& queued = mirror.outlook().show();
+    const bool is_of_another_file = queued.id() == 0 && !queued.name().empty() && queued.birth() != device.birth;
+    if (is_new || is_from_nodes || is_of_another_file) has_forgotten |= mirror.forget_all();
     if (device.removed) leaving_.try_emplace(device.uid, mirror.streams());
     if (!device.removed) leaving_.erase(device.uid);
     mirror.follow(device);
@@ -179,6 +182,8 @@ void Receivers::queue_version(Mirror& mirror, LocalTime now) {
     return;
   Streams streams;
   for (const auto& [key, source] : outlook.sources()) streams.insert(key);
+  // The version may be taken in before a cue fires which, in the outlook, has replaced these already.
+  for (const auto& [number, entry] : mirror.mailbox().entries()) streams.merge(mirror.streams_of(entry.op));
   proto::Op op;
   set_show(op, show_.digest, show_.version, plant_, mirror.device(), streams);
   if (!has_run(outlook, op)) enqueue(mirror.device().uid, std::move(op), true, now);
@@ -208,6 +213,8 @@ bool Receivers::runs_the_show(const Mirror& mirror) const {
 std::optional<Result<>> Receivers::admit(const Mirror& mirror, const Mailbox::Entry& entry, LocalTime now) const {
   const Room room = room_for({{mirror.device().uid, mirror.streams_of(entry.op)}});
   const Mailbox::Entries& entries = mirror.mailbox().entries();
+  // The keepers may be about to show that a removed receiver has given up its room.
+  if (!room.known && !leaving_.empty() && now - opened_ < kTimeToBeHeard) return std::nullopt;
   // The entries before it may be about to make room.
   if (!room.known) return &entry == &entries.begin()->second ? std::optional(room.known) : std::nullopt;
   if (room.unheard) return room.unheard;
