@@ -64,7 +64,7 @@ void EtcdGateway::choose_cluster() {
     const auto reply = ask(member, "kv/range", {{"key", base64("corvane")}, {"serializable", true}}, kFirstPatience);
     if (!reply) continue;
     const auto votes = static_cast<std::size_t>(std::ranges::count(answers, cluster_in(*reply))) + 1;
-    if (std::cmp_greater(votes, std::ranges::count(answers, cluster()))) {
+    if (cluster_ != cluster_in(*reply) && std::cmp_greater(votes, std::ranges::count(answers, cluster()))) {
       cluster_ = cluster_in(*reply);
       present_ = member;
     }

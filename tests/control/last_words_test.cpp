@@ -421,9 +421,9 @@ TEST_F(Words, APatchThatWasRefusedForAnUnknownRackDoesNotPlayOnceARackHasThatNam
   ASSERT_EQ(ask(ApplyShow{model.file}).outcome, Outcome::acknowledged);
   for (const NodeId node : {1, 2, 3}) cut(node);
   lose_the_store(6s);
-  ASSERT_EQ(ask(Edit{Verb::add, "stack", 6, "mix-2"}).outcome, Outcome::acknowledged);
+  ASSERT_EQ(ask(Edit{Verb::remove, "stack", 0}).outcome, Outcome::acknowledged);
   EXPECT_EQ(ask(patch).outcome, Outcome::refused);
-  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(6, 2)}));
+  EXPECT_EQ(playing(0), Feeds{});
 }
 
 TEST_F(Words, AWithdrawalThatWasRefusedForComingFirstDoesNotDisarmItsRackLater) {

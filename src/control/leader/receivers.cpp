@@ -227,7 +227,7 @@ std::optional<Result<>> Receivers::admit(const Mirror& mirror, const Mailbox::En
 
 std::string Receivers::doubt_of_names(const proto::Op& op) const {
   for (const mapped::Source& source : op.sources()) {
-    if (op.has_show() || source.stream().has_dialect() || vouches_for_names_(source.stream().sender())) continue;
+    if (!op.has_patch() || source.stream().has_dialect() || vouches_for_names_(source.stream().sender())) continue;
     const auto sender = mirrors_.find(source.stream().sender());
     if (sender != mirrors_.end() && runs_the_show(sender->second)) continue;
     return fmt::format("the name {} may have changed, and neither its sender nor most keepers have been heard",
