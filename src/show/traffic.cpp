@@ -28,7 +28,8 @@ Load load_of(const media::Stream& stream) {
   Load load{.streams = 1, .packets_per_second = rate, .bits_per_second = rate * static_cast<double>(bytes * 8)};
 
   const bool has_fixed_sources = stream.flows.red.source != wire::Ipv4{} && stream.flows.blue.source != wire::Ipv4{};
-  const std::size_t added = media::kLongestExtension + (has_fixed_sources ? 0 : media::kLongestSourceList);
+  constexpr std::size_t kPacketTags = media::kMostPacketTags * media::kPacketTagSize;
+  const std::size_t added = media::kLongestExtension + (has_fixed_sources ? kPacketTags : media::kLongestSourceList);
   const std::size_t longest =
       std::min(packetiser.largest_packet() + (stream.dialect ? 0 : added), wire::kMaxDatagramPayload);
   const double most = rate * static_cast<double>(wire::line_size(wire::kUdpFrameOverhead + longest) * 8);

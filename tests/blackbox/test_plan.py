@@ -68,7 +68,7 @@ def test_a_link_that_longer_headers_would_overfill_is_refused_but_kept_disks_sti
     rehearse = ("rehearse", show, night, "--lockstep", "--out", tmp_path / "out", "--disks", tmp_path / "disks")
     for words in (("plan", show), rehearse):
         done = subprocess.run([CORVANE, *words], capture_output=True, text=True)
-        assert done.returncode == 2 and "could be 118% full" in done.stderr, done.stderr
+        assert done.returncode == 2 and "could be 137% full" in done.stderr, done.stderr
     (tmp_path / "disks" / "rack").mkdir(parents=True)
     done = subprocess.run([CORVANE, *rehearse], capture_output=True, text=True)
     assert done.returncode == 0 and "warning" in done.stderr, done.stderr
