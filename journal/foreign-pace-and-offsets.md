@@ -13,13 +13,13 @@ played late or not at all. After a stock leader's reboot, a stream could stay si
 | Or the quickest packets of the first five 100 ms windows are | ffmpeg sleeps in steps of 10 ms. Four windows were considered: 50 kHz drifts 12.5 ms in them, and 10 ms of that can hide. |
 | Or those of any later ten or more | Each window is another try, so chance needs a higher bar. |
 | Three like steps of drift take the proof away | One stall makes one step. Steps of one window count only at a slip, since a busy host can make three. |
-| A slip of over 250 ms takes it away too | A pause and then 50 kHz is, packet for packet, a stall that is made up at 4%. |
+| A slip of over 40 ms takes it away too | A pause and then 50 kHz is, packet for packet, a stall that is made up at 4%. |
 
 `RateWatch.JitterNeitherHidesAnotherRateNorSilencesTheRightOne` runs 200 seeds at each of 1, 10 and 30 ms of jitter. None of five wrong rates is ever taken, and 48 kHz is never doubted once taken.
 
 **Cost.** Every such sender loses its first 40 ms, and ffmpeg 0.5 s. One that is first heard while it catches up is silent until it has. That undoes
-[an earlier fix](bug-catching-up-at-4-percent-is-silenced.md), which chose sound where the two cases look alike. A sender that goes to 50 kHz after a pause of under 250 ms,
-with the same SSRC and unbroken timestamps, still sounds until it has made up the pause: 6 s at most. Silencing that would cost ffmpeg twenty times each short stall.
+[an earlier fix](bug-catching-up-at-4-percent-is-silenced.md), which chose sound where the two cases look alike.
+A stall that makes ffmpeg slip silences it for twenty times as long, since it catches up at 5%.
 
 ## The offset
 
@@ -35,3 +35,14 @@ Every packet is the same. Silence in both would end the second, which 0.1.0 docu
 
 A receiver that did hear the restart could follow it, but would then be 100 ms from that other receiver for good. So it falls silent and says why, and there is no echo.
 If the sender does announce, the two are apart from the late receiver's start until the next announcement.
+
+## An independent check (model-labelled)
+
+| Claimed limit | Verdict |
+|---|---|
+| 50 kHz after a pause of under 250 ms | **A bug**: silence is safe in both runs. After a pause of 240 ms it sounded for 6.06 s. A slip of over 40 ms now takes the proof away, and it is not heard. A pause that causes no slip is still open, as `hidden-pause-excuses-a-faster-rate`: silence there would break a true sender whose every packet is in time. |
+| An unannounced move ahead, at a receiver that came later | **A bug**, `late-receiver-misses-a-move-ahead`. The runs do look alike, but silence is safe in both. It is open because that would end every sender that sends early. A sender that keeps its SSRC is played late by every receiver (found by reading). |
+| An unannounced move back, by less than the latency | **A limit.** It is packet for packet a sender on a slower path, which any sender may be. Silence in both would leave no foreign stream playing. |
+
+The check also found that only senders with their own clock were timed. One on show time that restarted at another rate was given an estimated offset, which fits any rate for a while:
+96 kHz sounded for 0.5 s, and 50 kHz for 2.9 s of the 3 s that were sent. An estimate now waits for the pace too.

@@ -31,7 +31,10 @@ So a stream of 64 channels costs its receiver 0.3% of a core, and 1080p50 would 
 | SRTP's trailer | Others would take it for samples. |
 | **Two CSRCs** | Nothing. 0.1.0 reads the first pairs as source tags and an odd count as fingerprints, so the pair goes between them. |
 
-One CSRC's 32 bits would let a forger at line rate through a few times a day. Admission reserves nothing more for tags: the usual 8 bytes lie within its allowance for longer headers, unless that is all in use.
+One CSRC's 32 bits would let a forger at line rate through a few times a day.
+
+Admission at first reserved nothing for tags, since the usual 8 bytes lie within its allowance for longer headers. That was wrong. With a changed latency, a renumbering and three generations of keys,
+a link that was full of stereo streams came to 104%, and one of mono in 125 µs packets to 114%. It now reserves all three tags.
 
 ## Who must have one
 
@@ -41,3 +44,14 @@ The first idea was that the controller says when every device has tags. One abse
 Once it has had one, it plays neither.
 
 A packet with 1,440 bytes of audio has 20 to spare, and a renumbered sender needs all of those. Such streams have no tags.
+
+## An independent check (model-labelled)
+
+| Claim | Verdict |
+|---|---|
+| The largest packets cannot have tags | **A bug**, `largest-packets-have-no-tags`. No two runs look alike here: the format says so beforehand, and a refusal is safe. It is open because a refusal would stop shows that 0.1.0 plays, and its receivers could not read smaller packets. |
+| A receiver that has had no good tag must play both | **A bug**, `no-tag-is-asked-of-a-silent-sender`. Silence is safe in both runs. They also look alike only to the receiver, which forgets a sender's tags whenever it leaves the group. The controller could tell it each sender's build. |
+| Others play tagged packets | Holds. In network namespaces, PipeWire played them from each leg. A sender and a receiver of 0.1.0 each played bit for bit with this build, through a change and a retirement of keys. |
+
+Tags have a cost that had not been stated. In the sim, the club's keys were retired without waiting while a sender had no control traffic. Its three arrays were silent for the 18 s until it had, where 0.1.0 played on.
+That is a limit: such a sender is just like a stolen box, and silence is safe in both.

@@ -89,7 +89,9 @@ bool ForeignClock::follow_show_time(Leg leg, const wire::RtpHeader& header, Show
   if (std::chrono::abs(age) >= kOtherOffset || (has_restarted && !can_play)) {
     if (arrival - last_in_step_ < kPatience) return false;
     if (take_exact_offset(header.timestamp, arrival)) return true;
-    return has_restarted && !early_since_ && estimate_offset(header.timestamp, arrival);
+    if (!has_restarted || early_since_) return false;
+    if (!cadence_.is_video()) rate_.hear(leg, header, arrival);
+    return estimate_offset(header.timestamp, arrival);
   }
   last_in_step_ = arrival;
   adrift_since_.reset();
@@ -135,7 +137,9 @@ bool ForeignClock::estimate_offset(std::uint32_t timestamp, ShowTime arrival) {
     estimate_ = offset;
   }
   if (static_cast<std::int32_t>(offset - estimate_) > 0) estimate_ = offset;
-  if (arrival - *adrift_since_ < kPatience) return false;
+  // An estimate fits a sender at any rate, for a while.
+  const bool has_shown_its_rate = cadence_.is_video() || rate_.pace() == RateWatch::Pace::right;
+  if (arrival - *adrift_since_ < kPatience || !has_shown_its_rate) return false;
   offset_ = estimate_;
   return true;
 }

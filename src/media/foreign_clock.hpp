@@ -29,7 +29,9 @@ class ForeignClock {
   }
 
   /// True while the sender has another sample rate, or another offset that cannot be followed. It must not be played.
-  bool is_not_as_described() const { return rate_.pace() == RateWatch::Pace::wrong || has_leapt_ahead_; }
+  bool is_not_as_described() const {
+    return (rate_.pace() == RateWatch::Pace::wrong && (!described_ || adrift_since_)) || has_leapt_ahead_;
+  }
 
   /// Whether the offset was worked out from the packets' age, and so holds only in the time in which that was done.
   bool is_estimated() const {

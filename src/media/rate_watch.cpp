@@ -23,7 +23,8 @@ constexpr std::size_t kFewestWindows = 5;
 /// Three of these exceed what ffmpeg's sleeps of 10 ms can make of an honest pace.
 constexpr Duration kLeastStep = 6ms;
 /// A sender that slips further than this may have started again at another rate, which would look like catching up.
-constexpr Duration kLongestStall = 250ms;
+/// 50 kHz makes up this much in the time that it takes to show anyway.
+constexpr Duration kLongestStall = 40ms;
 
 }  // namespace
 

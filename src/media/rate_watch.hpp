@@ -1,4 +1,4 @@
-// Times a foreign sender of audio that has its own clock, since only its pace shows that it samples at 48 kHz.
+// Times a foreign sender of audio whose offset is not known, since only its pace shows that it samples at 48 kHz.
 #pragma once
 
 #include <array>

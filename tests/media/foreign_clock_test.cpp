@@ -221,6 +221,29 @@ TEST_F(ForeignRestart, IsFollowedByItsAnnouncementToAnOffsetWithinTheLatency) {
   EXPECT_EQ(lateness_at(1400), 0);
 }
 
+TEST_F(ForeignRestart, DISABLED_IsNotPlayedLateByAReceiverThatMissedItsMoveAhead) {
+  send_span(0, 1000, kOffset + 4800);
+  EXPECT_EQ(lateness_at(900).value_or(0), 0);
+}
+
+class RestartAtAnotherRate : public ForeignRestart, public testing::WithParamInterface<int> {};
+
+TEST_P(RestartAtAnotherRate, IsNeverHeardAndPlaysOnceItIsBackAt48Kilohertz) {
+  send_span(0, 1000, kOffset);
+  for (int n = 0; n < 3 * GetParam() / 48; ++n) {
+    std::vector<std::uint8_t> bytes = packet(48 * n, 48, kNewOffset);
+    store_be(&bytes[2], static_cast<std::uint16_t>(n));
+    bench.deliver(captured(48 * 1500) + Duration{1s} * 48 * n / GetParam(), Leg::red, stream, bytes);
+  }
+  bench.run_until(captured(48 * 4500));
+  EXPECT_EQ(bench.gaps.back().cause, GapCause::wrong_stream);
+  send_span(5000, 6000, kNewOffset / 2);
+  EXPECT_EQ(lateness_at(5900), 0);
+  EXPECT_EQ(std::ranges::count_if(heard(), [](const auto& sample) { return sample.first != sample.second; }), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hertz, RestartAtAnotherRate, testing::Values(44'100, 50'000, 96'000));
+
 class LeaderReboot : public ForeignRestart, public testing::WithParamInterface<int> {};
 
 TEST_P(LeaderReboot, ASenderThatIsOnTheNewTimeBeforeItsReceiverEndsInItsPlace) {

@@ -111,6 +111,26 @@ TEST_F(Tags, AChangeOfKeysLosesNothing) {
   EXPECT_EQ(bench.played(), range(0, 200));
 }
 
+TEST_F(Tags, DISABLED_AForgerIsNotPlayedWhileTheSenderHasYetToStart) {
+  for (int n = 0; n < 100; ++n) forge(n, packet(n, {}));
+  bench.finish(100);
+  EXPECT_THAT(bench.played(), IsEmpty());
+}
+
+TEST(TagLayout, DISABLED_TheLargestPacketsAreNotTakenWithoutATag) {
+  for (const Format& format : std::vector<Format>{AudioFormat{10, 48}, VideoFormat{1680, 1050}}) {
+    const Sender forger(stream_of(0, format), kLatency);
+    Sender sender = forger;
+    sender.set_tag_keys(generations({1}));
+    TagCheck tags(sender.packetiser());
+    const auto verdict = [&](const Packet& bytes) {
+      return tags.check(generations({1}), bytes, sender.packetiser().open(bytes).value().content, {});
+    };
+    EXPECT_EQ(verdict(made_by(sender, 1000)), TagCheck::Verdict::passed);
+    EXPECT_EQ(verdict(made_by(forger, 1001)), TagCheck::Verdict::forged);
+  }
+}
+
 TEST(TagLayout, TagsFitBesideAllElseAndLeaveTheSourceTagsWhereTheFirstReleaseLooks) {
   for (const Format& format : std::vector<Format>{AudioFormat{1}, AudioFormat{19, 24}, VideoFormat{3840, 2160}}) {
     Sender sender(stream_of(0, format), kLatency);

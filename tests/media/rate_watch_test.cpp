@@ -20,12 +20,23 @@ TEST_F(ForeignSenders, AnotherSampleRateIsSoonSilentAndTheRightOnePlaysAgain) {
   EXPECT_GE(heard().size(), until_it_was_known + 700 * 48);
 }
 
-TEST_F(ForeignSenders, OneThatCatchesUpAfterAStallIsNotTakenForAnotherRate) {
+TEST_F(ForeignSenders, OneThatCatchesUpWithinTheLatencyIsNotTakenForAnotherRate) {
   play({96, 24});
+  bench.receiver.set_latency(400ms, {}, 2);
   const auto at = [](int n) { return kNoon + n * 1ms + (n < 1000 ? 0us : std::max(0us, 150ms - (n - 1000) * 50us)); };
   for (int n = 0; n < 6000; ++n) send_from(7, Leg::red, n, at(n));
   bench.run_until(at(6000));
   EXPECT_EQ(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 0);
+}
+
+TEST_F(ForeignSenders, OneThatSlipsInAShortStallPlaysOnceItHasCaughtUp) {
+  play({96, 24});
+  const auto at = [](int n) { return kNoon + n * 1ms + (n < 1000 ? 0us : std::max(0us, 150ms - (n - 1000) * 50us)); };
+  for (int n = 0; n < 6000; ++n) send_from(7, Leg::red, n, at(n));
+  bench.run_until(at(6000));
+  EXPECT_GE(heard().size(), (1000 - kTimedMs + 1000) * 48);
+  EXPECT_EQ(heard().rbegin()->second, 6000 * 48 - 1);
+  EXPECT_EQ(breaks(), 1);
 }
 
 TEST_F(ForeignSenders, AnotherSampleRateIsNeverHeard) {
@@ -95,6 +106,26 @@ TEST_F(ForeignSenders, OneThatChangesItsRateWithoutAPauseFallsSilent) {
     heard_in(1500ms, rate);
     EXPECT_EQ(heard_in(5s, rate), 0) << rate;
   }
+}
+
+class AfterAPause : public ForeignSenders {
+ protected:
+  /// For how many milliseconds 50 kHz is heard, from a sender that keeps its SSRC and its timestamps.
+  std::int64_t wrong_sound(Duration pause, Duration latency) {
+    play({96, 24});
+    bench.receiver.set_latency(latency, {}, 2);
+    const auto at = [&](int n) { return kNoon + (n < 2000 ? n * 1ms : 2s + pause + (n - 2000) * 960us); };
+    for (int n = 0; n < 10'000; ++n) send_from(7, Leg::red, n, at(n));
+    bench.run_until(at(10'000));
+    EXPECT_GE(heard().size(), 1900 * 48);
+    return std::ranges::count_if(heard(), [](const auto& sample) { return sample.second >= 2000 * 48; }) / 48;
+  }
+};
+
+TEST_F(AfterAPause, AnotherRateFallsSilentAtTheSlip) { EXPECT_EQ(wrong_sound(240ms, 10ms), 0); }
+
+TEST_F(AfterAPause, DISABLED_AnotherRateFallsSilentThoughTheLatencyHidThePause) {
+  EXPECT_LE(wrong_sound(190ms, 400ms), 1600);
 }
 
 TEST_F(ForeignSenders, LegsWithTheirOwnSsrcAndPayloadTypeAreTimedAsOneAndMerged) {
