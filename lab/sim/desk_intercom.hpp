@@ -50,7 +50,11 @@ class DeskIntercom final : public Intercom {
     return next;
   }
 
-  std::size_t unanswered() const { return calls_.size(); }
+  std::vector<std::string> unanswered() const {
+    std::vector<std::string> reasons;
+    for (const Call& call : calls_) reasons.push_back(describe(call.request) + ": " + call.reason);
+    return reasons;
+  }
 
  private:
   struct Call {
@@ -60,6 +64,7 @@ class DeskIntercom final : public Intercom {
     std::optional<Duration> ahead;
     bool is_copy = false;
     bool is_stale = false;  ///< a leader has turned a copy away for its ticket
+    std::string reason{};   ///< of a leader's latest answer
 
     bool is_apply() const { return std::holds_alternative<control::ApplyShow>(request.action); }
     bool is_insisted_on() const { return is_apply() && !std::get<control::ApplyShow>(request.action).purpose.empty(); }
@@ -90,6 +95,7 @@ class DeskIntercom final : public Intercom {
   /// A client that is still waiting sends its request again under a new ticket. A late copy cannot.
   control::Outcome submit(Call& call, control::ControllerApi& desk) {
     const control::Reply reply = desk.submit(rebased(call.request, desk));
+    if (reply.ticket != 0 || call.reason.empty()) call.reason = reply.reason;
     if (reply.outcome != control::Outcome::unavailable || reply.ticket == 0 || reply.ticket == call.request.ticket)
       return reply.outcome;
     call.is_stale = call.is_copy;

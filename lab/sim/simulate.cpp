@@ -36,7 +36,7 @@ Usage usage_now() {
 
 /// Returns the true time at which the run ended.
 TrueTime play(const show::Show& show, const physics::Sources& sources, const show::Scenario& scenario,
-              const RunOptions& options, Recorder& recorder, std::size_t* unanswered) {
+              const RunOptions& options, Recorder& recorder, std::vector<std::string>* unanswered) {
   std::optional<Conductor> conductor;
   sim::VirtualPlant plant(show, scenario.inventory, sources, options, recorder,
                           [&](NodeId node, const timing::ClockStatus& status) { conductor->observe(node, status); });
@@ -63,7 +63,7 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
 }  // namespace
 
 Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
-                            std::size_t* unanswered) {
+                            std::vector<std::string>* unanswered) {
   CORVANE_ASSERT(!scenario.hardware || scenario.hardware->nodes.size() == show.nodes.size());
   if (options.stamps == physics::Stamps::kernel) {
     RunOptions modelled = options;

@@ -8,8 +8,8 @@
 namespace corvane::worlds {
 
 /// Leaves the evidence, with its manifest, and the taps in `options.out`.
-/// `unanswered` gets the number of the crew's requests that had no final outcome by the end.
+/// `unanswered` gets a line for each of the crew's requests that had no final outcome by the end.
 Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
-                            std::size_t* unanswered = nullptr);
+                            std::vector<std::string>* unanswered = nullptr);
 
 }  // namespace corvane::worlds

@@ -71,7 +71,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (meeting) schedule = with_meeting(*show, schedule, *meeting, Dice(random.fork(42), temper));
   if (meeting && has_crew) schedule.text += random_crew(schedule.met - 4s, schedule.met + 2s, Dice(random.fork(43)));
   const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);
-  std::size_t unanswered = 0;
+  std::vector<std::string> unanswered;
   return show::load_scenario(saved(folder / "scenario.toml", night), *show)
       .and_then([&](const show::Scenario& scenario) {
         return worlds::simulate(scenario.hardware.value_or(*show), scenario,
@@ -85,7 +85,9 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
       .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); })
       .map([&](checker::Report report) {
         // The evidence has no record of a request that was always `unavailable`.
-        report.routes.pending = std::max<std::uint64_t>(report.routes.pending, unanswered);
+        for (const std::string& each : unanswered)
+          report[checker::Promise::ack].add(
+              {TrueTime{} + schedule.healed, "all was healed, but", "a request was still pending: " + each});
         return report;
       });
 }
