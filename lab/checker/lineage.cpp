@@ -79,6 +79,14 @@ Spans Lineage::times_with(VersionId version) const {
   return times;
 }
 
+VersionId Lineage::first_of(VersionId version, TrueTime at) const {
+  VersionId first = 0;
+  for (const auto& [from, led] : latest_) {
+    if (from <= at && find(led) && find(led)->ancestors.empty() && includes(version, led)) first = led;
+  }
+  return first;
+}
+
 Spans Lineage::times_forked_from(VersionId version) const {
   Spans times;
   for (const auto& [controller, terms] : terms_) {

@@ -53,6 +53,9 @@ class Lineage {
   const std::map<TrueTime, evidence::VersionId>& latest() const { return latest_; }
   evidence::VersionId latest_at(TrueTime at) const { return std::prev(latest_.upper_bound(at))->second; }
 
+  /// The first version that `version` descends from. Of several, the one that a controller took up last by `at`.
+  evidence::VersionId first_of(evidence::VersionId version, TrueTime at) const;
+
   /// When a controller led under `version` or a descendant.
   Spans times_with(evidence::VersionId version) const;
   /// When a controller led under a version that is neither a descendant of `version` nor an ancestor.

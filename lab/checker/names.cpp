@@ -40,8 +40,12 @@ std::vector<NameKey> versions_for(const CheckContext& context, const Request& re
       settled = version;
   }
   std::vector<NameKey> versions{settled ? settled->show : evidence::kFirstShow};
+  const auto& led = context.lineage.latest();
+  const auto next = led.upper_bound(request.accepted);
   for (const Lineage::Version* version : context.lineage.all()) {
-    if (version->led <= request.accepted && (!settled || version->led > settled->led))
+    // A store with no show reads names by its file, which it then founds.
+    const bool is_its_file = version->ancestors.empty() && next != led.end() && next->second == version->id;
+    if ((version->led <= request.accepted || is_its_file) && (!settled || version->led > settled->led))
       versions.push_back(version->show);
   }
   return versions;

@@ -114,6 +114,7 @@ bool PatchJudge::judge_running(const Piece& piece) {
   for (const Spell* spell : spells_) {
     if (!intersects(Span{spell->from, spell->until}, piece.stamps)) continue;
     if (contains(piece.allowed.allowing(spell->feed), spell->feed.outputs())) continue;
+    if (contains(rack_.serves_another_show, piece.time)) continue;
     complain(spell->feed, std::max(start_of(piece.time), std::min(spell->started, end_of(piece.time))),
              "ran a route that nobody asked for, or that had been taken away");
     right = false;

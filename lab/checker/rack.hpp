@@ -23,8 +23,9 @@ struct Rack {
 
   NodeId node = 0;
   ExpectedRoutes expected;
-  std::deque<Spell> spells;  ///< in the order started
-  Spans without_time{};      ///< as in the context, which forgets it before acknowledgements are judged
+  std::deque<Spell> spells;     ///< in the order started
+  Spans without_time{};         ///< as in the context, which forgets it before acknowledgements are judged
+  Spans serves_another_show{};  ///< when that show's controller may have patched it
   std::map<std::pair<PortId, StreamId>, Spans>
       arriving{};  ///< when each stream came in. Empty if nothing witnessed that
 };

@@ -37,6 +37,7 @@ struct Tenure {
   TrueTime owed_since{-kForever};
   TrueTime stepped_at{};  ///< when the box last took a request or fired a cue
   TrueTime show_since{};
+  evidence::VersionId version = 0;  ///< that the box runs
   std::vector<Replaced> replaced{};
   std::vector<Allowance> allowances{};
 
@@ -180,8 +181,10 @@ class Replay {
       beside_tenures_[cables].push_back({waiting, {}});
       context_.joins_of_all[cables].push_back({waiting});
     }
+    if (tenure) tenure->version = run.version;
     // A box that has been taken into another show plays that show's routes.
     if (run.is_of_another_show) {
+      if (run.version != 0) racks_.at(cables).serves_another_show += between(now_, switched(cables, until));
       const AllowedRoutes file = context_.versions.at(run.show).patch_of(cables);
       beside_tenures_[cables].push_back({between(now_, switched(cables, until)), {file.feeds}});
     }
@@ -242,9 +245,7 @@ class Replay {
     if (said.cause == TableCause::fired) return fired(tenure, state, said.key, true);
     TableChange show = said;
     // What a store queued before it had a show is of the file that it has founded since.
-    for (const Lineage::Version* first : context_.lineage.all()) {
-      if (said.key == 0 && first->ancestors.empty() && first->led_by && first->led <= now_) show.key = first->id;
-    }
+    if (said.key == 0) show.key = context_.lineage.first_of(tenure.version, now_);
     const Lineage::Version* version = context_.lineage.find(show.key);
     return version && version->led <= now_ ? steps.take_show(state, show) : state;
   }

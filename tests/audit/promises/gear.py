@@ -166,7 +166,8 @@ def upgrade(hall, keys=False):
     site, words, streams = Site(hall, UNAWARE, keys, EARLIER), [], itertools.cycle(MARKS)
     site.await_sound()
     for name in ROLES:
-        words += [site.patch(next(streams)) for _ in range(3)]
+        # Release 0.1.0 speaks another protocol, so the amplifier's patches wait from the controller's upgrade until its own.
+        words.append(site.patch(stream := next(streams)))
         if name == "box":
             before = site.heard("amp-1"), site.heard("amp-2")
         site.nodes[name].interrupt()
@@ -174,9 +175,11 @@ def upgrade(hall, keys=False):
         time.sleep(6)
     last, listed = site.heard("amp-1", 3), [each["stream"] for each in site.ask("route", "list")["routes"] if each["output"] == 3]
     across = site.heard("amp-1", 1, 0), site.heard("amp-2")
-    expect("D72", set(words) == {"acknowledged"} and all(map(whole, before)) and whole(last, site.patched[-1]) and listed == ["side"]
+    ends = [each["outcome"] for each in site.ask("log")["entries"] if "amp-1" in each["what"]]
+    expect("D72", words[0] == ends[-1] == "acknowledged" and "pending" not in ends and all(map(whole, before))
+           and last.marks[-1:] == [MARKS[stream]] and not last.silent and not last.jumps and listed == [stream]
            and all(each.marks == [1] and each.silent < 4 and not each.jumps for each in across),
-           f"{collections.Counter(words)}; until the sender restarts {before}; across that {across}; at the end {last} {listed}")
+           f"{words}, and in the end {ends}; until the sender restarts {before}; across that {across}; at the end {last} {listed}")
 
 
 def upgrade_with_keys(hall):
