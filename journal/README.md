@@ -40,6 +40,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | | What was decided |
 |---|---|
 | [control-plane](control-plane.md) | Each receiver writes its own table, and the show is one register. It replaces the designs of the next three pages. |
+| [receivers-table](receivers-table.md) | A table is rows, a withdrawal replays the edits above its cue, and a lineage shows a fork. |
 | [routes](routes.md) | Whole tables, versioned by show time, in the store first and then on the receiver's disk. |
 | [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
 | [retries](retries.md) | Both disks remember a receiver's last 4,096 requests, in pages that are sent once. |
@@ -361,7 +362,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-console-undo-removes-a-later-route](bug-console-undo-removes-a-later-route.md) | The console's Undo removed a colleague's later route |
 | [bug-console-undo-takes-back-earlier-change](bug-console-undo-takes-back-earlier-change.md) | The console's Undo took back the change before the latest |
 | [bug-control-traffic-starved-a-trunk](bug-control-traffic-starved-a-trunk.md) | Control traffic starved the audio on a shared trunk |
-| [bug-controllers-own-trunk-is-not-paced](bug-controllers-own-trunk-is-not-paced.md) | Tables starve the trunk that the controller itself is behind (open) |
+| [bug-controllers-own-trunk-is-not-paced](bug-controllers-own-trunk-is-not-paced.md) | Tables starve the trunk that the controller itself is behind |
 | [bug-course-kept-from-an-earlier-leader](bug-course-kept-from-an-earlier-leader.md) | A device kept to an earlier leader's course, and echoed beside its neighbours |
 | [bug-cut-cable-has-no-foreign-victims](bug-cut-cable-has-no-foreign-victims.md) | A receiver's cut cable was said to carry no route, though it played a foreign stream |
 | [bug-dead-input-card-is-protected](bug-dead-input-card-is-protected.md) | A sender whose sound server had died sent silence, and the show was protected |
@@ -434,7 +435,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-latency-option-reached-real-gear](bug-latency-option-reached-real-gear.md) | A rehearsal's `--latency-ms` reached real gear and the export |
 | [bug-listed-voters-ignored](bug-listed-voters-ignored.md) | An apply acknowledged a listing's voters, and ignored them |
 | [bug-listing-to-a-full-disk](bug-listing-to-a-full-disk.md) | A short listing was lost with exit code 0 |
-| [bug-live-routes-outgrow-the-latency-budget](bug-live-routes-outgrow-the-latency-budget.md) | Live routes can outgrow the latency budget (open) |
+| [bug-live-routes-outgrow-the-latency-budget](bug-live-routes-outgrow-the-latency-budget.md) | Live routes can outgrow the latency budget |
 | [bug-lock-flickers-at-the-limit](bug-lock-flickers-at-the-limit.md) | A lock whose bound was at the limit flickered eight times a second, for good |
 | [bug-long-cue-list-after-a-blackout](bug-long-cue-list-after-a-blackout.md) | After a blackout, an old cue of a long list came back over the last |
 | [bug-long-delay-on-one-leg-costs-the-lock](bug-long-delay-on-one-leg-costs-the-lock.md) | A delay of 50 ms on one leg cost the lock over the other, for good |
@@ -575,7 +576,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-requests-that-stayed-pending](bug-requests-that-stayed-pending.md) | Requests stayed pending after every fault had ended |
 | [bug-requests-wait-for-a-box-with-a-retired-key](bug-requests-wait-for-a-box-with-a-retired-key.md) | Requests waited for ever for a removed box whose key had been retired |
 | [bug-restart-acknowledges-a-one-legged-spare](bug-restart-acknowledges-a-one-legged-spare.md) | A restart of the controller acknowledged a spare whose route had never arrived on blue |
-| [bug-restart-drops-a-same-stream-route-under-a-wide-add](bug-restart-drops-a-same-stream-route-under-a-wide-add.md) | A restart drops the route under a wide add of its own stream (open) |
+| [bug-restart-drops-a-same-stream-route-under-a-wide-add](bug-restart-drops-a-same-stream-route-under-a-wide-add.md) | A restart drops the route under a wide add of its own stream |
 | [bug-restart-drops-the-route-under-a-pending-swap](bug-restart-drops-the-route-under-a-pending-swap.md) | A receiver that restarted during a pending swap lost its acknowledged route |
 | [bug-restarted-controller-splits-a-scene](bug-restarted-controller-splits-a-scene.md) | An overdue scene split when the only controller restarted |
 | [bug-retries-across-the-upgrade-from-1477d47](bug-retries-across-the-upgrade-from-1477d47.md) | After an upgrade from 1477d47, the retry of an apply was refused, and that of a scene's save took effect again |

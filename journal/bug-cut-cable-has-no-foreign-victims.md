@@ -8,7 +8,7 @@
 
 **Fix.** One with two legs has its receiver's own cables as its path. Its losses still accuse no cable, since the rest of its path is unknown.
 
-**Still open.** A stream with one leg, as a reviewer of the fix showed: `one-legged-foreign-route-needs-no-cable`. Its route does not say which network brings it.
+**Later.** The route of a stream with one leg does not say which network it is on, so its counters now do (`comes_on`).
 
 **Cost.** None.
 

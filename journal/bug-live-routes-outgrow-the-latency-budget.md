@@ -1,4 +1,4 @@
-# Live routes can outgrow the latency budget (open)
+# Live routes can outgrow the latency budget
 
 **Seen.** At 3.8 ms, seven acknowledged routes filled two 100M trunks in a row to 80%. The last packets then needed 3.2 ms, and with red cut and blue 2 ms late they were lost.
 
@@ -11,3 +11,7 @@ The case then passed. But `Trunk.ARoomyLinkDoesNotWaitAfterALostStore` failed, a
 So it trades a gap that needs two faults for no sound at all. A fix needs a tighter bound, and a way for the crew to accept a smaller skew window.
 
 **Test.** `tests/bugs/live-routes-outgrow-the-latency-budget`.
+
+**Fix.** `Admission` now works out `plan`'s budget for every route. It refuses a route only if queueing takes the skew window from a route that had it, since a show may choose a latency that never held one.
+
+**Test.** `SharedLinks.ARouteWhoseQueueingWouldTakeTheSkewWindowIsRefused`.

@@ -14,3 +14,5 @@ A show that is already fuller takes no apply until it is relieved, but for spare
 That is `native-plant-has-no-room-for-headers`. A node with an empty disk or store cannot tell a new plant from one that is playing, so a refusal would keep a spare or a controller out of a show.
 
 **Test.** `SharedLinks.AChangeOfLatencyIsRefusedOnALinkThatAnEarlierBuildFilled`, and `test_a_link_that_longer_headers_would_overfill_is_refused_but_kept_disks_still_start`.
+
+**Later.** A native node with an unused disk or store now refuses such a file, as `plan` does. A spare for a plant that is playing needs no `--show`.

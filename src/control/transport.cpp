@@ -87,7 +87,7 @@ Uid ControlTransport::recipient_of(Bytes datagram) {
 
 std::optional<Key> ControlTransport::key_for(const Header& header) const {
   const Keyring& ring = outlet_.keys().ring();
-  if (header.to != kEveryone) return ring.key_of(header.signer.holder, header.signer.generation);
+  if (!is_multicast(header.to)) return ring.key_of(header.signer.holder, header.signer.generation);
   const KeyGeneration* generation = ring.find(header.signer.generation);
   return generation ? std::optional(derive_key(generation->plant, "everyone")) : std::nullopt;
 }
@@ -190,9 +190,9 @@ ControlTransport::Delivery ControlTransport::receive(Bytes datagram) {
   if (load_be<std::uint32_t>(datagram.data()) != kMagic) return {.dropped = Drop::other_protocol};
   if (datagram.size() <= kHeaderSize + kTagSize) return {};
   const Header header = Header::read(datagram.data());
-  if ((header.to != self_ && header.to != kEveryone) || header.index >= header.count) return {};
+  if ((header.to != self_ && !is_multicast(header.to)) || header.index >= header.count) return {};
 
-  Delivery delivery{.from = header.from, .signer = header.signer, .is_for_everyone = header.to == kEveryone};
+  Delivery delivery{.from = header.from, .signer = header.signer, .is_for_everyone = is_multicast(header.to)};
   if (header.show != show_ && header.show != 0 && show_ != 0) {
     delivery.dropped = Drop::other_show;
     return delivery;
@@ -202,7 +202,7 @@ ControlTransport::Delivery ControlTransport::receive(Bytes datagram) {
     return delivery;
   }
   // What is said to all is signed with a key that every box has, so it must never count as a piece of a command.
-  if (header.to == kEveryone && header.count != 1) return {};
+  if (is_multicast(header.to) && header.count != 1) return {};
 
   delivery.authentic = true;
   const Bytes piece = datagram.subspan(kHeaderSize, datagram.size() - kHeaderSize - kTagSize);
@@ -264,7 +264,7 @@ std::optional<Blob> ControlTransport::assemble(const Header& header, Bytes piece
 
 void ControlTransport::open(const Header& header, Bytes encoded, Delivery& delivery) {
   delivery.message = decode<Message>(encoded);
-  if (header.to == kEveryone && !(delivery.message && is_for_everyone(*delivery.message))) {
+  if (is_multicast(header.to) && !(delivery.message && is_for_everyone(*delivery.message))) {
     delivery = {};
   } else if (!delivery.message) {
     delivery.dropped = Drop::not_understood;

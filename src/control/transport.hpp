@@ -18,6 +18,9 @@ class ControlTransport {
  public:
   /// The recipient of what a controller says to all. Any box could forge such a message, so it must command nothing.
   static constexpr Uid kEveryone = 0xffff'ffff;
+  /// The same, but boxes drop it unread.
+  static constexpr Uid kAllControllers = 0xffff'fffe;
+  static constexpr bool is_multicast(Uid to) { return to >= kAllControllers; }
 
   /// `show` is zero in a box that has not been told its show. The keys are the outlet's.
   ControlTransport(Uid self, Outlet& outlet, std::uint32_t show = 0);

@@ -50,6 +50,7 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
 
 void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   if (datagram.destination.port == control::kUdpPort) [[unlikely]] {
+    if (control::ControlTransport::recipient_of(datagram.payload) == control::ControlTransport::kAllControllers) return;
     const bool is_beacon = datagram.destination.address == control::kBeaconGroup;
     if (is_beacon && (is_latency_notice(datagram.payload) || client_.is_release(datagram.payload))) {
       if (device_) device_->on_datagram(leg, datagram, arrived);

@@ -79,7 +79,7 @@ class RouteOutlet final : public control::Outlet {
  private:
   /// Nothing is sent to a peer whose address is not known yet.
   void send_marked(Leg leg, Uid to, Bytes datagram, std::uint8_t dscp) {
-    auto address = to == control::ControlTransport::kEveryone ? control::kBeaconGroup : peers_.find(to, leg);
+    auto address = control::ControlTransport::is_multicast(to) ? control::kBeaconGroup : peers_.find(to, leg);
     if (answering && answering->peer == to && answering->leg == leg) address = answering->address;
     if (!address) return;
     const wire::Endpoint peer{*address, control::kUdpPort};

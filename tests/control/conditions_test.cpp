@@ -33,15 +33,6 @@ TEST_F(SoundSystems, ARouteOrAnApplyIsRefusedIfItsTwoEndsTogetherLeaveNoTime) {
   }
 }
 
-TEST_F(AtTheDesk, ASwapBackWaitsForItsJoinOnlyWhileTheSwitchMayBeEndingTheLeave) {
-  for (const auto& [away, at_once] : {std::pair(1500ms, true), {2000ms, false}, {2500ms, true}}) {
-    ask(swap(0, 0, 1), away);
-    const Reply back = ask(swap(0, 0, 0), 35ms);
-    EXPECT_EQ(playing(0) == Feeds{stereo(0, 0)}, at_once) << away.count();
-    EXPECT_EQ(outcome_after(1s, back), Outcome::acknowledged);
-  }
-}
-
 TEST_F(AtTheDesk, AnEditForAVersionOfTheTableIsRefusedOnceTheRoutesHaveChanged) {
   Edit edit = swap(0, 0, 1);
   edit.if_version = desk().devices()[0].version;

@@ -14,7 +14,7 @@ Blob signed_with_the_key(Bytes datagram) {
   Blob forged = blob_of(datagram);
   if (forged.size() <= kHeaderSize + kTagSize) return forged;
   const control::Keyring ring = control::Keyring::none();
-  const control::Key key = load_be<NodeId>(&forged[8]) == control::ControlTransport::kEveryone
+  const control::Key key = control::ControlTransport::is_multicast(load_be<NodeId>(&forged[8]))
                                ? control::derive_key(ring.newest().plant, "everyone")
                                : *ring.key_of(load_be<control::Holder>(&forged[16]), 0);
   const std::size_t body = forged.size() - kTagSize;

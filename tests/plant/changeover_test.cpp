@@ -153,6 +153,15 @@ TEST(Changeover, AnOutputIsNotKeptSilentByItsNeighboursLongerDelay) {
   EXPECT_EQ(from.at(2) - from.at(3), 96'000);
 }
 
+TEST(Changeover, TheSilenceUnderAWideAddThatWaitsForItsSenderIsReported) {
+  for (const std::uint64_t seed : {1404300018, 1501100452, 1500400129}) {
+    const std::string night = "tests/cases/swarm/" + std::to_string(seed);
+    const Rehearsal run(load_show(night + "-show.toml", 4ms, show::Voters::few), night + "-scenario.toml",
+                        worlds::RunOptions{.seed = seed});
+    EXPECT_TRUE(run.holds({Promise::gaps})) << seed;
+  }
+}
+
 TEST(Changeover, WithBothCopiesLostAnOldStoreMayRunItsQueueOnItsOldTable) {
   for (const std::uint64_t seed : {1, 2, 3, 4, 5, 6, 7, 8}) {
     const Rehearsal run(kShow, R"(

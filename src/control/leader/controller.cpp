@@ -285,9 +285,10 @@ LocalTime Controller::greet() {
   const Keyring& ring = outlet_.keys().ring();
   greeting_.keys = {ring.oldest().number, ring.newest().number, ring.newest().number};
   Beacon beacon{greeting_.life, greeting_.sequence, addresses_.red.bits, addresses_.blue.bits};
+  if (sends_beacons_) key_server_.send(ControlTransport::kEveryone, beacon);
   // The oldest generation is the likeliest to be in another controller's key file.
   if (rivals_) beacon.claim = encrypt(encode(rivals_->claim(now_())), derive_key(ring.oldest().secret, "claim"));
-  if (sends_beacons_) key_server_.send(ControlTransport::kEveryone, beacon);
+  if (sends_beacons_ && rivals_) key_server_.send(ControlTransport::kAllControllers, beacon);
   for (const Uid colleague : colleagues_) {
     key_server_.send(colleague, greeting_);
     if (rivals_ && !sends_beacons_) key_server_.send(colleague, beacon);

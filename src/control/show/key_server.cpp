@@ -111,7 +111,7 @@ void KeyServer::update(Uid node, const Peer& peer, const Offer& offer) {
 }
 
 std::size_t KeyServer::send(Uid to, const Message& message) {
-  if (to != ControlTransport::kEveryone) {
+  if (!ControlTransport::is_multicast(to)) {
     // A node that only a lost version of the show had is nobody now.
     const auto peer = peers_.find(to);
     if (peer == peers_.end()) return 0;

@@ -21,12 +21,6 @@ constexpr Duration kFirstLegWait = 100ms;
 
 constexpr Duration kLately = 150ms;
 
-/// A switch without fast leave sends a stream for about 2 s after the leave (RFC 3376, 8.10). Its last packets prove
-/// nothing of a new join, whose report the kernel may take a while to send.
-constexpr Duration kEarliestLapse = 1950ms;
-constexpr Duration kLatestLapse = 2150ms;
-constexpr Duration kLongestJoinReport = 40ms;
-
 /// How long after its last packet a stream still counts as arriving. Slow pictures may come in one burst each.
 Duration lately(const media::Stream& stream) {
   const auto* video = std::get_if<media::VideoFormat>(&stream.format);
@@ -201,11 +195,6 @@ void Switcher::take_hold(LocalTime now) {
     watched_.try_emplace(stream_key(route.stream),
                          is_same ? old->second : Watched{route.stream, DualLegProof(route.stream)});
   }
-  std::erase_if(left_,
-                [&](const auto& each) { return now - each.second > kLatestLapse || watched_.contains(each.first); });
-  for (const auto& [key, old] : before) {
-    if (!watched_.contains(key)) left_[key] = now;
-  }
   changed_ |= playing_ != patched_ || last_.show != show_switch_.version;
   if (last_.show != show_switch_.version) show_switch_ = {last_.show, last_.serial, last_.from};
   playing_ = patched_;
@@ -255,10 +244,7 @@ int Switcher::legs_arriving(const media::Stream& stream, LocalTime now) const {
 /// Its sender may have died just before the change, so only a later packet counts.
 bool Switcher::has_come(const media::Stream& stream, LocalTime now) const {
   const auto last = std::max(playout_.last_arrival(stream, Leg::red), playout_.last_arrival(stream, Leg::blue));
-  const auto left = left_.find(stream_key(stream));
-  const bool may_lapse =
-      left != left_.end() && changed_at_ - left->second > kEarliestLapse && changed_at_ - left->second < kLatestLapse;
-  return last >= changed_at_ + (may_lapse ? kLongestJoinReport : 0ns) && now - *last <= lately(stream);
+  return last >= changed_at_ && now - *last <= lately(stream);
 }
 
 void Switcher::describe(std::vector<Playing>& playing, LocalTime now) const {

@@ -117,7 +117,6 @@ class Switcher {
   std::vector<Span> takeovers_;
   std::vector<media::Route> playing_;
   std::map<StreamKey, Watched> watched_;
-  std::map<StreamKey, LocalTime> left_;  ///< when it stopped playing each stream that it has lately left
   bool news_ = false;
   bool changed_ = false;
 };
