@@ -10,8 +10,6 @@
 The case then passed. But `Trunk.ARoomyLinkDoesNotWaitAfterALostStore` failed, as a route on links with room for it was refused. That sum is an upper bound which a show file may exceed, and such routes play whole while either leg is on time.
 So it trades a gap that needs two faults for no sound at all. A fix needs a tighter bound, and a way for the crew to accept a smaller skew window.
 
-**Test.** `tests/bugs/live-routes-outgrow-the-latency-budget`.
-
 **Fix.** `Admission` now works out `plan`'s budget for every route. It refuses a route only if queueing takes the skew window from a route that had it, since a show may choose a latency that never held one.
 
 **Test.** `SharedLinks.ARouteWhoseQueueingWouldTakeTheSkewWindowIsRefused`.

@@ -320,7 +320,7 @@ def test_the_alarm_for_a_cut_cable_counts_a_foreign_route_with_one_leg(hall):
         return json.loads(plant.machines["control"].run(sys.executable, "-c", FETCH, f"http://{API}/api/v1{path}").stdout or "{}")
 
     def has_counted():
-        return any(route["counters"] and route["counters"]["red"]["received"] for route in fetch("/devices/amp").get("routes", []))
+        return any(route["counters"] and route["counters"]["red"]["received"] for route in fetch("/devices/amp").get("device", {}).get("routes", []))
 
     hall.pace.wait_for(has_counted, 5, lambda: fetch("/devices/amp"))
     hall.ip("link set dev amp-red down")
