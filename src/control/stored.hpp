@@ -70,13 +70,13 @@ std::optional<T> from_stored(Bytes bytes) {
 inline constexpr char kOnlyALaterBuild[] =
     "it has a record that only a later corvane understands, and has been left as it is; run that build";
 
-/// Visits the records whose keys are `prefix` and a decimal number, in the order of their keys.
+/// Visits the records whose keys are `prefix` and twelve decimal digits, in order. Any other key is damaged.
 void for_each_numbered(const Contents& disk, std::string_view prefix, auto visit) {
   for (auto each = disk.lower_bound(std::string(prefix)); each != disk.end() && each->first.starts_with(prefix);
        ++each) {
     std::uint64_t number = 0;
     std::from_chars(each->first.data() + prefix.size(), each->first.data() + each->first.size(), number);
-    visit(number, Bytes(each->second));
+    if (each->first == fmt::format("{}{:012}", prefix, number)) visit(number, Bytes(each->second));
   }
 }
 

@@ -186,5 +186,19 @@ TEST_F(Mailboxes, ASwapsOldRouteStaysAwayWheneverTheLeaderDiesAndTheRackThenRest
   }
 }
 
+TEST_F(Mailboxes, AStoreOpensWhicheverOfItsKeysIsDamaged) {
+  ask(add(0, 4, 1));
+  ask(SaveScene{"act"});
+  const Contents sound = model.store().contents;
+  for (const auto& [key, value] : sound) {
+    Contents damaged = sound;
+    damaged.erase(key);
+    damaged[key.substr(0, key.size() - 1) + '?'] = value;
+    restart_with(damaged, 1500ms);
+    ASSERT_EQ(desk().scenes().size(), 1) << key;
+    EXPECT_EQ(standing(0, 1), Standing::acknowledged) << key;
+  }
+}
+
 }  // namespace
 }  // namespace corvane::control::test

@@ -327,15 +327,16 @@ Result<bool> Table::load(const Contents& disk, const std::string& prefix) {
     if (const Result<> format = check_format(each->second); !format) return tl::unexpected(format.error());
     const std::optional<Key> key = parse_disk_key(std::string_view(each->first).substr(prefix.size()));
     const std::optional<Bytes> bytes = unwrap_stored(each->second);
+    if (!key) continue;  // a damaged key leaves a row missing, which the checksum shows
     if (!bytes) {
-      damaged.insert(key.value_or(kHead));
+      damaged.insert(*key);
     } else if (key == kHead) {
       head = decode<proto::TableHead>(*bytes).value_or(head);
-    } else if (auto row = decode<proto::Row>(*bytes);
-               row && is_valid(*row) && key == Key{row->kind_case(), row->id()}) {
-      loaded.put(std::move(*row));
+    } else if (auto row = decode<proto::Row>(*bytes); row && is_valid(*row)) {
+      if (key != Key{row->kind_case(), row->id()}) damaged.insert(*key);
+      if (!damaged.contains(*key)) loaded.put(std::move(*row));
     } else {
-      return fail("it has a record that only a later corvane understands, and has been left as it is; run that build");
+      return fail("{}", kOnlyALaterBuild);
     }
   }
   const bool is_whole = damaged.empty() && head.checksum() == loaded.head_.checksum();
