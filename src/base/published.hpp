@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/shared.hpp"
+
 namespace corvane {
 
 /// Neither thread ever waits. Only the writer copies, assigns or destroys a value, so the reader frees no memory.
@@ -15,11 +17,13 @@ class Published {
   /// For the writer.
   void publish(T value) {
     slots_[back_] = std::move(value);
+    note_shared_access();
     back_ = middle_.exchange(back_ | kUnread, std::memory_order_acq_rel) & kSlot;
   }
 
   /// For the reader. Moves get() on to the newest value, and returns false if it had that already.
   bool update() {
+    note_shared_access();
     if ((middle_.load(std::memory_order_relaxed) & kUnread) == 0) return false;
     front_ = middle_.exchange(front_, std::memory_order_acq_rel) & kSlot;
     return true;

@@ -7,6 +7,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/shared.hpp"
+
 namespace corvane {
 
 /// Neither thread ever waits, and the queue is never full. The poster makes each step and destroys it again, with all
@@ -32,6 +34,7 @@ class StepQueue {
   /// The runner sees all the added steps or none. False if there were none.
   bool publish() {
     if (published_ == steps_.back().get()) return false;
+    note_shared_access();
     std::exchange(published_, steps_.back().get())->next.store(first_unpublished_, std::memory_order_release);
     return true;
   }
@@ -49,6 +52,7 @@ class StepQueue {
   /// Carries out at most `most` steps.
   void run(std::size_t most = SIZE_MAX) {
     for (; most > 0; --most) {
+      note_shared_access();
       Step* step = last_run_->next.load(std::memory_order_acquire);
       if (step == nullptr) return;
       last_run_ = step;

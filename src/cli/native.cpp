@@ -231,6 +231,11 @@ NativeAction declare_native(CLI::App& options, assembly::OpenServices open_servi
     declare_sound(options, *arguments);
     options.add_flag("--sockets", world.sockets,
                      "Take media from UDP sockets, behind the firewall, and not from packet rings");
+    options
+        .add_option(
+            "--lanes", world.lanes,
+            "Threads that carry media. The default is 2 where there are two cores and the latency is under 30 ms")
+        ->check(CLI::Range(1, 2));
     options.add_option("--disk", world.disk,
                        "A file for its settings and routes. Without one, no change is acknowledged");
   }

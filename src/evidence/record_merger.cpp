@@ -12,7 +12,7 @@ constexpr std::size_t kMostHeld = 1 << 20;
 
 void RecordMerger::Thread::write(const Record& record) {
   reached = record.at;
-  if (!is_progress_mark(record)) held.push_back(record);
+  if (record.at != TrueTime::never()) held.push_back(record);
 }
 
 void RecordMerger::release(Sink& sink, bool all) {
@@ -20,12 +20,31 @@ void RecordMerger::release(Sink& sink, bool all) {
   const auto first_time = [](const Thread& it) { return it.held.empty() ? TrueTime::never() : it.held.front().at; };
   const auto is_full = [](const Thread& it) { return it.held.size() > kMostHeld; };
   for (;;) {
-    std::deque<Record>& held = std::ranges::min_element(threads_, {}, first_time)->held;
-    if (held.empty() || (held.front().at > until && std::ranges::none_of(threads_, is_full))) return;
-    held.front().at = released_ = std::max(released_, held.front().at);
-    sink.write(held.front());
-    held.pop_front();
+    const auto thread = std::ranges::min_element(threads_, {}, first_time);
+    if (thread->held.empty() || (thread->held.front().at > until && std::ranges::none_of(threads_, is_full))) break;
+    Record& record = thread->held.front();
+    const std::ptrdiff_t number = thread - threads_.begin();
+    if (number == 2 && (std::holds_alternative<Played>(record.fact) || std::holds_alternative<Shown>(record.fact))) {
+      played_by_standby_.push_back(record);
+    } else if (!is_progress_mark(record)) {
+      if (std::holds_alternative<Boot>(record.fact) || std::holds_alternative<End>(record.fact)) pass_on_standbys(sink);
+      pass_on(record, sink);
+    } else if (number == 1 || played_by_standby_.size() > kMostHeld) {
+      pass_on_standbys(sink);
+    }
+    thread->held.pop_front();
   }
+  if (all) pass_on_standbys(sink);
+}
+
+void RecordMerger::pass_on(Record& record, Sink& sink) {
+  record.at = released_ = std::max(released_, record.at);
+  sink.write(record);
+}
+
+void RecordMerger::pass_on_standbys(Sink& sink) {
+  for (Record& record : played_by_standby_) pass_on(record, sink);
+  played_by_standby_.clear();
 }
 
 }  // namespace corvane::evidence

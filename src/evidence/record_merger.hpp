@@ -17,6 +17,9 @@ inline bool is_progress_mark(const Record& record) {
 }
 
 /// A record is held until every thread has reached its time. A thread counts from its first record on.
+///
+/// Thread 1 is a device's first lane, and thread 2 its standby. A standby may play a route before the stalled first
+/// lane has recorded its start, so what it has played is dated at the end of the first lane's next turn.
 class RecordMerger {
  public:
   explicit RecordMerger(std::size_t threads) : threads_(threads) {}
@@ -35,7 +38,11 @@ class RecordMerger {
     TrueTime reached = TrueTime::never();
   };
 
+  void pass_on(Record& record, Sink& sink);
+  void pass_on_standbys(Sink& sink);
+
   std::vector<Thread> threads_;
+  std::vector<Record> played_by_standby_;
   TrueTime released_;
 };
 

@@ -7,6 +7,7 @@
 
 namespace corvane::media {
 
+class Claims;
 class Meter;
 
 /// How a block lies apart from its stamp. All zero, unless its sender or its receiver has been renumbered.
@@ -28,7 +29,23 @@ struct Block {
   Displacement displacement{};
   Meter* meter = nullptr;  ///< of its route
 
+  /// With two lanes, the converter says here what became of the block, once it has written the samples. If the other
+  /// lane has said so first, the converter records nothing.
+  Claims* claims = nullptr;
+
   ShowTime fire_time() const { return time_of(fire) + displacement.lag; }
+
+  /// Leaves only the samples of a whole packet that are stamped within `span`. There must be some.
+  void cut_to(SampleSpan span) {
+    const auto* audio = std::get_if<AudioFormat>(&route.stream.format);
+    if (audio == nullptr) return;
+    const std::size_t frame_bytes = content.size() / audio->samples_per_packet;
+    if (span.until < stamp + audio->samples_per_packet) content = content.first((span.until - stamp) * frame_bytes);
+    if (span.from <= stamp) return;
+    content = content.subspan((span.from - stamp) * frame_bytes);
+    fire = fire + (span.from - stamp);
+    stamp = span.from;
+  }
 };
 
 }  // namespace corvane::media

@@ -154,8 +154,8 @@ inline bool MergedStream::merge_in(const Copy& copy, ShowTime now) {
   return true;
 }
 
-/// For routes that are playing out their last stamps under an old latency.
 Duration MergedStream::latency_of(PacketNumber packet) const {
+  if (packet >= latency_from_) return latency_;
   std::optional<Duration> longest;
   for (const Playout& playout : playouts_) {
     if (playout.covers(packet)) longest = std::max(longest, std::optional(playout.latency()));

@@ -21,6 +21,12 @@ class MergedStream {
   /// Copies are to be placed by this.
   Duration latency() const { return latency_; }
 
+  /// The same, but for routes that are playing out their last stamps under an old latency.
+  Duration latency_of(PacketNumber packet) const;
+
+  /// The end of the pause after the last move.
+  PacketNumber resumes_from() const { return resume_from_; }
+
   /// For the stamps from `from` on. Earlier ones keep the latency of the routes that play them.
   void set_latency(Duration latency, SampleTime from);
 
@@ -67,7 +73,6 @@ class MergedStream {
   bool is_handing_over(SampleTime stamp, ShowTime now) const;
   void restart(const Copy& copy, const Copy& kept, ShowTime now);
   bool merge_in(const Copy& copy, ShowTime now);
-  Duration latency_of(PacketNumber packet) const;
   void make_room(PacketNumber packet);
   PacketNumber first_unsettled() const;
   void count_unusual(const Copy& copy, const Merge::Outcome& outcome);

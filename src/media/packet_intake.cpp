@@ -36,13 +36,33 @@ bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagra
   return subscription.sources->takes(packet, subscription.last_arrival);
 }
 
+void tell_standby_of_source(const Subscription& subscription, Leg leg, const wire::Datagram& datagram,
+                            Verdict verdict) {
+  Subscription::Lanes& lanes = *subscription.lanes;
+  const std::uint64_t source = Subscription::Lanes::accepted(datagram);
+  lanes.demands_tags.set(subscription.tags.is_demanded());
+  if (verdict == Verdict::taken) lanes.source[leg].set(source);
+  if (verdict == Verdict::unwanted && lanes.source[leg].get() == source) lanes.source[leg].set(0);
+}
+
+void tell_standby_of_place(const Subscription& subscription, const Copy& copy, ShowTime now) {
+  const MergedStream& stream = subscription.merged;
+  const bool has_its_latency =
+      copy.senders_latency == 0ns || samples_in(copy.senders_latency) == samples_in(stream.latency_of(copy.packet));
+  const bool is_in_place = stream.shift_in_use(now).value_or(copy.shift) == copy.shift && !copy.unsettled &&
+                           copy.packet >= stream.resumes_from();
+  subscription.lanes->shift.set(is_in_place && has_its_latency ? copy.shift : Subscription::Lanes::kNoShift);
+}
+
 }  // namespace
 
 Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   Verdict verdict = Verdict::unwanted;
   index_.for_each_taker(leg, datagram, [&](Subscription& subscription) {
-    verdict = std::min(verdict, subscription.repacketiser ? take_foreign(subscription, leg, datagram, arrived)
-                                                          : take(subscription, leg, datagram, arrived));
+    const Verdict own = subscription.repacketiser ? take_foreign(subscription, leg, datagram, arrived)
+                                                  : take(subscription, leg, datagram, arrived);
+    if (subscription.lanes) tell_standby_of_source(subscription, leg, datagram, own);
+    verdict = std::min(verdict, own);
   });
   return verdict;
 }
@@ -86,9 +106,10 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
     if (abs(stamp - at_sender) < 1s)
       senders_latency = hear_latency(opened->extension, sequence_offset, stamp + opened->renumbering.total);
   }
-  if (subscription.patched_from) [[unlikely]]
-    finish_patch(subscription, *packet + cadence.packets_in(std::max({shift, subscription.merged.alignment().shift(),
-                                                                      subscription.settled_shift.value_or(shift)})));
+  if (subscription.patched_from || subscription.lanes)
+    fence_.before_playing(subscription,
+                          *packet + cadence.packets_in(std::max({shift, subscription.merged.alignment().shift(),
+                                                                 subscription.settled_shift.value_or(shift)})));
   Copy copy = Copy::place(cadence, subscription.merged.latency(), leg, *packet, shift, clock_.show_time_of(arrived),
                           opened->content);
   if (copy.margin > -kSettleAfter && !copy.is_stray(clock_.now()) &&
@@ -167,8 +188,8 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
   const Cadence& cadence = subscription.packetiser.cadence();
   for (const auto& [packet, content] :
        subscription.repacketiser->take(leg, datagram.payload, clock_.show_time_of(arrived), in_use)) {
-    finish_patch(subscription,
-                 packet + cadence.packets_in(std::max(0ns, subscription.merged.alignment().shift() - shift)));
+    fence_.before_playing(subscription,
+                          packet + cadence.packets_in(std::max(0ns, subscription.merged.alignment().shift() - shift)));
     offer(
         subscription,
         Copy::place(cadence, subscription.merged.latency(), leg, packet, shift, clock_.show_time_of(arrived), content),
@@ -181,11 +202,6 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
   return Verdict::malformed;
 }
 
-/// A patch is spread over several turns. After a stall, a packet that it applies to may come before the last of them.
-void PacketIntake::finish_patch(const Subscription& subscription, PacketNumber packet) {
-  while (subscription.patched_from && packet >= *subscription.patched_from) steps_.run(1);
-}
-
 [[gnu::always_inline]] inline void PacketIntake::offer(Subscription& subscription, const Copy& copy,
                                                        LocalTime arrived) {
   bool in_time = copy.margin > 0ns && !copy.is_stray(clock_.now()) && !copy.unsettled;
@@ -196,6 +212,7 @@ void PacketIntake::finish_patch(const Subscription& subscription, PacketNumber p
     in_time = begins_in_old_place ? stream.offer_in_old_place(copy, *subscription.settled_shift, clock_.now())
                                   : stream.offer(copy, clock_.now());
   }
+  if (subscription.lanes) tell_standby_of_place(subscription, copy, clock_.now());
   if (!in_time) return;
   subscription.note_arrival(copy.leg, arrived);
   if (subscription.tags.is_demanded()) subscription.tags.note_played();

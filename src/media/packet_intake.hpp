@@ -3,9 +3,9 @@
 
 #include <utility>
 
-#include "base/step_queue.hpp"
 #include "media/latency_listener.hpp"
 #include "media/media_clock.hpp"
+#include "media/patch_fence.hpp"
 #include "media/subscription_index.hpp"
 
 namespace corvane::media {
@@ -22,8 +22,8 @@ struct IntakeRules {
 /// Safe in real time.
 class PacketIntake {
  public:
-  PacketIntake(const MediaClock& clock, const SubscriptionIndex& index, StepQueue& steps, PlayerActions& actions)
-      : clock_(clock), index_(index), steps_(steps), actions_(actions), latency_(actions) {}
+  PacketIntake(const MediaClock& clock, const SubscriptionIndex& index, PatchFence& fence, PlayerActions& actions)
+      : clock_(clock), index_(index), fence_(fence), actions_(actions), latency_(actions) {}
 
   void swap_rules(IntakeRules& rules) { std::swap(rules_, rules); }
   LatencyListener& latency_listener() { return latency_; }
@@ -37,12 +37,11 @@ class PacketIntake {
   Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
   bool may_share_founding(const Renumbering& sender, std::uint16_t sequence) const;
   void refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;
-  void finish_patch(const Subscription& subscription, PacketNumber packet);
   void offer(Subscription& subscription, const Copy& copy, LocalTime arrived);
 
   const MediaClock& clock_;
   const SubscriptionIndex& index_;
-  StepQueue& steps_;
+  PatchFence& fence_;
   PlayerActions& actions_;
   IntakeRules rules_;
   LatencyListener latency_;

@@ -13,7 +13,28 @@ constexpr Duration kLongestJoin = 50ms;
 
 std::span<Playout> parts_of(PatchedRoute& route) { return std::span(route.parts).first(route.parts_used); }
 
+/// The first stamp at which a route can begin or end, once `packet` has been played.
+SampleTime stamp_after(const Subscription& subscription, PacketNumber packet) {
+  if (packet < 0) return {};
+  const Cadence& cadence = subscription.packetiser.cadence();
+  return cadence.is_video() ? cadence.stamp(packet) + 1 : cadence.stamp(packet + 1);
+}
+
 }  // namespace
+
+SampleTime PatchHeader::agree(SampleTime earliest, SampleTime last) {
+  for (const Subscription* subscription : changed) {
+    if (subscription->lanes)
+      earliest = std::max(earliest, stamp_after(*subscription, subscription->lanes->reach.get()));
+  }
+  earliest = earliest + samples_in(lead);
+  return propose(std::max(wanted >= earliest ? wanted : whole_millisecond(earliest), last));
+}
+
+SampleTime PatchHeader::propose(SampleTime own) {
+  SampleTime agreed = kNoStamp;
+  return stamp.replace(agreed, own) ? own : agreed;
+}
 
 void Patcher::grow(std::vector<Output>& longer) {
   for (std::size_t each = 0; each < outputs_.size(); ++each)
@@ -21,12 +42,10 @@ void Patcher::grow(std::vector<Output>& longer) {
   outputs_.swap(longer);
 }
 
-void Patcher::begin(const PatchHeader& patch) {
+void Patcher::begin(PatchHeader& patch) {
   held_until_.reset();
-  if (clock_.is_set()) {
-    const SampleTime earliest = earliest_stamp(patch) + samples_in(patch.lead);
-    from_ = std::max(patch.wanted >= earliest ? patch.wanted : whole_millisecond(earliest), from_);
-  }
+  begun_ = patch.serial;
+  from_ = clock_.is_set() ? patch.agree(earliest_stamp(patch), from_) : patch.propose(from_);
   for (Subscription* subscription : patch.changed) {
     subscription->patched_from = subscription->packetiser.cadence().first_heard(from_);
     if (patch.latency) subscription->merged.set_latency(*patch.latency, from_);
@@ -44,9 +63,7 @@ SampleTime Patcher::earliest_stamp(const PatchHeader& patch) const {
       first_open = std::max({first_open.value_or(oldest), oldest, stream.first_open()});
     }
     const PacketNumber newest = std::max(subscription->newest.value_or(-1), stream.newest());
-    if (newest < 0) continue;
-    const Cadence& cadence = subscription->packetiser.cadence();
-    earliest = std::max(earliest, cadence.is_video() ? cadence.stamp(newest) + 1 : cadence.stamp(newest + 1));
+    earliest = std::max(earliest, stamp_after(*subscription, newest));
   }
   // The stamp of a change of latency may be past, so long as nothing from it on has been played or reported.
   return std::max(earliest, patch.latency ? std::min(first_open.value_or(now), now) : now + 1);
@@ -119,9 +136,9 @@ void Patcher::add(PatchedRoute& route, const Subscription& subscription, bool is
   }
 }
 
-void Patcher::end(PatchHeader& patch) const {
+void Patcher::end(PatchHeader& patch) {
   for (Subscription* subscription : patch.changed) subscription->patched_from.reset();
-  patch.stamp = from_;
+  ended_ = begun_;
   patch.is_made.store(true, std::memory_order_release);
 }
 

@@ -22,6 +22,7 @@ constexpr SampleTime whole_millisecond(SampleTime sample) {
 
 /// What all the routes of one patch share.
 struct PatchHeader {
+  std::uint64_t serial = 0;  ///< from 1
   SampleTime wanted;
   Duration lead{};                       ///< that the engine needs to carry all of it out
   std::vector<Subscription*> changed{};  ///< the streams that gain or lose a route
@@ -29,9 +30,18 @@ struct PatchHeader {
 
   /// The stamp that the engine has used, once it has carried all of the patch out.
   std::optional<SampleTime> chosen() const {
-    return is_made.load(std::memory_order_acquire) ? std::optional(stamp) : std::nullopt;
+    return is_made.load(std::memory_order_acquire) ? std::optional(stamp.get()) : std::nullopt;
   }
-  SampleTime stamp;
+
+  /// The stamp that the first lane to ask has chosen: the wanted one, unless that is before `earliest`, has been played
+  /// or is before the `last` patch's, and then the first whole millisecond that is possible.
+  ///
+  /// A lane raises a stream's reach before it looks for a new patch, and this reads the reach after the patch was
+  /// posted. So either the stamp is after that lane's packet, or that lane has the patch before it plays the packet.
+  SampleTime agree(SampleTime earliest, SampleTime last);
+  SampleTime propose(SampleTime own);
+
+  Shared<SampleTime> stamp{kNoStamp};
   std::atomic<bool> is_made = false;
 };
 
@@ -46,20 +56,23 @@ class Patcher {
     std::optional<std::pair<Stream, Alignment>> place{};
   };
 
-  Patcher(const MediaClock& clock, PlayerActions& actions) : clock_(clock), actions_(actions) {}
+  explicit Patcher(const MediaClock& clock) : clock_(clock) {}
 
   /// Moves to a list that has room for more outputs, and leaves `longer` with the old one.
   void grow(std::vector<Output>& longer);
   std::span<const Output> outputs() const { return outputs_; }
 
-  /// Chooses the stamp: the wanted one, unless that is past, has been played or is before the last patch's, and then
-  /// the first whole millisecond that is possible.
-  void begin(const PatchHeader& patch);
+  void begin(PatchHeader& patch);
   void remove(PatchedRoute& route);
 
   /// A stream that `is_prepared` has been joined already, so what is lost before its first packet is a gap too.
   void add(PatchedRoute& route, const Subscription& subscription, bool is_prepared);
-  void end(PatchHeader& patch) const;
+  void end(PatchHeader& patch);
+
+  std::uint64_t patches_begun() const { return begun_; }
+
+  /// Whether the stamp of a patch has come before its last step.
+  bool is_overdue() const { return begun_ != ended_ && from_ != SampleTime{} && time_of(from_) < clock_.now(); }
 
   /// Of the last patch that it has begun.
   SampleTime stamp() const { return from_; }
@@ -95,8 +108,9 @@ class Patcher {
   void publish_stage(PatchedRoute& route);
 
   const MediaClock& clock_;
-  PlayerActions& actions_;
   std::vector<Output> outputs_;
+  std::uint64_t begun_ = 0;
+  std::uint64_t ended_ = 0;
   SampleTime from_;  ///< of the last patch
   PlayoutList<Patcher> stopped_;
   PlayoutList<Patcher> sounding_out_;

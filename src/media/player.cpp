@@ -31,6 +31,7 @@ void Player::take_mapping(LocalTime now) {
 
 ShowTime Player::run() {
   steps_.run(kStepsInATurn);
+  fence_.before_settling();
   steps_.release();
   if (!clock_.is_set()) return ShowTime::never();
   const ShowTime sweep_due = sweeper_.run();

@@ -14,8 +14,9 @@ class Player {
  public:
   Player(Duration latency, PlayerActions& actions)
       : latency_(latency),
-        intake_(clock_, index_, steps_, actions),
-        patcher_(clock_, actions),
+        patcher_(clock_),
+        fence_(clock_, steps_, patcher_),
+        intake_(clock_, index_, fence_, actions),
         sweeper_(clock_, index_, patcher_, actions) {}
 
   /// Reads the time through the newest clock mapping.
@@ -30,6 +31,9 @@ class Player {
   /// has_steps(), and so needs one at once.
   ShowTime run();
   bool has_steps() const { return steps_.has_work(); }
+
+  /// For a StandbyPlayer.
+  const Shared<std::uint64_t>& patches_posted() const { return fence_.posted; }
 
   /// How far ahead the outputs are muted, so that an undelayed one fires all that it was given before.
   Duration mute_notice() const { return std::min(latency_, kMuteNotice); }
@@ -47,8 +51,9 @@ class Player {
   ShowTime next_prefetch_;
   SubscriptionIndex index_;
   StepQueue steps_;
-  PacketIntake intake_;
   Patcher patcher_;
+  PatchFence fence_;
+  PacketIntake intake_;
   GapSweeper sweeper_;
   Published<ClockMapping> mapping_;
 };

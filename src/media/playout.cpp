@@ -14,8 +14,9 @@ constexpr Duration kJoinTime = 5ms;
 
 }  // namespace
 
-PatchedRoute::PatchedRoute(const Route& asked, Duration latency, MergedStream& source, PlayerActions& actions)
+PatchedRoute::PatchedRoute(const Route& asked, Duration in_force, MergedStream& source, PlayerActions& actions)
     : route(asked),
+      latency(in_force),
       stream(source),
       meter(asked),
       parts(asked.channels, Playout(*this, latency, source.merge(), actions)),
@@ -38,6 +39,19 @@ void Playout::assign(std::ptrdiff_t skipped, std::ptrdiff_t channels, SampleTime
   route_.output = static_cast<OutputId>(route_.output + skipped);
   route_.channels = static_cast<std::uint16_t>(channels);
   earliest_ = not_before;
+  if (!whole_->claims.empty()) claims_ = &whole_->claims[part()];
+}
+
+std::size_t Playout::part() const { return static_cast<std::size_t>(this - whole_->parts.data()); }
+
+void Playout::tell_standby() const {
+  SampleTime from;
+  int channels = 0;
+  for (const Playout& each : std::span(whole_->parts).first(whole_->parts_used)) {
+    from = std::max(from, each.begun_ ? each.from_ : kNoStamp);
+    channels += each.route_.channels;
+  }
+  if (channels == whole_->route.channels) whole_->all_play_from.set(from);
 }
 
 void Playout::begin(SampleTime from) {
@@ -46,6 +60,7 @@ void Playout::begin(SampleTime from) {
   unsettled_ = first_ = cadence_.first_heard(from_);
   whole_->stream.note_open(first_);
   actions_->route_started(route_, from_);
+  if (claims_ != nullptr) tell_standby();
 }
 
 SampleTime Playout::stop(SampleTime from) {
@@ -78,7 +93,7 @@ bool Playout::play(const Copy& copy, bool is_astray, ShowTime now) {
   if (copy.packet < first_ && may_begin_sooner()) [[unlikely]]
     begin_with(copy, now);
   if (copy.packet < unsettled_ || copy.packet >= end_) return false;
-  const HandOver outcome = copy.packet < noticed_until_ ? HandOver::too_late : hand_over(copy, is_astray);
+  const HandOver outcome = claims_ != nullptr ? hand_over_unless_claimed(copy, is_astray) : hand_over(copy, is_astray);
   if (outcome != HandOver::played) [[unlikely]]
     misses_.note(copy.packet, copy.packet + 1, outcome);
   return outcome == HandOver::played;
@@ -131,17 +146,12 @@ SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
 }
 
 inline HandOver Playout::hand_over(const Copy& copy, bool is_astray) {
-  SampleTime stamp = copy.stamp;
-  Bytes content = copy.content;
-  if (const auto* audio = std::get_if<AudioFormat>(&route_.stream.format)) {
-    const auto bytes_of = [&](std::int64_t samples) { return samples * audio->channels * kSampleBytes; };
-    if (copy.packet == end_ - 1) content = content.first(bytes_of(*until_ - stamp));
-    if (copy.packet == first_) {
-      content = content.subspan(bytes_of(from_ - stamp));
-      stamp = from_;
-    }
-  }
-  Block block{route_, copy.packet, stamp, stamp + fire_offset(), content, is_astray || copy.unsettled};
+  if (copy.packet < noticed_until_) [[unlikely]]
+    return HandOver::too_late;
+  const SampleTime stamp = copy.stamp;
+  Block block{route_, copy.packet, stamp, stamp + fire_offset(), copy.content, is_astray || copy.unsettled};
+  if (copy.packet == first_ || copy.packet == end_ - 1) [[unlikely]]
+    block.cut_to({from_, until_.value_or(kNoStamp)});
   block.unlocked |= copy.just_parted;
   // Some of that sender's other receivers may have its latency, and so echo this output.
   if (copy.senders_latency != 0ns) [[unlikely]]
@@ -150,8 +160,16 @@ inline HandOver Playout::hand_over(const Copy& copy, bool is_astray) {
     block.displacement = {cadence_.packets_in(copy.shift), -cadence_.excess_over(copy.shift)};
   }
   block.meter = &whole_->meter;
+  block.claims = claims_;
   newest_ = std::max(newest_, copy.packet);
   return actions_->play(block);
+}
+
+HandOver Playout::hand_over_unless_claimed(const Copy& copy, bool is_astray) {
+  newest_ = std::max(newest_, copy.packet);
+  const bool is_open = claims_->of(copy.packet) == Claims::Fate::open;
+  const HandOver own = is_open ? hand_over(copy, is_astray) : HandOver::too_late;
+  return own == HandOver::played || claims_->of(copy.packet) == Claims::Fate::played ? HandOver::played : own;
 }
 
 void Playout::note_outage(SampleSpan outage, GapCause cause) {
@@ -177,7 +195,11 @@ void Playout::note_outage(SampleSpan outage, GapCause cause) {
 /// A packet did not sound. True if it has been settled as played, and so is now a gap for the caller to report.
 bool Playout::take_back(PacketNumber packet, HandOver outcome) {
   const bool is_open = packet >= unsettled_;
-  if (misses_.of(packet) != HandOver::played || (is_open && !merge_->is_in_time(packet))) return false;
+  const bool was_played = misses_.of(packet) == HandOver::played && (!is_open || merge_->is_in_time(packet));
+  // The standby must not claim it afterwards either.
+  const bool was_claimed =
+      claims_ != nullptr && !claims_->claim(packet, Claims::Fate::missed) && claims_->take_back(packet);
+  if (!was_played && !was_claimed) return false;
   misses_.note(packet, packet + 1, outcome);
   if (is_open || stats_.played == 0) return false;
   --stats_.played;
@@ -192,8 +214,21 @@ PacketNumber Playout::first_due_after(ShowTime time) const {
 template <class Visit>
 void Playout::for_each_gap(const Merge::Run& run, const Visit& visit) const {
   const auto found = [&](PacketNumber first, PacketNumber end, GapCause cause) {
-    visit(Gap{route_.output, route_.stream.id, first, static_cast<std::uint32_t>(end - first),
-              merge_->explain(first, cause)});
+    const auto visit_until = [&](PacketNumber until) {
+      if (first < until)
+        visit(Gap{route_.output, route_.stream.id, first, static_cast<std::uint32_t>(until - first),
+                  merge_->explain(first, cause)});
+    };
+    // What the standby has played is no gap, and it may not claim the rest from now on. A move counts some numbers
+    // twice.
+    if (claims_ != nullptr && merge_->explain(first, cause) != GapCause::realigned) {
+      for (PacketNumber packet = std::max(first, claims_->oldest_beside(end)); packet < end; ++packet) {
+        if (claims_->claim(packet, Claims::Fate::missed) || claims_->of(packet) != Claims::Fate::played) continue;
+        visit_until(packet);
+        first = packet + 1;
+      }
+    }
+    visit_until(end);
   };
   if (run.cause) return found(run.first, run.end, *run.cause);
   const PacketNumber last_end = std::min(run.end, misses_.end());
@@ -253,7 +288,7 @@ void Playout::report_stats() {
   if (least_margin_ != Duration::max()) stats.margin = std::exchange(least_margin_, Duration::max());
   merge_->describe_skew(stats);
   stats.out_of_place = whole_->stream.alignment().is_astray() && newest_ >= unsettled_;
-  whole_->stats[static_cast<std::size_t>(this - whole_->parts.data())].publish(stats);
+  whole_->stats[part()].publish(stats);
   actions_->route_stats(route_.stream, stats);
 }
 

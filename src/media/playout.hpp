@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/published.hpp"
+#include "media/claims.hpp"
 #include "media/copy.hpp"
 #include "media/merge.hpp"
 #include "media/meter.hpp"
@@ -14,6 +15,9 @@
 #include "media/player_actions.hpp"
 
 namespace corvane::media {
+
+/// Later than any stamp.
+inline constexpr SampleTime kNoStamp{std::numeric_limits<std::int64_t>::max()};
 
 struct PatchedRoute;
 class MergedStream;
@@ -108,6 +112,9 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   void begin_with(const Copy& copy, ShowTime now);
   SampleTime first_owed(const Copy& copy, ShowTime now) const;
   HandOver hand_over(const Copy& copy, bool is_astray);
+  HandOver hand_over_unless_claimed(const Copy& copy, bool is_astray);
+  std::size_t part() const;
+  void tell_standby() const;
   bool take_back(PacketNumber packet, HandOver outcome);
   void notice_gaps_before(PacketNumber end);
   void report(const Gap& gap);
@@ -122,6 +129,7 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   std::int64_t fire_offset_ = 0;
   PlayerActions* actions_;
   PatchedRoute* whole_;
+  Claims* claims_ = nullptr;
   Route route_;
   const Merge* merge_;
   Cadence cadence_;
@@ -149,9 +157,10 @@ struct PatchedRoute {
     ended,         ///< the engine will not touch it again
   };
 
-  PatchedRoute(const Route& asked, Duration latency, MergedStream& source, PlayerActions& actions);
+  PatchedRoute(const Route& asked, Duration in_force, MergedStream& source, PlayerActions& actions);
 
   const Route route;
+  const Duration latency;
   MergedStream& stream;
   Meter meter;
 
@@ -162,6 +171,10 @@ struct PatchedRoute {
   std::size_t parts_sounding = 0;
   std::atomic<Stage> stage = Stage::playing;
   std::vector<Published<RouteStats>> stats;  ///< of each part, for control
+
+  // Only with two lanes.
+  std::vector<Claims> claims;                  ///< of each part
+  Shared<SampleTime> all_play_from{kNoStamp};  ///< once every part has begun. A standby may then read the parts' routes
 };
 
 }  // namespace corvane::media

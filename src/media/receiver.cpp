@@ -41,6 +41,7 @@ void Receiver::set_clock(const Timeline& count, LocalTime now, Duration renumber
   mapping_.renumbering.note_whether_time_is_known(quality.is_known, now);
   mapping_.renumbering.note_time_name(quality.time_name);
   player_.mapping_.publish(mapping_);
+  if (standby_ != nullptr) standby_->publish(mapping_);
   if (threads_ == Threads::one) player_.move_to(now);
   now_ = count.show_time(now);
   if (std::exchange(renumbering_, renumbering) != renumbering || *now_ >= latency_due_) follow_latency(*now_);
@@ -70,8 +71,9 @@ SampleTime Receiver::patch(std::span<const Route> routes, SampleTime from) {
 /// A change of latency replaces every route. It neither joins nor leaves a stream, and frees nothing.
 std::shared_ptr<const PatchHeader> Receiver::compile(std::span<const Route> routes, SampleTime from,
                                                      bool changes_latency) {
+  const auto header = std::make_shared<PatchHeader>();
   std::multimap<OutputId, Patched> removed = std::exchange(routes_, {});
-  std::vector<const Patched*> added;
+  std::vector<Patched*> added;
   std::size_t outputs = 0;
   outputs_in_use_ = 0;
   for (const Route& route : routes) {
@@ -84,13 +86,13 @@ std::shared_ptr<const PatchHeader> Receiver::compile(std::span<const Route> rout
     }
     Joined& joined = subscribe(route.stream);
     ++joined.routes;
-    auto made = std::make_unique<PatchedRoute>(route, latency_, joined.subscription->merged, player_actions_);
-    added.push_back(&routes_.emplace(route.output, Patched{std::move(made), &joined})->second);
+    auto made = std::make_shared<PatchedRoute>(route, latency_, joined.subscription->merged, player_actions_);
+    added.push_back(&routes_.emplace(route.output, Patched{{std::move(made), header, nullptr}, &joined})->second);
   }
   if (outputs > outputs_) make_room_for(outputs);
   publish_index();
 
-  const auto header = std::make_shared<PatchHeader>();
+  header->serial = last_change_ ? last_change_->serial + 1 : 1;
   header->wanted = from;
   const std::size_t changes = removed.size() + added.size();
   if (threads_ == Threads::two && changes > kStepsInATurn) header->lead = kTimeForAStep * static_cast<int>(changes);
@@ -107,13 +109,17 @@ std::shared_ptr<const PatchHeader> Receiver::compile(std::span<const Route> rout
 }
 
 void Receiver::post_patch(const std::shared_ptr<PatchHeader>& header, std::multimap<OutputId, Patched> removed,
-                          std::span<const Patched* const> added) {
+                          std::span<Patched* const> added) {
   StepQueue& steps = player_.steps_;
   Patcher& patcher = player_.patcher_;
-  steps.add([&patcher, header] { patcher.begin(*header); });
+  steps.add([this, header, is_shared = standby_ != nullptr] {
+    if (is_shared) player_.fence_.posted.raise_to(header->serial);  // in case control has yet to
+    player_.patcher_.begin(*header);
+  });
   retiring_ += removed.size();
   for (auto& each : removed) {
     steps.add([&patcher, route = each.second.route.get()] { patcher.remove(*route); });
+    each.second.removed = header;
     removed_.push_back(std::move(each.second));
   }
   // Only now, since a waiting route may still begin under the old latency as it is removed.
@@ -123,12 +129,17 @@ void Receiver::post_patch(const std::shared_ptr<PatchHeader>& header, std::multi
       player_actions_.latency_changed(latency, player_.patcher_.stamp(), by_sender);
     });
   }
-  for (const Patched* each : added) {
+  for (Patched* each : added) {
+    if (standby_ != nullptr) share_with_standby(*each);
     steps.add([&patcher, route = each->route.get(), subscription = each->joined->subscription.get(),
                is_prepared = each->joined->is_prepared] { patcher.add(*route, *subscription, is_prepared); });
   }
   steps.add([&patcher, header] { patcher.end(*header); });
+  if (standby_ == nullptr) return publish();
+  recent_patches_.push_back(header);
+  publish_plan();
   publish();
+  player_.fence_.posted.raise_to(header->serial);
 }
 
 void Receiver::make_room_for(std::size_t outputs, std::span<const SampleTime> silent_from) {
@@ -151,6 +162,7 @@ void Receiver::collect_routes() {
   }
   std::erase_if(removed_, [](const Patched& patched) { return !patched.route; });
   leave_unused();
+  publish_plan();
 }
 
 SampleTime Receiver::patch_stamp() const {
@@ -191,6 +203,9 @@ std::vector<SampleTime> Receiver::silent_from() const {
 }
 
 void Receiver::inherit(std::span<const SampleTime> silent_from) {
+  longest_offsets_.assign(silent_from.size(), std::numeric_limits<std::int64_t>::max());
+  for (auto& [output, patched] : routes_) patched.begins_whole = false;
+  publish_plan();
   make_room_for(silent_from.size(), silent_from);
   publish();
 }

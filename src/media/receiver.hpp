@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "media/player.hpp"
+#include "media/standby_player.hpp"
 
 namespace corvane::media {
 
@@ -45,6 +46,9 @@ class Receiver {
   /// For the engine's thread.
   Player& player() { return player_; }
 
+  /// Before any stream is joined. It outlives the receiver's last call.
+  void add_standby(StandbyPlayer& standby) { standby_ = &standby; }
+
   /// Tells the time of control's turn, and publishes the clock. Until the first call there is no show time.
   /// Every time and stamp here is in the `count` of the sample clock. Show time is later by its `renumbering`.
   void set_clock(const Timeline& count, LocalTime now, Duration renumbering = {}, const ClockQuality& quality = {});
@@ -62,7 +66,7 @@ class Receiver {
   /// A route whose stream was not prepared begins with the first packet to arrive. Before show time, `from` is ignored.
   SampleTime patch(std::span<const Route> routes, SampleTime from = {});
 
-  /// The stamp that the player chose for the last patch (see Patcher::begin()), or the wanted one until it has.
+  /// The stamp that the player chose for the last patch (see PatchHeader::agree()), or the wanted one until it has.
   SampleTime patch_stamp() const;
 
   /// Whether the last patch has taken hold: its stamp has come, and the routes that it removed have handed over their
@@ -141,16 +145,15 @@ class Receiver {
 
  private:
   struct Joined {
-    std::unique_ptr<Subscription> subscription;
+    std::shared_ptr<Subscription> subscription;
     Duration room_for{};  ///< the longest latency that its merge has had
     std::size_t routes = 0;
     bool is_prepared = false;
     std::list<Naming> namings{};  ///< all that it has had
   };
 
-  struct Patched {
-    std::unique_ptr<PatchedRoute> route;
-    Joined* joined;  ///< null once the route no longer needs its stream
+  struct Patched : StandbyPlan::Entry {
+    Joined* joined = nullptr;  ///< null once the route no longer needs its stream
   };
 
   void publish();
@@ -164,7 +167,11 @@ class Receiver {
   void make_room_for(std::size_t outputs, std::span<const SampleTime> silent_from = {});
   std::shared_ptr<const PatchHeader> compile(std::span<const Route> routes, SampleTime from, bool changes_latency);
   void post_patch(const std::shared_ptr<PatchHeader>& header, std::multimap<OutputId, Patched> removed,
-                  std::span<const Patched* const> added);
+                  std::span<Patched* const> added);
+
+  // In receiver_standby.cpp.
+  void share_with_standby(Patched& added);
+  void publish_plan();
 
   // In receiver_latency.cpp.
   void note_dispute(const LatencyClaim& theirs);
@@ -199,6 +206,10 @@ class Receiver {
   std::size_t outputs_in_use_ = 0;
   std::shared_ptr<const PatchHeader> last_patch_;   ///< of routes
   std::shared_ptr<const PatchHeader> last_change_;  ///< of routes or of the latency
+
+  StandbyPlayer* standby_ = nullptr;
+  std::vector<std::shared_ptr<PatchHeader>> recent_patches_;  ///< see StandbyPlan
+  std::vector<std::int64_t> longest_offsets_;                 ///< from stamp to firing, that each output has ever had
 
   Player player_;
 };

@@ -24,9 +24,11 @@ std::optional<LocalTime> if_ever(const Relaxed<LocalTime>& heard) {
 Receiver::Joined& Receiver::subscribe(const Stream& stream) {
   if (Joined* found = find_stream(joined_, stream)) return *found;
   Joined& joined =
-      joined_.emplace(stream.id, Joined{std::make_unique<Subscription>(stream, latency_), latency_})->second;
+      joined_.emplace(stream.id, Joined{std::make_shared<Subscription>(stream, latency_), latency_})->second;
   name(joined);
   is_index_stale_ = true;
+  if (standby_ != nullptr)
+    joined.subscription->lanes = std::make_unique<Subscription::Lanes>(joined.subscription->packetiser);
   actions_.join(stream);
   return joined;
 }
@@ -61,6 +63,7 @@ void Receiver::publish_index(std::vector<Joined> dropped) {
 }
 
 void Receiver::publish_rules() {
+  publish_plan();
   player_.steps_.add([this, rules = rules_]() mutable { player_.intake_.swap_rules(rules); });
   publish();
 }

@@ -119,6 +119,12 @@ class Sender {
     spent_ += next_time_ - before;
   }
 
+  /// Another lane has sent the packets before `packet`, so that one is not the first either.
+  void pass_over(PacketNumber packet) {
+    info_.is_first = false;
+    if (next_ && *next_ < packet) move_to(packet);
+  }
+
   /// The packet that is due has no content. Its receivers report a gap.
   void leave_out() { move_to(*next_ + 1); }
 

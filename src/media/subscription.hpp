@@ -44,6 +44,24 @@ struct Subscription {
     Relaxed<bool> has_same_last_packet;
   };
 
+  /// What two lanes share. The first says here which packets a standby may play.
+  struct Lanes {
+    explicit Lanes(const Packetiser& packets) : standbys_tags(packets) {}
+
+    /// As `source` holds it, which is zero for none.
+    static std::uint64_t accepted(const wire::Datagram& datagram) {
+      return std::uint64_t{1} << 32 | datagram.source.address.bits;
+    }
+    static constexpr Duration kNoShift = Duration::max();
+
+    Shared<PacketNumber> reach{-1};  ///< the latest packet that either lane has been about to play
+    PerLeg<Shared<std::uint64_t>> source{Shared<std::uint64_t>(), Shared<std::uint64_t>()};
+    Shared<Duration> shift{kNoShift};  ///< none while the outputs are out of place, or may be
+    Shared<bool> demands_tags;
+    TagCheck standbys_tags;
+  };
+
+  std::unique_ptr<Lanes> lanes;                ///< if there is a standby, which also reads `stream` and `packetiser`
   std::unique_ptr<Repacketiser> repacketiser;  ///< of a foreign stream
   std::unique_ptr<SourceFilter> sources;
   Packetiser packetiser;

@@ -12,7 +12,8 @@ namespace corvane::media {
 
 class SubscriptionIndex {
  public:
-  explicit SubscriptionIndex(std::vector<Subscription*> subscriptions = {});
+  SubscriptionIndex() = default;
+  explicit SubscriptionIndex(std::vector<Subscription*> subscriptions);
 
   std::span<Subscription* const> all() const { return subscriptions_; }
 

@@ -165,6 +165,7 @@ void CardBridge::record(Channel& input, std::span<const float> frames, double ra
       ++input.next.n;
     }
   } while (data.output_frames_gen == data.output_frames);
+  input.horizon = input.next.n;
 }
 
 }  // namespace corvane::native

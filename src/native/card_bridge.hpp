@@ -37,7 +37,12 @@ class CardBridge {
   /// True from an xrun until the card is known to be in step again. From any thread.
   bool may_be_out_of_step() const { return xrun_ || in_doubt_; }
 
-  SoundRing& input(std::size_t channel) { return inputs_[channel]->ring; }
+  /// Empty unless the card has delivered that sample. Both lanes may ask for the same one.
+  std::optional<std::int32_t> captured(std::size_t channel, media::SampleTime sample) {
+    Channel& input = *inputs_[channel];
+    return sample.n < input.horizon ? input.ring.peek(sample) : std::nullopt;
+  }
+
   SoundRing& output(std::size_t channel) { return outputs_[channel]->ring; }
 
   /// In samples of show time: how long before its period began an input's first frame was at the socket, and how long

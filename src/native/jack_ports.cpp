@@ -239,7 +239,7 @@ bool JackPorts::capture(const Feeds& feeds, const media::Stream& stream, media::
     bool is_expected = has_waited;
     bool has_come = false;
     for (const std::size_t input : found->second) {
-      const std::optional<std::int32_t> level = bridge_->input(input).take(stamp);
+      const std::optional<std::int32_t> level = bridge_->captured(input, stamp);
       if (level && !has_begun_[input]) has_begun_[input] = true;
       has_come |= level.has_value();
       is_expected = is_expected || has_begun_[input];

@@ -1,5 +1,7 @@
 #include "native/media_lane.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -31,6 +33,24 @@ MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
   records_.mark_progress(witness_.now());
 }
 
+void MediaLane::set_standby(MediaLane& standby) {
+  standby_ = &standby;
+  standby.is_standby_ = true;
+  standby.jack_ = nullptr;
+}
+
+void MediaLane::note_takeovers(std::uint64_t total) {
+  if (total == takeovers_told_ || machine_now() < takeovers_due_) return;
+  takeovers_told_ = total;
+  takeovers_due_ = machine_now() + 10s;
+  spdlog::info("takeovers by the second lane: {}", total);
+}
+
+void MediaLane::wake() {
+  wake_.raise();
+  if (standby_ != nullptr) standby_->wake_.raise();
+}
+
 void MediaLane::start(platform::MediaTask& task) {
   given_ = &task;
   wake();
@@ -38,6 +58,11 @@ void MediaLane::start(platform::MediaTask& task) {
 
 // The one place where control waits for a lane: the device is being replaced, and its sound ends anyway.
 void MediaLane::stop() {
+  if (standby_ != nullptr) standby_->stop_own_task();
+  stop_own_task();
+}
+
+void MediaLane::stop_own_task() {
   platform::MediaTask* task = given_.exchange(nullptr);
   if (task == nullptr) return;
   wake();
@@ -66,14 +91,18 @@ void MediaLane::serve() {
 bool MediaLane::wait() {
   pacer_.set_latency(status_recorder_.latency());
   const LocalTime rest_ends = pacer_.rest_ends(now());
-  const bool resting = rest_ends != LocalTime::never();
+  const bool resting = is_standby_ || rest_ends != LocalTime::never();
   watched_.assign(1, wake_.to_watch());
   for (const Leg leg : kLegs) {
     if (!resting) legs_[leg]->watch(watched_);
   }
   const Duration span = std::min({due_, rest_ends, now() + kLongestSleep}) - now();
   wait_for(watched_, span - (machine_now() - witness_.now()));
-  return resting;
+  if (!is_standby_) return resting;
+  for (const Leg leg : kLegs) legs_[leg]->watch(watched_);
+  for (pollfd& socket : std::span(watched_).subspan(1))
+    socket.revents = POLLIN;  // to look at a ring costs no system call
+  return true;
 }
 
 void MediaLane::take_turn(bool has_rested) {
@@ -98,6 +127,7 @@ void MediaLane::take_turn(bool has_rested) {
   has_unrun_batch_ = false;
   begin_batch();
   run_task();
+  if (is_standby_ && all.full) due_ = now();
   records_.mark_progress(witness_.now());
   if (jack_) jack_->set_time(tick());
 }
@@ -125,6 +155,7 @@ recording::WordClock::Tick MediaLane::tick() {
   sample_clock_.update();
   const std::optional<Timeline>& count = sample_clock_.get();
   const TrueTime fresh = machine_now();
+  if (is_standby_) witness_.move_to(fresh);  // see evidence::RecordMerger
   return {fresh, count ? count->show_time(crystal_.read(fresh)) : ShowTime{}};
 }
 

@@ -37,9 +37,14 @@ class MediaLane final : public platform::MediaThread,
   void serve();
 
   // For control.
+
+  /// Before either lane runs. A standby is woken by the clock, and never by a packet.
+  void set_standby(MediaLane& standby);
+  platform::MediaThread* standby() override { return standby_; }
+  void note_takeovers(std::uint64_t total) override;
   void start(platform::MediaTask& task) override;
   void stop() override;
-  void wake() override { wake_.raise(); }
+  void wake() override;
   void make_room_for(std::size_t packets) override { rings_.make_room_for(packets); }
   void set_source_ports(std::vector<SourcePort> ports) override {
     for (const Leg leg : kLegs) kernel_legs_[leg].set_source_ports(ports);
@@ -58,6 +63,7 @@ class MediaLane final : public platform::MediaThread,
   void wake_control() override { control_.raise(); }
 
  private:
+  void stop_own_task();
   bool wait();
   [[gnu::noinline]] void take_turn(bool has_rested);
   void run_task();
@@ -87,6 +93,10 @@ class MediaLane final : public platform::MediaThread,
   std::vector<pollfd> watched_;
   LocalTime due_;
   TrueTime clocks_due_;
+  MediaLane* standby_ = nullptr;
+  bool is_standby_ = false;
+  std::uint64_t takeovers_told_ = 0;  ///< by control
+  TrueTime takeovers_due_;
   bool has_unrun_batch_ = false;
 
   std::atomic<platform::MediaTask*> given_ = nullptr;

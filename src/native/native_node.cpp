@@ -84,7 +84,19 @@ struct NoConverters final : platform::Converters {
   bool play(const media::Block& /*block*/) override { return false; }
 };
 
-std::size_t lanes_of(const show::Node& node) { return node.role == show::Role::device ? 1 : 0; }
+/// A second lane rides out a core that is taken away for some tens of milliseconds. A long latency does that by itself.
+std::size_t lanes_of(const show::Show& show, const show::Node& node, const Options& options) {
+  constexpr Duration kLongLatency = 30ms;
+  if (node.role != show::Role::device) return 0;
+  return options.lanes.value_or(os::allowed_cores().size() > 1 && show.latency < kLongLatency ? 2 : 1);
+}
+
+/// The lanes have half of the cores each. Devices that share a machine do not all give the same half to their first.
+std::vector<os::Core> cores_of_lane(std::size_t lane, const std::vector<os::Core>& all) {
+  if (all.size() < 2) return all;
+  const auto middle = all.begin() + std::ssize(all) / 2;
+  return (lane + getpid()) % 2 == 0 ? std::vector(all.begin(), middle) : std::vector(middle, all.end());
+}
 
 /// A node's control side, and its media lanes if it is a device.
 class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
@@ -106,7 +118,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         numbers_(show),
         rings_(legs),
         files_(show, boot.folder, {.card = jack != nullptr, .known_content = known != nullptr}),
-        lanes_(make_lanes(lanes_of(node),
+        lanes_(make_lanes(logbook.threads() - 1,
                           {show, numbers_, known, legs, rings_, files_, jack, crystal_, woken_,
                            options.probe ? options.probe->wants_samples() : options.listen.has_value()},
                           logbook)),
@@ -120,6 +132,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
                   &panel_,          link_disk_.get()} {
     platform_.serial = box_serial(routing::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
+    if (lanes_.size() > 1) lanes_.front()->set_standby(*lanes_.back());
     if (uses_rings(node, options)) rings_.open(node.outputs, show.latency);
     if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
     clock_.on_steer = [this](const std::optional<Timeline>& count) {
@@ -151,8 +164,6 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     } else {
       run_first_lane(stop);
     }
-    clock_.begin_turn();
-    clock_.write_reading();
     return {};
   }
 
@@ -167,19 +178,43 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   /// The process's own thread carries the media, since that is the one that a service gives its priority and its core.
   void run_first_lane(const std::function<bool()>& stop) {
     std::atomic<bool> has_control_turned = false;
-    const std::jthread control([&, priority = os::real_time_priority()](const std::stop_token& ending) {
+    std::atomic<bool> has_control_ended = false;
+    std::jthread control([&, priority = os::real_time_priority()](const std::stop_token& ending) {
       pthread_setname_np(pthread_self(), "control");
       os::set_real_time_priority(priority - 1);
       run_control([&] {
         has_control_turned = true;
         return ending.stop_requested();
       });
+      has_control_ended = true;
     });
+    const std::vector<os::Core> cores = os::allowed_cores();
+    std::jthread standby;
+    if (lanes_.size() > 1) {
+      spdlog::info("it has two media lanes");
+      standby = std::jthread(
+          std::bind_front(&NodeRuntime::run_standby, this, os::real_time_priority(), cores_of_lane(1, cores)));
+      os::keep_to(cores_of_lane(0, cores));
+    }
     os::touch_all_memory(os::Stacks::own);
     os::prefer_short_time_slices();
     os::wake_promptly();
     // `stop` feeds the service's watchdog, so it is asked only while both threads are running.
     while (!(has_control_turned && has_control_turned.exchange(false) && stop())) lanes_.front()->serve();
+    // Control's last reading of the clock ends a recording, so the sound goes on until then.
+    control.request_stop();
+    woken_.raise();
+    while (!has_control_ended) lanes_.front()->serve();
+    if (standby.joinable()) os::keep_to(cores);
+  }
+
+  void run_standby(int priority, const std::vector<os::Core>& cores, const std::stop_token& ending) {
+    pthread_setname_np(pthread_self(), "standby");
+    os::keep_to(cores);
+    os::set_real_time_priority(priority);
+    os::prefer_short_time_slices();
+    os::wake_promptly();
+    while (!ending.stop_requested()) lanes_.back()->serve();
   }
 
   void run_control(const std::function<bool()>& stop) {
@@ -190,6 +225,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       take_turn();
       if (const std::optional<Error> trouble = take_trouble()) spdlog::warn(trouble->message);
     }
+    clock_.write_reading();
   }
 
   void wait() {
@@ -391,7 +427,7 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
   if (!reference) return fail("--reference: {}", reference.error().message);
   Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
   if (!sinks) return tl::unexpected(sinks.error());
-  NodeLog logbook(show, node, 1 + lanes_of(show.nodes[node]), std::move(*sinks));
+  NodeLog logbook(show, node, 1 + lanes_of(show, show.nodes[node], options), std::move(*sinks));
   return NodeRuntime(boot, loaded, known.get(), legs, options, logbook, office->get(), jack->get(), show.nodes[node])
       .live(*reference ? &**reference : nullptr, stop);
 }

@@ -33,8 +33,9 @@ struct Options {
   /// saves a ring of 13 MB or more. Off, because 200 streams took 77% of a core against 22%. Turn it on where media
   /// must pass the firewall, on a device with few streams. See journal/native-receiver.md.
   bool sockets = false;
-  double error_ppm = 0;      ///< added to the crystal's own
-  double error_seconds = 0;  ///< added to the calendar
+  std::optional<std::size_t> lanes;  ///< of a device. Without it, the cores and the latency decide
+  double error_ppm = 0;              ///< added to the crystal's own
+  double error_seconds = 0;          ///< added to the calendar
   EvidenceOptions evidence;
   assembly::OpenServices open_services;  ///< for a controller
   Probe* probe = nullptr;                ///< only in a rehearsal

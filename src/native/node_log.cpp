@@ -12,7 +12,7 @@ namespace corvane::native {
 namespace {
 
 constexpr Duration kDrainInterval = 10ms;
-/// While records are few and go only to the log.
+/// While records are few.
 constexpr Duration kQuietDrainInterval = 80ms;
 constexpr std::size_t kFewRecords = 200;
 constexpr Duration kReportInterval = 1s;
@@ -62,7 +62,7 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
     bool is_quiet = false;
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
       std::this_thread::sleep_for(is_quiet ? kQuietDrainInterval : kDrainInterval);
-      is_quiet = drain(false) < kFewRecords && sinks_.empty();
+      is_quiet = drain(false) < kFewRecords;
       if (machine_now() < report_due) continue;
       report_due = machine_now() + kReportInterval;
       tell_gaps();

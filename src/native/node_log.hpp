@@ -27,6 +27,8 @@ class NodeLog final : private evidence::Sink {
   /// Safe in real time. Records that find no room are counted, and a Lost record takes their place.
   evidence::Sink& input(std::size_t thread) { return inputs_[thread]; }
 
+  std::size_t threads() const { return inputs_.size(); }
+
   /// Whether anything reads the record of each packet.
   bool wants_packets() const { return wants_packets_; }
 

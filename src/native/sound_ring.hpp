@@ -22,12 +22,19 @@ class SoundRing {
   }
 
   std::optional<std::int32_t> take(media::SampleTime sample) {
-    const std::uint32_t held = slot(sample).exchange(0, std::memory_order_relaxed);
-    if ((held & 0xff) != lap(sample)) return std::nullopt;
-    return static_cast<std::int32_t>(held) >> 8;
+    return level_in(slot(sample).exchange(0, std::memory_order_relaxed), sample);
+  }
+
+  /// Leaves the sample for another reader. It is then found again 128 laps later, unless it has been overwritten.
+  std::optional<std::int32_t> peek(media::SampleTime sample) {
+    return level_in(slot(sample).load(std::memory_order_relaxed), sample);
   }
 
  private:
+  std::optional<std::int32_t> level_in(std::uint32_t held, media::SampleTime sample) const {
+    if ((held & 0xff) != lap(sample)) return std::nullopt;
+    return static_cast<std::int32_t>(held) >> 8;
+  }
   std::atomic<std::uint32_t>& slot(media::SampleTime sample) { return slots_[sample.n & (slots_.size() - 1)]; }
   std::uint32_t lap(media::SampleTime sample) const { return 0x80 | (sample.n >> bits_ & 0x7f); }
 

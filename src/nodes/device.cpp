@@ -47,6 +47,8 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
       engine_(config.latency, platform.media_thread ? *platform.media_thread : static_cast<MediaPlatform&>(*this),
               *this, platform.media_thread ? media::Threads::two : media::Threads::one),
       receiver_(engine_.receiver()) {
+  platform::MediaThread* standby = platform_.media_thread ? platform_.media_thread->standby() : nullptr;
+  if (standby != nullptr) standby->start(engine_.add_standby(*standby));
   receiver_.set_plant_id(platform_.keys.ring().plant_id);
   reconfigure(config);
   if (platform_.media_thread) platform_.media_thread->start(engine_);
@@ -273,6 +275,7 @@ void Device::take_gaps() {
 
 void Device::take_findings() {
   take_gaps();
+  if (engine_.standby()) platform_.media_thread->note_takeovers(engine_.standby()->takeovers());
   if (!keeper_) return;
   MediaEngine::Findings& findings = engine_.findings();
   auto& log = keeper_->logbook();

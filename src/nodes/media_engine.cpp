@@ -1,7 +1,6 @@
 #include "nodes/media_engine.hpp"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 namespace corvane::nodes {
@@ -33,22 +32,38 @@ void MediaEngine::publish() {
   if (steps_.publish()) threads_ == media::Threads::one ? steps_.run() : control_.wake_player();
 }
 
+StandbyEngine& MediaEngine::add_standby(platform::MediaPlatform& platform) {
+  standby_ = std::make_unique<StandbyEngine>(platform, player_.patches_posted(), mutes_when_unlocked_);
+  standby_->set_latency(receiver_.latency());
+  receiver_.add_standby(standby_->player());
+  return *standby_;
+}
+
 void MediaEngine::set_senders(const std::vector<Sending>& described) {
   auto before = std::exchange(senders_by_ssrc_, {});
-  std::vector<std::shared_ptr<Sending>> senders;
+  std::vector<std::shared_ptr<Running>> senders;
+  std::vector<StandbyEngine::Stream> standbys;
   for (const Sending& each : described) {
     const std::uint32_t ssrc = each.sender.packetiser().ssrc();
-    std::shared_ptr<Sending> running = std::move(before[ssrc]);
+    std::shared_ptr<Running> running = std::move(before[ssrc]);
     if (running) {
-      steps_.add([running, each] {
-        running->sender.follow(each.sender);
-        running->port = each.port;
-        running->dscp = each.dscp;
+      steps_.add([&own = running->sending, each] {
+        own.sender.follow(each.sender);
+        own.port = each.port;
+        own.dscp = each.dscp;
       });
+    } else {
+      running = std::make_shared<Running>(
+          Running{each, standby_ ? std::make_shared<Shared<media::PacketNumber>>() : nullptr});
     }
-    senders.push_back(senders_by_ssrc_[ssrc] = running ? running : std::make_shared<Sending>(each));
+    senders.push_back(senders_by_ssrc_[ssrc] = running);
+    if (standby_) standbys.emplace_back(Running{each, running->progress}).sending.sender.pass_over(0);
   }
   steps_.add([this, senders = std::move(senders)]() mutable { senders_.swap(senders); });
+  if (standby_) {
+    standby_->set_senders(std::move(standbys));
+    standby_->set_latency(receiver_.latency());
+  }
   publish();
 }
 
@@ -88,28 +103,24 @@ LocalTime MediaEngine::run() {
   return due == ShowTime::never() ? LocalTime::never() : std::max(clock.count().local_time(due) + 2ns, soonest);
 }
 
-ShowTime MediaEngine::send_due(Sending& sending, ShowTime now) {
-  auto& [sender, port, dscp] = sending;
-  const media::Stream& stream = sender.stream();
-  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
-
-  if (!converters_.has_source(stream)) return now + kSourceWait;
-  const Duration delay = converters_.capture_delay(stream);
-  while (const auto packet = sender.due(now - delay)) {
+ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
+  media::Sender& sender = running.sending.sender;
+  if (!converters_.has_source(sender.stream())) return now + kSourceWait;
+  const Duration delay = converters_.capture_delay(sender.stream());
+  const auto next_due = [&] {
+    if (running.progress && !sender.info().is_first) sender.pass_over(running.progress->get());
+    return sender.due(now - delay);
+  };
+  while (const auto packet = next_due()) {
     if (sender.is_behind(now) && !sender.keeps_up(converters_.read_clock().value_or(now), delay)) continue;
-    const media::Packetiser::Blank blank =
-        sender.packetiser().begin(*packet, buffer, sender.tell(player_.clock().renumbering()), sender.info());
-    if (!converters_.capture(stream, *packet, blank.content)) {
-      if (!converters_.has_lost_capture()) break;
+    if (running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_)) {
+      sender.sent();
+    } else if (converters_.has_lost_capture()) {
       sender.leave_out();
-      continue;
+    } else {
+      break;
     }
-    sender.sign(*packet, MutableBytes(buffer).first(blank.packet.size()));
-    for (const Leg leg : kLegs) {
-      const wire::Endpoint group = stream.flows[leg].group;
-      platform_.send(leg, {{.port = port.value_or(group.port)}, group, dscp, blank.packet});
-    }
-    sender.sent();
+    if (running.progress && !sender.info().is_first) running.progress->raise_to(*packet + 1);
   }
   return sender.next_time() + delay;
 }

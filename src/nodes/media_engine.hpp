@@ -7,9 +7,8 @@
 #include <vector>
 
 #include "media/receiver.hpp"
-#include "media/sender.hpp"
 #include "nodes/source_tag.hpp"
-#include "platform/media_thread.hpp"
+#include "nodes/standby_engine.hpp"
 
 namespace corvane::nodes {
 
@@ -28,11 +27,11 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   media::Receiver& receiver() { return receiver_; }
   const media::Receiver& receiver() const { return receiver_; }
 
-  struct Sending {
-    media::Sender sender;
-    std::optional<std::uint16_t> port{};  ///< that it sends from, if not its group's
-    std::uint8_t dscp = 0;
-  };
+  /// Adds a second lane, before anything is sent or joined.
+  StandbyEngine& add_standby(platform::MediaPlatform& platform);
+  StandbyEngine* standby() const { return standby_.get(); }
+
+  using Sending = nodes::Sending;
 
   /// A stream whose SSRC is being sent already goes on with its next packet.
   void set_senders(const std::vector<Sending>& described);
@@ -53,8 +52,10 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   Findings& findings() { return findings_; }
 
  private:
+  using Running = StandbyEngine::Stream;  ///< with no `progress` unless there is a standby
+
   void publish();
-  ShowTime send_due(Sending& sending, ShowTime now);
+  ShowTime send_due(Running& running, ShowTime now);
 
   media::HandOver play(media::Block block) override;
   bool admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) override {
@@ -88,7 +89,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   Relaxed<bool> mutes_when_unlocked_;
   Relaxed<std::size_t> meter_stride_;
   std::optional<bool> muted_;  ///< as the converters were last told
-  std::vector<std::shared_ptr<Sending>> senders_;
+  std::vector<std::shared_ptr<Running>> senders_;
   SourceKeys source_keys_;
   StepQueue steps_;
   media::Receiver receiver_;
@@ -97,7 +98,8 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   // Control's own.
   media::ReceiverActions& control_;
   media::Threads threads_;
-  std::map<std::uint32_t, std::shared_ptr<Sending>> senders_by_ssrc_;
+  std::unique_ptr<StandbyEngine> standby_;
+  std::map<std::uint32_t, std::shared_ptr<Running>> senders_by_ssrc_;
 
   Findings findings_;
 };

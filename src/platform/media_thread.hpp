@@ -47,6 +47,12 @@ class MediaThread : public MediaPlatform {
   /// Returns when the task has had its last turn. Control may then call the task itself.
   virtual void stop() = 0;
 
+  /// The thread of a second lane, if there is one. It is stopped and woken with this one.
+  virtual MediaThread* standby() = 0;
+
+  /// For the log: how many times the standby has done this thread's work.
+  virtual void note_takeovers(std::uint64_t total) = 0;
+
   /// Gives the task a turn soon. Never waits.
   virtual void wake() = 0;
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "media/claims.hpp"
 #include "media/packetiser.hpp"
 
 namespace corvane::recording {
@@ -78,6 +79,8 @@ bool Converters::play(const media::Block& block) {
                                                      : Outcome::wrong;
   const WordClock::Tick now = clock_.tick();
   const bool in_time = now.reading < block.fire_time();
+  using Fate = media::Claims::Fate;
+  if (block.claims && !block.claims->claim(block.packet, in_time ? Fate::played : Fate::missed)) return false;
   const Outcome outcome = in_time ? content : Outcome::late;
 
   if (const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format)) {

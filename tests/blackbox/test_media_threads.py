@@ -4,12 +4,14 @@ import contextlib
 import ctypes
 import os
 import re
+import signal
 import sys
 from pathlib import Path
 
 import pytest
 from guests import Plant
-from sound import write_noise
+from pace import at_paces
+from sound import assert_unbroken, write_noise
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 ALL_CHILDREN = 0x40000000
@@ -44,6 +46,10 @@ def await_packets_from(program, packets):
 
     before = sent()
     program.await_that(lambda: sent() >= before + packets)
+
+
+def set_latency(plant, latency):
+    plant.show.write_text(re.sub(r'latency = "\w+"', f'latency = "{latency}"', plant.show.read_text()))
 
 
 @pytest.fixture
@@ -88,8 +94,24 @@ def test_a_small_device_has_short_rings_until_it_is_given_a_stream_that_needs_lo
         return max(int(end, 16) - int(start, 16) for start, end in rings) / 2**20
 
     plant = Plant(hall, 'name = "view", picture = "1280x720", rate = 1', displays=range(8, 9))
-    plant.show.write_text(re.sub(r'latency = "\w+"', 'latency = "4ms"', plant.show.read_text()))
+    set_latency(plant, "4ms")
     plant.start()
     assert ring_mib() < 3
     plant.patch("view", "amp:8", outcome="acknowledged")
     assert ring_mib() > 12
+
+
+@at_paces("deadlines")
+def test_no_sample_is_lost_while_each_lane_of_each_device_stalls_in_turn(hall):
+    music = write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    set_latency(plant, "25ms")
+    plant.start()
+    plant.patch("music", "amp:1", outcome="acknowledged")
+    for device in (plant.box, plant.amp):
+        for thread in (device.process.pid, thread_named(device, "standby")):
+            assert ctypes.CDLL(None).tgkill(device.process.pid, thread, signal.SIGRTMAX) == 0
+            hall.pace.sleep(0.5)
+    plant.box.await_line("takeovers by the second lane")  # the fake clock does not stamp rings, so to the amp no packet is overdue
+    assert_unbroken(plant.heard()[:, :2], music, seconds=1.8)
+    assert "gap:" not in plant.amp.log.read_text()

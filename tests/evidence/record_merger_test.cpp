@@ -29,6 +29,25 @@ TEST(RecordMerger, HoldsARecordUntilAStalledThreadHasPassedItsTime) {
   merger.input(0).write(progress_mark(TrueTime::never()));
   merger.release(dates);
   EXPECT_THAT(dates.all, ElementsAre(5, 15, 20, 40));
+
+  merger.input(0).write({{50}, Boot{}});
+  merger.input(1).write(progress_mark({60}));
+  merger.release(dates);
+  EXPECT_THAT(dates.all, ElementsAre(5, 15, 20, 40, 50));
+}
+
+TEST(RecordMerger, PutsWhatAStandbyHasPlayedAfterTheStartThatTheFirstLaneRecordsLater) {
+  RecordMerger merger(3);
+  Dates dates;
+  merger.input(1).write({{30}, RouteStarted{}});
+  merger.input(2).write({{20}, Played{}});
+  merger.release(dates);
+  EXPECT_THAT(dates.all, ElementsAre());
+
+  merger.input(1).write(progress_mark({30}));
+  merger.input(2).write(progress_mark({40}));
+  merger.release(dates);
+  EXPECT_THAT(dates.all, ElementsAre(30, 30));
 }
 
 }  // namespace

@@ -68,6 +68,14 @@ void sleep_until(Nanoseconds time) {
   while (self.state == State::asleep) wait_while(self.state, State::asleep, kSecond);
 }
 
+/// A test sends SIGRTMAX to one thread, as if the host had taken its core for 300 ms.
+[[gnu::constructor]] void stall_on_request() {
+  struct sigaction action {};
+  action.sa_handler = [](int) { sleep_until(shared().now + 300 * kMillisecond); };
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGRTMAX, &action, nullptr);
+}
+
 /// False if the deadline came first.
 bool poll_until(Nanoseconds deadline, const auto& is_ready) {
   for (Nanoseconds now = shared().now; !is_ready(); now = shared().now) {

@@ -31,7 +31,7 @@ struct Card {
       bridge.exchange(TrueTime{} + elapsed + Duration{jitter() % 200'000}, kStart + slewed - ShowTime{}, kPeriod,
                       std::array{&std::as_const(in[0])}, std::array{out.data()});
       for (; carried < media::sample_at(now); ++carried.n) {
-        if (const auto level = bridge.input(0).take(carried)) bridge.output(0).put(carried + kLatency, *level);
+        if (const auto level = bridge.captured(0, carried)) bridge.output(0).put(carried + kLatency, *level);
       }
       heard.insert(heard.end(), out.begin(), out.end());
     }

@@ -1,0 +1,62 @@
+// Where two lanes agree on the fate of each packet of one route: the first to say has the last word.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+#include "base/shared.hpp"
+#include "media/route.hpp"
+
+namespace corvane::media {
+
+/// A lane claims a packet only after it has written the samples, so a lane that stalls holds nothing back. Both may
+/// write the same samples to the same place. Safe in real time, once it is made.
+class Claims {
+ public:
+  enum class Fate : std::uint8_t { open, played, missed };
+
+  /// Remembers about `packets` consecutive packets.
+  explicit Claims(std::size_t packets) : words_(std::bit_ceil(packets / kPacketsInWord)) {}
+
+  /// A packet that it has forgotten is taken to have been missed.
+  Fate of(PacketNumber packet) const { return fate_in(word_of(packet).get(), packet); }
+
+  /// False unless the packet was open.
+  bool claim(PacketNumber packet, Fate fate) { return change(packet, Fate::open, fate); }
+
+  /// A packet that was played did not sound after all. False if it had not been played.
+  bool take_back(PacketNumber packet) { return change(packet, Fate::played, Fate::missed); }
+
+  /// No packet before this can be remembered beside `packet`.
+  PacketNumber oldest_beside(PacketNumber packet) const { return packet - std::ssize(words_) * kPacketsInWord; }
+
+ private:
+  static constexpr PacketNumber kPacketsInWord = 16;
+
+  // A word has its number in the high half, and a Fate in two bits for each packet in the low.
+  static std::uint32_t number_of(PacketNumber packet) { return static_cast<std::uint32_t>(packet / kPacketsInWord); }
+  static int shift_of(PacketNumber packet) { return static_cast<int>(packet & (kPacketsInWord - 1)) * 2; }
+  Shared<std::uint64_t>& word_of(PacketNumber packet) const { return words_[number_of(packet) & (words_.size() - 1)]; }
+
+  static Fate fate_in(std::uint64_t word, PacketNumber packet) {
+    const auto ahead = static_cast<std::int32_t>(static_cast<std::uint32_t>(word >> 32) - number_of(packet));
+    if (word == 0 || ahead < 0) return Fate::open;
+    return ahead > 0 ? Fate::missed : static_cast<Fate>(word >> shift_of(packet) & 3);
+  }
+
+  bool change(PacketNumber packet, Fate from, Fate to) {
+    Shared<std::uint64_t>& word = word_of(packet);
+    for (std::uint64_t seen = word.get(); fate_in(seen, packet) == from;) {
+      const std::uint64_t others = seen >> 32 == number_of(packet) ? seen & ~(std::uint64_t{3} << shift_of(packet))
+                                                                   : std::uint64_t{number_of(packet)} << 32;
+      if (word.replace(seen, others | static_cast<std::uint64_t>(to) << shift_of(packet))) return true;
+    }
+    return false;
+  }
+
+  mutable std::vector<Shared<std::uint64_t>> words_;
+};
+
+}  // namespace corvane::media

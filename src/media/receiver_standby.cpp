@@ -1,0 +1,49 @@
+// What a Receiver compiles for a second lane.
+#include <algorithm>
+
+#include "media/receiver.hpp"
+
+namespace corvane::media {
+namespace {
+
+/// The first lane learns from the claims what was played while it was stalled: this is 4 s of the usual packets.
+constexpr std::size_t kFewestClaims = 4096;
+
+}  // namespace
+
+void Receiver::share_with_standby(Patched& added) {
+  const Route& route = added.route->route;
+  const Cadence cadence(route.stream.format);
+  const std::int64_t offset = cadence.playout_offset(latency_) + route.delay_samples;
+  longest_offsets_.resize(outputs_);
+  added.begins_whole = true;
+  for (std::int64_t& longest : std::span(longest_offsets_).subspan(route.output, route.channels)) {
+    added.begins_whole &= longest <= offset;
+    longest = std::max(longest, offset);
+  }
+  for (int part = 0; part < (added.begins_whole ? 1 : route.channels); ++part)
+    added.route->claims.emplace_back(std::max(kFewestClaims, ring_packets(cadence, latency_)));
+}
+
+void Receiver::publish_plan() {
+  if (standby_ == nullptr) return;
+  while (recent_patches_.size() > 1 && recent_patches_[1]->chosen()) recent_patches_.erase(recent_patches_.begin());
+  StandbyPlan plan;
+  plan.patches = recent_patches_;
+  plan.tag_keys = rules_.tag_keys;
+  plan.plant_id = rules_.plant_id;
+  std::vector<Subscription*> subscriptions;
+  for (const auto& [id, joined] : joined_) {
+    subscriptions.push_back(joined.subscription.get());
+    plan.streams[subscriptions.back()].subscription = joined.subscription;
+  }
+  const auto add = [&](const Patched& patched) {
+    if (patched.joined != nullptr) plan.streams[patched.joined->subscription.get()].routes.push_back(patched);
+  };
+  std::ranges::for_each(removed_, add);
+  for (const auto& [output, patched] : routes_) add(patched);
+  plan.index = SubscriptionIndex(std::move(subscriptions));
+  standby_->publish(std::move(plan));
+}
+
+}  // namespace corvane::media

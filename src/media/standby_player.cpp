@@ -1,0 +1,107 @@
+#include "media/standby_player.hpp"
+
+#include <algorithm>
+
+namespace corvane::media {
+namespace {
+
+/// The stamps that a route is sure to play, as far as a standby can know.
+SampleSpan span_of(const StandbyPlan::Entry& entry, const Cadence& cadence) {
+  const SampleTime patched = entry.added->stamp.get();
+  const SampleTime until = entry.removed ? entry.removed->stamp.get() : kNoStamp;
+  // A route that was patched before show time begins when the first lane says.
+  if (entry.begins_whole && patched != SampleTime{}) return {patched, until};
+  // A claim is for a whole packet, and other parts may play more of the packet in which the last part begins.
+  const SampleTime from = entry.route->all_play_from.get();
+  return {from == kNoStamp ? from : cadence.stamp(cadence.first_from(from)), until};
+}
+
+}  // namespace
+
+void StandbyPlayer::move_to(LocalTime now) {
+  if (mapping_.update()) clock_.set(mapping_.get());
+  clock_.move_to(now);
+  if (clock_.is_set()) take_plan();
+}
+
+/// Agrees the stamp of each patch that has been posted, should the first lane have stalled before it could.
+void StandbyPlayer::take_plan() {
+  const std::uint64_t posted = patches_posted_.get();
+  plan_.update();
+  SampleTime last;
+  for (const auto& patch : plan_.get().patches) {
+    if (patch->serial > posted) break;
+    const SampleTime agreed = patch->stamp.get();
+    last = agreed != kNoStamp ? agreed : patch->agree(sample_at(clock_.now()) + 1, last);
+  }
+  agreed_ = posted;
+}
+
+bool StandbyPlayer::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  bool has_played = false;
+  for (bool is_stale = clock_.is_set(); std::exchange(is_stale, false);) {
+    plan_.get().index.for_each_taker(leg, datagram, [&](Subscription& subscription) {
+      const std::optional<Packet> packet = open(subscription, leg, datagram, arrived);
+      if (!packet) return;
+      // See PatchHeader::agree().
+      subscription.lanes->reach.raise_to(packet->number);
+      is_stale |= patches_posted_.get() != agreed_;
+      if (!is_stale) has_played |= play(subscription, *packet);
+    });
+    if (is_stale) take_plan();
+  }
+  return has_played;
+}
+
+std::optional<StandbyPlayer::Packet> StandbyPlayer::open(const Subscription& subscription, Leg leg,
+                                                         const wire::Datagram& datagram, LocalTime arrived) const {
+  const Subscription::Lanes& lanes = *subscription.lanes;
+  if (subscription.stream.dialect || lanes.source[leg].get() != Subscription::Lanes::accepted(datagram))
+    return std::nullopt;
+  const auto opened = subscription.packetiser.open(datagram.payload);
+  if (!opened || (opened->ssrc ^ plan_.get().plant_id) != subscription.packetiser.ssrc()) return std::nullopt;
+  const Renumbering own = clock_.renumbering();
+  const Duration shift = opened->renumbering.total - own.total;
+  if (shift != lanes.shift.get() || is_unsettled(opened->renumbering, own, shift)) return std::nullopt;
+  const Cadence& cadence = subscription.packetiser.cadence();
+  const auto sent = cadence.packet_at(cadence.moved(opened->place, -opened->renumbering.total), clock_.now() - shift);
+  // The first lane decides about a packet that has come before it can have been captured.
+  if (!sent || time_of(cadence.stamp(*sent)) + shift > clock_.now() + 500us) return std::nullopt;
+  return Packet{datagram.payload, opened->content, *sent, *sent + cadence.packets_in(shift), shift, arrived};
+}
+
+bool StandbyPlayer::play(Subscription& subscription, const Packet& packet) {
+  const Cadence& cadence = subscription.packetiser.cadence();
+  bool is_checked = false;
+  bool has_played = false;
+  for (const StandbyPlan::Entry& entry : plan_.get().streams.at(&subscription).routes) {
+    PatchedRoute& route = *entry.route;
+    const SampleSpan span = span_of(entry, cadence);
+    const SampleTime stamp = cadence.stamp(packet.number);
+    if (span.from >= span.until || stamp >= span.until || packet.number < cadence.first_heard(span.from)) continue;
+    if (cadence.deadline(packet.number, route.latency) - cadence.excess_over(packet.shift) <=
+        clock_.show_time_of(packet.arrived))
+      continue;
+    for (std::size_t part = 0; part < (entry.begins_whole ? 1 : route.parts_used); ++part) {
+      if (route.claims[part].of(packet.number) != Claims::Fate::open) continue;
+      if (!std::exchange(is_checked, true) && !is_genuine(subscription, packet)) return false;
+      Block block{entry.begins_whole ? route.route : route.parts[part].route(), packet.number, stamp,
+                  stamp + cadence.playout_offset(route.latency) + route.route.delay_samples, packet.content};
+      block.cut_to(span);
+      block.displacement = {packet.number - packet.sent, -cadence.excess_over(packet.shift)};
+      block.claims = &route.claims[part];
+      has_played |= outputs_.play(block) == HandOver::played;
+    }
+  }
+  return has_played;
+}
+
+bool StandbyPlayer::is_genuine(Subscription& subscription, const Packet& packet) const {
+  Subscription::Lanes& lanes = *subscription.lanes;
+  if (!lanes.demands_tags.get()) return true;
+  TagCheck& tags = lanes.standbys_tags;
+  return tags.check(plan_.get().tag_keys, packet.bytes, packet.content, packet.arrived) == TagCheck::Verdict::passed &&
+         tags.is_demanded() && !tags.is_replayed_at(subscription.packetiser.cadence().stamp(packet.sent));
+}
+
+}  // namespace corvane::media

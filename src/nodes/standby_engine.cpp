@@ -1,0 +1,62 @@
+#include "nodes/standby_engine.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace corvane::nodes {
+namespace {
+
+constexpr Duration kOverdue = 200us;
+
+/// Work that follows within this belongs to the same takeover.
+constexpr Duration kSameTakeover = 50ms;
+
+}  // namespace
+
+/// At 4 ms, a packet and the skew window leave 1 ms: this interval, and kOverdue.
+Duration StandbyEngine::interval() const { return std::max<Duration>(latency_.get() / 5, kOverdue); }
+
+void StandbyEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  // A busy first lane reads its packets only every sixteenth of the latency.
+  const bool is_overdue = player_.clock().local_now() - arrived > kOverdue + latency_.get() / 16;
+  has_covered_ |= player_.on_datagram(leg, datagram, arrived) && is_overdue;
+}
+
+LocalTime StandbyEngine::run() {
+  const media::MediaClock& clock = player_.clock();
+  streams_.update();
+  if (!clock.is_set() || (streams_.get().empty() && !player_.has_streams())) return LocalTime::never();
+  for (const Stream& stream : streams_.get()) send_overdue(stream, clock.now());
+  if (std::exchange(has_covered_, false) &&
+      std::exchange(takeover_ends_, clock.local_now() + kSameTakeover) < clock.local_now())
+    takeovers_.add(1);
+  return clock.local_now() + interval();
+}
+
+// A backlog goes at twice its own speed at most, so that a long stall of both lanes ends in no burst.
+void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
+  const media::Sender& sender = stream.sending.sender;
+  const media::Cadence& cadence = sender.packetiser().cadence();
+  media::PacketNumber packet = stream.progress->get();
+  if (packet == 0 || cadence.send_time(packet) + kOverdue > now) return;
+  if (!platform_.converters().has_source(sender.stream())) return;
+  packet = std::max(packet, cadence.first_from(media::sample_at(now) - cadence.playout_offset(latency_.get()) + 1));
+  const ShowTime until = std::min(now - kOverdue - platform_.converters().capture_delay(sender.stream()),
+                                  cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
+  media::Renumbering renumbering = player_.clock().renumbering();
+  renumbering.was_at_start = false;
+  while (cadence.send_time(packet) <= until && stream.sending.send(packet, renumbering, platform_)) {
+    has_covered_ = true;
+    stream.progress->raise_to(packet + 1);
+    packet = stream.progress->get();
+  }
+}
+
+media::HandOver StandbyEngine::play(media::Block block) {
+  const media::MediaClock& clock = player_.clock();
+  if (clock.is_unlocked() && mutes_when_unlocked_.get()) return media::HandOver::muted;
+  block.unlocked = clock.is_unlocked() || clock.is_off_course();
+  return platform_.converters().play(block) ? media::HandOver::played : media::HandOver::too_late;
+}
+
+}  // namespace corvane::nodes

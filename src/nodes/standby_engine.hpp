@@ -1,0 +1,49 @@
+// The media engine's second lane: it looks in now and then, and sends and plays whatever the first lane has left.
+#pragma once
+
+#include "media/standby_player.hpp"
+#include "nodes/sending.hpp"
+
+namespace corvane::nodes {
+
+/// Like the first lane, it never allocates, frees, locks or waits. Either may stall at any instruction.
+class StandbyEngine final : public platform::MediaTask, private media::StandbyPlayer::Outputs {
+ public:
+  struct Stream {
+    Sending sending;
+    SendProgress progress;
+  };
+
+  StandbyEngine(platform::MediaPlatform& platform, const Shared<std::uint64_t>& patches_posted,
+                const Relaxed<bool>& mutes_when_unlocked)
+      : platform_(platform), mutes_when_unlocked_(mutes_when_unlocked), player_(patches_posted, *this) {}
+
+  void begin_turn(LocalTime now) override { player_.move_to(now); }
+  void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
+  LocalTime run() override;
+
+  // For control.
+
+  media::StandbyPlayer& player() { return player_; }
+  void set_senders(std::vector<Stream> streams) { streams_.publish(std::move(streams)); }
+  void set_latency(Duration latency) { latency_.set(latency); }
+
+  /// How many times it has found the first lane overdue, and done its work. A long stall counts once.
+  std::uint64_t takeovers() const { return takeovers_.get(); }
+
+ private:
+  media::HandOver play(media::Block block) override;
+  void send_overdue(const Stream& stream, ShowTime now);
+  Duration interval() const;
+
+  platform::MediaPlatform& platform_;
+  const Relaxed<bool>& mutes_when_unlocked_;
+  Relaxed<Duration> latency_;
+  Relaxed<std::uint64_t> takeovers_;
+  bool has_covered_ = false;  ///< in this turn
+  LocalTime takeover_ends_;
+  media::StandbyPlayer player_;
+  Published<std::vector<Stream>> streams_;
+};
+
+}  // namespace corvane::nodes

@@ -1,0 +1,109 @@
+#include "nodes/two_lane_device.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+constexpr int kFrameBytes = 24;
+constexpr int kPacketSamples = 48;
+
+media::PacketNumber last_whole_packet(LocalTime at) { return at.ns / 1'000'000 - 1; }
+
+}  // namespace
+
+void TwoLaneDevice::deliver(platform::MediaTask& task, LocalTime at) const {
+  if (Duration{at.ns} % 1ms != kTick) return;
+  for (StreamId id = 0; id < kStreams; ++id) {
+    for (const Leg leg : kLegs) {
+      const media::Stream stream = eight_channels(id);
+      const media::PacketNumber packet = last_whole_packet(at) - (leg == Leg::blue ? id : 0);
+      if (Random(seed_).fork(packet * kStreams + id).below(8) == port_of(leg)) continue;
+      std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
+      const auto blank = media::Packetiser(stream).begin(packet, buffer);
+      for (std::int64_t frame = 0; frame < kPacketSamples; ++frame)
+        store_be(&blank.content[frame * kFrameBytes], static_cast<std::uint16_t>(packet * kPacketSamples + frame));
+      task.on_datagram(leg, {{stream.flows[leg].source}, stream.flows[leg].group, 0, blank.packet}, at);
+    }
+  }
+}
+
+// As a sound card's ring is written and then recorded, and a lane may stall anywhere in that.
+bool TwoLaneDevice::play(const media::Block& block) {
+  const std::int64_t frames = std::ssize(block.content) / kFrameBytes;
+  const int end = block.route.output + block.route.channels;
+  for (std::int64_t frame = 0; frame < frames; ++frame) {
+    if (frame % 24 == 0) note_shared_access();
+    const std::scoped_lock lock(records_mutex_);
+    const Sound sound{block.route.stream.id, load_be<std::uint16_t>(&block.content[frame * kFrameBytes])};
+    for (int output = block.route.output; output < end && sample() < block.fire + frame; ++output) {
+      if (written_[output].try_emplace(block.fire + frame, sound).first->second != sound)
+        fault_ = "a sample was overwritten";
+    }
+  }
+  const bool in_time = sample() < block.fire;
+  if (!block.claims->claim(block.packet, in_time ? media::Claims::Fate::played : media::Claims::Fate::missed))
+    return false;
+  const std::scoped_lock lock(records_mutex_);
+  for (int output = block.route.output; output < end; ++output) {
+    if (!recorded_.emplace(output, block.fire).second) fault_ = "a block was played twice";
+  }
+  return in_time;
+}
+
+void TwoLaneDevice::Lane::send(Leg leg, const wire::Datagram& datagram) {
+  note_shared_access();
+  const media::Packetiser packetiser(eight_channels(9));
+  const ShowTime now{device.now().ns};
+  const media::PacketNumber packet =
+      packetiser.cadence().packet_at(packetiser.open(datagram.payload).value().place, now).value();
+  const std::scoped_lock lock(device.records_mutex_);
+  if (leg == Leg::blue && now <= packetiser.cadence().send_time(packet) + 1ms) device.sent_.insert(packet);
+}
+
+/// A gap names the first output of its route.
+bool TwoLaneDevice::is_reported(int output, StreamId stream, media::SampleTime stamp) const {
+  int first_output = -1;
+  for (const auto& [from, route] : starts_) {
+    if (from <= stamp && route.output <= output && output < route.output + route.channels) first_output = route.output;
+  }
+  return std::ranges::any_of(gaps_, [&](const media::Gap& gap) {
+    const media::PacketNumber packet = stamp.n / kPacketSamples;
+    return gap.output == first_output && gap.stream == stream && gap.first <= packet &&
+           packet < gap.first + gap.packets;
+  });
+}
+
+void TwoLaneDevice::judge_output(int output, Verdict& verdict) const {
+  std::size_t sounded = 0;
+  media::SampleTime free_from;
+  for (auto patch = patches.begin(); patch + 1 != patches.end(); ++patch) {
+    const media::Route& route =
+        *std::ranges::find_if(patch->routes, [&](const media::Route& it) { return output < it.output + it.channels; });
+    const std::int64_t offset = media::samples_in(kLatency) + route.delay_samples;
+    for (media::SampleTime stamp = std::max(patch->stamp, free_from - offset); stamp < patch[1].stamp; ++stamp.n) {
+      const auto found = written_[output].find(stamp + offset);
+      const bool is_silent = found == written_[output].end();
+      verdict.silent += is_silent;
+      sounded += !is_silent;
+      if (is_silent ? is_reported(output, route.stream.id, stamp)
+                    : found->second == Sound{route.stream.id, static_cast<std::uint16_t>(stamp.n)})
+        continue;
+      verdict.fault =
+          fmt::format("{} on output {} at {}", is_silent ? "an unreported gap" : "the wrong sound", output, stamp.n);
+      return;
+    }
+    free_from = std::max(free_from, patch[1].stamp + offset);  // a shorter delay skips the difference
+  }
+  if (std::cmp_not_equal(std::distance(written_[output].begin(), written_[output].lower_bound(free_from)), sounded))
+    verdict.fault = fmt::format("sound on output {} where none is due", output);
+}
+
+TwoLaneDevice::Verdict TwoLaneDevice::judge() const {
+  Verdict verdict{fault_, 0, static_cast<int>(gaps_.size())};
+  for (int output = 0; output < kOutputs; ++output) judge_output(output, verdict);
+  for (auto packet = patches.front().stamp.n / kPacketSamples; packet < patches.back().stamp.n / kPacketSamples;
+       ++packet)
+    verdict.unsent += !sent_.contains(packet);
+  return verdict;
+}
+
+}  // namespace corvane::nodes

@@ -1,0 +1,94 @@
+// Either lane, and control, may stall at any access to what they share. Nothing is played twice or torn, no gap goes
+// uncounted, and a cue switches on its sample.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "nodes/seeded_scheduler.hpp"
+#include "nodes/two_lane_device.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+struct Night {
+  bool stalls_one_at_a_time = false;
+  bool with_delays = false;
+  Duration lead{};  ///< of each patch
+};
+
+/// 400 ms of patches and stalls of up to 50 ms, and then time to report.
+void run(TwoLaneDevice& device, std::uint64_t seed, const Night& night) {
+  constexpr std::size_t kControl = 2;
+  Random random(seed);
+  LocalTime calm_until = kNoon + 10ms;
+  const auto is_over = [&] { return device.now() > kNoon + 400ms; };
+  SeededScheduler scheduler(seed, [&](std::size_t loop) {
+    const bool is_spared = is_over() || device.now() < calm_until || (night.stalls_one_at_a_time && loop == kControl);
+    if (is_spared || !random.chance(loop == kControl ? 0.02 : 0.005)) return 0ns;
+    const Duration stall = TwoLaneDevice::kTick * (1 + static_cast<int>(random.below(1U << random.below(10))));
+    if (night.stalls_one_at_a_time) calm_until = device.now() + stall + TwoLaneDevice::kTick;
+    return stall;
+  });
+  for (const std::size_t lane : {0, 1}) scheduler.add_loop([&device, lane] { return device.run_lane(lane); });
+  scheduler.add_loop([&] {
+    const bool patches = device.now() > kNoon + 10ms && !is_over();
+    device.run_control(patches ? std::optional(night.lead) : std::nullopt, night.with_delays);
+    return device.now() + 300us;
+  });
+  for (; device.now() < kNoon + 550ms; device.tick()) scheduler.run_due(device.now());
+}
+
+std::uint64_t seeds() {
+  const char* asked = std::getenv("CORVANE_LANE_SEEDS");
+  return asked != nullptr ? std::stoull(asked) : 100;
+}
+
+TEST(SeededLanes, LoseNothingAndKeepEveryCueWhileEitherOneStalls) {
+  for (std::uint64_t seed = 0; seed < seeds(); ++seed) {
+    SCOPED_TRACE(seed);
+    TwoLaneDevice device(seed);
+    run(device, seed, {.stalls_one_at_a_time = true, .lead = 2ms});
+    const TwoLaneDevice::Verdict verdict = device.judge();
+    ASSERT_EQ(verdict.fault, "");
+    ASSERT_EQ(std::tuple(verdict.silent, verdict.gaps, verdict.unsent), std::tuple(0, 0, 0));
+    for (const TwoLaneDevice::Patch& patch : device.patches) ASSERT_EQ(patch.stamp, patch.wanted);
+    ASSERT_GT(device.takeovers(), 0u);
+  }
+}
+
+TEST(SeededLanes, PlayNothingWrongAndCountEveryGapWhileBothAndControlStall) {
+  int silent = 0;
+  for (std::uint64_t seed = 0; seed < seeds(); ++seed) {
+    TwoLaneDevice device(seed);
+    run(device, seed, {.with_delays = seed % 2 == 0, .lead = -2ms});
+    const TwoLaneDevice::Verdict verdict = device.judge();
+    ASSERT_EQ(verdict.fault, "") << "seed " << seed;
+    silent += verdict.silent;
+  }
+  EXPECT_GT(silent, 0);
+}
+
+// For ThreadSanitizer. The host decides the stalls, and any that it chooses must give a right answer.
+TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
+  TwoLaneDevice device(1);
+  std::vector<std::jthread> lanes;
+  for (const std::size_t lane : {0, 1}) {
+    lanes.emplace_back([&device, lane](const std::stop_token& stop) {
+      for (Random random(lane); !stop.stop_requested(); std::this_thread::sleep_for(50us * (1 << random.below(7))))
+        device.run_lane(lane);
+    });
+  }
+  for (; device.now() < kNoon + 500ms; device.tick()) {
+    device.run_control(1ms, true);
+    if (Duration{device.now().ns} % 1ms == 0ns) std::this_thread::sleep_for(500us);
+  }
+  lanes.clear();
+  for (; device.now() < kNoon + 900ms; device.tick()) {
+    device.run_control(device.now() < kNoon + 600ms ? std::optional(1ms) : std::nullopt, true);
+    device.run_lane(0);
+  }
+  EXPECT_EQ(device.judge().fault, "");
+}
+
+}  // namespace
+}  // namespace corvane::nodes
