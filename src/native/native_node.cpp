@@ -438,7 +438,7 @@ Result<std::optional<routing::NodeSettings>> ask_for_settings(assembly::Boot boo
   constexpr Duration kTimeToSave = 50ms;
   spdlog::info("it has no settings yet, and waits for a controller whose show has a place for it");
   std::optional<routing::NodeSettings> given;
-  TrueTime ends = TrueTime::never();
+  std::atomic<TrueTime> ends = TrueTime::never();  // control sets it, and a lane reads it
   boot.on_settings = [&](const routing::NodeSettings& settings) {
     given = settings;
     ends = machine_now() + kTimeToSave;
@@ -446,7 +446,7 @@ Result<std::optional<routing::NodeSettings>> ask_for_settings(assembly::Boot boo
   options.listen.reset();
   options.evidence.folder.clear();
   options.jack = false;
-  return run_as(boot, own_show(boot, {}), options, [&] { return stop() || machine_now() >= ends; }).map([&] {
+  return run_as(boot, own_show(boot, {}), options, [&] { return stop() || machine_now() >= ends.load(); }).map([&] {
     return given;
   });
 }
