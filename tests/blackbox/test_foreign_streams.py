@@ -324,5 +324,5 @@ def test_the_alarm_for_a_cut_cable_counts_a_foreign_route_with_one_leg(hall):
 
     hall.pace.wait_for(has_counted, 5, lambda: fetch("/devices/amp"))
     hall.ip("link set dev amp-red down")
-    hall.pace.wait_for(lambda: any(it["cause"] == "cable-cut" and it["routes"] == 1 for it in fetch("/status").get("alarms", [])),
-                       10, lambda: fetch("/status"))
+    hall.pace.wait_for(lambda: any(it["cause"] == "cable-cut" and it["routes"] == 1 for it in fetch("/health").get("alarms", [])),
+                       10, lambda: str([(it["cause"], it["routes"]) for it in fetch("/health")["alarms"]]))
