@@ -57,7 +57,7 @@ control::Reply RecordingApi::submit(const control::Request& request) {
     write(evidence::Replied{key_of(request.id), 0, control::Outcome::pending, control::Refusal::none, std::nullopt});
     return reply;
   }
-  if (!known) {
+  if (!known || (reply.refusal == control::Refusal::id_reused && earlier.refusal != reply.refusal)) {
     said_.erase({key_of(request.id), reply.order});
     record(request, reply.order > 0);
   }
