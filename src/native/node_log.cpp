@@ -160,9 +160,10 @@ void NodeLog::tell_gaps() {
   }
   for (const auto& [gap, packets] : std::exchange(gap_packets_, {})) {
     spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(gap.first),
-                 gap.second ? ", because its group carries another stream, sender or format, or one end's show file "
-                              "gives the name to another stream, or other card inputs to this one"
-                            : "");
+                 gap.second
+                     ? ", because its group carries another stream, sender or format, or one end has only a show file "
+                       "that is neither the show's first nor an export"
+                     : "");
   }
 }
 

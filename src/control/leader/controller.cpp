@@ -320,7 +320,9 @@ bool Controller::may_have_old_show() const {
   if (!term_ || !term_->show().why_no_requests(now_()).empty()) return true;
   // A live device is not ahead of the store.
   const auto is_heard = [](const auto& each) { return each.second.is_live() || each.second.device().removed; };
-  return term_->show().may_be_old(now_()) && !std::ranges::all_of(term_->receivers().mirrors(), is_heard);
+  const ShowLeader& show = term_->show();
+  return (show.may_be_old(now_()) || show.boxes().has_just_opened(now_())) &&
+         !std::ranges::all_of(term_->receivers().mirrors(), is_heard);
 }
 
 ControllerApi::Backing Controller::show_backing() const {

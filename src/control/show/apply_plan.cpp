@@ -138,6 +138,14 @@ void fit_cues_and_shares(const Table& table, LossFinder& finder) {
   }
 }
 
+void note_added(const Use& added, proto::ApplyPart& part) {
+  proto::ApplyPart::Route& route = *part.add_added();
+  route.set_output(added.feed.outputs.first);
+  route.set_count(added.feed.outputs.count);
+  route.set_stream(stream_key(added.source->stream));
+  route.set_channel(added.feed.first_channel);
+}
+
 /// Lists the receiver's losses, and the routes that the file adds in `part`. Returns the streams that it will play.
 /// Only what differs from the last file is patched, so the crew's own edits stay.
 Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& next, std::vector<Loss>& losses,
@@ -168,12 +176,8 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   for (const Use& added : after) {
     if (std::ranges::count(before, added) > 0) continue;
     for (const Use& use : live) finder.displace(use, added);
-    proto::ApplyPart::Route& route = *part.add_added();
-    route.set_output(added.feed.outputs.first);
-    route.set_count(added.feed.outputs.count);
-    route.set_stream(stream_key(added.source->stream));
-    route.set_channel(added.feed.first_channel);
-    streams.insert(route.stream());
+    note_added(added, part);
+    streams.insert(stream_key(added.source->stream));
     cut(live, added, false);
   }
   for (const Use& use : live) streams.insert(stream_key(use.source->stream));
@@ -251,8 +255,11 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
       part.set_proof(proto::ApplyPart::SILENT);
       for (const std::string& box : facts.boxes.member(old.uid)->boxes) part.add_boxes(box);
       part.mutable_streams()->Add(taken.begin(), taken.end());
-    } else if (later->placed != old.placed || later->birth != old.birth) {
-      part.set_proof(later->birth == old.birth ? proto::ApplyPart::ALL : proto::ApplyPart::SAVED);
+    } else if (later->birth != old.birth) {
+      part.set_proof(proto::ApplyPart::REBORN);
+      for (const Use& added : uses_in_file(next.plant, *later)) note_added(added, part);
+    } else if (later->placed != old.placed) {
+      part.set_proof(proto::ApplyPart::ALL);
     } else if (std::ranges::any_of(plan.receipt.altered_streams(), is_taken) ||
                !sounds_the_same(facts.show.settings_of(old.node), next.settings_of(later->node))) {
       part.set_proof(proto::ApplyPart::ALTERED);
