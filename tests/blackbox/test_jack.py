@@ -280,7 +280,7 @@ def test_each_channel_keeps_its_card_input_through_an_apply_a_restart_and_the_lo
     assert hall.run("jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0
     before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
     before = before.replace('from = "box" }', 'from = "box", channels = 2 }, { name = "vocal", from = "box", channels = 1 }')
-    before = before.replace("outputs = 2", "outputs = 4").replace("route = [", 'route = [{ stream = "vocal", to = "amp", output = 4 }, ')
+    before = before.replace("outputs = 2", "outputs = 4")
     show = as_file(before, hall.folder / "show.toml")
     after = as_file(before.replace("channels = 2", "channels = 3"), hall.folder / "after.toml")
     machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
@@ -331,7 +331,7 @@ def test_a_box_with_only_an_edited_file_has_no_channel_played_from_another_card_
     assert hall.run("jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0
     before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
     before = before.replace('from = "box" }', 'from = "box", channels = 2 }, { name = "vocal", from = "box", channels = 1 }')
-    before = before.replace("outputs = 2", "outputs = 4")
+    before = before.replace("outputs = 2", "outputs = 4").replace('"amp" }]', '"amp" }, { stream = "vocal", to = "amp", output = 4 }]')
     show = as_file(before, hall.folder / "show.toml")
     after = as_file(before.replace("channels = 2", "channels = 3"), hall.folder / "after.toml")
     machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}

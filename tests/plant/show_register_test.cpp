@@ -12,7 +12,7 @@ std::uint64_t ends_running(const Rehearsal& run, const std::string& node) {
   return run.facts<evidence::Runs>(node).back().version;
 }
 
-worlds::RunOptions with_no_disk(std::set<std::string> nodes) {
+worlds::RunOptions with_no_disk(const std::set<std::string>& nodes) {
   worlds::RunOptions options{.threads = 1};
   options.assemble = [nodes, disks = std::make_shared<std::deque<platform::AbsentDisk>>()](
                          const show::Show& show, NodeId node, const platform::Platform& given, platform::Ports& ports,

@@ -17,7 +17,7 @@ namespace {
 
 using testing::UnorderedElementsAre;
 
-Show file_with(std::vector<std::string> racks, std::string_view streams = "{ name = 'mix', from = 'desk' }",
+Show file_with(const std::vector<std::string>& racks, std::string_view streams = "{ name = 'mix', from = 'desk' }",
                std::string_view top = "") {
   std::string text = fmt::format(R"({}
 name = "Gig"
