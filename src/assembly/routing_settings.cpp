@@ -59,7 +59,6 @@ control::Plant::Device device_of(const show::Show& show, NodeId node) {
   if (facts.removed) return device;
   device.outputs = facts.outputs;
   device.delay_samples = facts.delay_samples;
-  device.was = facts.was;
   device.displays = {facts.first_display, facts.displays};
   return device;
 }
@@ -81,11 +80,8 @@ control::Plant plant_of(const show::Show& show) {
     plant.devices[positions[route.receiver]].feeds.push_back(control::feed_of(route.media));
   }
   for (const show::Stream& stream : show.streams) {
-    plant.streams.push_back({{stream.name, stream.media},
-                             positions[stream.sender],
-                             show::load_of(stream.media).reserved,
-                             stream.removed,
-                             stream.was});
+    plant.streams.push_back(
+        {{stream.name, stream.media}, positions[stream.sender], show::load_of(stream.media).reserved, stream.removed});
     plant.streams.back().audio_bytes = static_cast<double>(show::load_of(stream.media).audio_bytes);
     const auto* video = std::get_if<media::VideoFormat>(&stream.media.format);
     if (video && video->pacing == media::Pacing::burst)

@@ -30,7 +30,6 @@ struct Plant {
     Uid uid = 0;
     bool removed = false;      ///< and so it has no outputs
     Span displays{};           ///< these outputs take video, and all others audio
-    std::string was{};         ///< its name before its last rename
     std::uint32_t birth = 0;   ///< with `uid`, its id
     std::uint64_t placed = 0;  ///< the version of the show that gave its box the place
   };
@@ -40,7 +39,6 @@ struct Plant {
     std::optional<std::size_t> sender;  ///< in `devices`, unless it is foreign
     double bits_per_second = 0;         ///< with any room that it needs for longer headers
     bool removed = false;
-    std::string was{};       ///< its name before its last rename
     double burst_bytes = 0;  ///< a whole picture, if it sends each at once
     double audio_bytes = 0;  ///< in each millisecond's burst
   };

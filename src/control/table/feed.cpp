@@ -24,19 +24,6 @@ Feeds without(const Feeds& feeds, Span cleared) {
   return kept;
 }
 
-/// Two patches sound the same exactly when they are equal in this form.
-Feeds joined(const Feeds& feeds) {
-  Feeds whole;
-  for (const Feed& feed : feeds) {
-    if (!whole.empty() && part_of(whole.back(), whole.back().outputs.end(), feed.outputs.end()) == feed) {
-      whole.back().outputs.count += feed.outputs.count;
-    } else {
-      whole.push_back(feed);
-    }
-  }
-  return whole;
-}
-
 }  // namespace
 
 Feed feed_of(const media::Route& route) {
@@ -72,14 +59,6 @@ Result<> check_delay(std::int32_t samples) {
   return fail("a delay of {} samples is out of range: give 0 to {}", samples, media::kMaxDelaySamples);
 }
 
-bool Change::touches(Span outputs) const {
-  return std::ranges::any_of(cleared, [&](Span span) { return span.overlaps(outputs); });
-}
-
-bool Change::touches(const Change& other) const {
-  return std::ranges::any_of(other.cleared, [&](Span span) { return touches(span); });
-}
-
 void apply(const Change& change, Feeds& feeds) {
   for (const Span span : change.cleared) feeds = without(feeds, span);
   feeds.insert(feeds.end(), change.added.begin(), change.added.end());
@@ -94,12 +73,6 @@ Feeds within(const Feeds& feeds, Span outputs) {
         part_of(feed, std::max(feed.outputs.first, outputs.first), std::min(feed.outputs.end(), outputs.end())));
   }
   return parts;
-}
-
-bool holds(const Change& change, const Feeds& feeds) {
-  Feeds changed = feeds;
-  apply(change, changed);
-  return joined(changed) == joined(feeds);
 }
 
 }  // namespace corvane::control

@@ -74,8 +74,6 @@ struct Change {
   std::vector<Span> cleared;
   Feeds added;  ///< all within `cleared`
 
-  bool touches(Span outputs) const;
-  bool touches(const Change& other) const;
   bool operator==(const Change&) const = default;
 };
 
@@ -84,8 +82,5 @@ void apply(const Change& change, Feeds& feeds);
 
 /// The parts of `feeds` that are on `outputs`.
 Feeds within(const Feeds& feeds, Span outputs);
-
-/// Whether every output that `change` touches plays what it says.
-bool holds(const Change& change, const Feeds& feeds);
 
 }  // namespace corvane::control
