@@ -34,5 +34,18 @@ TEST(RecordedDatagrams, AreReadWithEveryField) {
   EXPECT_GE(read, 5);
 }
 
+TEST(RecordedDatagrams, OfTheFormerProtocolAreDropped) {
+  int dropped = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(CORVANE_SOURCE_DIR "/tests/samples/format-3")) {
+    if (!entry.path().filename().string().starts_with("message-")) continue;
+    std::ifstream file(entry.path());
+    const Blob datagram{std::istreambuf_iterator<char>(file), {}};
+    Nowhere outlet;
+    EXPECT_FALSE(ControlTransport(ControlTransport::recipient_of(datagram), outlet).receive(datagram).message);
+    ++dropped;
+  }
+  EXPECT_GE(dropped, 5);
+}
+
 }  // namespace
 }  // namespace corvane::control

@@ -77,7 +77,7 @@ def datagrams(file):
 
 class Site:
     def __init__(self, hall, settings="", keys=False, program=CORVANE, options=(), start=ROLES):
-        self.hall, self.folder, self.keys, self.options = hall, hall.folder, keys, options
+        self.hall, self.folder, self.keys, self.options, self.commands = hall, hall.folder, keys, options, program
         self.show, self.nodes, self.lives, self.patched = self.folder / "show.toml", {}, collections.defaultdict(list), []
         described = re.sub(r'(name = (?:"(?:gm-.|control|box)"|\[.*?\]))', r'\1, switch = "core"', SHOW)
         self.show.write_text(settings + (described if "switch" in settings else SHOW))
@@ -94,6 +94,8 @@ class Site:
             self.start(name, program)
 
     def start(self, name, program=CORVANE, prefix=()):
+        if name == "control":
+            self.commands = program
         self.lives[name].append(life := self.folder / f"{name}-life-{len(self.lives[name])}")
         life.mkdir()
         (self.folder / name).mkdir(exist_ok=True)
@@ -107,7 +109,7 @@ class Site:
             self.nodes[name].process.wait()
 
     def ask(self, *words, machine="control"):
-        done = self.machines[machine].run(CORVANE, *words, "--json", "--controller", API)
+        done = self.machines[machine].run(self.commands, *words, "--json", "--controller", API)
         return json.loads(done.stdout or "{}")
 
     def patch(self, stream, **where):
