@@ -298,7 +298,10 @@ Spans without_a_version_for(const CheckContext& context, NodeId cables) {
   Spans times;
   std::vector<TrueTime> starts = store_losses(context);
   starts.emplace_back();
-  for (const TrueTime at : starts) times += between(at, first_clear(context.cut_off.at(cables), at, kFounding));
+  for (const TrueTime at : starts) {
+    const TrueTime fetched = first_heard(context, at, [&](VersionId it) { return !is_of_another_show(context, it); });
+    times += between(at, std::min(first_clear(context.cut_off.at(cables), at, kFounding), fetched));
+  }
   // A store that has heard of a version founds no other.
   for (const auto& [version, lost] : context.version_lost) times += lost;
   times -= context.lineage.times_with(0);

@@ -182,12 +182,24 @@ class Replay {
       context_.joins_of_all[cables].push_back({waiting});
     }
     if (tenure) tenure->version = run.version;
+    if (tenure && run.version != 0 && !run.is_of_another_show) plan_first_version(*tenure, until);
     // A box that has been taken into another show plays that show's routes.
     if (run.is_of_another_show) {
       if (run.version != 0) racks_.at(cables).serves_another_show += between(now_, switched(cables, until));
       const AllowedRoutes file = context_.versions.at(run.show).patch_of(cables);
       beside_tenures_[cables].push_back({between(now_, switched(cables, until)), {file.feeds}});
     }
+  }
+
+  /// Even if both its copies were lost, a table must take in the show that its box runs.
+  void plan_first_version(Tenure& tenure, TrueTime until) {
+    const TrueTime due = first_clear(racks_.at(tenure.cables).expected.unconfirmable(), now_, kCatchingUp);
+    if (due >= std::min(until, context_.history.end())) return;
+    agenda_.emplace(due, [this, &tenure] {
+      if (!tenure.owed->is_blank) return;
+      owe(tenure, devices_.at(tenure.device).steps.take_show(tenure.owed, {.key = tenure.version}), now_);
+      end_replaced(tenure, Spans(kEveryOutput), [](const Spans&) { return true; });
+    });
   }
 
   void hear(NodeId cables, const TableChange& said) {

@@ -2477,7 +2477,7 @@ TEST_F(ShowEdits, AnEmptyStoreDoesNotWaitForAFirstFileOfWhichNoNodeWasGivenACopy
   }
 }
 
-TEST_F(ShowEdits, AReceiverMayWaitForItsTableWhileTheStoreWaitsForAPendingApplyButNotOtherwise) {
+TEST_F(ShowEdits, NoReceiverWaitsForAnApplyThatWasNeverCommitted) {
   write("click.toml", kClickFirst);
   const Rehearsal run = play(R"({ at = "1.5s", for = "4.5s", do = "power-off", node = "amp", disk = "empty" },
     { at = "1.5s", for = "1.8s", do = "cut", node = ["desk", "wedge"], traffic = "control" },
@@ -2485,22 +2485,18 @@ TEST_F(ShowEdits, AReceiverMayWaitForItsTableWhileTheStoreWaitsForAPendingApplyB
     { at = "3s", for = "500ms", do = "power-off", node = "control", disk = "empty" },
     { at = "3.6s", for = "6s", do = "cut", node = "gm", traffic = "control" })");
   EXPECT_TRUE(run.holds({Promise::play}));
-  EXPECT_GT(run.facts<evidence::RouteStarted>("amp").back().when, TrueTime{} + 7s);
-  const auto apply = run.facts<evidence::Requested>("control").front();
-  const std::string accepted = fmt::format("{} reply {} 1 pending", apply.when.ns, apply.request);
-  const std::string refused = fmt::format("{} reply {} 0 refused", apply.when.ns, apply.request);
-  EXPECT_EQ(with_planted(run, "control", accepted, refused).verdict(Promise::play), checker::Verdict::broken);
+  EXPECT_LT(run.facts<evidence::RouteStarted>("amp").back().when, TrueTime{} + 7s);
 }
 
-TEST_F(ShowEdits, AReceiverMayNotWaitForAPendingApplyThatANodeInReachCanGiveBack) {
-  write("click.toml", kClickFirst);
-  const Rehearsal run = play(R"({ at = "1.5s", for = "4.5s", do = "power-off", node = "amp", disk = "empty" },
-    { at = "1.5s", for = "1.8s", do = "cut", node = ["desk", "wedge"], traffic = "control", direction = "down" },
-    { at = "2s", do = "apply-show", file = "click.toml" },
-    { at = "3s", for = "500ms", do = "power-off", node = "control", disk = "empty" },
-    { at = "3.6s", for = "6s", do = "cut", node = "gm", traffic = "control" })");
+TEST_F(ShowEdits, AReceiverMayWaitWhileTheStoreCannotFetchTheShowButNotIfANodeInReachCanGiveItBack) {
+  write("more.toml", {{"route = [", R"(route = [{ stream = "talkback", to = "amp", output = 1 }, )"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "more.toml" },
+    { at = "2.5s", for = "3.5s", do = "power-off", node = "amp", disk = "empty" },
+    { at = "2.9s", for = "6.7s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control", direction = "down" },
+    { at = "3s", for = "500ms", do = "power-off", node = "control", disk = "empty" })");
   ASSERT_TRUE(run.holds({Promise::play}));
-  // By this evidence, one of the wedge's cables carried control traffic throughout.
+  EXPECT_GT(run.facts<evidence::RouteStarted>("amp").back().when, TrueTime{} + 9s);
+  // By this evidence, one of those cables carried control traffic throughout.
   EXPECT_EQ(with_planted(run, "../conductor", " down 2 cut", " down 16 cut").verdict(Promise::play),
             checker::Verdict::broken);
 }
@@ -2522,7 +2518,7 @@ TEST_F(ShowEdits, AFileMeansWhatItMeantWhenItWasAppliedThoughAnEarlierOneWasRefu
   EXPECT_EQ(with_planted(run, "wedge", " intact ", " wrong ").verdict(Promise::play), checker::Verdict::broken);
 }
 
-TEST_F(ShowEdits, AFileThatTheLaboratoryMisreadsExcusesNoWrongContentOnceItsNodeIsConfirmed) {
+TEST_F(ShowEdits, ABlankSenderWithAnAppliedFileNeedsNoExcuseForWrongContent) {
   write("less.toml", kNoTalkback);
   write("same.toml", {});
   write("reused.toml", {{R"({ name = "talkback", from = "desk" })",
@@ -2536,7 +2532,7 @@ TEST_F(ShowEdits, AFileThatTheLaboratoryMisreadsExcusesNoWrongContentOnceItsNode
     { at = "4s", for = "100ms", do = "power-off", node = "desk", disk = "empty", show = "reused.toml" })");
   ASSERT_TRUE(run.holds({Promise::play}));
   // By this evidence, the desk was confirmed as soon as it began to go by its file.
-  EXPECT_EQ(with_planted(run, "desk", " table 0 0", " table 0 1").verdict(Promise::play), checker::Verdict::broken);
+  EXPECT_EQ(with_planted(run, "desk", " table 0 0", " table 0 1").verdict(Promise::play), checker::Verdict::held);
 }
 
 TEST_F(ShowEdits, AScenarioThatMovesACableIsRefusedWithTheReason) {
