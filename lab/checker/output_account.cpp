@@ -9,6 +9,12 @@
 namespace corvane::checker {
 namespace {
 
+/// No two oscillators part faster than this.
+constexpr double kFastestDrift = 200e-6;
+
+/// An output that cannot move sounds on for at least this long.
+constexpr Duration kWaitForSender = 1100ms;
+
 using evidence::Outcome;
 
 constexpr std::string_view kUnreported = "missed, and never reported as a gap";
@@ -271,8 +277,7 @@ Spans OutputAccount::excused_by_two_times(const Delivery& delivery, const Spans&
     if (!sounded_until(gap.lower(), gaps - moves_) || !books_.excuses.only_renumbering_near(delivery, at)) continue;
     const std::int64_t right = cadence_.packets_in(books_.hearing.right_shift(stream_, receiver_, at + playout_));
     const std::int64_t early_by = right - shift_before(gap.lower() * units_per_packet_);
-    // An output that is late by all the time that its packets have in hand cannot move. It may be silent, not to echo.
-    if (early_by < 0 && -early_by > cadence_.packets_in(floor<std::chrono::milliseconds>(playout_) - 2ms)) continue;
+    if (may_have_drifted_too_far(-early_by, at)) continue;
     const auto next = shifts_.lower_bound(gap.lower() * units_per_packet_);
     // A late output skips only under its new stamps, and so before the first sound in their ledger.
     const bool may_skip = is_sequel_ && next == std::next(shifts_.begin());
@@ -287,6 +292,17 @@ Spans OutputAccount::excused_by_two_times(const Delivery& delivery, const Spans&
     excused -= Span{end, gap.upper()};
   }
   return excused;
+}
+
+/// An output that is late by all the time that its packets have in hand cannot move. If drift could have made it so, it
+/// may fall silent, not to echo. But it must first have given its sender time to be renumbered too.
+bool OutputAccount::may_have_drifted_too_far(std::int64_t late_by, TrueTime at) const {
+  using std::chrono::milliseconds;
+  const auto right_at = [&](TrueTime time) { return books_.hearing.right_shift(stream_, receiver_, time + playout_); };
+  const Duration most_drift = ceil<milliseconds>(from_seconds(kFastestDrift * seconds(at - TrueTime{})));
+  return late_by > std::max<std::int64_t>(cadence_.packets_in(floor<milliseconds>(playout_) - 2ms), 0) &&
+         late_by <= cadence_.packets_in(most_drift) &&
+         cadence_.packets_in(right_at(at - kWaitForSender) - right_at(at)) < late_by;
 }
 
 std::int64_t OutputAccount::shift_before(std::int64_t unit) const {

@@ -85,6 +85,7 @@ class OutputAccount {
   Spans firing_in(const Spans& samples, const Spell& spell) const;
   void judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& muted);
   Spans excused_by_two_times(const Delivery& delivery, const Spans& gaps);
+  bool may_have_drifted_too_far(std::int64_t late_by, TrueTime at) const;
   std::int64_t shift_before(std::int64_t unit) const;
   bool sounded_until(media::PacketNumber packet, const Spans& gaps) const;
   void count_damaged_frames(const Spans& gaps);
