@@ -89,6 +89,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
   } else if (!leading()) {
     stand_by();
     if (only_guesses()) {
+      if (!provisional()) confirmed_guess_dropped_at_ = now;
       estimate_.reset();
       listening_since_ = now;
       proposes_briefly_ = has_only_our_switches_;
@@ -124,6 +125,8 @@ bool Election::accepts(const Source& source) const {
     return !estimate_ && (settings_.role != ClockRole::candidate || better_than_ours);
   }
   if (would_demote(offered) || is_implausible(source)) return false;
+  // A provisional leader's last pulses go round for a while after it has given way. Only a new one shows that it leads.
+  if (offered.provisional && source.estimate.heard_at < confirmed_guess_dropped_at_) return false;
   if (leading()) return outranks(offered, claim_.reign, settings_.profile.election);
   if (!policy_->refuses_stale_leaders() || provisional()) return true;
   // A stale leader is refused. If no better one comes, this clock will lead, and the stale one will learn from it.
@@ -347,6 +350,7 @@ void Election::drop_leader() {
 
 void Election::lead(LocalTime now, TermId predecessor) {
   const bool is_ordered = source_ && takeover_.stands(now);
+  const bool relieves_acting_leader = source_ && !had_grandmaster();
   on(estimate_ ? ElectionEvent::take_lead : ElectionEvent::propose);
   drop_leader();
   if (!estimate_) policy_->note_proposal();
@@ -364,7 +368,8 @@ void Election::lead(LocalTime now, TermId predecessor) {
     const LocalTime confirmed_at = estimate_->confirmed_at;
     estimate_ = holdover_.to_lead_with(*estimate_, now);
     // That course may have had its last quorum long ago. A leader that is still heard would then win the lead back.
-    if (last_reign_.failing || is_ordered) estimate_->confirmed_at = std::max(estimate_->confirmed_at, confirmed_at);
+    if (last_reign_.failing || is_ordered || relieves_acting_leader)
+      estimate_->confirmed_at = std::max(estimate_->confirmed_at, confirmed_at);
     // A leader that has just been given the show's voters had its quorum from others, which rules out no rival.
     if (settings_.role != ClockRole::boundary && !last_reign_.is_stock() &&
         last_reign_.voter_list != settings_.voter_list)

@@ -183,6 +183,7 @@ class Election {
   LocalTime leaders_heard_since_;          ///< one or another, with no long lull
   LocalTime inherited_heard_at_;           ///< when the leader last said that it carries an inherited error
   std::optional<LocalTime> path_lost_at_;  ///< while no neighbour offers any leader
+  std::optional<LocalTime> confirmed_guess_dropped_at_;
   TakeoverOrder takeover_;
   LocalTime founding_ordered_at_;
   std::unique_ptr<Policy> policy_;

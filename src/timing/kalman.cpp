@@ -18,61 +18,91 @@ constexpr double kCertainInnovation = 5;
 }  // namespace
 
 void Kalman::restart(const Measurement& first) {
-  fit_ = {first.at, first.offset, 0, first.variance, kUnknownRateVariance};
-  covariance_ = trend_ = 0;
+  state_ = {{first.at, first.offset, 0, first.variance, kUnknownRateVariance}};
+  unloosened_.reset();
   wander_ = calm_wander_;
-}
-
-void Kalman::add(const Measurement& measurement) {
-  const double elapsed = seconds(measurement.at - fit_.at);
-  predict(measurement.at);
-  const double innovation = measurement.offset - fit_.offset;
-  adapt(innovation, fit_.offset_variance + measurement.variance, elapsed);
-
-  const double total = fit_.offset_variance + measurement.variance;
-  fit_.offset += innovation * fit_.offset_variance / total;
-  fit_.rate = std::clamp(fit_.rate + innovation * covariance_ / total, -kWidestRate * 1e9, kWidestRate * 1e9);
-  fit_.rate_variance = std::max(fit_.rate_variance - square(covariance_) / total, 0.0);
-  fit_.offset_variance *= measurement.variance / total;
-  covariance_ *= measurement.variance / total;
-}
-
-void Kalman::expect_noise(double ratio) {
-  const double scale = std::min(ratio, kUnknownRateVariance / std::max(fit_.rate_variance, 1.0));
-  fit_.offset_variance *= ratio;
-  fit_.rate_variance *= scale;
-  covariance_ *= scale;
-  wander_ = calm_wander_;
-  trend_ = 0;
-}
-
-double Kalman::lag() const { return std::max(std::abs(trend_) - kUsualTrend, 0.0); }
-
-void Kalman::predict(LocalTime to) {
-  const double t = seconds(to - fit_.at);
-  fit_.offset = fit_.offset_at(to);
-  fit_.offset_variance += t * (2 * covariance_ + t * (fit_.rate_variance + t * wander_ / 3));
-  covariance_ += t * (fit_.rate_variance + t * wander_ / 2);
-  fit_.rate_variance += t * wander_;
-  fit_.at = to;
 }
 
 /// Innovations that keep to one side mean that a rate is moving faster than wander explains.
-void Kalman::adapt(double innovation, double variance, double elapsed) {
-  const double deviations = innovation / std::sqrt(variance);
-  trend_ += kTrendGain * (deviations - trend_);
-  if (std::abs(deviations) > kCertainInnovation || std::abs(trend_) > kCertainTrend) {
-    const double span = std::max(elapsed / 2, 2 * seconds(kInterval));
-    const double rate_variance = std::min(square(innovation / span), kUnknownRateVariance);
-    fit_.offset_variance += square(innovation);
-    covariance_ += std::abs(innovation) * std::sqrt(rate_variance);
-    fit_.rate_variance += rate_variance;
-    wander_ = std::max(wander_, std::min(rate_variance, square(1000)));
-    trend_ = 0;
+void Kalman::add(const Measurement& measurement) {
+  const double elapsed = seconds(measurement.at - fit().at);
+  const double deviations = state_.predict(measurement, wander_);
+  if (unloosened_) unloosened_->predict(measurement, calm_wander_);
+  if (std::abs(deviations) > kCertainInnovation || std::abs(state_.trend) > kCertainTrend) {
+    let_go(measurement.offset - fit().offset, elapsed);
+  } else if (std::abs(state_.trend) > kSuspectTrend) {
+    if (!unloosened_ && wander_ <= calm_wander_) unloosened_ = state_;
+    wander_ = std::max({calm_wander_, 0.85 * wander_, std::min(3 * wander_, loosest_wander_)});
   } else {
-    const double raised = std::abs(trend_) > kSuspectTrend ? std::min(3 * wander_, loosest_wander_) : 0;
-    wander_ = std::max({calm_wander_, 0.85 * wander_, raised});
+    wander_ = std::max(calm_wander_, 0.85 * wander_);
   }
+  state_.correct(measurement);
+  if (!unloosened_) return;
+  unloosened_->correct(measurement);
+  const bool has_settled = wander_ <= calm_wander_ && fit().rate_variance < 1.1 * unloosened_->fit.rate_variance;
+  if (has_settled || std::abs(unloosened_->trend) > kCertainTrend) unloosened_.reset();
+}
+
+void Kalman::expect_shift(double shift) {
+  state_.fit.offset_variance += square(shift);
+  if (unloosened_) unloosened_->fit.offset_variance += square(shift);
+}
+
+void Kalman::doubt_rate(double ppb) {
+  state_.fit.rate_variance += square(ppb);
+  unloosened_.reset();
+}
+
+void Kalman::expect_noise(double ratio) {
+  const double scale = std::min(ratio, kUnknownRateVariance / std::max(fit().rate_variance, 1.0));
+  state_.fit.offset_variance *= ratio;
+  state_.fit.rate_variance *= scale;
+  state_.covariance *= scale;
+  state_.trend = 0;
+  unloosened_.reset();
+  wander_ = calm_wander_;
+}
+
+double Kalman::lag() const { return std::max(std::abs(state_.trend) - kUsualTrend, 0.0); }
+
+void Kalman::dismiss_suspicion_of_heat() {
+  if (!unloosened_) return;
+  state_ = *unloosened_;
+  unloosened_.reset();
+  wander_ = calm_wander_;
+}
+
+void Kalman::let_go(double innovation, double elapsed) {
+  const double span = std::max(elapsed / 2, 2 * seconds(kInterval));
+  const double rate_variance = std::min(square(innovation / span), kUnknownRateVariance);
+  state_.fit.offset_variance += square(innovation);
+  state_.covariance += std::abs(innovation) * std::sqrt(rate_variance);
+  state_.fit.rate_variance += rate_variance;
+  state_.trend = 0;
+  unloosened_.reset();
+  wander_ = std::max(wander_, std::min(rate_variance, square(1000)));
+}
+
+double Kalman::State::predict(const Measurement& measurement, double wander) {
+  const double t = seconds(measurement.at - fit.at);
+  fit.offset = fit.offset_at(measurement.at);
+  fit.offset_variance += t * (2 * covariance + t * (fit.rate_variance + t * wander / 3));
+  covariance += t * (fit.rate_variance + t * wander / 2);
+  fit.rate_variance += t * wander;
+  fit.at = measurement.at;
+  const double deviations = (measurement.offset - fit.offset) / std::sqrt(fit.offset_variance + measurement.variance);
+  trend += kTrendGain * (deviations - trend);
+  return deviations;
+}
+
+void Kalman::State::correct(const Measurement& measurement) {
+  const double innovation = measurement.offset - fit.offset;
+  const double total = fit.offset_variance + measurement.variance;
+  fit.offset += innovation * fit.offset_variance / total;
+  fit.rate = std::clamp(fit.rate + innovation * covariance / total, -kWidestRate * 1e9, kWidestRate * 1e9);
+  fit.rate_variance = std::max(fit.rate_variance - square(covariance) / total, 0.0);
+  fit.offset_variance *= measurement.variance / total;
+  covariance *= measurement.variance / total;
 }
 
 }  // namespace corvane::timing

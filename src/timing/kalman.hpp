@@ -1,6 +1,8 @@
 // A Kalman filter of offset and rate, which averages for seconds while oscillators are calm and lets go under heat.
 #pragma once
 
+#include <optional>
+
 #include "timing/fit.hpp"
 
 namespace corvane::timing {
@@ -19,10 +21,10 @@ class Kalman {
   void add(const Measurement& measurement);
 
   /// The next measurements may be shifted by `shift` ns for a known reason, which is not a change of rate.
-  void expect_shift(double shift) { fit_.offset_variance += shift * shift; }
+  void expect_shift(double shift);
 
   /// The rate may be out by `ppb` more than the measurements show.
-  void doubt_rate(double ppb) { fit_.rate_variance += ppb * ppb; }
+  void doubt_rate(double ppb);
 
   /// The latest measurements had `ratio` times the variance that they claimed. What looked like heat in them was noise.
   void expect_noise(double ratio);
@@ -30,18 +32,30 @@ class Kalman {
   /// How far the latest measurements have kept to one side, in standard deviations, beyond what chance often does.
   double lag() const;
 
-  const Fit& fit() const { return fit_; }
+  /// Chance alone loosens the filter for a few seconds in every minute. This undoes that, if a filter that never
+  /// loosened has fitted the measurements too. Under a delay, a loose filter's swings would cost the lock for good.
+  void dismiss_suspicion_of_heat();
+
+  const Fit& fit() const { return state_.fit; }
 
  private:
-  void predict(LocalTime to);
-  void adapt(double innovation, double variance, double elapsed);
+  struct State {
+    Fit fit;
+    double covariance = 0;  ///< of offset and rate
+    double trend = 0;       ///< a short average of the innovations, in standard deviations
 
-  Fit fit_;
-  double covariance_ = 0;  ///< of offset and rate
-  double calm_wander_;     ///< ppb² a second
+    /// Moves on to the time of `measurement`, and returns its innovation in standard deviations.
+    double predict(const Measurement& measurement, double wander);
+    void correct(const Measurement& measurement);
+  };
+
+  void let_go(double innovation, double elapsed);
+
+  State state_;
+  std::optional<State> unloosened_;  ///< while heat is only suspected: the state if it were not
+  double calm_wander_;               ///< ppb² a second
   double loosest_wander_;
   double wander_;
-  double trend_ = 0;  ///< a short average of the innovations, in standard deviations
 };
 
 }  // namespace corvane::timing

@@ -153,6 +153,7 @@ void LinkEstimator::take_delayed(const LinkSample& sample, double excess) {
   // A young model takes its rate from whatever the offset does. If a delay was creeping in meanwhile, that rate is
   // false.
   if (!detour_ && lately_ > delay().tolerance() / 4 && sample.at - started_at_ < kYouth) return start(sample, excess);
+  kalman_.dismiss_suspicion_of_heat();
   follow_detour(sample);
   if (detour_->samples < kDetourProof) return take_stray(sample, excess);
 
@@ -165,7 +166,11 @@ void LinkEstimator::take_delayed(const LinkSample& sample, double excess) {
       std::clamp(detour_->skew, -excess / 2 - classifier_.stamp_error(), excess / 2 + classifier_.stamp_error());
   kalman_.expect_shift(detour_->skew - skew);
   detour_->skew = skew;
-  if (!watch_) watch_.emplace(fit(), wander_ppb_);
+  if (!watch_) {
+    watch_.emplace(fit(), wander_ppb_);
+    // In the noise of so many stamps, heat need only roughly cancel a passage to hide it. So no lock is claimed.
+    if (classifier_.crosses_switches()) detour_->doubt += kLockedNs;
+  }
   detour_->doubt += watch_->further_shift(fit(), fit().at == last_.at);
   measure(sample, skew, classifier_.variance(),
           std::min(detour_->doubt + crept, excess / 2 + std::abs(skew) + classifier_.stamp_error()));

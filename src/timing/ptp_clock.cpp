@@ -16,8 +16,9 @@ constexpr Duration kLatePulse = 20ms;
 /// Ballots that come this close together go up as one.
 constexpr Duration kCounting = 2ms;
 
-/// Enough to hear of a leader that is backed, if there is one.
-constexpr Duration kFirstWait = 6 * kInterval;
+/// Enough to hear of a leader that is backed, if there is one. The wait ends between two pulses, so that neighbours
+/// that heard a time together have all begun, or none has, when a pulse brings another time.
+constexpr Duration kFirstWait = 11 * kInterval / 2;
 constexpr Duration kLongestFirstWait = 3s;
 
 /// Two estimates that are this near to one time are never renumbered apart.
@@ -314,6 +315,7 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
   due_ = std::min({pulse_at_, election_.next_decision(), election_.extra_pulse(), poll_.next_vote(),
                    steering_.arrives_at(), lock_.good_until});
   for (const Port& port : ports_) due_ = std::min(due_, port.qualifies_at());
+  if (election_.estimate() && !best_time_) due_ = std::min(due_, now + kFirstWait - time_waited(now));
   check_invariants();
   return {std::min(due_, count_at_), steered, true};
 }

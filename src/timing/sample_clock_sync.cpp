@@ -100,6 +100,7 @@ void SampleClockSync::steer(SampleClock& samples, const std::optional<Timeline>&
   if (course_ && !is_fresh(*course_, now)) course_.reset();
   const Course::Rank rank{grade_of(own.error), false, settings_.identity};
   good_ = rank.grade == 0;
+  if (!samples.count() && unheard_.count()) follow_unheard(now);
 
   const auto is_accurate = [&](const Port& port) { return has_accurate_link(port, now); };
   if (!good_ && std::ranges::any_of(ports, is_accurate)) joined_at_ = now;
@@ -107,7 +108,7 @@ void SampleClockSync::steer(SampleClock& samples, const std::optional<Timeline>&
   has_begun_ = true;
   // A neighbour that slews has only just met the others, so this node may have been joined to it for longer.
   if (!samples.count() && slew_ && now - slew_->time.anchor < 2 * kInterval) samples.begin_on(slew_->time);
-  if (course_ && !samples.count()) samples.begin_on(course_->time);
+  if (course_ && !samples.count()) samples.begin_on(unheard_.show_time().value_or(course_->time));
 
   if (!good_ && course_ && !is_own() && course_->rank < rank) {
     samples.follow_neighbour(course_->time, own, now);
@@ -144,10 +145,22 @@ bool SampleClockSync::is_agreeing(const Course::Rank& rank, const Timeline& own,
 void SampleClockSync::wait(bool asks, std::span<Port> ports, LocalTime now) {
   heard_ = false;
   if (course_ && !is_fresh(*course_, now)) course_.reset();
+  follow_unheard(now);
   if (std::exchange(unsent_, false) && course_) return tell(ports, *course_, now);
   if (!asks || course_ || (asked_at_ && now - *asked_at_ < kReissue)) return;
   asked_at_ = now;
   tell(ports, {.rank = {kNoTime, false, settings_.identity}, .time = {.anchor = now}}, now);
+}
+
+// When one course gives way to another, the neighbours that are playing slew from the first to the second. A node that
+// began on the second at once would echo them.
+void SampleClockSync::follow_unheard(LocalTime now) {
+  if (!course_) {
+    unheard_ = {};
+    return;
+  }
+  if (!unheard_.count()) unheard_.begin_on(course_->time);
+  unheard_.follow_neighbour(course_->time, {course_->time}, now);
 }
 
 void SampleClockSync::note_estimate(const SampleClock::Target& own, LocalTime now) {

@@ -38,6 +38,7 @@ class SampleClockSync {
   void wait(bool asks, std::span<Port> ports, LocalTime now);
 
  private:
+  void follow_unheard(LocalTime now);
   void note_estimate(const SampleClock::Target& own, LocalTime now);
   bool is_of_former_time(const Course& course, LocalTime now) const;
   bool is_fresh(const Course& course, LocalTime now) const;
@@ -50,6 +51,7 @@ class SampleClockSync {
   const Settings& settings_;
   std::optional<Course> course_;  ///< the latest from the best rank, which may be this node's own
   std::optional<Course> slew_;    ///< the latest from a neighbour that was slewing
+  SampleClock unheard_;           ///< follows course_ while this node waits, as its playing neighbours do
   ClockIdentity told_by_ = 0;     ///< the neighbour that course_ came from
   std::uint32_t serial_ = 0;
   bool good_ = false;       ///< this node's estimate

@@ -275,6 +275,30 @@ TEST(ADelayBothWays, ThatComesToAYoungWarmingLinkAndTurnsGivesNoFalseLock) {
   }
 }
 
+TEST(ADelayBothWays, BehindTransparentSwitchesGivesHoldoverSinceHeatMayHideItsTurning) {
+  const Rehearsal run(load_show("tests/cases/noisy-chain.toml", 4ms, show::Voters::few), R"(
+    duration = "22s"
+    event = [
+      { at = "12.34s", for = "2s", do = "delay", link = "far-*.up", by = "2us" },
+      { at = "14.14s", do = "heat", node = "amp-*", ppm = 0.1, ramp = "0.4s" },
+      { at = "14.34s", do = "delay", link = "far-*.up", direction = "down", from = "2us", by = "0us", ramp = "20s" },
+      { at = "14.34s", do = "delay", link = "far-*.up", direction = "up", from = "2us", by = "4us", ramp = "20s" },
+    ])");
+  EXPECT_TRUE(stayed(run, "amp-1", LockState::holdover, 14s, 22s));
+}
+
+TEST(ADelayBothWays, KeepsTheLockOnOneNetworkThoughChanceLoosensAServo) {
+  const show::Show show = silenced(load_show("shows/club.toml", 4ms, show::Voters::few));
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "25s"
+      event = [{ at = "0s", do = "cut", link = ["*.blue", "*-blue.up"] },
+               { at = "10s", do = "delay", link = "*", traffic = "timing", by = "25us" }])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_TRUE(run.holds({time, status})) << seed;
+  }
+}
+
 TEST(ADelayBothWays, KeepsTheLockForAWhileAndForGoodOnceItIsAccepted) {
   const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "600s"

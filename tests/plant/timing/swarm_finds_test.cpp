@@ -291,6 +291,27 @@ TEST(TheSwarmFound, ACourseOfANearFormerTimeDoesNotDrawANodeBack) {
   EXPECT_TRUE(replayed(1401400253, show::Voters::few).holds({align}));
 }
 
+TEST(TheSwarmFound, TheLastPulsesOfAProvisionalLeaderDrawNobodyBack) {
+  EXPECT_TRUE(replayed(1300101643, show::Voters::few).holds({align}));
+}
+
+TEST(TheSwarmFound, NeighboursThatHeardAProvisionalTimeTogetherBeginTogether) {
+  for (const std::uint64_t seed : {1500400237, 1502400257})
+    EXPECT_TRUE(replayed(seed, show::Voters::few).holds({play})) << seed;
+}
+
+TEST(TheSwarmFound, ANodeBeginsWithNeighboursThatAreSlewingToANewCourse) {
+  EXPECT_EQ(replayed(99501056, show::Voters::few).report().verdict(align), checker::Verdict::held);
+}
+
+TEST(TheSwarmFound, AGrandmasterWithAnOldCourseKeepsTheLeadThatItTakesFromASwitch) {
+  for (const std::uint64_t seed : {31410160, 77400233}) EXPECT_TRUE(replayed(seed).holds({election})) << seed;
+}
+
+TEST(TheSwarmFound, ADelayBothWaysThatMeetsAServoWhichChanceHasLoosenedCostsNoLock) {
+  EXPECT_TRUE(replayed(1301200202, show::Voters::few).holds({status}));
+}
+
 TEST(TheSwarmFound, JitterOnHalfOfAMixedPlantLeavesTheSoundPathsLocked) {
   EXPECT_TRUE(replayed(880000546).holds({status}));
 }
