@@ -227,9 +227,12 @@ void get_export(Service& service, const Call& call) {
       if (is_known || live.nodes[device.node].outputs == 0) continue;
       doubts += fmt::format("# {} had not confirmed its routes, so they may be stale.\n", device.name);
       if (call.text("unconfirmed") == "true") continue;
-      return call.refuse(409, device.name +
-                                  " has not confirmed its routes, so the stored ones may be stale; "
-                                  "wait for it, or ask for an unconfirmed export");
+      // A receiver in reach has its first table in a moment, so the caller should ask again.
+      const bool is_in_reach = device.reachable[Leg::red] || device.reachable[Leg::blue];
+      const int status = device.reconciled && device.version == 0 && is_in_reach ? 503 : 409;
+      return call.refuse(status, device.name +
+                                     " has not confirmed its routes, so the stored ones may be stale; "
+                                     "wait for it, or ask for an unconfirmed export");
     }
     call.responder->respond({200, {{"content-type", "application/toml"}}, doubts + show::to_toml(live)});
   };
