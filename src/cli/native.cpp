@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <memory>
 
@@ -41,7 +42,7 @@ struct Arguments {
   RunNative run;
 };
 
-volatile std::sig_atomic_t interrupted = 0;
+std::atomic<int> interrupted = 0;  // the signal may come on any thread
 
 /// Ends the device as a power cut would, since closing a JACK client whose server has died can hang.
 void exit_without_sound_server(int /*signal*/) {
