@@ -21,7 +21,7 @@ void Receiver::share_with_standby(Patched& added) {
     added.begins_whole &= longest <= offset;
     longest = std::max(longest, offset);
   }
-  for (int part = 0; part < (added.begins_whole ? 1 : route.channels); ++part)
+  for (int part = 0; part < route.channels; ++part)
     added.route->claims.emplace_back(std::max(kFewestClaims, ring_packets(cadence, latency_)));
 }
 

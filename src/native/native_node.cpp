@@ -132,7 +132,10 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
                   &panel_,          link_disk_.get()} {
     platform_.serial = box_serial(routing::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
-    if (lanes_.size() > 1) lanes_.front()->set_standby(*lanes_.back());
+    if (lanes_.size() > 1) {
+      spdlog::info("it has two media lanes");
+      lanes_.front()->set_standby(*lanes_.back());
+    }
     if (uses_rings(node, options)) rings_.open(node.outputs, show.latency);
     if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
     clock_.on_steer = [this](const std::optional<Timeline>& count) {
@@ -191,7 +194,6 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     const std::vector<os::Core> cores = os::allowed_cores();
     std::jthread standby;
     if (lanes_.size() > 1) {
-      spdlog::info("it has two media lanes");
       standby = std::jthread(
           std::bind_front(&NodeRuntime::run_standby, this, os::real_time_priority(), cores_of_lane(1, cores)));
       os::keep_to(cores_of_lane(0, cores));

@@ -56,7 +56,7 @@ class Plant:
         self.start_amp()
         self.controller.await_that(lambda: self.ask("route", "list").returncode == 0)
 
-    def start_amp(self):
+    def start_amp(self, *options):
         keeping = ("--listen", self.folder, "--disk", self.folder / "amp.disk")
         self.amp = self.machines["amp"].start_node("device", self.show, *keeping, *self.key)
         self.amp.await_line("grandmaster gm")

@@ -96,6 +96,7 @@ def test_a_small_device_has_short_rings_until_it_is_given_a_stream_that_needs_lo
     plant = Plant(hall, 'name = "view", picture = "1280x720", rate = 1', displays=range(8, 9))
     set_latency(plant, "4ms")
     plant.start()
+    assert ("two media lanes" in plant.amp.log.read_text()) == (len(os.sched_getaffinity(0)) > 1)
     assert ring_mib() < 3
     plant.patch("view", "amp:8", outcome="acknowledged")
     assert ring_mib() > 12
@@ -105,8 +106,7 @@ def test_a_small_device_has_short_rings_until_it_is_given_a_stream_that_needs_lo
 def test_no_sample_is_lost_while_each_lane_of_each_device_stalls_in_turn(hall):
     music = write_noise(hall.folder / "music.wav")
     plant = Plant(hall)
-    set_latency(plant, "25ms")
-    plant.start()
+    plant.start("--lanes", 2)
     plant.patch("music", "amp:1", outcome="acknowledged")
     for device in (plant.box, plant.amp):
         for thread in (device.process.pid, thread_named(device, "standby")):

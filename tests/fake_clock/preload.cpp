@@ -71,7 +71,9 @@ void sleep_until(Nanoseconds time) {
 /// A test sends SIGRTMAX to one thread, as if the host had taken its core for 300 ms.
 [[gnu::constructor]] void stall_on_request() {
   struct sigaction action {};
-  action.sa_handler = [](int) { sleep_until(shared().now + 300 * kMillisecond); };
+  action.sa_handler = [](int) {
+    for (const Nanoseconds end = shared().now + 300 * kMillisecond; shared().now < end;) sleep_until(end);
+  };
   action.sa_flags = SA_RESTART;
   sigaction(SIGRTMAX, &action, nullptr);
 }

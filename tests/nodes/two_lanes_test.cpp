@@ -71,6 +71,10 @@ TEST(SeededLanes, PlayNothingWrongAndCountEveryGapWhileBothAndControlStall) {
 // For ThreadSanitizer. The host decides the stalls, and any that it chooses must give a right answer.
 TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
   TwoLaneDevice device(1);
+  for (; device.now() < kNoon + 10ms; device.tick()) {
+    device.run_control(std::nullopt, true);
+    device.run_lane(0);
+  }
   std::vector<std::jthread> lanes;
   for (const std::size_t lane : {0, 1}) {
     lanes.emplace_back([&device, lane](const std::stop_token& stop) {

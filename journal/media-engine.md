@@ -1,0 +1,56 @@
+# A media engine apart from control
+
+## The problem
+
+One thread did everything in a device. At 4 ms, a desk that recalled a scene of 512 routes broke an untouched stream in 18 tries of 18.
+With 256 saved scenes, one edit held that thread for 60 to 80 ms. Lockstep and the sim cannot see this, since time waits for the node.
+Each route also had a merge of its own, so a desk that is patched in mono merged every packet up to 64 times.
+
+## What was chosen
+
+[docs/media.md](../docs/media.md#the-engine-and-control) has the design. These were the choices in it. The rivals were reasoned about, and not built.
+
+| Question | Chosen | Rival, and why not |
+|---|---|---|
+| How does a patch reach the engine? | As immutable steps, one for each route that changes, 32 to a turn | One swapped pointer to a whole plan. Starting and stopping 2,048 routes still falls in the one turn that has their first packets. |
+| Who chooses the stamp? | The engine | Control, with a lead. If control stalls before it publishes, the engine has played past the stamp and the reply names a wrong sample. |
+| Who changes the latency? | Control, as a patch, 60 ms ahead | The engine, as it hears the sender. That needs longer rings, which it may not allocate. |
+| Which thread is the engine? | The process's main one | A new one. Services and people give the main thread its priority and its core. |
+| How do the engine's records reach the log? | A queue for each thread, merged by date at the reader | Through control, which dates a gap when it is next free. One queue with a mutex. |
+| What does a route keep? | Its cursor, its counters, and two bits for each packet that it missed | A ring of its own, and an alignment of its own. A route that is added to a stream that is out of place now begins in that place, marked, and moves with the rest. |
+
+## What each change gained
+
+Instructions are callgrind's. `engine_turns` is a desk with 1,024 mono routes, 256 joined streams of eight channels and 64 senders.
+
+| Change | Before | After |
+|---|---|---|
+| comparing copies by NH and not xxHash, for 1,152 bytes | 1,322 instructions | 394 |
+| the same, for an ordinary turn of `engine_turns` | 1,357,000 | 860,000 |
+| all of this page, for a stereo packet at a desk in the rig, modelled hardware included | 5,507 | 5,121 |
+
+What control adds to the worst turn of `engine_turns`: an edit 400 instructions, a change of keys 2,000, a recall 19,000, an apply that replaces
+every stream 66,000, a change of latency 85,000, and the meters 135,000. Meters that read every sample would be over the budget of 200,000.
+
+A memcmp would be cheaper still than NH, but must keep each packet's content for the 300 ms in which a copy is compared: 150 kB for each stereo stream.
+NH has a random key, so a forger can no longer search for content with the same digest.
+
+## A small device
+
+An amplifier with four outputs at 4 ms took 45 MiB (proportional set size), and takes 11.
+
+| Change | MiB saved |
+|---|---|
+| rings sized for its outputs and latency, and replaced once if a stream needs more | 22 |
+| other threads' stacks are not touched at start-up | 11 |
+
+A wake costs about 30 µs on this virtual machine, whatever is done in it. So the log's thread now sleeps longer when records are few, and addresses are
+read when netlink says that they have changed. What is left when idle is mostly PTP's 110 wakes a second. A stereo stream is 1,000 wakes a second or more, which is 3% of a core.
+Reading only every second packet would halve that, and was not done, since it spends a millisecond of the margin.
+
+## What went wrong
+
+- The rig runs both sides on one thread, so the engine did nothing for the wide receiver's edits there. The new tables did: 58 ms became 0.9.
+- The first ring of misses was one word shorter than the merge's. After a freeze it forgot overruns before they were settled.
+- A device that was told to stop ended its engine first, and its recording then ended in silence.
+- `bench/control` cannot resolve 0.1 ms on a busy host, where an untouched turn's longest time varies by 1 ms. The count can.
