@@ -48,17 +48,17 @@ class Plant:
         guest.ip("route add 224.0.0.0/4 dev red", "route add 239.2.0.0/16 dev blue")
         return guest
 
-    def start(self):
+    def start(self, *device_options):
         self.grandmaster = self.machines["gm"].start_node("grandmaster", self.show, *self.key)
         store = ("--store", self.folder / "control.db", "--api", API)
         self.controller = self.machines["control"].start_node("controller", self.show, *store, *self.key)
-        self.box = self.machines["box"].start_node("device", self.show, *self.key)
-        self.start_amp()
+        self.box = self.machines["box"].start_node("device", self.show, *self.key, *device_options)
+        self.start_amp(*device_options)
         self.controller.await_that(lambda: self.ask("route", "list").returncode == 0)
 
     def start_amp(self, *options):
         keeping = ("--listen", self.folder, "--disk", self.folder / "amp.disk")
-        self.amp = self.machines["amp"].start_node("device", self.show, *keeping, *self.key)
+        self.amp = self.machines["amp"].start_node("device", self.show, *keeping, *self.key, *options)
         self.amp.await_line("grandmaster gm")
 
     def ask(self, *command):
