@@ -298,7 +298,7 @@ Spans OutputAccount::excused_by_two_times(const Delivery& delivery, const Spans&
 /// may fall silent, not to echo. But it must first have given its sender time to be renumbered too.
 bool OutputAccount::may_have_drifted_too_far(std::int64_t late_by, TrueTime at) const {
   using std::chrono::milliseconds;
-  const auto right_at = [&](TrueTime time) { return books_.hearing.right_shift(stream_, receiver_, time + playout_); };
+  const auto right_at = [&](TrueTime time) { return books_.context.right_shift(stream_, receiver_, time + playout_); };
   const Duration most_drift = ceil<milliseconds>(from_seconds(kFastestDrift * seconds(at - TrueTime{})));
   return late_by > std::max<std::int64_t>(cadence_.packets_in(floor<milliseconds>(playout_) - 2ms), 0) &&
          late_by <= cadence_.packets_in(most_drift) &&
