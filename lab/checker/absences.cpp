@@ -77,6 +77,9 @@ Spans absences_of(const CheckContext& context, NodeId node, const VersionTimes& 
   Spans times = times_without(context, running, [&](const ShowVersion& it) { return it.nodes.contains(node); });
   const Spans replaced =
       times_without(context, running, [&](const ShowVersion& it) { return !replaces_first_box(context, it, node); });
+  for (const auto& [term, version] : spans_of(context.lineage.latest())) {
+    if (!knows_the_box(context, version, node)) times += term;
+  }
   bool is_first_box = true;
   for (const Span life : context.history.node(node).lives) {
     const evidence::BootsWith boot = context.versions.boot_at(node, start_of(life));

@@ -50,6 +50,11 @@ Spans misread_file(const CheckContext& context, StreamId stream, NodeId receiver
       times += running & borne_out & context.uninformed.at(end);
     }
   }
+  // The converter goes by the show as soon as the box has it, though the file's routes play on until the table follows.
+  for (const auto& [span, run] : spans_of(context.runs.at(receiver))) {
+    if (run.version == 0 && context.versions.at(run.show).mistakes.contains(stream))
+      times += between(end_of(span) - kSwitchOver, end_of(span) + kSwitchOver);
+  }
   return times;
 }
 

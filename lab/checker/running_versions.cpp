@@ -79,21 +79,6 @@ TrueTime surely_told(const CheckContext& context, const Request& apply, const Sp
                     TrueTime::never());
 }
 
-/// Whether `apply` or a version before it has had the name of the node's own box. An apply that adds a node under
-/// a new name takes in no box for its `was`.
-bool knows_the_box(const CheckContext& context, const Request& apply, NodeId node) {
-  const auto said = context.said_runs.find(node);
-  if (said == context.said_runs.end() || context.versions.at(evidence::kFirstShow).nodes.contains(node)) return true;
-  return std::ranges::any_of(context.lineage.all(), [&](const Lineage::Version* it) {
-    const ShowVersion& show = context.versions.at(it->show);
-    const auto is_named = [&](const auto& word) {
-      return word.second.box == show.node_names.at(node) || word.second.box == show.nodes.at(node).name;
-    };
-    return context.lineage.includes(apply.version, it->id) && show.nodes.contains(node) &&
-           std::ranges::any_of(said->second, is_named);
-  });
-}
-
 /// As surely_applied(), but for the box on the node's cables, whatever place it has.
 TrueTime surely_applied_on(const CheckContext& context, const Request& apply, NodeId cables) {
   if (!took_effect(apply)) return TrueTime::never();
@@ -276,7 +261,7 @@ TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeI
       life ? context.versions.boot_at(node, start_of(history.lives[*life])) : evidence::BootsWith{};
   const bool is_unknown =
       boot.kind == BootKind::spare && version.nodes.contains(node) && version.nodes.at(node).name != boot.key;
-  return is_unknown || !knows_the_box(context, apply, node) ? TrueTime::never() : told;
+  return is_unknown || !knows_the_box(context, apply.version, node) ? TrueTime::never() : told;
 }
 
 std::vector<const ShowVersion*> versions_during(const CheckContext& context, NodeId node, Span span) {
@@ -311,11 +296,25 @@ Spans without_a_version_for(const CheckContext& context, NodeId cables) {
   return times;
 }
 
+bool knows_the_box(const CheckContext& context, VersionId version, NodeId node) {
+  const auto said = context.said_runs.find(node);
+  if (said == context.said_runs.end() || context.versions.at(evidence::kFirstShow).nodes.contains(node)) return true;
+  return std::ranges::any_of(context.lineage.all(), [&](const Lineage::Version* it) {
+    const ShowVersion& show = context.versions.at(it->show);
+    const auto is_named = [&](const auto& word) {
+      return word.second.box == show.node_names.at(node) || word.second.box == show.nodes.at(node).name;
+    };
+    return context.lineage.includes(version, it->id) && show.nodes.contains(node) &&
+           std::ranges::any_of(said->second, is_named);
+  });
+}
+
 bool is_born_again(const CheckContext& context, VersionId earlier, VersionId later, Lineage::Thing thing) {
   const Lineage& lineage = context.lineage;
   const Lineage::Version* from = lineage.find(earlier);
   const Lineage::Version* to = lineage.find(later);
   if (!to || (from && from->birth_of(thing) == to->birth_of(thing))) return false;
+  if (from && !lineage.includes(later, earlier)) return true;
   // A store may give up a show that it has only just founded for the one that the plant already had.
   const auto is_first = [&](VersionId it) { return !lineage.find(it) || lineage.find(it)->ancestors.empty(); };
   if (from && from->ancestors.empty() && std::ranges::count_if(to->ancestors, is_first) > 1) return true;

@@ -25,6 +25,10 @@ evidence::NameKey show_before(const CheckContext& context, const Request& apply)
 /// or the two had forked.
 Spans without_a_version_for(const CheckContext& context, NodeId cables);
 
+/// Whether `version` or one before it has had the name of a box on the node's cables. An apply that adds a node under
+/// a new name takes in no box for its `was`.
+bool knows_the_box(const CheckContext& context, evidence::VersionId version, NodeId node);
+
 /// Whether `thing` is another one in `later`. Only a removal, `show reset` or `show keep` can bring that about.
 bool is_born_again(const CheckContext& context, evidence::VersionId earlier, evidence::VersionId later,
                    Lineage::Thing thing);

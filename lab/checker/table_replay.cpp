@@ -8,7 +8,7 @@
 #include "checker/limits.hpp"
 #include "checker/places.hpp"
 #include "checker/running_versions.hpp"
-#include "checker/table_steps.hpp"
+#include "checker/tenure.hpp"
 #include "checker/turns.hpp"
 
 namespace corvane::checker {
@@ -19,42 +19,6 @@ using control::TableChange;
 using evidence::Deed;
 using Allowance = ExpectedRoutes::Allowance;
 using Step = ExpectedRoutes::Step;
-
-/// What a change has replaced. It may play on, until a change of those outputs is acknowledged.
-struct Replaced {
-  TrueTime since;
-  AllowedRoutes routes;
-  Spans steps;  ///< of the state that had these routes
-};
-
-/// One box's time in one device's place.
-struct Tenure {
-  NodeId cables = 0;
-  NodeId device = 0;
-  Span time;
-  TableStatePtr held;  ///< by the box's word
-  TableStatePtr owed;  ///< the same, unless that lacks a step which was promised
-  TrueTime owed_since{-kForever};
-  TrueTime stepped_at{};  ///< when the box last took a request or fired a cue
-  TrueTime show_since{};
-  evidence::VersionId version = 0;  ///< that the box runs
-  std::vector<Replaced> replaced{};
-  std::vector<Allowance> allowances{};
-
-  AllowedRoutes allowed() const {
-    AllowedRoutes all = owed->routes;
-    for (const Replaced& each : replaced) all += each.routes;
-    return all;
-  }
-};
-
-struct Device {
-  TableSteps steps;
-  Tenure* latest = nullptr;                        ///< of the box that the leader last dealt with
-  std::map<std::uint64_t, TableStatePtr> named{};  ///< by the digests that the boxes gave them
-  Spans promised{};                                ///< the steps that clients have been told of
-  std::vector<const Step*> awaited{};              ///< accepted, and going to be acknowledged
-};
 
 bool is_free_of_faults(const CheckContext& context) {
   for (NodeId node = 0; node < context.node_count(); ++node) {
@@ -104,7 +68,7 @@ class Replay {
 
   /// A run on the disks of an earlier one goes on from their tables.
   void start(NodeId node) {
-    Device& device = devices_.emplace(node, Device{TableSteps(context_, node)}).first->second;
+    TableHistory& device = devices_.emplace(node, TableHistory{TableSteps(context_, node)}).first->second;
     TableStatePtr first = device.steps.blank();
     if (const auto kept = context_.kept_tables.find(node); kept != context_.kept_tables.end()) {
       first = device.steps.kept(kept->second);
@@ -126,11 +90,12 @@ class Replay {
   }
 
   void plan_promises(NodeId node) {
-    Device& device = devices_.at(node);
+    TableHistory& device = devices_.at(node);
     ExpectedRoutes& expected = racks_.at(node).expected;
     for (const TrueTime at : expected.double_losses()) {
       agenda_.emplace(at, [this, &device] {
         device.promised.clear();
+        device.both_lost = now_;
         owe(*device.latest, device.latest->held, now_);
       });
     }
@@ -169,7 +134,7 @@ class Replay {
       tenure = nullptr;
     }
     if (!tenure && place) {
-      Device& device = devices_.at(*place);
+      TableHistory& device = devices_.at(*place);
       const Span time = between(before_switch(cables), TrueTime::never());
       tenure = &tenures_.emplace_back(Tenure{cables, *place, time, device.steps.blank(), device.latest->owed});
       tenure->replaced = device.latest->replaced;
@@ -205,7 +170,7 @@ class Replay {
   void hear(NodeId cables, const TableChange& said) {
     Tenure* tenure = on_cables_.at(cables);
     if (!tenure) return;
-    Device& device = devices_.at(tenure->device);
+    TableHistory& device = devices_.at(tenure->device);
     const std::vector<TableModel::Change>& armed = tenure->held->model.armed();
     const auto cue = std::ranges::find(armed, said.key, &TableModel::Change::key);
     const Request* request = cue == armed.end() ? try_taken(tenure->device, said.key) : cue->request;
@@ -219,10 +184,20 @@ class Replay {
       owe(*tenure, is_same ? tenure->held : stepped(*tenure, tenure->owed, request, said),
           earliest(cables, request, said));
     }
-    if (said.cause == TableCause::restored || said.cause == TableCause::took) device.latest = tenure;
-    if (said.table != 0) device.named[said.table] = tenure->held;
+    if (said.cause == TableCause::restored || said.cause == TableCause::took || said.cause == TableCause::took_show)
+      device.latest = tenure;
+    if (said.table != 0) name_table(*tenure, said);
     if (is_current(*tenure, *tenure->held)) return owe(*tenure, tenure->held, before_switch(cables));
     if (said.cause != TableCause::other) racks_.at(cables).expected.note_stale(now_, tenure->held->routes);
+  }
+
+  void name_table(Tenure& tenure, const TableChange& said) {
+    TableHistory& device = devices_.at(tenure.device);
+    const auto [named, is_new] =
+        device.named.try_emplace(said.table, NamedTable{tenure.held, now_, tenure.replaced_routes()});
+    named->second.state = tenure.held;
+    // If both copies have gone back, a swap may be waiting for its stream again.
+    if (!is_new && named->second.at < device.both_lost) tenure.replaced.push_back({now_, named->second.outgoing, {}});
   }
 
   bool is_current(const Tenure& tenure, const TableState& state) const {
@@ -231,8 +206,8 @@ class Replay {
 
   /// A table that no step of this run has made is an earlier run's, or else its records died with their machine.
   TableStatePtr table_named(const Tenure& tenure, const TableChange& said) const {
-    const Device& device = devices_.at(tenure.device);
-    if (device.named.contains(said.table)) return device.named.at(said.table);
+    const TableHistory& device = devices_.at(tenure.device);
+    if (device.named.contains(said.table)) return device.named.at(said.table).state;
     const auto kept = context_.kept_tables.find(tenure.device);
     const bool is_outdated =
         said.cause == TableCause::loaded && kept != context_.kept_tables.end() && kept->second.from_store;
@@ -259,7 +234,12 @@ class Replay {
     // What a store queued before it had a show is of the file that it has founded since.
     if (said.key == 0) show.key = context_.lineage.first_of(tenure.version, now_);
     const Lineage::Version* version = context_.lineage.find(show.key);
-    return version && version->led <= now_ ? steps.take_show(state, show) : state;
+    // Once a fork has ended, the table catches up by way of the other side's versions.
+    const auto has_both = [&](evidence::VersionId it) {
+      return context_.lineage.includes(it, show.key) && context_.lineage.includes(it, state->version);
+    };
+    const bool is_lawful = version && version->led <= now_ && (has_both(show.key) || has_both(tenure.version));
+    return is_lawful ? steps.take_show(state, show) : state;
   }
 
   /// Whether an earlier try of a recall had been answered without this device. A late copy must not bring it in.
@@ -300,7 +280,7 @@ class Replay {
   void make_earlier_steps(Tenure& tenure, const Request& request) {
     // A change for a given time finds its own position, and a withdrawal waits for nothing.
     if (request.head.ahead || request.head.deed == Deed::withdraw) return;
-    Device& device = devices_.at(tenure.device);
+    TableHistory& device = devices_.at(tenure.device);
     for (const Step* step : device.awaited) {
       const Request& other = *step->request;
       // A change for the earliest safe sample holds up only the later changes of its own outputs.
@@ -326,11 +306,12 @@ class Replay {
   }
 
   void make(Tenure& tenure, const Step& step, bool fires) {
-    Device& device = devices_.at(tenure.device);
+    TableHistory& device = devices_.at(tenure.device);
     const Request& request = *step.request;
     TableStatePtr state = tenure.owed;
     if (request.is_apply()) {
-      state = device.steps.take_show(state, {.key = request.version});
+      if (context_.lineage.includes(request.version, state->version))
+        state = device.steps.take_show(state, {.key = request.version});
     } else if (device.steps.has_a_part(*state, request) && !is_being_dropped(tenure, request)) {
       state = device.steps.take(state, request, {.cue = request.reply.stamp});
     }
@@ -341,7 +322,7 @@ class Replay {
   }
 
   void keep_promise(Tenure& tenure, Step& step) {
-    Device& device = devices_.at(tenure.device);
+    TableHistory& device = devices_.at(tenure.device);
     const Request& request = *step.request;
     std::erase(device.awaited, &step);
     if (request.is_apply() && waits_in_the_mailbox(tenure, request)) {
@@ -365,8 +346,8 @@ class Replay {
     if (request.is_apply() && (effect->earlier_show != show_before(context_, request) || now_ > step.must))
       touched.clear();
     if (request.is_apply()) touched -= differences(effect->after, tenure.owed->routes);
-    if (request.is_apply()) touched -= in_doubt_before(tenure, *effect) - differences(effect->before, effect->after);
-    if (request.reply.stamp) (step.before = effect->before) += replaced_routes(tenure);
+    if (request.is_apply()) touched -= tenure.in_doubt(effect->before) - differences(effect->before, effect->after);
+    if (request.reply.stamp) (step.before = effect->before) += tenure.replaced_routes();
     step.touched = touched;
     step.after = effect->after;
     end_replaced(tenure, last, key);
@@ -381,23 +362,9 @@ class Replay {
     });
   }
 
-  static AllowedRoutes replaced_routes(const Tenure& tenure) {
-    AllowedRoutes all{.silent = {}};
-    for (const Replaced& each : tenure.replaced) all += each.routes;
-    return all;
-  }
-
-  /// The outputs that may have been playing something else than the table had for them.
-  static Spans in_doubt_before(const Tenure& tenure, const TableSteps::Effect& effect) {
-    const AllowedRoutes others = replaced_routes(tenure);
-    Spans outputs = others.silent - effect.before.silent;
-    for (const Feed& feed : others.feeds) outputs += Spans(feed.outputs()) - effect.before.allowing(feed);
-    return outputs;
-  }
-
   void judge_removals(const Tenure& tenure, const Request& apply, const TableSteps::Effect& effect) const {
     if (effect.earlier_show != show_before(context_, apply)) return;
-    const Spans in_doubt = in_doubt_before(tenure, effect);
+    const Spans in_doubt = tenure.in_doubt(effect.before);
     const auto was_playing = [&](const Feed& feed) { return !intersects(in_doubt, feed.outputs()); };
     if (std::ranges::none_of(effect.removed, was_playing) &&
         !intersects(effect.cut_saves, devices_.at(tenure.device).promised))
@@ -559,7 +526,7 @@ class Replay {
   CheckContext& context_;
   std::map<NodeId, Rack>& racks_;
   std::multimap<evidence::NameKey, const Request*> tries_;
-  std::map<NodeId, Device> devices_;
+  std::map<NodeId, TableHistory> devices_;
   std::deque<Tenure> tenures_;
   std::map<NodeId, Tenure*> on_cables_;  ///< null while the box there has no place
   std::map<NodeId, std::vector<Allowance>> beside_tenures_;

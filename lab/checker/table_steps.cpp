@@ -140,7 +140,7 @@ TableStatePtr TableSteps::fold(const TableStatePtr& state, std::uint64_t key) {
 
 TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::TableChange& said) {
   const Lineage& lineage = context_.lineage;
-  if (!state->is_blank && (state->version == said.key || !lineage.includes(said.key, state->version))) return state;
+  if (!state->is_blank && lineage.includes(state->version, said.key)) return state;
   TableState next = *state;
   next.is_blank = false;
   next.version = said.key;
