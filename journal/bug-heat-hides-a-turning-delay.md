@@ -34,3 +34,40 @@ None of 500 fresh nights of that kind broke `time`. But it does nothing for the 
 
 The stamps differ by less than their noise. `holdover` is safe in both, so the only cure is to give up the lock in A: any longer round trip would then need `accept-cable` at once.
 That withdraws [a promise](even-delays.md), and has not been done. Noisy stamps widen the hole, since the two need then cancel only roughly.
+
+## A second reading
+
+**The fix cost the promised lock.** The towers hid that, since each device has two paths. We cut the club's blue network and put 25 µs on every link at 10 s.
+Chance loosens a filter now and then, and a loose filter's rate swings. Both were taken for heat.
+
+| Build | Nights of 300 that broke `status` |
+|---|---|
+| Before the fix | 0 |
+| With it | 15 |
+| A twin of the filter that never loosens takes over as the delay comes, if it has fitted the measurements | 7 |
+| **And at each exchange while the delay lasts** | **0** |
+
+Real heat soon puts the twin out, and it is then dropped. The test is `ADelayBothWays.KeepsTheLockOnOneNetworkThoughChanceLoosensAServo`.
+
+**Behind transparent switches no such lock is promised,** so `holdover` is safe in both nights and breaks nothing. A link through one now claims no lock under a delay.
+The test is `ADelayBothWays.BehindTransparentSwitchesGivesHoldoverSinceHeatMayHideItsTurning`. The cost is the 25 s of lock there, until `accept-cable`.
+
+| 150 nights of heat and a turning delay | Broke `time` before | Now |
+|---|---|---|
+| The noisy chain, from 10 s on | 17 | 0 |
+| Boundary clocks, in the first 6 s | 1 | 0 |
+| Boundary clocks, from 10 s on | 0 | 0 |
+| The same, with heat matched to the passage within 10% and 0.5 s | 13 | 14 |
+
+**The last row has no discriminator.** The open case is now night B above. These are its runs with seed 1, and night C is B with no heat:
+
+| Night | The amplifier's offset has strayed, at 13, 17, 21, 25 and 29 s | It says | Worst true distance of the locked |
+|---|---|---|---|
+| A | 9, 2, 5, −5 and 1 ns | `locked` | 12 ns |
+| B | 9, 3, 5, −4 and 1 ns | `locked` | 1.91 µs |
+| C | | `holdover` by 17 s | 203 ns |
+
+Advance a clock by x(t), shorten the way to it by x(t) and lengthen the way back alike, and every stamp at both ends stays the same. So the link's own recent rate shows nothing.
+The other network and the neighbours are reached only over the amplifier's two cables, and B does the same to both.
+
+**The assumption that B breaks** is in [timing.md](../docs/timing.md#limits) and [even-delays](even-delays.md#what-can-be-known): heat does not mirror a change of asymmetry, in rate and in its start, on every path of a clock at once.

@@ -13,18 +13,39 @@ In 400 fresh nights with `--meet blackout`, none failed before or after, and out
 
 61230008 breaks no promise. Its clocks were still slewing from another time as the night ended, and said so.
 
+## Mended at a second reading
+
+These were read from a trace of every clock's decisions. Five of the seven had been put down to a limit, and had a cause of ours.
+
+| Night | Cause | Fix | Test, in `TheSwarmFound` |
+|---|---|---|---|
+| 1300101643: an echo of 47 µs | An amplifier lost its path while it had only a guess of the confirmed time, and dropped that. It then followed a provisional leader that had given way 0.2 s before, whose last pulse was still going round. | It goes back only for a pulse that was sent since. | `TheLastPulsesOfAProvisionalLeaderDrawNobodyBack` |
+| 31410160, 77400233: no election in 2 s | A grandmaster relieved an acting leader with a course from its own memory, whose last quorum was old. So it lost to that leader at once, and tried again, over 20 times a second. | It takes over that leader's last quorum, as it does from a failing one. | `AGrandmasterWithAnOldCourseKeepsTheLeadThatItTakesFromASwitch` |
+| 1500400237, 1502400257: a gap at a start | The wait before playing by a provisional time was exactly six pulses, so chance ended it at the sixth or the seventh. The sender began, the receiver did not, and that pulse brought the confirmed time. | A timer ends the wait after five and a half pulses. | `NeighboursThatHeardAProvisionalTimeTogetherBeginTogether` |
+| 1301200202: holdover under an even delay | Chance had loosened the link's filter to 36 ppb just as the delay came. | [The suspicion of heat is dismissed](bug-heat-hides-a-turning-delay.md#a-second-reading). | `ADelayBothWaysThatMeetsAServoWhichChanceHasLoosenedCostsNoLock` |
+| 99501056: an echo of 36 µs, seen only after the first three fixes | A node began on the common course while its neighbour was still slewing there from an earlier one. | A node that waits follows the courses too, in silence. | `ANodeBeginsWithNeighboursThatAreSlewingToANewCourse` |
+
+61230060, 99210173 and 31420662 pass now too, but no fix was traced to them, so they stay listed. The same fresh seeds, before and after all the fixes:
+
+| Swarm | Nights | Failed before | After |
+|---|---|---|---|
+| `--meet blackout --first 1700100001` | 300 | 0 | 0 |
+| `--harsh --first 1700200001` | 150 | 0 | 1 |
+| `--stock --voters --sick-leaders --first 1700300001` | 200 | 2 | those 2, and 1 |
+
+The harsh one, 1700200140, is a marked echo of 34 µs. Its first 8 s break `align` on 7 seeds of 80 both before and after. The other, 1700300049, is a false alarm. Both are listed below.
+
 ## Open
 
 | Nights | Cause |
 |---|---|
-| 1300101643: an echo of 47 µs for 0.4 s, marked | After a blackout all three grandmasters' cables flap. One amplifier goes back to a provisional time for 60 ms and its neighbour does not. Both then slew at full speed, 47 µs apart, until they arrive. The one ahead could wait for the other, which would cut the echo to 0.1 s but not prevent it. |
 | 1404300018, 1501100452, 1500400129: a silence is not reported | A wide add waits for a dead sender, and after a restart or a new table no route runs on the output under it. |
-| 20620190, 77100112: `gaps`, the checker's fault | In the first the amplifier is frozen from its wait until its power cut, and has no turn in which to report. The second is [misjudged](bug-rare-nights-that-the-checker-misjudges.md). |
-| 1500400237, 1502400257, 31410281, 99210063, 99210173, 99501056, and probably 61230060: a reported gap at a start | [The wait of 675 ms](bug-rare-nights-of-a-stock-election.md). In the first two the sender is renumbered 2 ms after its first time. |
-| 1404400239, 1503100421: one packet, reported | Each is at the very start of a sender's or a display's time. Not traced further. |
-| 1300100108: holdover for 3 s | No controller has been heard, a device is off, and the backup's cables lose a quarter of their messages. Probably the rule that such a plant must hear every switch. |
-| 1301200202: holdover under an even delay | Probably `even-delay-costs-the-lock-early`. |
-| 77400233, 31410160, 99501186, 61230064, 61230098, 31420662 | [A stock election](bug-rare-nights-of-a-stock-election.md) is slow, or its handover passes through holdover. Not traced further. |
+| 20620190, 1700300049: `gaps`, the checker's fault | In the first the amplifier is frozen from its wait until its power cut, and has no turn in which to report. The second is misjudged [as 77100112 was](bug-rare-nights-of-wrong-content.md), which no longer shows it. |
+| 31410281, 99210063, 99501056: a reported gap at a start | [The wait of 675 ms](bug-rare-nights-of-a-stock-election.md). |
+| 1404400239, 1503100421: one packet, reported | Each is at the very start of a sender's or a display's time. In the second the packet probably came 3 ms before the display had any time. The first is not traced. |
+| 1700200140: an echo of 34 µs, marked | Behind a lossy transparent switch, an amplifier begins on a good estimate while its neighbour plays by another leader's poor one. Probably no course crosses that link. |
+| 1300100108: holdover for 3 s | No controller has been heard, a device is off, and the backup's cables lose a quarter of their messages. Such a plant must hear every switch, and the lock comes with the first pulse that says so. Why that took 15 s is not traced. |
+| 99501056, 99501186, 61230064, 61230098: no election in 2 s | The only grandmaster in reach has bad stamps or cables all the while: [`stock-election-is-slow`](bug-stock-election-is-slow.md). |
 
 ## Pairs of nights that look alike
 
@@ -35,3 +56,17 @@ In 400 fresh nights with `--meet blackout`, none failed before or after, and out
 | `stock-election-is-slow` | only a guess of show time, from noisy stamps | the noise ends soon, and it could have led in 2 s | the noise lasts, and to lead [parts the outputs](bug-guessing-grandmaster-parts-outputs.md) by 160 µs | it leaves a switch in the lead |
 
 Each answer is the safe one in both nights, and breaks a promise of speed in A. No answer keeps every promise in both.
+
+## The pairs and the changed tests, checked
+
+The verdicts are model-labelled, by a reader who wrote none of that work.
+
+| Claim | Verdict |
+|---|---|
+| The wait of 675 ms | The pair holds for a receiver, but its night A was ours to mend. The three nights that are left were not traced again. |
+| `even-delay-costs-the-lock-early` | It holds. In four failing nights the first device to lose its lock had strayed 55 to 386 ns on its path, 15 to 23 s after the ramp, with most of its bound in use. A passage strays alike. Letting the mean of two paths count more often left 26 nights of 30 broken, as before, and was not kept. With the fixes here it is 25. |
+| `stock-election-is-slow` | It holds in the seven nights that are left. When the 2 s are up, the grandmaster knows the rate only to between 2 and 19 ppm. Two nights were filed there wrongly. |
+| The checker excuses an output that is too late to move | Too lax. It passed a build whose outputs fell silent after 0.4 s with their sender still on the old time. It now excuses only a lateness that 200 ppm of drift can give, and only after 1.1 s. In 600 fresh nights that raised no false alarm. |
+| A loose or changed rate doubts the whole delay | It broke `status` in [1 night of 20 on one network](bug-heat-hides-a-turning-delay.md#a-second-reading). Mended. |
+| The PI servo's tests, run on the Kalman filter | As strict, for the servo that is left. |
+| Two wall-clock cases of IGMP leaves, replaced by tests of the mechanism | Not checked. Nothing times the race itself any more. |

@@ -23,3 +23,5 @@ After a pause shorter than the latency, and for video, it went at ten times the 
 
 A desk with 30 streams wakes. In `woken-sender-overflows-a-shared-port` its recorder's port is 85% full, and over 150 Mb/s more costs another sender's packets.
 In `short-pause-after-a-long-one` the port is empty, and under 190 Mb/s more costs its own at the next pause. No one speed is safe in both, so both stay open until a sender is told its room.
+
+**Checked** (model-labelled, by a reader who wrote none of it). The two nights look alike to the sender, but their shows differ. So this is no limit.

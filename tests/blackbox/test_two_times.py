@@ -458,7 +458,7 @@ def test_an_output_that_moves_has_that_allowance_only_once(request, tmp_path, ni
     assert re.search(rf"{node} output 1 \(main\): \d packets? owed", forged.check().stdout)
 
 
-def test_a_route_that_has_ended_may_report_its_gaps_after_the_next_has_moved(tmp_path):
+def test_a_route_that_has_ended_may_report_its_gaps_as_late_as_the_next_ones_move(tmp_path):
     more = """
       { at = "12300ms", do = "delay-route", node = "far-amp-1", output = 1, delay_samples = 48 },
       { at = "11s", for = "2s", do = "loss", node = "far-amp-1", traffic = "media", pattern = "x........." },
@@ -466,8 +466,23 @@ def test_a_route_that_has_ended_may_report_its_gaps_after_the_next_has_moved(tmp
     run = play(tmp_path, LATE.replace("150ms", "240ms").removesuffix("]") + more, listened=())
     [moved] = records(run, "far-amp-1", "restamped")
     skipped = range(int(moved[5]) // 48, int(moved[4]) // 48)
-    gaps = [each for each in records(run, "far-amp-1", "gap") if int(each[0]) > int(moved[0])]
+    gaps = [each for each in records(run, "far-amp-1", "gap") if int(each[0]) >= int(moved[0])]
     assert any(int(gap[4]) in skipped and gap[6] == "lost" for gap in gaps)
+
+
+def test_a_late_output_whose_sender_is_still_on_the_old_time_may_lose_nothing(tmp_path):
+    night = """
+        duration = "16s"
+        event = [
+          { at = "4s", for = "8s", do = "cut", node = "far-amp-1", traffic = "timing" },
+          { at = "4s", do = "cut", node = "desk", traffic = "timing" },
+          { at = "5s", for = "1s", do = "power-off", node = "*", except = ["far-amp-1", "desk", "controller"], clock_error = "50ms" },
+        ]"""
+    (tmp_path / "honest").mkdir()
+    forged = Forgery(play(tmp_path / "honest", night, listened=()), tmp_path)
+    [renumbered] = forged.find("far-amp-1", "renumbered")
+    lose_packets(forged, "far-amp-1", int(renumbered[2]) // 48 + 1500, 3)
+    assert re.search(r"far-amp-1 output 1 \(main\): \d packets? owed", forged.check().stdout)
 
 
 def test_an_output_that_moves_excuses_no_gap_on_another_route(sounded_across, tmp_path):
