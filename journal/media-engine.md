@@ -37,7 +37,8 @@ NH has a random key, so a forger can no longer search for content with the same 
 
 ## A small device
 
-An amplifier with four outputs at 4 ms took 45 MiB (proportional set size), and takes 11.
+An amplifier with four outputs at 4 ms took 45 MiB (proportional set size), and takes 12 with one lane and 19 with two. Idle, it took 1.8% of a core
+and takes 1.4; playing a stereo stream, 7.5% and 5.5. A second lane adds 3 to 4% while it has a stream. These are single runs on a busy host.
 
 | Change | MiB saved |
 |---|---|

@@ -19,9 +19,11 @@ constexpr Duration kReportInterval = 1s;
 
 /// A tenth of a second or more. With packets, a lane has a record for each, and two more for each channel that is
 /// listened to. Without, it has at most a few for each route in each sweep.
-std::size_t room_for(const show::Node& node, bool is_lane, bool with_packets) {
-  if (!is_lane) return node.role == show::Role::controller ? 16'384 : 2048;
-  return with_packets ? 16'384 + 1'500 * std::size_t{node.outputs} : 1024 + 100 * std::size_t{node.outputs};
+std::size_t room_for(const show::Node& node, std::size_t thread, bool with_packets) {
+  if (thread == 0) return node.role == show::Role::controller ? 16'384 : 2048;
+  // A standby writes only through the first lane's stalls, which are short.
+  const std::size_t outputs = thread == 1 ? node.outputs : node.outputs / 4;
+  return with_packets ? 16'384 + 1'500 * outputs : 1024 + 100 * outputs;
 }
 
 template <class Choice>
@@ -56,7 +58,7 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
       merger_(threads),
       fired_(show.nodes[node].outputs) {
   for (std::size_t thread = 0; thread < threads; ++thread)
-    inputs_.emplace_back(room_for(show.nodes[node], thread > 0, wants_packets_));
+    inputs_.emplace_back(room_for(show.nodes[node], thread, wants_packets_));
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     bool is_quiet = false;
