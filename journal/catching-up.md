@@ -25,3 +25,23 @@ A desk with 30 streams wakes. In `woken-sender-overflows-a-shared-port` its reco
 In `short-pause-after-a-long-one` the port is empty, and under 190 Mb/s more costs its own at the next pause. No one speed is safe in both, so both stay open until a sender is told its room.
 
 **Checked** (model-labelled, by a reader who wrote none of it). The two nights look alike to the sender, but their shows differ. So this is no limit.
+
+## A sender is told its room
+
+Its settings now have two speeds from the show. One fits every link however the streams are patched, and raises the slow speed. The other fills a link under the file's routes, and lowers the fast one.
+
+| Change | Packets lost to a long pause and a short one | The port that is 85% full |
+|---|---|---|
+| None | 957 | overflows |
+| The two speeds | 249 | the other sender loses nothing |
+| **And a second pause is paced too** | **under 100** | the same |
+
+The 249 had a cause of their own. A pause that came while the sender was behind passed for a starved host, which sends its whole backlog at once. That overflowed its own port.
+A gap of over 100 ms now counts as starvation only if the gap before it was long too.
+
+**A wrong turn.** Each node first worked the speeds out from its own file, and ten sites took 63 s of processor time to start in the sim, against 8. Now it waits for a controller's figures, if the show has one.
+
+**Test.** `SharedLinks.ANearlyFullPortDoesNotOverflowAfterAShortPause` and `ASenderWithRoomHasCaughtUpOnALongPauseBeforeAShortOne`.
+
+**Open.** Live patches are not counted (`woken-sender-overflows-a-shared-port`). And where a show's streams could fill its slowest link, as Stenholt's could, the slow speed stays as it was.
+A short pause soon after a long one can still lose sound there (`short-pause-after-a-long-one`).

@@ -16,6 +16,7 @@
 #include "show/box_names.hpp"
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
+#include "show/catch_up.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
 #include "show/revise.hpp"
@@ -172,7 +173,11 @@ control::CompiledShow compile_with(show::Show given, Blob document) {
           std::move(document),
           plant_of(*show),
           members_of(*show),
-          [show, source](NodeId node) { return source->of(node); },
+          [show, source, catch_up = show::catch_up_limits(*show)](NodeId node) {
+            control::NodeSettings settings = source->of(node);
+            settings.catch_up = catch_up[node];
+            return settings;
+          },
           show->latency_change,
           show->marks(),
           [show](NodeId node) { return switch_settings(*show, node); }};
@@ -327,6 +332,8 @@ control::CompiledShow compile(show::Show show) {
 control::NodeSettings node_settings(const show::Show& show, NodeId node) {
   control::NodeSettings settings = SettingsSource(show).of(node);
   settings.timing = timing_settings_from_file(show, node);
+  // These cost a pass over every route, so each node leaves that to a controller if there is one.
+  if (!settings.has_controller && !settings.inputs.empty()) settings.catch_up = show::catch_up_limits(show)[node];
   return settings;
 }
 

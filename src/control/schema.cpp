@@ -62,8 +62,9 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(Input, source, wav, wav_name, card_inputs);
 CORVANE_FIELDS(FileRoute, name, route);
+CORVANE_FIELDS(media::CatchUpLimits, safe_percent, most_percent);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
-               inputs, file_routes, retired, latency_change, dscp, start);
+               inputs, file_routes, retired, latency_change, dscp, start, catch_up);
 CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency);
 CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, claim);
 CORVANE_FIELDS(SettingsRecord, box, settings);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "media/catch_up_limits.hpp"
 #include "media/packet_tag.hpp"
 #include "media/packetiser.hpp"
 #include "media/stream.hpp"
@@ -37,10 +38,12 @@ class Sender {
   /// Of all that its device sends in this stream's class of traffic, which falls behind together. After a head start
   /// that a port's buffer holds, a backlog goes only so fast. Until this is called there is no such limit.
   /// journal/catching-up.md says why there are two speeds.
-  void set_device_rate(double bits_per_second) {
+  void set_device_rate(double bits_per_second, CatchUpLimits limits) {
     head_start_ = std::max(kLeastHeadStart, from_seconds(kHeadStartBits / bits_per_second));
-    speed_ = 1 + std::max(kUsualSpareShare, kUsualSpareBitsPerSecond / bits_per_second);
-    speed_after_skip_ = 1 + std::max(kSpareShare, kSpareBitsPerSecond / bits_per_second);
+    const double fast = 1 + std::max(kUsualSpareShare, kUsualSpareBitsPerSecond / bits_per_second);
+    const double slow = 1 + std::max(kSpareShare, kSpareBitsPerSecond / bits_per_second);
+    speed_ = limits.most_percent > 0 ? std::clamp(limits.most_percent / 100.0, slow, fast) : fast;
+    speed_after_skip_ = std::clamp(limits.safe_percent / 100.0, slow, speed_);
     if (packetiser_.cadence().is_video()) speed_after_skip_ = speed_;
   }
 
@@ -130,6 +133,7 @@ class Sender {
   // Senders that share a host stall together, and their whole backlogs at once would overflow a console's port.
   static constexpr Duration kLongestBurst = 8ms;
   static constexpr Duration kBetweenBursts = 750us;
+  static constexpr Duration kLongestStarvedGap = 100ms;  ///< longer than a busy scheduler keeps a thread waiting
 
   static constexpr double kHeadStartBits = 8 * 128 * 1024;  ///< a quarter of a usual buffer
   static constexpr Duration kLeastHeadStart = 4ms;     ///< so that no packet is left less time than at that latency
@@ -150,10 +154,13 @@ class Sender {
     if (head_start_ && has_backlog) {
       // A backlog that is whole must go soon, or a second short pause would cost some of it.
       const double speed = has_skipped_ ? speed_after_skip_ : speed_;
-      const bool is_starved = was_behind && gap > *head_start_ && gap < latency_;
+      // One long gap among prompt turns is a second pause. The whole backlog at once would overflow the port.
+      const bool is_pause = gap > kLongestStarvedGap && last_gap_ <= *head_start_;
+      const bool is_starved = was_behind && gap > *head_start_ && gap < latency_ && !is_pause;
       spent_ = gap > *head_start_ ? 0ns : std::max(0ns, spent_ - from_seconds(speed * seconds(gap)));
       if (!is_starved) length = std::min(length, *head_start_ - spent_);
     }
+    last_gap_ = gap;
     burst_ends_ = next_time_ + length;
     next_burst_ = now + kBetweenBursts;
   }
@@ -179,7 +186,8 @@ class Sender {
   ShowTime next_time_;
   ShowTime burst_ends_;  ///< what is due from here on waits for the next burst
   ShowTime next_burst_;
-  Duration lead_{};  ///< the time in hand of the first packet after a skip
+  Duration last_gap_{};  ///< between the last two bursts
+  Duration lead_{};      ///< the time in hand of the first packet after a skip
   std::optional<Duration> head_start_;
   double speed_ = 1;  ///< at which it catches up after that
   double speed_after_skip_ = 1;

@@ -21,7 +21,7 @@ constexpr std::uint64_t kReadingsToAPicture = 4;
 /// A device that has only its file waits for several of these before it plays.
 constexpr Duration kNoticeInterval = 200ms;
 
-void pace_catching_up(std::vector<MediaEngine::Sending>& senders) {
+void pace_catching_up(std::vector<MediaEngine::Sending>& senders, media::CatchUpLimits limits) {
   double audio = 0;
   double video = 0;
   const auto rate_of = [&](const media::Sender& sender) -> double& {
@@ -32,7 +32,7 @@ void pace_catching_up(std::vector<MediaEngine::Sending>& senders) {
     const std::size_t bytes = wire::line_size(wire::kUdpFrameOverhead + packetiser.largest_packet());
     rate_of(each.sender) += packetiser.cadence().packets_per_second() * static_cast<double>(8 * bytes);
   }
-  for (MediaEngine::Sending& each : senders) each.sender.set_device_rate(rate_of(each.sender));
+  for (MediaEngine::Sending& each : senders) each.sender.set_device_rate(rate_of(each.sender), limits);
 }
 
 }  // namespace
@@ -99,7 +99,7 @@ void Device::set_senders(const DeviceConfig& config) {
     dscp = sender.packetiser().cadence().is_video() ? network_.marks().video : network_.marks().audio;
   }
   senders_ = std::move(senders);
-  pace_catching_up(senders_);
+  pace_catching_up(senders_, config.catch_up);
   key_state_.reset();
   follow_keys();
   publish_senders();

@@ -26,6 +26,7 @@ struct DeviceConfig {
   Uid uid = 0;
   std::uint64_t show_version = 0;  ///< zero if these come from a file
   media::LatencyChange latency_change{};
+  media::CatchUpLimits catch_up{};
 };
 
 /// This is its control side, which tells a MediaEngine what to do. It sends and plays nothing until it has show time.

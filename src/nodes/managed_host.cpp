@@ -126,6 +126,7 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   DeviceConfig config{settings.timing, settings.latency, settings.mute_when_unlocked};
   config.uid = settings.uid;
   config.show_version = settings.show.version;
+  config.catch_up = settings.catch_up;
   config.latency_change = settings.latency_change;
   for (const control::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);

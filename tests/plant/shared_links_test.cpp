@@ -232,8 +232,7 @@ TEST(SharedLinks, NoPortOverflowsAfterAPauseOfACamera) {
   EXPECT_EQ(packets_lost(run, "wall", "cam-2"), 0);
 }
 
-// An open bug: tests/bugs/woken-sender-overflows-a-shared-port.
-TEST(SharedLinks, DISABLED_ANearlyFullPortDoesNotOverflowAfterAShortPause) {
+TEST(SharedLinks, ANearlyFullPortDoesNotOverflowAfterAShortPause) {
   const Rehearsal run(load_show(R"(
     switch = [{ name = "core" }]
     grandmaster = [{ name = "gm", switch = "core" }]
@@ -247,6 +246,23 @@ TEST(SharedLinks, DISABLED_ANearlyFullPortDoesNotOverflowAfterAShortPause) {
     duration = "5s"
     event = [{ at = "2s", every = "611.3ms", times = 4, do = "freeze", node = "desk", for = "80ms" }])");
   EXPECT_EQ(packets_lost(run, "recorder", "box"), 0);
+}
+
+TEST(SharedLinks, ASenderWithRoomHasCaughtUpOnALongPauseBeforeAShortOne) {
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    device = [{ name = "recorder", kind = "console", switch = "core" },
+              { name = "desk", kind = "console", switch = "core", link = { rate = "10G" } }]
+    stream = [{ name = "stem", count = 30, from = "desk", channels = 8 }]
+    route = [{ stream = "stem-1", to = "recorder" }])",
+                                1s),
+                      R"(
+    duration = "9s"
+    event = [{ at = "3s", for = "1.05s", do = "freeze", node = "desk" },
+             { at = "5s", for = "600ms", do = "freeze", node = "desk" }])");
+  EXPECT_TRUE(run.holds({checker::Promise::play}));
+  EXPECT_LT(packets_lost(run, "recorder", "desk"), 100);
 }
 
 TEST(SharedLinks, ASenderHasCaughtUpOnAShortPauseBeforeTheNext) {

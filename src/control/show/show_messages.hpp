@@ -8,6 +8,7 @@
 #include "base/key_value.hpp"
 #include "control/request.hpp"
 #include "control/table/feed.hpp"
+#include "media/catch_up_limits.hpp"
 #include "media/latency.hpp"
 #include "timing/settings.hpp"
 
@@ -76,6 +77,7 @@ struct NodeSettings {
   media::LatencyChange latency_change{};
 
   ShowTime start{};  ///< of the show. WAV files loop from here. Zero if the node has none
+  media::CatchUpLimits catch_up{};
 };
 
 /// On a box's disk.
