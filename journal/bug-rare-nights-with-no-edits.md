@@ -11,6 +11,8 @@ Each was read from its evidence at `c984229`, and frozen as a show and a scenari
 
 In 400 fresh nights with `--meet blackout`, none failed before or after, and outputs echoed for 386 s and 387 s in all. Both causes are rare.
 
+The new control plane mended 1404300018, 1501100452 and 1500400129, where a silence under a wide add was not reported.
+
 61230008 breaks no promise. Its clocks were still slewing from another time as the night ended, and said so.
 
 ## Mended at a second reading
@@ -39,7 +41,6 @@ The harsh one, 1700200140, is a marked echo of 34 µs. Its first 8 s break `alig
 
 | Nights | Cause |
 |---|---|
-| 1404300018, 1501100452, 1500400129: a silence is not reported | A wide add waits for a dead sender, and after a restart or a new table no route runs on the output under it. |
 | 20620190, 1700300049: `gaps`, the checker's fault | In the first the amplifier is frozen from its wait until its power cut, and has no turn in which to report. The second is misjudged [as 77100112 was](bug-rare-nights-of-wrong-content.md), which no longer shows it. |
 | 31410281, 99210063, 99501056: a reported gap at a start | [The wait of 675 ms](bug-rare-nights-of-a-stock-election.md). |
 | 1404400239, 1503100421: one packet, reported | Each is at the very start of a sender's or a display's time. In the second the packet probably came 3 ms before the display had any time. The first is not traced. |
