@@ -22,3 +22,6 @@ target_link_libraries(exit_cost PRIVATE corvane_rig)
 
 add_library(turn_times MODULE turn_times.cpp)
 target_compile_options(turn_times PRIVATE -U_FORTIFY_SOURCE)
+
+add_executable(jack_meter jack_meter.cpp)
+target_link_libraries(jack_meter PRIVATE PkgConfig::jack)
