@@ -206,6 +206,8 @@ void declare_sound(CLI::App& options, Arguments& arguments) {
       ->check(CLI::Range(16, 4096));
   options.add_flag("--jack", arguments.options.jack, "Give it ports on a JACK server that is running already");
   options.add_flag("--connect", card.connect, "Join those ports to the sound card's, in order");
+  options.add_flag("--word-clock", card.word_clock,
+                   "The card is clocked from show time, so pass its samples unchanged");
   options
       .add_option("--input-trim", card.input_trim,
                   "Samples of delay at its inputs that the sound system does not report")

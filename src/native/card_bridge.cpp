@@ -4,15 +4,12 @@
 #include <limits>
 #include <utility>
 
-#include "base/assert.hpp"
-
 namespace corvane::native {
 namespace {
 
-constexpr int kQuality = SRC_SINC_MEDIUM_QUALITY;
 constexpr float kFullScale = 1 << 23;
 
-/// Half of that filter's length, a chunk, and a little for the node to wake in.
+/// The resampler's lookahead, and time for the node to wake in.
 constexpr Duration kFilterSlack = 2ms;
 
 // An input waits for its packet to be sent, and an output for the latency and the longest delay.
@@ -21,39 +18,32 @@ constexpr int kOutputRingBits = 19;
 
 std::uint32_t level_of(float sample) {
   if (std::isnan(sample)) return 0;
-  return static_cast<std::uint32_t>(std::lrint(std::clamp(sample * kFullScale, -kFullScale, kFullScale - 1)));
+  return static_cast<std::int32_t>(std::rint(std::clamp(sample * kFullScale, -kFullScale, kFullScale - 1)));
 }
 
 }  // namespace
 
 CardBridge::CardBridge(double card_rate, std::size_t period, std::size_t inputs, std::size_t outputs)
-    : card_rate_(card_rate), period_(period) {
+    : card_rate_(card_rate),
+      from_card_(card_rate, media::kSampleRate),
+      to_card_(media::kSampleRate, card_rate),
+      period_(period) {
   for (std::size_t each = 0; each < inputs; ++each) add_input();
   for (std::size_t each = 0; each < outputs; ++each) add_output();
 }
 
 void CardBridge::add_input() {
-  int error = 0;
-  Channel& input = *(*std::find(inputs_.begin(), inputs_.end(), nullptr) = std::make_unique<Channel>(kInputRingBits));
-  input.resampler.reset(src_new(kQuality, 1, &error));
-  CORVANE_ASSERT(error == 0);
+  auto& input = *std::find(inputs_.begin(), inputs_.end(), nullptr) = std::make_unique<Channel>(kInputRingBits);
+  input->history = from_card_.new_history();
 }
 
 void CardBridge::add_output() {
-  int error = 0;
-  Channel& output =
-      *(*std::find(outputs_.begin(), outputs_.end(), nullptr) = std::make_unique<Channel>(kOutputRingBits));
-  output.resampler.reset(src_callback_new(pull, kQuality, 1, &error, &output));
-  CORVANE_ASSERT(error == 0);
+  auto& output = *std::find(outputs_.begin(), outputs_.end(), nullptr) = std::make_unique<Channel>(kOutputRingBits);
+  output->history = to_card_.new_history();
 }
 
 Duration CardBridge::wait_of(const Channel& channel) const {
   return Duration{1s} * channel.delay.load() / media::kSampleRate + period_time() + kFilterSlack;
-}
-
-std::int64_t CardBridge::take_change_of_delay(Channel& channel) {
-  const std::int64_t delay = channel.delay;
-  return delay - std::exchange(channel.delay_in_use, delay);
 }
 
 void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
@@ -73,28 +63,62 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   offset_.add_lag(loop_.take_correction());
   drift_ppm_ = loop_.drift_ppm() + offset_.rate_ppm();
 
-  const double samples = ratio * static_cast<double>(frames);
-  for (std::size_t channel = 0; channel < in.size(); ++channel) {
-    Channel& input = *inputs_[channel];
-    input.next.n -= take_change_of_delay(input);
-    record(input, {in[channel], frames}, ratio * join(input, -input.delay_in_use, samples));
-  }
-  for (std::size_t channel = 0; channel < out.size(); ++channel) {
-    Channel& output = *outputs_[channel];
-    output.next.n += take_change_of_delay(output);
-    output.muted.until.n = muted_until_;  // before its start, which set_muted() writes first
-    output.muted.from.n = muted_from_;
-    if (channel == 0 && output.begun_in != starts_ && output.begun_in != 0)
-      skipped_.push({output.next, position_ + output.delay_in_use});
-    const double frames_to_a_sample = 1 / (ratio * join(output, output.delay_in_use, samples));
-    SRC_STATE* resampler = output.resampler.get();
-    src_set_ratio(resampler, frames_to_a_sample);  // at once, as the loop reckons, and not as a ramp
-    src_callback_read(resampler, frames_to_a_sample, static_cast<long>(frames), out[channel]);
-    output.horizon = output.next.n;
+  double samples = ratio * static_cast<double>(frames);
+  if (word_clock_) {
+    samples = word_clock_->advance(samples, static_cast<double>(frames), fraction_);
+    is_bit_exact_ = word_clock_->is_exact();
   }
   const double whole = std::floor(fraction_ + samples);
   fraction_ += samples - whole;
   position_.n += static_cast<std::int64_t>(whole);
+  record(in, frames);
+  play(out, frames);
+}
+
+// Each direction aims at where the period ends, so neither gathers an error.
+void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
+  for (std::size_t channel = 0; channel < in.size(); ++channel) join(*inputs_[channel]);
+  const double step = (static_cast<double>(frames) - from_card_.position()) /
+                      (static_cast<double>(position_ - recorded_until_) + fraction_);
+  for (std::size_t done = 0; done < frames;) {
+    const Resampler::Pass pass = from_card_.plan(step, frames - done, Resampler::kMostOut);
+    for (std::size_t channel = 0; channel < in.size(); ++channel) {
+      Channel& input = *inputs_[channel];
+      std::array<float, Resampler::kMostOut> samples;
+      from_card_.run(input.history, in[channel] + done, samples.data());
+      std::int64_t next = recorded_until_.n - input.delay_in_use;
+      if (std::abs(next - input.filled_until) > 1 << kInputRingBits) input.filled_from = next;
+      for (const float sample : std::span(samples).first(pass.written)) input.ring.put({next++}, level_of(sample));
+      input.filled_until.store(next, std::memory_order_release);
+    }
+    recorded_until_.n += static_cast<std::int64_t>(pass.written);
+    done += pass.read;
+  }
+}
+
+void CardBridge::play(std::span<float* const> out, std::size_t frames) {
+  for (std::size_t channel = 0; channel < out.size(); ++channel) join(*outputs_[channel]);
+  const std::int64_t muted_until = muted_until_;  // before its start, which set_muted() writes first
+  const std::int64_t muted_from = muted_from_;
+  const double step =
+      (static_cast<double>(position_.n - taken_until_) + fraction_ - to_card_.position()) / static_cast<double>(frames);
+  for (std::size_t done = 0; done < frames;) {
+    const Resampler::Pass pass = to_card_.plan(step, Resampler::kMostIn, frames - done);
+    // The horizon moves before the rings are read: see publish_outputs().
+    const std::int64_t first = taken_until_.fetch_add(static_cast<std::int64_t>(pass.read));
+    for (std::size_t channel = 0; channel < out.size(); ++channel) {
+      Channel& output = *outputs_[channel];
+      std::array<float, Resampler::kMostIn> samples;
+      std::int64_t next = first + output.delay_in_use;
+      for (float& sample : std::span(samples).first(pass.read)) {
+        sample = static_cast<float>(output.ring.take({next}).value_or(0)) / kFullScale;
+        if (next < muted_until && next >= muted_from) sample = 0;
+        ++next;
+      }
+      to_card_.run(output.history, samples.data(), out[channel] + done);
+    }
+    done += pass.written;
+  }
 }
 
 void CardBridge::set_muted(bool muted, media::SampleTime from) {
@@ -111,7 +135,8 @@ std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) 
   for (bool more = true; more;) {
     media::SampleSpan span;
     more = skipped_.pop(span);
-    if (!more) span = overdue;
+    const std::int64_t delay = outputs_[0]->delay_in_use;
+    span = more ? media::SampleSpan{span.from + delay, span.until + delay} : overdue;
     span.from = std::max(span.from, told);
     if (span.from >= span.until) continue;
     told = span.until;
@@ -120,13 +145,9 @@ std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) 
   return std::nullopt;
 }
 
-/// A channel begins on a whole sample. Returns by how much faster it must run through these `samples` to be level with
-/// the channels that were running.
-double CardBridge::join(Channel& channel, std::int64_t delay, double samples) const {
-  if (std::exchange(channel.begun_in, starts_) == starts_) return 1;
-  src_reset(channel.resampler.get());
-  channel.next = position_ + delay;
-  return 1 + fraction_ / samples;
+void CardBridge::join(Channel& channel) const {
+  channel.delay_in_use.store(channel.delay, std::memory_order_relaxed);
+  if (std::exchange(channel.begun_in, starts_) != starts_) std::ranges::fill(channel.history, 0);
 }
 
 void CardBridge::restart(TrueTime now, Duration ahead, std::size_t frames) {
@@ -136,36 +157,13 @@ void CardBridge::restart(TrueTime now, Duration ahead, std::size_t frames) {
   const media::SampleTime nearest = media::sample_at(ShowTime{now.ns} + ahead + Duration{1s} / media::kSampleRate / 2);
   loop_.restart(now);
   offset_.restart(Duration{media::time_of(nearest).ns - now.ns});
-  position_ = nearest;
+  position_ = recorded_until_ = nearest;
   fraction_ = 0;
-}
-
-long CardBridge::pull(void* output, float** samples) {
-  Channel& channel = *static_cast<Channel*>(output);
-  for (float& sample : channel.chunk) {
-    sample = static_cast<float>(channel.ring.take(channel.next).value_or(0)) / kFullScale;
-    if (channel.next >= channel.muted.from && channel.next < channel.muted.until) sample = 0;
-    ++channel.next.n;
-  }
-  *samples = channel.chunk.data();
-  return static_cast<long>(channel.chunk.size());
-}
-
-void CardBridge::record(Channel& input, std::span<const float> frames, double ratio) {
-  src_set_ratio(input.resampler.get(), ratio);
-  SRC_DATA data{
-      .data_out = input.chunk.data(), .output_frames = static_cast<long>(input.chunk.size()), .src_ratio = ratio};
-  do {
-    data.data_in = frames.data();
-    data.input_frames = static_cast<long>(frames.size());
-    if (src_process(input.resampler.get(), &data) != 0) return;
-    frames = frames.subspan(data.input_frames_used);
-    for (const float sample : std::span(input.chunk).first(data.output_frames_gen)) {
-      input.ring.put(input.next, level_of(sample));
-      ++input.next.n;
-    }
-  } while (data.output_frames_gen == data.output_frames);
-  input.horizon = input.next.n;
+  const media::SampleTime stopped{taken_until_.exchange(nearest.n)};
+  if (starts_ > 1) skipped_.push({stopped, nearest});
+  from_card_.restart();
+  to_card_.restart();
+  if (word_clock_) word_clock_.emplace();
 }
 
 }  // namespace corvane::native

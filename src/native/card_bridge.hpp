@@ -1,8 +1,6 @@
 // Carries sound between a card, which runs on its own crystal, and show time, by resampling it.
 #pragma once
 
-#include <samplerate.h>
-
 #include <array>
 #include <boost/lockfree/spsc_queue.hpp>
 #include <memory>
@@ -11,6 +9,7 @@
 #include <vector>
 
 #include "native/drift_loop.hpp"
+#include "native/resampler.hpp"
 #include "native/sound_ring.hpp"
 
 namespace corvane::native {
@@ -27,6 +26,11 @@ class CardBridge {
   void add_input();
   void add_output();
 
+  /// The card's word clock is said to follow show time. While it is seen to, samples pass unchanged. Before the first
+  /// exchange().
+  void expect_word_clock() { word_clock_.emplace(); }
+  bool is_bit_exact() const { return is_bit_exact_; }
+
   /// One period, which began at `now` by the machine's crystal. Show time is `ahead` of that.
   void exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
                 std::span<float* const> out);
@@ -40,7 +44,7 @@ class CardBridge {
   /// Empty unless the card has delivered that sample. Both lanes may ask for the same one.
   std::optional<std::int32_t> captured(std::size_t channel, media::SampleTime sample) {
     Channel& input = *inputs_[channel];
-    return sample.n < input.horizon ? input.ring.peek(sample) : std::nullopt;
+    return sample.n < input.filled_until && sample.n >= input.filled_from ? input.ring.peek(sample) : std::nullopt;
   }
 
   SoundRing& output(std::size_t channel) { return outputs_[channel]->ring; }
@@ -55,7 +59,10 @@ class CardBridge {
   Duration output_lead(std::size_t channel) const { return wait_of(*outputs_[channel]); }
 
   /// The first sample of this output that the card has not yet been given.
-  media::SampleTime horizon(std::size_t channel) const { return {outputs_[channel]->horizon.load()}; }
+  media::SampleTime horizon(std::size_t channel) const { return {taken_until_ + outputs_[channel]->delay_in_use}; }
+
+  /// After writing to outputs' rings. The card is then sure to get what is not before their horizon().
+  void publish_outputs() { taken_until_.fetch_add(0); }
 
   /// While it is muted, every output gives the card silence in place of what its ring holds.
   void set_muted(bool muted, media::SampleTime from);
@@ -73,31 +80,35 @@ class CardBridge {
     explicit Channel(int ring_bits) : ring(ring_bits) {}
 
     SoundRing ring;
+    Resampler::History history;
     std::uint64_t begun_in = 0;  ///< which of the bridge's starts it has joined
-    media::SampleTime next;
     std::atomic<std::int64_t> delay = 0;
-    std::int64_t delay_in_use = 0;  ///< which `next` includes
-    std::atomic<std::int64_t> horizon = 0;
-    std::unique_ptr<SRC_STATE, decltype(&src_delete)> resampler{nullptr, src_delete};
-    std::array<float, 16> chunk{};
-    media::SampleSpan muted;  ///< as of this period
+    std::atomic<std::int64_t> delay_in_use = 0;  ///< as of this period
+    // Of an input. Outside this span its ring may hold sound from many laps ago.
+    std::atomic<std::int64_t> filled_from = 0;
+    std::atomic<std::int64_t> filled_until = 0;
   };
 
-  static long pull(void* output, float** samples);
-  static void record(Channel& input, std::span<const float> frames, double ratio);
-  static std::int64_t take_change_of_delay(Channel& channel);
-  double join(Channel& channel, std::int64_t delay, double samples) const;
+  void record(std::span<const float* const> in, std::size_t frames);
+  void play(std::span<float* const> out, std::size_t frames);
+  void join(Channel& channel) const;
   Duration period_time() const { return from_seconds(static_cast<double>(period_) / card_rate_); }
   Duration wait_of(const Channel& channel) const;
   void restart(TrueTime now, Duration ahead, std::size_t frames);
 
   double card_rate_;
+  Resampler from_card_;
+  Resampler to_card_;
   std::vector<std::unique_ptr<Channel>> inputs_{kMostChannels};
   std::vector<std::unique_ptr<Channel>> outputs_{kMostChannels};
-  media::SampleTime position_;  ///< of the next period's first frame
-  double fraction_ = 0;         ///< of a sample, after that
+  media::SampleTime position_;                 ///< of the next period's first frame
+  double fraction_ = 0;                        ///< of a sample, after that
+  media::SampleTime recorded_until_;           ///< for an input with no delay
+  std::atomic<std::int64_t> taken_until_ = 0;  ///< for an output with no delay
   DriftLoop loop_;
   OffsetLoop offset_;
+  std::optional<WordClockLock> word_clock_;
+  std::atomic<bool> is_bit_exact_ = false;
   std::atomic<std::size_t> period_;
   std::uint64_t starts_ = 0;
   std::atomic<bool> xrun_ = false;

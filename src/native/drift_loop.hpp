@@ -140,4 +140,39 @@ class OffsetLoop {
   double rate_ = 0;
 };
 
+/// Gives a card exactly one sample for each frame, for as long as the loops find that it keeps to show time. Each
+/// change is a slide of a fraction of a sample, which is not heard.
+class WordClockLock {
+ public:
+  /// How many samples a period of `frames` is to cover, where the loops ask for `wanted`. The period begins `fraction`
+  /// after a whole sample.
+  double advance(double wanted, double frames, double fraction) {
+    gained_ += wanted - frames;
+    watched_ += frames;
+    if (std::abs(gained_) > kSteady) gained_ = watched_ = 0;
+    is_locked_ = std::abs(error_) < kMostError && (is_locked_ || (watched_ > kProof && std::abs(error_) < kSteady));
+
+    const auto slide = [&](double by) { return std::clamp(by, -kSlide * frames, kSlide * frames); };
+    const double samples = is_locked_ ? frames + slide(std::rint(fraction) - fraction) : wanted - slide(error_);
+    error_ += samples - wanted;
+    locked_for_ = is_locked_ ? locked_for_ + frames : 0;
+    return samples;
+  }
+
+  /// True once a lock's slide is surely over.
+  bool is_exact() const { return locked_for_ * kSlide > 1; }
+
+ private:
+  static constexpr double kSteady = 0.25;   ///< samples that the card may gain or lose
+  static constexpr double kProof = 96'000;  ///< in this many frames
+  static constexpr double kMostError = 2;   ///< samples. The loops' own noise is about one
+  static constexpr double kSlide = 1e-4;
+
+  double gained_ = 0;
+  double watched_ = 0;
+  double error_ = 0;  ///< samples ahead of the loops
+  double locked_for_ = 0;
+  bool is_locked_ = false;
+};
+
 }  // namespace corvane::native

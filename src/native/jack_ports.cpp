@@ -26,7 +26,8 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
   }
   const jack_nframes_t rate = jack_get_sample_rate(client);
   const jack_nframes_t period = jack_get_buffer_size(client);
-  const CardBridge& bridge = ports->bridge_.emplace(rate, period, 0, 0);
+  CardBridge& bridge = ports->bridge_.emplace(rate, period, 0, 0);
+  if (options.word_clock) bridge.expect_word_clock();
   std::vector<control::Input> inputs;
   const std::vector<show::CardInputs> card_inputs = show::card_inputs_of(show);
   for (std::size_t each = 0; each < show.streams.size(); ++each) {
@@ -268,9 +269,13 @@ bool JackPorts::play(const media::Block& block) {
   if (!format) return true;
   const std::size_t channels = route.channels;
   if (route.output + channels > outputs_.size()) return false;
-  for (std::size_t channel = 0; channel < channels; ++channel) {
-    if (block.fire < bridge_->horizon(route.output + channel)) return false;
-  }
+  const auto is_late = [&] {
+    for (std::size_t channel = 0; channel < channels; ++channel) {
+      if (block.fire < bridge_->horizon(route.output + channel)) return true;
+    }
+    return false;
+  };
+  if (is_late()) return false;
   for (std::size_t channel = 0; channel < channels; ++channel) {
     SoundRing& ring = bridge_->output(route.output + channel);
     media::SampleTime sample = block.fire;
@@ -279,6 +284,8 @@ bool JackPorts::play(const media::Block& block) {
       at += format->channels * kSampleBytes;
     }
   }
+  bridge_->publish_outputs();
+  if (is_late()) return false;
   // The route's other channels still sound.
   return std::ranges::none_of(std::span(goes_nowhere_).subspan(route.output, channels), [](bool it) { return it; });
 }
@@ -303,6 +310,10 @@ void JackPorts::report_delays() {
 void JackPorts::report() {
   report_delays();
   spdlog::debug("show time runs {:.1f} ppm faster than the sound card", bridge_->drift_ppm());
+  if (const bool exact = bridge_->is_bit_exact(); std::exchange(exact_told_, exact) != exact) {
+    exact ? spdlog::info("the sound card keeps to show time, so its samples pass unchanged")
+          : spdlog::warn("the sound card has left show time, and is resampled; check its word clock");
+  }
   if (server_left_.exchange(false))
     spdlog::error("the JACK server has gone, and its ports are silent until this device is restarted");
   if (show_ahead_.load() != 0ns) reports_with_time_ = std::min(reports_with_time_ + 1, 3);

@@ -25,6 +25,10 @@ struct CardOptions {
   /// Off, because a server that is already running may have its own patch. Turn it on when output N should be the
   /// card's channel N. The journal has no entry on this choice; the nearest is journal/sound-card-delay.md.
   bool connect = false;
+  /// The card's word clock comes from show time. Once the card is seen to keep to it, nothing is resampled, so the path
+  /// is bit-exact. Off, because a free crystal that is nearly right would then wander by two samples. Turn it on where
+  /// the card is clocked from the grandmaster. See journal/short-way-to-the-card.md.
+  bool word_clock = false;
   // In samples: the delay that the sound system does not report, such as its converters'.
   int input_trim = 0;
   int output_trim = 0;
@@ -139,6 +143,7 @@ class JackPorts {
   std::atomic<std::uint64_t> lost_packets_ = 0;
   bool has_starved_inputs_ = false;
   std::uint64_t jumps_told_ = 0;
+  bool exact_told_ = false;
 
   /// Last, so that their threads have ended before the rest goes.
   std::unique_ptr<jack_client_t, decltype(&jack_client_close)> client_{nullptr, jack_client_close};

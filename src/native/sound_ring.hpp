@@ -21,8 +21,12 @@ class SoundRing {
     slot(sample).store(level << 8 | lap(sample), std::memory_order_relaxed);
   }
 
+  /// For one reader. What is put in the same slot meanwhile is too late, and may be dropped.
   std::optional<std::int32_t> take(media::SampleTime sample) {
-    return level_in(slot(sample).exchange(0, std::memory_order_relaxed), sample);
+    std::atomic<std::uint32_t>& place = slot(sample);
+    const std::optional<std::int32_t> level = level_in(place.load(std::memory_order_relaxed), sample);
+    place.store(0, std::memory_order_relaxed);
+    return level;
   }
 
   /// Leaves the sample for another reader. It is then found again 128 laps later, unless it has been overwritten.

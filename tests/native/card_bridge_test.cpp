@@ -191,6 +191,37 @@ TEST(ACardThatIsMuted, IsGivenNothingOfWhatItsRingsHoldUntilItIsUnmuted) {
   EXPECT_GT(std::ranges::max(card.run(10ms)), 0.4);
 }
 
+TEST(ACardOnWordClock, GetsBackEveryBitOneLatencyLaterAndIsResampledWithoutAClickIfItDrifts) {
+  Card card(48'000, 0);
+  card.bridge.expect_word_clock();
+  card.run(200ms);
+  EXPECT_LT(card.worst_click(card.run(15s)), 1e-4);
+  ASSERT_TRUE(card.bridge.is_bit_exact());
+  std::size_t frame = card.frames - kLatency;
+  for (const float heard : card.run(5s)) {
+    const auto played = static_cast<float>(0.5 * std::sin(card.turn() * static_cast<double>(frame++)));
+    ASSERT_EQ(heard * (1 << 23), std::rint(played * (1 << 23)));
+  }
+
+  card.slew_ppm = 20;
+  EXPECT_LT(card.worst_click(card.run(5s)), 1e-4);
+  EXPECT_FALSE(card.bridge.is_bit_exact());
+  EXPECT_EQ(card.bridge.jumps(), 0);
+}
+
+TEST(AnInputThatWasAwayForMinutes, DoesNotOfferItsOldSoundAsNew) {
+  constexpr std::int64_t kAllLaps = 128 << 17;
+  Card card(48'000, 0);
+  card.run(1s);
+  const media::SampleTime old = card.carried - 1000;
+  ASSERT_TRUE(card.bridge.captured(0, old));
+  card.lost = Duration{1s} * kAllLaps / media::kSampleRate;
+  card.carried = card.carried + kAllLaps;
+  card.run(100ms);
+  EXPECT_FALSE(card.bridge.captured(0, old + kAllLaps));
+  EXPECT_TRUE(card.bridge.captured(0, card.carried - 1));
+}
+
 TEST(ASampleThatCameLate, IsNotHeardALapLater) {
   SoundRing ring(4);
   ring.put({3}, 0xff'ffff);

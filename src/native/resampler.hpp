@@ -1,0 +1,57 @@
+// Changes the rate of many channels at once, by a ratio that may differ from one call to the next.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+namespace corvane::native {
+
+/// A polyphase windowed sinc, whose errors are 120 dB down to 20 kHz. The coefficients of a pass are worked out once,
+/// and serve every channel. journal/short-way-to-the-card.md compares it with the libraries. All but the constructor
+/// and new_history() are safe in real time.
+class Resampler {
+ public:
+  static constexpr std::size_t kMostIn = 256;  ///< samples that one pass reads
+  static constexpr std::size_t kMostOut = 64;  ///< and writes
+
+  /// One channel's last samples.
+  using History = std::vector<float>;
+
+  struct Pass {
+    std::size_t read = 0;
+    std::size_t written = 0;
+  };
+
+  Resampler(double from_rate, double to_rate);
+
+  History new_history() const { return History(taps_); }
+
+  /// How many input samples must follow a place before the output for that place can be written.
+  std::size_t lookahead() const { return taps_ / 2; }
+
+  /// Of the next output, in input samples after the next one to be read.
+  double position() const { return position_; }
+  void restart() { position_ = 0; }
+
+  /// Prepares a pass whose outputs are `step` input samples apart. It ends when either side has run out.
+  Pass plan(double step, std::size_t available, std::size_t wanted);
+
+  /// Runs that pass on one channel. Silence is not filtered, and outputs that all fall on inputs are exact copies.
+  void run(History& history, const float* in, float* out);
+
+ private:
+  void set_coefficients(std::size_t output, double fraction);
+
+  bool has_equal_rates_;
+  std::size_t taps_;
+  std::vector<float> table_;                    ///< a row of taps for each phase
+  std::vector<float> coefficients_;             ///< a row for each output of this pass
+  std::vector<float> window_;                   ///< one channel's history, and then its input
+  std::array<std::size_t, kMostOut> starts_{};  ///< of each output's taps, in the window
+  Pass pass_;
+  bool is_copy_ = false;
+  double position_ = 0;
+};
+
+}  // namespace corvane::native

@@ -1,0 +1,52 @@
+// The resampler's output beside the tone that it should be, worked out exactly.
+#include "native/resampler.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numbers>
+
+namespace corvane::native {
+namespace {
+
+/// In dB below the input: all that differs from the tone at `gain`, whether by noise, level or phase.
+double error_db(double from_rate, double to_rate, double pitch, double gain = 1) {
+  const double turn = 2 * std::numbers::pi * pitch / from_rate;
+  const double step = from_rate / to_rate * 1.0003;
+  std::vector<float> in(20'000);
+  for (std::size_t n = 0; n < in.size(); ++n) in[n] = static_cast<float>(std::sin(turn * static_cast<double>(n)));
+
+  Resampler resampler(from_rate, to_rate);
+  Resampler::History history = resampler.new_history();
+  std::vector<float> out;
+  // Passes of every length, which either side may end.
+  for (std::size_t read = 0, passes = 0; read < in.size(); ++passes) {
+    const Resampler::Pass pass = resampler.plan(step, std::min(passes % 301, in.size() - read), passes % 71);
+    out.resize(out.size() + pass.written);
+    resampler.run(history, &in[read], out.data() + out.size() - pass.written);
+    read += pass.read;
+  }
+  double squares = 0;
+  constexpr std::size_t kSettled = 1000;
+  for (std::size_t n = kSettled; n < out.size(); ++n)
+    squares += std::pow(out[n] - gain * std::sin(turn * step * static_cast<double>(n)), 2);
+  return 10 * std::log10(2 * squares / static_cast<double>(out.size() - kSettled));
+}
+
+TEST(AResampledTone, IsRightTo118DecibelsUpTo20KilohertzEitherWayAtEveryUsualRate) {
+  for (const double rate : {44'100, 48'000, 96'000, 192'000}) {
+    for (int pitch = 19'997; pitch > 0; pitch -= 1000) {
+      EXPECT_LT(error_db(rate, 48'000, pitch), -118) << pitch << " Hz from " << rate;
+      EXPECT_LT(error_db(48'000, rate, pitch), -118) << pitch << " Hz to " << rate;
+    }
+  }
+}
+
+TEST(Ultrasound, DoesNotFoldIntoTheAudibleBand) {
+  for (const double pitch : {28'100, 35'000, 47'000}) EXPECT_LT(error_db(96'000, 48'000, pitch, 0), -118) << pitch;
+}
+
+TEST(AResampler, LooksHalfAMillisecondAheadAt48Kilohertz) { EXPECT_EQ(Resampler(48'000, 48'000).lookahead(), 24); }
+
+}  // namespace
+}  // namespace corvane::native
