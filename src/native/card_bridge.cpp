@@ -9,8 +9,8 @@ namespace {
 
 constexpr float kFullScale = 1 << 23;
 
-/// The resampler's lookahead, and time for the node to wake in.
-constexpr Duration kFilterSlack = 2ms;
+/// A card that is a period and this much out of step jumps.
+constexpr Duration kMostLag = 1ms;
 
 // An input waits for its packet to be sent, and an output for the latency and the longest delay.
 constexpr int kInputRingBits = 17;
@@ -27,6 +27,8 @@ CardBridge::CardBridge(double card_rate, std::size_t period, std::size_t inputs,
     : card_rate_(card_rate),
       from_card_(card_rate, media::kSampleRate),
       to_card_(media::kSampleRate, card_rate),
+      lookahead_(std::max(from_seconds(static_cast<double>(from_card_.lookahead()) / card_rate),
+                          from_seconds(static_cast<double>(to_card_.lookahead()) / media::kSampleRate))),
       period_(period) {
   for (std::size_t each = 0; each < inputs; ++each) add_input();
   for (std::size_t each = 0; each < outputs; ++each) add_output();
@@ -42,15 +44,24 @@ void CardBridge::add_output() {
   output->history = to_card_.new_history();
 }
 
-Duration CardBridge::wait_of(const Channel& channel) const {
-  return Duration{1s} * channel.delay.load() / media::kSampleRate + period_time() + kFilterSlack;
+Duration CardBridge::input_wait(std::size_t channel) const {
+  return Duration{1s} * (inputs_[channel]->delay + 1) / media::kSampleRate + lookahead_.load();
+}
+
+Duration CardBridge::output_lead(std::size_t channel) const {
+  return Duration{1s} * outputs_[channel]->delay.load() / media::kSampleRate + period_time() + lookahead_.load();
+}
+
+bool CardBridge::is_awaited(std::size_t channel, media::SampleTime end, TrueTime now) const {
+  return end.n + inputs_[channel]->delay_in_use > delivered_until_ &&
+         now < next_period_.load() + period_time() + kMostLag;
 }
 
 void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
                           std::span<float* const> out) {
   if (const std::optional<TrueTime> slipped_to = loop_.take_slip()) restart(*slipped_to, ahead, frames);
-  const bool is_far_out = std::abs(loop_.lag(now)) > seconds(period_time() + kFilterSlack / 2) ||
-                          std::abs(offset_.lag(ahead)) > seconds(kFilterSlack / 2);
+  const bool is_far_out =
+      std::abs(loop_.lag(now)) > seconds(period_time() + kMostLag) || std::abs(offset_.lag(ahead)) > seconds(kMostLag);
   if (starts_ == 0 || frames != period_ || is_far_out) restart(now, ahead, frames);
   if (xrun_) {  // after any restart, which would cut the doubt short
     in_doubt_ = true;
@@ -72,6 +83,8 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   fraction_ += samples - whole;
   position_.n += static_cast<std::int64_t>(whole);
   record(in, frames);
+  next_period_ = now + period_time();
+  delivered_until_ = recorded_until_.n;
   play(out, frames);
 }
 
@@ -131,7 +144,7 @@ void CardBridge::set_muted(bool muted, media::SampleTime from) {
 std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) {
   media::SampleTime& told = outages_told_until_ ? *outages_told_until_ : outages_told_until_.emplace(now);
   // A card that is later than this does not catch up, but jumps.
-  const media::SampleSpan overdue{horizon(0), now - media::samples_in(period_time() + kFilterSlack)};
+  const media::SampleSpan overdue{horizon(0), now - media::samples_in(period_time() + 2 * kMostLag)};
   for (bool more = true; more;) {
     media::SampleSpan span;
     more = skipped_.pop(span);

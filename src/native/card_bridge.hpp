@@ -54,9 +54,15 @@ class CardBridge {
   void set_input_delay(std::size_t channel, std::int64_t samples) { inputs_[channel]->delay = samples; }
   void set_output_delay(std::size_t channel, std::int64_t samples) { outputs_[channel]->delay = samples; }
 
-  /// How long after its time an input's sample is surely in its ring, and how long before its time an output's must be.
-  Duration input_wait(std::size_t channel) const { return wait_of(*inputs_[channel]); }
-  Duration output_lead(std::size_t channel) const { return wait_of(*outputs_[channel]); }
+  /// How long after its time an input's sample can have to wait for the period that delivers it, and how long before
+  /// its time an output's can be taken.
+  Duration input_wait(std::size_t channel) const;
+  Duration output_lead(std::size_t channel) const;
+
+  /// Whether an input's samples before `end` are still to come, from a card that at `now` is not yet too late for them.
+  bool is_awaited(std::size_t channel, media::SampleTime end, TrueTime now) const;
+
+  Duration period_time() const { return from_seconds(static_cast<double>(period_) / card_rate_); }
 
   /// The first sample of this output that the card has not yet been given.
   media::SampleTime horizon(std::size_t channel) const { return {taken_until_ + outputs_[channel]->delay_in_use}; }
@@ -92,19 +98,20 @@ class CardBridge {
   void record(std::span<const float* const> in, std::size_t frames);
   void play(std::span<float* const> out, std::size_t frames);
   void join(Channel& channel) const;
-  Duration period_time() const { return from_seconds(static_cast<double>(period_) / card_rate_); }
-  Duration wait_of(const Channel& channel) const;
   void restart(TrueTime now, Duration ahead, std::size_t frames);
 
   double card_rate_;
   Resampler from_card_;
   Resampler to_card_;
+  std::atomic<Duration> lookahead_;  ///< of either
   std::vector<std::unique_ptr<Channel>> inputs_{kMostChannels};
   std::vector<std::unique_ptr<Channel>> outputs_{kMostChannels};
-  media::SampleTime position_;                 ///< of the next period's first frame
-  double fraction_ = 0;                        ///< of a sample, after that
-  media::SampleTime recorded_until_;           ///< for an input with no delay
-  std::atomic<std::int64_t> taken_until_ = 0;  ///< for an output with no delay
+  media::SampleTime position_;                     ///< of the next period's first frame
+  double fraction_ = 0;                            ///< of a sample, after that
+  media::SampleTime recorded_until_;               ///< for an input with no delay
+  std::atomic<std::int64_t> taken_until_ = 0;      ///< for an output with no delay
+  std::atomic<std::int64_t> delivered_until_ = 0;  ///< recorded_until_, once every input has its samples
+  std::atomic<TrueTime> next_period_{};
   DriftLoop loop_;
   OffsetLoop offset_;
   std::optional<WordClockLock> word_clock_;

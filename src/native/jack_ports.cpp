@@ -12,6 +12,13 @@ namespace corvane::native {
 
 using media::kSampleBytes;
 
+namespace {
+
+/// For the shortest packet and its transit.
+constexpr Duration kLeastNetworkTime = 250us;
+
+}  // namespace
+
 Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeId node, const CardOptions& options,
                                                    bool must_start) {
   auto ports = std::make_unique<JackPorts>();
@@ -38,8 +45,8 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
   const Wanted wanted = ports->assign(inputs, show.nodes[node].outputs);
   Result<> fits = ports->make_ports(wanted);
 
-  const Duration needed = 1ms + std::max(ports->inputs_.size() == 0 ? 0ns : bridge.input_wait(0),
-                                         ports->outputs_.size() == 0 ? 0ns : bridge.output_lead(0));
+  const Duration needed = kLeastNetworkTime + std::max(ports->inputs_.size() == 0 ? 0ns : bridge.input_wait(0),
+                                                       ports->outputs_.size() == 0 ? 0ns : bridge.output_lead(0));
   if (fits && needed >= show.latency) {
     fits = fail(
         "--jack: a period of {} frames takes {:.1f} ms of the show's latency of {:.1f} ms; shorten the one or lengthen "
@@ -211,11 +218,25 @@ void JackPorts::process(jack_nframes_t frames) {
   // Not the server's smoothed time: after one late period, that is out for seconds.
   const Duration since =
       Duration{1s} * jack_frames_since_cycle_start(client_.get()) / jack_get_sample_rate(client_.get());
-  bridge_->exchange(machine_now() - since, ahead, frames, in, out);
+  const TrueTime began = machine_now() - since;
+  bridge_->exchange(began, ahead, frames, in, out);
+  if (in.empty()) return;
+  wake_.raise();
+  quickest_callback_ = std::min(quickest_callback_.load(), machine_now() - began);
 }
 
 void JackPorts::set_time(recording::WordClock::Tick tick) {
   if (tick.reading != ShowTime{}) show_ahead_ = Duration{tick.reading.ns - tick.at.ns};
+}
+
+bool JackPorts::is_awaited(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet) const {
+  const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
+  const auto found = feeds.inputs.find(stream.uid);
+  if (!audio || found == feeds.inputs.end()) return false;
+  const media::SampleTime end{(packet + 1) * audio->samples_per_packet};
+  return std::ranges::any_of(found->second, [&, now = machine_now()](std::size_t input) {
+    return input < inputs_.size() && bridge_->is_awaited(input, end, now);
+  });
 }
 
 bool JackPorts::capture(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet,
@@ -258,7 +279,7 @@ Duration JackPorts::capture_delay(const Feeds& feeds, const media::Stream& strea
   Duration longest{};
   if (found == feeds.inputs.end()) return longest;
   for (const std::size_t input : found->second) {
-    if (input < inputs_.size()) longest = std::max(longest, bridge_->input_wait(input));
+    if (input < inputs_.size()) longest = std::max(longest, input_wait(input));
   }
   return longest;
 }
@@ -291,15 +312,18 @@ bool JackPorts::play(const media::Block& block) {
 }
 
 void JackPorts::report_delays() {
+  // Other clients may come before ours in each period. The quickest callback shows that, and hides the host's stalls.
+  const Duration quickest = quickest_callback_.exchange(Duration::max());
+  if (quickest < bridge_->period_time() && abs(quickest - usual_callback_.load()) > 100us) usual_callback_ = quickest;
   Duration in{};
   Duration out{};
-  for (std::size_t channel = 0; channel < inputs_.size(); ++channel) in = std::max(in, bridge_->input_wait(channel));
+  for (std::size_t channel = 0; channel < inputs_.size(); ++channel) in = std::max(in, input_wait(channel));
   for (std::size_t channel = 0; channel < outputs_.size(); ++channel)
     out = std::max(out, bridge_->output_lead(channel));
   input_wait_ = in;
   output_lead_ = out;
   if (const std::array delays{in, out, latency_}; std::exchange(delays_told_, delays) == delays) return;
-  const bool fits = std::max(in, out) + 1ms < latency_;
+  const bool fits = std::max(in, out) + kLeastNetworkTime < latency_;
   spdlog::log(
       fits ? spdlog::level::info : spdlog::level::err,
       "of the show's latency of {:.1f} ms, the sound system takes {:.1f} ms coming in and {:.1f} ms going out{}",

@@ -15,6 +15,7 @@
 #include "media/block.hpp"
 #include "native/card_bridge.hpp"
 #include "native/input_ports.hpp"
+#include "native/wake_event.hpp"
 #include "recording/converters.hpp"
 #include "show/show.hpp"
 
@@ -49,6 +50,12 @@ class JackPorts {
 
   /// For each lane, before the lanes run. Control publishes there whenever the feeds change.
   Published<Feeds>& add_reader();
+
+  /// Raised whenever a period's inputs can be captured. Only the first caller is given it.
+  WakeEvent* take_wake_event() { return std::exchange(is_wake_taken_, true) ? nullptr : &wake_; }
+
+  /// Whether some of the packet's samples are in a period that is still to come. Safe in real time.
+  bool is_awaited(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet) const;
 
   /// The ports are silent until the device's clock has been set.
   void set_time(recording::WordClock::Tick tick);
@@ -115,6 +122,7 @@ class JackPorts {
   void connect_to_card(const Wanted& wanted, std::size_t first_output);
   void read_delays();
   void report_delays();
+  Duration input_wait(std::size_t input) const { return bridge_->input_wait(input) + usual_callback_.load(); }
   void process(jack_nframes_t frames);
 
   CardOptions options_;
@@ -135,6 +143,10 @@ class JackPorts {
   std::array<float*, CardBridge::kMostChannels> output_buffers_{};
   boost::lockfree::spsc_queue<Wanted> wanted_{64};
   std::optional<CardBridge> bridge_;
+  WakeEvent wake_;
+  bool is_wake_taken_ = false;
+  std::atomic<Duration> quickest_callback_ = Duration::max();  ///< from its period's start, since the last report
+  std::atomic<Duration> usual_callback_{100us};
 
   std::atomic<Duration> show_ahead_{};  ///< of the crystal. Zero until the clock is set
   std::atomic<bool> server_left_ = false;
@@ -163,6 +175,7 @@ class JackConverters final : public platform::Converters {
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override {
     has_lost_capture_ = false;
+    if (ports_ && ports_->is_awaited(feeds_->get(), stream, packet)) return false;
     if (!rest_.capture(stream, packet, content)) return false;
     has_lost_capture_ = ports_ && !ports_->capture(feeds_->get(), stream, packet, content);
     return !has_lost_capture_;

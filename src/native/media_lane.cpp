@@ -13,11 +13,17 @@ constexpr Duration kLongestSleep = 50ms;
 /// A socket on each leg for each output, should every stream have a port of its own.
 constexpr std::size_t kMostWatched = 2100;
 
+WakeEvent& wake_event_of(JackPorts* card, WakeEvent& own) {
+  WakeEvent* of_card = card ? card->take_wake_event() : nullptr;
+  return of_card ? *of_card : own;
+}
+
 }  // namespace
 
 MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
     : kernel_legs_(parts.legs),
       rings_(parts.rings),
+      wake_(wake_event_of(parts.jack, own_wake_)),
       legs_{&parts.legs.red.add_lane(wake_), &parts.legs.blue.add_lane(wake_)},
       jack_(parts.jack),
       crystal_(parts.crystal),

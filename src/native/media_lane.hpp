@@ -76,7 +76,8 @@ class MediaLane final : public platform::MediaThread,
 
   PerLeg<KernelLeg>& kernel_legs_;  ///< for control
   RingSizer& rings_;                ///< likewise
-  WakeEvent wake_;
+  WakeEvent own_wake_;
+  WakeEvent& wake_;  ///< its own, or for the first lane the sound card's
   PerLeg<MediaLeg*> legs_;
   JackPorts* jack_;
   HostClock crystal_;

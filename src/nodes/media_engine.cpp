@@ -12,6 +12,15 @@ constexpr Duration kShortestSleep = 100ns;
 /// Between looks for a source that is missing.
 constexpr Duration kSourceWait = 20ms;
 
+/// A sound card delivers a period at once, and then wakes the engine. This much of it is sent straight away, and the
+/// rest of a longer period at its own pace, so that no switch gets a long burst.
+constexpr Duration kCardBurst = 2ms;
+
+/// How long after its time a packet is first tried.
+Duration first_try(Duration capture_delay) {
+  return capture_delay <= 0ns ? 0ns : std::max<Duration>(capture_delay - kCardBurst, 20us);
+}
+
 }  // namespace
 
 MediaEngine::MediaEngine(Duration latency, platform::MediaPlatform& platform, media::ReceiverActions& control,
@@ -106,7 +115,7 @@ LocalTime MediaEngine::run() {
 ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   media::Sender& sender = running.sending.sender;
   if (!converters_.has_source(sender.stream())) return now + kSourceWait;
-  const Duration delay = converters_.capture_delay(sender.stream());
+  const Duration delay = first_try(converters_.capture_delay(sender.stream()));
   const auto next_due = [&] {
     if (running.progress && !sender.info().is_first) sender.pass_over(running.progress->get());
     return sender.due(now - delay);
@@ -118,7 +127,7 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     } else if (converters_.has_lost_capture()) {
       sender.leave_out();
     } else {
-      break;
+      return delay > 0ns ? now + kCardBurst : sender.next_time();
     }
     if (running.progress && !sender.info().is_first) running.progress->raise_to(*packet + 1);
   }

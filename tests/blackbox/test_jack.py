@@ -465,7 +465,26 @@ def test_two_racks_with_different_periods_and_delays_put_a_sample_out_together_o
     print(f"{np.abs(apart).max():.2f} samples apart, and {np.abs(late).max():.2f} from the latency; {bounds}")
     assert len(in_far) == 20 and np.diff(in_far) == pytest.approx(RATE / 4, abs=1)
     assert np.abs(apart).max() < 1 and np.abs(late).max() < 1, (apart, late)
-    assert "takes 0.0 ms coming in and 76.7 ms going out" in far.log.read_text()
+    assert "takes 0.0 ms coming in and 75.2 ms going out" in far.log.read_text()
+
+
+@at_paces("deadlines")
+def test_sound_goes_from_port_to_port_in_a_period_and_6_ms_with_no_gap(hall):
+    # The card takes a period of 21.3 ms more at each end. Half of the 6 ms is for the fake clock's ticks.
+    show, rack = as_file(TWO_RACKS.replace("100ms", "70ms"), hall.folder / "show.toml"), Rack(hall, "near", 1024)
+    hall.add_machine("gm", 3).start_node("grandmaster", show, "--error-ppm", "20")
+    options = ("--show", show, "--red", "red", "--blue", "blue", "--jack", "--connect")
+    box, near = (hall.add_machine(name, number).start(*rack.on, CORVANE, "device", name, *options) for name, number in (("box", 4), ("near", 5)))
+    for ends in (("stopwatch:out", "box:pulse_1"), ("near:output_1", "stopwatch:in")):
+        box.await_that(lambda: hall.run(*rack.on, "jack_connect", *ends).returncode == 0)
+    near.await_line("plays pulse")
+    hall.pace.sleep(3)
+    at_first = near.log.read_text()
+    hall.pace.sleep(3)
+
+    played, heard = rack.pulses("played"), rack.pulses("heard")[-10:-2]
+    assert np.abs(heard[:, None] - played).min(axis=1) == pytest.approx([0.070 * RATE] * 8, abs=1)
+    assert "gap: " not in near.log.read_text()[len(at_first) :]
 
 
 def test_a_device_with_no_server_or_too_long_a_period_is_refused_with_the_fix(hall, request):
@@ -474,4 +493,4 @@ def test_a_device_with_no_server_or_too_long_a_period_is_refused_with_the_fix(ha
     command = (CORVANE, "device", "amp", "--show", show, "--red", "red", "--blue", "blue", "--jack")
     assert "start jackd" in amp.run(*command).stderr
     request.getfixturevalue("jackd")
-    assert "a period of 2048 frames takes 45.7 ms" in amp.run(*command).stderr
+    assert "a period of 2048 frames takes 43.4 ms" in amp.run(*command).stderr

@@ -222,6 +222,36 @@ TEST(AnInputThatWasAwayForMinutes, DoesNotOfferItsOldSoundAsNew) {
   EXPECT_TRUE(card.bridge.captured(0, card.carried - 1));
 }
 
+TEST(WhatACardIsSaidToTakeOfTheLatency, IsNeverExceededAndIsWithinThreeSamplesOfTheWorstCase) {
+  for (const double ppm : {-100, 100}) {
+    Card card(48'000, ppm);
+    card.bridge.set_input_delay(0, 300);
+    card.bridge.set_output_delay(0, 500);
+    card.run(30s);
+    std::int64_t most_wait = 0;
+    std::int64_t most_lead = 0;
+    media::SampleTime awaited = card.carried - 1000;
+    for (int period = 0; period < 1000; ++period) {
+      while (card.bridge.captured(0, awaited)) ++awaited.n;
+      card.run(1ms);
+      ASSERT_TRUE(card.bridge.captured(0, awaited));
+      most_wait = std::max(most_wait, card.carried - awaited);
+      most_lead = std::max(most_lead, card.bridge.horizon(0) - 1 - (card.carried + 1));
+    }
+    EXPECT_NEAR(seconds(card.bridge.input_wait(0)) * 48'000 - static_cast<double>(most_wait), 1.5, 1.501);
+    EXPECT_NEAR(seconds(card.bridge.output_lead(0)) * 48'000 - static_cast<double>(most_lead), 1.5, 1.501);
+  }
+}
+
+TEST(AnInputsNextSamples, AreAwaitedOnlyUntilTheCardIsTooLateToBringThem) {
+  Card card(48'000, 0);
+  card.run(1s);
+  const TrueTime now = TrueTime{} + 1s;
+  EXPECT_FALSE(card.bridge.is_awaited(0, card.carried, now));
+  EXPECT_TRUE(card.bridge.is_awaited(0, card.carried + kPeriod, now + 5ms));
+  EXPECT_FALSE(card.bridge.is_awaited(0, card.carried + kPeriod, now + 20ms));
+}
+
 TEST(ASampleThatCameLate, IsNotHeardALapLater) {
   SoundRing ring(4);
   ring.put({3}, 0xff'ffff);
