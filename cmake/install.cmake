@@ -38,8 +38,7 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_RACK_PACKAGE_NAME corvane)
 set(CPACK_DEBIAN_RACK_DESCRIPTION "Devices, grandmasters and a controller with a web console.")
 # Not even recommended, because Debian starts a server when it installs either of the first two.
-set(CPACK_DEBIAN_RACK_PACKAGE_SUGGESTS "etcd-server, prometheus, corvane-lab")
-set(CPACK_DEBIAN_RACK_PACKAGE_RECOMMENDS jackd2)
+set(CPACK_DEBIAN_RACK_PACKAGE_SUGGESTS "etcd-server, prometheus, jackd2, corvane-lab")
 
 set(CPACK_DEBIAN_LAB_PACKAGE_NAME corvane-lab)
 set(CPACK_DEBIAN_LAB_DESCRIPTION "A rig and a simulator in which to rehearse a show, and the checker of their evidence.")

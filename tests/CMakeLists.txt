@@ -55,6 +55,12 @@ add_executable(jack_stopwatch probe/jack_stopwatch.cpp)
 target_link_libraries(jack_stopwatch PRIVATE PkgConfig::jack)
 set_target_properties(jack_stopwatch PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+# An ALSA plug-in that models a sound card. blackbox/model_card.py names it to ALSA.
+add_library(model_card MODULE probe/model_card.cpp)
+target_compile_definitions(model_card PRIVATE PIC)
+target_link_libraries(model_card PRIVATE PkgConfig::alsa)
+set_target_properties(model_card PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # Puts whole programs on a fake clock, to check their deadlines on any host. blackbox/pace.py runs it.
 add_executable(fake_clock fake_clock/driver.cpp)
 add_library(fake_clock_preload MODULE fake_clock/preload.cpp)

@@ -14,7 +14,6 @@
 #include "cli/service_notifier.hpp"
 #include "control/show/show_leader.hpp"
 #include "control/stored.hpp"
-#include "native/jack_server.hpp"
 #include "native/log_time.hpp"
 #include "native/native_node.hpp"
 #include "native/own_show.hpp"
@@ -36,23 +35,12 @@ struct Arguments {
   double evidence_mib = 64;
   std::filesystem::path config;
   std::string keys;  ///< the text of a key file, from the config file
-  std::string card;
-  int period = 128;
   bool verbose = false;
   bool log_json = false;
   RunNative run;
 };
 
 std::atomic<int> interrupted = 0;  // the signal may come on any thread
-
-/// Ends the device as a power cut would, since closing a JACK client whose server has died can hang.
-void exit_without_sound_server(int /*signal*/) {
-  constexpr std::string_view kWhy = "corvane: --card: jackd has ended, so this device has no sound\n";
-  if (pollfd log{STDERR_FILENO, POLLOUT, 0}; poll(&log, 1, 0) == 1) {
-    [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, kWhy.data(), kWhy.size());
-  }
-  _exit(static_cast<int>(Exit::bad_input));
-}
 
 Result<NodeId> find_node(const show::Show& show, const std::string& name, const Arguments& arguments) {
   const std::optional<NodeId> node = show::find_box(show, name);
@@ -94,28 +82,14 @@ Result<> load_keys(const std::string& name, const Arguments& arguments, native::
   return {};
 }
 
-/// Ends with an error if the device's own JACK server ends, so that its service manager starts both again.
-Result<Exit> run_until_stopped(const assembly::Boot& boot, native::Options options, const Arguments& arguments) {
-  Result<std::unique_ptr<native::JackServer>> server = nullptr;
-  if (!arguments.card.empty()) {
-    server = native::JackServer::start("corvane-" + boot.name, arguments.card, arguments.period);
-    if (!server) return fail("--card: {}", server.error().message);
-    options.jack = options.card.connect = true;
-    struct sigaction on_end {};
-    on_end.sa_handler = exit_without_sound_server;
-    on_end.sa_flags = SA_NOCLDSTOP;
-    sigaction(SIGCHLD, &on_end, nullptr);
-    if ((*server)->has_ended()) exit_without_sound_server(SIGCHLD);
-  }
+Result<Exit> run_until_stopped(const assembly::Boot& boot, const native::Options& options, const Arguments& arguments) {
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
   ServiceNotifier notifier;
   const auto stop = [&] {
     notifier.note_turn();
     return interrupted != 0;
   };
-  const Result<> ran = arguments.run(boot, options, stop);
-  if (*server) std::signal(SIGCHLD, SIG_DFL);
-  return ran.map([] { return Exit::ok; });
+  return arguments.run(boot, options, stop).map([] { return Exit::ok; });
 }
 
 /// Evidence goes beside the node's state, unless it is given a folder.
@@ -200,11 +174,10 @@ Result<Exit> run_native(const std::string& name, const ControllerArguments& offi
 
 void declare_sound(CLI::App& options, Arguments& arguments) {
   native::CardOptions& card = arguments.options.card;
-  options.add_option("--card", arguments.card,
-                     "Play and capture on this ALSA card, such as hw:0, through a JACK server of its own");
-  options.add_option("--period", arguments.period, "The frames in each of that card's periods; else 128")
+  options.add_option("--card", card.device, "Play and capture on this ALSA card, such as hw:0");
+  options.add_option("--period", card.period, "The frames in each of that card's periods; else 128")
       ->check(CLI::Range(16, 4096));
-  options.add_flag("--jack", arguments.options.jack, "Give it ports on a JACK server that is running already");
+  options.add_flag("--jack", card.jack, "Give it ports on a JACK server that is running already");
   options.add_flag("--connect", card.connect, "Join those ports to the sound card's, in order");
   options.add_flag("--word-clock", card.word_clock,
                    "The card is clocked from show time, so pass its samples unchanged");

@@ -23,25 +23,34 @@ std::uint32_t level_of(float sample) {
 
 }  // namespace
 
-CardBridge::CardBridge(double card_rate, std::size_t period, std::size_t inputs, std::size_t outputs)
-    : card_rate_(card_rate),
-      from_card_(card_rate, media::kSampleRate),
-      to_card_(media::kSampleRate, card_rate),
-      lookahead_(std::max(from_seconds(static_cast<double>(from_card_.lookahead()) / card_rate),
-                          from_seconds(static_cast<double>(to_card_.lookahead()) / media::kSampleRate))),
-      period_(period) {
+CardBridge::CardBridge(double card_rate, std::size_t period, std::size_t inputs, std::size_t outputs) {
+  change_card(card_rate, period);
   for (std::size_t each = 0; each < inputs; ++each) add_input();
   for (std::size_t each = 0; each < outputs; ++each) add_output();
 }
 
 void CardBridge::add_input() {
-  auto& input = *std::find(inputs_.begin(), inputs_.end(), nullptr) = std::make_unique<Channel>(kInputRingBits);
-  input->history = from_card_.new_history();
+  inputs_[input_count_] = std::make_unique<Channel>(kInputRingBits);
+  inputs_[input_count_]->history = from_card_.new_history();
+  ++input_count_;
 }
 
 void CardBridge::add_output() {
-  auto& output = *std::find(outputs_.begin(), outputs_.end(), nullptr) = std::make_unique<Channel>(kOutputRingBits);
-  output->history = to_card_.new_history();
+  outputs_[output_count_] = std::make_unique<Channel>(kOutputRingBits);
+  outputs_[output_count_]->history = to_card_.new_history();
+  ++output_count_;
+}
+
+void CardBridge::change_card(double card_rate, std::size_t period) {
+  card_rate_ = card_rate;
+  period_ = period;
+  from_card_ = Resampler(card_rate, media::kSampleRate);
+  to_card_ = Resampler(media::kSampleRate, card_rate);
+  lookahead_ = from_seconds(std::max(static_cast<double>(from_card_.lookahead()) / card_rate,
+                                     static_cast<double>(to_card_.lookahead()) / media::kSampleRate));
+  for (std::size_t input = 0; input < inputs(); ++input) inputs_[input]->history = from_card_.new_history();
+  for (std::size_t output = 0; output < outputs(); ++output) outputs_[output]->history = to_card_.new_history();
+  must_restart_ = true;
 }
 
 Duration CardBridge::input_wait(std::size_t channel) const {
@@ -62,7 +71,7 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   if (const std::optional<TrueTime> slipped_to = loop_.take_slip()) restart(*slipped_to, ahead, frames);
   const bool is_far_out =
       std::abs(loop_.lag(now)) > seconds(period_time() + kMostLag) || std::abs(offset_.lag(ahead)) > seconds(kMostLag);
-  if (starts_ == 0 || frames != period_ || is_far_out) restart(now, ahead, frames);
+  if (std::exchange(must_restart_, false) || frames != period_ || is_far_out) restart(now, ahead, frames);
   if (xrun_) {  // after any restart, which would cut the doubt short
     in_doubt_ = true;
     xrun_ = false;

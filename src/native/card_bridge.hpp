@@ -14,8 +14,8 @@
 
 namespace corvane::native {
 
-/// The card's thread calls exchange(), and the node's uses the rest. All but add_input() and add_output() are safe in
-/// real time.
+/// The card's thread calls exchange(), and the node's uses the rest. All but add_input(), add_output() and
+/// change_card() are safe in real time.
 class CardBridge {
  public:
   static constexpr std::size_t kMostChannels = 4096;  ///< each way
@@ -25,6 +25,11 @@ class CardBridge {
   /// From one thread, while the others run. The channel joins in at the first exchange() that has a buffer for it.
   void add_input();
   void add_output();
+  std::size_t inputs() const { return input_count_; }
+  std::size_t outputs() const { return output_count_; }
+
+  /// From that same thread, while nothing calls exchange(). The rings keep what they hold.
+  void change_card(double card_rate, std::size_t period);
 
   /// The card's word clock is said to follow show time. While it is seen to, samples pass unchanged. Before the first
   /// exchange().
@@ -37,6 +42,9 @@ class CardBridge {
 
   /// The card has missed a period. If it lost time by that, it is back in step within half a second. From any thread.
   void note_xrun() { xrun_ = true; }
+
+  /// The card has been stopped and started again, so it jumps with its next period. From the card's thread.
+  void note_restart() { xrun_ = must_restart_ = true; }
 
   /// True from an xrun until the card is known to be in step again. From any thread.
   bool may_be_out_of_step() const { return xrun_ || in_doubt_; }
@@ -51,8 +59,12 @@ class CardBridge {
 
   /// In samples of show time: how long before its period began an input's first frame was at the socket, and how long
   /// after that an output's will be. From any thread. A change drops or adds samples on that channel.
-  void set_input_delay(std::size_t channel, std::int64_t samples) { inputs_[channel]->delay = samples; }
-  void set_output_delay(std::size_t channel, std::int64_t samples) { outputs_[channel]->delay = samples; }
+  void set_input_delay(std::size_t channel, std::int64_t samples) {
+    inputs_[channel]->delay.store(samples, std::memory_order_relaxed);
+  }
+  void set_output_delay(std::size_t channel, std::int64_t samples) {
+    outputs_[channel]->delay.store(samples, std::memory_order_relaxed);
+  }
 
   /// How long after its time an input's sample can have to wait for the period that delivers it, and how long before
   /// its time an output's can be taken.
@@ -62,6 +74,9 @@ class CardBridge {
   /// Whether an input's samples before `end` are still to come, from a card that at `now` is not yet too late for them.
   bool is_awaited(std::size_t channel, media::SampleTime end, TrueTime now) const;
 
+  double card_rate() const { return card_rate_; }
+  std::size_t period() const { return period_; }
+  Duration lookahead() const { return lookahead_; }
   Duration period_time() const { return from_seconds(static_cast<double>(period_) / card_rate_); }
 
   /// The first sample of this output that the card has not yet been given.
@@ -100,12 +115,15 @@ class CardBridge {
   void join(Channel& channel) const;
   void restart(TrueTime now, Duration ahead, std::size_t frames);
 
-  double card_rate_;
+  std::atomic<double> card_rate_;
   Resampler from_card_;
   Resampler to_card_;
   std::atomic<Duration> lookahead_;  ///< of either
   std::vector<std::unique_ptr<Channel>> inputs_{kMostChannels};
   std::vector<std::unique_ptr<Channel>> outputs_{kMostChannels};
+  std::atomic<std::size_t> input_count_ = 0;
+  std::atomic<std::size_t> output_count_ = 0;
+  bool must_restart_ = true;
   media::SampleTime position_;                     ///< of the next period's first frame
   double fraction_ = 0;                            ///< of a sample, after that
   media::SampleTime recorded_until_;               ///< for an input with no delay

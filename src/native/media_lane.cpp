@@ -13,7 +13,7 @@ constexpr Duration kLongestSleep = 50ms;
 /// A socket on each leg for each output, should every stream have a port of its own.
 constexpr std::size_t kMostWatched = 2100;
 
-WakeEvent& wake_event_of(JackPorts* card, WakeEvent& own) {
+WakeEvent& wake_event_of(SoundCard* card, WakeEvent& own) {
   WakeEvent* of_card = card ? card->take_wake_event() : nullptr;
   return of_card ? *of_card : own;
 }
@@ -23,16 +23,16 @@ WakeEvent& wake_event_of(JackPorts* card, WakeEvent& own) {
 MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
     : kernel_legs_(parts.legs),
       rings_(parts.rings),
-      wake_(wake_event_of(parts.jack, own_wake_)),
+      wake_(wake_event_of(parts.sound_card, own_wake_)),
       legs_{&parts.legs.red.add_lane(wake_), &parts.legs.blue.add_lane(wake_)},
-      jack_(parts.jack),
+      sound_card_(parts.sound_card),
       crystal_(parts.crystal),
       control_(parts.control),
       records_(records),
       witness_(records_, machine_now()),
       converters_(parts.numbers, parts.known, *this, witness_, parts.is_tapped),
-      through_jack_(converters_, parts.jack),
-      inputs_(through_jack_, parts.files),
+      through_card_(converters_, parts.sound_card),
+      inputs_(through_card_, parts.files),
       status_recorder_(parts.show, parts.numbers, witness_, *this),
       pacer_(parts.show.latency) {
   watched_.reserve(kMostWatched);
@@ -42,7 +42,7 @@ MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
 void MediaLane::set_standby(MediaLane& standby) {
   standby_ = &standby;
   standby.is_standby_ = true;
-  standby.jack_ = nullptr;
+  standby.sound_card_ = nullptr;
 }
 
 void MediaLane::note_takeovers(std::uint64_t total) {
@@ -135,12 +135,12 @@ void MediaLane::take_turn(bool has_rested) {
   run_task();
   if (is_standby_ && all.full) due_ = now();
   records_.mark_progress(witness_.now());
-  if (jack_) jack_->set_time(tick());
+  if (sound_card_) sound_card_->set_time(tick());
 }
 
 void MediaLane::run_task() {
   inputs_.update();
-  through_jack_.update();
+  through_card_.update();
   due_ = task_->run();
 }
 

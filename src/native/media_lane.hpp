@@ -1,9 +1,9 @@
 // A thread that runs a device's media engine and nothing else, with its own sockets, converters and records.
 #pragma once
 
-#include "native/jack_ports.hpp"
 #include "native/pacer.hpp"
 #include "native/ring_sizer.hpp"
+#include "native/sound_card.hpp"
 #include "native/stream_inputs.hpp"
 #include "native/thread_records.hpp"
 #include "native/wake_event.hpp"
@@ -25,7 +25,7 @@ class MediaLane final : public platform::MediaThread,
     PerLeg<KernelLeg>& legs;
     RingSizer& rings;
     InputFiles& files;
-    JackPorts* jack;
+    SoundCard* sound_card;
     HostClock crystal;
     WakeEvent& control;
     bool is_tapped;  ///< see recording::Converters
@@ -79,14 +79,14 @@ class MediaLane final : public platform::MediaThread,
   WakeEvent own_wake_;
   WakeEvent& wake_;  ///< its own, or for the first lane the sound card's
   PerLeg<MediaLeg*> legs_;
-  JackPorts* jack_;
+  SoundCard* sound_card_;
   HostClock crystal_;
   WakeEvent& control_;
   Published<std::optional<Timeline>> sample_clock_;
   ThreadRecords records_;
   recording::Witness witness_;
   recording::Converters converters_;
-  JackConverters through_jack_;
+  CardConverters through_card_;
   StreamInputs inputs_;
   recording::StatusRecorder status_recorder_;
   Pacer pacer_;

@@ -7,13 +7,13 @@
 #include "assembly/assemble.hpp"
 #include "native/address_watch.hpp"
 #include "native/box_serial.hpp"
-#include "native/jack_ports.hpp"
 #include "native/media_lane.hpp"
 #include "native/node_log.hpp"
 #include "native/own_show.hpp"
 #include "native/peer_exit_probe.hpp"
 #include "native/request_recorder.hpp"
 #include "native/software_clock.hpp"
+#include "native/sound_card.hpp"
 #include "native/stream_inputs.hpp"
 #include "os/file_disk.hpp"
 #include "os/key_file.hpp"
@@ -103,10 +103,10 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
  public:
   NodeRuntime(assembly::Boot boot, const show::Show& show, const recording::KnownContent* known,
               PerLeg<KernelLeg>& legs, const Options& options, NodeLog& logbook, assembly::ControllerServices* office,
-              JackPorts* jack, const show::Node& node)
+              SoundCard* sound_card, const show::Node& node)
       : legs_(legs),
         office_(office),
-        jack_(jack),
+        sound_card_(sound_card),
         addresses_(options.interfaces, {legs.red.interface().address(), legs.blue.interface().address()},
                    node.addresses),
         exit_probe_(options.interfaces),
@@ -117,9 +117,9 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         clock_(crystal_, from_seconds(options.error_seconds), witness_),
         numbers_(show),
         rings_(legs),
-        files_(show, boot.folder, {.card = jack != nullptr, .known_content = known != nullptr}),
+        files_(show, boot.folder, {.card = sound_card != nullptr, .known_content = known != nullptr}),
         lanes_(make_lanes(logbook.threads() - 1,
-                          {show, numbers_, known, legs, rings_, files_, jack, crystal_, woken_,
+                          {show, numbers_, known, legs, rings_, files_, sound_card, crystal_, woken_,
                            options.probe ? options.probe->wants_samples() : options.listen.has_value()},
                           logbook)),
         status_recorder_(show, numbers_, witness_, *this),
@@ -144,7 +144,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
     boot.on_settings = [this, tell = boot.on_settings](const control::NodeSettings& settings) {
       files_.follow(settings);
-      if (jack_) jack_->follow(settings);
+      if (sound_card_) sound_card_->follow(settings);
       for (const control::Input& input : settings.inputs) {
         for (const Leg leg : kLegs) addresses_.set_fixed(leg, input.source.stream.flows[leg].source);
       }
@@ -270,7 +270,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     if (tick_due) tick_due_ = clock_.now() + KernelLeg::kQuietAfter;
     const bool counters_due = clock_.now() >= counters_due_;
     if (counters_due) counters_due_ = clock_.now() + kCountersInterval;
-    if (counters_due && jack_) jack_->report();
+    if (counters_due && sound_card_) sound_card_->report();
     for (const Leg leg : kLegs) {
       if (addresses_.address(leg) != address(leg)) legs_[leg].move_to(addresses_.address(leg));
       const bool changed = legs_[leg].check_link();
@@ -329,7 +329,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
 
   PerLeg<KernelLeg>& legs_;
   assembly::ControllerServices* office_;  ///< a controller's
-  JackPorts* jack_;
+  SoundCard* sound_card_;
   AddressWatch addresses_;
   PeerExitProbe exit_probe_;
   Probe* probe_;
@@ -421,19 +421,20 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
   Result<std::unique_ptr<assembly::ControllerServices>> office = nullptr;
   if (show.nodes[node].role == show::Role::controller) office = options.open_services(show, node, {});
   if (!office) return tl::unexpected(office.error());
-  Result<std::unique_ptr<JackPorts>> jack = nullptr;
-  if (options.jack) jack = JackPorts::open(show, node, options.card, own.is_told());
-  if (!jack) return tl::unexpected(jack.error());
+  Result<std::unique_ptr<SoundCard>> sound_card = nullptr;
+  if (options.card.has_sound()) sound_card = SoundCard::open(show, node, options.card, own.is_told());
+  if (!sound_card) return tl::unexpected(sound_card.error());
   const Result<std::optional<ReferenceClock>> reference = open_reference(options);
   if (!reference) return fail("--reference: {}", reference.error().message);
   Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
   if (!sinks) return tl::unexpected(sinks.error());
   NodeLog logbook(show, node, 1 + lanes_of(show, show.nodes[node], options), std::move(*sinks));
-  return NodeRuntime(boot, loaded, known.get(), legs, options, logbook, office->get(), jack->get(), show.nodes[node])
+  return NodeRuntime(boot, loaded, known.get(), legs, options, logbook, office->get(), sound_card->get(),
+                     show.nodes[node])
       .live(*reference ? &**reference : nullptr, stop);
 }
 
-/// Rings, JACK ports and the listener are sized by the node's settings, so one that has none first runs without them.
+/// Rings, a sound card and the listener are sized by the node's settings, so one that has none first runs without them.
 Result<std::optional<control::NodeSettings>> ask_for_settings(assembly::Boot boot, Options options,
                                                               const std::function<bool()>& stop) {
   constexpr Duration kTimeToSave = 50ms;
@@ -446,7 +447,7 @@ Result<std::optional<control::NodeSettings>> ask_for_settings(assembly::Boot boo
   };
   options.listen.reset();
   options.evidence.folder.clear();
-  options.jack = false;
+  options.card = {.connect = options.card.has_fixed_inputs()};
   return run_as(boot, own_show(boot, {}), options, [&] { return stop() || machine_now() >= ends.load(); }).map([&] {
     return given;
   });

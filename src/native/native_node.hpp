@@ -10,8 +10,8 @@
 #include "assembly/controller_services.hpp"
 #include "base/result.hpp"
 #include "control/keyring.hpp"
+#include "native/card_driver.hpp"
 #include "native/evidence_keeper.hpp"
-#include "native/jack_ports.hpp"
 #include "native/probe.hpp"
 #include "recording/known_content.hpp"
 
@@ -24,10 +24,6 @@ struct Options {
   std::filesystem::path key_file;                    ///< where `keys` came from, if anywhere
   control::Keyring keys = control::Keyring::none();  ///< a controller's are the show's, and any other node's its own
   std::string reference;                             ///< of a grandmaster: "system", or a card's clock
-  /// Sound comes from and goes to JACK ports, and so to a real card. Two racks were then 0.04 samples apart on the fake
-  /// clock. Off, because it needs a sound server. Turn it on, or give --card, on a box that is to make or take real
-  /// sound. See journal/sound-card-delay.md.
-  bool jack = false;
   CardOptions card;
   /// Media comes through UDP sockets, even where a packet ring is permitted. The firewall then sees it, and each leg
   /// saves a ring of 13 MB or more. Off, because 200 streams took 77% of a core against 22%. Turn it on where media

@@ -23,6 +23,7 @@ class Resampler {
     std::size_t written = 0;
   };
 
+  Resampler() = default;
   Resampler(double from_rate, double to_rate);
 
   History new_history() const { return History(taps_); }
@@ -43,8 +44,8 @@ class Resampler {
  private:
   void set_coefficients(std::size_t output, double fraction);
 
-  bool has_equal_rates_;
-  std::size_t taps_;
+  bool has_equal_rates_ = false;
+  std::size_t taps_ = 0;
   std::vector<float> table_;                    ///< a row of taps for each phase
   std::vector<float> coefficients_;             ///< a row for each output of this pass
   std::vector<float> window_;                   ///< one channel's history, and then its input

@@ -73,13 +73,13 @@ def is_clean(tone, pitch):
     return tone.std() == pytest.approx(LEVEL / np.sqrt(2), rel=0.01) and worst_click(tone, pitch) < 1e-4
 
 
-def start_tone(hall):
+def start_tone(hall, *box_options):
     """From JACK into the box, and from the amplifier into JACK. Returns the two."""
     show = as_file(hall.pace.show(SHOW), hall.folder / "show.toml")
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
     # Show time, and so each device's clock, runs 20 ppm faster than the card.
     machines["gm"].start_node("grandmaster", show, "--error-ppm", "20")
-    box = machines["box"].start_node("device", show, "--jack", "--error-ppm", "-20")
+    box = machines["box"].start_node("device", show, "--jack", "--error-ppm", "-20", *box_options)
     amp = machines["amp"].start_node("device", show, "--jack", "--verbose", "--listen", hall.folder)
     sine = hall.start("jack_simple_client", "sine")
     amp.await_line("plays tone")
@@ -174,6 +174,35 @@ def test_a_sender_whose_server_has_died_is_named_and_its_silence_is_a_gap(hall, 
         return "1 failing" in status and "source cannot be read by box" in status
 
     amp.await_that(is_named)
+
+
+@pytest.mark.parametrize("end", ["kill", "terminate"])
+def test_when_the_server_returns_the_ports_are_joined_as_they_were_and_carry_sound(hall, jackd, end):
+    box, amp = start_tone(hall, "--verbose")
+    box.await_line("box:tone_1 is joined to sine:output1")
+    box.await_line("box:tone_2 is joined to sine:output2")
+    for output, playback in (1, 2), (2, 1):
+        assert hall.run("jack_connect", f"amp:output_{output}", f"system:playback_{playback}").returncode == 0
+        amp.await_line(f"amp:output_{output} is joined")
+    assert hall.run("jack_disconnect", "amp:output_2", "system:playback_1").returncode == 0
+    amp.await_line("amp:output_2 is parted")
+
+    getattr(jackd.process, end)()
+    jackd.wait()
+    amp.await_line("the JACK server has gone")
+    start_jackd(hall)
+    amp.await_that(lambda: hall.run("jack_lsp", "-c", "amp:").stdout.split() == ["amp:output_1", "system:playback_2", "amp:output_2"])
+    box.await_line("JACK has 2 inputs", times=2)
+    hall.start("jack_simple_client", "sine")
+    recorder = record(hall, 3600)
+
+    def has_come():
+        sound = read_so_far(hall.folder / "out.wav")[-RATE // 2 :]
+        return len(sound) == RATE // 2 and all(map(is_clean, levels(sound), PITCHES))
+
+    recorder.await_that(has_come)
+    for device in (amp, box):
+        device.interrupt()
 
 
 def test_a_stream_whose_port_cannot_be_made_is_named_too(hall, jackd):

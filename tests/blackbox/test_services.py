@@ -2,12 +2,11 @@
 
 import os
 import re
-import signal
 import socket
 import subprocess
-from pathlib import Path
 
 import pytest
+from model_card import plug_in
 from namespaces import open_hall
 from product import CORVANE, REPOSITORY, as_file
 
@@ -57,31 +56,30 @@ class Service:
             return ""
 
 
-def test_a_rack_plays_from_one_file_says_that_it_is_ready_and_ends_if_its_sound_server_does(tmp_path, pace):
+def test_a_rack_plays_from_one_file_says_that_it_is_ready_and_takes_its_card_again_when_that_returns(tmp_path, pace, monkeypatch):
+    cable = plug_in(tmp_path, monkeypatch, model="")
     as_file(pace.show(SHOW), tmp_path / "show.toml")
     as_file('name = "control"\nred = "red"\nblue = "blue"\nshow = "show.toml"\nkey = "show.key"', tmp_path / "control.toml")
     corvane("key", "new", "show.key", folder=tmp_path)
     boxes = ("key", "box", "show.key", "--red", "red", "--blue", "blue")
     corvane(*boxes, "gm", "box", folder=tmp_path)
-    assert corvane(*boxes, "amp", "--card", "dummy", folder=tmp_path).stdout == "Made ./amp.toml\n"
+    assert corvane(*boxes, "amp", "--card", "model", folder=tmp_path).stdout == "Made ./amp.toml\n"
 
-    with open_hall(tmp_path, pace, own_mounts=True) as hall:
-        if (mounted := hall.run("mount", "-t", "tmpfs", "jack", "/dev/shm")).returncode != 0:
-            pytest.skip(f"this machine gives no private /dev/shm: {mounted.stderr.strip()}")
+    with open_hall(tmp_path, pace) as hall:
         hall.add_bridges()
         nodes = (("device", "amp"), ("device", "box"), ("grandmaster", "gm"), ("controller", "control"))
         amp, *_, control = services = [Service(hall, *node, number) for number, node in enumerate(nodes, 3)]
         for service in services:
             assert service.program.await_that(service.next_notice) == "READY=1\nWATCHDOG=1"
         amp.program.await_line("plays tone")
-        assert "system:playback_2\n   amp:output_2" in hall.run("jack_lsp", "--server", "corvane-amp", "--connections").stdout
+        amp.program.await_that(lambda: any(cable.read_bytes()[11::16]))  # the top byte of each frame's first level
         control.program.await_that(lambda: "Time comes from gm" in control.machine.run(CORVANE, "status").stdout)
         assert (amp.state / "disk").exists() and (control.state / "store.db").exists()
 
-        process = amp.program.process.pid
-        (jackd,) = Path(f"/proc/{process}/task/{process}/children").read_text().split()
-        os.kill(int(jackd), signal.SIGKILL)
-        assert amp.program.wait() == 2 and "jackd has ended" in amp.program.log.read_text()
+        away = cable.rename(tmp_path / "away")
+        amp.program.await_line("the sound card has stopped")
+        away.rename(cable)
+        amp.program.await_line("the sound card has 0 inputs and 2 outputs", times=2)
 
 
 @pytest.mark.parametrize("text, mode, complaint", [

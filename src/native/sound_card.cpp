@@ -1,0 +1,248 @@
+#include "native/sound_card.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <functional>
+
+#include "media/packetiser.hpp"
+#include "native/alsa_card.hpp"
+#include "native/host_clock.hpp"
+#include "native/jack_ports.hpp"
+#include "show/card_inputs.hpp"
+
+namespace corvane::native {
+
+using media::kSampleBytes;
+
+namespace {
+
+/// For the shortest packet and its transit.
+constexpr Duration kLeastNetworkTime = 250us;
+
+constexpr Duration kCheckInterval = 50ms;
+
+/// Between tries to open a card that has gone. A JACK client's threads have also ended by the first.
+constexpr Duration kRetryInterval = 500ms;
+
+}  // namespace
+
+Result<std::unique_ptr<SoundCard>> SoundCard::open(const show::Show& show, NodeId node, const CardOptions& options,
+                                                   bool must_start) {
+  auto card = std::make_unique<SoundCard>();
+  card->latency_ = show.latency;
+  if (options.word_clock) card->bridge_.expect_word_clock();
+  if (options.device.empty()) {
+    card->driver_ = std::make_unique<JackPorts>(show.nodes[node].name, options, card->link_);
+  } else {
+    card->driver_ = std::make_unique<AlsaCard>(options, card->link_);
+  }
+  std::vector<control::Input> inputs;
+  const std::vector<show::CardInputs> card_inputs = show::card_inputs_of(show);
+  for (std::size_t each = 0; each < show.streams.size(); ++each) {
+    const show::Stream& stream = show.streams[each];
+    if (stream.sender == node)
+      inputs.push_back({.source = {stream.name, stream.media}, .wav = stream.wav, .card_inputs = card_inputs[each]});
+  }
+  const WantedPorts wanted = card->assign(inputs, show.nodes[node].outputs);
+  const Result<> started = card->start_driver(wanted, must_start ? std::nullopt : std::optional(show.latency));
+  if (!started) return tl::unexpected(started.error());
+  card->thread_ = std::jthread(std::bind_front(&SoundCard::run_driver, card.get(), wanted));
+  return card;
+}
+
+/// Without a latency that it `must_fit_in`, it runs with whatever ports and period it can get.
+Result<> SoundCard::start_driver(const WantedPorts& wanted, std::optional<Duration> must_fit_in) {
+  if (Result<> opened = driver_->open(); !opened) return opened;
+  Result<> made = driver_->make_ports(wanted);
+  if (!made && must_fit_in) return made;
+  if (!made) spdlog::error(made.error().message);
+  const Duration needed = kLeastNetworkTime + bridge_.period_time() + bridge_.lookahead();
+  if (must_fit_in && needed >= *must_fit_in && bridge_.inputs() + bridge_.outputs() > 0) {
+    return fail(
+        "a period of {} frames takes {:.1f} ms of the show's latency of {:.1f} ms; shorten the one or lengthen the "
+        "other",
+        bridge_.period(), seconds(needed) * 1e3, seconds(*must_fit_in) * 1e3);
+  }
+  if (Result<> started = driver_->start(); !started) return started;
+  driver_->connect(wanted);
+  spdlog::info("{} has {} inputs and {} outputs, at {:.0f} Hz in periods of {}", driver_->name(), bridge_.inputs(),
+               bridge_.outputs(), bridge_.card_rate(), bridge_.period());
+  return {};
+}
+
+/// Makes the ports that an apply adds, and opens the card again whenever it has gone.
+void SoundCard::run_driver(WantedPorts wanted, const std::stop_token& stop) {
+  std::optional<TrueTime> retry_at;
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kCheckInterval)) {
+    const bool has_changed = wanted_.update();
+    if (has_changed) wanted = wanted_.get();
+    if (retry_at) {
+      if (machine_now() < *retry_at) continue;
+      driver_->close();
+      retry_at = start_driver(wanted, {}) ? std::nullopt : std::optional(machine_now() + kRetryInterval);
+    } else if (const Result<> running = driver_->check(); !running) {
+      spdlog::error("{}, so this device has no sound until it is back", running.error().message);
+      retry_at = machine_now() + kRetryInterval;
+    } else if (has_changed) {
+      const std::size_t before = bridge_.inputs() + bridge_.outputs();
+      if (const Result<> made = driver_->make_ports(wanted); !made) spdlog::error(made.error().message);
+      driver_->connect(wanted);
+      if (bridge_.inputs() + bridge_.outputs() != before)
+        spdlog::info("{} now has {} inputs and {} outputs", driver_->name(), bridge_.inputs(), bridge_.outputs());
+    }
+  }
+}
+
+WantedPorts SoundCard::assign(const std::vector<control::Input>& inputs, std::size_t outputs) {
+  feeds_ = {};
+  reports_with_time_ = 0;
+  std::vector<InputPorts::Stream> streams;
+  for (const auto& [source, wav, wav_name, card_inputs] : inputs) {
+    const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
+    if (!wav.empty()) feeds_.files.insert(source.stream.uid);
+    if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels, card_inputs});
+  }
+  std::vector<std::vector<std::size_t>> assigned = input_ports_.assign(streams, is_from_file_);
+  for (std::size_t each = 0; each < streams.size(); ++each)
+    feeds_.inputs[streams[each].uid] = std::move(assigned[each]);
+  for (Published<Feeds>& reader : readers_) reader.publish(feeds_);
+  return {input_ports_.names(), outputs, input_ports_.card_inputs()};
+}
+
+Published<SoundCard::Feeds>& SoundCard::add_reader() {
+  readers_.emplace_back().publish(feeds_);
+  return readers_.back();
+}
+
+void SoundCard::follow(const control::NodeSettings& settings) {
+  latency_ = settings.latency;
+  // A node runs its file for a moment while it reads its disk, but its ports were made from the disk.
+  if (settings.show.version == 0) return;
+  wanted_.publish(assign(settings.inputs, settings.outputs));
+  is_from_file_ = false;
+}
+
+void SoundCard::set_time(recording::WordClock::Tick tick) {
+  if (tick.reading != ShowTime{}) link_.show_ahead = Duration{tick.reading.ns - tick.at.ns};
+}
+
+bool SoundCard::is_awaited(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet) const {
+  const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
+  const auto found = feeds.inputs.find(stream.uid);
+  if (!audio || found == feeds.inputs.end()) return false;
+  const media::SampleTime end{(packet + 1) * audio->samples_per_packet};
+  return std::ranges::any_of(found->second, [&, now = machine_now()](std::size_t input) {
+    return input < bridge_.inputs() && bridge_.is_awaited(input, end, now);
+  });
+}
+
+bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet,
+                        MutableBytes content) {
+  const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
+  if (!audio || feeds.files.contains(stream.uid)) return true;
+  // A new port takes a few periods to be made and to begin. With a server that has died, it never does.
+  const bool has_waited = reports_with_time_ > 2;
+  const auto found = feeds.inputs.find(stream.uid);
+  if (found == feeds.inputs.end() || found->second.size() != audio->channels ||
+      std::ranges::max(found->second) >= bridge_.inputs()) {
+    if (has_waited) {
+      ++lost_packets_;
+      return false;
+    }
+    std::ranges::fill(content, 0);
+    return true;
+  }
+  bool is_whole = true;
+  media::SampleTime stamp{packet * audio->samples_per_packet};
+  for (std::size_t at = 0; at < content.size(); ++stamp.n) {
+    bool is_expected = has_waited;
+    bool has_come = false;
+    for (const std::size_t input : found->second) {
+      const std::optional<std::int32_t> level = bridge_.captured(input, stamp);
+      if (level && !has_begun_[input]) has_begun_[input] = true;
+      has_come |= level.has_value();
+      is_expected = is_expected || has_begun_[input];
+      store_be<std::uint32_t, kSampleBytes>(&content[at], static_cast<std::uint32_t>(level.value_or(0)));
+      at += kSampleBytes;
+    }
+    is_whole = is_whole && (has_come || !is_expected);
+  }
+  if (!is_whole) ++lost_packets_;
+  return is_whole;
+}
+
+Duration SoundCard::capture_delay(const Feeds& feeds, const media::Stream& stream) const {
+  const auto found = feeds.inputs.find(stream.uid);
+  Duration longest{};
+  if (found == feeds.inputs.end()) return longest;
+  for (const std::size_t input : found->second) {
+    if (input < bridge_.inputs()) longest = std::max(longest, input_wait(input));
+  }
+  return longest;
+}
+
+bool SoundCard::play(const media::Block& block) {
+  const media::Route& route = block.route;
+  const auto* format = std::get_if<media::AudioFormat>(&route.stream.format);
+  if (!format) return true;
+  const std::size_t channels = route.channels;
+  if (route.output + channels > bridge_.outputs()) return false;
+  const auto is_late = [&] {
+    for (std::size_t channel = 0; channel < channels; ++channel) {
+      if (block.fire < bridge_.horizon(route.output + channel)) return true;
+    }
+    return false;
+  };
+  if (is_late()) return false;
+  for (std::size_t channel = 0; channel < channels; ++channel) {
+    SoundRing& ring = bridge_.output(route.output + channel);
+    media::SampleTime sample = block.fire;
+    for (std::size_t at = (route.first_channel + channel) * kSampleBytes; at < block.content.size(); ++sample.n) {
+      ring.put(sample, load_be<std::uint32_t, 3>(&block.content[at]));
+      at += format->channels * kSampleBytes;
+    }
+  }
+  bridge_.publish_outputs();
+  if (is_late()) return false;
+  // The route's other channels still sound.
+  return std::ranges::none_of(std::span(link_.goes_nowhere).subspan(route.output, channels),
+                              [](bool it) { return it; });
+}
+
+void SoundCard::report_delays() {
+  // Other clients may come before ours in each period. The quickest callback shows that, and hides the host's stalls.
+  const Duration quickest = link_.quickest_callback.exchange(Duration::max());
+  if (quickest < bridge_.period_time() && abs(quickest - usual_callback_.load()) > 100us) usual_callback_ = quickest;
+  Duration in{};
+  Duration out{};
+  for (std::size_t channel = 0; channel < bridge_.inputs(); ++channel) in = std::max(in, input_wait(channel));
+  for (std::size_t channel = 0; channel < bridge_.outputs(); ++channel)
+    out = std::max(out, bridge_.output_lead(channel));
+  input_wait_ = in;
+  output_lead_ = out;
+  if (const std::array delays{in, out, latency_}; std::exchange(delays_told_, delays) == delays) return;
+  const bool fits = std::max(in, out) + kLeastNetworkTime < latency_;
+  spdlog::log(
+      fits ? spdlog::level::info : spdlog::level::err,
+      "of the show's latency of {:.1f} ms, the sound system takes {:.1f} ms coming in and {:.1f} ms going out{}",
+      seconds(latency_) * 1e3, seconds(in) * 1e3, seconds(out) * 1e3,
+      fits ? "" : "; that leaves no time to play, so shorten its period or lengthen the latency");
+}
+
+void SoundCard::report() {
+  report_delays();
+  spdlog::debug("show time runs {:.1f} ppm faster than the sound card", bridge_.drift_ppm());
+  if (const bool exact = bridge_.is_bit_exact(); std::exchange(exact_told_, exact) != exact) {
+    exact ? spdlog::info("the sound card keeps to show time, so its samples pass unchanged")
+          : spdlog::warn("the sound card has left show time, and is resampled; check its word clock");
+  }
+  if (link_.show_ahead.load() != 0ns) reports_with_time_ = std::min(reports_with_time_ + 1, 3);
+  has_starved_inputs_ = lost_packets_ > 0;
+  if (has_starved_inputs_)
+    spdlog::warn("{} was late with {} packets, which were not sent", driver_->name(), lost_packets_.exchange(0));
+  if (const std::uint64_t jumps = bridge_.jumps(); std::exchange(jumps_told_, jumps) != jumps) {
+    spdlog::warn("the sound card lost time, and has jumped back into step");
+  }
+}
+
+}  // namespace corvane::native

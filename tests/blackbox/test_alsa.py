@@ -1,0 +1,98 @@
+"""`--card` on modelled ALSA cards. One device plays noise into a cable, another captures it, and a third records both."""
+
+import numpy as np
+import pytest
+from model_card import plug_in
+from namespaces import open_hall
+from pace import at_paces
+from product import CORVANE, as_file
+from sound import RATE, read_so_far, write_noise
+
+SHOW = """
+latency = "100ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+device = [
+  { name = "box", kind = "stage-box", switch = "core" },
+  { name = "amp", kind = "amplifier", switch = "core", outputs = 2 },
+  { name = "recorder", kind = "amplifier", switch = "core", outputs = 4 },
+]
+stream = [{ name = "noise", from = "box", wav = "noise.wav" }, { name = "back", from = "box", card_inputs = "2, 1" }]
+route = [{ stream = "noise", to = "amp" }, { stream = "noise", to = "recorder" }, { stream = "back", to = "recorder", output = 3 }]
+"""
+LATENCY = RATE // 10
+
+
+@pytest.fixture
+def hall(tmp_path, pace):
+    with open_hall(tmp_path, pace) as opened:
+        opened.add_bridges()
+        yield opened
+
+
+def start_loop(hall, sample_bytes=3):
+    write_noise(hall.folder / "noise.wav", width=sample_bytes)
+    show = as_file(SHOW, hall.folder / "show.toml")
+    hall.add_machine("gm", 3).start_node("grandmaster", show)
+    hall.add_machine("recorder", 4).start_node("device", show, "--listen", hall.folder)
+    hall.add_machine("box", 5).start_node("device", show, "--card", "microphone", "--period", 256, "--word-clock")
+    return hall.add_machine("amp", 6).start_node("device", show, "--card", "speaker", "--period", 512, "--word-clock")
+
+
+def comes_back_exactly(hall):
+    """One latency later. Each card's frames are taken for the nearest samples of show time, so the two may differ by one."""
+    heard = read_so_far(hall.folder / "recorder.wav")
+    if len(heard) < RATE:
+        return False
+    direct, back = heard[:, :2], heard[-RATE // 2 :, [3, 2]]
+    lags = (LATENCY - 1, LATENCY, LATENCY + 1)
+    return back.any(axis=2).all() and any(np.array_equal(direct[:-lag][-RATE // 2 :], back) for lag in lags)
+
+
+@at_paces("deadlines")
+@pytest.mark.parametrize(
+    "speaker, microphone, sample_bytes",
+    [
+        pytest.param("format S24_3LE interleaved 0 only playback fifo 100", "format S24_LE only capture fifo 37", 3, id="24-bit"),
+        pytest.param("format S16_LE only playback", "format S32_LE interleaved 0 only capture", 2, id="16-bit"),
+    ],
+)
+def test_every_bit_goes_out_of_one_card_and_into_another_at_its_time(hall, monkeypatch, speaker, microphone, sample_bytes):
+    plug_in(hall.folder, monkeypatch, speaker=speaker, microphone=microphone)
+    start_loop(hall, sample_bytes).await_that(lambda: comes_back_exactly(hall))
+
+
+@at_paces("deadlines")
+def test_a_card_is_back_in_step_after_an_xrun_and_after_it_was_unplugged(hall, monkeypatch):
+    cable = plug_in(hall.folder, monkeypatch, speaker="fifo 50", microphone="only capture")
+    amp = start_loop(hall)
+    amp.await_that(lambda: comes_back_exactly(hall))
+
+    with hall.pace.held():
+        gaps = amp.log.read_text().count("gap: ")
+        hall.pace.stop(0.03, amp.process.pid)
+        amp.await_that(lambda: not comes_back_exactly(hall))
+    amp.await_line("gap: ", times=gaps + 1)
+    amp.await_that(lambda: comes_back_exactly(hall))
+
+    away = cable.rename(hall.folder / "away")
+    amp.await_line("the sound card has stopped (No such device)")
+    amp.await_that(lambda: not comes_back_exactly(hall))
+    away.rename(cable)
+    amp.await_that(lambda: comes_back_exactly(hall))
+    amp.interrupt()
+
+
+def test_a_route_to_an_output_that_the_card_lacks_has_gaps_and_a_card_that_is_missing_is_refused(hall, monkeypatch):
+    plug_in(hall.folder, monkeypatch, speaker="")
+    write_noise(hall.folder / "noise.wav")
+    text = hall.pace.show(SHOW).replace("outputs = 2", "outputs = 4").replace('to = "amp"', 'to = "amp", output = 3')
+    show, machine = as_file(text, hall.folder / "show.toml"), hall.add_machine("amp", 6)
+    refused = machine.run(CORVANE, "device", "amp", "--show", show, "--red", "red", "--blue", "blue", "--card", "other")
+    assert refused.returncode == 2 and 'cannot open "other"' in refused.stderr and "/proc/asound/cards" in refused.stderr
+
+    hall.add_machine("gm", 3).start_node("grandmaster", show)
+    hall.add_machine("box", 5).start_node("device", show)
+    amp = machine.start_node("device", show, "--card", "speaker", "--period", 4096)
+    amp.await_line("the sound card takes only 2 of its 4 outputs")
+    amp.await_line("packets of noise were not played", times=5)
