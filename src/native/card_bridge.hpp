@@ -74,6 +74,7 @@ class CardBridge {
   /// Whether an input's samples before `end` are still to come, from a card that at `now` is not yet too late for them.
   bool is_awaited(std::size_t channel, media::SampleTime end, TrueTime now) const;
 
+  TrueTime next_period() const { return next_period_; }
   double card_rate() const { return card_rate_; }
   std::size_t period() const { return period_; }
   Duration lookahead() const { return lookahead_; }

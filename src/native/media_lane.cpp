@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kLongestSleep = 50ms;
 
+/// Time to wake, and to play what a rest has gathered.
+constexpr Duration kBeforePeriod = 300us;
+
 /// A socket on each leg for each output, should every stream have a port of its own.
 constexpr std::size_t kMostWatched = 2100;
 
@@ -36,6 +39,7 @@ MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
       status_recorder_(parts.show, parts.numbers, witness_, *this),
       pacer_(parts.show.latency) {
   watched_.reserve(kMostWatched);
+  if (sound_card_ != nullptr) pacer_.expect_bursts();
   records_.mark_progress(witness_.now());
 }
 
@@ -93,10 +97,18 @@ void MediaLane::serve() {
   due_ = {};
 }
 
+/// Media is never left waiting as a sound card's period is about to begin.
+LocalTime MediaLane::end_of_rest() const {
+  const LocalTime wanted = pacer_.rest_ends(now());
+  if (sound_card_ == nullptr || wanted == LocalTime::never()) return wanted;
+  const Duration left = sound_card_->next_period() - kBeforePeriod - witness_.now();
+  return left > 0ns ? std::min(wanted, now() + left) : LocalTime::never();
+}
+
 /// True if it left the media alone.
 bool MediaLane::wait() {
   pacer_.set_latency(status_recorder_.latency());
-  const LocalTime rest_ends = pacer_.rest_ends(now());
+  const LocalTime rest_ends = end_of_rest();
   const bool resting = is_standby_ || rest_ends != LocalTime::never();
   watched_.assign(1, wake_.to_watch());
   for (const Leg leg : kLegs) {

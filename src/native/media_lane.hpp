@@ -64,6 +64,7 @@ class MediaLane final : public platform::MediaThread,
 
  private:
   void stop_own_task();
+  LocalTime end_of_rest() const;
   bool wait();
   [[gnu::noinline]] void take_turn(bool has_rested);
   void run_task();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/time.hpp"
 
@@ -14,14 +15,24 @@ class Pacer {
 
   void set_latency(Duration latency) { tick_ = std::min<Duration>(latency / 16, 2ms); }
 
+  /// Sound cards send a period's packets at once. After a rest that gathered some, the next then begins with the first
+  /// packet, so that a burst costs two wake-ups.
+  void expect_bursts() { expects_bursts_ = true; }
+
   /// After a wait that watched for media. `drained` is whether there may be none left to read.
   void note(LocalTime now, std::size_t packets, bool drained) {
+    if (expects_bursts_ && std::exchange(resting_, false)) {
+      has_gathered_ = packets >= kBusy / 4;
+      tick_ends_ = now;
+      return;
+    }
+    if (expects_bursts_ && packets == 0) return;
     if (now >= tick_ends_) {
       tick_ends_ = now + tick_;
       packets_ = 0;
     }
     packets_ += packets;
-    resting_ = drained && packets_ >= kBusy;
+    resting_ = drained && (packets_ >= kBusy || has_gathered_);
   }
 
   /// Until when media is to be left where it is. Never, if it is to be watched for now.
@@ -33,6 +44,8 @@ class Pacer {
   Duration tick_{};
   LocalTime tick_ends_;
   std::size_t packets_ = 0;
+  bool expects_bursts_ = false;
+  bool has_gathered_ = false;
   bool resting_ = false;
 };
 

@@ -55,6 +55,7 @@ class SoundCard {
   /// False when the card has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
 
+  TrueTime next_period() const { return bridge_.next_period(); }
   bool may_be_out_of_step() const { return bridge_.may_be_out_of_step(); }
 
   media::SampleTime set_muted(bool muted, media::SampleTime from) {

@@ -25,5 +25,19 @@ TEST(APacer, RestsABusyDeviceForASixteenthOfTheLatencyButNotWhilePacketsWait) {
   EXPECT_EQ(pacer.rest_ends(kNow + 250us), LocalTime::never());
 }
 
+TEST(APacerWhoseRestGatheredABurst, RestsFromTheNextPacketUntilTheBurstsEnd) {
+  Pacer pacer(16ms);
+  const LocalTime start{1'000'000'000};
+  pacer.expect_bursts();
+  pacer.note(start, 16, true);
+  pacer.note(start + 1ms, 6, true);
+  EXPECT_EQ(pacer.rest_ends(start + 1ms), LocalTime::never());
+  pacer.note(start + 2ms, 1, true);
+  EXPECT_EQ(pacer.rest_ends(start + 2ms), start + 3ms);
+  pacer.note(start + 3ms, 1, true);
+  pacer.note(start + 4ms, 1, true);
+  EXPECT_EQ(pacer.rest_ends(start + 4ms), LocalTime::never()) << "that rest gathered too few";
+}
+
 }  // namespace
 }  // namespace corvane::native
