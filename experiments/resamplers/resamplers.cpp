@@ -1,4 +1,5 @@
 // Debian's permissive resamplers at a ratio near one that changes in every period: cost, delay and error.
+// It needs libsamplerate0-dev, libsoxr-dev and libspeexdsp-dev. See journal/short-way-to-the-card.md.
 //   g++ -O2 resamplers.cpp -lsamplerate -lsoxr -lspeexdsp
 #include <samplerate.h>
 #include <soxr.h>
