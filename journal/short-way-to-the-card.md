@@ -50,7 +50,9 @@ resampling costs no sample and what admission was told stays true. Giving that u
 | the same: the sender's core, and the player's | 51%, 34% | 34%, 24% |
 | Resting from a burst's first packet: the player, which also gained a second lane meanwhile | 24% | 17% |
 
-JackTrip beside these played with 19 to 22%, and zita-njbridge with 13 to 15%.
+JackTrip beside these played with 19 to 22%, and zita-njbridge with 13 to 15%. At 2.67 ms we broke 8 tenths of a second in 100, with 4 xruns,
+and JackTrip broke 1 at 1.33 ms. From microphone to in-ears, 0.1.0 took 13.3 ms. We now take 4.83 ms at period 16, but that machine's
+server had 64 xruns in 5 s, and 21 tenths in 50 were broken.
 
 - **Wrong guess:** that outputs waited a period and 2 ms too. They only said so. A packet has always been written to the card's ring
   when it arrived, so that end gained only the shorter filter, and a true figure for admission.
