@@ -87,6 +87,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [rig-stalls](rig-stalls.md) | A stall costs time and not frames. Which stalls are the host's, and which ours. |
 | [rig-tail](rig-tail.md) | A host slows single cores, so an usher moves the nodes that are kept waiting. |
 | [earlier-benchmarks](earlier-benchmarks.md) | The baseline's runs, and others that later work overtook. |
+| [runs-before-0.1](runs-before-0.1.md) | Each run of the benchmarks, the swarm and the fuzzers before the first release. |
 | [lockstep](lockstep.md) | Rig time waits for the slowest process, so that tests give one answer on any machine. |
 | [test-pairs](test-pairs.md) | What cannot be in lockstep runs once for content, and once at its real limits on a fake clock. |
 | [stopped-machine](stopped-machine.md) | Real-time tests keep their latency, and ask an outside witness whether the machine was running. |

@@ -19,7 +19,7 @@ Seeds are for `--edits --keys`.
 | 103130943 | No device was confirmed, and no edit was possible, until the next apply | One node had a version's settings, the store was lost, and nobody had a copy yet | Copies go before settings |
 | 103130398 | A table outlived the apply that made it | The table had arrived, and the settings had not | Settings go before tables |
 | 103120469, 103121088 | An old store took from 1.2 s to over 7 s to catch up | It kept to the first node that offered a copy, though that node did not answer | Another is asked after 100 ms |
-| 103110790, 103120270 | An edit was `refused` after it had sounded | An old store brought back its queue, and the edit no longer fitted | An edit found in the store is `superseded` ([recovery_test.cpp](../tests/routing/recovery_test.cpp)) |
+| 103110790, 103120270 | An edit was `refused` after it had sounded | An old store brought back its queue, and the edit no longer fitted | An edit found in the store is `superseded` (recovery_test.cpp) |
 | 212300889 | An apply was acknowledged 290 ms before its route sounded | A wider route that covered it was waiting for its sample | The apply always sends its step, and takes on what is under way on those outputs |
 | found by a new test | An apply did not wait for a receiver with a queued edit of a stream that it altered | The edit did not fit at that moment, so the expected table lacked it | It waits for any table or queue that names the stream |
 | 103111125, 103111866, 103112283 | A grandmaster or a device restarted as a new node, and lost its vote or its routes | A file from before its rename was applied again | That renames it back. For a stream it does not, since an old name may mean any sound |
@@ -53,7 +53,7 @@ Two more were first answered in the checker. An independent reader threw both ba
 Of these, the causes of 301375, 222020088, 232540000, 232080024 and 333760024 have only their seeds.
 
 For the first row, answering `unavailable` until the nodes had reported was built too. It failed ten tests of
-[recovery](../tests/routing/), which rightly expect a restarted controller to take an edit at once, and a store that can find no copy would have taken none at all.
+recovery, which rightly expect a restarted controller to take an edit at once, and a store that can find no copy would have taken none at all.
 
 ## The checker's
 

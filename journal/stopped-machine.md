@@ -49,16 +49,16 @@ no software plays a packet on time on a machine that is not running. The test wa
 ## What was chosen
 
 Latency, scenarios, seeds and `corvane check` are as they were: such a run still says that `play` is broken, and
-benchmarks count it so. Only the tests' reading of it has changed ([host.py](../tests/blackbox/host.py)). A missed packet is laid
+benchmarks count it so. Only the tests' reading of it has changed (host.py). A missed packet is laid
 at the machine's door when **over half of the cores were each withheld for over 50 of the 100 ms before its deadline**.
 Two more cases were added later: [a long crawl](#it-does-not-stop-it-crawls), and [a test's own stop that the machine lengthened](#the-other-tests).
 
-- The [witness](../tests/witness/witness.cpp) is a program of its own. It outranks every node, and knows when the kernel
+- The witness is a program of its own. It outranks every node, and knows when the kernel
   ran an ordinary task instead. So our own load cannot pass for a stall, and one stalled core excuses nothing. Where that priority is refused, it leaves out the time that it was queued.
 - Every missed deadline of the run must be explained, and every violation must be a plain gap. One wrong, repeated or
   unreported packet fails the test, as does any other promise.
 - What was excused is printed at the end of the tests.
-- [test_host.py](../tests/blackbox/test_host.py) stops a plant with and without the witness, and demands a failure for the
+- test_host.py stops a plant with and without the witness, and demands a failure for the
   second. It also demands that five stops of 45 ms and two of 75 cost nothing, which the old tests tried only by luck.
 
 ## What a second reader found
