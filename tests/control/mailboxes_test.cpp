@@ -186,6 +186,61 @@ TEST_F(Mailboxes, ASwapsOldRouteStaysAwayWheneverTheLeaderDiesAndTheRackThenRest
   }
 }
 
+TEST_F(Mailboxes, TheRetryOfADeletionReachesTheOnlyRackThatStillHasTheScene) {
+  ASSERT_EQ(ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}}).outcome, Outcome::acknowledged);
+  model.node(1).power_off();
+  const Request deletion = request(DeleteScene{"act"});
+  ASSERT_EQ(ask(deletion).outcome, Outcome::pending);
+  restart_with({});
+  ASSERT_EQ(ask(deletion).outcome, Outcome::pending);
+  model.node(1).power_on();
+  EXPECT_EQ(ask(deletion, 3s).outcome, Outcome::acknowledged);
+  EXPECT_TRUE(desk().scenes().empty());
+}
+
+TEST_F(Mailboxes, AShowFoundedBesideABlankRackGivesWayThoughRequestsWaitForTheOthers) {
+  ASSERT_EQ(ask(add(1, 4, 1)).outcome, Outcome::acknowledged);
+  const Feeds before = playing(1);
+  model.node(1).cut = model.node(2).cut = {true, true};
+  model.controller().power_off();
+  reboot_with(model.node(0), {});
+  model.file = model.edited_file([](Plant& plant) { plant.devices[1].feeds.clear(); });
+  restart_with({}, 4s);
+  const Request patch = request(add(2, 4, 1));
+  ASSERT_EQ(ask(patch).outcome, Outcome::pending);
+  model.node(1).cut = model.node(2).cut = {};
+  model.run_for(3s);
+  EXPECT_EQ(ask(patch, 2s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(1), before);
+}
+
+TEST_F(Mailboxes, NoListingLacksARouteOfARackThatHasJustAttachedToAnEmptyStore) {
+  ASSERT_EQ(ask(add(0, 4, 1)).outcome, Outcome::acknowledged);
+  model.node(0).cut = {true, true};
+  restart_with({});
+  const Blob renamed = model.edited_file([](Plant& plant) { plant.devices[1].name = "stage"; });
+  ask(ApplyShow{renamed}, 2s);
+  model.node(0).cut = {};
+  model.on_tick = [&] {
+    const ListedDevice listed = desk().devices().at(0);
+    ASSERT_TRUE(!listed.reconciled || listed.routes.size() == 2);
+  };
+  model.run_for(2s);
+  EXPECT_EQ(standing(0, 1), Standing::acknowledged);
+}
+
+TEST_F(Mailboxes, ARackThatIsStartingIsNotExportedAsHavingNoRoutes) {
+  model.node(0).power_off();
+  ASSERT_EQ(ask(add(0, 4, 1)).outcome, Outcome::pending);
+  model.node(0).power_on();
+  model.on_tick = [&] {
+    const ListedDevice listed = desk().devices().at(0);
+    ASSERT_TRUE(!listed.live || !listed.live->empty());
+  };
+  model.run_for(2s);
+  EXPECT_EQ(standing(0, 1), Standing::acknowledged);
+}
+
 TEST_F(Mailboxes, AStoreOpensWhicheverOfItsKeysIsDamaged) {
   ask(add(0, 4, 1));
   ask(SaveScene{"act"});

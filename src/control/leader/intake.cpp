@@ -265,6 +265,13 @@ Checked<Parts> Intake::split(const Request& request, LocalTime now) const {
   return parts;
 }
 
+/// The scene may by now be known only to receivers that have not been heard.
+Parts Intake::split_retry(const Request& request, LocalTime now) const {
+  if (const auto* it = std::get_if<RecallScene>(&request.action)) return holders_of(it->name, recall_of(it->name));
+  if (const auto* it = std::get_if<DeleteScene>(&request.action)) return holders_of(it->name, erasure_of(it->name));
+  return split(request, now).value_or(Parts{});
+}
+
 Checked<> Intake::set_time(const Request& request, bool is_retry, Parts& parts, LocalTime now) const {
   const auto* patch = std::get_if<Patch>(&request.action);
   if (!patch && !std::holds_alternative<RecallScene>(request.action)) {

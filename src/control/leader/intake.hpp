@@ -30,6 +30,8 @@ class Intake {
   void index_names();
 
   Checked<Parts> split(const Request& request, LocalTime now) const;
+  /// The same for a request that has begun, and can no longer be refused as a whole.
+  Parts split_retry(const Request& request, LocalTime now) const;
 
   /// Gives the parts their sample, if they are to switch together. The time of a retry may have passed.
   Checked<> set_time(const Request& request, bool is_retry, Parts& parts, LocalTime now) const;

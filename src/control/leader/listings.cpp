@@ -48,6 +48,12 @@ class RouteLister {
 
   bool has_changes_under_way() const { return !under_way_.empty(); }
 
+  /// After power-up its outputs are silent for a moment, which no change of its patch explains.
+  bool is_starting() const {
+    const auto is_settled = [&](const Feed& feed) { return !change_of(feed); };
+    return mirror_.link().status()->playing.empty() && std::ranges::any_of(taken_, is_settled);
+  }
+
   ListedRoute list(const Feed& feed, const Source& source) const {
     auto [standing, reason] = judge(feed, source);
     if (source.stream.dialect && source.stream.dialect->is_presumed()) {
@@ -59,19 +65,23 @@ class RouteLister {
   }
 
  private:
+  const proto::Receipt* change_of(const Feed& feed) const {
+    const auto overlaps = [&](const proto::OutputRange& it) {
+      return std::cmp_less(it.first(), feed.outputs.end()) && feed.outputs.first < it.first() + it.count();
+    };
+    const auto found =
+        std::ranges::find_if(under_way_, [&](const auto* it) { return std::ranges::any_of(it->outputs(), overlaps); });
+    return found == under_way_.end() ? nullptr : *found;
+  }
+
   std::pair<Standing, std::string> judge(const Feed& feed, const Source& source) const {
     if (!mirror_.is_live() || !mirror_.link().reachable(now_))
       return {Standing::unconfirmed, receivers_.mailbox_waits_for(mirror_, now_)};
     const Status& status = *mirror_.link().status();
     if (!mirror_.mailbox().empty() && within(taken_, feed.outputs) != Feeds{feed})
       return {Standing::pending, receivers_.mailbox_waits_for(mirror_, now_)};
-    for (const proto::Receipt* receipt : under_way_) {
-      const auto overlaps = [&](const proto::OutputRange& it) {
-        return std::cmp_less(it.first(), feed.outputs.end()) && feed.outputs.first < it.first() + it.count();
-      };
-      if (std::ranges::any_of(receipt->outputs(), overlaps))
-        return {Standing::pending, waits_for(mirror_.table(), *receipt, status, other(mirror_.link().last_leg()))};
-    }
+    if (const proto::Receipt* receipt = change_of(feed))
+      return {Standing::pending, waits_for(mirror_.table(), *receipt, status, other(mirror_.link().last_leg()))};
     const auto playing = std::ranges::find(status.playing, feed, &Playing::feed);
     if (playing == status.playing.end())
       return {Standing::pending, status.time ? "it is switching" : "it has no show time yet"};
@@ -109,7 +119,7 @@ void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& l
     return plant.knows(it.feed.stream) && check_fit(it.feed, mirror.device(), plant);
   };
   if (listed.has_pending_routes && status.confirmed && status.time && mirror.link().reachable(now) &&
-      std::ranges::all_of(status.playing, fits))
+      !lister.is_starting() && std::ranges::all_of(status.playing, fits))
     listed.live.emplace();
   if (listed.has_queue) listed.plays_instead.emplace();
   for (const Playing& each : status.playing) {

@@ -136,6 +136,13 @@ Mailbox::Entry* Mirror::edit_unsent(RequestKey request, std::uint64_t digest) {
   return &mailbox_.at(*number);
 }
 
+void Mirror::edit_versions(const std::function<void(proto::Op&)>& change) {
+  for (const auto& [number, entry] : mailbox_.entries()) {
+    if (entry.op.has_show()) change(mailbox_.at(number).op);
+  }
+  outlook_.reset();
+}
+
 const Mailbox::Entry* Mirror::next_to_clear() const {
   const auto next = mailbox_.entries().lower_bound(cleared_end_);
   if (next == mailbox_.entries().end() || !is_live() || cleared_bytes_ >= kWindowBytes) return nullptr;

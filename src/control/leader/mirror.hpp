@@ -75,6 +75,8 @@ class Mirror {
 
   /// Null if the request has no entry, or if that may have been sent.
   Mailbox::Entry* edit_unsent(RequestKey request, std::uint64_t digest);
+  /// Calls `change` with each queued version of the show.
+  void edit_versions(const std::function<void(proto::Op&)>& change);
   /// The first entry that has not been cleared for sending, if the store has it and the next message has room.
   const Mailbox::Entry* next_to_clear() const;
   /// Clears that entry, after `complete` has had its last word on it.

@@ -27,6 +27,14 @@ void end(proto::Op& op, const proto::Op::End& end) {
   op.clear_sources();
 }
 
+/// A table may have streams that the store did not know of when it queued a version.
+void name_sources(proto::Op& version, const Table& table, const Plant& plant) {
+  for (const auto& [key, source] : table.sources()) {
+    const Plant::Stream* stream = is_foreign_key(key) ? nullptr : plant.find(key);
+    if (stream) name_source(version, stream->source);
+  }
+}
+
 }  // namespace
 
 Receivers::Receivers(const Plant& plant, KeyServer& sender, std::vector<Event>& events, Listener& listener, Life life)
@@ -251,12 +259,7 @@ void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
       if (const auto time = entry.undated ? time_.show_time(*entry.undated) : std::nullopt)
         entry.op.set_accepted(media::sample_at(std::max(*time, ShowTime{})).n);
       if (!*room) end(entry.op, refusal_of(Refusal::overload, room->error().message));
-      if (!entry.op.has_show()) return;
-      // The table may have streams that the store did not know of when it queued the version.
-      for (const auto& [key, source] : mirror.table().sources()) {
-        const Plant::Stream* stream = is_foreign_key(key) ? nullptr : plant_.find(key);
-        if (stream) name_source(entry.op, stream->source);
-      }
+      if (entry.op.has_show()) name_sources(entry.op, mirror.table(), plant_);
     };
     mirror.clear_next(complete, now);
     if (!was_admitted) claim(mirror);
@@ -343,6 +346,7 @@ void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, 
   const auto& rows = report.delta().rows();
   if (std::ranges::any_of(rows, &proto::Row::has_source)) learn_sources(mirror);
   if (reported == Mirror::Reported::first) {
+    mirror.edit_versions([&](proto::Op& version) { name_sources(version, mirror.table(), plant_); });
     queue_version(mirror, now);
     listener_.on_live(mirror);
     if (!report.set_aside().empty()) {

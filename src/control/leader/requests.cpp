@@ -170,7 +170,7 @@ std::string Requests::obstacle_to(const Parts& parts) const {
 Reply Requests::resume(const Try& asked, const Traces& traces) {
   std::vector<Uid> listed = traces.listed;
   std::erase_if(listed, [&](Uid uid) { return !receivers_.mirrors().contains(uid); });
-  Parts known = intake_.split(asked.request, asked.now).value_or(Parts{});
+  Parts known = intake_.split_retry(asked.request, asked.now);
   if (traces.is_converted) {
     if (const Mirror* unheard = receivers_.unheard())
       return unavailable(

@@ -46,7 +46,7 @@ bool Term::has_requests() const {
   const auto is_request = [](const auto& each) { return each.second.op.request() != 0; };
   return std::ranges::any_of(mirrors(), [&](const auto& each) {
     return each.second.table().has_rows(Table::Kind::kReceipt) ||
-           std::ranges::any_of(each.second.mailbox().entries(), is_request);
+           (each.second.has_served() && std::ranges::any_of(each.second.mailbox().entries(), is_request));
   });
 }
 

@@ -22,7 +22,7 @@ class ShowHost {
   virtual const Mirrors& mirrors() const = 0;
   virtual std::optional<ShowTime> show_time(LocalTime now) const = 0;
 
-  /// Whether any mirror has a receipt, or any mailbox a request.
+  /// Whether any mirror has a receipt, or a request waits for a receiver that has reported to this store.
   virtual bool has_requests() const = 0;
 
   /// The running version has changed, or has been founded. If it `is_from_nodes`, the store lacked it.
