@@ -694,6 +694,7 @@ components:
               reachable: &legs { type: [object, "null"], properties: { red: *flag, blue: *flag } }
               heard_ms_ago: { type: [integer, "null"], description: The age of all that the device says here }
               carrier: *legs
+              lane_takeovers: { type: [integer, "null"], description: "Times since its start that its second media lane has stepped in" }
               clock: { $ref: "#/components/schemas/Clock" }
               routes: *routes
     Diff:

@@ -147,6 +147,7 @@ Json view_of(const show::Show& show, const control::ListedDevice& device) {
           {"reachable", view_of(device.reachable)},
           {"heard_ms_ago", health ? Json(device.health_age / 1ms) : Json()},
           {"carrier", health ? view_of(health->carrier) : Json()},
+          {"lane_takeovers", health ? Json(health->lane_takeovers) : Json()},
           {"clock", health ? assembly::clock_json(show, device.node, health->clock) : Json()},
           {"routes", std::move(routes)}};
 }

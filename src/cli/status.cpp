@@ -207,6 +207,11 @@ Result<> print_named_nodes(Arguments& arguments) {
   return check_names(all["nodes"], arguments).map([&] {
     print_clocks(all["nodes"], arguments);
     print_route_rows("STANDING", rows_of(routes, "receiver", arguments, is_clean, reported_route_row));
+    for (const Json& device : all["devices"]) {
+      const Json count = device.value("lane_takeovers", Json());
+      if (count > 0 && show::matches_any(arguments.nodes, text(device["name"])))
+        fmt::print("{}: takeovers by the second lane: {}\n", text(device["name"]), count.dump());
+    }
   });
 }
 

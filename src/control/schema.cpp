@@ -25,7 +25,7 @@ CORVANE_FIELDS(media::Gap, output, stream, first, packets, cause);
 CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
 CORVANE_FIELDS(media::Reading, output, peaks, picture);
 CORVANE_FIELDS(SoundSystem, input, output);
-CORVANE_FIELDS(Health, clock, carrier, routes, sound_system);
+CORVANE_FIELDS(Health, clock, carrier, routes, sound_system, lane_takeovers);
 CORVANE_FIELDS(CarrierChanged, leg, up);
 CORVANE_FIELDS(IncidentsLost, count);
 CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);

@@ -53,6 +53,7 @@ struct Health {
   PerLeg<bool> carrier;
   std::vector<media::RouteStats> routes;
   SoundSystem sound_system{};
+  std::uint64_t lane_takeovers = 0;  ///< times since power-up that its second media lane has stepped in
 };
 
 struct PoweredUp {};

@@ -113,5 +113,6 @@ def test_no_sample_is_lost_while_each_lane_of_each_device_stalls_in_turn(hall):
             assert ctypes.CDLL(None).tgkill(device.process.pid, thread, signal.SIGRTMAX) == 0
             hall.pace.sleep(0.5)
     plant.box.await_line("takeovers by the second lane")  # the fake clock does not stamp rings, so to the amp no packet is overdue
+    plant.controller.await_that(lambda: "box: takeovers by the second lane: " in plant.ask("status", "box").stdout)
     assert_unbroken(plant.heard()[:, :2], music, seconds=1.8)
     assert "gap:" not in plant.amp.log.read_text()

@@ -24,6 +24,7 @@ class IncidentLog {
   void note_stats(const media::RouteStats& stats);
   void note_sound_system(SoundSystem delays) { health_.sound_system = delays; }
   void note_lost(std::uint64_t incidents) { lost_ += incidents; }
+  void note_lane_takeovers(std::uint64_t total) { health_.lane_takeovers = total; }
   void note_differing_copy() { ++differing_copies_; }
 
   bool has_incidents() const { return !incidents_.empty(); }
