@@ -720,7 +720,7 @@ components:
       properties:
         name: *text
         version: { type: integer, description: Grows with each apply }
-        confirmed: { type: boolean, description: "False until the leader has heard most nodes, which may have a later version" }
+        confirmed: { type: boolean, description: "False until the leader has heard most keepers, which may have a later version" }
         time_zone_minutes: { type: integer, description: How far the time of day is ahead of UTC }
         time_of_day_offset_s: { type: integer, description: How far it is ahead of show time }
         latency_ms: *number
