@@ -48,4 +48,31 @@ A first implementation kept both designs side by side, and reached 20,000 lines.
 
 - A moved scene first pushed every later one back by the same amount. After two seconds without a leader, a new recall switched two seconds late.
 - Boxes report once a second, so a new leader took that long to learn the show. It now asks them.
-- The size. The aim was 10,000 lines and the limit 13,000. See below.
+- The size. The aim was 10,000 lines and the limit 13,000. **That was missed**: `src/control` has 17,000, and the old plane had 16,620.
+  The leader has 5,070, the show 4,380, the table 4,320, and what they share 3,230. `src/migration` adds 680. No file has over 600.
+  The modelled core is small. The rest is what the tests of behaviour require: reasons for waiting, admission, forks and listings.
+  Only the new messages and records are used as generated. Older values, such as a status, still have a struct and a mapping.
+
+## What the first independent check found
+
+Each now has a test in `tests/control/mailboxes_test.cpp`.
+
+- After a lost store, the retry of a deletion was acknowledged and left the scene on a rack that had been off. No heard rack knew the name.
+- A show founded beside one blank box never gave way, since requests that were only queued counted as patches.
+- For a moment after it attached to an empty store, a rack was listed without its patched routes.
+- A rack that was starting with changes queued was exported with no routes.
+
+## What an edit costs
+
+One run each of `bench/edits`, on a busy machine, so only the large differences mean anything:
+
+| | 0.1.0 | Now |
+|---|---|---|
+| One edit, with no scenes | 19 ms | 14 ms |
+| One edit, with 256 | 88 ms | 13 ms |
+| Edits a second, with no scenes | 429 | 651 |
+| Edits a second, with 256 | 58 | 530 |
+| Saving those scenes | 27 s | 3.6 s |
+
+The reproducer of [S12](bug-S12-one-box-wraps-the-epoch.md) speaks the old protocol. Each receiver now has its own epoch, and
+`Mirror.NoEpochThatABoxClaimsMakesTheNextOneWrap` replaces it.

@@ -1,5 +1,6 @@
 // Tickets, backlogs, and what a leader forgets when its store proves old.
 #include "control/desk_fixture.hpp"
+#include "control/leader/mirror.hpp"
 
 namespace corvane::control::test {
 namespace {
@@ -239,6 +240,34 @@ TEST_F(Mailboxes, ARackThatIsStartingIsNotExportedAsHavingNoRoutes) {
   };
   model.run_for(2s);
   EXPECT_EQ(standing(0, 1), Standing::acknowledged);
+}
+
+TEST_F(Mailboxes, AnApplyNeedsConsentForTheRouteUnderAPendingSwapAtAnUnheardRack) {
+  ASSERT_EQ(ask(add(0, 4, 1)).outcome, Outcome::acknowledged);
+  model.silent_streams = {2};
+  ASSERT_EQ(ask(swap(0, 4, 2)).outcome, Outcome::pending);
+  model.node(0).cut = {true, true};
+  restart_with(model.store().contents);
+  const Blob without = model.edited_file([](Plant& plant) {
+    plant.streams[1].removed = true;
+    for (Plant::Device& device : plant.devices) std::erase(device.feeds, stereo(0, 1));
+  });
+  const Reply reply = ask(ApplyShow{.file = without, .may_remove = {rack(1), rack(2)}}, 2s);
+  EXPECT_EQ(reply.outcome, Outcome::refused);
+  EXPECT_THAT(reply.reason, HasSubstr(rack(0)));
+}
+
+TEST(Mirror, NoEpochThatABoxClaimsMakesTheNextOneWrap) {
+  constexpr std::uint64_t kLast = ~std::uint64_t{};
+  for (const std::uint64_t claimed : {kLast - 1, kLast}) {
+    Mirror mirror(small_plant(1).devices[0], 1, Random(1));
+    proto::Hello hello;
+    hello.mutable_head()->mutable_stamp()->set_epoch(claimed);
+    for (int attachment = 0; attachment < 3; ++attachment) {
+      mirror.hear(hello, {});
+      EXPECT_EQ(std::get<proto::Grant>(mirror.next_message(0, {})).stamp().epoch(), kLast);
+    }
+  }
 }
 
 TEST_F(Mailboxes, AStoreOpensWhicheverOfItsKeysIsDamaged) {
