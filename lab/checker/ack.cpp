@@ -26,7 +26,7 @@ std::vector<const Request*> applies_during(const CheckContext& context, const Re
 }
 
 bool is_in_both_shows(const CheckContext& context, const Request& apply, NodeId node) {
-  return context.versions.at(show_before(context, apply)).nodes.contains(node) &&
+  return context.versions.at(show_before(context, apply.version)).nodes.contains(node) &&
          context.versions.at(apply.head.scene).nodes.contains(node);
 }
 
@@ -99,7 +99,7 @@ class Claim {
     for (const Request* apply : applies_during(context_, request_)) {
       versions.push_back(&context_.versions.at(apply->head.scene));
       // A recall asks for a scene, from which the apply has taken the route.
-      const ShowChange change(context_.versions, show_before(context_, *apply), apply->head.scene, rack_.node);
+      const ShowChange change(context_.versions, show_before(context_, apply->version), apply->head.scene, rack_.node);
       const bool is_removed = change.part_that_fits(feed).end == feed.first;
       if (is_removed && (request_.is_apply() || request_.head.deed == evidence::Deed::recall)) return {};
     }

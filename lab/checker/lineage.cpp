@@ -79,6 +79,12 @@ Spans Lineage::times_with(VersionId version) const {
   return times;
 }
 
+bool Lineage::was_behind(TrueTime at) const {
+  const auto next = latest_.upper_bound(at);
+  const Version* version = next == latest_.end() ? nullptr : find(next->second);
+  return version && version->led < at && !version->ancestors.empty() && !contains(times_with(version->id), at.ns);
+}
+
 VersionId Lineage::first_of(VersionId version, TrueTime at) const {
   VersionId first = 0;
   for (const auto& [from, led] : latest_) {

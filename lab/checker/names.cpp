@@ -98,7 +98,10 @@ void reread_names(CheckContext& context) {
       const std::optional<Edited> meaning = meaning_of(context, request, edit, named);
       if (meaning) meant[meaning->receiver].push_back(*meaning);
       is_misread |= !meaning || meaning->receiver != edit.receiver || meaning->stream != edit.stream;
-      if (meaning || !request.is_acknowledged()) continue;
+      // An old store may repeat the outcome that another try has had.
+      if (meaning || !request.is_acknowledged() ||
+          context.requests.last_words().at(request.head.request).front().first < request.closed)
+        continue;
       context.report[Promise::ack].add(
           {request.closed, context.name(edit.receiver),
            fmt::format("request {} was acknowledged under a name that the show no longer had", request.reply.order)});

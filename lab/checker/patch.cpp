@@ -248,7 +248,8 @@ Spans PatchJudge::without_table() const {
   if (controllers_of(context_.show).empty()) return without_time;
   const TrueTime powered = start_of(context_.history.node(rack_.node).lives[life_]);
   const Span unanswered = between(powered, first_clear(rack_.expected.unconfirmable(), powered, kStartUp));
-  return without_time + (prolonged(without_time, kTableWait) & unanswered);
+  return without_time +
+         (prolonged(without_time, kTableWait) & (prolonged(rack_.behind_cues, kSwitchOver) + unanswered));
 }
 
 // ---- Complaints

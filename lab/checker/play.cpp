@@ -39,14 +39,12 @@ void PlayJudge::hear_patch(const ReportedStatus& testimony) {
     Spans& times = racks_.at(testimony.node).arriving[{flow->port, flow->stream}];
     const Span life = context_.history.node(testimony.node).lives[testimony.life];
     const TrueTime at = testimony.at - std::clamp(flow->ago, 0ns, testimony.at - TrueTime{});
-    // A sender that leaves its file for the show may begin under another SSRC before the first is seen to have ceased.
-    std::deque<TrueTime>& begun = open_flows_[{testimony.node, testimony.life, flow->port, flow->stream}];
-    if (flow->on) {
-      times += between(begun.emplace_back(at), end_of(life));
-    } else {
-      if (!begun.empty()) begun.pop_front();
-      times -= between(at + 1ns, begun.empty() ? end_of(life) : begun.front());
-    }
+    // One stream may be several flows: under the SSRCs of a file and of the show, or with a bit of that flipped.
+    auto& [open, last] = flows_[{testimony.node, testimony.life, flow->port, flow->stream}];
+    open = std::max(open + (flow->on ? 1 : -1), 0);
+    last = std::max(last, at);
+    if (flow->on) times += between(at, end_of(life));
+    if (open == 0) times -= between(last + 1ns, end_of(life));
   } else if (const auto* table = testimony.as<control::TableStatus>()) {
     with_patch([&](PatchJudge& it) { it.hear(testimony.at, *table); });
     const Span life = context_.history.node(testimony.node).lives[testimony.life];

@@ -1,7 +1,6 @@
 // Judges `play`, `gaps`, `ack` and `keep`: each life of each receiver for its patch, with a ledger for each route.
 #pragma once
 
-#include <deque>
 #include <list>
 #include <map>
 #include <set>
@@ -49,7 +48,7 @@ class PlayJudge {
   LatencyJudge latency_{context_};
   OutputAccount::Books books_;
   std::map<NodeId, Rack> racks_;
-  std::map<std::tuple<NodeId, std::size_t, PortId, StreamId>, std::deque<TrueTime>> open_flows_;
+  std::map<std::tuple<NodeId, std::size_t, PortId, StreamId>, std::pair<int, TrueTime>> flows_;
   std::map<std::pair<NodeId, std::size_t>, PatchJudge> patches_;  ///< by life
   std::map<Key, OutputAccount> ledgers_;
   std::list<std::pair<Key, OutputAccount>> superseded_;  ///< by a later ledger, when their routes were renumbered

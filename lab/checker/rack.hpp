@@ -25,6 +25,7 @@ struct Rack {
   ExpectedRoutes expected;
   std::deque<Spell> spells;     ///< in the order started
   Spans without_time{};         ///< as in the context, which forgets it before acknowledgements are judged
+  Spans behind_cues{};          ///< when a version of the show waited in its mailbox for earlier cues
   Spans serves_another_show{};  ///< when that show's controller may have patched it
   std::map<std::pair<PortId, StreamId>, Spans>
       arriving{};  ///< when each stream came in. Empty if nothing witnessed that

@@ -273,9 +273,9 @@ std::vector<const ShowVersion*> versions_during(const CheckContext& context, Nod
   return versions;
 }
 
-evidence::NameKey show_before(const CheckContext& context, const Request& apply) {
+evidence::NameKey show_before(const CheckContext& context, evidence::VersionId version) {
   const Lineage& lineage = context.lineage;
-  return lineage.show_of(lineage.latest_at(lineage.find(apply.version)->led - 1ns));
+  return lineage.show_of(lineage.latest_at(lineage.find(version)->led - 1ns));
 }
 
 Spans without_a_version_for(const CheckContext& context, NodeId cables) {

@@ -18,8 +18,8 @@ TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeI
 /// The versions that `node` may be running at any time in `span`.
 std::vector<const ShowVersion*> versions_during(const CheckContext& context, NodeId node, Span span);
 
-/// What the controller ran just before `apply`.
-evidence::NameKey show_before(const CheckContext& context, const Request& apply);
+/// What the controller ran just before `version`.
+evidence::NameKey show_before(const CheckContext& context, evidence::VersionId version);
 
 /// When a controller had good reason not to serve the box: it had yet to found the show or to fetch the box's version,
 /// or the two had forked.

@@ -178,6 +178,8 @@ class Replay {
       tenure->held = table_named(*tenure, said);
     } else if (said.cause != TableCause::other) {
       if (request && said.done) make_earlier_steps(*tenure, *request);
+      if (tenure->held->model.armed().empty() && tenure->stepped_at < now_) tenure->unarmed_at = now_;
+      if (said.cause == TableCause::took_show) racks_.at(cables).behind_cues += between(tenure->unarmed_at, now_);
       tenure->stepped_at = now_;
       const bool is_same = tenure->held == tenure->owed;
       tenure->held = stepped(*tenure, tenure->held, request, said);
@@ -215,10 +217,13 @@ class Replay {
   }
 
   /// The latest try of a request that a controller has accepted by now, unless that is refused at this device.
+  /// A store that finds itself behind forgets its tries.
   const Request* try_taken(NodeId device, evidence::NameKey id) const {
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
-      if (each->second->accepted <= now_ && may_take_effect(*each->second, device)) latest = each->second;
+      const Request& it = *each->second;
+      if (it.accepted <= now_ && may_take_effect(it, device) && !(latest && context_.lineage.was_behind(it.accepted)))
+        latest = &it;
     }
     return latest;
   }
@@ -330,6 +335,8 @@ class Replay {
         agenda_.emplace(now_ + kSwitchOver, [this, &device, &step] { keep_promise(*device.latest, step); });
       return;
     }
+    // Nothing is promised at a receiver that the answer leaves out, on a table that may not be the leader's.
+    if (!request.is_apply() && !request.settled.contains(tenure.device) && device.both_lost > tenure.stepped_at) return;
     make(tenure, step, true);
     const std::uint64_t key = request.is_apply() ? request.version : request.head.request;
     TableCause last = TableCause::other;
@@ -343,7 +350,7 @@ class Replay {
     if (request.head.deed == Deed::apply) judge_removals(tenure, request, *effect);
     // An apply waits only for what it changed itself, and for no route that was still waiting for its stream.
     Spans touched = effect->touched;
-    if (request.is_apply() && (effect->earlier_show != show_before(context_, request) || now_ > step.must))
+    if (request.is_apply() && (effect->earlier_show != show_before(context_, request.version) || now_ > step.must))
       touched.clear();
     if (request.is_apply()) touched -= differences(effect->after, tenure.owed->routes);
     if (request.is_apply()) touched -= tenure.in_doubt(effect->before) - differences(effect->before, effect->after);
@@ -363,7 +370,7 @@ class Replay {
   }
 
   void judge_removals(const Tenure& tenure, const Request& apply, const TableSteps::Effect& effect) const {
-    if (effect.earlier_show != show_before(context_, apply)) return;
+    if (effect.earlier_show != show_before(context_, apply.version)) return;
     const Spans in_doubt = tenure.in_doubt(effect.before);
     const auto was_playing = [&](const Feed& feed) { return !intersects(in_doubt, feed.outputs()); };
     if (std::ranges::none_of(effect.removed, was_playing) &&
@@ -470,7 +477,9 @@ class Replay {
     const TableSteps::Effect* effect = steps.effect_of(key);
     if (!effect) return;
     const bool is_apply = cause == TableCause::took_show;
-    const Spans outputs = is_apply ? differences(effect->before, effect->after) : effect->touched;
+    Spans outputs = is_apply ? differences(effect->before, effect->after) : effect->touched;
+    // One step may have taken in several versions, and the swaps of an earlier one may still be waiting.
+    if (is_apply && effect->earlier_show != show_before(context_, key)) outputs &= effect->after.silent;
     end_replaced(tenure, outputs,
                  [step = steps.number_of(cause, key)](const Spans& had) { return !contains(had, step); });
     // The acknowledgement also says that both networks bring those streams.

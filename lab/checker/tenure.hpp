@@ -25,6 +25,7 @@ struct Tenure {
   TableStatePtr owed;  ///< the same, unless that lacks a step which was promised
   TrueTime owed_since{-kForever};
   TrueTime stepped_at{};  ///< when the box last took a request or fired a cue
+  TrueTime unarmed_at{};  ///< when it last began to take requests with no cue armed
   TrueTime show_since{};
   evidence::VersionId version = 0;  ///< that the box runs
   std::vector<Replaced> replaced{};
