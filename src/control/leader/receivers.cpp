@@ -71,6 +71,7 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
   show_ = show.id();
   show_accepted_ = show.accepted;
   is_founded_ = is_founded;
+  file_ = is_founded ? 0 : key_of(std::string(show.document.begin(), show.document.end()));
   is_crowded_ = plant_.has_crowded_trunk();
   bool has_forgotten = false;
   for (const Plant::Device& device : plant_.devices) {
@@ -78,8 +79,9 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     Mirror& mirror = place->second;
     if (is_new) std::ignore = mirror.load(unclaimed_, now);
     // An earlier life may have queued requests by another file, before it had founded any show.
-    const proto::ShowPart& queued = mirror.outlook().show();
-    const bool is_of_another_file = queued.id() == 0 && !queued.name().empty() && queued.birth() != device.birth;
+    const bool is_of_another_file = !is_founded && std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& it) {
+      return it.second.op.has_show() && it.second.op.file() != file_;
+    });
     if (is_new || is_from_nodes || is_of_another_file) has_forgotten |= mirror.forget_all();
     if (device.removed) leaving_.try_emplace(device.uid, mirror.streams());
     if (!device.removed) leaving_.erase(device.uid);
@@ -194,6 +196,7 @@ void Receivers::queue_version(Mirror& mirror, LocalTime now) {
   for (const auto& [number, entry] : mirror.mailbox().entries()) streams.merge(mirror.streams_of(entry.op));
   proto::Op op;
   set_show(op, show_.digest, show_.version, plant_, mirror.device(), streams);
+  op.set_file(file_);
   if (!has_run(outlook, op)) enqueue(mirror.device().uid, std::move(op), true, now);
 }
 

@@ -133,6 +133,7 @@ class Receivers {
   std::function<bool(Uid)> awaits_apply_;
   std::optional<media::SampleTime> show_accepted_;
   ShowId show_;
+  std::uint64_t file_ = 0;  ///< see proto::Op
   bool is_founded_ = false;
   bool may_lead_ = false;
   bool is_crowded_ = false;
