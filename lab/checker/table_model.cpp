@@ -164,9 +164,13 @@ void TableModel::cut_to_fit(const ShowChange& change) {
   for (std::vector<Change>* changes : {&armed_, &made_}) {
     for (Change& each : *changes) {
       for (Edit& edit : each.edits) {
+        const bool has_its_output = edit.output < most_outputs_;
+        if (has_its_output && edit.count != length(kEveryOutput))
+          edit.count = std::min(edit.count, most_outputs_ - edit.output);
         if (edit.verb == Verb::remove || edit.verb == Verb::delay) continue;
-        edit.is_cut |= change.channels_left(edit.stream) < edit.width;
-        edit.width = std::min(edit.width, change.channels_left(edit.stream));
+        const std::int64_t left = has_its_output ? change.channels_left(edit.stream) : 0;
+        edit.is_cut |= left < edit.width;
+        edit.width = std::min(edit.width, left);
       }
     }
   }

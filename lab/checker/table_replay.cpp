@@ -177,7 +177,7 @@ class Replay {
     if (said.cause == TableCause::loaded || said.cause == TableCause::restored) {
       tenure->held = table_named(*tenure, said);
     } else if (said.cause != TableCause::other) {
-      if (request && said.done) make_earlier_steps(*tenure, *request);
+      if (request && said.done) make_earlier_steps(*tenure, *request, said.cue.has_value());
       if (tenure->held->model.armed().empty() && tenure->stepped_at < now_) tenure->unarmed_at = now_;
       if (said.cause == TableCause::took_show) racks_.at(cables).behind_cues += between(tenure->unarmed_at, now_);
       tenure->stepped_at = now_;
@@ -282,7 +282,7 @@ class Replay {
   // ---- What clients were told
 
   /// Makes the acknowledged requests that come before `request`, if the box has not.
-  void make_earlier_steps(Tenure& tenure, const Request& request) {
+  void make_earlier_steps(Tenure& tenure, const Request& request, bool is_only_armed) {
     // A change for a given time finds its own position, and a withdrawal waits for nothing.
     if (request.head.ahead || request.head.deed == Deed::withdraw) return;
     TableHistory& device = devices_.at(tenure.device);
@@ -290,7 +290,7 @@ class Replay {
       const Request& other = *step->request;
       // A change for the earliest safe sample holds up only the later changes of its own outputs.
       const bool fires = other.head.ahead.has_value();
-      if (step->may > now_ || other.is_apply() || other.head.deed == Deed::withdraw ||
+      if (step->may > now_ || (fires && is_only_armed) || other.is_apply() || other.head.deed == Deed::withdraw ||
           other.head.request == request.head.request ||
           (!fires && !request.head.ahead && other.accepted > request.accepted) ||
           device.steps.has(*tenure.owed, fires ? TableCause::fired : TableCause::took, other.head.request))
@@ -335,8 +335,11 @@ class Replay {
         agenda_.emplace(now_ + kSwitchOver, [this, &device, &step] { keep_promise(*device.latest, step); });
       return;
     }
-    // Nothing is promised at a receiver that the answer leaves out, on a table that may not be the leader's.
-    if (!request.is_apply() && !request.settled.contains(tenure.device) && device.both_lost > tenure.stepped_at) return;
+    // The answer may be about a table of which both copies have since been lost.
+    if (!request.is_apply() && device.both_lost > std::min(tenure.stepped_at, request.accepted) &&
+        (device.both_lost > request.accepted || !request.settled.contains(tenure.device)) &&
+        !device.steps.has(*tenure.owed, TableCause::took, request.head.request))
+      return;
     make(tenure, step, true);
     const std::uint64_t key = request.is_apply() ? request.version : request.head.request;
     TableCause last = TableCause::other;

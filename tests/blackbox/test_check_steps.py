@@ -106,3 +106,9 @@ def test_a_version_of_the_show_that_no_leader_committed(tmp_path):
 
 def test_an_acknowledged_version_that_is_never_taken_in(tmp_path):
     assert_caught(receiver_of_another_night(tmp_path, [APPLY % (4, "wider")], [], wider=WIDER), "dj had not begun")
+
+
+def test_a_change_may_be_armed_before_an_earlier_cue_has_fired(tmp_path):
+    delay = '{ at = "5.7s", do = "delay-route", node = "amp", output = 1, delay_samples = 260, together = true }'
+    later = add(5.75, "dj", ", together = true").replace("output = 1", "output = 2")
+    night(tmp_path, add(4, "click", ', in = "2s"'), delay, later).check().assert_holds("play", "ack")

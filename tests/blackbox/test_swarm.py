@@ -62,6 +62,17 @@ def test_a_night_of_hundreds_of_requests_in_doubt_is_played_and_judged_in_second
     assert subprocess.run(command).returncode == 0
 
 
+@pytest.mark.parametrize("seed", [4413, 4480, 4506])
+def test_what_a_store_queued_by_one_file_does_not_run_once_it_has_founded_another(seed):
+    assert_all_hold(seed, 1, "--edits", "--stores", "--names", "--copies", "--splits", voters=())
+
+
+@pytest.mark.parametrize("options", ["--two-stores --armed --copies", "--two-stores --edits", "--ranges --armed --edits"])
+@pytest.mark.parametrize("first, seeds", [(1001, 20), pytest.param(700_001, 2_000, marks=pytest.mark.soak)])
+def test_nor_does_one_with_two_separate_stores_or_edits_of_exact_ranges(options, first, seeds):
+    assert_all_hold(first, seeds, *options.split(), voters=())
+
+
 def test_requests_end_at_a_removed_box_whose_key_has_been_retired():
     assert_all_hold(1_300_500_075, 1, "--edits", "--keys", voters=())
 
