@@ -28,6 +28,7 @@ Instructions are callgrind's. `engine_turns` is a desk with 1,024 mono routes, 2
 | comparing copies by NH and not xxHash, for 1,152 bytes | 1,322 instructions | 394 |
 | the same, for an ordinary turn of `engine_turns` | 1,357,000 | 860,000 |
 | all of this page, for a stereo packet at a desk in the rig, modelled hardware included | 5,507 | 5,121 |
+| the same in an installed device with 16 streams, for both copies and all its threads | 6,700 | 6,320 |
 
 What control adds to the worst turn of `engine_turns`: an edit 400 instructions, a change of keys 2,000, a recall 19,000, an apply that replaces
 every stream 66,000, a change of latency 85,000, and the meters 135,000. Meters that read every sample would be over the budget of 200,000.
@@ -53,5 +54,6 @@ Reading only every second packet would halve that, and was not done, since it sp
 
 - The rig runs both sides on one thread, so the engine did nothing for the wide receiver's edits there. The new tables did: 58 ms became 0.9.
 - The first ring of misses was one word shorter than the merge's. After a freeze it forgot overruns before they were settled.
+- `bench/receivers` had stopped running because its two files had no `name`, and so were two shows with different SSRCs.
 - A device that was told to stop ended its engine first, and its recording then ended in silence.
 - `bench/control` cannot resolve 0.1 ms on a busy host, where an untouched turn's longest time varies by 1 ms. The count can.

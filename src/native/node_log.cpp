@@ -103,6 +103,7 @@ std::size_t NodeLog::drain(bool is_last) {
 
 void NodeLog::write(const evidence::Record& record) {
   for (const auto& sink : sinks_) sink->write(record);
+  told_until_ = record.at;
   tell(record);
 }
 
@@ -158,7 +159,7 @@ void NodeLog::tell_port(const evidence::PortCounters& counters) {
 void NodeLog::tell_gaps() {
   if (fired_.routes > 0) {
     spdlog::debug("converters: {} routes, {} samples fired, {} wrong, {} skipped, by {}", fired_.routes, fired_.samples,
-                  fired_.wrong, fired_.skipped, machine_now().ns);
+                  fired_.wrong, fired_.skipped, told_until_.ns);
   }
   for (const auto& [gap, packets] : std::exchange(gap_packets_, {})) {
     spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(gap.first),

@@ -62,6 +62,7 @@ class NodeLog final : private evidence::Sink {
   /// Since they were last told, by stream and by whether a wrong one came in its place.
   std::map<std::pair<StreamId, bool>, std::uint64_t> gap_packets_;
   FiredTally fired_;
+  TrueTime told_until_;
   std::mutex names_mutex_;
   std::map<StreamId, std::string> names_;
   std::jthread thread_;
