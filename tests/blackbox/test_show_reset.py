@@ -1,10 +1,12 @@
 """`corvane show reset` and `corvane show keep`, as the crew runs them."""
 
 import subprocess
+from pathlib import Path
 
+import pytest
 from live import eventually
-from patching import patchable, show_file
-from product import CORVANE
+from patching import add, patchable, playing, show_file
+from product import CORVANE, as_file
 
 
 def test_a_reset_exports_the_old_show_and_leaves_only_the_files_routes(tmp_path):
@@ -35,3 +37,37 @@ def test_keep_is_refused_when_there_is_no_fork(tmp_path):
         assert done.returncode != 0 and "fork" in done.stdout + done.stderr, done.stdout + done.stderr
         assert "vocal" in plant.ask("route", "list").stdout
     assert not list(tmp_path.glob("set-aside-*"))
+
+
+@pytest.mark.parametrize("choice", [(), ("--side", "control", "--remove-routes")], ids=["the racks' side", "the controller's"])
+def test_keep_ends_a_real_fork_and_takes_no_route_without_consent(tmp_path, choice):
+    text = show_file(tmp_path).read_text()
+    first, second = (as_file(text.replace("stream = [", f'stream = [{{ name = "{name}", from = "box" }}, '), tmp_path / f"{name}.toml")
+                     for name in ("click", "other"))
+    with patchable(tmp_path, "--also", first, "--also", second) as (plant, api):
+        def keep(*more):
+            return plant.ask("show", "keep", "--export-to", tmp_path, *more)
+
+        assert plant.ask("show", "apply", first, "--wait", 300).returncode == 0
+        api.acknowledged(add("click", "wedge-1"))
+        plant.fault("power-off", "role=device")
+        for node in "control", "gm":
+            plant.fault("power-off", f"node={node}")
+        eventually(lambda: all(node["power"] == "off" for node in plant.status()["nodes"] if node["role"] != "switch"), 60)
+        for node in "control", "gm":
+            plant.fault("power-on", f"node={node}", "disk=empty")
+        eventually(lambda: "pending" in plant.ask("show", "apply", second, "--switched-off", "*", "--id", "forced", "--wait", 1).stdout, 60)
+        eventually(lambda: b'"other"' in api.send("GET", "/streams").body, 60)
+        plant.fault("power-on", "role=device")
+        eventually(lambda: ("wedge-1", 1, "click") in playing(plant), 60)
+        eventually(lambda: [len(fork["boxes"]) for fork in api.get("/show/forks")["forks"]] == [6], 60)
+
+        said = eventually(lambda: "would remove click" in (done := keep("--side", "control", "--wait", 1)).stderr and done.stderr, 60)
+        assert "--remove-routes" in said and "cannot be reached" not in said
+        done = keep(*choice, "--wait", 300)
+        assert done.returncode == 0, done.stdout + done.stderr
+        given_up = Path(done.stdout.partition("exported to ")[2].splitlines()[0]).read_text()
+        assert ('"click"' in given_up, '"other"' in given_up) == (bool(choice), not choice)
+        api.acknowledged(add("vocal", "wedge-1", 3))
+        expected = {("wedge-1", 3, "vocal")} | (set() if choice else {("wedge-1", 1, "click")})
+        eventually(lambda: playing(plant, "wedge-1") == expected)

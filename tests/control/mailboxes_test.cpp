@@ -117,6 +117,21 @@ TEST_F(Mailboxes, ARemovedRacksEntriesAreSupersededForGood) {
   EXPECT_EQ(ask(patch).outcome, Outcome::superseded);
 }
 
+TEST_F(Mailboxes, AnEntryThatAReceiptShowsAsAcknowledgedStaysSoWhenItsRackIsRemoved) {
+  model.node(0).cut = {true, true};
+  const Request patch = request(add(0, 4, 1));
+  ask(patch);
+  const Contents with_entry = model.store().contents;
+  model.node(0).cut = {};
+  ASSERT_EQ(ask(patch, 2s).outcome, Outcome::acknowledged);
+  restart_with(with_entry, 2s);
+  model.node(0).power_off();
+  const Reply waiting = ask(add(0, 6, 1), 5s);
+  ASSERT_EQ(ask(removal_of_rack_0(), 3s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(1s, waiting), Outcome::superseded);
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+}
+
 TEST_F(Mailboxes, RemovingAnUnheardRackOnAnOldStoreChangesNoOutcome) {
   model.node(0).cut = {true, true};
   const Request patch = request(add(0, 4, 1));

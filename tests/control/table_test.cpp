@@ -185,6 +185,16 @@ TEST_F(OneTable, ARemovedStreamIsCutOutOfRoutesCuesAndShares) {
   EXPECT_EQ(run(cue).result(), Receipt::SUPERSEDED);
 }
 
+TEST_F(OneTable, ASaveThatNoLongerFitsTheShowIsRefusedWhole) {
+  proto::Op op = save("act");
+  for (const Span outputs : {Span{0, 2}, Span{6, 2}})
+    *op.mutable_save()->mutable_routes()->add_routes() = make_route(outputs, name_source(op, plant.streams[1].source));
+  device.outputs = 4;
+  take_show();
+  EXPECT_EQ(run(op).result(), Receipt::REFUSED);
+  EXPECT_FALSE(table.share("act"));
+}
+
 TEST_F(OneTable, AnEditWritesAFewRowsHoweverManyScenesAndOutputsThereAre) {
   device.outputs = 1024;
   for (media::OutputId output = 2; output < 1024; ++output) device.feeds.push_back({{output, 1}, 2});

@@ -103,6 +103,11 @@ TEST(CardInputs, AnExportThatIsEditedToMoveAStreamsInputsGivesOnlyThatStreamAnot
   EXPECT_NE(edited.streams[1].media.ssrc_salt, running.streams[1].media.ssrc_salt);
 }
 
+TEST(CardInputs, DISABLED_TheFileFromBeforeAMoveGivesThatStreamAnotherSsrc) {
+  const Show moved = applied(first(), {{"drums", 2}, {"vocal", 1, "card_inputs = '4'"}});
+  EXPECT_NE(moved.streams[1].media.ssrc_salt, first().streams[1].media.ssrc_salt);
+}
+
 TEST(CardInputs, AFileThatOnlyListsItsStreamsInAnotherOrderSharesNoSsrc) {
   const Show reordered = file_of({{"vocal"}, {"drums", 2}}).value();
   EXPECT_NE(reordered.streams[0].media.ssrc_salt, file_of({{"drums", 2}, {"vocal"}})->streams[1].media.ssrc_salt);

@@ -290,10 +290,11 @@ Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime no
 
 Reply Applies::record(Reply outcome, std::uint64_t digest) {
   if (!context_.shared.may_write() || !has_most_keepers()) {
-    return {outcome.id, Outcome::unavailable,
-            {},         outcome.reason + "; but that is not final, as most keepers of the show cannot be reached",
-            0,          {},
-            {},         outcome.losses};
+    const char* cause = context_.others.all().empty() ? "most keepers of the show cannot be reached"
+                                                      : "too few keepers run the controller's side of the fork";
+    std::string reason = fmt::format("{}; but that is not final, as {}{}", outcome.reason, cause,
+                                     outcome.losses.empty() ? "" : ". To remove those routes, add --remove-routes");
+    return {outcome.id, Outcome::unavailable, {}, std::move(reason), 0, {}, {}, outcome.losses};
   }
   proto::ShowReceipt receipt;
   receipt.set_request(key_of(outcome.id));

@@ -165,12 +165,18 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   fit_cues_and_shares(table, finder);
   const Plant::Device* device = same_in(next, mirror.device());
   if (!device) return {};
-  for (const Use& use : uses_in(table, table.outgoing())) finder.fit(use, {});
+  const Uses outgoing = uses_in(table, table.outgoing());
+  for (const Use& use : outgoing) finder.fit(use, {});
 
   const Uses before = uses_in_file(facts.show.plant, mirror.device());
   const Uses after = uses_in_file(next, *device);
+  Feeds playing_on;  // the file drops these, but they sound until their successors come
   for (const Use& old : before) {
-    if (std::ranges::count(after, old) == 0) cut(live, old, true);
+    if (std::ranges::count(after, old) > 0) continue;
+    cut(live, old, true);
+    for (const Use& use : outgoing) {
+      if (use.agrees_with(old)) std::ranges::copy(within({use.feed}, old.feed.outputs), std::back_inserter(playing_on));
+    }
   }
   Streams streams;
   for (const Use& added : after) {
@@ -180,7 +186,11 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
     streams.insert(stream_key(added.source->stream));
     cut(live, added, false);
   }
-  for (const Use& use : live) streams.insert(stream_key(use.source->stream));
+  for (const Use& use : live) {
+    streams.insert(stream_key(use.source->stream));
+    const auto is_under = [&](const Feed& it) { return it.outputs.overlaps(use.feed.outputs); };
+    if (std::ranges::any_of(playing_on, is_under)) note_added(use, part);
+  }
   // What a pending request has removed, or an armed change is to bring, does not play in the outlook.
   Streams others = mirror.streams();
   for (const proto::Output& output : table.outputs()) others.erase(output.stream());
