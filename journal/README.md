@@ -117,6 +117,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [counting-work](counting-work.md) | System calls, allocations and instructions of media turns are counted, never timed. Planted defects show that the tests catch them. |
 | [eased-limits](eased-limits.md) | Which limits of tests had been eased, which are restored, and the fault in handovers that this showed. |
 | [test-review](test-review.md) | An independent reader compared the old wall-clock tests with their replacements, and accepted most. |
+| [test-review-2](test-review-2.md) | The tests that changed with the new control plane, reviewed. One hid a bug that is mended, and two bugs are open. |
 | [changed-tests-review](changed-tests-review.md) | An independent reader checked the changed tests and checker rules. Its findings, and which are closed. |
 | [checker-review](checker-review.md) | A second reader checked the rules that changed after failing seeds. Sixteen were sent back and mended, and four are still too wide. |
 | [lasting-identity](lasting-identity.md) | Ids are digests of names until the store holds them. Each node gets its own settings, and sixteen keep the whole show. |

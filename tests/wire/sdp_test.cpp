@@ -48,12 +48,11 @@ TEST(Sdp, TheGroupLineGivesTheOrderOfTheLegs) {
 }
 
 TEST(Sdp, TheSessionsLinesApplyToItsStream) {
-  const Sdp sdp =
-      parse_sdp(
-          "v=0\no=- 1 1 IN IP4 10.1.9.9\ns=Desk : 2\nc=IN IP4 239.69.3.4/32\nt=0 0\na=keywds:Other\n"
-          "a=ts-refclk:ptp=IEEE1588-2008:traceable\na=mediaclk:direct=4294967295\n"
-          "m=audio 5004 RTP/AVP 98\ni=1 channel\na=recvonly\na=rtpmap:98 L16/48000\na=ptime:0.33\n")
-          .value();
+  const Sdp sdp = parse_sdp(
+                      "v=0\no=- 1 1 IN IP4 10.1.9.9\ns=Desk : 2\nc=IN IP4 239.69.3.4/32\nt=0 0\na=keywds:Other\n"
+                      "a=ts-refclk:ptp=IEEE1588-2008:traceable\na=mediaclk:direct=4294967295\n"
+                      "m=audio 5004 RTP/AVP 98\ni=1 channel\na=recvonly\na=rtpmap:98 L16/48000\na=ptime:0.33\n")
+                      .value();
   EXPECT_EQ(sdp.media, (SdpMedia{SdpAudio{16, 1, 16}, 98, SdpPtpClock{}, 0xffff'ffff}));
   EXPECT_EQ(sdp.paths, (std::vector<SdpPath>{{{Ipv4::of(239, 69, 3, 4), 5004}}}));
 }
