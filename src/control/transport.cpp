@@ -152,14 +152,6 @@ void ControlTransport::set_link_rate(Uid to, double bits_per_second, Duration by
   queues_[to].shared_time = byte_time * static_cast<std::int64_t>(kPieceSize);
 }
 
-Duration ControlTransport::time_on_link(std::size_t bytes, double bits_per_second) {
-  return piece_time(bits_per_second) * static_cast<std::int64_t>(bytes / kPieceSize);
-}
-
-Duration ControlTransport::time_at_sender(std::size_t bytes) {
-  return kPieceTimeForAll * static_cast<std::int64_t>(bytes / kPieceSize);
-}
-
 LocalTime ControlTransport::run(LocalTime now) {
   std::erase_if(busy_, [&](Uid to) { return queues_[to].messages.empty(); });
   while (!busy_.empty()) {

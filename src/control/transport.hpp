@@ -59,10 +59,6 @@ class ControlTransport {
   /// Of the slowest link on the way. A recipient that has none is paced for a link of 100 Mb/s.
   void set_link_rate(Uid to, double bits_per_second, Duration byte_time = {});
 
-  /// How long a message of this size takes when it is paced: on a link of that rate, and of the sender's own time.
-  static Duration time_on_link(std::size_t bytes, double bits_per_second);
-  static Duration time_at_sender(std::size_t bytes);
-
   /// Sends the pieces that are due, and says when more will be.
   LocalTime run(LocalTime now);
 

@@ -138,7 +138,7 @@ Reply Outcomes::add(Entry entry, bool has_ticket, LocalTime now) {
   const Entry& added = log.add(std::move(entry));
   if (has_ticket) ticketed_.insert(key);
   stirred_.insert(key);
-  const Reply reply = tell(log, added, now);
+  Reply reply = tell(log, added, now);
   if (&log == &accepted_) events_.emplace_back(reply);
   return reply;
 }

@@ -52,7 +52,7 @@ Result<std::size_t> Receivers::load(const Contents& store, LocalTime now) {
   std::set<std::string, std::less<>> prefixes;
   for (const Plant::Device& device : plant_.devices) {
     Mirror& mirror = mirrors_.try_emplace(device.uid, device, life_, Random(random_.next())).first->second;
-    const Result<std::size_t> loaded = mirror.load(store, now);
+    Result<std::size_t> loaded = mirror.load(store, now);
     if (!loaded) return loaded;
     damaged += *loaded;
     prefixes.insert(Mirror::prefix_of(device.uid));
