@@ -57,3 +57,5 @@ Reading only every second packet would halve that, and was not done, since it sp
 - `bench/receivers` had stopped running because its two files had no `name`, and so were two shows with different SSRCs.
 - A device that was told to stop ended its engine first, and its recording then ended in silence.
 - `bench/control` cannot resolve 0.1 ms on a busy host, where an untouched turn's longest time varies by 1 ms. The count can.
+  With 256 scenes and a load of 120, the least of seven tries added under 0 ms for a recall, an edit and an apply, 0.16 for keys and 0.52 for a flood.
+  With 16 scenes and a load of 50, each added under 0.1 ms. It has not been run on a calm host.

@@ -17,6 +17,18 @@ Only the last was built. [docs/media.md](../docs/media.md#two-lanes) describes i
 A lane writes a block's samples first, and claims the block afterwards. The other order would lose the block of a lane that stalls in between.
 The standby is woken by a timer. To be woken by each packet, as the first lane is, would cost a wide desk far more.
 
+## What it gains
+
+`bench/lanes` at 4 ms, in runs of 15 or 20 s on a host that was overloaded by other work. These are all the runs.
+
+| | Packets not played |
+|---|---|
+| one lane on one core | 2,226 of 20,000 |
+| one lane on two cores | 28 and 28 of 15,000; 7 of 20,000 |
+| two lanes | 141 and 0 of 15,000; 0 of 20,000 |
+
+The 141 were not traced. A stall of the one remaining core would explain them. Ten minutes on a calm host have not been run.
+
 ## How it is tested
 
 `tests/nodes/two_lanes_test.cpp` runs both lanes and control as coroutines. A seed switches between them, or stalls one for up to 50 ms, at every access to

@@ -45,7 +45,8 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
   media::Renumbering renumbering = player_.clock().renumbering();
   renumbering.was_at_start = false;
-  while (cadence.send_time(packet) <= until && stream.sending.send(packet, renumbering, platform_)) {
+  while (cadence.send_time(packet) <= until) {
+    if (!stream.sending.send(packet, renumbering, platform_) && !platform_.converters().has_lost_capture()) return;
     has_covered_ = true;
     stream.progress->raise_to(packet + 1);
     packet = stream.progress->get();

@@ -68,6 +68,30 @@ TEST(SeededLanes, PlayNothingWrongAndCountEveryGapWhileBothAndControlStall) {
   EXPECT_GT(silent, 0);
 }
 
+TEST(AStandby, SendsThePacketsThatFollowOneWhoseCaptureWasLost) {
+  struct Card final : QuietPlatform, media::ReceiverActions {
+    bool capture(const media::Stream& /*stream*/, media::PacketNumber packet, MutableBytes /*content*/) override {
+      newest = packet % 1000;
+      return !has_lost_capture();
+    }
+    bool has_lost_capture() const override { return newest == 10; }
+    bool play(const media::Block& /*block*/) override { return true; }
+    void join(const media::Stream& /*stream*/) override {}
+    void leave(const media::Stream& /*stream*/) override {}
+    media::PacketNumber newest = 0;
+  } card;
+  MediaEngine engine(4ms, card, card, media::Threads::two);
+  const std::array<platform::MediaTask*, 2> lanes{&engine, &engine.add_standby(card)};
+  engine.set_senders({{media::Sender(eight_channels(9), 4ms)}});
+  engine.receiver().set_clock({}, kNoon);
+  for (int millisecond = 0; millisecond <= 12; ++millisecond) {
+    platform::MediaTask& lane = *lanes[millisecond > 5 ? 1 : 0];
+    lane.begin_turn(kNoon + 1ms * millisecond + 300us);
+    lane.run();
+  }
+  EXPECT_EQ(card.newest, 11);
+}
+
 // For ThreadSanitizer. The host decides the stalls, and any that it chooses must give a right answer.
 TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
   TwoLaneDevice device(1);
