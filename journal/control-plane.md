@@ -55,7 +55,7 @@ A first implementation kept both designs side by side, and reached 20,000 lines.
 
 ## What the first independent check found
 
-Each now has a test in `tests/control/mailboxes_test.cpp`.
+Each now has a test in `tests/control/mailboxes_test.cpp`. The last has been seen only with real processes: its test passed before the fix too.
 
 - After a lost store, the retry of a deletion was acknowledged and left the scene on a rack that had been off. No heard rack knew the name.
 - A show founded beside one blank box never gave way, since requests that were only queued counted as patches.

@@ -217,14 +217,14 @@ TEST_F(Mailboxes, TheRetryOfADeletionReachesTheOnlyRackThatStillHasTheScene) {
 TEST_F(Mailboxes, AShowFoundedBesideABlankRackGivesWayThoughRequestsWaitForTheOthers) {
   ASSERT_EQ(ask(add(1, 4, 1)).outcome, Outcome::acknowledged);
   const Feeds before = playing(1);
-  model.node(1).cut = model.node(2).cut = {true, true};
+  for (const NodeId node : {1, 2, 3}) model.node(node).cut = {true, true};
   model.controller().power_off();
   reboot_with(model.node(0), {});
   model.file = model.edited_file([](Plant& plant) { plant.devices[1].feeds.clear(); });
   restart_with({}, 4s);
   const Request patch = request(add(2, 4, 1));
   ASSERT_EQ(ask(patch).outcome, Outcome::pending);
-  model.node(1).cut = model.node(2).cut = {};
+  for (const NodeId node : {1, 2, 3}) model.node(node).cut = {};
   model.run_for(3s);
   EXPECT_EQ(ask(patch, 2s).outcome, Outcome::acknowledged);
   EXPECT_EQ(playing(1), before);
