@@ -175,32 +175,42 @@ HandOver Playout::hand_over_unless_claimed(const Copy& copy, bool is_astray) {
 void Playout::note_outage(SampleSpan outage, GapCause cause) {
   const bool is_muted = cause == GapCause::muted;
   if (!begun_ || (cadence_.is_video() && !is_muted)) return;
-  const PacketNumber end = std::min({end_, newest_ + 1, cadence_.first_from(outage.until - fire_offset_)});
+  const PacketNumber outage_end = std::min(end_, cadence_.first_from(outage.until - fire_offset_));
+  const PacketNumber end = std::min(outage_end, newest_ + 1);
   const PacketNumber first = std::max({first_, taken_back_until_, cadence_.first_heard(outage.from - fire_offset_)});
   // A route may begin or end within a packet, and the rest of that packet is not its own.
   if (outage.until <= from_ + fire_offset_ || (until_ && outage.from >= *until_ + fire_offset_)) return;
-  Gap gap{route_.output, route_.stream.id, first, 0, cause};
-  for (PacketNumber packet = first; packet <= end; ++packet) {
-    if (packet < end && take_back(packet, is_muted ? HandOver::muted : HandOver::too_late)) {
-      ++gap.packets;
-      continue;
+  const auto take_back_all = [&](PacketNumber from, PacketNumber until) {
+    Gap gap{route_.output, route_.stream.id, from, 0, cause};
+    for (PacketNumber packet = from; packet <= until; ++packet) {
+      if (packet < until && take_back(packet, is_muted ? HandOver::muted : HandOver::too_late)) {
+        ++gap.packets;
+        continue;
+      }
+      if (gap.packets > 0) actions_->gap(route_.stream, gap);
+      gap.first = packet + 1;
+      gap.packets = 0;
     }
-    if (gap.packets > 0) actions_->gap(route_.stream, gap);
-    gap.first = packet + 1;
-    gap.packets = 0;
-  }
+  };
+  take_back_all(first, end);
+  // The standby may have played packets that this lane has yet to read.
+  if (claims_ != nullptr) take_back_all(std::max({first, end, claims_->oldest_beside(outage_end)}), outage_end);
   taken_back_until_ = std::max(taken_back_until_, end);
 }
 
 /// A packet did not sound. True if it has been settled as played, and so is now a gap for the caller to report.
 bool Playout::take_back(PacketNumber packet, HandOver outcome) {
   const bool is_open = packet >= unsettled_;
-  const bool was_played = misses_.of(packet) == HandOver::played && (!is_open || merge_->is_in_time(packet));
-  // The standby must not claim it afterwards either.
-  const bool was_claimed =
-      claims_ != nullptr && !claims_->claim(packet, Claims::Fate::missed) && claims_->take_back(packet);
-  if (!was_played && !was_claimed) return false;
-  misses_.note(packet, packet + 1, outcome);
+  if (claims_ != nullptr && packet > newest_) {
+    if (!claims_->take_back(packet)) return false;
+  } else {
+    const bool was_played = misses_.of(packet) == HandOver::played && (!is_open || merge_->is_in_time(packet));
+    // The standby must not claim it afterwards either.
+    const bool was_claimed =
+        claims_ != nullptr && !claims_->claim(packet, Claims::Fate::missed) && claims_->take_back(packet);
+    if (!was_played && !was_claimed) return false;
+    misses_.note(packet, packet + 1, outcome);
+  }
   if (is_open || stats_.played == 0) return false;
   --stats_.played;
   ++stats_.gaps;

@@ -1,8 +1,10 @@
 """Machines made of network namespaces, which need no root, reach nothing outside, and end with the test."""
 
 import contextlib
+import ctypes
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from pace import CONTENT, TETHER
@@ -30,6 +32,14 @@ class Program:
 
     def await_line(self, text, times=1, seconds=30):
         self.await_that(lambda: self.log.read_text().count(text) >= times, seconds)
+
+    def thread_named(self, name):
+        tasks = Path(f"/proc/{self.process.pid}/task").iterdir()
+        return next(int(task.name) for task in tasks if (task / "comm").read_text().strip() == name)
+
+    def stall(self, thread):
+        """For 300 ms of the fake clock."""
+        assert ctypes.CDLL(None).tgkill(self.process.pid, thread, signal.SIGRTMAX) == 0
 
     def wait(self, seconds=30):
         return self.process.wait(timeout=self.pace.timeout(seconds))

@@ -1,5 +1,7 @@
 """`--card` on modelled ALSA cards. One device plays noise into a cable, another captures it, and a third records both."""
 
+import re
+
 import numpy as np
 import pytest
 from model_card import plug_in
@@ -30,13 +32,13 @@ def hall(tmp_path, pace):
         yield opened
 
 
-def start_loop(hall, sample_bytes=3):
+def start_loop(hall, sample_bytes=3, amp_options=()):
     write_noise(hall.folder / "noise.wav", width=sample_bytes)
     show = as_file(SHOW, hall.folder / "show.toml")
     hall.add_machine("gm", 3).start_node("grandmaster", show)
     hall.add_machine("recorder", 4).start_node("device", show, "--listen", hall.folder)
     hall.add_machine("box", 5).start_node("device", show, "--card", "microphone", "--period", 256, "--word-clock")
-    return hall.add_machine("amp", 6).start_node("device", show, "--card", "speaker", "--period", 512, "--word-clock")
+    return hall.add_machine("amp", 6).start_node("device", show, "--card", "speaker", "--period", 512, "--word-clock", *amp_options)
 
 
 def comes_back_exactly(hall):
@@ -81,6 +83,24 @@ def test_a_card_is_back_in_step_after_an_xrun_and_after_it_was_unplugged(hall, m
     away.rename(cable)
     amp.await_that(lambda: comes_back_exactly(hall))
     amp.interrupt()
+
+
+@at_paces("deadlines")
+def test_all_that_a_card_misses_is_reported_though_the_first_lane_stalled_with_it(hall, monkeypatch):
+    plug_in(hall.folder, monkeypatch, speaker="only playback", microphone="only capture")
+    amp = start_loop(hall, amp_options=("--lanes", 2, "--sockets"))  # whose backlog takes several turns to read
+    amp.await_that(lambda: comes_back_exactly(hall))
+    hall.pace.sleep(1)
+    logged, recorded = len(amp.log.read_text()), len(read_so_far(hall.folder / "recorder.wav"))
+    with hall.pace.held():
+        amp.stall(amp.process.pid)
+        amp.stall(amp.thread_named("card"))
+        amp.await_that(lambda: not comes_back_exactly(hall))
+    amp.await_that(lambda: comes_back_exactly(hall))
+
+    silent_ms = (~read_so_far(hall.folder / "recorder.wav")[recorded:, 3].any(axis=1)).sum() * 1000 // RATE
+    assert silent_ms > 250
+    amp.await_that(lambda: sum(map(int, re.findall(r"gap: (\d+)", amp.log.read_text()[logged:]))) >= silent_ms, 5)
 
 
 def test_a_route_to_an_output_that_the_card_lacks_has_gaps_and_a_card_that_is_missing_is_refused(hall, monkeypatch):

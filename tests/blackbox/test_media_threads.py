@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import os
 import re
-import signal
 import sys
 from pathlib import Path
 
@@ -15,11 +14,6 @@ from sound import assert_unbroken, write_noise
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 ALL_CHILDREN = 0x40000000
-
-
-def thread_named(program, name):
-    tasks = Path(f"/proc/{program.process.pid}/task").iterdir()
-    return next(int(task.name) for task in tasks if (task / "comm").read_text().strip() == name)
 
 
 @contextlib.contextmanager
@@ -62,7 +56,7 @@ def plant(hall):
 
 
 def test_a_sender_goes_on_while_its_control_thread_is_stopped(plant):
-    with stopped(thread_named(plant.box, "control")):
+    with stopped(plant.box.thread_named("control")):
         await_packets_from(plant.box, 1000)
     plant.patch("music", "amp:3", outcome="acknowledged")
 
@@ -109,8 +103,8 @@ def test_no_sample_is_lost_while_each_lane_of_each_device_stalls_in_turn(hall):
     plant.start("--lanes", 2)
     plant.patch("music", "amp:1", outcome="acknowledged")
     for device in (plant.box, plant.amp):
-        for thread in (device.process.pid, thread_named(device, "standby")):
-            assert ctypes.CDLL(None).tgkill(device.process.pid, thread, signal.SIGRTMAX) == 0
+        for thread in (device.process.pid, device.thread_named("standby")):
+            device.stall(thread)
             hall.pace.sleep(0.5)
     plant.box.await_line("takeovers by the second lane")  # the fake clock does not stamp rings, so to the amp no packet is overdue
     plant.controller.await_that(lambda: "box: takeovers by the second lane: " in plant.ask("status", "box").stdout)
