@@ -137,7 +137,9 @@ int AlsaCard::run_period() {
   const std::span out = std::span(output_buffers_).first(link_.bridge.outputs());
   give_delays(in.size(), out.size());
   link_.process(began, period, in, out);
-  return playback_ ? playback_->write() : 0;
+  if (const int error = playback_ ? playback_->write() : 0; error < 0) return error;
+  link_.bridge.note_receipt();
+  return 0;
 }
 
 // A driver's figures are noisy, and each change of a delay is heard. So the median of the first periods stands until

@@ -11,7 +11,9 @@ namespace corvane::native {
 /// Output N is the card's channel N. A period is handed to the card one period before it is heard.
 class AlsaCard final : public CardDriver {
  public:
-  AlsaCard(CardOptions options, CardLink& link) : options_(std::move(options)), link_(link) {}
+  AlsaCard(CardOptions options, CardLink& link) : options_(std::move(options)), link_(link) {
+    link.bridge.expect_receipts();
+  }
 
   std::string name() const override { return "the sound card"; }
   Result<> open() override;

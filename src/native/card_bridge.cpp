@@ -12,6 +12,9 @@ constexpr float kFullScale = 1 << 23;
 /// A card that is a period and this much out of step jumps.
 constexpr Duration kMostLag = 1ms;
 
+/// An output with a negative trim takes its samples up to this long after their time.
+constexpr Duration kLongestTrim = 100ms;
+
 // An input waits for its packet to be sent, and an output for the latency and the longest delay.
 constexpr int kInputRingBits = 17;
 constexpr int kOutputRingBits = 19;
@@ -95,6 +98,7 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   next_period_ = now + period_time();
   delivered_until_ = recorded_until_.n;
   play(out, frames);
+  if (!expects_receipts_) note_receipt();
 }
 
 // Each direction aims at where the period ends, so neither gathers an error.
@@ -153,11 +157,12 @@ void CardBridge::set_muted(bool muted, media::SampleTime from) {
 std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) {
   media::SampleTime& told = outages_told_until_ ? *outages_told_until_ : outages_told_until_.emplace(now);
   // A card that is later than this does not catch up, but jumps.
-  const media::SampleSpan overdue{horizon(0), now - media::samples_in(period_time() + 2 * kMostLag)};
+  const media::SampleTime due = now - media::samples_in(period_time() + 2 * kMostLag);
+  const std::int64_t delay = outputs_[0]->delay_in_use;
+  const media::SampleSpan overdue{horizon(0) < due ? media::SampleTime{given_until_ + delay} : due, due};
   for (bool more = true; more;) {
     media::SampleSpan span;
     more = skipped_.pop(span);
-    const std::int64_t delay = outputs_[0]->delay_in_use;
     span = more ? media::SampleSpan{span.from + delay, span.until + delay} : overdue;
     span.from = std::max(span.from, told);
     if (span.from >= span.until) continue;
@@ -165,6 +170,17 @@ std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) 
     return span;
   }
   return std::nullopt;
+}
+
+void CardBridge::drop_missed(media::SampleTime now) {
+  constexpr std::int64_t kRing = 1 << kOutputRingBits;
+  const std::int64_t until = now.n - media::samples_in(kLongestTrim);
+  const std::int64_t from = std::max(std::exchange(dropped_until_, until), until - kRing);
+  for (std::size_t channel = 0; channel < outputs(); ++channel) {
+    for (media::SampleTime sample{from}; sample.n < until; ++sample.n) {
+      if (output(channel).peek(sample)) output(channel).take(sample);
+    }
+  }
 }
 
 void CardBridge::join(Channel& channel) const {
@@ -181,7 +197,8 @@ void CardBridge::restart(TrueTime now, Duration ahead, std::size_t frames) {
   offset_.restart(Duration{media::time_of(nearest).ns - now.ns});
   position_ = recorded_until_ = nearest;
   fraction_ = 0;
-  const media::SampleTime stopped{taken_until_.exchange(nearest.n)};
+  taken_until_.exchange(nearest.n);  // see publish_outputs()
+  const media::SampleTime stopped{given_until_.exchange(nearest.n)};
   if (starts_ > 1) skipped_.push({stopped, nearest});
   from_card_.restart();
   to_card_.restart();

@@ -14,8 +14,8 @@
 
 namespace corvane::native {
 
-/// The card's thread calls exchange(), and the node's uses the rest. All but add_input(), add_output() and
-/// change_card() are safe in real time.
+/// The card's thread calls exchange(), and the node's uses the rest. All but add_input(), add_output(),
+/// change_card() and drop_missed() are safe in real time.
 class CardBridge {
  public:
   static constexpr std::size_t kMostChannels = 4096;  ///< each way
@@ -46,6 +46,16 @@ class CardBridge {
   /// The card has been stopped and started again, so it jumps with its next period. From the card's thread.
   void note_restart() { xrun_ = must_restart_ = true; }
 
+  /// For a card that may refuse a period after exchange(), which is then part of an outage. Before the first.
+  void expect_receipts() { expects_receipts_ = true; }
+
+  /// The card has taken the last period. From the card's thread.
+  void note_receipt() { given_until_ = taken_until_.load(); }
+
+  /// Empties the outputs' rings of what was due well before `now`, or it would sound when their laps come round again.
+  /// From one thread, every few seconds for as long as nothing calls exchange().
+  void drop_missed(media::SampleTime now);
+
   /// True from an xrun until the card is known to be in step again. From any thread.
   bool may_be_out_of_step() const { return xrun_ || in_doubt_; }
 
@@ -54,6 +64,9 @@ class CardBridge {
     Channel& input = *inputs_[channel];
     return sample.n < input.filled_until && sample.n >= input.filled_from ? input.ring.peek(sample) : std::nullopt;
   }
+
+  /// Whether the card has yet to reach `end` on this input.
+  bool is_short_of(std::size_t channel, media::SampleTime end) const { return inputs_[channel]->filled_until < end.n; }
 
   SoundRing& output(std::size_t channel) { return outputs_[channel]->ring; }
 
@@ -125,10 +138,13 @@ class CardBridge {
   std::atomic<std::size_t> input_count_ = 0;
   std::atomic<std::size_t> output_count_ = 0;
   bool must_restart_ = true;
-  media::SampleTime position_;                     ///< of the next period's first frame
-  double fraction_ = 0;                            ///< of a sample, after that
-  media::SampleTime recorded_until_;               ///< for an input with no delay
-  std::atomic<std::int64_t> taken_until_ = 0;      ///< for an output with no delay
+  media::SampleTime position_;                 ///< of the next period's first frame
+  double fraction_ = 0;                        ///< of a sample, after that
+  media::SampleTime recorded_until_;           ///< for an input with no delay
+  std::atomic<std::int64_t> taken_until_ = 0;  ///< for an output with no delay
+  std::atomic<std::int64_t> given_until_ = 0;  ///< taken_until_, once the card has that period
+  std::int64_t dropped_until_ = 0;
+  bool expects_receipts_ = false;
   std::atomic<std::int64_t> delivered_until_ = 0;  ///< recorded_until_, once every input has its samples
   std::atomic<TrueTime> next_period_{};
   DriftLoop loop_;

@@ -88,15 +88,15 @@ void JackPorts::connect(const WantedPorts& wanted) {
       spdlog::warn("the sound card takes only {} inputs, and {} is not joined to input {}", captures.size(), name,
                    *input + 1);
   }
-  if (outputs_offered_ >= outputs_.size()) return;
-  const std::size_t first_output = std::exchange(outputs_offered_, outputs_.size());
+  const std::size_t first_output = std::exchange(outputs_offered_, std::max(outputs_offered_, outputs_.size()));
   const std::vector<std::string> playbacks = ports_of_card(JackPortIsInput);
   std::size_t joined = std::min(first_output, playbacks.size());
   for (; joined < std::min(outputs_.size(), playbacks.size()); ++joined) {
     if (jack_connect(client_.get(), jack_port_name(outputs_[joined]), playbacks[joined].c_str()) != 0) break;
     output_connections_[joined].note(playbacks[joined]);
   }
-  if (joined >= outputs_.size()) return;
+  // A server may return with a smaller card.
+  if (joined >= outputs_.size() || (first_output >= outputs_.size() && joined >= card_outputs_)) return;
   card_outputs_ = std::min(card_outputs_, joined);
   spdlog::warn("the sound card takes only {} of its {} outputs", joined, outputs_.size());
 }

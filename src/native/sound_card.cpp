@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <functional>
-
 #include "media/packetiser.hpp"
 #include "native/alsa_card.hpp"
 #include "native/host_clock.hpp"
@@ -24,14 +22,22 @@ constexpr Duration kCheckInterval = 50ms;
 /// Between tries to open a card that has gone. A JACK client's threads have also ended by the first.
 constexpr Duration kRetryInterval = 500ms;
 
+/// A card on word clock has been seen to keep step by then, even if the device's clock was slewing at first.
+constexpr int kMostReportsUntilExact = 60;
+
 }  // namespace
 
 Result<std::unique_ptr<SoundCard>> SoundCard::open(const show::Show& show, NodeId node, const CardOptions& options,
-                                                   bool must_start) {
+                                                   bool must_start, const MakeDriver& make_driver) {
   auto card = std::make_unique<SoundCard>();
   card->latency_ = show.latency;
-  if (options.word_clock) card->bridge_.expect_word_clock();
-  if (options.device.empty()) {
+  if (options.word_clock) {
+    card->bridge_.expect_word_clock();
+    card->reports_until_exact_ = kMostReportsUntilExact;
+  }
+  if (make_driver) {
+    card->driver_ = make_driver(card->link_);
+  } else if (options.device.empty()) {
     card->driver_ = std::make_unique<JackPorts>(show.nodes[node].name, options, card->link_);
   } else {
     card->driver_ = std::make_unique<AlsaCard>(options, card->link_);
@@ -79,6 +85,7 @@ void SoundCard::run_driver(WantedPorts wanted, const std::stop_token& stop) {
     if (retry_at) {
       if (machine_now() < *retry_at) continue;
       driver_->close();
+      bridge_.drop_missed(media::sample_at(ShowTime{machine_now().ns} + link_.show_ahead.load()));
       retry_at = start_driver(wanted, {}) ? std::nullopt : std::optional(machine_now() + kRetryInterval);
     } else if (const Result<> running = driver_->check(); !running) {
       spdlog::error("{}, so this device has no sound until it is back", running.error().message);
@@ -152,8 +159,11 @@ bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::
     std::ranges::fill(content, 0);
     return true;
   }
-  bool is_whole = true;
   media::SampleTime stamp{packet * audio->samples_per_packet};
+  // The card's thread may have stalled between two channels.
+  bool is_whole = std::ranges::none_of(found->second, [&](std::size_t input) {
+    return has_begun_[input] && bridge_.is_short_of(input, stamp + audio->samples_per_packet);
+  });
   for (std::size_t at = 0; at < content.size(); ++stamp.n) {
     bool is_expected = has_waited;
     bool has_come = false;
@@ -236,7 +246,12 @@ void SoundCard::report() {
     exact ? spdlog::info("the sound card keeps to show time, so its samples pass unchanged")
           : spdlog::warn("the sound card has left show time, and is resampled; check its word clock");
   }
-  if (link_.show_ahead.load() != 0ns) reports_with_time_ = std::min(reports_with_time_ + 1, 3);
+  if (exact_told_) reports_until_exact_ = 0;
+  if (link_.show_ahead.load() != 0ns) {
+    reports_with_time_ = std::min(reports_with_time_ + 1, 3);
+    if (reports_until_exact_ > 0 && --reports_until_exact_ == 0)
+      spdlog::warn("the sound card does not keep to show time at 48 kHz, so it is resampled; check its word clock");
+  }
   has_starved_inputs_ = lost_packets_ > 0;
   if (has_starved_inputs_)
     spdlog::warn("{} was late with {} packets, which were not sent", driver_->name(), lost_packets_.exchange(0));

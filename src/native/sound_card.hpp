@@ -1,6 +1,7 @@
 // A native device's inputs and outputs on a sound card, whichever driver runs it.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <set>
@@ -20,9 +21,12 @@ namespace corvane::native {
 /// An input for each channel of the device's audio streams that have no `wav`, and a port for each of its outputs.
 class SoundCard {
  public:
-  /// With `must_start`, a show that the card cannot meet is logged, and is no error.
+  using MakeDriver = std::function<std::unique_ptr<CardDriver>(CardLink&)>;
+
+  /// With `must_start`, a show that the card cannot meet is logged, and is no error. Without `make_driver`, the options
+  /// choose the driver.
   static Result<std::unique_ptr<SoundCard>> open(const show::Show& show, NodeId node, const CardOptions& options,
-                                                 bool must_start);
+                                                 bool must_start, const MakeDriver& make_driver = {});
 
   /// Which ports each stream is taken from.
   struct Feeds {
@@ -43,7 +47,7 @@ class SoundCard {
   void set_time(recording::WordClock::Tick tick);
 
   /// Leaves a picture or a file as it is. A channel is silent until its port has been made. Safe in real time.
-  /// False if the card gave no channel some sample of the packet.
+  /// False if the card gave no channel some sample of the packet, or has stopped short of its end on any.
   bool capture(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet, MutableBytes content);
 
   /// Whether packets were lost between the last two calls of report().
@@ -101,6 +105,7 @@ class SoundCard {
   bool has_starved_inputs_ = false;
   std::uint64_t jumps_told_ = 0;
   bool exact_told_ = false;
+  int reports_until_exact_ = 0;  ///< left for a card on word clock to prove it
 
   /// Last, so that their threads have ended before the rest goes.
   std::unique_ptr<CardDriver> driver_;

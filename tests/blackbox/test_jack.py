@@ -42,9 +42,10 @@ def hall(tmp_path, pace, monkeypatch):
         yield opened
 
 
-def start_jackd(hall, *options):
+def start_jackd(hall, *options, outputs=2):
     timeout_ms = hall.pace.timeout(2) * 1000
-    server = hall.start("jackd", "--sync", "--timeout", timeout_ms, *options, "-d", "dummy", "--rate", RATE, "--period", "2048")
+    card = ("-d", "dummy", "--rate", RATE, "--period", "2048", "--playback", outputs)
+    server = hall.start("jackd", "--sync", "--timeout", timeout_ms, *options, *card)
     assert hall.run("jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0, server.log.read_text()
     return server
 
@@ -203,6 +204,20 @@ def test_when_the_server_returns_the_ports_are_joined_as_they_were_and_carry_sou
     recorder.await_that(has_come)
     for device in (amp, box):
         device.interrupt()
+
+
+def test_an_output_that_the_returning_servers_card_lacks_has_gaps(hall, jackd):
+    show = as_file(hall.pace.show(SHOW), hall.folder / "show.toml")
+    hall.add_machine("gm", 3).start_node("grandmaster", show)
+    hall.add_machine("box", 4).start_node("device", show)
+    amp = hall.add_machine("amp", 5).start_node("device", show, "--jack", "--connect")
+    amp.await_line("plays tone")
+    jackd.process.kill()
+    jackd.wait()
+    amp.await_line("the JACK server has gone")
+    start_jackd(hall, outputs=1)
+    amp.await_line("the sound card takes only 1 of its 2 outputs")
+    amp.await_line("gap: ", times=amp.log.read_text().count("gap: ") + 5)
 
 
 def test_a_stream_whose_port_cannot_be_made_is_named_too(hall, jackd):

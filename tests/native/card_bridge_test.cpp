@@ -222,6 +222,38 @@ TEST(AnInputThatWasAwayForMinutes, DoesNotOfferItsOldSoundAsNew) {
   EXPECT_TRUE(card.bridge.captured(0, card.carried - 1));
 }
 
+TEST(AnOutputThatWasAwayForMinutes, DoesNotPlayWhatItMissedButPlaysWhatIsDue) {
+  constexpr std::int64_t kAllLaps = 128 << 19;
+  Card card(48'000, 0);
+  card.run(1s);
+  card.lost = Duration{1s} * kAllLaps / media::kSampleRate;
+  card.bridge.drop_missed(card.carried + media::kSampleRate);
+  card.carried = card.carried + kAllLaps;
+  card.bridge.output(0).put(card.carried + 2000, 1 << 22);
+  card.bridge.drop_missed(card.carried);
+  card.bridge.change_card(48'000, kPeriod);
+  EXPECT_EQ(std::ranges::max(card.run(30ms)), 0);
+  EXPECT_GT(std::ranges::max(card.run(10ms)), 0.3);
+}
+
+TEST(APeriodThatTheCardRefused, IsPartOfTheOutageWhetherThatIsFoundBeforeOrAfterTheRestart) {
+  for (const bool restarts : {false, true}) {
+    Card card(48'000, 0);
+    card.bridge.expect_receipts();
+    card.run(1s);
+    card.bridge.note_receipt();
+    EXPECT_FALSE(card.bridge.take_outage(card.carried));
+    const media::SampleTime first_unheard = card.bridge.horizon(0);
+    card.run(1ms);
+    card.lost = 50ms;
+    card.bridge.note_restart();
+    if (restarts) card.run(1ms);
+    const std::optional<media::SampleSpan> outage = card.bridge.take_outage(first_unheard + 2400);
+    ASSERT_TRUE(outage);
+    EXPECT_EQ(outage->from, first_unheard);
+  }
+}
+
 TEST(WhatACardIsSaidToTakeOfTheLatency, IsNeverExceededAndIsWithinThreeSamplesOfTheWorstCase) {
   for (const double ppm : {-100, 100}) {
     Card card(48'000, ppm);
