@@ -458,16 +458,20 @@ def test_an_output_that_moves_has_that_allowance_only_once(request, tmp_path, ni
     assert re.search(rf"{node} output 1 \(main\): \d packets? owed", forged.check().stdout)
 
 
-def test_a_route_that_has_ended_may_report_its_gaps_as_late_as_the_next_ones_move(tmp_path):
+def test_a_route_that_has_ended_may_report_its_gaps_after_the_next_has_moved(tmp_path):
     more = """
       { at = "12300ms", do = "delay-route", node = "far-amp-1", output = 1, delay_samples = 48 },
       { at = "11s", for = "2s", do = "loss", node = "far-amp-1", traffic = "media", pattern = "x........." },
     ]"""
-    run = play(tmp_path, LATE.replace("150ms", "240ms").removesuffix("]") + more, listened=())
-    [moved] = records(run, "far-amp-1", "restamped")
-    skipped = range(int(moved[5]) // 48, int(moved[4]) // 48)
-    gaps = [each for each in records(run, "far-amp-1", "gap") if int(each[0]) >= int(moved[0])]
-    assert any(int(gap[4]) in skipped and gap[6] == "lost" for gap in gaps)
+    (tmp_path / "honest").mkdir()
+    forged = Forgery(play(tmp_path / "honest", LATE.replace("150ms", "240ms").removesuffix("]") + more, listened=()), tmp_path)
+    [moved], [stopped] = forged.find("far-amp-1", "restamped"), forged.find("far-amp-1", "stopped")
+    skipped = range(moved[5] // 48, min(moved[4], stopped[-1]) // 48)
+    gaps = [gap for gap in forged.find("far-amp-1", "gap") if gap[4] in skipped and gap[6] == "lost"]
+    assert gaps
+    for gap in gaps:
+        gap[0] = max(gap[0], moved[0] + 1000)
+    forged.check().assert_holds("play", "gaps")
 
 
 def test_a_late_output_whose_sender_is_still_on_the_old_time_may_lose_nothing(tmp_path):
