@@ -67,3 +67,27 @@ A card that goes is now opened again, in place of ending the device, whose pictu
 
 Joining a returned program's port as soon as it appeared stalled `jackd` in 4 runs of 16: it accepts a connection to a client that is
 still being activated, and then waits for that client. We now wait eight periods, and 16 of 16 passed.
+
+## An independent check (model-labelled)
+
+The code was read for races, and each suspicion was made into a test, which failed before its mend.
+
+| Found | Mend |
+|---|---|
+| The first lane and the card stalled together for 300 ms. 310 ms were silent and 187 were reported, since the standby had claimed packets that the first lane had yet to read. | An outage takes those claims back too. |
+| A card that returned after a multiple of 23.3 minutes played what was left in its rings, at full level. A ring's laps repeat then. | The rings are emptied while it is away. |
+| A card's thread that stalled between two inputs let packets go with one channel silent, and no gap. | They are left out. |
+| A period that ALSA refused was counted as played. | An outage begins after the last period that the card took. |
+| With `--connect`, a server that returned with fewer outputs left the rest silent, with no warning or gap. | Its outputs are counted again. |
+| `--word-clock` on a card that never kept step said nothing. | A warning after a minute. |
+
+Two smaller ones are in the README's known issues.
+
+**What held.** A server that returned at 44.1 or 96 kHz carried a clean tone. A program that took 1.5 s to activate its ports was joined again in 52 runs of 52.
+A free crystal that is 1 ppm out passes for word clock, wanders by two samples every 42 s, and is named each time.
+The tests of cards and lanes passed in 16 rounds of 16: six before these mends at a load of 100 to 200 on 32 cores, then nine with their processes stopped at random for up to 2.5 s, and one on two cores.
+
+**Only read:** the systemd unit, the package's dependencies, and `--card` at any rate but 48 kHz.
+
+**The changed tests.** Those of JACK and the services are as strict as before.
+The test of an ended route's gaps, in `test_two_times.py`, was not: it passed with the checker's rule taken out. It now moves those reports after the move in the evidence, and fails without the rule.
