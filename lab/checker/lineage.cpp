@@ -79,9 +79,9 @@ Spans Lineage::times_with(VersionId version) const {
   return times;
 }
 
-bool Lineage::was_behind(TrueTime at) const {
+bool Lineage::was_behind(TrueTime at, TrueTime now) const {
   const auto next = latest_.upper_bound(at);
-  const Version* version = next == latest_.end() ? nullptr : find(next->second);
+  const Version* version = next == latest_.end() || next->first > now ? nullptr : find(next->second);
   return version && version->led < at && !version->ancestors.empty() && !contains(times_with(version->id), at.ns);
 }
 

@@ -53,8 +53,8 @@ class Lineage {
   const std::map<TrueTime, evidence::VersionId>& latest() const { return latest_; }
   evidence::VersionId latest_at(TrueTime at) const { return std::prev(latest_.upper_bound(at))->second; }
 
-  /// Whether the next version to be taken up after `at` was fetched from the nodes.
-  bool was_behind(TrueTime at) const;
+  /// Whether the next version to be taken up after `at` has been fetched from the nodes by `now`.
+  bool was_behind(TrueTime at, TrueTime now) const;
 
   /// The first version that `version` descends from. Of several, the one that a controller took up last by `at`.
   evidence::VersionId first_of(evidence::VersionId version, TrueTime at) const;

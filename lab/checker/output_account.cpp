@@ -99,12 +99,11 @@ void OutputAccount::show(TrueTime at, const evidence::Shown& shown) {
   enter(at, {shown.first, shown.first + shown.packets}, shown.outcome, shown.fire - shown.stamp);
 }
 
-/// Whether a run of packets that ended `at` was compared with a stream that no end meant.
+/// Whether a run of packets that was recorded `at` was compared with a stream that no end meant.
 bool OutputAccount::is_misread(TrueTime at, const Spans& packets) const {
   const Span whole = hull(packets);
-  const Duration length = media::time_of(cadence_.stamp(whole.upper())) - media::time_of(cadence_.stamp(whole.lower()));
   const Spans times = prolonged(misread_file(books_.context, stream_, receiver_), playout_);
-  return contains(times, between(at - length, at));
+  return contains(times, between(time_of(whole.lower(), at), time_of(whole.upper(), at)));
 }
 
 std::optional<std::int64_t> OutputAccount::enter(TrueTime at, Span units, Outcome outcome, std::int64_t offset) {

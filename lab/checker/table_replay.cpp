@@ -222,7 +222,8 @@ class Replay {
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
       const Request& it = *each->second;
-      if (it.accepted <= now_ && may_take_effect(it, device) && !(latest && context_.lineage.was_behind(it.accepted)))
+      if (it.accepted <= now_ && may_take_effect(it, device) &&
+          !(latest && context_.lineage.was_behind(it.accepted, now_)))
         latest = &it;
     }
     return latest;
