@@ -61,7 +61,9 @@ class Claim {
       else if (std::ranges::none_of(forms, [&](const Feed& it) { return arrived(it.stream); }))
         complain(stream + " had not come in on both networks");
     }
-    if (step_.came_early) judge_early_switch();
+    // A late copy repeats the outcome, though show time may have gone back since.
+    const bool is_repeated = context_.requests.last_words().at(request_.head.request).front().first < request_.accepted;
+    if (step_.came_early && !is_repeated) judge_early_switch();
     if (!adds && !may_remove_unknown() && !could_leave()) complain("its removal could not reach both networks at once");
     if (witnessed && request_.reply.stamp && !request_.is_apply() && request_.settled.contains(rack_.node) &&
         is_alone())

@@ -81,7 +81,8 @@ Spans Lineage::times_with(VersionId version) const {
 
 bool Lineage::was_behind(TrueTime at, TrueTime now) const {
   const auto next = latest_.upper_bound(at);
-  const Version* version = next == latest_.end() || next->first > now ? nullptr : find(next->second);
+  const Version* version = next == latest_.end() ? nullptr : find(next->second);
+  if (version && next->first > now && contains(times_with(0), at.ns)) return false;
   return version && version->led < at && !version->ancestors.empty() && !contains(times_with(version->id), at.ns);
 }
 

@@ -53,7 +53,8 @@ class Lineage {
   const std::map<TrueTime, evidence::VersionId>& latest() const { return latest_; }
   evidence::VersionId latest_at(TrueTime at) const { return std::prev(latest_.upper_bound(at))->second; }
 
-  /// Whether the next version to be taken up after `at` has been fetched from the nodes by `now`.
+  /// Whether the next version to be taken up after `at` was fetched from the nodes: by `now`, or by a store with no
+  /// show.
   bool was_behind(TrueTime at, TrueTime now) const;
 
   /// The first version that `version` descends from. Of several, the one that a controller took up last by `at`.

@@ -170,7 +170,7 @@ void TableModel::cut_to_fit(const ShowChange& change) {
         if (edit.verb == Verb::remove || edit.verb == Verb::delay) continue;
         const std::int64_t left = has_its_output ? change.channels_left(edit.stream) : 0;
         edit.is_cut |= left < edit.width;
-        edit.width = std::min(edit.width, left);
+        edit.width = edit.is_cut ? std::min(edit.width, left) : left;
       }
     }
   }

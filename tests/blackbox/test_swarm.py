@@ -73,6 +73,10 @@ def test_nor_does_one_with_two_separate_stores_or_edits_of_exact_ranges(options,
     assert_all_hold(first, seeds, *options.split(), voters=())
 
 
+def test_an_apply_waits_for_its_routes_stream_though_an_edit_has_widened_the_route():
+    assert_all_hold(1_910_000_271, 1, "--edits", "--copies", "--ranges", voters=())
+
+
 def test_requests_end_at_a_removed_box_whose_key_has_been_retired():
     assert_all_hold(1_300_500_075, 1, "--edits", "--keys", voters=())
 
