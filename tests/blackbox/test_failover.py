@@ -184,16 +184,21 @@ def test_a_paused_old_leader_cannot_overwrite_a_newer_change_even_with_a_write_o
 
     def is_a_write_of_the_old(parties, data):
         if old in parties and b"request_delete_range" in data:
-            caught.append(data)
-            return True
+            with contextlib.suppress(ValueError):
+                caught.append(json.loads(data.rpartition(b"\r\n\r\n")[2]))
+                return True
 
-    def stored():
+    def status(field):
+        answer = venue.etcd.ask(NAMES[0], "maintenance/status", {})
+        return int((answer | answer["header"])[field])
+
+    def stored(revision):
+        """The leader's address, the fence, and all else but the standbys."""
         span = {"key": base64.b64encode(b"corvane/").decode(), "range_end": base64.b64encode(b"corvane0").decode()}
-        keys = venue.etcd.ask(NAMES[0], "kv/range", span)["kvs"]
-        return [each for each in keys if b"/standby/" not in base64.b64decode(each["key"])]
-
-    def proposals():
-        return int(venue.etcd.ask(NAMES[0], "maintenance/status", {})["raftIndex"])
+        found = venue.etcd.ask(NAMES[0], "kv/range", span | {"revision": revision})["kvs"]
+        keys = {base64.b64decode(each["key"]).split(b"/", 2)[2]: each for each in found}
+        leader, fence = keys.pop(b"leader", None), base64.b64decode(keys.pop(b"fence")["value"]).decode()
+        return leader, fence, {name: each for name, each in keys.items() if not name.startswith(b"standby/")}
 
     sleep(0.5)  # The last outcomes are saved a little late.
     venue.etcd.delays = is_a_write_of_the_old
@@ -204,12 +209,23 @@ def test_a_paused_old_leader_cannot_overwrite_a_newer_change_even_with_a_write_o
     venue.apis[new].acknowledged(add("vocal", "array", 5))
     sleep(0.5)
 
-    before, proposed = stored(), proposals()
+    first, proposed = status("revision"), status("raftIndex")
     venue.etcd.delays = lambda parties, data: False
-    eventually(lambda: proposals() > proposed)
-    assert venue.leader() == new
-    assert stored() == before
-    assert venue.apis[new].routes("array") == playing(venue.plant, "array") == {("array", 1, "main"), ("array", 5, "vocal")}
+    eventually(lambda: status("raftIndex") > proposed)
+    # etcd may abandon a write whose client has gone, so it is also given a copy that it must answer.
+    assert not venue.etcd.ask(NAMES[0], "kv/txn", caught[0]).get("succeeded")
+    leader = venue.leader()
+
+    # A host that stalls can cost the new leader its lease, and the next term writes too. So each revision is judged.
+    old_term = base64.b64decode(caught[0]["compare"][0]["value"]).decode().rpartition("/")[0]
+    history = [stored(revision) for revision in range(first, status("revision") + 1)]
+    assert old_term.startswith(old) and not any(fence.startswith(old_term) for _, fence, _ in history)
+    for (_, earlier_fence, earlier), (_, fence, later) in itertools.pairwise(history):
+        assert later == earlier or fence != earlier_fence, "every write signs the fence"
+    under_its_lease = list(itertools.takewhile(lambda each: each[0], history))
+    assert all(fence.startswith(new) for _, fence, _ in under_its_lease)
+    assert leader == new or under_its_lease != history
+    assert venue.apis[leader].routes("array") == playing(venue.plant, "array") == {("array", 1, "main"), ("array", 5, "vocal")}
 
 
 def test_a_scene_switches_on_one_sample_though_etcd_stalls_past_the_first_one_chosen(venue):
