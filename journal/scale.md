@@ -78,6 +78,25 @@ a failover, 80 edits and two requests that touch every receiver:
   to pay.
 - **Votes** are merged at each switch, so the grandmaster hears two neighbours at any size.
 
+## The second control plane at 6,000
+
+With headliner on `tests/blackbox/thin-sites.toml`, the recall was still pending when the night ended. A receipt lists its
+request's receivers, which is 24 kB for each of 5,959. The recall's lead allowed for sending that list, and so was 3.5 s,
+though the save had already brought it. It now counts the list only for a table that lacks it: acknowledged in 1.63 s.
+
+At 1,500 devices the new plane took 39 s of a core and 782 MiB, against 30 s and 390 MiB for 0.1.0, with no function standing out.
+Only profiles of the whole 6,000 showed two searches that grow as the square. The sim's other threads spin meanwhile.
+
+| Search | Share of the useful work, before | Now |
+|---|---|---|
+| The transport read every waiting recipient in each turn | two thirds, during the save | It stops at the first that is due. |
+| The show's leader read every box at each box's news | over a quarter, in the cold start | Routine news is gathered for 2 ms for each thousand boxes. |
+
+Neither shows in a profile since, and the night takes 117 s on eight threads. The 880 s before were on a busier host, so the two do not compare.
+
+The list itself is left. The save sends 150 MB and takes 6.1 s, and an edit behind it waits up to 3.9 s. Naming the list by the
+show's version would end that, but changes what receivers store.
+
 ## Left as it is
 
 - `check` judges the whole plant again at each node's power-up, and whenever a clock changes what it says. To end that, five

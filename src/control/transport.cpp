@@ -112,8 +112,9 @@ std::size_t ControlTransport::send(Uid to, const Message& message, Signer signer
     enqueue({header, *key, only, message.index(), encoded_, is_bulk});
     return 0;
   }
-  if (const auto queue = queues_.find(to); queue != queues_.end()) {
+  if (const auto queue = queues_.find(to); queue != queues_.end() && !queue->second.messages.empty()) {
     std::erase_if(queue->second.messages, [&](const Outgoing& older) { return older.kind == message.index(); });
+    if (queue->second.messages.empty()) std::erase(busy_, to);
   }
   for (; header.index < count; ++header.index) send_piece(header, encoded_, *key, only, is_bulk);
   return encoded_.size() + count * (kHeaderSize + kTagSize);
@@ -137,7 +138,7 @@ void ControlTransport::send_piece(const Header& header, Bytes encoded, const Key
 void ControlTransport::enqueue(Outgoing&& message) {
   const Header& header = message.header;
   Queue& queue = queues_[header.to];
-  if (std::ranges::count(busy_, header.to) == 0) busy_.push_back(header.to);
+  if (queue.messages.empty()) busy_.push_back(header.to);
   const auto is_same = [&](const Outgoing& each) { return each.header.digest == header.digest; };
   if (std::ranges::any_of(queue.messages, is_same)) return;
   std::erase_if(queue.messages, [&](const Outgoing& older) {
@@ -153,11 +154,13 @@ void ControlTransport::set_link_rate(Uid to, double bits_per_second, Duration by
 }
 
 LocalTime ControlTransport::run(LocalTime now) {
-  std::erase_if(busy_, [&](Uid to) { return queues_[to].messages.empty(); });
   while (!busy_.empty()) {
     // The oldest first, so that a few recipients have their whole messages before many have a part.
-    const auto due_of = [&](Uid to) { return std::max({now, line_free_, queues_[to].due}); };
-    const auto next = std::ranges::min_element(busy_, {}, due_of);
+    const LocalTime soonest = std::max(now, line_free_);
+    const auto due_of = [&](Uid to) { return std::max(soonest, queues_[to].due); };
+    // Only the few that were just sent to can be due later, so neither search goes far.
+    auto next = std::ranges::find(busy_, soonest, due_of);
+    if (next == busy_.end()) next = std::ranges::min_element(busy_, {}, due_of);
     if (const LocalTime due = due_of(*next); due > now) return due;
     Queue& queue = queues_[*next];
     Outgoing& message = queue.messages.front();

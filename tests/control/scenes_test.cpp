@@ -277,6 +277,16 @@ TEST_F(ManyRacks, SwitchOnOneSampleThoughTheLeaderDiesAmidTheirTables) {
   for (NodeId node = 0; node < kRacks; ++node) ASSERT_EQ(model.node(node).last_switch, reply.at) << node;
 }
 
+class AThousandRacks : public AtTheDesk {
+ protected:
+  AThousandRacks() : AtTheDesk(small_plant(1000)) { model.store().keeps_past = false; }
+};
+
+TEST_F(AThousandRacks, ARecallAllowsNoTimeForTheListOfReceiversThatTheSaveBrought) {
+  ASSERT_EQ(ask(SaveScene{"encore"}, 1s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(RecallScene{"encore"}, 520ms).outcome, Outcome::acknowledged);
+}
+
 TEST_F(ManyRacks, AllOrNoneAreDisarmedIfTheLeaderDiesAmidAWithdrawal) {
   Request scene = swap_all(1);
   scene.at = model.show_time() + 1s;

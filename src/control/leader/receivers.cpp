@@ -148,10 +148,17 @@ Receivers::Room Receivers::room_for(const std::map<Uid, Streams>& more) const {
 }
 
 Duration Receivers::sending_time(const std::vector<Uid>& receivers) const {
-  const std::int64_t bytes = kBytesOfAPart + std::ssize(receivers) * std::int64_t{sizeof(Uid)};
+  proto::Op listing;
+  set_receivers(listing, receivers);
+  const std::int64_t bytes_of_list = std::ssize(receivers) * std::int64_t{sizeof(Uid)};
   Duration time{};
-  for (const Uid receiver : receivers)
-    time += std::max(kLeadForEachReceiver, 2 * bytes * plant_.byte_time_to(at(receiver).device()));
+  for (const Uid receiver : receivers) {
+    const Mirror& mirror = at(receiver);
+    // A list is not sent again to a table that has it, as from the scene's save.
+    const bool has_list = mirror.table().find(Table::Kind::kReceivers, listing.receivers()) != nullptr;
+    const std::int64_t bytes = kBytesOfAPart + (has_list ? 0 : bytes_of_list);
+    time += std::max(kLeadForEachReceiver, 2 * bytes * plant_.byte_time_to(mirror.device()));
+  }
   return std::min(time, kLongestLead / 3);
 }
 

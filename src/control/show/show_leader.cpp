@@ -10,6 +10,8 @@ namespace corvane::control {
 namespace {
 
 constexpr Duration kReviewInterval = 100ms;
+/// A review reads every box, so a large plant's routine news is gathered for this long for each thousand boxes.
+constexpr Duration kGathering = 2ms;
 
 proto::RegisterRecord record_in(const Contents& store) {
   const auto found = store.find(ShowLeader::kRegisterKey);
@@ -259,7 +261,12 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
   const bool has_progressed = chunk || !box || !box->is_in_reach(now) || state_of(box->report) != state_of(report);
   box = boxes_.hear(signer, std::move(report), now);
   if (!box) return true;
-  is_stirred_ |= has_progressed;
+  const auto is_known = [&](const ShowId& theirs) { return theirs.version == 0 || theirs == id(); };
+  const bool is_routine = !chunk && box->has_place() && !box->member->is_keeper && is_known(box->runs()) &&
+                          is_known(id_of(box->report.copy().version()));
+  const Duration gathering = is_routine ? std::ssize(boxes_.all()) / 1000 * kGathering : 0ns;
+  if (has_progressed && gathering > 0ns) review_at_ = std::min(review_at_, now + gathering);
+  is_stirred_ |= has_progressed && gathering == 0ns;
   distributor_.hear(*box, has_progressed, now);
   note_troubles(*box, now);
   if (box->has_place() && box->runs() == id() && !box->report.added_seats().empty()) {
