@@ -27,14 +27,13 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
           "UDP sockets, or rings in shared memory, which a big plant or a latency under 50 ms gets")
       ->check(CLI::IsMember({"sockets", "memory"}))
       ->group(kRigGroup);
+  static const std::map<std::string, rig::Schedule> kSchedules{
+      {"ticks", rig::Schedule::ticks}, {"relay", rig::Schedule::relay}, {"chain", rig::Schedule::chain}};
   options
       .add_option_function<std::string>(
-          "--schedule",
-          [&](const std::string& kind) {
-            settings.schedule = kind == "relay" ? rig::Schedule::relay : rig::Schedule::ticks;
-          },
-          "Nodes wake at every tick, or in a relay as packets reach them, as they do under 50 ms of latency")
-      ->check(CLI::IsMember({"ticks", "relay"}))
+          "--schedule", [&](const std::string& kind) { settings.schedule = kSchedules.at(kind); },
+          "Nodes wake at every tick, in a timed relay (under 50 ms of latency), or as frames arrive (under 12)")
+      ->check(CLI::IsMember(kSchedules))
       ->group(kRigGroup);
   static const std::map<std::string, rig::Cover> kCovers{{"none", rig::Cover::none},
                                                          {"roaming", rig::Cover::roaming},

@@ -57,8 +57,9 @@ std::size_t backstage_cores(std::size_t cores, double busy) {
   return std::max(cores / kCoresForEachBackstageCore, cores - std::min(cores, enough));
 }
 
-std::vector<Section> sections_of(const show::Show& show, std::span<const Demand> demands, std::size_t cores) {
-  std::vector<Section> sections(cores < kFewestCoresToDivide ? 1 : 3);
+std::vector<Section> sections_of(const show::Show& show, std::span<const Demand> demands, std::size_t cores,
+                                 bool divided) {
+  std::vector<Section> sections(divided ? 3 : 1);
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const show::Node& node = show.nodes[id];
     const bool apart = sections.size() > 1 && node.role == show::Role::network_switch;
@@ -121,12 +122,14 @@ CoreAssignment seat_nodes(const show::Show& show, std::span<const os::Core> core
     cores = cores.subspan(kept);
   }
   const std::vector<Demand> demands = demands_in_a_backlog(show, settings);
+  // In a chain, senders, switches and receivers are busy one after another, so each can have all the cores.
+  const bool mixed = settings.schedule == Schedule::chain;
   const bool apart = cores.size() >= kFewestCoresToDivide;
-  for (const Section& section : sections_of(show, demands, cores.size())) {
+  for (const Section& section : sections_of(show, demands, cores.size(), apart && !mixed)) {
     seat_section(section, cores.first(section.cores), demands, seating);
     cores = cores.subspan(section.cores);
   }
-  give_priorities(show, apart ? os::Priority::host : os::Priority::network_switch, seating);
+  give_priorities(show, apart || mixed ? os::Priority::host : os::Priority::network_switch, seating);
   return seating;
 }
 

@@ -139,6 +139,7 @@ Result<evidence::Measurements> Launcher::run(bool rehearsal) {
   evidence::Measurements measured = measure(ended);
   conductor_.finish(ended);
   plant_.finish();
+  dispatchers_.reset();
   os::set_priority(os::Priority::ordinary);
 
   evidence_writers_.finish();

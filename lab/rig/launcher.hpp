@@ -5,6 +5,7 @@
 #include <string>
 
 #include "rig/core_balancer.hpp"
+#include "rig/dispatchers.hpp"
 #include "rig/errands.hpp"
 #include "rig/evidence_writers.hpp"
 #include "rig/fleet/deputy.hpp"
@@ -29,6 +30,7 @@ class Launcher {
            std::span<const os::Core> cores);
 
   void call_usher(const CoreAssignment& seating) { core_balancer_.emplace(plant_, seating, stalls_, show_.latency); }
+  void start_dispatchers(const CoreAssignment& seating) { dispatchers_.emplace(plant_, seating.stage()); }
   void call_understudies(const CoreAssignment& seating) { understudies_.emplace(plant_, seating, stalls_); }
 
   /// Until the scenario ends or on_progress says so. No node's process is left afterwards.
@@ -61,6 +63,7 @@ class Launcher {
   StallWatch stalls_;
   std::optional<Understudies> understudies_;
   std::optional<CoreBalancer> core_balancer_;
+  std::optional<Dispatchers> dispatchers_;
   MemoryGauge memory_;
   Unrecorded unrecorded_;
   evidence::Sink& evidence_;

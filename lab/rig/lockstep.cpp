@@ -1,24 +1,14 @@
 #include "rig/lockstep.hpp"
 
-#include <linux/futex.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <climits>
+
+#include "rig/futex.hpp"
 
 namespace corvane::rig {
 namespace {
 
 /// Waking a process takes microseconds, and a big plant has hundreds due at once. So each that wakes helps.
 constexpr int kWokenByEachNode = 2;
-
-/// False on a timeout. std::atomic::wait() cannot serve: its futex is private to one process.
-bool futex_wait(const void* word, std::uint32_t seen, const timespec* timeout = nullptr) {
-  return syscall(SYS_futex, word, FUTEX_WAIT, seen, timeout) == 0 || errno != ETIMEDOUT;
-}
-
-void futex_wake(const void* word) { syscall(SYS_futex, word, FUTEX_WAKE, INT_MAX); }
 
 }  // namespace
 

@@ -30,6 +30,7 @@
 #include "rig/snapshot.hpp"
 #include "rig/split_cables.hpp"
 #include "rig/stream_names.hpp"
+#include "rig/wake_chain.hpp"
 #include "rig/wall_socket.hpp"
 #include "rig/witnessed_store.hpp"
 #include "show/document.hpp"
@@ -51,6 +52,10 @@ constexpr Duration kLongestCatchUp = 100ms;
 
 /// With less, a busy node's share of a slow core is smaller than its load, and it never catches up.
 constexpr Duration kSlice = 3ms;
+
+/// In a chain, the least time from one turn to the next that a frame asks for. Frames come a few microseconds apart.
+constexpr Duration kSwitchRest = 50us;
+constexpr Duration kHostRest = 400us;
 
 assembly::DiskFate fate_of_disk(const Briefing& briefing, const physics::PowerUp& power_up) {
   return {power_up.disk, physics::draws(briefing.options.seed, physics::Draw::disk, briefing.node, power_up.life)};
@@ -130,7 +135,8 @@ physics::ChassisSpec measured_spec(const show::Show& show, const Briefing& brief
 /// The bulk of a node's memory, touched while it stands by. When a whole machine powers up at once, that takes half a
 /// second.
 struct Kit {
-  Kit(const show::Show& show, const Briefing& briefing, MutableBytes commons) : frames(briefing.frames) {
+  Kit(const show::Show& show, const Briefing& briefing, MutableBytes commons)
+      : frames(briefing.frames), chain(wake_table_in(commons, show.nodes.size()), briefing.node, briefing.wiring) {
     if (briefing.lockstep) lockstep = lockstep_in(commons);
     if (briefing.options.stamps != physics::Stamps::kernel) cables = plug_in(briefing, std::nullopt, lockstep);
     if (briefing.freight) freight.emplace(*briefing.freight, show.latency + kStaleMedia);
@@ -140,6 +146,7 @@ struct Kit {
   std::unique_ptr<Cables> cables;  ///< those with kernel stamps must wait for the epoch
   std::optional<Freight> freight;
   physics::FramePool frames;
+  WakeChain chain;
 };
 
 class Life final : physics::Surroundings, FrameSink {
@@ -151,6 +158,8 @@ class Life final : physics::Surroundings, FrameSink {
         office_(office),
         is_device_(show.nodes[briefing.node].role == show::Role::device),
         only_listens_(Settings::only_listens(show, briefing.node)),
+        rest_(show.nodes[briefing.node].role == show::Role::network_switch ? kSwitchRest : kHostRest),
+        chain_(std::move(kit.chain)),
         lockstep_(kit.lockstep),
         clock_(lockstep_ ? RigClock(*lockstep_) : RigClock(start.epoch, &commons.correction)),
         vigil_(commons.vigil),
@@ -220,6 +229,7 @@ class Life final : physics::Surroundings, FrameSink {
     const Seat& seat = briefing_.seat;
     vitals_.real_time =
         os::keep_to(seat.cores) && seat.priority != os::Priority::ordinary && os::set_priority(seat.priority);
+    if (chain_) chain_.own().begin_turn();
     vitals_.due = clock_.now();
     vitals_.waiting = false;
     vitals_.process = getpid();
@@ -259,9 +269,11 @@ class Life final : physics::Surroundings, FrameSink {
     }
     if (witnessed_) witnessed_->ask_for_sync();
     cables_->flush(next);
+    if (chain_) chain_.tell_neighbours();
     if (more) return share_core();
     note_vitals();
     if (lockstep_) return await_step(wanted);
+    if (chain_) return await_frame(next, forecast);
     due_ = next;
     vitals_.due.store(next, std::memory_order_relaxed);
     if (vigil_.is_kept(now_) && vitals_.real_time) return leave_core([&] { wait_awake(next); });
@@ -275,6 +287,18 @@ class Life final : physics::Surroundings, FrameSink {
     if (door_->show() == named_ || door_->may_have_old_show()) return;
     named_ = door_->show();
     names_.write(pack_stream_names(door_->hardware(), show::from_document(named_->document).value()));
+  }
+
+  void await_frame(TrueTime at_latest, const Forecast& forecast) {
+    const TrueTime ended = clock_.now();
+    Sleeper& own = chain_.own();
+    own.expect_frame(chassis_.ports().next_delivery());
+    chain_.wake_next(ended);
+    leave_core([&] {
+      own.sleep(sched_getcpu(), at_latest, ended + rest_);
+      forecast.fetch();
+    });
+    due_ = own.begin_turn();
   }
 
   void await_step(TrueTime wanted) {
@@ -302,6 +326,8 @@ class Life final : physics::Surroundings, FrameSink {
   TrueTime next_call() const {
     if (lockstep_) return now_ + *briefing_.lockstep;
     const Timetable& timetable = briefing_.timetable;
+    // Its next packets will usually wake it sooner.
+    if (chain_ && only_listens_ && !has_sent_media_) return now_ + timetable.period + rest_;
     return timetable.next_call(now_, timetable.keeps_show_time ? chassis_.next_beat(timetable.period) : TrueTime{});
   }
 
@@ -309,7 +335,9 @@ class Life final : physics::Surroundings, FrameSink {
   void share_core() {
     if (lockstep_) return std::this_thread::yield();
     if (!running_since_) running_since_ = now_;
-    if (clock_.now() - *running_since_ >= kSlice) leave_core(std::this_thread::yield);
+    if (clock_.now() - *running_since_ < kSlice) return;
+    if (chain_) chain_.wake_next(now_);
+    leave_core(std::this_thread::yield);
   }
 
   [[gnu::always_inline]] void leave_core(const auto& wait) {
@@ -344,6 +372,8 @@ class Life final : physics::Surroundings, FrameSink {
 
   void carry(PortId port, physics::Departure&& departure) override {
     if (lockstep_) lockstep_->request_turn(briefing_.wiring.far_ends[port].node, departure.arrives);
+    if (chain_) chain_.note_sent(port, departure.arrives);
+    has_sent_media_ |= departure.frame.is_media();
     if (freight_ && departure.frame.is_media()) {
       if (!freight_->send(*cables_, port, departure.frame, departure.arrives, now_)) vitals_.unsent += 1;
       return;
@@ -366,6 +396,9 @@ class Life final : physics::Surroundings, FrameSink {
   assembly::ControllerServices* office_;  ///< a controller's
   bool is_device_;
   bool only_listens_;
+  bool has_sent_media_ = false;
+  Duration rest_;
+  WakeChain chain_;
   std::optional<worlds::RecordingApi> door_;
   std::optional<Lockstep> lockstep_;
   RigClock clock_;
@@ -425,6 +458,7 @@ Result<> run_node(Descriptor inherited, const assembly::OpenServices& open_servi
   if (!commons) return tl::unexpected(commons.error());
 
   umbilical->touch();
+  commons->touch(0, commons->bytes().size());
   Kit kit(*show, briefing, commons->bytes());
   if (kit.lockstep) assembly::take_office_time_from(kit.lockstep->time());
   const std::optional<Start> start = stand_by(*umbilical);

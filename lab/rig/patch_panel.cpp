@@ -130,7 +130,7 @@ Wiring PatchPanel::wiring_of(const show::Show& show, NodeId node) const {
     const std::vector<CableSocket>& sockets = sockets_[far.node];
     FarEnd& end =
         wiring.far_ends.emplace_back(FarEnd{sockets[far.port % sockets.size()].udp_port(), far.port, 1ns, far.node});
-    if (settings_.lockstep || settings_.schedule == Schedule::relay)
+    if (settings_.lockstep || settings_.schedule == Schedule::relay || settings_.schedule == Schedule::chain)
       continue;  // Each turn is there to pass something on.
     end.tick = far.node == gateway() ? settings_.switch_tick_of(show) : settings_.tick_of(show, far.node);
   }

@@ -44,6 +44,22 @@ Child::Layout layout_of(show::Role role) {
                                                                            : Child::Layout::same;
 }
 
+/// On each core, in the order of a packet's way.
+void enrol_nodes(const show::Show& show, const CoreAssignment& seating, const WakeTable& table) {
+  std::map<os::Core, std::vector<NodeId>> homes;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (const Seat& seat = seating.seats[node]; seat.priority != os::Priority::ordinary) {
+      homes[seat.cores.front()].push_back(node);
+    }
+  }
+  for (auto& [core, nodes] : homes) {
+    std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+      return std::pair(Settings::only_listens(show, node), show.nodes[node].role == show::Role::network_switch);
+    });
+    table.enrol(core, nodes);
+  }
+}
+
 }  // namespace
 
 const char* command_of(show::Role role) {
@@ -57,7 +73,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   const std::vector<Demand> demands = demands_of(show);
   Result<SharedMemory> snapshot = SharedMemory::holding(snapshot_of(SharedShows{show, scenario.inventory}));
   if (!snapshot) return tl::unexpected(snapshot.error());
-  Result<SharedMemory> commons = SharedMemory::create(sizeof(SharedRunState) + Lockstep::footprint(show.nodes.size()));
+  Result<SharedMemory> commons = SharedMemory::create(shared_run_bytes(show.nodes.size()));
   if (!commons) return tl::unexpected(commons.error());
   Result<PatchPanel> panel = PatchPanel::open(show, demands, settings);
   if (!panel) return tl::unexpected(panel.error());
@@ -68,6 +84,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
       new ProcessPlant(show, std::move(*snapshot), std::move(*commons), std::move(*panel)));
   if (settings.vigil) plant->commons().vigil.allow();
   if (settings.lockstep) plant->lockstep_ = lockstep_in(plant->commons_.bytes());
+  if (settings.schedule == Schedule::chain) enrol_nodes(show, seating, plant->wake_table());
   plant->controllers_ = settings.controllers;
   plant->disks_ = options.disks;
   plant->seed_ = options.seed;

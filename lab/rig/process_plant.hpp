@@ -55,6 +55,7 @@ class ProcessPlant final : public worlds::Plant {
   RigClock clock() const { return lockstep_ ? RigClock(*lockstep_) : RigClock(epoch_, &correction()); }
   const std::optional<Lockstep>& lockstep() const { return lockstep_; }
   SharedRunState& commons() const { return *reinterpret_cast<SharedRunState*>(commons_.bytes().data()); }
+  WakeTable wake_table() const { return wake_table_in(commons_.bytes(), show_.nodes.size()); }
   const NodeChannel& umbilical(NodeId node) const { return nodes_.at(node).umbilical; }
 
   const std::map<NodeId, ControllerPost>& controllers() const { return controllers_; }

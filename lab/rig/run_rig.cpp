@@ -25,13 +25,20 @@ constexpr Duration kShortRelayStep = 125us;
 constexpr Duration kSlowListenerTick = 2ms;
 constexpr Duration kLeastLatencyForSlowListeners = 12ms;
 
+bool can_chain(const rig::Settings& settings, const show::Show& show, physics::Stamps stamps) {
+  return !settings.berth && settings.cables == rig::CableKind::memory && stamps == physics::Stamps::phy &&
+         settings.cover.value_or(rig::Cover::none) == rig::Cover::none && !settings.vigil && !settings.switch_tick &&
+         show::census_of(show).busy_cores() <= static_cast<double>(os::allowed_cores().size()) &&
+         os::may_run_in_real_time();
+}
+
 rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, physics::Stamps stamps) {
   const bool big = settings.berth || show::census_of(show).busy_cores() > kMostCoresOverSockets;
   const bool hurried = !settings.berth && !settings.lockstep && !rig::Settings::is_relaxed(show);
   const bool rings = big || (hurried && stamps == physics::Stamps::phy);
   if (!settings.cables) settings.cables = rings ? rig::CableKind::memory : rig::CableKind::sockets;
   if (!settings.schedule) settings.schedule = hurried ? rig::Schedule::relay : rig::Schedule::ticks;
-  if (settings.lockstep) settings.cover = rig::Cover::none;
+  if (settings.lockstep || settings.schedule == rig::Schedule::chain) settings.cover = rig::Cover::none;
   if (!settings.cover) settings.cover = settings.berth ? rig::Cover::roaming : rig::Cover::usher;
   const bool quick = !big && settings.cables == rig::CableKind::memory && settings.schedule == rig::Schedule::relay;
   if (!settings.switch_tick && quick) settings.switch_tick = kShortRelayStep;
@@ -54,6 +61,11 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_writ
                            const rig::Settings& settings) {
   const show::Scenario scenario = allowing_for(options.stamps, as_written);
   const rig::Settings chosen = with_choices_made(settings, show, options.stamps);
+  if (chosen.schedule == rig::Schedule::chain && !can_chain(chosen, show, options.stamps)) {
+    return fail(
+        "--schedule chain needs real-time priority, enough cores, rings and phy stamps, and none of --machines, "
+        "--cover, --vigil and --switch-tick-us");
+  }
   const rig::HostTime began = rig::host_now();
   const std::vector<os::Core> cores = os::allowed_cores();
   const std::optional<std::string> warning = settings.berth || settings.lockstep ? std::nullopt : rig::too_small(show);
@@ -79,6 +91,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_writ
   os::keep_to(seating.backstage);
   rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, others->get(),
                          seating.stage());
+  if (chosen.schedule == rig::Schedule::chain) launcher.start_dispatchers(seating);
   if (chosen.cover == rig::Cover::understudies) launcher.call_understudies(seating);
   if (chosen.cover == rig::Cover::usher) launcher.call_usher(seating);
   Result<evidence::Measurements> measured = launcher.run(settings.rehearsal);

@@ -21,8 +21,12 @@ struct ControllerPost {
 
 enum class CableKind { sockets, memory };
 
-/// Every node wakes at each tick of its own, or only as a packet reaches it (timetable.hpp).
-enum class Schedule { ticks, relay };
+/// Every node wakes at each tick of its own, or when a packet should have reached it (timetable.hpp),
+/// or when one has (dispatchers.hpp).
+/// `chain` takes Stenholt's ordinary packet from 3.0 ms to 1.5. Off, because it spins on every core that carries media,
+/// loses packets as a big plant starts, and has not been shown to shorten a night's worst packet. Turn it on to try
+/// under 10 ms on a machine that runs nothing else. See journal/wake-chain.md.
+enum class Schedule { ticks, relay, chain };
 
 /// What is done for the nodes of a core that the host has slowed or stopped (journal/rig-tail.md).
 /// The usher is the default on one machine, and roaming across several, where the usher has not been tried.

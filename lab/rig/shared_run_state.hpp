@@ -4,6 +4,7 @@
 #include "rig/lockstep.hpp"
 #include "rig/rig_clock.hpp"
 #include "rig/vigil.hpp"
+#include "rig/wake_table.hpp"
 
 namespace corvane::rig {
 
@@ -14,5 +15,14 @@ struct alignas(64) SharedRunState {
 
 /// The barrier follows the SharedRunState in their shared memory.
 inline Lockstep lockstep_in(MutableBytes commons) { return Lockstep(commons.subspan(sizeof(SharedRunState))); }
+
+/// The table comes last.
+inline WakeTable wake_table_in(MutableBytes commons, std::size_t nodes) {
+  return {commons.subspan(sizeof(SharedRunState) + Lockstep::footprint(nodes)), nodes};
+}
+
+inline std::size_t shared_run_bytes(std::size_t nodes) {
+  return sizeof(SharedRunState) + Lockstep::footprint(nodes) + WakeTable::footprint(nodes);
+}
 
 }  // namespace corvane::rig

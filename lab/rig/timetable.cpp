@@ -41,6 +41,10 @@ std::vector<Timetable> timetables_of(const show::Show& show, const Settings& set
   const auto tiers = static_cast<int>(tiers_of(show).size());
   std::vector<Timetable> timetables;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (settings.schedule == Schedule::chain) {
+      timetables.push_back({.period = settings.host_tick.value_or(kPacketTime), .keeps_show_time = true});
+      continue;
+    }
     if (settings.schedule != Schedule::relay) {
       timetables.push_back({.period = settings.tick_of(show, node)});
       continue;
