@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PYTHON ?= /usr/bin/python3
 PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
 # At idle priority, or it would keep the processes of a lockstep run waiting at every step.
-TIDY = chrt --idle 0 cmake --build $(BUILD) -j $(JOBS) --target tidy
+TIDY = chrt --idle 0 cmake --build $(BUILD) -j $(JOBS) --target tidy -- -k 0
 ROOMY = $(shell [ $(JOBS) -ge 8 ] && echo yes)
 BUILT = --no-print-directory --assume-old=everything
 SOURCES = $(shell find $(wildcard src lab tests bench) -name '*.[ch]pp')
