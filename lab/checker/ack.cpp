@@ -62,7 +62,7 @@ class Claim {
         complain(stream + " had not come in on both networks");
     }
     // A late copy repeats the outcome, though show time may have gone back since.
-    const bool is_repeated = context_.requests.last_words().at(request_.head.request).front().first < request_.accepted;
+    const bool is_repeated = context_.requests.was_carried_out_before(request_, request_.accepted);
     if (step_.came_early && !is_repeated) judge_early_switch();
     if (!adds && !may_remove_unknown() && !could_leave()) complain("its removal could not reach both networks at once");
     if (witnessed && request_.reply.stamp && !request_.is_apply() && request_.settled.contains(rack_.node) &&

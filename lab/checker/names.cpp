@@ -99,8 +99,7 @@ void reread_names(CheckContext& context) {
       if (meaning) meant[meaning->receiver].push_back(*meaning);
       is_misread |= !meaning || meaning->receiver != edit.receiver || meaning->stream != edit.stream;
       // An old store may repeat the outcome that another try has had.
-      if (meaning || !request.is_acknowledged() ||
-          context.requests.last_words().at(request.head.request).front().first < request.closed)
+      if (meaning || !request.is_acknowledged() || context.requests.was_carried_out_before(request, request.closed))
         continue;
       context.report[Promise::ack].add(
           {request.closed, context.name(edit.receiver),

@@ -95,4 +95,12 @@ void Requests::list_applies() {
   }
 }
 
+bool Requests::was_carried_out_before(const Request& request, TrueTime time) const {
+  return std::ranges::any_of(last_words_.at(request.head.request), [time](const auto& answer) {
+    const control::Outcome outcome = answer.second.outcome;
+    return answer.first < time &&
+           (outcome == control::Outcome::acknowledged || outcome == control::Outcome::unprotected);
+  });
+}
+
 }  // namespace corvane::checker

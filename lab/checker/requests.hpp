@@ -62,6 +62,9 @@ class Requests {
   using LastWords = std::vector<std::pair<TrueTime, evidence::Replied>>;
   const std::map<evidence::NameKey, LastWords>& last_words() const { return last_words_; }
 
+  /// True if some try under that request's id was answered `acknowledged` or `unprotected` before `time`.
+  bool was_carried_out_before(const Request& request, TrueTime time) const;
+
   /// Those of them that made a version of the show, once list_applies() has been called.
   const std::vector<const Request*>& applies() const { return applies_; }
   void list_applies();

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "control/model.hpp"
+#include "control/show/register.hpp"
 
 namespace corvane::control::test {
 namespace {
@@ -82,6 +83,30 @@ TEST_F(AnApply, StaysRefusedThoughEveryKeeperLosesItsDiskInTurnAndThenTheStoreIs
   lose_the_store();
   ASSERT_EQ(apply("one").outcome, Outcome::acknowledged);
   EXPECT_EQ(leader().submit(early).outcome, Outcome::refused);
+}
+
+/// The promise of a new store that has taken `steps` beside a keeper that has promised `epoch`.
+std::uint64_t promise_beside(std::uint64_t epoch, int steps) {
+  proto::RegisterRecord record;
+  record.mutable_running()->mutable_version()->add_keepers();
+  proto::KeeperState state;
+  state.mutable_promise()->set_epoch(epoch);
+  const KeyStore keys;
+  const auto keeper = [&](const proto::Keeper&) { return KeeperView{KeeperView::Standing::present, 1, &state}; };
+  Register show_register(record, keeper, keys, Random(1));
+  while (steps-- > 0) show_register.update();
+  return show_register.record().promise();
+}
+
+TEST(TheRegister, OutbidsKeepersThatAFalseEpochOnceLedFarAhead) {
+  constexpr std::uint64_t kFollowed = (std::uint64_t{1} << 62) + 5'000'000;
+  EXPECT_GT(promise_beside(kFollowed, 10), kFollowed);
+}
+
+TEST(TheRegister, FollowsNoEpochFarEnoughToWrap) {
+  const std::uint64_t promise = promise_beside(~std::uint64_t{0}, 1000);
+  EXPECT_GT(promise, 0U);
+  EXPECT_LT(promise, std::uint64_t{1} << 63);
 }
 
 }  // namespace

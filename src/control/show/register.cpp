@@ -9,8 +9,9 @@ namespace {
 
 using enum KeeperView::Standing;
 
-/// No honest promise is near this, and following one beyond it could make the epochs wrap.
+/// No honest promise is near this. One beyond it is followed a step at a time, so that the epochs never wrap.
 constexpr std::uint64_t kHighestEpoch = std::uint64_t{1} << 62;
+constexpr std::uint64_t kLongestStep = 1 << 20;
 
 }  // namespace
 
@@ -88,9 +89,9 @@ void Register::update() {
   if (!is_founded()) return;
   std::uint64_t rival = 0;
   for_each_keeper([&](const KeeperView& it) {
-    if (it.state && !has_promised(it) && it.state->promise().epoch() < kHighestEpoch)
-      rival = std::max(rival, it.state->promise().epoch());
+    if (it.state && !has_promised(it)) rival = std::max(rival, it.state->promise().epoch());
   });
+  rival = std::min(rival, std::max(kHighestEpoch, record_.promise()) + kLongestStep);
   if (rival >= record_.promise()) begin_round(rival);
   if (!has_chosen_) choose(false);
   if (!has_chosen_) return;
