@@ -42,7 +42,8 @@ def plant_from(folder, archive, lost):
 
 def final(send):
     """The outcome of a request, which is sent again for as long as it has none."""
-    return eventually(lambda: (reply := send().json).get("outcome") not in (None, "pending", "unavailable") and reply, PATIENCE_S)
+    return eventually(lambda: (reply := send().json).get("outcome") not in (None, "pending", "unavailable") and reply, PATIENCE_S,
+                      explain=lambda: send().body)
 
 
 def scene_of(api):

@@ -181,9 +181,10 @@ std::vector<Outcomes::Key> Outcomes::open_keys() const {
 // ---- Receipts
 
 void Outcomes::on_receipt(const Mirror& mirror, const Receipt& receipt) {
-  // The receipt that a withdrawal leaves for its target has no digest.
-  const Entry* target = receipt.digest() == 0 ? accepted_.find(receipt.request()) : nullptr;
-  take_receipt({receipt.request(), target ? target->digest : receipt.digest()}, mirror, receipt);
+  // The receipt that a withdrawal leaves for its target has no digest, and one from format 3 has a short one.
+  const Entry* logged = accepted_.find(receipt.request());
+  const bool is_its = logged && is_for(receipt, logged->digest);
+  take_receipt({receipt.request(), is_its ? logged->digest : receipt.digest()}, mirror, receipt);
 }
 
 void Outcomes::on_live(const Mirror& mirror) {
