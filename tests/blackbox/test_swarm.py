@@ -77,6 +77,11 @@ def test_an_apply_waits_for_its_routes_stream_though_an_edit_has_widened_the_rou
     assert_all_hold(1_910_000_271, 1, "--edits", "--copies", "--ranges", voters=())
 
 
+@pytest.mark.parametrize("seed", [pytest.param(1_910_000_046, id="a-swap-whose-stream-grows"), pytest.param(1_910_000_257, id="a-forgotten-try")])
+def test_the_checker_raises_no_false_alarm_at(seed):
+    assert_all_hold(seed, 1, "--edits", "--copies", "--ranges", voters=())
+
+
 def test_requests_end_at_a_removed_box_whose_key_has_been_retired():
     assert_all_hold(1_300_500_075, 1, "--edits", "--keys", voters=())
 
