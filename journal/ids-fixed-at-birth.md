@@ -29,5 +29,5 @@ which follows from the show alone. So a renamed node accepts its box under any n
 | Change | Gain | Cost |
 |---|---|---|
 | Births in the SSRC | `reused-name-plays-the-wrong-stream` is mended. A receiver compares one number for each packet, and no name travels in RTP | With no controller, a blank box with an edited file is silent, even if that file was applied |
-| Card inputs in the SSRC | A reordered file plays no other microphone | An apply that moves a stream's inputs keeps its SSRC, since a new one lost 3 ms. So a blank box with the earlier file is played from the old inputs until it hears a controller |
+| Card inputs in the SSRC | A reordered file plays no other microphone | An apply that moves a stream's inputs loses about 3 ms of it |
 | A name stays with its first node | The four cases on racks' names are mended | A node that is added under a name which a box still has waits for `box replace` |

@@ -8,7 +8,7 @@ using evidence::VersionId;
 
 bool Lineage::concerns(const evidence::Record& record) {
   return holds_alternative<evidence::Leads>(record.fact) || holds_alternative<evidence::Descends>(record.fact) ||
-         holds_alternative<evidence::Born>(record.fact);
+         holds_alternative<evidence::Born>(record.fact) || holds_alternative<evidence::FedFrom>(record.fact);
 }
 
 void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& record, const History& history) {
@@ -16,6 +16,8 @@ void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& rec
     versions_[it->version].ancestors.insert(it->ancestor);
   if (const auto* it = std::get_if<evidence::Born>(&record.fact))
     versions_[it->version].other_births[{it->is_stream, it->number}] = it->birth;
+  if (const auto* it = std::get_if<evidence::FedFrom>(&record.fact))
+    versions_[it->version].card_inputs[it->stream] = it->inputs;
   const auto* leads = std::get_if<evidence::Leads>(&record.fact);
   if (!leads) return;
 

@@ -29,6 +29,7 @@ class Lineage {
     std::set<evidence::VersionId> ancestors;
     std::uint64_t birth = 0;
     std::map<Thing, std::uint64_t> other_births;
+    std::map<StreamId, evidence::NameKey> card_inputs;
 
     std::uint64_t birth_of(Thing thing) const { return other_births.contains(thing) ? other_births.at(thing) : birth; }
   };

@@ -19,13 +19,18 @@ Names names_in(const std::vector<const ShowVersion*>& versions, StreamId origina
   return names;
 }
 
-/// What a stream's id goes by at one end: its birth, or nothing if a file that no controller has stored gave it one.
-std::optional<std::uint64_t> birth_under(const CheckContext& context, const Run& run, StreamId original) {
+/// The version whose ids one end goes by. Null for a file that no controller has stored.
+const Lineage::Version* version_under(const CheckContext& context, const Run& run) {
   const Lineage::Version* version = context.lineage.find(run.version);
   for (const Lineage::Version* first : context.lineage.all()) {
     if (run.version == 0 && first->ancestors.empty() && first->show == run.show) version = first;
   }
-  return version ? std::optional(version->birth_of({true, original})) : std::nullopt;
+  return version;
+}
+
+bool has_other_inputs(const Lineage::Version& one, const Lineage::Version& other, StreamId stream) {
+  return one.card_inputs.contains(stream) && other.card_inputs.contains(stream) &&
+         one.card_inputs.at(stream) != other.card_inputs.at(stream);
 }
 
 }  // namespace
@@ -69,8 +74,10 @@ Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender
       // Even if both ends change at once, the packets that are on their way have the old id.
       const Span on_the_way = between(start_of(sending), end_of(sending) + 1ms);
       if (sent == played || !intersects(on_the_way, playing)) continue;
-      const std::optional<std::uint64_t> birth = birth_under(context, sent, original);
-      if (birth && birth == birth_under(context, played, original)) continue;
+      const Lineage::Version* there = version_under(context, sent);
+      const Lineage::Version* here = version_under(context, played);
+      if (there && here && has_other_inputs(*there, *here, stream)) times += on_the_way & playing;
+      if (there && here && there->birth_of({true, original}) == here->birth_of({true, original})) continue;
       // Within one line of versions, only what the crew asked for gives a stream another id.
       const bool is_unasked = sent.version != 0 && played.version != 0 &&
                               ((context.lineage.includes(sent.version, played.version) &&

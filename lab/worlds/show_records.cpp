@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "evidence/line.hpp"
+#include "show/card_inputs.hpp"
 
 namespace corvane::worlds {
 
@@ -36,7 +37,11 @@ void ShowRecords::write_version(const control::StoredShow& stored, const show::S
     const std::optional<NodeId> number = node.removed || node.birth == usual ? std::nullopt : box_of(node, contents);
     if (number) evidence_.write({now, evidence::Born{stored.digest, false, *number, node.birth}});
   }
-  for (const show::Stream& stream : contents.streams) {
+  const std::vector<show::CardInputs> card_inputs = show::card_inputs_of(contents);
+  for (std::size_t each = 0; const show::Stream& stream : contents.streams) {
+    if (const show::CardInputs& inputs = card_inputs[each++]; !inputs.empty())
+      evidence_.write(
+          {now, evidence::FedFrom{stored.digest, number_of(stream.media), key_of(show::format_card_inputs(inputs))}});
     if (!stream.removed && stream.media.birth != usual)
       evidence_.write({now, evidence::Born{stored.digest, true, original_of(stream), stream.media.birth}});
   }

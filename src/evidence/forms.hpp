@@ -62,6 +62,7 @@ inline auto form(Asked& r)               { return Form("asked", r.digest, r.tick
 inline auto form(KeepsDelay&)            { return Form("keeps-delay"); }
 inline auto form(Leads& r)               { return Form("leads", r.version, r.show, r.request, r.birth); }
 inline auto form(Descends& r)            { return Form("descends", r.version, r.ancestor); }
+inline auto form(FedFrom& r)             { return Form("fed-from", r.version, r.stream, r.inputs); }
 inline auto form(Born& r)                { return Form("born", r.version, r.is_stream, r.number, r.birth); }
 inline auto form(Ordered& r)             { return Form("ordered", r.node, r.button, r.port); }
 inline auto form(ShowDelay& r)           { return Form("show-delay", r.show, r.node, r.delay_samples); }

@@ -394,6 +394,13 @@ struct Descends {
   VersionId ancestor = 0;
 };
 
+/// The card inputs that feed one form of a stream in a version.
+struct FedFrom {
+  VersionId version = 0;
+  StreamId stream = 0;
+  NameKey inputs = 0;
+};
+
 /// A node or a stream is the same thing in two versions only if it has the same birth in both.
 struct Born {
   VersionId version = 0;
@@ -508,7 +515,7 @@ using Fact =
                  Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
                  ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed,
                  AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange, Runs, Asked, KeepsDelay,
-                 ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay>;
+                 ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay, FedFrom>;
 
 struct Record {
   TrueTime at;

@@ -8,7 +8,6 @@
 #include <unordered_set>
 #include <utility>
 
-#include "media/packetiser.hpp"
 #include "show/addresses.hpp"
 #include "show/box_names.hpp"
 #include "show/card_inputs.hpp"
@@ -236,17 +235,6 @@ void move_routes(const Positions& nodes, const Positions& streams, Show& show) {
   }
   for (ForeignRoute& foreign : show.foreign_routes) foreign.route.receiver = nodes[foreign.route.receiver];
   assign_identities(show);
-}
-
-/// A stream that only moves to other card inputs keeps its SSRC, so that it plays through the apply.
-void keep_ssrcs(const Show& current, Show& next) {
-  for (std::size_t each = 0; each < current.streams.size(); ++each) {
-    const Stream& old = current.streams[each];
-    Stream& stream = next.streams[each];
-    if (old.removed || stream.removed || media::ssrc_of(old.media) != media::ssrc_of(stream.media)) continue;
-    stream.ssrc_offset ^= old.media.ssrc_salt ^ stream.media.ssrc_salt;
-  }
-  assign_identities(next);
 }
 
 template <class Thing>
@@ -489,7 +477,6 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
   if (const Result<> apart = check_box_names(current, next); !apart) return tl::unexpected(apart.error());
   keep_card_inputs(current, next);
   move_routes(nodes, streams, next);
-  keep_ssrcs(current, next);
   return check_lasting_keys(current, file, nodes, streams)
       .and_then([&] { return check_renames(current.nodes, file.nodes, nodes); })
       .and_then([&] { return check_renames(current.streams, file.streams, streams); })

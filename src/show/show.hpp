@@ -126,7 +126,7 @@ struct Stream {
   std::vector<std::uint16_t> card_inputs{};  ///< those that are fixed. See card_inputs_of()
   std::vector<std::string> earlier_names{};  ///< before `was`
   bool has_written_id = false;
-  std::uint32_t ssrc_offset = 0;  ///< keeps the SSRC that it had on other card inputs, or in stored format 3
+  std::uint32_t ssrc_offset = 0;  ///< keeps the SSRC that it had in stored format 3
 };
 
 struct Route {

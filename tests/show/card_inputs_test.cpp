@@ -103,7 +103,7 @@ TEST(CardInputs, AnExportThatIsEditedToMoveAStreamsInputsGivesOnlyThatStreamAnot
   EXPECT_NE(edited.streams[1].media.ssrc_salt, running.streams[1].media.ssrc_salt);
 }
 
-TEST(CardInputs, DISABLED_TheFileFromBeforeAMoveGivesThatStreamAnotherSsrc) {
+TEST(CardInputs, TheFileFromBeforeAMoveGivesThatStreamAnotherSsrc) {
   const Show moved = applied(first(), {{"drums", 2}, {"vocal", 1, "card_inputs = '4'"}});
   EXPECT_NE(moved.streams[1].media.ssrc_salt, first().streams[1].media.ssrc_salt);
 }
