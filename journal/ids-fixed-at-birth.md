@@ -29,5 +29,5 @@ which follows from the show alone. So a renamed node accepts its box under any n
 | Change | Gain | Cost |
 |---|---|---|
 | Births in the SSRC | `reused-name-plays-the-wrong-stream` is mended. A receiver compares one number for each packet, and no name travels in RTP | With no controller, a blank box with an edited file is silent, even if that file was applied |
-| Card inputs in the SSRC | A reordered file plays no other microphone | An apply that moves a stream's inputs loses about 3 ms of it |
+| Card inputs in the SSRC | A reordered file plays no other microphone | An apply that moves a stream's inputs loses about 3 ms of it. Keeping the SSRC through such an apply avoided that, and was undone: a blank box with the earlier file was then played from the old inputs |
 | A name stays with its first node | The four cases on racks' names are mended | A node that is added under a name which a box still has waits for `box replace` |

@@ -28,6 +28,20 @@ ordered is a fork, which the crew ends. [docs/live-show.md](../docs/live-show.md
 - A version's routes were dated when they were queued, not when the apply was taken, so after a lost store they overtook a cue that had switched later.
 - `show keep` acknowledged an apply that was pending on the side that lost. It is now `superseded`.
 
+## A pending apply and a later patch
+
+A receiver misses an apply. A store that lacks it patches the same output, or closes a cue there. When the version came back, its route replaced that patch, since a table keeps no dates.
+
+| Option | Verdict |
+|---|---|
+| Order the two by show time | Not built. After time has gone back, applies would patch nothing |
+| A fetched version never replaces a crew's route | Not built. An apply with consent would lose to the very route that it was to replace |
+| The apply records which of its routes found their outputs free | Chosen. Whatever the crew has there came later, and the apply has no consent for it. It needs no clock |
+
+The mark is in the apply's pending receipt, so it comes back with the version. The leader passes it on in the mailbox, and the receiver patches around such outputs.
+The checker takes a box's word that it gave way, but only to requests that had not ended when the version was first led.
+A route that had consent still replaces whatever it finds, and a later removal leaves nothing to give way to.
+
 ## What it costs
 
 An apply that touches no sound was acknowledged in 32 ms in a simulated plant of four hosts, with both of its commits. With most keepers off it needs `--switched-off`, which can make a fork.

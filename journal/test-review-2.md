@@ -9,12 +9,12 @@ The checker's new model was not read line by line: its rules in `docs/promises.m
 | Test | What it hid | Now |
 |---|---|---|
 | `AnApplyThatDropsARouteAwaitsTheProof...`, removed | An apply was acknowledged while the route that it dropped sounded on, under a waiting swap. The checker does not see this | Mended: the apply proves the swap, as in 0.1.0. `AnApplyThatDropsARouteAwaitsTheSwap...` |
-| `AnApplyThatOutlivesTwoStoresUndoesNeither...`, inverted | A pending apply replaces a later patch without consent. The order is lawful, but 0.1.0 kept the patch, and the design lists no such change | **Refused.** Its assertion is back, as the open bug `pending-apply-replaces-a-later-patch` |
-| None; a limit in `docs/live-show.md` | An apply that moves `card_inputs` keeps the SSRC, so an earlier file plays the old microphone. The design says that the SSRC follows the inputs | The open bug `earlier-file-plays-the-old-card-input`. A new SSRC costs 3 ms, which the checker would have to allow |
+| `AnApplyThatOutlivesTwoStoresUndoesNeither...`, inverted | A pending apply replaces a later patch without consent. The order is lawful, but 0.1.0 kept the patch, and the design lists no such change | **Refused.** Its assertion is back, and [the cause is mended](show-register.md#a-pending-apply-and-a-later-patch) |
+| None; a limit in `docs/live-show.md` | An apply that moves `card_inputs` keeps the SSRC, so an earlier file plays the old microphone. The design says that the SSRC follows the inputs | Mended after this review. A new SSRC costs 3 ms, which the checker allows |
 | `AFileThatTheLaboratoryMisreads...`, made to expect `held` | It no longer showed that the checker's one excuse for wrong content ends | Restored, with planted content. It passes |
 | `AnApplyDropsARouteOnlyAfter...`, `ASaveThatDoesNotFit...`, `ARequestThatAReceiptShows...`, removed | Nothing | Each has a new test, which passes |
 
-`ARecoveredApply.*` has plant tests for a later cue or edit under one lost store. Its remaining case is the first open bug.
+`ARecoveredApply.*` has plant tests for a later cue or edit under one lost store. Its remaining case is the second row.
 Ordering that apply by show time was considered, and not built: after time has gone back, applies would patch nothing.
 
 ## Accepted

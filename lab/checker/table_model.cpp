@@ -35,7 +35,7 @@ AllowedRoutes TableModel::routes_of(const Outputs& outputs) {
 
 /// Returns the outputs that were set. An edit that finds no route to alter, or is too wide for its stream, does
 /// nothing.
-Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs) const {
+Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Request* request) const {
   Spans touched;
   Spans cut;
   for (const Edit& edit : edits) {
@@ -60,6 +60,7 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs) const {
       output->stream = has_stream ? std::optional(edit.stream) : std::nullopt;
       output->channel = edit.channel + (output - first);
       output->continues = output != first;
+      output->patched_by = request;
     }
     if (edit.verb == Verb::delay) continue;
     if (end != outputs.end()) end->continues = false;
@@ -74,7 +75,7 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs) const {
 
 TableModel::Outputs TableModel::outputs_at(std::size_t position) const {
   Outputs outputs = base_;
-  for (std::size_t each = 0; each < position; ++each) run(made_[each].edits, outputs);
+  for (std::size_t each = 0; each < position; ++each) run(made_[each].edits, outputs, made_[each].request);
   return outputs;
 }
 
@@ -122,7 +123,7 @@ std::vector<TableModel::Effect> TableModel::settle() {
   Outputs outputs = base_;
   const auto open = std::ranges::find(made_, true, &Change::is_revocable);
   for (auto change = made_.begin(); change != made_.end(); ++change) {
-    const Spans touched = run(change->edits, outputs);
+    const Spans touched = run(change->edits, outputs, change->request);
     effects.push_back({change->key, touched, routes_of(outputs)});
     if (change < open) base_ = outputs;
   }
@@ -146,13 +147,14 @@ Feeds TableModel::given_patch(const std::vector<Edit>& edits) {
 
 // ---- Versions of the show
 
-void TableModel::take_show(evidence::VersionId version, const ShowChange& change, std::size_t position) {
+void TableModel::take_show(evidence::VersionId version, const ShowChange& change, std::size_t position,
+                           TrueTime gives_way_from) {
   cut_to_fit(change);
   for (Output& output : base_) {
     if (!output.stream && output.delay_samples == default_delay_) output.delay_samples = change.default_delay();
   }
   default_delay_ = change.default_delay();
-  make({.key = version, .edits = edits_of_file(change, outputs_at(position))}, position);
+  make({.key = version, .edits = edits_of_file(change, outputs_at(position), gives_way_from)}, position);
 }
 
 void TableModel::cut_to_fit(const ShowChange& change) {
@@ -183,7 +185,8 @@ void TableModel::cut_to_fit(const ShowChange& change) {
   }
 }
 
-std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change, Outputs outputs) const {
+std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change, Outputs outputs,
+                                                        TrueTime gives_way_from) const {
   std::vector<Edit> edits;
   const auto add = [&](const Edit& edit) { run({edits.emplace_back(edit)}, outputs); };
   const auto where_it_plays = [&](const Feed& feed) {
@@ -196,7 +199,15 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
   for (const Feed& feed : change.dropped()) {
     for (const Span span : where_it_plays(feed)) add(Edit::removing(span));
   }
-  for (Feed feed : change.added()) {
+  Spans later;
+  for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
+    const Output& it = outputs[output];
+    if (it.stream && it.patched_by && it.patched_by->closed > gives_way_from) later += output;
+  }
+  for (const Feed& feed : change.added()) later -= where_it_plays(feed);
+  const AllowedRoutes added =
+      AllowedRoutes{Feeds(change.added().begin(), change.added().end())}.within(Spans(kEveryOutput) - later);
+  for (Feed feed : added.feeds) {
     const std::int32_t delay = std::exchange(feed.delay_samples, kOwnDelay);
     if (!contains(where_it_plays(feed), feed.outputs())) add(Edit::adding(feed));
     // A route with the device's default names no delay, so it leaves one that the crew has set.

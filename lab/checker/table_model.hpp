@@ -78,7 +78,8 @@ class TableModel {
   void forget(evidence::NameKey scene) { scenes_.erase(scene); }
 
   /// Cuts what no longer fits out of routes, cues and scenes, and patches the difference between the files' routes.
-  void take_show(evidence::VersionId version, const ShowChange& change, std::size_t position);
+  /// It replaces no route of a request that ended after `gives_way_from`.
+  void take_show(evidence::VersionId version, const ShowChange& change, std::size_t position, TrueTime gives_way_from);
 
   /// Returns what each change that was still kept apart comes to. Those that nothing can alter any more are merged.
   std::vector<Effect> settle();
@@ -89,16 +90,17 @@ class TableModel {
     std::int64_t channel = 0;
     std::int32_t delay_samples = 0;  ///< outlasts the route
     bool continues = false;          ///< it was patched together with the output before it
+    const Request* patched_by = nullptr;
   };
   using Outputs = std::vector<Output>;
 
   static Span route_at(const Outputs& outputs, std::int64_t output);
   static AllowedRoutes routes_of(const Outputs& outputs);
-  Spans run(const std::vector<Edit>& edits, Outputs& outputs) const;
+  Spans run(const std::vector<Edit>& edits, Outputs& outputs, const Request* request = nullptr) const;
   void run_cues(const std::function<bool(const Change&)>& is_meant, Outputs& outputs) const;
   Outputs outputs_at(std::size_t position) const;
   void cut_to_fit(const ShowChange& change);
-  std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs) const;
+  std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs, TrueTime gives_way_from) const;
 
   Outputs base_;              ///< before `made_`. Outputs beyond its end are silent, and have the default delay
   std::vector<Change> made_;  ///< from the first that is revocable

@@ -145,8 +145,13 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
   next.is_blank = false;
   next.version = said.key;
   next.show = lineage.show_of(said.key);
+  // A box may say that it gave way, but only to a request that had not ended when the first of these versions was led.
+  TrueTime gives_way_from = TrueTime::never();
   for (const Lineage::Version* each : lineage.all()) {
-    if (lineage.includes(said.key, each->id)) next.steps += number_of(TableCause::took_show, each->id);
+    if (!lineage.includes(said.key, each->id)) continue;
+    next.steps += number_of(TableCause::took_show, each->id);
+    if (said.cause == TableCause::took_show && !said.done && !lineage.includes(state->version, each->id))
+      gives_way_from = std::min(gives_way_from, each->led);
   }
 
   const bool is_new = state->is_blank || is_born_again(context_, state->version, said.key, {false, device_});
@@ -157,7 +162,7 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
   }
   const ShowChange change(context_.versions, is_new ? std::nullopt : std::optional(state->show), next.show, device_,
                           born_again);
-  next.model.take_show(said.key, change, position_of(next, nullptr, said.accepted));
+  next.model.take_show(said.key, change, position_of(next, nullptr, said.accepted), gives_way_from);
   const bool is_first = !effects_.contains(said.key);
   TableStatePtr taken = finish(std::move(next));
   if (!is_first) return taken;

@@ -37,7 +37,7 @@ struct TableChange {
   TableCause cause = TableCause::other;
   std::uint64_t table = 0;            ///< after the step: a digest of its stamp and session. Zero for an empty table
   std::uint64_t key = 0;              ///< of the request, or the digest of the show's version
-  bool done = false;                  ///< the request was carried out or armed, rather than refused
+  bool done = false;                  ///< a request was carried out or armed; a version gave way to no later patch
   std::optional<std::int64_t> cue{};  ///< the sample that it is armed for
   std::optional<std::int64_t> accepted{};  ///< the sample that gives it its place among the cues
 };

@@ -2027,10 +2027,10 @@ class AnApplyThatOutlivesTwoStores : public ShowEdits {
       R"({ at = "2.6s", in = "1.3s", do = "add-route", node = "wedge", stream = "mix", output = 3 },)",
       R"({ at = "9.8s", do = "add-route", node = "wedge", stream = "mix", output = 3, emergency = true },)"};
 
-  Rehearsal play_with(const std::string& later) {
+  Rehearsal play_with(const std::string& later, const std::string& consent = "") {
     write("click.toml", {kMore[0], kClickFirst[0]});
     std::string night = kWedgeIsHeardFirst + later;
-    night.replace(night.find("more.toml"), 9, "click.toml");
+    night.replace(night.find("more.toml"), 10, "click.toml\"" + consent);
     return play(night + R"({ at = "10.3s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
   }
 };
@@ -2039,8 +2039,24 @@ TEST_F(AnApplyThatOutlivesTwoStores, TakesOnePlaceAmongTheLaterChanges) {
   for (const char* later : kLaterChanges) EXPECT_TRUE(play_with(later).holds({Promise::play, Promise::ack})) << later;
 }
 
-TEST_F(AnApplyThatOutlivesTwoStores, DISABLED_UndoesNeitherALaterCueNorALaterEdit) {
+TEST_F(AnApplyThatOutlivesTwoStores, UndoesNeitherALaterCueNorALaterEdit) {
   for (const char* later : kLaterChanges) EXPECT_EQ(ends_playing(play_with(later), "wedge"), Names{"mix"}) << later;
+}
+
+TEST_F(AnApplyThatOutlivesTwoStores, StillReplacesAnEarlierPatchThatItHasConsentFor) {
+  const Rehearsal run = play_with(R"({ at = "2s", do = "add-route", node = "wedge", stream = "mix", output = 3 },)",
+                                  ", remove_routes = true");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
+}
+
+TEST_F(AnApplyThatOutlivesTwoStores, PatchesTheOutputsThatALaterEditLeftAndIsSuperseded) {
+  const Rehearsal run = play_with(
+      R"({ at = "9.8s", do = "add-route", node = "wedge", stream = "mix", output = 3, channels = 1, emergency = true },)");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_THAT(outcomes(run), testing::Contains(control::Outcome::superseded));
+  const auto last = run.facts<evidence::RouteStarted>("wedge").back();
+  EXPECT_EQ(std::tuple(last.output, last.channels, last.first_channel), std::tuple(3, 1, 1));
 }
 
 TEST_F(ShowEdits, AnApplyDropsARouteOnlyAfterTheRecallThatCouldPlayIt) {

@@ -102,6 +102,10 @@ class Receivers {
   void set_name_check(std::function<bool(Uid sender)> check) { vouches_for_names_ = std::move(check); }
   /// Says whether an apply that has yet to commit changes a receiver. Its fired cues stay open, and so on top of that.
   void set_apply_check(std::function<bool(Uid receiver)> check) { awaits_apply_ = std::move(check); }
+
+  /// See Applies::yielding_outputs().
+  using Yielding = std::function<std::set<std::uint32_t>(Uid receiver, std::uint64_t after)>;
+  void set_yielding(Yielding yielding) { yielding_ = std::move(yielding); }
   /// What `op` waits for on account of its names, if anything.
   std::string doubt_of_names(const proto::Op& op) const;
 
@@ -131,6 +135,7 @@ class Receivers {
   Random random_;
   std::function<bool(Uid)> vouches_for_names_;
   std::function<bool(Uid)> awaits_apply_;
+  Yielding yielding_ = [](Uid, std::uint64_t) { return std::set<std::uint32_t>{}; };
   std::optional<media::SampleTime> show_accepted_;
   ShowId show_;
   std::uint64_t file_ = 0;  ///< see proto::Op

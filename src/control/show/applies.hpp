@@ -70,6 +70,9 @@ class Applies {
 
   Leaving leaving() const;
 
+  /// The outputs that the pending applies after that version patch, with no consent to replace a route there.
+  std::set<std::uint32_t> yielding_outputs(Uid receiver, std::uint64_t after) const;
+
   // ---- For the ShowLeader
 
   bool is_attached() const;

@@ -138,12 +138,13 @@ void fit_cues_and_shares(const Table& table, LossFinder& finder) {
   }
 }
 
-void note_added(const Use& added, proto::ApplyPart& part) {
+void note_added(const Use& added, proto::ApplyPart& part, bool yields = false) {
   proto::ApplyPart::Route& route = *part.add_added();
   route.set_output(added.feed.outputs.first);
   route.set_count(added.feed.outputs.count);
   route.set_stream(stream_key(added.source->stream));
   route.set_channel(added.feed.first_channel);
+  route.set_yields(yields);
 }
 
 /// Lists the receiver's losses, and the routes that the file adds in `part`. Returns the streams that it will play.
@@ -181,8 +182,9 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   Streams streams;
   for (const Use& added : after) {
     if (std::ranges::count(before, added) > 0) continue;
+    const std::size_t lost_elsewhere = losses.size();
     for (const Use& use : live) finder.displace(use, added);
-    note_added(added, part);
+    note_added(added, part, mirror.has_been_live() && losses.size() == lost_elsewhere);
     streams.insert(stream_key(added.source->stream));
     cut(live, added, false);
   }

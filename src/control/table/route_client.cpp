@@ -238,6 +238,7 @@ void RouteClient::take(proto::Op op, std::optional<media::SampleTime> sample) {
   }
   std::vector<RequestKey> cues = scheduled_cues(table_);
   std::erase(cues, op.withdraw().request());
+  const bool gave_way = gives_way(table_, op);
   step(table_, op);
 
   TableChange change{op.has_show() ? TableCause::took_show : op.has_close() ? TableCause::other : TableCause::took};
@@ -247,9 +248,10 @@ void RouteClient::take(proto::Op op, std::optional<media::SampleTime> sample) {
                                   receipt->result() != proto::Receipt::NO_PART);
   if (change.done && op.has_at() && table_.cue(op.request())) change.cue = op.at();
   if (op.has_accepted()) change.accepted = op.accepted();
+  must_follow_ |= change.done && !op.has_save() && !op.has_erase() && !op.has_close();
+  if (gave_way) change.done = false;
   note_change(change);
   tell_folded(cues);
-  must_follow_ |= change.done && !op.has_save() && !op.has_erase() && !op.has_close();
 }
 
 void RouteClient::tell_folded(const std::vector<RequestKey>& cues) const {

@@ -282,7 +282,7 @@ void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
   cue.set_request(op.request() != 0 ? op.request() : op.show().id() ^ receipt.version());
   cue.set_version(receipt.version());
   const std::uint64_t rank = rank_of(table, op);
-  *cue.mutable_edits() = edits_between(old, op.show(), table.outputs_before(rank));
+  *cue.mutable_edits() = edits_between(old, op, table.outputs_before(rank));
   fire(table, std::move(cue), rank, before, receipt);
 }
 
@@ -438,10 +438,14 @@ Outputs outputs_of(const Table& table, const proto::Share& share) {
 
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   Outputs outputs = outputs_for(table, op);
-  Edits edits = op.has_show() ? edits_between(table.show(), op.show(), table.outputs()) : edits_of(table, op);
+  Edits edits = op.has_show() ? edits_between(table.show(), op, table.outputs()) : edits_of(table, op);
   // The table may not have their streams yet, and an edit that is cut needs none.
   for (proto::Edit& edit : edits) edit.set_cut_to(0);
   return run_edits(edits, table, outputs).set;
+}
+
+bool gives_way(const Table& table, const proto::Op& op) {
+  return !op.yields().empty() && !spared_outputs(table.show(), op, table.outputs_before(rank_of(table, op))).empty();
 }
 
 void set_receivers(proto::Op& op, std::vector<Uid> receivers) {

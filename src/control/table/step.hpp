@@ -46,6 +46,9 @@ Outputs outputs_of(const Table& table, const proto::Share& share);
 /// The outputs that `op` would set.
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op);
 
+/// Whether `op` is a version of the show that would leave a later patch in place of one of its routes.
+bool gives_way(const Table& table, const proto::Op& op);
+
 /// For people, after a stream's name.
 inline constexpr char kWrongStream[] =
     "'s group carries another stream or format; its sender may have missed an edit of the show";

@@ -118,6 +118,33 @@ std::uint32_t end_of(const proto::Route& route, const Outputs& outputs) {
 
 proto::Route one_output(std::uint32_t index) { return make_route({static_cast<media::OutputId>(index), 1}); }
 
+/// The outputs that still play a route which the next file drops.
+std::vector<bool> dropped_outputs(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs) {
+  std::vector<bool> dropped(outputs.size());
+  for (const proto::Route& route : only_in(old, next)) {
+    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
+      if (route.stream() != 0 && plays(route, outputs, index)) dropped[index] = true;
+    }
+  }
+  return dropped;
+}
+
+/// The parts of `routes` that lie on other outputs than `spared`.
+std::vector<proto::Route> around(const std::vector<proto::Route>& routes, const std::set<std::uint32_t>& spared) {
+  std::vector<proto::Route> parts;
+  for (const proto::Route& route : routes) {
+    for (std::uint32_t first = 0, end = 0; first < route.count(); first = ++end) {
+      while (end < route.count() && !spared.contains(route.output() + end)) ++end;
+      if (end == first) continue;
+      proto::Route& part = parts.emplace_back(route);
+      part.set_output(route.output() + first);
+      part.set_channel(route.channel() + first);
+      part.set_count(end - first);
+    }
+  }
+  return parts;
+}
+
 }  // namespace
 
 proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding) {
@@ -155,22 +182,32 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding
   return old;
 }
 
-Edits edits_between(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs) {
+std::set<std::uint32_t> spared_outputs(const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs) {
+  const std::set<std::uint32_t> yields(op.yields().begin(), op.yields().end());
+  const std::vector<bool> dropped = dropped_outputs(old, op.show(), outputs);
+  std::set<std::uint32_t> spared;
+  for (const proto::Route& route : only_in(op.show(), old)) {
+    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
+      if (yields.contains(index) && outputs[index].stream() != 0 && !dropped[index] && !plays(route, outputs, index))
+        spared.insert(index);
+    }
+  }
+  return spared;
+}
+
+Edits edits_between(const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs) {
+  const proto::ShowPart& next = op.show();
   Edits edits;
   std::vector<std::uint32_t> old_delays(outputs.size(), old.delay());
   for (const proto::Route& route : old.routes()) {
     for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index)
       old_delays[index] = route.delay();
   }
-  std::vector<bool> removed(outputs.size());
-  for (const proto::Route& route : only_in(old, next)) {
-    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
-      if (route.stream() == 0 || !plays(route, outputs, index)) continue;
-      edits.Add(make_edit(proto::Edit::REMOVE, one_output(index)));
-      removed[index] = true;
-    }
+  const std::vector<bool> removed = dropped_outputs(old, next, outputs);
+  for (std::uint32_t index = 0; index < removed.size(); ++index) {
+    if (removed[index]) edits.Add(make_edit(proto::Edit::REMOVE, one_output(index)));
   }
-  for (proto::Route route : only_in(next, old)) {
+  for (proto::Route route : around(only_in(next, old), spared_outputs(old, op, outputs))) {
     const std::uint32_t delay = route.delay();
     route.clear_delay();
     // A file's route that plays already, as a part of a wider one, leaves that whole.
