@@ -153,6 +153,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [promise-check-4](promise-check-4.md) | Promise check 4 |
 | [promise-check-5](promise-check-5.md) | Promise check 5 |
 | [promise-check-6](promise-check-6.md) | Promise check 6 |
+| [promise-check-7](promise-check-7.md) | Promise check 7 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
 | [stalled-starts](stalled-starts.md) | Two tests failed while new processes could not start |
 | [test-changes-3](test-changes-3.md) | Changed tests and checker rules, read by somebody who did not write them |

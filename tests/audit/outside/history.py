@@ -6,8 +6,7 @@ import dataclasses
 from .run import NEVER
 
 SILENCE = "silence"
-XXH64 = ctypes.CFUNCTYPE(ctypes.c_uint64, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64)(
-    ("XXH64", ctypes.CDLL("libxxhash.so.0")))
+XXH3 = ctypes.CFUNCTYPE(ctypes.c_uint64, ctypes.c_char_p, ctypes.c_size_t)(("XXH3_64bits", ctypes.CDLL("libxxhash.so.0")))
 
 
 @dataclasses.dataclass
@@ -30,7 +29,8 @@ class Request:
 
 def key_of(name):
     """What the evidence calls a request."""
-    return XXH64(name.encode(), len(name.encode()), 0)
+    field = bytes([10, len(name.encode())]) + name.encode()
+    return XXH3(field, len(field))
 
 
 def effects(edits):

@@ -21,7 +21,7 @@ def named(request):
 
 class Answers:
     def __init__(self, truth, registers):
-        self.truth, self.registers, self.explained = truth, registers, 0
+        self.truth, self.registers = truth, registers
         self.cut = {(sender, receiver): [truth.leg_down(sender, receiver, leg, lambda f: f.severs(AUDIO))
                                          for leg in (0, 1)]
                     for sender, receiver in itertools.product(SENDERS, RECEIVERS)}
@@ -38,8 +38,7 @@ class Answers:
         later = [each for each in request["replies"] if each["sent"] >= request["answered"] and each["word"] in FINAL]
         for each in [each for each in later if each["word"] != outcome][:1]:
             reasons = [reply.get("reason") or reply.get("error") for reply in (request["last"], each["reply"])]
-            truth.breaks("D29", f"{outcome} becomes {each['word']}: {named(request)} at {each['got']:.2f}, {reasons}",
-                         "L23" if truth.store_lost(request["asked"], each["got"]) else None)
+            truth.breaks("D29", f"{outcome} becomes {each['word']}: {named(request)} at {each['got']:.2f}, {reasons}")
         if outcome == "acknowledged" and request["body"].get("emergency"):
             truth.breaks("D31", f"{named(request)} is an emergency, and acknowledged")
         withdrawn = self.registers.by_id.get(request.get("withdraws"), {})
@@ -64,8 +63,7 @@ class Answers:
         others += truth.applies + [each for each in truth.requests if each.get("withdraws") == request["id"]]
         if not any(each is not request and each.get("asked", end + 1) <= end and each["answered"] >= begin
                    and each["outcome"] != "refused" for each in others) and request["kind"] not in ("save", "delete"):
-            truth.breaks("D27", f"{named(request)} is superseded by nothing: {request['last'].get('reason')}",
-                         "L22" if truth.store_lost(begin, end) else None)
+            truth.breaks("D27", f"{named(request)} is superseded by nothing: {request['last'].get('reason')}")
 
     def judge_consent(self, request):
         guest, new = self.truth.record["guests"][request["version"] - 1:request["version"] + 1]
@@ -118,11 +116,8 @@ class Answers:
 
     def judge_verdict(self, read):
         health, before = read["reply"], span(read["sent"] - 2.5, read["got"])
-        if health["verdict"] != "failing" or health["routes"]["failing"] or health["alarms"]:
-            self.explained = read["got"]
-        else:  # Better may show 5 s late, but an alarm should say meanwhile that it is clearing.
-            self.truth.breaks("D55", f"at {read['got']:.2f} it is failing, with no failing route and no alarm",
-                              "L37" if read["sent"] < self.explained + 5.5 else None)
+        if health["verdict"] == "failing" and not (health["routes"]["failing"] or health["alarms"]):
+            self.truth.breaks("D55", f"at {read['got']:.2f} it is failing, with no failing route and no alarm")
         for pair, legs in self.cut.items() if health["verdict"] == "protected" else ():
             if any(down[before].all() for down in [*legs, *(~self.truth.running(end) for end in pair)]):
                 return f"at {read['got']:.2f} it is protected, and {pair} has lacked a network or an end for 2.5 s"
@@ -136,7 +131,8 @@ class Answers:
                 self.truth.figures["reads"] += 1
                 promise, judge = judges[read["path"]]
                 if wrong := judge(read):
-                    self.truth.breaks(promise, wrong)
+                    unsure = read["reply"].get("confirmed") is False and self.truth.store_lost(read["sent"], read["got"])
+                    self.truth.breaks(promise, wrong, "L49" if unsure and promise == "D46" else None)
 
     def judge_the_end(self):
         truth, last = self.truth, self.truth.record["last"]
@@ -199,9 +195,9 @@ class Answers:
                     and gap[0] / S < truth.end - 2]
             truth.figures["gap_reports"] += len(gaps)
             for t in lost:
-                cut = not truth.clocks.running[[truth.run.place[receiver], *truth.run.role("controller")],
-                                               span(t - 5, t + 8)].all() or truth.store_lost(t, truth.end)
-                truth.breaks("D59", f"the show log lacks {receiver}'s gap of {t:.3f}", "L7" if cut else None)
+                cut = not truth.running(receiver)[span(t, t + 0.35)].all()
+                log_lost = not truth.clocks.running[truth.run.role("controller"), span(t - 5, t + 8)].all() or truth.store_lost(t, truth.end)
+                truth.breaks("D59", f"the show log lacks {receiver}'s gap of {t:.3f}", "L7" if cut else "L38" if log_lost else None)
 
     def judge(self):
         for request in self.truth.requests:

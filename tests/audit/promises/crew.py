@@ -38,6 +38,7 @@ class Crew:
     def __init__(self, night):
         self.night, self.shows, self.record = night, night.shows, night.record
         self.ids, self.version, self.scenes = itertools.count(), 0, night.record["scenes"]
+        self.ticket = None  # Release 0.1.0 gives none, and takes none.
 
     def jobs(self):
         patchers = [lambda n=n: self.patch(n) for n in range(3)]
@@ -55,6 +56,12 @@ class Crew:
             found = (status, reply) if status else found
         return found
 
+    def envelope(self, entry):
+        """Every other request has a ticket. A late copy keeps the one that it was last sent with."""
+        if self.ticket and entry["kind"] != "order" and int(entry["id"][1:]) % 2 and not entry["outcome"]:
+            entry["ticket"] = self.ticket
+        return {key: entry[key] for key in ("id", "ticket") if key in entry}
+
     def attempt(self, entry):
         sent = time.monotonic()
         if entry["method"] == "command":
@@ -66,7 +73,8 @@ class Crew:
             code, reply = (code, reply) if code != 404 else (0, {})  # A lost store has forgotten it.
         else:
             wait = "?wait_ms=200" * (entry["path"] != "/orders")
-            code, reply = self.http(entry["method"], entry["path"] + wait, entry["body"] | {"id": entry["id"]})
+            code, reply = self.http(entry["method"], entry["path"] + wait, entry["body"] | self.envelope(entry))
+            self.ticket = reply.get("ticket", self.ticket)
         word = reply.get("outcome") or ("refused" if code in (2, 404, 422) else None)
         if not entry["replies"] or entry["replies"][-1]["reply"] != reply:
             entry["replies"].append({"sent": sent, "got": time.monotonic(), "code": code, "word": word, "reply": reply})
@@ -157,6 +165,7 @@ class Crew:
         routes = [self.route(rng, to, output, stream) for to in receivers for output, stream in STEADY.items()]
         routes += [self.route(rng, to, output, rng.choice(sorted(MICS))) | {"first_channel": rng.randint(1, CHANNELS)}
                    for to in receivers for output in MONO + WIDE if rng.random() < 0.6]
+        routes = [route | {"delay_samples": 0} if n % 2 else route for n, route in enumerate(routes)]  # The others keep their output's.
         entry = self.ask("save", "PUT", f"/scenes/{name}", {"routes": routes}, patience=8, routes=routes)
         if entry["outcome"] == "acknowledged":
             self.scenes[name] = entry["id"]

@@ -15,6 +15,8 @@ MIXES = {
     "slow": ["slow_and_store", "slow_and_store", "slow_and_devices", "slow_and_request", "slow_and_request", "one_leg_and_store",
              "store_in_a_row", "cue_and_store", "cue_and_blackout"],
     "waits": ["waiting_swaps", "waiting_swaps", "waiting_and_store", "waiting_and_blackout", "flapping_controller", "crash_loop"],
+    "keepers": ["keepers_off", "keepers_off_and_store", "keepers_off_and_store", "blank_keeper", "draft_and_store", "draft_and_store",
+                "store_in_a_row"],
     "calm": ["network"],
 }
 
@@ -215,12 +217,12 @@ class Faults:
         self.wait(self.rng.uniform(2.5, 4))
         self.fault("cut", 5, link="far-{red,blue}.up")
 
-    def lose_store(self):
+    def lose_store(self, file=None):
         disk = self.episode["store"] = self.rng.choice(["older", "empty", "empty"])
         if self.night.etcd:
             self.night.restore_etcd(disk)
         for name in self.night.shows.controllers:
-            self.fault("power-off", 0.3, node=name, show=self.other_file(), disk="kept" if self.night.etcd else disk)
+            self.fault("power-off", 0.3, node=name, show=file or self.other_file(), disk="kept" if self.night.etcd else disk)
 
     def unheard(self, nodes, lasts):
         self.fault("cut", lasts, node="{" + ",".join(nodes) + "}" if len(nodes) > 1 else nodes[0], traffic="control")
@@ -355,6 +357,29 @@ class Faults:
         for _ in range(4):
             self.fault("power-off", self.rng.uniform(0.05, 0.3), node=device)
             self.wait(self.rng.uniform(0.05, 1.5))
+
+    def keepers_off(self):
+        """Most keepers go, often amid an apply. Patching needs none of them."""
+        self.await_request(lambda each: each["kind"] == "apply")
+        for name in ("gm-1", "gm-2"):
+            self.fault("cut", self.lasts() + 3, node=name, traffic="control")
+
+    def keepers_off_and_store(self):
+        self.keepers_off()
+        self.night.sleep(self.rng.uniform(0, 2))
+        self.lose_store()
+
+    def blank_keeper(self):
+        self.await_request(lambda each: each["kind"] == "apply")
+        self.fault("power-off", self.lasts(), node=self.rng.choice(["gm-1", "gm-2"]), disk=self.rng.choice(["empty", "older"]))
+        self.fault("power-off", self.lasts(), node=self.rng.choice(self.night.shows.controllers))
+
+    def draft_and_store(self):
+        """The store is lost amid an apply, and the controllers start from a file that nobody has applied, and hear nobody at first."""
+        self.await_request(lambda each: each["kind"] == "apply")
+        self.night.sleep(self.rng.choice([0, 0.05, 0.3, 1]))
+        self.unheard(self.night.shows.controllers, self.rng.choice([0.5, 2, 6.5]))
+        self.lose_store(self.night.shows.file(self.rng.choice(["draft", min(self.crew.version + 1, VERSIONS - 1)])))
 
     def reconciled(self):
         status = self.crew.http("GET", "/status")[1]

@@ -249,7 +249,8 @@ def evidence(hall):
     sizes, words = [], []
     for turn in range(1500):
         words.append(site.patch([*MARKS][turn % 2]))
-        sizes += [sum(each.stat().st_size for each in kept[name].iterdir()) for name in ("amp-1", "control")]
+        with contextlib.suppress(FileNotFoundError):  # The oldest file can go while they are being counted.
+            sizes += [sum(each.stat().st_size for each in kept[name].iterdir()) for name in ("amp-1", "control")]
         if turn in (50, 300):
             hall.run("sh", "-c", f"cat /dev/zero > {kept['amp-2']}/filler" if turn == 50 else f"rm {kept['amp-2']}/filler")
     time.sleep(3)

@@ -58,7 +58,8 @@ class Registers:
         if request["kind"] == "recall" and "save" in request:
             for place, marks in self.scene(request["save"]).items():
                 yield *place, "source", marks
-                yield from [(*place, "delay", {0})] * (marks != {SILENCE})
+            for route in (each for each in self.by_id[request["save"]]["routes"] if "delay_samples" in each):
+                yield first_name(route["receiver"]), route["output"], "delay", {route["delay_samples"]}
         guests = truth.record["guests"]
         if request["kind"] == "apply" and guests[request["version"]] != guests[request["version"] - 1]:
             for amp in AMPS:
