@@ -66,7 +66,8 @@ class Rules:
         return is_wake or self.is_listed(site)
 
     def is_listed(self, site):
-        return site.call in self.calls and self.calls[site.call] in "".join(site.stack[:1])
+        callers = [frame for frame in site.stack if "rig/futex.hpp" not in frame]
+        return site.call in self.calls and self.calls[site.call] in "".join(callers[:1])
 
 
 # Control runs on the media thread, and may allocate. Nothing that a media packet sets off may.
