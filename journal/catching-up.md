@@ -9,7 +9,7 @@ After a pause shorter than the latency, and for video, it went at ten times the 
 
 | | Result |
 |---|---|
-| 10% or 80 Mb/s faster, always | [Tried before](bug-thawed-sender-overflowed-a-port.md): two short pauses lost half a second. It stays for audio that has skipped. |
+| 10% or 80 Mb/s faster, always | [Tried before](bugs/bug-thawed-sender-overflowed-a-port.md): two short pauses lost half a second. It stays for audio that has skipped. |
 | **50% or 300 Mb/s faster** after a short pause, and for video | Chosen. The other sender on a port that is 60% full loses nothing, for audio or video. Two pauses of 600 ms, a second apart, lose nothing. Senders under 30 Mb/s are as before. |
 | Live packets on time, and the backlog in a lower class | Not built. On a full port it loses a backlog that slow pacing delivers whole. |
 | Slow pacing, and a fast second copy in a lower class | Not built. It is safe on any port with priorities, but doubles a sender's work just when its host is short of time. |

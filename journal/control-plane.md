@@ -74,7 +74,7 @@ One run each of `bench/edits`, on a busy machine, so only the large differences 
 | Edits a second, with 256 | 58 | 530 |
 | Saving those scenes | 27 s | 3.6 s |
 
-The reproducer of [S12](bug-S12-one-box-wraps-the-epoch.md) speaks the old protocol. Each receiver now has its own epoch, and
+The reproducer of [S12](bugs/bug-S12-one-box-wraps-the-epoch.md) speaks the old protocol. Each receiver now has its own epoch, and
 `Mirror.NoEpochThatABoxClaimsMakesTheNextOneWrap` replaces it.
 
 ## Open nights

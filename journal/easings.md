@@ -6,7 +6,7 @@ Every test that is named here plants a violation. Where the outcome is *tightene
 
 | Row | Easing | Outcome | Shown by |
 |---|---|---|---|
-| 95 | A false `election` where a dead machine took the evidence | **Mended** in `corvane check`. The outside audit's own checker still has it | [False alarms](bug-check-false-alarms.md) |
+| 95 | A false `election` where a dead machine took the evidence | **Mended** in `corvane check`. The outside audit's own checker still has it | [False alarms](bugs/bug-check-false-alarms.md) |
 | 96 | Two rare false alarms: a flood's backlog at a kill in the rig, and the outside judge's `parts 104` | Left. They hide nothing, and were not tried again | |
 | 97 | It cannot follow a new latency, a moved cable or an unforeseen stream | Closed earlier for the latency (`latency.cpp`) and the stream (`show-form`). A scenario that would move a cable is refused | `test_show_edits.py` |
 | 98 | The swarm boots no controller with another file on an old or empty store | Closed earlier: `--stores`, which `make test` runs | |
@@ -22,10 +22,10 @@ Every test that is named here plants a violation. Where the outcome is *tightene
 | 108 | A lost store excuses a change of a last word; with both copies behind, any table may return | **Tightened.** A node's disk must be lost too, and an acknowledgement that is taken back now counts, as does a change across retries. A refusal at the door is not compared, since its contents are not recorded. The second half stays | `test_an_acknowledgement_is_taken_back_...` |
 | 109 | Excuses while a version may lack a thing; an unacknowledged apply may be undone | **Tightened.** An unanswered apply is lost only with its controller, and names are read by the last acknowledged show. The rest stays | `test_an_apply_with_no_answer_...`, `test_a_patch_whose_stream_was_looked_up_...` |
 | 110 | A removed route owes nothing while an end had no time | Stays. `status` judges that wait | |
-| 111, 117 | A route's first and last moments; an output that counts as marked | The first is **tightened**, to 107 ms and 11 ms: see [`gaps`](../docs/promises.md#gaps). The second stays, but no longer hides [K18](bug-K18-delayed-output-not-muted.md): a device that is set to mute is held to silence | |
+| 111, 117 | A route's first and last moments; an output that counts as marked | The first is **tightened**, to 107 ms and 11 ms: see [`gaps`](../docs/promises.md#gaps). The second stays, but no longer hides [K18](bugs/bug-K18-delayed-output-not-muted.md): a device that is set to mute is held to silence | |
 | 112 | 0.5 s to start; 0.5 or 3 s to relearn; hindered joins; a whole latency before a death | **Tightened** in the sim, to 0.35 s, 0.3 s, and 4 ms of sound before a death. At 0.2 s for the first two, 6 harsh nights of 120 failed, by up to 55 packets. The rest stays | `test_a_device_has_350_ms_...`, `test_a_switch_that_has_rebooted_...`, `test_a_packet_that_had_arrived_...` |
 | 113 | Gaps between two times, with 1 s more; a slewing output's lag | The lag was closed earlier: any breaks `play`. The 1 s stays, within the promise's 2 s: the two ends take 675 ms to agree, and at 0.5 s 10 nights of 300 failed | |
-| 114 | Even delays that nobody witnessed; bad stamps; 2 s at a handover | Stay. **Tightened** beside them: no time to slew towards [a forced time](bug-check-passes-a-forced-time.md) | `test_a_time_that_was_founded_for_no_device_...` |
+| 114 | Even delays that nobody witnessed; bad stamps; 2 s at a handover | Stay. **Tightened** beside them: no time to slew towards [a forced time](bugs/bug-check-passes-a-forced-time.md) | `test_a_time_that_was_founded_for_no_device_...` |
 | 115 | No foreign packet is owed; no foreign sender restarts with a new SSRC | The first stays. The second was never so: `ForeignRestart` in `tests/media/foreign_test.cpp` changes the SSRC | |
 | 116 | 5 s for etcd and standbys; the dating and the last 3 s of a machine; an early end | Stay. No smaller figures were tried | |
 | 118 | Late frames go round a full queue in the rig | Stays, with its warning | |
@@ -34,4 +34,4 @@ Every test that is named here plants a violation. Where the outcome is *tightene
 
 Two new rules were too strict at first. In `--edits` 35 a retry had its receiver's old name and its stream's present one, so each name is now judged by itself.
 In `--armed` 77101102 an edit waited behind a change whose sample lay beyond a cue's, and so
-[no order was right](bug-check-passes-requests-out-of-turn.md).
+[no order was right](bugs/bug-check-passes-requests-out-of-turn.md).

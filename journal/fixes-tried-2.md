@@ -1,7 +1,7 @@
 # The fixes of the fourth check, tried by others
 
 Each group of fixes went to a tester who had not written it, for up to half an hour on real processes. A verdict is of the commit that its heading names.
-A name in backticks is what the tester called a find. Each was then mended, and is on a bug's page, or is in [the known issues](../README.md#known-issues).
+A name in backticks is what the tester called a find. Each was then mended, and is on a bug's page, or is in [the known issues](../docs/known-issues.md).
 
 ## Three late fixes, tested at d2aa8af
 
@@ -204,10 +204,10 @@ No store or disk of the earlier build was opened, and no mixed builds were run.
 
 | Commit | Verdict | What was tried |
 |---|---|---|
-| `c5f88d2` | broken | About 30 nights behind a 100M trunk, three of them on real processes. Applies, a lost store and scenes for devices behind the trunk held, and so did the latency option. [A controller behind the trunk](bug-controllers-own-trunk-is-not-paced.md) still starves it. [A scene on fast links](bug-scene-waits-behind-a-slow-trunks-tables.md) waits behind the paced tables. |
+| `c5f88d2` | broken | About 30 nights behind a 100M trunk, three of them on real processes. Applies, a lost store and scenes for devices behind the trunk held, and so did the latency option. [A controller behind the trunk](bugs/bug-controllers-own-trunk-is-not-paced.md) still starves it. [A scene on fast links](bugs/bug-scene-waits-behind-a-slow-trunks-tables.md) waits behind the paced tables. |
 | `97e08c6` | held | 16 nights in the sim: removals of a spare, of two receivers and of one that had been added again, with cuts and with kept, empty and older stores, and replacements with one leg cut. Removing a receiver that had been removed and added again takes 3.5 s, and not 30 ms. |
-| `fd60c77` | broken | The old test was wrong, as it expected a newcomer that gives up to pass. The test and the checker are stricter than just before, and the seven forgeries pass. But [any fault during the overlap](bug-check-forgets-a-second-leader-at-a-fault.md) hides that newcomer, which was caught before hand-backs were allowed. |
-| `4bce762` | broken | The false alarm was real. But the checker is less strict than just before: [a later silence at the spare](bug-check-owes-swapped-boxes-nothing.md) no longer breaks `play`, as it did not before the fix for `box` lines. Wrong content and an unreported gap are still caught. |
+| `fd60c77` | broken | The old test was wrong, as it expected a newcomer that gives up to pass. The test and the checker are stricter than just before, and the seven forgeries pass. But [any fault during the overlap](bugs/bug-check-forgets-a-second-leader-at-a-fault.md) hides that newcomer, which was caught before hand-backs were allowed. |
+| `4bce762` | broken | The false alarm was real. But the checker is less strict than just before: [a later silence at the spare](bugs/bug-check-owes-swapped-boxes-nothing.md) no longer breaks `play`, as it did not before the fix for `box` lines. Wrong content and an unreported gap are still caught. |
 | `cc178c5` | held | The rename test was not wrong: the product now refuses what it took. The test keeps every check after the lost store, adds the refusal, and passes. A lost store after a second rename with no `id`, which an earlier build let through, is not tested any more. |
 | `1d920f6` | held | The two seed tests were right, and both seeds still break `election` (4.84 s and 3.13 s). The suite is weaker by those two, and the README says so. Their open case stops at the first seed that fails, so nothing would notice if they broke another promise. |
 | `a6358d9` | only read | The old test demanded that the whole apply be dropped, which was the bug. The new one checks the table, so it still catches an apply that undoes a later edit. |

@@ -1,7 +1,7 @@
 # The fixes of the third check, tried by others
 
 Each group of fixes went to a tester who had not written it, for about half an hour on real processes. A verdict is of the commit that its heading names.
-A name in backticks is what the tester called a find. Each was then mended, and is on a bug's page, or is in [the known issues](../README.md#known-issues).
+A name in backticks is what the tester called a find. Each was then mended, and is on a bug's page, or is in [the known issues](../docs/known-issues.md).
 
 ## Fixes to quorums, keys and joins, tried at f89a450
 
@@ -65,7 +65,7 @@ a mistyped `box replace` or scene name waits for the dead box itself. The reply 
 - `ALateRecallDoesNotRunThoughMostKeepers...` is as strict: it brings a keeper back only if the word is pending.
 - `ARefusedPatchDoesNotPlayWhenOnlyDevicesThatMissedItsRefusalAreHeard` now always leaves at its `if (... == pending) return;`, having asserted nothing. It would still catch the old bug, but should assert `pending` or go on.
 
-**A gap in the evidence** (read, from be36cbc). A refusal that waits through a change of leader gets no `request` record, since `Door::refusing_` dies with the process and the next takes a retry for a repeat. The checker could not judge it. [Mended since](bug-waiting-refusal-has-no-record.md).
+**A gap in the evidence** (read, from be36cbc). A refusal that waits through a change of leader gets no `request` record, since `Door::refusing_` dies with the process and the next takes a retry for a repeat. The checker could not judge it. [Mended since](bugs/bug-waiting-refusal-has-no-record.md).
 
 ## Fixes to applies, replacements, keys, gaps and renumbering, tried at 0866c80
 

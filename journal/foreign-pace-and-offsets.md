@@ -18,12 +18,12 @@ played late or not at all. After a stock leader's reboot, a stream could stay si
 `RateWatch.JitterNeitherHidesAnotherRateNorSilencesTheRightOne` runs 200 seeds at each of 1, 10 and 30 ms of jitter. None of five wrong rates is ever taken, and 48 kHz is never doubted once taken.
 
 **Cost.** Every such sender loses its first 40 ms, and ffmpeg 0.5 s. One that is first heard while it catches up is silent until it has. That undoes
-[an earlier fix](bug-catching-up-at-4-percent-is-silenced.md), which chose sound where the two cases look alike.
+[an earlier fix](bugs/bug-catching-up-at-4-percent-is-silenced.md), which chose sound where the two cases look alike.
 A stall that makes ffmpeg slip silences it for twenty times as long, since it catches up at 5%.
 
 ## The offset
 
-- The sender's own announcement now outranks the route's offset. [An earlier try](bug-announcement-moves-a-playing-foreign-route.md) let anyone move a route. It had not looked at who announced.
+- The sender's own announcement now outranks the route's offset. [An earlier try](bugs/bug-announcement-moves-a-playing-foreign-route.md) let anyone move a route. It had not looked at who announced.
 - A new SSRC whose packets cannot be played gets an estimated offset, however near. A delay does not change the SSRC.
 - `Repacketiser` kept times and packet numbers in the sender's count, and they stayed behind when show time jumped. They now move with it.
 - An estimate that was made before the jump left the output "out of place" for good. It is now dropped, at the cost of a 150 ms pause.

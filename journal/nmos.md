@@ -52,4 +52,4 @@ tool's defaults IS-05-02 went from 6 failures to 4.
 An overdue activation was dropped if its device's table had any later version, even from another output or another overdue
 activation. The diary now also holds what its own outputs played, as last seen while it waited, and it gives way only if that has
 changed too. It can still be fooled by a patch of those outputs in a leader's last second. To be exact the log would have to keep each
-request's outputs, which [it now does](bug-overdue-activation-undid-a-patch.md).
+request's outputs, which [it now does](bugs/bug-overdue-activation-undid-a-patch.md).

@@ -1,7 +1,7 @@
 # The outside audit: its records, its findings, and the reviews of tests that changed
 
 This is history. [docs/audit.md](../docs/audit.md) says how the audit works today, and the README lists the bugs that are still open.
-F30 has [been mended](bug-check-false-alarms.md) in `corvane check` since.
+F30 has [been mended](bugs/bug-check-false-alarms.md) in `corvane check` since.
 
 **In [the latest record](#the-latest-record), at `dfcd7dd`, 36 nights of 37 held. One of the two on real machines broke `election`**, on 14 devices
 whose machine died and took the evidence of that election with it (F30). **One swarm seed in 10,000 broke `status`** (F31), and in another 60 error bounds fell short (F32).
@@ -361,5 +361,5 @@ fixes before it. `build/swarm OPTIONS --replay SEED` plays one again.
 | `--harsh --edits --keys --armed` | 200 | **1** | 200 | **2** | A request left pending: 940600168. Wrong content: 930600125. No lock: 930600041 |
 
 The clean rows do not mean that those nights never fail. The seeds that are known to fail are listed in four cases of `tests/bugs`, which
-[a page of the journal](bug-W0-failing-seeds.md) names. Most have not been traced, so some may be the checker's fault. None breaks `time`.
-With `--names`, about one night in twelve [plays the wrong stream](bug-reused-name-between-two-files.md).
+[a page of the journal](bugs/bug-W0-failing-seeds.md) names. Most have not been traced, so some may be the checker's fault. None breaks `time`.
+With `--names`, about one night in twelve [plays the wrong stream](bugs/bug-reused-name-between-two-files.md).

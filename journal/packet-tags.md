@@ -1,6 +1,6 @@
 # A tag on each packet
 
-**Problem.** [A forged packet that came first was played](bug-forged-copy-raised-no-alarm.md). Others' receivers and 0.1.0's must go on playing our packets, and ours those of 0.1.0.
+**Problem.** [A forged packet that came first was played](bugs/bug-forged-copy-raised-no-alarm.md). Others' receivers and 0.1.0's must go on playing our packets, and ours those of 0.1.0.
 
 ## The MAC
 

@@ -25,13 +25,13 @@ The judge can fail. On a build from before the first fixes, four of six `clocks`
 
 | | Promises | Last seen | Cause |
 |---|---|---|---|
-| 1 | D30, D22, D5, D35, D58, B1, B15 | `ca1ab38`, `sqlite known 604` | The store is lost while a recall's receivers are unheard, and its scene is saved over. It seems that a late copy then recalls the new scene. [Since traced, and mended](bug-queued-late-recall-runs-again.md) |
+| 1 | D30, D22, D5, D35, D58, B1, B15 | `ca1ab38`, `sqlite known 604` | The store is lost while a recall's receivers are unheard, and its scene is saved over. It seems that a late copy then recalls the new scene. [Since traced, and mended](bugs/bug-queued-late-recall-runs-again.md) |
 | 2 | D5, D40, B1 | `73b6979`; mended by `8e19f02` | A patch is done at one receiver, the store is lost, and its stream, whose name another had first, is removed. The retry is acknowledged, and plays that first stream |
 | 3 | D5, B1 | `73b6979` | A device has only a file, in which a reused name means the new stream. When a controller returns, it plays the old stream for up to 110 ms |
 | 4 | D17, B8, D1 | `73b6979` | With no controller, a receiver whose file has the right latency takes a sender's wrong one. It is 3 ms from its neighbour, and unmarked |
 | 5 | B13, D14 | `77fdeae`, 2 nights | An ordered handover costs every device its lock for 80 ms, while one is off or has only a file |
 | 6 | B13, D14 | `73b6979`, 3 of 60 in the sim | The PI servo's lock flickers under 60 ns of noise, or has not come 10 s after a fault |
-| 7 | D60 | `73b6979` | `corvane check` blames a receiver that fired a cue whose withdrawal could not reach it. [Since mended](bug-check-false-alarms.md) |
+| 7 | D60 | `73b6979` | `corvane check` blames a receiver that fired a cue whose withdrawal could not reach it. [Since mended](bugs/bug-check-false-alarms.md) |
 
 **Found at `49927d3`, and not seen again once mended:** an apply that most nodes missed was undone, which removed an amplifier for good; an old store listed its stale show;
 false locks of 8 µs as a grandmaster with another file rejoined, and of 2.5 µs under the PI servo; a real show's true gaps were called false after a JACK stall; and `corvane check` aborted.
@@ -72,6 +72,6 @@ A breach that a limit admits is a breach. *Held* means on these nights and these
 
 One of the code's authors ran this check's program, unchanged, at `cb94314`: 12 nights with fresh seeds (`known` 2701 to 2705, `mixed` 2706 to 2710, `clocks` 2711 and 2712), 3,013 requests and 140 faults.
 
-- **Wrong sound** in `sqlite known 2701`, twice (D1, D26, D58): [a refused patch played](bug-refused-patch-plays-while-its-keepers-are-away.md) after a lost store. The delay that broke D1 began with the second.
+- **Wrong sound** in `sqlite known 2701`, twice (D1, D26, D58): [a refused patch played](bugs/bug-refused-patch-plays-while-its-keepers-are-away.md) after a lost store. The delay that broke D1 began with the second.
 - In `etcd mixed 2710`, `corvane check` found an output silent with no route to report it. Not traced.
 - **Within the limits,** by nights: B4 by L3 in 12, by L21 in 2 and by L4 in 1; D59 by L7 in 5; B8 by L10 in 3; and B10, D14, D29 and D55 in one each.

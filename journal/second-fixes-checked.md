@@ -5,7 +5,7 @@ The aim was to find regressions on ordinary nights.
 
 | Fix | Tried | Result |
 |---|---|---|
-| Quorums (f9028e4) | A show with one grandmaster; renamed voters with kept and empty disks, switched off, or on one network, behind boundary and transparent switches | **Broken, [mended](bug-only-voter-founds-a-second-time.md).** The rest held. The longest datagram was not measured |
+| Quorums (f9028e4) | A show with one grandmaster; renamed voters with kept and empty disks, switched off, or on one network, behind boundary and transparent switches | **Broken, [mended](bugs/bug-only-voter-founds-a-second-time.md).** The rest held. The longest datagram was not measured |
 | A sender proves its addresses (6831720) | Keys changed and retired amid edits, a spare, restarts with no controller, wide pictures and full packets that are renamed and renumbered; one native and one lockstep night | **Broken, open:** a keyed stream of 1,440-byte audio packets that is both renamed and renumbered has no room for tags, so a receiver that restarts stays silent. Taking untagged packets would let a guest in. The rest held |
 | A scene's lead; the rival alarm (b0ba3d3) | `changeover` and `headliner` on the club | Held. Long tables and the alarm were only read |
 | Old disks and names (d456b8a) | `changeover` on three shows; patches from a sender that is off | Held |

@@ -40,7 +40,7 @@ by its steered clock. linuxptp stands in for it in [passing-time-down.md](passin
 
 ## PI is removed
 
-It needed five fixes to keep it honest, ran a Kalman filter beside itself as a check, and [still flickered](bug-pi-servo-lock-flickers.md) after a cold start.
+It needed five fixes to keep it honest, ran a Kalman filter beside itself as a check, and [still flickered](bugs/bug-pi-servo-lock-flickers.md) after a cold start.
 It is now in [experiments/pi-servo](../experiments/pi-servo/README.md). A link holds its filter by value, with no virtual call.
 
 A show still stores the word `pi`, so that an old file keeps its digest and its plant. The word only raises a warning, in `plan`, at a rehearsal's start and in `status`.

@@ -15,4 +15,4 @@ By a reader who did not write them.
 The same reader made two changes that pass more nights, and that nobody else has reviewed:
 
 - A gap that lies in a route which had ended is booked to that route, though its successor has moved since. Before, it was called both unreported and reported twice. Each gap must still be reported exactly once.
-- [W10](bug-W10-checker-takes-minutes.md).
+- [W10](bugs/bug-W10-checker-takes-minutes.md).

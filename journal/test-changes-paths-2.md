@@ -2,7 +2,7 @@
 
 | Change | Verdict |
 |---|---|
-| 1954a1e: a watched delay both ways is sound for 25 s | Laxer, and needed: [the proof](bug-T10-delay-changes-direction.md) holds. Within that time a lock is still demanded: one amplifier's flicker at 10 s broke `status`. |
+| 1954a1e: a watched delay both ways is sound for 25 s | Laxer, and needed: [the proof](bugs/bug-T10-delay-changes-direction.md) holds. Within that time a lock is still demanded: one amplifier's flicker at 10 s broke `status`. |
 | 1954a1e: an acceptance excuses only the delay of its time | Stricter. Read, not run against a planted violation. |
 | e6577a2: three tests lock only after `accept-cable` | Each old test demanded a lock on the stamps of a false one. Kept. A new test holds the lock for good where only one leg is delayed. |
 | 1a99d85: the alarm's night has 50 ms of delay, not 10 | As strict. With 10 ms the output falls silent, which has its own test. |

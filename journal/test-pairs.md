@@ -69,7 +69,7 @@ We expected a latency of 2 s to shield every content test. It does not, and the 
 4. Under stops of 300 ms, three machines missed 76,837 and 131,450 packets at a latency of 2 s. The gateway's rings were full.
 5. One machine missed 412 packets at 2 s in one such run of two, to full socket buffers. Both broke `election` and `status`,
    which have time limits. So no content test judges those two, or `rejoin`.
-6. Nor do these two judge what the report counts as `overdue`: see [the test that failed on a busy host](bug-real-stamps-test-fails-on-a-busy-host.md).
+6. Nor do these two judge what the report counts as `overdue`: see [the test that failed on a busy host](bugs/bug-real-stamps-test-fails-on-a-busy-host.md).
 
 The C++ tests needed no change. Those of `worlds`, `store` and `api`, which alone read a real clock, passed three times
 under the conditions below. Two of them need two users, and say that they are skipped without root.
@@ -79,7 +79,7 @@ its backlog at most in a turn, and its turns were further apart than that. That 
 has come due since its last burst.
 
 No sender catches up on a host that gives it less time than its packets cost. So content tests of sound now forgive silence, but no wrong sample, and
-wait for the sound to go on. Their twins forgive nothing: see [the tests that failed on a starved sender](bug-native-tests-fail-on-a-starved-sender.md).
+wait for the sound to go on. Their twins forgive nothing: see [the tests that failed on a starved sender](bugs/bug-native-tests-fail-on-a-starved-sender.md).
 
 Two more faults were the tests' own. The NMOS registry's thread spun after its test, and held back the fake clock of a later test in the same
 worker for good. And the etcd store's unit test waited for a commit that had timed out on a loaded host; it now tries again, as a controller does.

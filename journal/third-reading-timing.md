@@ -5,8 +5,8 @@ An independent reader tried the fixes that the second readers had made, with scr
 
 | Commit | Verdict |
 |---|---|
-| 097faf0, a first night locks once it has every switch | **Broken.** The switches confirm the file's voters for good, though the missing hosts can come back beyond a later cut ([since mended](bug-island-confirmed-by-switches.md)). f04f0b1 says `holdover` there, and before it was broken too. A mend to try: let that confirmation last only while every switch is named. |
-| 097faf0, added voters count after a restart | **Not enough.** A controller that comes over 3 s late does not end the false lock ([since mended](bug-added-voters-ignored.md)). Before, that night had only one lock, as added voters never counted. And on empty disks they cannot be seated without the first grandmaster ([since mended](bug-added-voters-lost-with-the-disks.md)). It held through blackouts and a split just after the apply. |
+| 097faf0, a first night locks once it has every switch | **Broken.** The switches confirm the file's voters for good, though the missing hosts can come back beyond a later cut ([since mended](bugs/bug-island-confirmed-by-switches.md)). f04f0b1 says `holdover` there, and before it was broken too. A mend to try: let that confirmation last only while every switch is named. |
+| 097faf0, added voters count after a restart | **Not enough.** A controller that comes over 3 s late does not end the false lock ([since mended](bugs/bug-added-voters-ignored.md)). Before, that night had only one lock, as added voters never counted. And on empty disks they cannot be seated without the first grandmaster ([since mended](bugs/bug-added-voters-lost-with-the-disks.md)). It held through blackouts and a split just after the apply. |
 | 097faf0, shorter stock elections | Held: cables that come back before the trunk does, and a backup that dies or sickens after the leader's second failure. |
 | 1cb3611, the PI servo | **Narrowed, not mended.** With wild stamps from power-up, 4 seeds of 200 break `time`, and 6 did before (`pi-locks-on-wild-stamps`). The default servo breaks none. |
 | 291472a, 22d8ea7, slow passages and even delays | Held on two chains of five switches: no false lock, and no lock lost to an even delay of 20 s. The kernel's allowance was **only read**. The `lucky` filter never locks behind a long transparent trunk, nor did it before (`lucky-filter-behind-a-long-trunk`). |
@@ -23,4 +23,4 @@ The other two are listed in `rare-nights-lose-sound-or-lock`, and were not trace
 | 097faf0, `AFirstNight.WithNoController…` | As strict for its new night. But the `holdover` that it used to demand, with one device off, was what prevented the false lock in the first row. |
 | 09ec498, the checker follows seats | As strict where a vote is real. A `holdover` planted in the evidence was caught with three seated spares and two applies that never arrived. It is now also caught on a first night, and beside added voters. |
 
-Also seen: `election` is broken by a replaced voter's old box that stays on its cables and follows nobody, as it was before ([since mended](bug-replaced-box-stays-locked.md)). And the swarm's line for a replay left out `--voters`, `--sick-leaders` and `--stock`, which it now names.
+Also seen: `election` is broken by a replaced voter's old box that stays on its cables and follows nobody, as it was before ([since mended](bugs/bug-replaced-box-stays-locked.md)). And the swarm's line for a replay left out `--voters`, `--sick-leaders` and `--stock`, which it now names.

@@ -60,7 +60,7 @@ Action declare_retire(CLI::App& options) {
   auto forget = std::make_shared<bool>();
   // This shuts out whoever holds an old key; there is nothing to measure. Off, because a box that was away, or that
   // loses its disk, then needs a new key file. Use it when the show's key file has leaked. See journal/keys.md and
-  // journal/bug-S8-retired-key-freezes-the-show.md.
+  // journal/bugs/bug-S8-retired-key-freezes-the-show.md.
   options.add_flag("--forget", *forget, "Delete them, so that a box with only an old key needs a new key file");
   return [file = declare_file(options), forget] {
     return read_show_keys(*file).and_then([&](Keyring ring) {

@@ -179,7 +179,7 @@ Action declare_export(CLI::App& options) {
   options.add_option("FILE", arguments->file, "The show file to write; else it is printed");
   // This gives an export that would be refused; there is nothing to measure. Off, because the store's routes may be
   // older than an absent device's own. Use it while devices are off, if the store is known to be current. See
-  // journal/bug-unheard-controller-lists-an-old-show.md.
+  // journal/bugs/bug-unheard-controller-lists-an-old-show.md.
   options.add_flag("--unconfirmed", arguments->unconfirmed, "Even with the stored routes of devices that are away");
   arguments->client.declare(options);
   return [arguments]() -> Result<Exit> {

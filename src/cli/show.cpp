@@ -168,7 +168,7 @@ Action declare_diff(CLI::App& options) {
 void declare_consent(CLI::App& options, Arguments& arguments) {
   // These two let an apply through that would be refused; there is nothing to measure. Off, because they delete
   // acknowledged routes. Use them once the refusal's list has been read. See
-  // journal/bug-R9-apply-removes-unheard-routes.md.
+  // journal/bugs/bug-R9-apply-removes-unheard-routes.md.
   options.add_flag("--remove-routes", arguments.remove_routes, "Remove the routes that no longer fit, in scenes too");
   options.add_option("--remove-routes-of", arguments.may_remove, "The same, but only those of this stream or receiver")
       ->type_name("NAME")
@@ -178,7 +178,7 @@ void declare_consent(CLI::App& options, Arguments& arguments) {
 void declare_change(CLI::App& options, Arguments& arguments) {
   // This ends an apply that would stay pending; there is nothing to measure. Off, because a node that is only cut off
   // may hold a later show, which then forks. Use it for nodes that are known to be off. See
-  // journal/bug-apply-that-most-nodes-missed.md.
+  // journal/bugs/bug-apply-that-most-nodes-missed.md.
   options.add_option("--switched-off", arguments.switched_off, "Do not wait for this node, which is off; or *")
       ->type_name("NAME")
       ->allow_extra_args(false);

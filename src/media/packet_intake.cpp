@@ -143,7 +143,7 @@ bool PacketIntake::passes_tag_check(Subscription& subscription, Bytes packet, By
 }
 
 // Times that have only drifted apart count as one. A sender that has drifted looks just like packets that are slow, and
-// silence is safe in both cases. See journal/bug-late-output-behind-a-delay.md.
+// silence is safe in both cases. See journal/bugs/bug-late-output-behind-a-delay.md.
 bool PacketIntake::may_share_founding(const Renumbering& sender, std::uint16_t sequence) const {
   const std::uint32_t own = clock_.renumbering().time_name;
   if (own == 0 || sender.age) return false;

@@ -54,7 +54,7 @@ struct Node {
   std::int32_t delay_samples = 0;  ///< for routes that name no delay of their own
   /// The outputs are silent while the device is unlocked, so they cannot echo then. That gain was not measured. Off,
   /// because sound must not wait for a lock, and a delayed output is silent twice for each loss of lock. Turn it on
-  /// where an echo is worse than silence, as on a delay tower. See journal/bug-K18-delayed-output-not-muted.md.
+  /// where an echo is worse than silence, as on a delay tower. See journal/bugs/bug-K18-delayed-output-not-muted.md.
   bool mute_when_unlocked = false;
   std::optional<bool> voter_in_file;  ///< overrules choose_voters()
   bool voter = false;
@@ -155,7 +155,8 @@ struct Show {
   /// node measured of its kernel at power-up. A delay one way then cannot hide in that allowance; that gain was not
   /// measured. Off, because those stamps really add 450 to 690 ns, and half of any excess enters the bound and can cost
   /// the lock. Turn it on under `kernel` stamps if every length is measured and a false lock is worse than holdover.
-  /// See journal/bug-delay-hides-under-kernel-stamps.md and journal/bug-small-delays-hide-in-default-cables.md.
+  /// See journal/bugs/bug-delay-hides-under-kernel-stamps.md and
+  /// journal/bugs/bug-small-delays-hide-in-default-cables.md.
   bool surveyed = false;
   timing::Profile timing;
   std::optional<wire::Marks> dscp;  ///< if they are not the defaults

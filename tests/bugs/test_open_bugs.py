@@ -1,4 +1,4 @@
-"""Each bug that is still open has a case here that shows it, and a line in the README's known issues.
+"""Each bug that is still open has a case here that shows it, and a line in docs/known-issues.md.
 
 A case is `NAME/run PROJECT`. Its first comment says what happens and what should. It exits 1 if the bug shows, 0 if the right
 behaviour was seen, and 2 if it could not be set up. When a bug is mended, its test goes with its layer's tests, and its case is deleted.
@@ -65,8 +65,8 @@ def test_the_bug_is_mended(case, tmp_path):
     assert code == 0, said
 
 
-def test_the_readme_names_every_open_bug():
-    known_issues = (REPOSITORY / "README.md").read_text().partition("\n## Known issues")[2].partition("\n## ")[0]
+def test_the_known_issues_name_every_open_bug():
+    known_issues = (REPOSITORY / "docs" / "known-issues.md").read_text()
     assert [case for case in CASES if f"`{case}`" not in known_issues] == []
     assert ON_THE_WALL_CLOCK <= set(CASES)
 

@@ -137,7 +137,7 @@ TEST_F(Telemetry, TheEndOfALongOutageReachesAControllerThatWasAwayAtThePowerCut)
   EXPECT_EQ(gaps.back().first + gaps.back().packets, 2000);
 }
 
-// An open bug: see journal/bug-gap-reports-died-with-the-power.md.
+// An open bug: see journal/bugs/bug-gap-reports-died-with-the-power.md.
 TEST_F(Telemetry, DISABLED_TheEndOfAnOutageOfAMinuteReachesAControllerThatWasAwayAtThePowerCut) {
   model.controller().power_off();
   for (media::PacketNumber first = 0; first < 60'100; first += 10) {

@@ -33,7 +33,7 @@ None of 500 fresh nights of that kind broke `time`. But it does nothing for the 
 | B | the amplifier warms by 0.1 ppm, and the delay passes to one direction over 20 s | `time`: no lock. It is 1.8 µs out after 18 s, on 12 seeds of 12 |
 
 The stamps differ by less than their noise. `holdover` is safe in both, so the only cure is to give up the lock in A: any longer round trip would then need `accept-cable` at once.
-That withdraws [a promise](even-delays.md), and has not been done. Noisy stamps widen the hole, since the two need then cancel only roughly.
+That withdraws [a promise](../even-delays.md), and has not been done. Noisy stamps widen the hole, since the two need then cancel only roughly.
 
 ## A second reading
 
@@ -70,4 +70,4 @@ The test is `ADelayBothWays.BehindTransparentSwitchesGivesHoldoverSinceHeatMayHi
 Advance a clock by x(t), shorten the way to it by x(t) and lengthen the way back alike, and every stamp at both ends stays the same. So the link's own recent rate shows nothing.
 The other network and the neighbours are reached only over the amplifier's two cables, and B does the same to both.
 
-**The assumption that B breaks** is in [timing.md](../docs/timing.md#limits) and [even-delays](even-delays.md#what-can-be-known): heat does not mirror a change of asymmetry, in rate and in its start, on every path of a clock at once.
+**The assumption that B breaks** is in [timing.md](../../docs/timing.md#limits) and [even-delays](../even-delays.md#what-can-be-known): heat does not mirror a change of asymmetry, in rate and in its start, on every path of a clock at once.

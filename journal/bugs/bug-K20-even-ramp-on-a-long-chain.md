@@ -15,7 +15,7 @@ still measured, never taken for zero. A smoother that uses the rate after the ra
 Twelve seeds of the night held `status`, with the locked at most 216 ns apart and no bound short.
 
 **Cost.** An optional TLV of 26 bytes, only after such a delay. The lock [lasts 25 s](bug-T10-delay-changes-direction.md) unless the delay is accepted.
-See also [a delay both ways](even-delays.md).
+See also [a delay both ways](../even-delays.md).
 
 **Checked.** An independent reader reran the original case, and it held. But on 5 of 48 fresh seeds some amplifier's bound passed 500 ns for a moment, which breaks `status`.
 In 104 nights of steps and ramps on towers and the club, no bound fell short and the locked were at most 234 ns apart.

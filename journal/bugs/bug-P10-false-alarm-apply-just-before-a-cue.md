@@ -4,6 +4,6 @@
 
 **Cause.** The receiver had already announced the route in its old form, and the checker allowed only the new.
 
-**Fix.** An apply that may not have reached the receiver half a second before the cue leaves both forms allowed. This was mended [earlier](controller-stores.md#wrong-guesses).
+**Fix.** An apply that may not have reached the receiver half a second before the cue leaves both forms allowed. This was mended [earlier](../controller-stores.md#wrong-guesses).
 
 **Test.** `test_changeover.py::test_a_route_that_was_made_ready_for_a_cue_and_never_sounded_breaks_no_promise`. **Cost.** None.

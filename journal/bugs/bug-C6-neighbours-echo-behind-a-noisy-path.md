@@ -1,6 +1,6 @@
 # Neighbours on one switch echoed behind a noisy path
 
-**Seen.** Two subwoofers on one switch fired up to 101 µs apart. The [common course](neighbours-in-line.md) mended that night. But with real
+**Seen.** Two subwoofers on one switch fired up to 101 µs apart. The [common course](../neighbours-in-line.md) mended that night. But with real
 stamps between machines, neighbours still parted by 20 to 250 µs on a lightly loaded host, and in the sim by up to 465 µs as they started.
 
 **Cause.** There were two more. A few late stamps made a node's links look inaccurate for a pulse, and the node then chased its own noisy

@@ -8,4 +8,4 @@
 
 **At first left open.** The case was `check-blames-an-ordered-native-handover`. No fix was built. To believe the node's record would let a node excuse its own handover, so the controller's door should record orders, as it does requests.
 
-**Mended** by [the sequential model](checker-model.md). The test is in `test_native_rehearsal.py`.
+**Mended** by [the sequential model](../checker-model.md). The test is in `test_native_rehearsal.py`.

@@ -6,4 +6,4 @@
 
 **Cause.** Not traced.
 
-**Closed.** The PI servo [was removed](servos.md#pi-is-removed).
+**Closed.** The PI servo [was removed](../servos.md#pi-is-removed).

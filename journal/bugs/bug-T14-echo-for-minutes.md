@@ -22,7 +22,7 @@ Its two allowances for a slewing output are gone.
 
 **Checked.** An independent reader played 900 nights with distances of 1 to 450 ms either way, latencies up to 500 ms, video, delays, two routes of one stream, edits amid the move,
 and loss, skew, replays and freezes. The sound held. So it did in 120 more with `mute_when_unlocked`. Foreign streams were not tried. The checker had two faults, both mended: any gap soon after a move was excused, and the gaps
-of a route that had just ended were booked to its successor. See [the review](test-changes-checker.md).
+of a route that had just ended were booked to its successor. See [the review](../test-changes-checker.md).
 
 **A late output whose packets are too slow for its place** echoed for as long as that delay lasted. It now falls silent after 1.2 s, if any packet has come
 too early for its old place, which shows that the sender is not on the old time. Tests: `TwoTimes.ALateOneWhosePacketsAreTooSlowForItsPlaceFallsSilent` and

@@ -6,4 +6,4 @@
 
 **Test.** `test_install.py::test_the_program_is_hardened`.
 
-**Cost.** Part of [the slowing that was measured](costs.md). The tests that count a turn's work still pass.
+**Cost.** Part of [the slowing that was measured](../costs.md). The tests that count a turn's work still pass.

@@ -14,4 +14,4 @@ Replaying only from the first step that has changed was not built, as it could a
 
 **At first left open.** The case was `check-is-slow-over-many-requests-in-doubt`. It keeps the night's evidence, since any change to the plant gives that seed another night.
 
-**Mended** by [the sequential model](checker-model.md). The test is in `test_swarm.py`.
+**Mended** by [the sequential model](../checker-model.md). The test is in `test_swarm.py`.

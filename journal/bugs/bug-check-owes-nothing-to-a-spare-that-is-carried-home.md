@@ -8,4 +8,4 @@
 
 **At first left open.** The case was `check-owes-nothing-to-a-spare-that-is-carried-home`. No fix was built. It could ask for each life, as `stays_of` does.
 
-**Mended** by [the sequential model](checker-model.md). The test is in `test_check_places.py`.
+**Mended** by [the sequential model](../checker-model.md). The test is in `test_check_places.py`.

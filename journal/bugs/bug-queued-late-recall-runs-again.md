@@ -1,6 +1,6 @@
 # A late copy of a recall waited in a queue, and then recalled the new scene
 
-**Seen.** In [the promise check](promise-check-2.md) (`sqlite known 604`), a recall was acknowledged while most devices were cut off. The store was lost,
+**Seen.** In [the promise check](../promise-check-2.md) (`sqlite known 604`), a recall was acknowledged while most devices were cut off. The store was lost,
 and only those were heard. The scene was saved over with another receiver, also unheard, and a copy of the recall was queued. That receiver
 returned, and switched to the new scene over its acknowledged routes.
 

@@ -15,4 +15,4 @@
 **Open.** A spare on its node's own cables is still owed nothing under a pending apply. Nor is a moved box that was out of touch in those 3 s, or whose store is lost later.
 The case was `check-owes-a-spare-nothing-under-a-pending-apply`. Reading the box's own `place` records has not been tried.
 
-**Mended** by [the sequential model](checker-model.md). The test is in `test_check_places.py`.
+**Mended** by [the sequential model](../checker-model.md). The test is in `test_check_places.py`.

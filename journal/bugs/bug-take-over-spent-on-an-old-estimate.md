@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Checked.** An independent reader found that the test passed without the fix, and [tightened it](test-changes-paths-2.md). The fix held on 16 seeds. On 3 of them the order lapsed unused, as the backup had no good estimate within 1.2 s.
+**Checked.** An independent reader found that the test passed without the fix, and [tightened it](../test-changes-paths-2.md). The fix held on 16 seeds. On 3 of them the order lapsed unused, as the backup had no good estimate within 1.2 s.

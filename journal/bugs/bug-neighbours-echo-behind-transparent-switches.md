@@ -2,7 +2,7 @@
 
 **Seen.** Two amplifiers on one transparent switch fired up to 690 µs apart, marked. `--harsh` 251080011, 281780058 and 372780140 broke `align`.
 
-**Cause.** On such a segment each follower measures only the master. Behind a fault neither had an accurate link, so they shared no [course](neighbours-in-line.md).
+**Cause.** On such a segment each follower measures only the master. Behind a fault neither had an accurate link, so they shared no [course](../neighbours-in-line.md).
 A follower would relay only with a good time. And it spent 0.75 s on each relay that was behind a delay too.
 
 **Fix.** A follower whose link to the master cannot carry a course relays even a poor time, after any that has a good one. A relay whose first round trip is over 10 µs too long is

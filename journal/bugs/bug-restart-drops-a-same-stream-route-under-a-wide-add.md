@@ -6,6 +6,6 @@
 
 **Cause.** By reading, `replaced_by` leaves out parts of the successor's own stream, so [the store's list](bug-outgoing-route-has-one-copy.md) lacks that route, and the receiver drops it.
 
-**Fix.** The old routes are rows of [the table](receivers-table.md), output by output, whatever their stream.
+**Fix.** The old routes are rows of [the table](../receivers-table.md), output by output, whatever their stream.
 
 **Test.** `ARouteOfAWideAddsOwnStreamPlaysOnUnderItThroughARestart`, and three frozen nights in `TheSilenceUnderAWideAddThatWaitsForItsSenderIsReported`.

@@ -2,7 +2,7 @@
 
 **Seen.** An apply waits for a receiver, and is acknowledged. The crew then patches over its route, and the store comes back from the time of that wait.
 The apply ends a second time, as `superseded`. The sound is right. It came in about one swarm night in a hundred with `--edits`, once
-[the checker compared last words](easings.md).
+[the checker compared last words](../easings.md).
 
 **Cause.** The receipt of an apply's part had no outcome, so the old store could only compare the part with the receiver's present table.
 

@@ -4,7 +4,7 @@
 
 **Cause.** When the patch fired, the checker fitted the receiver's whole table to each of those applies again. The first then removed what the second had added.
 
-**Fix.** Only the armed patch's own routes are fitted to them. This was mended [earlier](controller-stores.md#wrong-guesses).
+**Fix.** Only the armed patch's own routes are fitted to them. This was mended [earlier](../controller-stores.md#wrong-guesses).
 
 **Test.** `ShowEdits.AnArmedPatchLeavesAloneTheRouteThatAnApplyAddsWhileItWaits`. **Cost.** None.
 

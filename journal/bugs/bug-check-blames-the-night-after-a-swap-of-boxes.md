@@ -9,4 +9,4 @@
 **At first left open.** The case was `check-blames-the-night-after-a-swap-of-boxes`. Keeping the boxes' names from version 0 was tried, and did nothing: a night with no apply does not write that version, and the manifest has no `box`.
 The rehearsal would have to write it, and to read a moved box's kept table under its new place.
 
-**Mended** by [the sequential model](checker-model.md). The test is in `test_check_places.py`.
+**Mended** by [the sequential model](../checker-model.md). The test is in `test_check_places.py`.

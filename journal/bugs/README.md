@@ -1,0 +1,518 @@
+# Bugs
+
+Each page says how the bug showed, its cause, its fix, its test and what the fix cost, in the code as it then was.
+The [known issues](../../docs/known-issues.md) are those that are open, and [the journal](../README.md) has the design decisions.
+
+| Bug | What happened |
+|---|---|
+| [bug-C1-silent-until-the-clock-is-set](bug-C1-silent-until-the-clock-is-set.md) | A device was silent until its clock was set |
+| [bug-C2-full-disk-under-the-log](bug-C2-full-disk-under-the-log.md) | A full disk under the log ended the whole show |
+| [bug-C3-false-lock-on-a-slewing-machine](bug-C3-false-lock-on-a-slewing-machine.md) | Kernel stamps between machines gave false bounds |
+| [bug-C4-slew-runs-on-in-a-stall](bug-C4-slew-runs-on-in-a-stall.md) | Stalled clocks went on slewing, and went on saying locked |
+| [bug-C5-tests-with-real-time-limits](bug-C5-tests-with-real-time-limits.md) | Tests of failover had limits in real time |
+| [bug-C6-neighbours-echo-behind-a-noisy-path](bug-C6-neighbours-echo-behind-a-noisy-path.md) | Neighbours on one switch echoed behind a noisy path |
+| [bug-C7-no-last-turn-to-report-gaps](bug-C7-no-last-turn-to-report-gaps.md) | A node ended without a last turn, so its gaps went unreported |
+| [bug-H1-last-grandmaster-gives-no-lock](bug-H1-last-grandmaster-gives-no-lock.md) | The last grandmaster of four gave no lock |
+| [bug-K1-old-name-plays-new-stream](bug-K1-old-name-plays-new-stream.md) | A reused name sent the new stream as the old |
+| [bug-K10-withdrawn-cue-fires](bug-K10-withdrawn-cue-fires.md) | A withdrawn patch fired at one receiver |
+| [bug-K11-old-disk-undoes-acknowledged](bug-K11-old-disk-undoes-acknowledged.md) | An old disk overwrote a route that the running controller had acknowledged |
+| [bug-K12-old-store-undoes-acknowledged](bug-K12-old-store-undoes-acknowledged.md) | An old store's pending patch overwrote an acknowledged route on a current disk |
+| [bug-K13-M14-T7-clock-settings-silence-the-plant](bug-K13-M14-T7-clock-settings-silence-the-plant.md) | An apply of the clocks' settings silenced the plant |
+| [bug-K14-unreported-silence-passes](bug-K14-unreported-silence-passes.md) | The checker passed unreported silence on every output (K14) |
+| [bug-K15-first-200ms-unreported](bug-K15-first-200ms-unreported.md) | A route's first 200 ms of gap went unreported |
+| [bug-K16-last-110ms-unreported](bug-K16-last-110ms-unreported.md) | A gap just before a power cut went unreported |
+| [bug-K18-delayed-output-not-muted](bug-K18-delayed-output-not-muted.md) | A delayed output that is set to mute sounded on after it unlocked |
+| [bug-K2-K3-K17-arrays-at-different-latencies](bug-K2-K3-K17-arrays-at-different-latencies.md) | Two arrays played at different latencies, unmarked |
+| [bug-K20-even-ramp-on-a-long-chain](bug-K20-even-ramp-on-a-long-chain.md) | A slow ramp of delay on every link of a long chain costs the lock |
+| [bug-K22-new-grandmasters-never-lock](bug-K22-new-grandmasters-never-lock.md) | Replacing the grandmasters by apply cost the lock for good |
+| [bug-K4-K5-apply-called-superseded](bug-K4-K5-apply-called-superseded.md) | An apply that was in force was called superseded |
+| [bug-K6-failing-with-no-cause](bug-K6-failing-with-no-cause.md) | The verdict was failing, with no failing route and no alarm |
+| [bug-K7-W11-false-alarm-armed-patch-and-two-applies](bug-K7-W11-false-alarm-armed-patch-and-two-applies.md) | The checker called a right route unasked for, when an armed patch waited through two applies (K7, W11) |
+| [bug-K8-scene-splits-when-leader-dies](bug-K8-scene-splits-when-leader-dies.md) | A scene split when the leader died while arming it |
+| [bug-K9-refused-then-takes-effect](bug-K9-refused-then-takes-effect.md) | A refused request took effect later |
+| [bug-M1-moved-stream-loses-its-join](bug-M1-moved-stream-loses-its-join.md) | Moving a stream to another sender left the old sender deaf to it |
+| [bug-M10-two-senders-mixed](bug-M10-two-senders-mixed.md) | Two boxes that sent one stream were mixed |
+| [bug-M11-two-nodes-on-one-machine](bug-M11-two-nodes-on-one-machine.md) | Two nodes on one machine took each other's messages |
+| [bug-M12-wav-in-another-folder](bug-M12-wav-in-another-folder.md) | A sender went silent if its WAV was in another folder than the controller's |
+| [bug-M13-slewing-system-clock-stops-ptp](bug-M13-slewing-system-clock-stops-ptp.md) | A fast slew of the machine's clock stopped PTP |
+| [bug-M15-log-reader-stops-the-sound](bug-M15-log-reader-stops-the-sound.md) | The reader of a device's log could kill it, or hang it |
+| [bug-M16-camera-never-recovers](bug-M16-camera-never-recovers.md) | A frozen camera never sent again at a latency of 2 s |
+| [bug-M17-two-foreign-senders-mixed](bug-M17-two-foreign-senders-mixed.md) | Two foreign senders on one group were mixed |
+| [bug-M18-full-disk-under-listen](bug-M18-full-disk-under-listen.md) | A full disk ended a recording without a word |
+| [bug-M19-slow-pictures-never-come-back](bug-M19-slow-pictures-never-come-back.md) | Slow pictures stayed dark after two times met |
+| [bug-M2-S3-missing-wav-stops-the-device](bug-M2-S3-missing-wav-stops-the-device.md) | A WAV that the sender lacked stopped it from ever starting |
+| [bug-M20-two-shows-with-one-name](bug-M20-two-shows-with-one-name.md) | Two shows with one name played each other's sound |
+| [bug-M3-slip-plays-samples-twice](bug-M3-slip-plays-samples-twice.md) | A slip played samples twice |
+| [bug-M4-foreign-format-change-is-noise](bug-M4-foreign-format-change-is-noise.md) | A foreign sender that restarted in another format was played as noise |
+| [bug-M5-dead-sound-card-not-reported](bug-M5-dead-sound-card-not-reported.md) | A dead sound card was counted as played |
+| [bug-M6-K19-jack-ports-ignore-an-apply](bug-M6-K19-jack-ports-ignore-an-apply.md) | An apply turned a JACK stream into noise or silence |
+| [bug-M7-fixed-address-not-taken-back](bug-M7-fixed-address-not-taken-back.md) | A sender never went back to its fixed address |
+| [bug-M8-no-start-on-one-network](bug-M8-no-start-on-one-network.md) | A node would not start on one network |
+| [bug-M9-lost-interface-stalls-the-other](bug-M9-lost-interface-stalls-the-other.md) | Losing one interface stalled the other |
+| [bug-P1-refused-patch-takes-effect](bug-P1-refused-patch-takes-effect.md) | A patch was refused, though one receiver carried it out |
+| [bug-P10-false-alarm-apply-just-before-a-cue](bug-P10-false-alarm-apply-just-before-a-cue.md) | The checker blamed a route that was made ready for a cue, and never sounded (P10) |
+| [bug-P3-retried-recall-runs-again](bug-P3-retried-recall-runs-again.md) | A late copy of a recall ran again |
+| [bug-P5-order-obeyed-twice](bug-P5-order-obeyed-twice.md) | An order was obeyed twice |
+| [bug-P6-swap-to-a-dead-sender-drops-the-old](bug-P6-swap-to-a-dead-sender-drops-the-old.md) | A swap to a sender that had just died dropped the old route |
+| [bug-P7-old-file-name-patches-wrong-stream](bug-P7-old-file-name-patches-wrong-stream.md) | A controller with an old file and an empty store patched the wrong stream |
+| [bug-P8-P4-P2-retry-changes-its-word](bug-P8-P4-P2-retry-changes-its-word.md) | A retry got another word than its first try |
+| [bug-P9-spare-loops-wav-out-of-place](bug-P9-spare-loops-wav-out-of-place.md) | A box without a show file played its WAV out of place |
+| [bug-R1-unapplied-file-repatches-plant](bug-R1-unapplied-file-repatches-plant.md) | An empty store sent the plant the routes of a file that nobody had applied (also W2) |
+| [bug-R10-W18-absent-receiver-takes-cues-out-of-turn](bug-R10-W18-absent-receiver-takes-cues-out-of-turn.md) | A receiver that was away took armed changes out of turn |
+| [bug-R11-absent-receiver-stops-all-scenes](bug-R11-absent-receiver-stops-all-scenes.md) | One absent receiver stopped every scene |
+| [bug-R12-big-etcd-store-never-opens](bug-R12-big-etcd-store-never-opens.md) | A large etcd store never opened again |
+| [bug-R13-two-devices-one-disk](bug-R13-two-devices-one-disk.md) | Two devices shared one disk file, and lost routes |
+| [bug-R14-broken-standby-keeps-the-lease](bug-R14-broken-standby-keeps-the-lease.md) | A standby that could not use the store kept the lease |
+| [bug-R15-two-names-one-node](bug-R15-two-names-one-node.md) | Two boxes filled one renamed node, with no alarm |
+| [bug-R16-check-aborts-on-an-early-cue](bug-R16-check-aborts-on-an-early-cue.md) | The checker aborted when an armed change fired early by true time (R16) |
+| [bug-R17-torn-etcd-record-never-opens](bug-R17-torn-etcd-record-never-opens.md) | After a torn etcd record, no controller led again |
+| [bug-R2-armed-delay-undoes-later-patch](bug-R2-armed-delay-undoes-later-patch.md) | An armed change of delay undid later patches |
+| [bug-R4-read-only-disk-forgets-routes](bug-R4-read-only-disk-forgets-routes.md) | A read-only disk was ignored, and never opened again |
+| [bug-R5-renamed-show-two-leaders](bug-R5-renamed-show-two-leaders.md) | Renaming a show gave two leaders, which overwrote each other |
+| [bug-R7-big-table-silences-its-receiver](bug-R7-big-table-silences-its-receiver.md) | A large table cut its receiver's sound, and never arrived |
+| [bug-R8-restart-makes-a-draft-the-show](bug-R8-restart-makes-a-draft-the-show.md) | One more restart made an unapplied file the show |
+| [bug-R9-apply-removes-unheard-routes](bug-R9-apply-removes-unheard-routes.md) | An apply removed an absent receiver's routes without consent |
+| [bug-S1-apply-swaps-wav-of-same-name](bug-S1-apply-swaps-wav-of-same-name.md) | Applying an unchanged file gave a stream another stream's WAV |
+| [bug-S10-show-text-kills-controller](bug-S10-show-text-kills-controller.md) | A show's text killed the controller, even in a diff |
+| [bug-S11-open-etcd-gives-token-away](bug-S11-open-etcd-gives-token-away.md) | The plant's own etcd took a web page's write, and an operator's token was sent there |
+| [bug-S12-one-box-wraps-the-epoch](bug-S12-one-box-wraps-the-epoch.md) | One box's status wrapped the epoch, and stopped all patching |
+| [bug-S13-pieces-kept-for-ever](bug-S13-pieces-kept-for-ever.md) | Pieces of messages were kept for ever |
+| [bug-S14-real-gear-takes-rehearsal-latency](bug-S14-real-gear-takes-rehearsal-latency.md) | Real gear took `rehearsal_latency` |
+| [bug-S15-taken-away-route-returns](bug-S15-taken-away-route-returns.md) | Three refused patches played, after an older store came back |
+| [bug-S2-R6-W15-moved-switch-kills-controller](bug-S2-R6-W15-moved-switch-kills-controller.md) | Moving a transparent switch killed the controller |
+| [bug-S4-removed-box-gets-new-keys](bug-S4-removed-box-gets-new-keys.md) | A stolen box that was taken out of the show was sent the new keys (S4, R3) |
+| [bug-S5-guest-takes-over-a-leg](bug-S5-guest-takes-over-a-leg.md) | A guest with no key took over a leg |
+| [bug-S6-replayed-beacon-diverts-nodes](bug-S6-replayed-beacon-diverts-nodes.md) | One recorded beacon cut the plant off from its controller |
+| [bug-S7-removed-controller-crashes](bug-S7-removed-controller-crashes.md) | Removing the running controller with its switch killed it |
+| [bug-S8-retired-key-freezes-the-show](bug-S8-retired-key-freezes-the-show.md) | One datagram under a retired key froze the show for ever |
+| [bug-S9-nmos-skips-the-read-queue](bug-S9-nmos-skips-the-read-queue.md) | With `--nmos`, a viewer's reads held up a patch for 20 s |
+| [bug-T1-T21-old-declaration-comes-back](bug-T1-T21-old-declaration-comes-back.md) | An old `declare-off` came back with a box that had been unplugged |
+| [bug-T10-delay-changes-direction](bug-T10-delay-changes-direction.md) | A delay that passed from one direction to the other gave a false lock |
+| [bug-T11-no-quorum-averages-a-bad-leg](bug-T11-no-quorum-averages-a-bad-leg.md) | Without a quorum, a bad leg was averaged with a good one |
+| [bug-T12-added-backup-never-locks](bug-T12-added-backup-never-locks.md) | A backup that an apply had added could never give a lock |
+| [bug-T13-sick-leader](bug-T13-sick-leader.md) | A leader whose clock had failed was never replaced |
+| [bug-T14-echo-for-minutes](bug-T14-echo-for-minutes.md) | An output echoed for minutes while it slewed, and the verdict was protected (T14, W13) |
+| [bug-T16-pi-servo-wrong-rate](bug-T16-pi-servo-wrong-rate.md) | The PI servo locked on a wrong rate |
+| [bug-T17-small-delays-add-up](bug-T17-small-delays-add-up.md) | Small delays one way added up to a false lock |
+| [bug-T18-K21-asymmetry-from-power-up](bug-T18-K21-asymmetry-from-power-up.md) | A delay one way that was there from power-up gave a false lock |
+| [bug-T19-no-voters](bug-T19-no-voters.md) | A show with no voters locked on both sides of a split |
+| [bug-T2-spare-doubles-a-vote](bug-T2-spare-doubles-a-vote.md) | A spare doubled the vote of a witness that was still running |
+| [bug-T20-one-clock-excuses-all](bug-T20-one-clock-excuses-all.md) | One slewing clock excused every device from locking (T20) |
+| [bug-T22-new-venue-accepts-every-cable](bug-T22-new-venue-accepts-every-cable.md) | A new venue stopped every cable being held to its length |
+| [bug-T3-leader-with-other-voters](bug-T3-leader-with-other-voters.md) | A leader with another list of voters was believed |
+| [bug-T4-convicted-leg-trusted-alone](bug-T4-convicted-leg-trusted-alone.md) | A leg that was proved wrong was trusted once it was alone |
+| [bug-T5-old-venue-accepts-a-bad-cable](bug-T5-old-venue-accepts-a-bad-cable.md) | A box with last week's file accepted a bad cable for the crew |
+| [bug-T6-W20-applied-calibration-ignored](bug-T6-W20-applied-calibration-ignored.md) | An applied calibration was acknowledged and ignored |
+| [bug-T8-returning-box-moves-the-plant](bug-T8-returning-box-moves-the-plant.md) | One returning box moved the whole plant to its time |
+| [bug-T9-stock-election-has-no-quorum](bug-T9-stock-election-has-no-quorum.md) | In a stock election two islands both locked, and a restarted grandmaster moved the plant |
+| [bug-W0-failing-seeds](bug-W0-failing-seeds.md) | Seeds of the swarm that fail (W0) |
+| [bug-W1-older-change-overwrites-acknowledged](bug-W1-older-change-overwrites-acknowledged.md) | After show time went back, an earlier change fired over a later one |
+| [bug-W10-checker-takes-minutes](bug-W10-checker-takes-minutes.md) | The checker took minutes over a short night (W10) |
+| [bug-W12-false-alarm-at-a-seam](bug-W12-false-alarm-at-a-seam.md) | The checker called a gap at a seam reported once too often (W12) |
+| [bug-W14-short-losses-of-lock](bug-W14-short-losses-of-lock.md) | Locks were lost for a moment at a handover, after jitter and behind a transparent switch |
+| [bug-W16-T15-freed-cabling](bug-W16-T15-freed-cabling.md) | A clock read freed memory after an apply, and locked 50 µs out |
+| [bug-W17-older-show-undoes-acknowledged-apply](bug-W17-older-show-undoes-acknowledged-apply.md) | An older show undid an apply that was acknowledged with no show time |
+| [bug-W19-apply-acknowledged-before-a-receiver-is-heard](bug-W19-apply-acknowledged-before-a-receiver-is-heard.md) | An apply was acknowledged before a receiver that it touched had been heard |
+| [bug-W21-clock-steps-when-a-box-joins](bug-W21-clock-steps-when-a-box-joins.md) | A clock stepped when its box was given another show |
+| [bug-W3-negative-round-trip](bug-W3-negative-round-trip.md) | Bad stamps at power-up were saved as a round trip below zero |
+| [bug-W4-controller-waits-for-a-deaf-node](bug-W4-controller-waits-for-a-deaf-node.md) | A controller with an empty store waited for ever on one deaf node |
+| [bug-W5-table-sent-without-its-show](bug-W5-table-sent-without-its-show.md) | A table went out without its show |
+| [bug-W6-second-opinion-moves-a-good-clock](bug-W6-second-opinion-moves-a-good-clock.md) | A bad second opinion moved a good clock by milliseconds |
+| [bug-W7-keys-retired-without-a-switch](bug-W7-keys-retired-without-a-switch.md) | Keys were retired without a switch that was away |
+| [bug-W8-gap-after-a-thaw](bug-W8-gap-after-a-thaw.md) | A thawed receiver played out of place, and then dropped packets |
+| [bug-W9-lock-lost-when-noise-ends](bug-W9-lock-lost-when-noise-ends.md) | The lock was lost for 15 s when noise ended |
+| [bug-a-rehearsal-leaked-into-real-gear](bug-a-rehearsal-leaked-into-real-gear.md) | A rehearsal's addresses and latency reached real gear, by its store and by its export |
+| [bug-accept-cable-for-an-absent-box](bug-accept-cable-for-an-absent-box.md) | `accept-cable` accepted whatever round trip came next |
+| [bug-acknowledged-before-its-receipt](bug-acknowledged-before-its-receipt.md) | An acknowledged patch became superseded |
+| [bug-acknowledged-take-over-is-lost](bug-acknowledged-take-over-is-lost.md) | An order to hand the lead straight back was lost |
+| [bug-added-receiver-not-in-doubt](bug-added-receiver-not-in-doubt.md) | After a lost store, a receiver that an apply had added was taken to hold nothing |
+| [bug-added-voters-ignored](bug-added-voters-ignored.md) | An apply that added voters was acknowledged, and added none |
+| [bug-added-voters-lost-with-the-disks](bug-added-voters-lost-with-the-disks.md) | Added voters lost their votes with the clocks' disks |
+| [bug-aes67-founding-starts-over](bug-aes67-founding-starts-over.md) | Under AES67, one fault at power-up kept the plant silent for 16 s |
+| [bug-aes67-late-grandmaster-held-up-founding](bug-aes67-late-grandmaster-held-up-founding.md) | Under AES67, a main grandmaster that came on late kept the plant silent for 14 s |
+| [bug-aes67-two-late-grandmasters-found-late](bug-aes67-two-late-grandmasters-found-late.md) | Under AES67, two grandmasters that start late found late |
+| [bug-alarm-test-timed-the-host](bug-alarm-test-timed-the-host.md) | The console's test of two seconds timed the host |
+| [bug-announcement-moves-a-playing-foreign-route](bug-announcement-moves-a-playing-foreign-route.md) | One SAP announcement moved a foreign route that was playing well |
+| [bug-another-box-answers-for-a-removal](bug-another-box-answers-for-a-removal.md) | Another box that had its name answered for a removed receiver |
+| [bug-apply-acknowledged-on-a-full-disk](bug-apply-acknowledged-on-a-full-disk.md) | An apply was acknowledged though a node in reach could not save it |
+| [bug-apply-cuts-an-idle-swap](bug-apply-cuts-an-idle-swap.md) | An apply removed an armed swap's stream without consent |
+| [bug-apply-drops-a-queued-save](bug-apply-drops-a-queued-save.md) | An apply made a receiver drop the whole of an earlier save |
+| [bug-apply-lacks-its-routes](bug-apply-lacks-its-routes.md) | A file's routes never reached a receiver that was away while the store was lost |
+| [bug-apply-refuses-a-file-that-needs-its-latency-option](bug-apply-refuses-a-file-that-needs-its-latency-option.md) | `show apply --latency-ms` refused the file that the plant was running |
+| [bug-apply-retried-across-an-upgrade](bug-apply-retried-across-an-upgrade.md) | An apply that was retried across an upgrade was refused |
+| [bug-apply-starves-a-slow-trunk](bug-apply-starves-a-slow-trunk.md) | An apply puts gaps in every route behind a slow trunk |
+| [bug-apply-that-most-nodes-missed](bug-apply-that-most-nodes-missed.md) | An apply that most nodes had missed was acknowledged, and then lost with the store |
+| [bug-armed-delay-beside-another-edit-cuts-the-old-route](bug-armed-delay-beside-another-edit-cuts-the-old-route.md) | An armed delay cut the route under a swap if its request had another edit |
+| [bug-away-for-three-key-changes](bug-away-for-three-key-changes.md) | A box that was away for three changes of keys had no time |
+| [bug-backup-deposed-a-leader-on-software-stamps](bug-backup-deposed-a-leader-on-software-stamps.md) | On software stamps the backup deposed a healthy leader |
+| [bug-better-course-is-refused](bug-better-course-is-refused.md) | A node refused the better course that its neighbours had taken |
+| [bug-blackout-fires-a-near-cue](bug-blackout-fires-a-near-cue.md) | A blackout just before a cue made it play, though its time never came |
+| [bug-blackout-undoes-a-fired-cue](bug-blackout-undoes-a-fired-cue.md) | A blackout undid a cue that had switched, and its withdrawal named nobody |
+| [bug-bound-short-at-a-takeover](bug-bound-short-at-a-takeover.md) | A bound in holdover fell short as a backup took over |
+| [bug-burst-of-pictures-overflowed-a-buffer](bug-burst-of-pictures-overflowed-a-buffer.md) | An acknowledged route of video spoilt its neighbour's pictures |
+| [bug-bursts-behind-a-slow-trunk-were-refused](bug-bursts-behind-a-slow-trunk-were-refused.md) | Bursts that a slow trunk spreads out were refused |
+| [bug-busy-tap-never-plugged-in](bug-busy-tap-never-plugged-in.md) | A tap that was busy when first seen was never plugged in |
+| [bug-card-inputs-after-a-restart](bug-card-inputs-after-a-restart.md) | After an apply, a restart of a stage box put other microphones on its streams |
+| [bug-card-inputs-from-an-edited-file](bug-card-inputs-from-an-edited-file.md) | A box with only an edited file takes its card's inputs in that file's order (partly open) |
+| [bug-catching-up-at-4-percent-is-silenced](bug-catching-up-at-4-percent-is-silenced.md) | An honest foreign sender that made up 300 ms at 4% was silenced |
+| [bug-cautious-slew-outlived-its-cause](bug-cautious-slew-outlived-its-cause.md) | A cautious slew went on after the estimate had become good |
+| [bug-check-blames-a-box-that-another-nodes-box-displaced](bug-check-blames-a-box-that-another-nodes-box-displaced.md) | The checker blamed a box whose place went to another node's box |
+| [bug-check-blames-a-replaced-box](bug-check-blames-a-replaced-box.md) | `check` held a replaced box to its spare's routes |
+| [bug-check-blames-a-spare-on-other-cables](bug-check-blames-a-spare-on-other-cables.md) | The checker blames a spare that is on another node's cables |
+| [bug-check-blames-a-split-before-an-armed-swap](bug-check-blames-a-split-before-an-armed-swap.md) | The checker blamed a route that was split just before an armed swap |
+| [bug-check-blames-a-stock-hand-back](bug-check-blames-a-stock-hand-back.md) | The checker called a stock election's hand-back two leaders |
+| [bug-check-blames-a-swap-with-a-spare](bug-check-blames-a-swap-with-a-spare.md) | The checker blamed a file that swapped a spare with another node's first box |
+| [bug-check-blames-an-older-disks-routes](bug-check-blames-an-older-disks-routes.md) | The checker blamed the routes of an older disk that no controller could reach |
+| [bug-check-blames-an-ordered-native-handover](bug-check-blames-an-ordered-native-handover.md) | The checker blames a handover that was ordered in a native rehearsal |
+| [bug-check-blames-the-night-after-a-swap-of-boxes](bug-check-blames-the-night-after-a-swap-of-boxes.md) | The checker blames the night after two boxes changed places |
+| [bug-check-excuses-a-box-that-leaves](bug-check-excuses-a-box-that-leaves.md) | `check` excused a box that gave up its place unasked |
+| [bug-check-false-alarms](bug-check-false-alarms.md) | `corvane check` broke promises on right nights |
+| [bug-check-forgets-a-second-leader-at-a-fault](bug-check-forgets-a-second-leader-at-a-fault.md) | The checker forgets a second leader if any fault comes while it leads |
+| [bug-check-ignores-the-time-of-a-kept-cue](bug-check-ignores-the-time-of-a-kept-cue.md) | On a second night, `check` demanded nothing of an output with an armed change |
+| [bug-check-is-slow-over-many-requests-in-doubt](bug-check-is-slow-over-many-requests-in-doubt.md) | The checker takes minutes over a night with many requests in doubt |
+| [bug-check-lets-a-displaced-box-play-all-night](bug-check-lets-a-displaced-box-play-all-night.md) | The checker let a displaced box play on all night |
+| [bug-check-lets-a-moved-box-forget-with-the-store](bug-check-lets-a-moved-box-forget-with-the-store.md) | The checker let a moved box forget its routes with the store |
+| [bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending](bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending.md) | The checker owed moved boxes nothing while the apply was pending |
+| [bug-check-owes-nothing-to-a-spare-that-is-carried-home](bug-check-owes-nothing-to-a-spare-that-is-carried-home.md) | The checker owes nothing to a spare that is carried to its place's own cables |
+| [bug-check-owes-swapped-boxes-nothing](bug-check-owes-swapped-boxes-nothing.md) | The checker owes two boxes nothing once they have changed places |
+| [bug-check-passes-a-forced-time](bug-check-passes-a-forced-time.md) | `corvane check` passed a plant that a grandmaster had left unlocked all night |
+| [bug-check-passes-requests-out-of-turn](bug-check-passes-requests-out-of-turn.md) | `corvane check` passed requests that were taken out of turn, taken twice, or read by the wrong names |
+| [bug-check-takes-a-late-apply-for-an-old-show](bug-check-takes-a-late-apply-for-an-old-show.md) | The checker took a late copy of an apply for a return to an old show |
+| [bug-check-takes-a-latency-from-an-old-disk](bug-check-takes-a-latency-from-an-old-disk.md) | The checker took the show's latency from a disk that the plant did not follow |
+| [bug-check-took-any-second-leader-for-a-hand-back](bug-check-took-any-second-leader-for-a-hand-back.md) | The checker took any second leader for a stock election's hand-back |
+| [bug-checker-drops-an-armed-delays-route](bug-checker-drops-an-armed-delays-route.md) | The checker called a route wrong that an armed delay had rightly kept |
+| [bug-checker-gives-a-waiting-recall-a-later-scene](bug-checker-gives-a-waiting-recall-a-later-scene.md) | The checker expected a waiting recall to play a later save of its scene |
+| [bug-checker-ignores-a-pending-show](bug-checker-ignores-a-pending-show.md) | The checker blamed a receiver whose controller was waiting for a pending apply |
+| [bug-command-followed-a-standby-back-to-itself](bug-command-followed-a-standby-back-to-itself.md) | A command followed a standby's redirection back to that standby |
+| [bug-command-never-asked-the-named-leader](bug-command-never-asked-the-named-leader.md) | A command never asked a leader that `--controller` named |
+| [bug-common-course-parts-sound-neighbours](bug-common-course-parts-sound-neighbours.md) | The common course parted neighbours that a sound path joined |
+| [bug-consent-undoes-a-later-version](bug-consent-undoes-a-later-version.md) | An apply made by consent undid an acknowledged version |
+| [bug-console-consent-covers-unlisted-routes](bug-console-consent-covers-unlisted-routes.md) | A yes to one listed route removed others too |
+| [bug-console-earlier-change-lands-last](bug-console-earlier-change-lands-last.md) | A console's earlier change overwrote its later one |
+| [bug-console-recall-overtaken-by-later-patch](bug-console-recall-overtaken-by-later-patch.md) | The console sent a recall after a change that was made later |
+| [bug-console-repatch-undoes-its-own-delay](bug-console-repatch-undoes-its-own-delay.md) | The console's repatch took back a delay that the same tab had just set |
+| [bug-console-replaces-another-node](bug-console-replaces-another-node.md) | The console could choose another node for a spare to replace |
+| [bug-console-undo-patches-a-namesake](bug-console-undo-patches-a-namesake.md) | The console's Undo patched another stream that had been given the name |
+| [bug-console-undo-removes-a-later-route](bug-console-undo-removes-a-later-route.md) | The console's Undo removed a colleague's later route |
+| [bug-console-undo-takes-back-earlier-change](bug-console-undo-takes-back-earlier-change.md) | The console's Undo took back the change before the latest |
+| [bug-control-traffic-starved-a-trunk](bug-control-traffic-starved-a-trunk.md) | Control traffic starved the audio on a shared trunk |
+| [bug-controllers-own-trunk-is-not-paced](bug-controllers-own-trunk-is-not-paced.md) | Tables starve the trunk that the controller itself is behind |
+| [bug-course-kept-from-an-earlier-leader](bug-course-kept-from-an-earlier-leader.md) | A device kept to an earlier leader's course, and echoed beside its neighbours |
+| [bug-cut-cable-has-no-foreign-victims](bug-cut-cable-has-no-foreign-victims.md) | A receiver's cut cable was said to carry no route, though it played a foreign stream |
+| [bug-dead-input-card-is-protected](bug-dead-input-card-is-protected.md) | A sender whose sound server had died sent silence, and the show was protected |
+| [bug-deaf-receiver-is-protected](bug-deaf-receiver-is-protected.md) | A receiver that could not hear the controller was protected while it was silent |
+| [bug-declaration-handed-to-a-restarted-part](bug-declaration-handed-to-a-restarted-part.md) | A box handed an old `declare-off` to a part that had restarted |
+| [bug-declaration-lapses-before-the-first-device](bug-declaration-lapses-before-the-first-device.md) | A `declare-off` lapsed while no device was on |
+| [bug-delay-acts-on-a-later-route](bug-delay-acts-on-a-later-route.md) | A delay was given to the route that a later apply put on its output |
+| [bug-delay-hides-under-kernel-stamps](bug-delay-hides-under-kernel-stamps.md) | A delay one way hid in what a quick kernel left of its allowance |
+| [bug-doubt-of-a-file-is-forgotten](bug-doubt-of-a-file-is-forgotten.md) | A receiver forgot that its file's stream was another, and played it |
+| [bug-draft-wins-by-reporting-first](bug-draft-wins-by-reporting-first.md) | A draft replaced the show because its nodes reported first |
+| [bug-dropped-apply-acknowledged-with-a-spare](bug-dropped-apply-acknowledged-with-a-spare.md) | An apply that had been dropped was acknowledged, because a spare's followed it |
+| [bug-edits-of-lasting-keys-are-ignored](bug-edits-of-lasting-keys-are-ignored.md) | Edits of `voter`, `voters`, `id`, `group` and a rehearsal's `wav` were acknowledged and ignored |
+| [bug-emergency-replace-needs-both-networks](bug-emergency-replace-needs-both-networks.md) | `box replace --emergency` never ended while one network was down |
+| [bug-empty-reply-is-read](bug-empty-reply-is-read.md) | The controller read the first receiver of a reply that had none |
+| [bug-equal-latencies-retry-refused](bug-equal-latencies-retry-refused.md) | The retry of an apply was refused across an upgrade, if the file's two latencies were equal |
+| [bug-etcd-history-fills-its-quota](bug-etcd-history-fills-its-quota.md) | Large scenes filled etcd's quota with history |
+| [bug-export-clashes-with-a-foreign-route](bug-export-clashes-with-a-foreign-route.md) | An export did not load after an apply had taken a foreign stream's name or group |
+| [bug-export-forgot-a-twice-renamed-box](bug-export-forgot-a-twice-renamed-box.md) | An export forgot the box of a node that was renamed twice |
+| [bug-export-has-a-pending-route](bug-export-has-a-pending-route.md) | The export gave a pending route as the live patch |
+| [bug-export-loses-a-routes-leg](bug-export-loses-a-routes-leg.md) | An export with an NMOS route on one leg could not be applied |
+| [bug-export-to-a-full-disk](bug-export-to-a-full-disk.md) | `route export` aborted when its output could not be written |
+| [bug-fake-clock-runs-ahead](bug-fake-clock-runs-ahead.md) | The fake clock could run on while a thread still had work |
+| [bug-false-rate-outlasts-a-turning-delay](bug-false-rate-outlasts-a-turning-delay.md) | A false lock just after a delay that had changed direction |
+| [bug-file-island-echoed-in-holdover](bug-file-island-echoed-in-holdover.md) | An island on a file with other voters echoed the locked half, unmarked |
+| [bug-file-route-plays-between-settings-and-table](bug-file-route-plays-between-settings-and-table.md) | A file's route played the wrong stream between a controller's settings and its table |
+| [bug-finished-removal-comes-back](bug-finished-removal-comes-back.md) | A removal that had ended took its room again after a lost store |
+| [bug-fired-cue-drops-a-recovered-apply](bug-fired-cue-drops-a-recovered-apply.md) | A cue that fell due made a receiver miss an apply, after a lost store |
+| [bug-fired-cue-overwrites-a-later-patch](bug-fired-cue-overwrites-a-later-patch.md) | An armed change that had switched overwrote a later patch |
+| [bug-first-file-without-a-copy](bug-first-file-without-a-copy.md) | An empty store waited for ever for a copy that no node has |
+| [bug-first-gaps-miss-the-verdict](bug-first-gaps-miss-the-verdict.md) | Gaps in a route's first second never reached the verdict |
+| [bug-first-lock-flickers](bug-first-lock-flickers.md) | A first lock was lost again within a pulse |
+| [bug-first-lock-late-under-noise](bug-first-lock-late-under-noise.md) | Under undeclared noise the first lock came 0.75 s later |
+| [bug-first-night-stays-in-holdover](bug-first-night-stays-in-holdover.md) | A first night with the controller and one device off never locked |
+| [bug-first-sound-skips-the-agreement](bug-first-sound-skips-the-agreement.md) | Outputs began apart when a poor grandmaster was first reached |
+| [bug-first-wait-not-noticed-before-a-kill](bug-first-wait-not-noticed-before-a-kill.md) | A route's first wait was not reported if the power went just after it |
+| [bug-foreign-near-offset-never-followed](bug-foreign-near-offset-never-followed.md) | A foreign sender that restarted with an offset under 1 s away was never followed |
+| [bug-foreign-never-returns-to-its-own-offset](bug-foreign-never-returns-to-its-own-offset.md) | A receiver that had followed a near offset never went back to its route's own |
+| [bug-foreign-rate-found-late-or-never](bug-foreign-rate-found-late-or-never.md) | A foreign sender at another rate sounded for 2 s, or for ever if it was under 40% fast |
+| [bug-foreign-sdp-plays-own-stream](bug-foreign-sdp-plays-own-stream.md) | Somebody else's SDP on one of the show's groups played the show's stream |
+| [bug-foreign-sender-at-44k-plays-sharp](bug-foreign-sender-at-44k-plays-sharp.md) | A foreign sender that restarted at 44.1 kHz was played 8.8% sharp |
+| [bug-forged-copy-raised-no-alarm](bug-forged-copy-raised-no-alarm.md) | A forged or replayed packet was played, and nothing said so |
+| [bug-forgotten-recall-runs-at-a-new-rack](bug-forgotten-recall-runs-at-a-new-rack.md) | A recall that one receiver had forgotten ran again at a new one |
+| [bug-fresh-key-file-shut-out-a-returning-box](bug-fresh-key-file-shut-out-a-returning-box.md) | A grandmaster with a fresh key file gave no time to a box that had been away |
+| [bug-frozen-route-hides-its-wait](bug-frozen-route-hides-its-wait.md) | A route that was frozen before its first packet left the freeze unreported |
+| [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
+| [bug-gap-reports-died-with-the-power](bug-gap-reports-died-with-the-power.md) | Gaps that a device had reported never reached the show log |
+| [bug-gentle-slew-after-two-times-meet](bug-gentle-slew-after-two-times-meet.md) | A gentle slew parted outputs when two times met |
+| [bug-guessing-grandmaster-parts-outputs](bug-guessing-grandmaster-parts-outputs.md) | A grandmaster that led with a guess put outputs apart |
+| [bug-heat-hides-a-turning-delay](bug-heat-hides-a-turning-delay.md) | Heat can hide a delay that changes direction (open) |
+| [bug-histories-that-numbers-cannot-order](bug-histories-that-numbers-cannot-order.md) | Of two histories the older won, because it had the higher number or was heard first |
+| [bug-id-in-use-refusal-plays-later](bug-id-in-use-refusal-plays-later.md) | A patch that was refused because a waiting refusal had its id played later |
+| [bug-ignored-box-line-undoes-a-replacement](bug-ignored-box-line-undoes-a-replacement.md) | A `box` line threw out a running box |
+| [bug-island-confirmed-by-switches](bug-island-confirmed-by-switches.md) | Switches confirmed a file's voters for good, and a missing switch cost a first night its lock |
+| [bug-island-forgets-its-rival](bug-island-forgets-its-rival.md) | An island forgot its rival when its leader was sent the show |
+| [bug-island-with-only-a-file](bug-island-with-only-a-file.md) | An island that restarted from an earlier file locked by itself |
+| [bug-islands-behind-stock-switches](bug-islands-behind-stock-switches.md) | Behind other makers' boundary clocks, two islands both said locked |
+| [bug-jack-missing-port-is-protected](bug-jack-missing-port-is-protected.md) | An output with no JACK port was silent, and protected |
+| [bug-key-change-through-a-link](bug-key-change-through-a-link.md) | A change of keys through a symbolic link left the real file as it was |
+| [bug-key-change-waits-for-silent-switches](bug-key-change-waits-for-silent-switches.md) | A change of keys never ended in a show with transparent switches |
+| [bug-keys-withheld-for-good](bug-keys-withheld-for-good.md) | A controller withheld new keys for good, and the plant had no time |
+| [bug-laboratory-misreads-an-applied-file](bug-laboratory-misreads-an-applied-file.md) | The laboratory called right sound wrong, after a refused apply |
+| [bug-late-copy-of-a-save-is-superseded-after-a-restart](bug-late-copy-of-a-save-is-superseded-after-a-restart.md) | A late copy of an acknowledged save is superseded after a restart (open) |
+| [bug-late-leg-refused-after-a-burst](bug-late-leg-refused-after-a-burst.md) | A leg that came late was refused for 200 ms or more, while the other lost bursts |
+| [bug-late-leg-was-refused](bug-late-leg-was-refused.md) | A leg that came late was refused under loss in turns |
+| [bug-late-output-behind-a-delay](bug-late-output-behind-a-delay.md) | A late output echoed for as long as its packets were slow by just its lateness |
+| [bug-late-pledge-outlasts-a-handover](bug-late-pledge-outlasts-a-handover.md) | A late pledge cost the lock at the next handover |
+| [bug-late-recall-while-its-keepers-are-away](bug-late-recall-while-its-keepers-are-away.md) | A late copy of an acknowledged recall ran again, if most keepers of its mark had been away |
+| [bug-late-receiver-keeps-a-near-offset](bug-late-receiver-keeps-a-near-offset.md) | A receiver that came late played a foreign stream 150 ms behind the others |
+| [bug-latency-change-costs-a-foreign-packet](bug-latency-change-costs-a-foreign-packet.md) | A change of latency cost a foreign stream one packet |
+| [bug-latency-option-reached-real-gear](bug-latency-option-reached-real-gear.md) | A rehearsal's `--latency-ms` reached real gear and the export |
+| [bug-listed-voters-ignored](bug-listed-voters-ignored.md) | An apply acknowledged a listing's voters, and ignored them |
+| [bug-listing-to-a-full-disk](bug-listing-to-a-full-disk.md) | A short listing was lost with exit code 0 |
+| [bug-live-routes-outgrow-the-latency-budget](bug-live-routes-outgrow-the-latency-budget.md) | Live routes can outgrow the latency budget |
+| [bug-lock-flickers-at-the-limit](bug-lock-flickers-at-the-limit.md) | A lock whose bound was at the limit flickered eight times a second, for good |
+| [bug-long-cue-list-after-a-blackout](bug-long-cue-list-after-a-blackout.md) | After a blackout, an old cue of a long list came back over the last |
+| [bug-long-delay-on-one-leg-costs-the-lock](bug-long-delay-on-one-leg-costs-the-lock.md) | A delay of 50 ms on one leg cost the lock over the other, for good |
+| [bug-long-foreign-packets-never-acknowledged](bug-long-foreign-packets-never-acknowledged.md) | A foreign stream with long packets was never acknowledged |
+| [bug-long-lockstep-latency-spoils-the-export](bug-long-lockstep-latency-spoils-the-export.md) | A latency above `rehearsal_latency` spoilt the export |
+| [bug-long-tables-starve-a-slow-trunk](bug-long-tables-starve-a-slow-trunk.md) | Long tables put gaps in every route behind a slow trunk |
+| [bug-longer-claim-moves-a-figure](bug-longer-claim-moves-a-figure.md) | Four more bytes in a claim failed two tests of the filters |
+| [bug-longer-headers-overfilled-a-link](bug-longer-headers-overfilled-a-link.md) | Longer headers overfilled a link that admission had accepted |
+| [bug-lost-store-lists-nothing](bug-lost-store-lists-nothing.md) | After a lost store, scenes, armed changes and routes were listed as not there |
+| [bug-lost-store-overloads-a-trunk](bug-lost-store-overloads-a-trunk.md) | After a lost store, a patch can overload a trunk that an unheard receiver is using |
+| [bug-lucky-filter-behind-a-long-trunk](bug-lucky-filter-behind-a-long-trunk.md) | The `lucky` filter gave no lock behind a long transparent trunk, and a false one under bad stamps |
+| [bug-mean-of-two-paths-widens-the-bound](bug-mean-of-two-paths-widens-the-bound.md) | Averaging two good paths widened the bound, and cost a long chain its lock |
+| [bug-missing-wav-stopped-every-node](bug-missing-wav-stopped-every-node.md) | A missing WAV stopped every node that had the show file |
+| [bug-namesake-disk-replaces-the-show](bug-namesake-disk-replaces-the-show.md) | After a lost store, one disk from another show of the same name replaced the plant's show |
+| [bug-narrowed-save-becomes-superseded](bug-narrowed-save-becomes-superseded.md) | An acknowledged save became superseded after three lost stores |
+| [bug-native-tests-fail-on-a-starved-sender](bug-native-tests-fail-on-a-starved-sender.md) | Two tests of native nodes failed when the host starved their sender |
+| [bug-native-trunk-flap-cost-packets](bug-native-trunk-flap-cost-packets.md) | Native nodes lost packets after a trunk's carrier had returned |
+| [bug-neighbours-echo-behind-transparent-switches](bug-neighbours-echo-behind-transparent-switches.md) | Neighbours on a transparent switch echoed when its trunk was faulty |
+| [bug-neighbours-leave-outlasts-a-silent-cut](bug-neighbours-leave-outlasts-a-silent-cut.md) | A neighbour's leave makes a silent cut last longer |
+| [bug-network-test-missed-a-blocked-ptp-port](bug-network-test-missed-a-blocked-ptp-port.md) | `network-test` passed a network that blocked one of PTP's ports |
+| [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
+| [bug-new-election-steps-every-clock](bug-new-election-steps-every-clock.md) | A new `election` stepped every clock, and left a silence that was not reported |
+| [bug-new-key-file-revived-a-retired-key](bug-new-key-file-revived-a-retired-key.md) | A new key file gave a box a retired key again |
+| [bug-new-keys-wait-for-an-absent-node](bug-new-keys-wait-for-an-absent-node.md) | A device that had lost its keys was silent for 1.2 s after each start of the controller |
+| [bug-new-receiver-waited-for-a-renumbering](bug-new-receiver-waited-for-a-renumbering.md) | A receiver that was renumbered as it started stayed silent for 675 ms |
+| [bug-new-stream-takes-a-second-uid](bug-new-stream-takes-a-second-uid.md) | A file that kept its `was` sent a new stream in place of one that had been added again |
+| [bug-new-venue-forgets-a-watched-delay](bug-new-venue-forgets-a-watched-delay.md) | A new venue cost the lock under a delay both ways |
+| [bug-nmos-activation-drops-neighbours-delay](bug-nmos-activation-drops-neighbours-delay.md) | An NMOS activation of a stereo stream took the crew's delay off its second output |
+| [bug-nmos-activation-lost-to-earlier-cue](bug-nmos-activation-lost-to-earlier-cue.md) | A scheduled NMOS activation gave way to a cue that had fired before it |
+| [bug-nmos-activation-lost-when-stream-moves](bug-nmos-activation-lost-when-stream-moves.md) | A scheduled NMOS activation was lost when an apply moved its stream |
+| [bug-nmos-activation-lost-with-the-lead](bug-nmos-activation-lost-with-the-lead.md) | Scheduled NMOS activations were lost when etcd paused as they fell due |
+| [bug-nmos-activation-undoes-a-late-delay](bug-nmos-activation-undoes-a-late-delay.md) | A scheduled NMOS activation undid a delay that was set in its last second |
+| [bug-nmos-active-names-the-old-sender](bug-nmos-active-names-the-old-sender.md) | `/active` and IS-04 named the sender that had played before |
+| [bug-nmos-big-salvo-splits](bug-nmos-big-salvo-splits.md) | A big NMOS salvo switched over half a second |
+| [bug-nmos-cancelled-activation-fires](bug-nmos-cancelled-activation-fires.md) | An NMOS activation fired after its cancellation was answered 200 |
+| [bug-nmos-cancelled-after-restart-fires](bug-nmos-cancelled-after-restart-fires.md) | An NMOS cancellation was confirmed after a restart, and the activation fired |
+| [bug-nmos-confirms-what-is-not-saved](bug-nmos-confirms-what-is-not-saved.md) | NMOS answered 200 for an activation that no disk had |
+| [bug-nmos-delay-follow-up-overrides-a-later-cue](bug-nmos-delay-follow-up-overrides-a-later-cue.md) | A delay in an NMOS activation's last second made it overrule a later cue |
+| [bug-nmos-disabling-leaves-a-channel](bug-nmos-disabling-leaves-a-channel.md) | A scheduled NMOS disabling left the right channel playing |
+| [bug-nmos-drops-delay-on-second-output](bug-nmos-drops-delay-on-second-output.md) | An NMOS activation dropped the crew's delay on a route's second output |
+| [bug-nmos-enable-loses-the-crews-route](bug-nmos-enable-loses-the-crews-route.md) | Disabling and enabling an NMOS receiver lost the crew's delay and channel |
+| [bug-nmos-gave-a-wrong-source-port](bug-nmos-gave-a-wrong-source-port.md) | NMOS gave a native sender's port as 5004, and its packets came from another |
+| [bug-nmos-moved-stream-cannot-be-enabled-again](bug-nmos-moved-stream-cannot-be-enabled-again.md) | A receiver whose activation had followed a moved stream could not be enabled again |
+| [bug-nmos-new-stereo-sdp-played-mono](bug-nmos-new-stereo-sdp-played-mono.md) | A stream that was made stereo while its NMOS receiver was disabled played mono |
+| [bug-nmos-old-sdp-describes-a-new-group](bug-nmos-old-sdp-describes-a-new-group.md) | An old SDP was taken to describe another sender's groups |
+| [bug-nmos-old-staged-after-leading-again](bug-nmos-old-staged-after-leading-again.md) | A controller that led again had its old NMOS `/staged` |
+| [bug-nmos-overdue-activations-out-of-order](bug-nmos-overdue-activations-out-of-order.md) | Overdue NMOS activations were applied in the order of their ids |
+| [bug-nmos-reconnected-stereo-stays-mono](bug-nmos-reconnected-stereo-stays-mono.md) | A stereo stream whose right output had been borrowed through NMOS stayed mono |
+| [bug-nmos-reconnection-replaced-the-crews-patch](bug-nmos-reconnection-replaced-the-crews-patch.md) | An NMOS reconnection replaced a route that the crew had patched since |
+| [bug-nmos-removed-name-patches-new-thing](bug-nmos-removed-name-patches-new-thing.md) | NMOS activations of a removed stream or receiver acted on a new one with its name |
+| [bug-nmos-salvo-removes-its-new-route](bug-nmos-salvo-removes-its-new-route.md) | An NMOS salvo removed the route that it had just made |
+| [bug-nmos-salvo-removes-its-own-patch](bug-nmos-salvo-removes-its-own-patch.md) | An immediate NMOS salvo removed its own patch |
+| [bug-nmos-scheduled-disable-loses-crews-work](bug-nmos-scheduled-disable-loses-crews-work.md) | A scheduled NMOS disabling lost what the crew did in its last second |
+| [bug-nmos-split-stereo-loses-a-channel](bug-nmos-split-stereo-loses-a-channel.md) | A stereo NMOS activation that was split for its delays lost a channel |
+| [bug-nmos-thawed-activation-undoes-cue](bug-nmos-thawed-activation-undoes-cue.md) | An NMOS activation that fell due while the controller was paused undid a later cue |
+| [bug-nmos-unmute-after-an-apply-takes-neighbours](bug-nmos-unmute-after-an-apply-takes-neighbours.md) | An NMOS receiver that was enabled after an apply played the wrong channel, over its neighbours |
+| [bug-no-hardening](bug-no-hardening.md) | The program was built with no protection against overflows |
+| [bug-noisy-grandmaster-takes-the-lead-back](bug-noisy-grandmaster-takes-the-lead-back.md) | A grandmaster took the lead back while its copy of show time was still noisy |
+| [bug-old-export-renames-another-stream](bug-old-export-renames-another-stream.md) | Going back to an export moved a route to another stream |
+| [bug-old-export-swaps-two-racks](bug-old-export-swaps-two-racks.md) | Going back past a swap of two racks' names swapped their sound |
+| [bug-old-file-gives-a-place-to-a-dead-box](bug-old-file-gives-a-place-to-a-dead-box.md) | An old file gave a spare's place to a box that had gone |
+| [bug-old-rehearsal-store-keeps-its-latency](bug-old-rehearsal-store-keeps-its-latency.md) | An earlier build's rehearsal gave real gear its latency |
+| [bug-old-spare-takes-a-fresh-plants-place](bug-old-spare-takes-a-fresh-plants-place.md) | A spare from an earlier plant took the place of a box that was merely off |
+| [bug-old-store-acknowledges-an-old-name](bug-old-store-acknowledges-an-old-name.md) | An older store acknowledges a patch under a former name (open) |
+| [bug-old-store-acknowledges-half-a-scene](bug-old-store-acknowledges-half-a-scene.md) | A save that named a removed stream was acknowledged without that route |
+| [bug-old-store-gives-up-an-acknowledged-apply](bug-old-store-gives-up-an-acknowledged-apply.md) | An old store said `superseded` of an apply that had been acknowledged |
+| [bug-old-store-supersedes-an-acknowledged-apply](bug-old-store-supersedes-an-acknowledged-apply.md) | An old store called an acknowledged apply superseded |
+| [bug-old-store-takes-back-an-apply](bug-old-store-takes-back-an-apply.md) | An old store called an acknowledged apply `superseded` |
+| [bug-older-take-over-undoes-a-later-one](bug-older-take-over-undoes-a-later-one.md) | An older take-over undid a later one |
+| [bug-one-box-in-two-places](bug-one-box-in-two-places.md) | An apply gave one spare two places |
+| [bug-one-old-disk-reverts-a-new-plant](bug-one-old-disk-reverts-a-new-plant.md) | One old disk took a new plant back to an old show |
+| [bug-only-voter-founds-a-second-time](bug-only-voter-founds-a-second-time.md) | A grandmaster that was the only voter forced a new time on a playing plant |
+| [bug-opposite-delays-pass-as-wander](bug-opposite-delays-pass-as-wander.md) | Two delays that pass in opposite directions give a false lock |
+| [bug-order-blamed-the-controller](bug-order-blamed-the-controller.md) | An order for a node that was off said that no controller answers |
+| [bug-order-for-a-renamed-node](bug-order-for-a-renamed-node.md) | The rig refused an order for a renamed node |
+| [bug-order-log-named-the-dead-grandmaster](bug-order-log-named-the-dead-grandmaster.md) | The show log named only the dead grandmaster for an order that the backup took |
+| [bug-order-taken-by-a-dead-clock](bug-order-taken-by-a-dead-clock.md) | In the rig, a clock with no power "took the order" |
+| [bug-other-offset-passes-for-a-retry](bug-other-offset-passes-for-a-retry.md) | Another offset under the same id passed for a retry |
+| [bug-other-request-drops-the-route-under-a-swap](bug-other-request-drops-the-route-under-a-swap.md) | A request for another output dropped the route under a pending swap |
+| [bug-out-deleted-the-disks](bug-out-deleted-the-disks.md) | `--out` deleted the disks that `--disks` was to keep |
+| [bug-outgoing-route-has-one-copy](bug-outgoing-route-has-one-copy.md) | The old route under a pending swap was known only to its receiver |
+| [bug-output-on-an-islands-time-is-silenced](bug-output-on-an-islands-time-is-silenced.md) | An output that took an island's time was silenced |
+| [bug-output-that-the-card-lacks-was-protected](bug-output-that-the-card-lacks-was-protected.md) | A route to an output that the sound card lacks was `Protected` |
+| [bug-outputs-unmarked-after-an-xrun](bug-outputs-unmarked-after-an-xrun.md) | A sound card's outputs were out of step after an xrun, and unmarked |
+| [bug-outputs-wait-for-a-sender-that-had-sent-nothing](bug-outputs-wait-for-a-sender-that-had-sent-nothing.md) | Outputs waited for a renumbering that came before the sender's first packet |
+| [bug-overdue-activation-undid-a-patch](bug-overdue-activation-undid-a-patch.md) | An overdue NMOS activation undid a later patch |
+| [bug-overlapped-apply-changed-its-word](bug-overlapped-apply-changed-its-word.md) | An acknowledged apply became superseded |
+| [bug-paced-tables-split-a-scene](bug-paced-tables-split-a-scene.md) | A scene switches late where its tables are paced by a slow trunk |
+| [bug-pending-removal-frees-a-trunk](bug-pending-removal-frees-a-trunk.md) | A pending removal's room on a trunk was given away |
+| [bug-pending-swap-hides-gaps](bug-pending-swap-hides-gaps.md) | While a swap was pending, the verdict ignored the route that was playing |
+| [bug-pi-locks-on-wild-stamps](bug-pi-locks-on-wild-stamps.md) | Under the PI servo, wild stamps from power-up gave a false lock |
+| [bug-pi-servo-coasts-through-bad-stamps](bug-pi-servo-coasts-through-bad-stamps.md) | The PI servo locked a microsecond out when bad stamps ended |
+| [bug-pi-servo-jumps-to-a-bad-stamp](bug-pi-servo-jumps-to-a-bad-stamp.md) | The PI servo jumped to a bad stamp, and said locked |
+| [bug-pi-servo-lock-flickers](bug-pi-servo-lock-flickers.md) | With the PI servo, a lock flickers after a cold start |
+| [bug-pi-servo-slow-to-lock](bug-pi-servo-slow-to-lock.md) | The PI servo lost its lock under heat, and took 15 s to lock after a fault |
+| [bug-ptp-join-lost-beside-another-clock](bug-ptp-join-lost-beside-another-clock.md) | Native nodes stayed without their grandmaster after a trunk had blinked |
+| [bug-ptp-join-lost-where-the-leader-is](bug-ptp-join-lost-where-the-leader-is.md) | The rest of a native plant had no time source after the leader's trunk had blinked |
+| [bug-ptp4l-times-out-on-the-fake-clock](bug-ptp4l-times-out-on-the-fake-clock.md) | ptp4l timed out in real time while the plant kept the fake clock |
+| [bug-queued-late-recall-runs-again](bug-queued-late-recall-runs-again.md) | A late copy of a recall waited in a queue, and then recalled the new scene |
+| [bug-quick-saves-flooded-a-trunk](bug-quick-saves-flooded-a-trunk.md) | Each quick save of a gap sent a status, and those put gaps in an untouched route |
+| [bug-rack-log-called-own-streams-foreign](bug-rack-log-called-own-streams-foreign.md) | A rack's log called the show's own streams foreign |
+| [bug-rare-nights-after-lost-disks](bug-rare-nights-after-lost-disks.md) | Six random nights with lost disks and other files still fail |
+| [bug-rare-nights-of-a-stock-election](bug-rare-nights-of-a-stock-election.md) | Why random nights with a stock election still fail (open) |
+| [bug-rare-nights-of-wrong-content](bug-rare-nights-of-wrong-content.md) | Rare nights of wrong content or unreported silence, traced |
+| [bug-rare-nights-that-the-checker-misjudges](bug-rare-nights-that-the-checker-misjudges.md) | Four more rare nights, traced |
+| [bug-rare-nights-with-no-edits](bug-rare-nights-with-no-edits.md) | The rare nights with no edits of the show, traced |
+| [bug-real-stamps-test-fails-on-a-busy-host](bug-real-stamps-test-fails-on-a-busy-host.md) | The test of real stamps between machines failed on a busy host |
+| [bug-recall-names-the-stragglers-sample](bug-recall-names-the-stragglers-sample.md) | After a lost store, a recall's reply gave a late receiver's sample as its own |
+| [bug-receipt-keeps-too-few-bits](bug-receipt-keeps-too-few-bits.md) | After a lost store, another request could pass for a retry |
+| [bug-recorded-bulletins](bug-recorded-bulletins.md) | A recording made a dead node seem alive, and could divert a living one |
+| [bug-recording-revives-a-retired-key](bug-recording-revives-a-retired-key.md) | A recording, or a lost store, made a retired key work again |
+| [bug-recording-wraps-at-4-gib](bug-recording-wraps-at-4-gib.md) | A recording over 4 GiB had a wrong length |
+| [bug-recovered-apply-overwrites-a-later-cue](bug-recovered-apply-overwrites-a-later-cue.md) | An apply that came back with the show replaced a cue that had switched after it |
+| [bug-refusals-bring-back-an-old-apply](bug-refusals-bring-back-an-old-apply.md) | After many refusals and a lost store, an old apply overwrote a later patch |
+| [bug-refusals-that-were-lost-slow-or-false](bug-refusals-that-were-lost-slow-or-false.md) | Refusals that were lost, slow or false |
+| [bug-refused-box-replace-takes-effect](bug-refused-box-replace-takes-effect.md) | A refused `box replace` took effect later |
+| [bug-refused-name-plays](bug-refused-name-plays.md) | A patch that was refused for an unknown receiver played once a receiver had that name |
+| [bug-refused-patch-plays-while-its-keepers-are-away](bug-refused-patch-plays-while-its-keepers-are-away.md) | A refused patch played after a lost store |
+| [bug-rehearsal-deletes-unmarked-disks](bug-rehearsal-deletes-unmarked-disks.md) | `--out` deleted disks that a run with no `--out` had kept |
+| [bug-relative-retry-has-no-outcome](bug-relative-retry-has-no-outcome.md) | The retry of a refused command with a relative time printed no outcome |
+| [bug-relative-retry-refused-while-unheard](bug-relative-retry-refused-while-unheard.md) | A retry for a relative time took a new time, and was then refused though the change fired |
+| [bug-relay-left-too-soon](bug-relay-left-too-soon.md) | A device left its relay before the path to the master could hold a lock |
+| [bug-removal-acknowledged-while-it-plays](bug-removal-acknowledged-while-it-plays.md) | The removal of a receiver that could not be heard was acknowledged while it played |
+| [bug-removal-on-an-old-store-changes-a-word](bug-removal-on-an-old-store-changes-a-word.md) | A removal on an old store changes a last word |
+| [bug-removal-supersedes-an-acknowledged-request](bug-removal-supersedes-an-acknowledged-request.md) | An apply that removed a receiver turned an acknowledged request into a superseded one |
+| [bug-removed-box-takes-a-renamed-node](bug-removed-box-takes-a-renamed-node.md) | A removed rack took over the rack that was renamed to its name |
+| [bug-rename-moves-the-crews-files](bug-rename-moves-the-crews-files.md) | A rig renamed the crew's own files, and the store that `--store` named |
+| [bug-renamed-node-lost-its-box](bug-renamed-node-lost-its-box.md) | A file that gave a renamed node's name as its `box` silenced it |
+| [bug-renamed-nodes-lost-their-disks](bug-renamed-nodes-lost-their-disks.md) | A rig gave renamed nodes empty disks the next day |
+| [bug-renamed-show-is-lost-with-the-store](bug-renamed-show-is-lost-with-the-store.md) | After a show's second rename, a lost store lost every route and scene |
+| [bug-renamed-voter-gives-other-seats](bug-renamed-voter-gives-other-seats.md) | A file that renamed a voter gave no lock beside the file before it |
+| [bug-renumbered-box-takes-its-neighbours-place](bug-renumbered-box-takes-its-neighbours-place.md) | After racks were renumbered, a box that lost its disk took its neighbour's place |
+| [bug-replace-waits-for-a-foreign-sender](bug-replace-waits-for-a-foreign-sender.md) | `box replace` stayed pending while a foreign sender was off |
+| [bug-replaced-box-stays-locked](bug-replaced-box-stays-locked.md) | A replaced box that stayed on its cables broke `election` and `play` |
+| [bug-replacement-acknowledged-on-one-network](bug-replacement-acknowledged-on-one-network.md) | `box replace` was acknowledged before the spare played, and with one cable out |
+| [bug-replacement-goes-by-its-routes](bug-replacement-goes-by-its-routes.md) | `box replace` had the wrong word, for reasons that were not the spare's |
+| [bug-replayed-follow-ups-cost-the-lock](bug-replayed-follow-ups-cost-the-lock.md) | Replayed timing cost the lock behind transparent switches |
+| [bug-requests-that-stayed-pending](bug-requests-that-stayed-pending.md) | Requests stayed pending after every fault had ended |
+| [bug-requests-wait-for-a-box-with-a-retired-key](bug-requests-wait-for-a-box-with-a-retired-key.md) | Requests waited for ever for a removed box whose key had been retired |
+| [bug-restart-acknowledges-a-one-legged-spare](bug-restart-acknowledges-a-one-legged-spare.md) | A restart of the controller acknowledged a spare whose route had never arrived on blue |
+| [bug-restart-drops-a-same-stream-route-under-a-wide-add](bug-restart-drops-a-same-stream-route-under-a-wide-add.md) | A restart drops the route under a wide add of its own stream |
+| [bug-restart-drops-the-route-under-a-pending-swap](bug-restart-drops-the-route-under-a-pending-swap.md) | A receiver that restarted during a pending swap lost its acknowledged route |
+| [bug-restarted-controller-splits-a-scene](bug-restarted-controller-splits-a-scene.md) | An overdue scene split when the only controller restarted |
+| [bug-retries-across-the-upgrade-from-1477d47](bug-retries-across-the-upgrade-from-1477d47.md) | After an upgrade from 1477d47, the retry of an apply was refused, and that of a scene's save took effect again |
+| [bug-retries-after-a-lost-store](bug-retries-after-a-lost-store.md) | Two retries got wrong answers after a lost store |
+| [bug-retry-forgets-a-pending-removal](bug-retry-forgets-a-pending-removal.md) | A retry after a lost store made the next restart give a removed receiver's room away |
+| [bug-retry-of-relative-time-is-refused](bug-retry-of-relative-time-is-refused.md) | The retry that the command recommends was refused, and the change fired |
+| [bug-retry-reads-a-name-as-its-first-holder](bug-retry-reads-a-name-as-its-first-holder.md) | A retry patched the stream that first had its name |
+| [bug-returning-box-shared-no-key](bug-returning-box-shared-no-key.md) | A box that was away shared no key with the grandmaster |
+| [bug-returning-voter-deposes-the-grandmaster](bug-returning-voter-deposes-the-grandmaster.md) | A voter that came back deposed the grandmaster |
+| [bug-reused-id-is-refused-too-soon](bug-reused-id-is-refused-too-soon.md) | A reused id was refused before any device had saved that |
+| [bug-reused-id-refusal-is-not-kept](bug-reused-id-refusal-is-not-kept.md) | A patch that was refused for a reused id played after a lost store |
+| [bug-reused-name-between-two-files](bug-reused-name-between-two-files.md) | A reused name played the wrong stream where both ends had that name |
+| [bug-rig-box-is-silent-after-a-night-with-other-files](bug-rig-box-is-silent-after-a-night-with-other-files.md) | In a rig, a box with an empty disk was silent after a night that had named another file |
+| [bug-rig-forgot-its-spares](bug-rig-forgot-its-spares.md) | In the rig, a node whose box had been replaced was silent on every later night |
+| [bug-rig-is-silent-after-a-standby-is-added](bug-rig-is-silent-after-a-standby-is-added.md) | Tomorrow's rig was silent after an apply had added a standby controller |
+| [bug-rig-lost-a-spare-on-other-cables](bug-rig-lost-a-spare-on-other-cables.md) | In the rig, a spare on another node's cables took no order, and was forgotten on the next night |
+| [bug-rig-status-names-the-wrong-stream](bug-rig-status-names-the-wrong-stream.md) | A rig's status gives streams their old names |
+| [bug-right-file-follows-a-wrong-latency](bug-right-file-follows-a-wrong-latency.md) | An amplifier gave up its right latency for its sender's wrong one, and echoed unmarked |
+| [bug-roll-call-moves-a-scene-past-an-armed-change](bug-roll-call-moves-a-scene-past-an-armed-change.md) | A new leader moved a scene past an armed change |
+| [bug-rolling-upgrade-loses-time](bug-rolling-upgrade-loses-time.md) | A rolling upgrade from 1477d47 left every device without a grandmaster |
+| [bug-route-begins-between-two-renumberings](bug-route-begins-between-two-renumberings.md) | A route that began between its two ends' renumberings lost its first packets |
+| [bug-route-wider-than-the-card-had-no-meters](bug-route-wider-than-the-card-had-no-meters.md) | A route that was wider than the sound card had no meters |
+| [bug-sap-name-plays-own-stream](bug-sap-name-plays-own-stream.md) | `route add NAME --sap` played the show's own stream of that name |
+| [bug-sap-retry-exits-refused](bug-sap-retry-exits-refused.md) | The retry of an acknowledged `route add --sap` exited as refused |
+| [bug-sap-retry-refused-across-an-upgrade](bug-sap-retry-refused-across-an-upgrade.md) | The retry of `route add --sap` was refused after an upgrade, though its route played |
+| [bug-scene-behind-an-edit-missed-the-release](bug-scene-behind-an-edit-missed-the-release.md) | A scene split when one receiver had it behind an edit |
+| [bug-scene-listed-without-a-receiver](bug-scene-listed-without-a-receiver.md) | A scene was listed without a receiver that was away |
+| [bug-scene-waits-behind-a-slow-trunks-tables](bug-scene-waits-behind-a-slow-trunks-tables.md) | A scene on fast links waited behind the tables for a slow trunk |
+| [bug-second-controller-stopped-the-first](bug-second-controller-stopped-the-first.md) | An apply of a second controller stopped one on SQLite from starting again |
+| [bug-second-night-after-an-apply](bug-second-night-after-an-apply.md) | The night after an apply was judged broken |
+| [bug-second-night-is-judged-broken](bug-second-night-is-judged-broken.md) | A second night on the same disks was judged broken |
+| [bug-second-night-with-a-lost-disk](bug-second-night-with-a-lost-disk.md) | A second night was judged broken if a device had lost its disk |
+| [bug-second-scene-splits](bug-second-scene-splits.md) | The second of two scenes split when the leader died |
+| [bug-short-pause-after-a-long-one](bug-short-pause-after-a-long-one.md) | A short pause loses sound if it follows a long one |
+| [bug-show-log-turning-over-crashed](bug-show-log-turning-over-crashed.md) | The controller crashed if its show log could not turn over |
+| [bug-silent-output-repeats-samples-in-a-later-place](bug-silent-output-repeats-samples-in-a-later-place.md) | An output that fell silent played samples again in a later place |
+| [bug-slow-link-after-a-long-wait](bug-slow-link-after-a-long-wait.md) | After a long wait on slow links, an armed change that had switched still overwrote a later patch |
+| [bug-slow-link-lets-a-fired-cue-win](bug-slow-link-lets-a-fired-cue-win.md) | With slow links at the controller, an armed change that had switched overwrote a later patch |
+| [bug-slow-link-lets-an-apply-cut-a-cue](bug-slow-link-lets-an-apply-cut-a-cue.md) | With slow links, an apply removed the route of an armed change that had just switched |
+| [bug-slow-pictures-are-failing](bug-slow-pictures-are-failing.md) | Slow pictures in bursts kept a faultless show failing |
+| [bug-slow-report-looked-fresh](bug-slow-report-looked-fresh.md) | A slow report looked fresh |
+| [bug-small-delays-hide-in-default-cables](bug-small-delays-hide-in-default-cables.md) | Small delays one way hid in the allowances for cables, and added up to a false lock |
+| [bug-snapshot-reads-a-bad-flag](bug-snapshot-reads-a-bad-flag.md) | A snapshot from another build could put any byte in a flag |
+| [bug-stall-across-a-kill-fails-the-real-stamps-test](bug-stall-across-a-kill-fails-the-real-stamps-test.md) | A stall across a scripted power cut failed the test of real stamps |
+| [bug-stalled-show-log](bug-stalled-show-log.md) | A stalled disk under the show log stopped the API |
+| [bug-standby-answers-for-itself](bug-standby-answers-for-itself.md) | A standby refused orders, and said that nodes do not exist |
+| [bug-starved-sender-sent-only-late-packets](bug-starved-sender-sent-only-late-packets.md) | A starved sender spent its time on packets that were already too late |
+| [bug-stock-election-is-slow](bug-stock-election-is-slow.md) | A stock election is slower than its promise |
+| [bug-stock-handover-costs-the-lock](bug-stock-handover-costs-the-lock.md) | In a stock election, the best grandmaster took over just as the plant locked |
+| [bug-store-file-alone-is-empty](bug-store-file-alone-is-empty.md) | After a clean stop the store's file held nothing |
+| [bug-store-revives-a-route-that-has-given-way](bug-store-revives-a-route-that-has-given-way.md) | The store brought back a route that had given way |
+| [bug-stored-settings-outlive-an-upgrade](bug-stored-settings-outlive-an-upgrade.md) | Settings that an earlier build had stored held no cable to its length |
+| [bug-streams-without-tags](bug-streams-without-tags.md) | Some packets had no tags: a guest was played, or the real sender was not |
+| [bug-superseded-apply-leaves-its-patch](bug-superseded-apply-leaves-its-patch.md) | An apply that had given way still took a route from its receiver |
+| [bug-superseded-at-a-removed-receiver](bug-superseded-at-a-removed-receiver.md) | A superseded recall became acknowledged |
+| [bug-swap-back-after-two-seconds-has-a-gap](bug-swap-back-after-two-seconds-has-a-gap.md) | A swap back after 2 s has a gap |
+| [bug-swap-behind-an-armed-change](bug-swap-behind-an-armed-change.md) | Edits that were to switch together were made only in part |
+| [bug-swap-of-a-removed-stream-is-lost](bug-swap-of-a-removed-stream-is-lost.md) | A cue that added a route and then swapped it fell silent when the first stream was removed |
+| [bug-swap-split-after-lost-store](bug-swap-split-after-lost-store.md) | A swap was made at one receiver, and was impossible at the other |
+| [bug-swapped-boxes-cannot-be-swapped-back](bug-swapped-boxes-cannot-be-swapped-back.md) | Two boxes that a file had swapped could not be swapped back |
+| [bug-switch-added-again-gets-no-keys](bug-switch-added-again-gets-no-keys.md) | A switch that was removed and added again got no new keys |
+| [bug-switch-misses-calibration-of-added-neighbour](bug-switch-misses-calibration-of-added-neighbour.md) | A switch missed the calibration of a neighbour that was removed and added again |
+| [bug-table-waits-for-a-dead-stream-again-and-again](bug-table-waits-for-a-dead-stream-again-and-again.md) | An output was silent, with no route to report it, while its table waited |
+| [bug-take-over-did-nothing-on-software-stamps](bug-take-over-did-nothing-on-software-stamps.md) | With software stamps, `order take-over` was acknowledged and did nothing |
+| [bug-take-over-lapses-after-a-start](bug-take-over-lapses-after-a-start.md) | A take-over for a grandmaster that had just started was acknowledged, and lapsed |
+| [bug-take-over-spent-on-an-old-estimate](bug-take-over-spent-on-an-old-estimate.md) | An order to take over was lost just after a long cut |
+| [bug-take-over-to-a-device](bug-take-over-to-a-device.md) | A take-over was acknowledged by a device |
+| [bug-takeover-fails-with-no-alarm](bug-takeover-fails-with-no-alarm.md) | A takeover was `failing` for 5 s, with no reason given |
+| [bug-test-relay-reads-the-header-as-sound](bug-test-relay-reads-the-header-as-sound.md) | A test's relay took the RTP header extension for sound |
+| [bug-test-waits-for-the-hosts-stamps](bug-test-waits-for-the-hosts-stamps.md) | A test of orders waited for the host's stamps to be good |
+| [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
+| [bug-thawed-sender-overflowed-a-port](bug-thawed-sender-overflowed-a-port.md) | A thawed sender knocked packets out of another's stream |
+| [bug-tidied-was-swaps-the-disks](bug-tidied-was-swaps-the-disks.md) | Deleting a renumbering's `was` lines gives a rack its neighbour's disk (open) |
+| [bug-tomorrows-rig-was-silent](bug-tomorrows-rig-was-silent.md) | Tomorrow's rig was silent with the file that was applied tonight |
+| [bug-too-many-neighbours-for-linux](bug-too-many-neighbours-for-linux.md) | A big plant has more neighbours than Linux keeps |
+| [bug-transparent-switch-drops-the-masters-answer](bug-transparent-switch-drops-the-masters-answer.md) | A transparent switch dropped the master's answer, and a device had no time |
+| [bug-twice-lost-store-drops-an-apply](bug-twice-lost-store-drops-an-apply.md) | A receiver that was away missed an apply for good, if the store was lost twice |
+| [bug-twice-renamed-controller-does-not-start](bug-twice-renamed-controller-does-not-start.md) | A controller that was renamed twice did not start with the file that was applied |
+| [bug-two-boxes-cast-one-vote](bug-two-boxes-cast-one-vote.md) | Two boxes cast one vote, and a spare that was safe cast none |
+| [bug-two-exchanges-bore-out-a-bad-one](bug-two-exchanges-bore-out-a-bad-one.md) | Two exchanges that came together bore out a bad one |
+| [bug-two-nights-with-edits-and-latencies](bug-two-nights-with-edits-and-latencies.md) | Two nights of `--edits --latency --armed` |
+| [bug-typo-stops-a-controller-on-etcd](bug-typo-stops-a-controller-on-etcd.md) | A typo in the show file stopped a controller on etcd |
+| [bug-typo-stops-a-controller](bug-typo-stops-a-controller.md) | A typo in the show file stopped a controller whose store was good |
+| [bug-unavailable-exits-as-refused](bug-unavailable-exits-as-refused.md) | A change that found no controller exited as refused |
+| [bug-unaware-switches-echo-in-the-rig](bug-unaware-switches-echo-in-the-rig.md) | In the rig, outputs behind unaware switches echoed with no fault |
+| [bug-undated-edit-follows-a-cue](bug-undated-edit-follows-a-cue.md) | An edit that was taken before the controller knew the time came after a later armed change (partly open) |
+| [bug-undescribed-network-hides-a-delay](bug-undescribed-network-hides-a-delay.md) | Behind undescribed transparent clocks, a delay from power-up gave a false lock |
+| [bug-uneven-foreign-packets-lost-in-turns](bug-uneven-foreign-packets-lost-in-turns.md) | A foreign stream of uneven packets lost samples that one network had delivered |
+| [bug-unheard-controller-lists-an-old-show](bug-unheard-controller-lists-an-old-show.md) | A controller that had heard no node listed an old show as the show |
+| [bug-unprotected-apply-is-superseded](bug-unprotected-apply-is-superseded.md) | An emergency apply that was `unprotected` was `superseded` on a retry |
+| [bug-unrelated-edit-drops-a-recovered-apply](bug-unrelated-edit-drops-a-recovered-apply.md) | After a lost store, any request at a receiver dropped the apply that it had missed |
+| [bug-unsigned-sync-taken](bug-unsigned-sync-taken.md) | A Sync with no signature was taken in the name of our own grandmaster |
+| [bug-upgrade-drops-the-route-under-a-swap](bug-upgrade-drops-the-route-under-a-swap.md) | An upgrade dropped the old route under a waiting swap |
+| [bug-upgrade-rehearsal-aborts](bug-upgrade-rehearsal-aborts.md) | A node of another build aborted as it read the rig's shared memory |
+| [bug-upgrade-trial-passed-a-build-that-crashed](bug-upgrade-trial-passed-a-build-that-crashed.md) | The trial of `--upgrade-to` passed a build that then crashed |
+| [bug-voter-loses-its-vote-with-a-card](bug-voter-loses-its-vote-with-a-card.md) | A native voter lost its vote with one network card |
+| [bug-waiting-delay-undoes-a-cue](bug-waiting-delay-undoes-a-cue.md) | A delay that waited for its sample undid an armed patch that had fired meanwhile |
+| [bug-waiting-refusal-has-no-record](bug-waiting-refusal-has-no-record.md) | A refusal that waited through a change of leader was missing from the evidence |
+| [bug-waiting-route-falls-silent](bug-waiting-route-falls-silent.md) | An old route that waited for its successor fell silent at an apply |
+| [bug-wav-ignored-behind-transparent-switches](bug-wav-ignored-behind-transparent-switches.md) | A rehearsal with no boundary switch acknowledged a new `wav`, and ignored it |
+| [bug-withdrawal-forgets-a-restarted-receiver](bug-withdrawal-forgets-a-restarted-receiver.md) | After a blackout and one more restart, a withdrawal did not name the receiver that had switched |
+| [bug-withdrawal-late-after-time-went-back](bug-withdrawal-late-after-time-went-back.md) | A withdrawal did not name a receiver that had switched |
+| [bug-withdrawal-refused-where-nothing-was-armed](bug-withdrawal-refused-where-nothing-was-armed.md) | An acknowledged withdrawal became superseded |
+| [bug-withdrawal-says-an-unarmed-receiver-switched](bug-withdrawal-says-an-unarmed-receiver-switched.md) | A withdrawal said that a receiver had switched, though it never had the cue |
+| [bug-withdrawal-unnamed-without-show-time](bug-withdrawal-unnamed-without-show-time.md) | A withdrawal did not name a receiver that had switched |
