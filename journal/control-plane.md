@@ -64,7 +64,7 @@ Each now has a test in `tests/control/mailboxes_test.cpp`. The last has been see
 
 ## What an edit costs
 
-One run each of `bench/edits`, on a busy machine, so only the large differences mean anything:
+[The benchmarks](../docs/benchmarks.md#edits) have the figures to quote. These first runs of `bench/edits` were on a busy machine, so only the large differences mean anything:
 
 | | 0.1.0 | Now |
 |---|---|---|

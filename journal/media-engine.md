@@ -58,4 +58,22 @@ Reading only every second packet would halve that, and was not done, since it sp
 - A device that was told to stop ended its engine first, and its recording then ended in silence.
 - `bench/control` cannot resolve 0.1 ms on a busy host, where an untouched turn's longest time varies by 1 ms. The count can.
   With 256 scenes and a load of 120, the least of seven tries added under 0 ms for a recall, an edit and an apply, 0.16 for keys and 0.52 for a flood.
-  With 16 scenes and a load of 50, each added under 0.1 ms. It has not been run on a calm host.
+  With 16 scenes and a load of 50, each added under 0.1 ms.
+
+## On a machine of its own
+
+Every try behind [the benchmarks' table](../docs/benchmarks.md#control-and-the-media-turn), in ms, with a semicolon between rounds:
+
+| Longest turn during | 0.1.0 | `b69649774443` |
+|---|---|---|
+| nothing | 7.57 1.65 1.50; 8.17 1.21 1.44; 9.90 1.86 2.06 | 1.02 0.95 0.97 1.21 1.15 0.88 0.97; 0.85 0.93 0.98 0.83 0.86 0.84 1.64; 8.15 0.91 0.90 1.79 1.31 1.52 1.07 |
+| a recall | 85.88 84.08 50.97; 74.84 43.28 44.35; 95.84 43.08 59.37 | 1.17 0.89 0.98 1.10 0.90 0.90 1.02; 0.91 0.97 0.98 0.93 0.85 0.92 1.10; 1.39 1.51 1.04 1.01 1.29 1.03 1.15 |
+| an edit | 78.88 56.27 48.12; 45.65 42.58 47.41; 74.89 76.82 45.18 | 1.11 1.02 0.91 0.91 1.00 1.40 0.88; 0.92 0.84 0.87 1.04 0.81 0.91 0.86; 1.00 1.02 0.98 1.10 1.18 2.13 1.05 |
+| an apply | 74.03 74.67 83.67; 94.24 93.84 57.62; 69.77 97.56 217.49 | 9.34 0.86 0.97 3.64 1.12 1.59 1.04; 0.88 0.82 0.84 0.89 0.88 1.71 0.92; 0.95 0.90 0.93 1.07 1.23 1.08 2.03 |
+| a change of keys | 5.41 3.50 4.12; 4.37 6.59 7.63; 3.05 6.58 8.85 | 0.92 0.93 0.98 0.90 1.09 0.96 0.99; 0.98 0.78 0.86 0.79 0.87 1.57 0.87; 1.15 0.91 1.45 1.65 1.49 1.62 1.73 |
+| a flood | 2.16 1.90 1.54; 1.47 1.81 1.56; 1.37 2.32 2.82 | 0.86 0.95 1.14 1.08 1.06 1.08 0.94; 0.78 0.97 0.90 0.96 0.99 1.30 0.91; 1.37 0.91 1.31 1.49 1.23 1.63 2.05 |
+
+Round by round, three of the 15 medians added over 0.1 ms: an apply 0.146, a flood 0.101 and keys 0.178. No request did so twice.
+
+In the same rounds a desk of 256 outputs ran in the rig at 20 ms, while one output was edited for 5 s at each of 0, 16, 64 and 256 scenes.
+The other routes had no gap. An edit took 0.7, 0.6 and 0.8 ms of the desk's thread with no scenes, and 0.9, 0.8 and 1.4 with 256.

@@ -60,6 +60,27 @@ server had 64 xruns in 5 s, and 21 tenths in 50 were broken.
   Admission does not count that burst in other streams' queueing.
 - The fake clock ticks in milliseconds, so it cannot run a period of 64. The test of the short way uses 1,024.
 
+## On a machine of its own
+
+The breaks did not go with the load: the dummy servers still had xruns. These are the trials that
+[the benchmarks](../docs/benchmarks.md#sound-cards) leave out. The first four ran in the rounds of `b69649774443`, and the rest in 0.1.0's, when the host was calmer.
+
+| Trial | Delay, ms | Tenths broken, of 100 | Xruns |
+|---|---|---|---|
+| ports, 160 frames | 3.33 | 20, 53, 85 | 9, 82, 453 |
+| ports, 192 frames | 4.00 | 13, 37, 83 | 8, 71, 453 |
+| in-ears, period 16 | 4.83 | 67, 91, 67 | 194, 924, 784 |
+| the same | 6.34 | 54, 84, 69 | 184, 851, 919 |
+| 0.1.0, 312 frames | 6.50 | 29, 1, 8 | 33, 0, 5 |
+| 0.1.0, 384 frames | 8.00 | 20, 5, 7 | 26, 3, 7 |
+| JackTrip, a queue of 2 | 2.67 | 1, 0, 0 | 23, 4, 7 |
+| JackTrip, a queue of 3 | 2.67, 4.00, 2.67 | 0, 0, 0 | 21, 0, 6 |
+| zita-njbridge, a buffer of 1 ms | none, none, 2.18 | 100, 100, 65 | 21, 0, 0 |
+| zita-njbridge, 64 channels: 19% of a core to play, and 21 to 25% to send | 8.49, 9.01, 5.50 | 31, 0, 57 | 25, 1, 4 |
+
+Our breaks follow the xruns far more than the delay, which suggests that the margin is not their cause. No trial of the newer build was free of
+xruns, so these runs cannot say whether 2.67 ms holds on a card that has none.
+
 ## Drivers
 
 `--card` used to start `jackd`. Driving ALSA saves a process and two switches of thread in each period; with no card here, that is not measured.

@@ -50,3 +50,25 @@ Each ran once, in namespaces or in lockstep. All but two gave what the documents
 | One, two and three keepers with no disk; a spare with most keepers off | Nothing |
 
 The move of `card_inputs` was shown by its SSRCs, and not on a sound card.
+
+## A second reader, on the later changes
+
+These verdicts are model-labelled too, by another reader who wrote none of the code. They come from the diffs alone: no test was run.
+
+| Change | Verdict |
+|---|---|
+| The allocation probe in the rig | **Looser, accepted.** The receiver's control side may allocate, as when it leaves a group. Nothing under the player's or the engine's `run`, or under a packet's arrival at the player, may. `MediaEngine::begin_turn` is not on that list, and relies on having no caller in control |
+| The probe of an installed device | **Stricter** for the main thread: no allocation, and no socket opened. It does not watch the second lane |
+| The lanes' judge, after seed 236 | **As strict.** Every sample that is due must be right or reported, and every other must be unwritten, so the correction forbids sound where it excuses silence. Seed 236 is outside the 100 that run by default |
+| `Mirror.NoEpochThatABoxClaims...` for S12 | **Weaker by itself**: it checks only the arithmetic. `Keys.OneDevicesEpoch...` still patches another rack after a restart and a lost store, so together they are as strict for tables |
+| The same fault in the show's register | **It had no test, and had half returned.** The register ignored any epoch from 2^62, so an empty store could never outbid keepers that had been led there. Mended in `cf0cd443`, with `TheRegister.*` |
+| The checker: a repeated outcome excuses an early switch, or an old name | **Was too wide**: an earlier `unavailable` or `refused` counted. Since `cf0cd443` only an outcome that acted does |
+| The checker: an acknowledged step that a receiver lacks | **Looser, accepted**: only after both copies of its table were lost |
+| The checker: 1 s more to begin, while a version waits behind cues | **Looser.** It is bounded and listed, but it excuses a real silence |
+| The checker: one step that takes in several versions | **Looser.** Only the outputs that it silences must have ended their old routes |
+| The checker: cues armed out of turn, widths that follow a stream, forgotten tries, misread packets dated by stamp | **As strict.** They change what is expected, and something exact still is |
+| The checker: a stream arrives while any of its flows does | **Slightly looser**, as a flow under a wrong SSRC counts |
+| `test_two_times.py`, an ended route's gaps | **As strict as in 0.1.0** on the checker's rule. The late reports are now forged, so it does not show that the product makes one |
+| `test_failover.py`, the paused old leader | **Stricter** on the old write, which etcd must refuse and no revision may hold. Looser only on who leads after a lease has lapsed. The faults and their timing are the same |
+| The checker: nothing is owed while two ends have different card inputs | **Looser, accepted.** It lasts only while their versions differ, and follows from the new SSRC |
+| The checker: a box says that an apply gave way | **Looser.** It is bounded to requests that had not ended, but does not look at consent. So it sees neither a box that gives way needlessly nor one that fails to. Only `AnApplyThatOutlivesTwoStores.*` guard that |
