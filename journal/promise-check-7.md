@@ -4,7 +4,7 @@ The first check of the rebuilt control plane against [the list of promises](../d
 Every node was its own process. Results rest on what clients sent and got back, and on the recorded outputs. `corvane check` was a second opinion.
 
 **The first pass, at `54fde4e7`, found five bugs, and one played the wrong sound.** They were mended, and the check was repeated with fresh seeds at `1a0b3468`, `19d17705` and `b6964977`.
-That found no wrong sound, no lost route and no changed outcome. Only four nights ran at the last of those commits, and later fixes are not in it.
+That found no wrong sound, no lost route and no changed outcome. Only four nights ran at the last of those commits, and later fixes are in [the last pass](#after-the-last-fixes).
 The host's load was 40 to 180 on 32 cores.
 
 | | First pass | After the fixes |
@@ -80,3 +80,32 @@ Two false alarms of `corvane check` were mended too. The documents were wrong on
 - A scene's route that names no delay keeps its output's, as now documented. Half of them name one.
 - A listing with `confirmed: false` after a lost store counts under L49.
 - The outside audit follows the evidence's new hash.
+
+## After the last fixes
+
+Model-labelled, at `1f0773ad`, by another model that wrote none of the code. 15 nights in lockstep, seeds 98501 to 98515, had 4,607 requests (184 applies), 265 faults and 45 episodes that lost a store.
+On SQLite there were three each of `known` and `keepers`, two each of `slow` and `waits`, one `pairs` and one `mixed`. On etcd there were two `known` and one `routes`.
+No `native`, `venue` or `clocks` night ran. Seeds 98401 to 98405 were started twice in the same folders by mistake, and were ended with no verdict.
+
+**The judge found nothing beyond the documented limits.** These broke, and the rest held as far as the nights reach:
+
+| Broken | Nights |
+|---|---|
+| B4 | All 15 after power-ups (L3), 98510 and 98511 at joins (L4), 98501 and 98505 on lost disks (L21) |
+| B8 (L10), B10 (L14) | 98510 |
+| D59 (L7) | Seven |
+| `corvane check` fails `evidence` | `etcd known 98505`, twice, as a blank box starts from an edited file with no controller. That matches `check-blames-a-box-with-no-place`, and was not traced further |
+
+### Are the changed tests as strict?
+
+Model-labelled, by reading only.
+
+| Change | Verdict |
+|---|---|
+| No excuse by L22, L23 or L37; L7 at 350 ms; tickets; `was_carried_out_before`; two tests enabled and two new; two packages | Stricter |
+| A scene's delays (D106), XXH3, `early_stretch`, the futex wrapper, the test signal, `PATIENCE_S` | As strict |
+| L49 | **Looser**, and wider than its limit. It excuses any wrong unconfirmed show after a lost store, and asks neither that it is the file nor that 5 s have passed |
+| Ends with different card inputs are owed nothing | **Looser.** A move of inputs played through, and now has a gap, as the changelog says. It covers only that stream, while the versions differ |
+| An apply may give way | **Looser.** The box's word is bounded in time, but the rule asks neither that the apply lacked consent nor that it ends `superseded`. Each has one fixed night. Neither this rule nor the last came with a planted violation |
+| A size sample is skipped if a file rotates away | Slightly looser: the skips are not counted |
+| `check-blames-a-box-with-no-place` is a non-strict expected failure | **Looser:** nothing will tell when it is mended |
