@@ -55,17 +55,29 @@ struct Edit {
   bool operator==(const Edit&) const = default;
 };
 
-/// Edits, applied in order. Each receiver switches as soon as it can, unless they are to switch `together`.
-struct Patch {
-  std::vector<Edit> edits;
-  bool together = false;  ///< on one sample, as a scene does
-};
-
 /// Saves a whole patch for each receiver, in place of any scene of that name.
 struct SaveScene {
   std::string name;
   std::vector<std::string> receivers;       ///< if empty: those that `routes` names, or without `routes` all of them
   std::optional<std::vector<Edit>> routes;  ///< additions to a blank patch; else the live patch is saved
+};
+
+/// Keeps a patch from starting, while an edit of the show goes before it. A retry is answered all the same.
+enum class Hold : std::uint8_t { none, before_checks, after_checks };
+
+/// The reason of a request that is `unavailable` only for its Hold.
+inline constexpr char kHeld[] = "it waits for its edit of the show";
+
+/// Edits, applied in order. Each receiver switches as soon as it can, unless they are to switch `together`.
+struct Patch {
+  std::vector<Edit> edits;
+  bool together = false;  ///< on one sample, as a scene does
+
+  /// It is of a backup: `scenes` replace all that its receivers have, and no lock stops it.
+  bool restores = false;
+  std::vector<SaveScene> scenes{};
+  std::string purpose{};  ///< for the log, in place of the edits
+  Hold hold = Hold::none;
 };
 
 /// Gives each of the scene's receivers exactly its saved patch, all on one sample.
@@ -86,6 +98,16 @@ struct Withdraw {
 /// parents'.
 using ShowVersion = std::uint64_t;
 inline constexpr ShowVersion kFirstShowVersion = 1;
+
+/// Gives a stream's channel or a receiver's output a label, or with no `text` takes its label away.
+struct Label {
+  enum class Of : std::uint8_t { either, channel, output };
+
+  std::string name;  ///< of the stream or the receiver
+  std::uint16_t index = 0;
+  std::string text;
+  Of of = Of::either;
+};
 
 /// Makes an edited show file the next version of the show.
 struct ApplyShow {
@@ -115,6 +137,8 @@ struct ApplyShow {
   };
   Kind kind = Kind::apply;
   std::string side{};  ///< of `keep`: a box that runs the side to keep. If empty, the side that most boxes run
+
+  std::vector<Label> labels{};  ///< that `file` was made to set. They are part of its purpose
 };
 
 /// A route that an apply would remove.

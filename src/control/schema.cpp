@@ -60,11 +60,11 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
                added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
                is_catching_up, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
-CORVANE_FIELDS(Input, source, wav, wav_name, card_inputs);
+CORVANE_FIELDS(Input, source, wav, wav_name, card_inputs, labels);
 CORVANE_FIELDS(FileRoute, name, route);
 CORVANE_FIELDS(media::CatchUpLimits, safe_percent, most_percent);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
-               inputs, file_routes, retired, latency_change, dscp, start, catch_up);
+               inputs, file_routes, retired, latency_change, dscp, start, catch_up, output_labels);
 CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency);
 CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, claim);
 CORVANE_FIELDS(SettingsRecord, box, settings);
@@ -88,12 +88,14 @@ CORVANE_CHOICES(Message, poll, status, status_report, glance, key_update, order,
 
 CORVANE_FIELDS(Edit, verb, receiver, output, stream, first_channel, channels, delay_samples, foreign, announced,
                if_version);
-CORVANE_FIELDS(Patch, edits, together);
 CORVANE_FIELDS(SaveScene, name, receivers, routes);
+CORVANE_FIELDS(Patch, edits, together, restores, scenes, purpose, hold);
 CORVANE_FIELDS(RecallScene, name);
 CORVANE_FIELDS(DeleteScene, name);
 CORVANE_FIELDS(Withdraw, request);
-CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals, kind, side);
+CORVANE_FIELDS(Label, name, index, text, of);
+CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals, kind, side,
+               labels);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
 CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late, outputs);

@@ -69,6 +69,9 @@ inline auto form(ShowDelay& r)           { return Form("show-delay", r.show, r.n
 inline auto form(SeparateStores&)        { return Form("separate-stores"); }
 inline auto form(Named& r)               { return Form("named", r.receiver, r.stream); }
 inline auto form(Included& r)            { return Form("include", r.receiver); }
+inline auto form(Restores&)              { return Form("restores"); }
+inline auto form(RestoredScene& r)       { return Form("restored-scene", r.scene); }
+inline auto form(Labelled& r)            { return Form("label", r.version, r.owner, r.is_output, r.index, r.text); }
 inline auto form(Replied& r)             { return Form("reply", r.request, r.order, r.outcome, r.refusal, r.stamp); }
 inline auto form(Settled& r)             { return Form("settled", r.receiver, r.outcome, r.late); }
 inline auto form(Obeyed& r)              { return Form("obeyed", r.button); }

@@ -263,6 +263,23 @@ struct Included {
   NodeId receiver = 0;
 };
 
+/// The patch is a restore: its receivers keep no scenes but those that follow.
+struct Restores {};
+
+/// The Edited and Included records that follow are of this scene of a restore.
+struct RestoredScene {
+  NameKey scene = 0;
+};
+
+/// A label that a version of the show has, or that the Requested before it asks for.
+struct Labelled {
+  VersionId version = 0;  ///< zero in a request
+  Uid owner = 0;          ///< the stream or the receiver
+  bool is_output = false;
+  std::uint16_t index = 0;
+  NameKey text = 0;  ///< zero for none
+};
+
 /// A Settled follows it for each receiver at which the request is no longer pending.
 struct Replied {
   NameKey request = 0;
@@ -510,12 +527,13 @@ struct Sealed {
 using Fact =
     std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
                  media::Gap, media::RouteStats, RouteStarted, RouteStopped, control::TableStatus, LinkFaultBegan,
-                 NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
-                 ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
-                 Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
-                 ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed,
-                 AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange, Runs, Asked, KeepsDelay,
-                 ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay, FedFrom>;
+                 NodeFaultBegan, FaultEnded, Requested, Edited, Included, Restores, RestoredScene, Labelled, Replied,
+                 Settled, Told, ReadyTally, Described, ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading,
+                 Renumbered, RouteRenumbered, Obeyed, Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost,
+                 LatencyChanged, ShowLatency, ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving,
+                 Sealed, Muted, Missed, AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange,
+                 Runs, Asked, KeepsDelay, ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay,
+                 FedFrom>;
 
 struct Record {
   TrueTime at;

@@ -6,15 +6,16 @@
 namespace corvane::control {
 
 CORVANE_FIELDS(show::Oscillator, error_ppm, wander_ppb);
+CORVANE_FIELDS(show::Labels, texts, in_file);
 CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, priority1, priority2, reference, outputs,
                delay_samples, mute_when_unlocked, voter_in_file, voter, is_added_voter, seat, ptp, timing_priority,
                refuse_clock, uid, was, earlier_names, box, removed, first_display, displays, addresses, undescribed,
-               replacement, birth, has_written_id, box_names, placed, keeper_in_file, keeper);
+               replacement, birth, has_written_id, box_names, placed, keeper_in_file, keeper, labels);
 CORVANE_FIELDS(show::LinkEnd, node, port);
 CORVANE_FIELDS(show::Link, name, network, upper, lower, length_m, bits_per_second, buffer_bytes, asymmetry, calibration,
                tunnelled, removed);
 CORVANE_FIELDS(show::Stream, name, sender, media, wav, was, removed, wav_name, card_inputs, earlier_names,
-               has_written_id, ssrc_offset);
+               has_written_id, ssrc_offset, labels);
 CORVANE_FIELDS(show::Route, receiver, media);
 CORVANE_FIELDS(show::ForeignRoute, name, route);
 CORVANE_FIELDS(show::Show, name, start, latency, rehearsal_latency, skew_window, stamp_noise, venue, surveyed, timing,

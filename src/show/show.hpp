@@ -36,6 +36,14 @@ struct Oscillator {
   double wander_ppb = 1;            ///< a random walk of the rate, for each √s
 };
 
+/// The crew's words for a stream's channels or a device's outputs. Each list ends at its last label.
+struct Labels {
+  std::vector<std::string> texts{};
+  std::optional<std::vector<std::string>> in_file{};  ///< what the last file said, once the crew has changed any
+
+  bool operator==(const Labels&) const = default;
+};
+
 struct Node {
   std::string name;
   Role role = Role::device;
@@ -82,6 +90,7 @@ struct Node {
   std::uint64_t placed = 0;              ///< the version of the show that last gave its place to another box
   std::optional<bool> keeper_in_file{};  ///< overrules choose_keepers()
   bool keeper = false;
+  Labels labels{};  ///< of its outputs
 
   bool is_display(int output) const { return output >= first_display && output < first_display + displays; }
   bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }
@@ -127,6 +136,7 @@ struct Stream {
   std::vector<std::string> earlier_names{};  ///< before `was`
   bool has_written_id = false;
   std::uint32_t ssrc_offset = 0;  ///< keeps the SSRC that it had in stored format 3
+  Labels labels{};                ///< of its channels
 };
 
 struct Route {

@@ -72,6 +72,7 @@ struct Sdp {
   std::vector<SdpPath> paths;  ///< one, or the two of RFC 7104: in the order of a=group:DUP, or of the sources
   bool is_sent_twice = false;  ///< a lone path carries both copies (RFC 7104's temporal redundancy). It is not written
   std::vector<std::string> extensions{};  ///< the values of a=extmap (RFC 8285, 5)
+  std::string information{};              ///< of each m= section: its i= line, if not empty. It is not read
 
   bool operator==(const Sdp&) const = default;
 };

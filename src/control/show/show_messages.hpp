@@ -48,6 +48,7 @@ struct Input {
   std::string wav;         ///< a file that stands in for the converter, if any
   std::string wav_name{};  ///< that file's path from the show file's folder, which is the same on every machine
   std::vector<std::uint16_t> card_inputs{};  ///< of each channel. Empty if the device's streams take them in order
+  std::vector<std::string> labels{};         ///< of its first channels
 };
 
 struct FileRoute {
@@ -78,6 +79,7 @@ struct NodeSettings {
 
   ShowTime start{};  ///< of the show. WAV files loop from here. Zero if the node has none
   media::CatchUpLimits catch_up{};
+  std::vector<std::string> output_labels{};  ///< of its first outputs
 };
 
 /// On a box's disk.
