@@ -104,7 +104,7 @@ WantedPorts SoundCard::assign(const std::vector<control::Input>& inputs, std::si
   feeds_ = {};
   reports_with_time_ = 0;
   std::vector<InputPorts::Stream> streams;
-  for (const auto& [source, wav, wav_name, card_inputs] : inputs) {
+  for (const auto& [source, wav, wav_name, card_inputs, labels] : inputs) {
     const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
     if (!wav.empty()) feeds_.files.insert(source.stream.uid);
     if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels, card_inputs});
