@@ -43,6 +43,8 @@ enum class Cause : std::uint8_t {
   reference,   ///< a grandmaster's is lost or distrusted
   input,       ///< a sender cannot read the file of a stream
   fork,        ///< boxes run a version of the show that the controller's does not include
+  silence,     ///< this and the next are in a feed that the crew has chosen to watch
+  clipping,
 };
 
 struct Alarm {
@@ -91,10 +93,10 @@ constexpr std::string_view name(Severity severity) {
 
 constexpr std::string_view name(Cause cause) {
   constexpr std::string_view kNames[] = {
-      "cable-cut",  "switch-down", "path-down",    "node-lost",      "loss",      "skew",
-      "margin",     "gaps",        "out-of-place", "no-grandmaster", "no-backup", "clock-adrift",
-      "wrong-time", "store",       "duplicate",    "not-understood", "wrong-key", "other-show",
-      "disk",       "round-trip",  "reference",    "input",          "fork"};
+      "cable-cut", "switch-down",    "path-down",      "node-lost",  "loss",         "skew",       "margin",
+      "gaps",      "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift", "wrong-time", "store",
+      "duplicate", "not-understood", "wrong-key",      "other-show", "disk",         "round-trip", "reference",
+      "input",     "fork",           "silence",        "clipping"};
   return kNames[static_cast<int>(cause)];
 }
 

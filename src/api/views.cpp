@@ -47,7 +47,7 @@ Json view_of(const show::Show& show, const media::Gap& gap) {
 
 Json view_of(const control::Reply& reply) {
   constexpr const char* kRefusals[] = {"",          "invalid",      "unknown-name", "overload",
-                                       "id-reused", "would-remove", "changed"};
+                                       "id-reused", "would-remove", "changed",      "locked"};
   Json view{{"id", reply.id},
             {"outcome", name(reply.outcome)},
             {"reason", reply.reason},

@@ -4,50 +4,16 @@
 #include <fstream>
 #include <memory>
 
-#include "base/text.hpp"
 #include "cli/controller_client.hpp"
+#include "cli/place.hpp"
 #include "cli/stream.hpp"
 #include "cli/table.hpp"
 #include "media/route.hpp"
-#include "show/units.hpp"
+#include "show/delay_text.hpp"
 #include "wire/sdp.hpp"
 
 namespace corvane::cli {
 namespace {
-
-constexpr double kMetresOfAirEachSecond = 343;
-
-/// NAME, NAME:3 or NAME:3-4.
-struct Place {
-  std::string name;
-  int first = 1;
-  Json count;
-  bool is_range = false;
-
-  static Result<Place> parse(const std::string& text) {
-    const std::size_t colon = text.rfind(':');
-    if (colon == text.npos) return Place{text};
-    const std::string_view span = std::string_view(text).substr(colon + 1);
-    const std::size_t dash = span.find('-');
-    const auto first = whole_number<std::uint16_t>(span.substr(0, dash));
-    const auto last = dash == span.npos ? first : whole_number<std::uint16_t>(span.substr(dash + 1));
-    if (!first || !last || *first == 0 || *last < *first) {
-      return fail("{}: write NAME, NAME:3 or NAME:3-4, counting from 1", text);
-    }
-    return Place{text.substr(0, colon), *first, *last - *first + 1, dash != span.npos};
-  }
-};
-
-Result<std::int64_t> parse_delay(const std::string& text) {
-  if (const auto samples = whole_number<std::int64_t>(text)) return *samples;
-  char* unit = nullptr;
-  const double metres = std::strtod(text.c_str(), &unit);
-  const std::optional<Duration> span = std::string_view(unit) == "m" && metres >= 0 && metres < 1e6
-                                           ? from_seconds(metres / kMetresOfAirEachSecond)
-                                           : show::parse_duration(text);
-  if (!span) return fail("{} is not a delay: write 480 for samples, 10ms, or 3.4m for metres of air", text);
-  return std::llround(seconds(*span) * media::kSampleRate);
-}
 
 struct EditArguments {
   ControllerClient client;
@@ -75,15 +41,15 @@ Result<Json> edit_of(const EditArguments& arguments) {
   if (!output) return tl::unexpected(output.error());
   Json edit{{"action", arguments.action}, {"receiver", output->name}, {"output", output->first}};
   // One number names where a route is. Only a range says how wide.
-  Json width = output->is_range ? output->count : Json();
+  Json width = output->is_range ? Json(*output->count) : Json();
   if (!arguments.source.empty()) {
     const Result<Place> source = source_of(arguments);
     if (!source) return tl::unexpected(source.error());
     edit.update({{"stream", source->name}, {"first_channel", source->first}});
-    if (!width.is_null() && !source->count.is_null() && width != source->count) {
+    if (!width.is_null() && source->count && width != *source->count) {
       return fail("{} and {} are not equally wide", arguments.source, arguments.output);
     }
-    if (width.is_null()) width = source->count;
+    if (width.is_null() && source->count) width = *source->count;
   }
   if (arguments.action == "add" || output->is_range) {
     edit["channels"] = width;
@@ -91,9 +57,7 @@ Result<Json> edit_of(const EditArguments& arguments) {
     return fail("a swap keeps the route's width: name only the first channel, or give a range of outputs too");
   }
   if (arguments.delay.empty()) return edit;
-  return parse_delay(arguments.delay).and_then([&](std::int64_t samples) -> Result<Json> {
-    if (samples < 0 || samples > media::kMaxDelaySamples)
-      return fail("a delay is from 0 to 6 s, not {}", arguments.delay);
+  return show::parse_delay(arguments.delay).map([&](std::int32_t samples) {
     edit["delay_samples"] = samples;
     return edit;
   });
@@ -143,7 +107,7 @@ Action declare_edit(CLI::App& options) {
   }
   options.add_option("OUTPUT", arguments->output, "RECEIVER:OUTPUT or RECEIVER:FIRST-LAST; RECEIVER is its output 1")
       ->required();
-  constexpr char kDelayHelp[] = "480 for samples, 10ms, or 3.4m for metres of air";
+  using show::kDelayHelp;
   if (action == "add") options.add_option("--delay", arguments->delay, kDelayHelp);
   if (action == "delay") options.add_option("DELAY", arguments->delay, kDelayHelp)->required();
   options.add_option("--at", arguments->at, kTimeHelp);

@@ -48,6 +48,12 @@ struct ListedCue {
   Change change;
 };
 
+struct ListedOutput {
+  OutputSettings settings;
+  std::int32_t delay_samples = 0;
+  bool is_pending = false;  ///< the receiver has not reported those settings yet
+};
+
 struct ListedDevice {
   NodeId node = 0;
   std::string name;
@@ -69,6 +75,7 @@ struct ListedDevice {
   std::optional<std::vector<ListedRoute>> live{};  ///< what it plays meanwhile, if that is known
   std::vector<ListedCue> cues{};                   ///< in the order in which they will switch
   std::optional<PerLeg<wire::Ipv4>> addresses{};   ///< where it was last heard from
+  std::vector<ListedOutput> outputs{};
 };
 
 struct ListedScene {

@@ -88,7 +88,7 @@ struct KeyUpdate {
 
 using Message = std::variant<Poll, Status, StatusReport, Glance, KeyUpdate, Order, Beacon, SwitchSettings,
                              proto::ShowReport, proto::ShowDirective, proto::Invite, proto::Hello, proto::Grant,
-                             proto::TableReport, proto::Ops, proto::Release>;
+                             proto::TableReport, proto::Ops, proto::Release, proto::EarlyMutes>;
 
 /// Whether it may be sent to ControlTransport::kEveryone, and so be forged by any box of the plant.
 inline bool is_for_everyone(const Message& message) {

@@ -11,6 +11,7 @@
 
 #include "base/key_value.hpp"
 #include "base/time.hpp"
+#include "control/output_settings.hpp"
 #include "control/table/feed.hpp"
 #include "media/route.hpp"
 #include "media/sample_time.hpp"
@@ -37,7 +38,7 @@ enum class Verb : std::uint8_t {
 /// Outputs and channels count from 0 here, and from 1 in every text for people.
 struct Edit {
   Verb verb = Verb::add;
-  std::string receiver;
+  std::string receiver;  ///< a name or a pattern
   media::OutputId output = 0;
   std::string stream;               ///< add, swap
   std::uint16_t first_channel = 0;  ///< add, swap
@@ -78,11 +79,14 @@ struct Patch {
   std::vector<SaveScene> scenes{};
   std::string purpose{};  ///< for the log, in place of the edits
   Hold hold = Hold::none;
+
+  std::vector<OutputEdit> settings{};  ///< made after `edits`
 };
 
 /// Gives each of the scene's receivers exactly its saved patch, all on one sample.
 struct RecallScene {
   std::string name;
+  bool keeps_delays = false;  ///< each output keeps its own, whatever the scene says
 };
 
 struct DeleteScene {
@@ -202,7 +206,7 @@ constexpr std::string_view name(Outcome outcome) {
 /// The reason given when only a device still remembers a refusal.
 inline constexpr char kRefusedBefore[] = "an earlier try was refused";
 
-enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused, would_remove, changed };
+enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused, would_remove, changed, locked };
 
 /// How a request stands at one of its receivers.
 struct Progress {

@@ -12,6 +12,7 @@ namespace corvane::control {
 // ---- Routes
 
 CORVANE_FIELDS(Source, name, stream);
+CORVANE_FIELDS(media::Tone, level, hertz, length);
 CORVANE_FIELDS(Span, first, count);
 CORVANE_FIELDS(Feed, outputs, stream, first_channel, delay_samples);
 
@@ -22,10 +23,12 @@ CORVANE_FIELDS(media::LegStats, received, lost, late, duplicates, strays);
 CORVANE_FIELDS(media::RouteStats, output, stream, legs, played, gaps, damaged_frames, skew, margin, mean_skew,
                out_of_place);
 CORVANE_FIELDS(media::Gap, output, stream, first, packets, cause);
+CORVANE_FIELDS(InputReading, stream, peaks);
+CORVANE_FIELDS(LineCheck, tones, silent, clipping);
 CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
 CORVANE_FIELDS(media::Reading, output, peaks, picture);
 CORVANE_FIELDS(SoundSystem, input, output);
-CORVANE_FIELDS(Health, clock, carrier, routes, sound_system, lane_takeovers);
+CORVANE_FIELDS(Health, clock, carrier, routes, sound_system, lane_takeovers, line_check);
 CORVANE_FIELDS(CarrierChanged, leg, up);
 CORVANE_FIELDS(IncidentsLost, count);
 CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);
@@ -78,19 +81,20 @@ CORVANE_FIELDS(ShowSwitch, version, serial, from);
 CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
                incidents, show, saved_show, show_switch, not_understood, differing_copies);
 CORVANE_FIELDS(StatusReport, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
-               software_stamps, saved_settings, echo);
+               software_stamps, saved_settings, echo, inputs, build, card);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest, life);
 CORVANE_CHOICES(Message, poll, status, status_report, glance, key_update, order, beacon, switch_settings, show_report,
-                show_directive, invite, hello, grant, table_report, ops, release);
+                show_directive, invite, hello, grant, table_report, ops, release, early_mutes);
 
 // ---- Requests
 
 CORVANE_FIELDS(Edit, verb, receiver, output, stream, first_channel, channels, delay_samples, foreign, announced,
                if_version);
+CORVANE_FIELDS(OutputEdit, receiver, output, channels, setting, value, tone);
 CORVANE_FIELDS(SaveScene, name, receivers, routes);
-CORVANE_FIELDS(Patch, edits, together, restores, scenes, purpose, hold);
-CORVANE_FIELDS(RecallScene, name);
+CORVANE_FIELDS(Patch, edits, together, restores, scenes, purpose, hold, settings);
+CORVANE_FIELDS(RecallScene, name, keeps_delays);
 CORVANE_FIELDS(DeleteScene, name);
 CORVANE_FIELDS(Withdraw, request);
 CORVANE_FIELDS(Label, name, index, text, of);
@@ -112,6 +116,7 @@ CORVANE_FIELDS(RequestLog::Entry, reply, time, who, what, digest, patched, patch
 CORVANE_CODEC(Message, mapped::Message);
 CORVANE_CODEC(SavedGaps, mapped::SavedGaps);
 CORVANE_CODEC(Source, mapped::Source);
+CORVANE_CODEC(media::Tone, mapped::Tone);
 CORVANE_CODEC(Request, mapped::Request);
 CORVANE_CODEC(Reply, mapped::Reply);
 CORVANE_CODEC(RequestLog::Entry, mapped::LogEntry);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -39,6 +40,12 @@ enum class Drop : std::uint8_t {
   not_understood,  ///< it is authentic, but needs a later build or makes no sense
 };
 
+/// Of one audio stream at its sender, since the last was taken.
+struct InputReading {
+  Uid stream = 0;
+  std::vector<std::uint16_t> peaks;  ///< as in a media::Reading
+};
+
 /// Sent on both legs, twice a second and on a change. Nothing acknowledges it, and no route depends on it.
 struct StatusReport {
   std::uint64_t life = 0;
@@ -53,6 +60,9 @@ struct StatusReport {
   bool software_stamps = false;      ///< on every port, so that the clock cannot lock
   std::uint64_t saved_settings = 0;  ///< of a switch: the version of its SwitchSettings. Zero if it has only its file
   std::optional<std::uint64_t> echo{};  ///< the last challenge, or zero. Empty in a plant without keys
+  std::vector<InputReading> inputs{};   ///< only for a while after a Glance
+  std::string build{};                  ///< see platform::Platform
+  std::string card{};                   ///< see platform::Converters
 };
 
 /// From a controller to a device: somebody is looking at its meters.
@@ -76,6 +86,7 @@ struct Notice {
   NodeId node = 0;
   PerLeg<Duration> age{Duration::max(), Duration::max()};  ///< since one last came on each leg
   StatusReport bulletin;
+  PerLeg<wire::Ipv4> addresses{};  ///< where it was last heard from
 };
 
 }  // namespace corvane::control

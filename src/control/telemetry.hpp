@@ -48,12 +48,22 @@ struct SoundSystem {
   Duration output{};
 };
 
+/// Lists of a receiver's outputs.
+struct LineCheck {
+  std::vector<media::OutputId> tones;
+  std::vector<media::OutputId> silent;  ///< this and the next are only of outputs that have that alarm
+  std::vector<media::OutputId> clipping;
+
+  bool operator==(const LineCheck&) const = default;
+};
+
 struct Health {
   timing::ClockStatus clock;
   PerLeg<bool> carrier;
   std::vector<media::RouteStats> routes;
   SoundSystem sound_system{};
   std::uint64_t lane_takeovers = 0;  ///< times since power-up that its second media lane has stepped in
+  LineCheck line_check{};
 };
 
 struct PoweredUp {};

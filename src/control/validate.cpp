@@ -94,7 +94,9 @@ bool makes_sense(const Feed& feed) {
 
 bool makes_sense(const Keyring& ring) { return !ring.generations.empty(); }
 
-bool makes_sense(Refusal refusal) { return refusal <= Refusal::changed; }
+bool makes_sense(Refusal refusal) { return refusal <= Refusal::locked; }
+
+bool makes_sense(Setting setting) { return setting <= Setting::tone; }
 
 bool makes_sense(const NodeSettings& settings) {
   const timing::Settings& timing = settings.timing;

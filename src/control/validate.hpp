@@ -16,6 +16,7 @@ constexpr bool makes_sense(const T& /*value*/) {
 bool makes_sense(Leg leg);
 bool makes_sense(Verb verb);
 bool makes_sense(Outcome outcome);
+bool makes_sense(Setting setting);
 bool makes_sense(media::GapCause cause);
 bool makes_sense(timing::LockState state);
 bool makes_sense(timing::Reason reason);

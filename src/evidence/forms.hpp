@@ -32,6 +32,13 @@ inline auto form(Shown& r)               { return Form("shown", r.output, r.stre
                                                        r.packets, r.stamp.n, r.fire.n, r.displacement); }
 inline auto form(Tapped&)                { return Form("tapped"); }  // never written: it goes to listen/
 inline auto form(Muted& r)               { return Form("muted", r.on, r.from.n); }
+inline auto form(LevelSet& r)            { return Form("level", r.output, r.level.muted, r.level.gain, r.level.inverted,
+                                                       r.from.n, r.ramp); }
+inline auto form(ToneSet& r)             { return Form("tone", r.output, r.tone.level, r.tone.hertz, r.tone.length, r.from.n); }
+inline auto form(Adjusted& r)            { return Form("adjust", r.receiver, r.output, r.channels, r.setting, r.value,
+                                                       r.tone.level, r.tone.hertz, r.tone.length); }
+inline auto form(KeepsDelays&)           { return Form("keeps-delays"); }
+inline auto form(KeptSetting& r)         { return Form("kept-setting", r.output, r.setting, r.value); }
 inline auto form(Missed&)                { return Form("missed"); }  // never written: it becomes a gap
 inline auto form(Harmed& r)              { return Form("harmed", r.port, r.harm, r.stream, r.rtp_timestamp, r.position,
                                                        r.packets, r.delay); }
@@ -143,7 +150,8 @@ constexpr auto words(control::Verb)      { return std::array{"add", "remove", "s
 constexpr auto words(control::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",
                                                              "refused", "unavailable"}; }
 constexpr auto words(control::Refusal)   { return std::array{"-", "invalid", "unknown-name", "overload", "id-reused",
-                                                                     "would-remove", "changed"}; }
+                                                                     "would-remove", "changed", "locked"}; }
+constexpr auto words(control::Setting)   { return control::kSettingWords; }
 constexpr auto words(show::Direction)    { return std::array{"down", "up"}; }
 constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older", "foreign"}; }
 // clang-format on

@@ -92,6 +92,22 @@ struct Muted {
   media::SampleTime from;
 };
 
+/// From the sample `from` on, the output goes to this level in a straight line of `ramp` samples. It acts on all that
+/// fires there, whenever that was handed over. Each life begins at 0 dB.
+struct LevelSet {
+  media::OutputId output = 0;
+  media::OutputLevel level;
+  media::SampleTime from;
+  std::uint32_t ramp = 0;
+};
+
+/// From the sample `from` on, the output fires this tone in place of what it has been given.
+struct ToneSet {
+  media::OutputId output = 0;
+  media::Tone tone;
+  media::SampleTime from;
+};
+
 /// A piece of what one output was given, from a device that is being listened to. It goes to listen/, not to evidence/.
 struct Tapped {
   media::SampleTime fire;
@@ -248,6 +264,19 @@ struct Edited {
   std::uint16_t first_channel = 0;
   std::int32_t delay_samples = 0;
 };
+
+/// An edit of outputs' settings, at one of the receivers that it names.
+struct Adjusted {
+  NodeId receiver = 0;
+  media::OutputId output = 0;
+  std::uint16_t channels = 0;
+  control::Setting setting{};
+  std::int32_t value = 0;
+  media::Tone tone{};
+};
+
+/// The recall leaves every delay as it is.
+struct KeepsDelays {};
 
 /// The Edited before this names no delay, so its outputs keep their own.
 struct KeepsDelay {};
@@ -473,6 +502,13 @@ struct KeptDelay {
   std::int32_t delay_samples = 0;
 };
 
+/// An output of the KeptTable before it has a setting that is not zero.
+struct KeptSetting {
+  media::OutputId output = 0;
+  control::Setting setting{};
+  std::int32_t value = 0;
+};
+
 /// The store is etcd, so a controller that restarts must wait out its own lease.
 struct LeasedStore {};
 
@@ -532,8 +568,8 @@ using Fact =
                  Renumbered, RouteRenumbered, Obeyed, Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost,
                  LatencyChanged, ShowLatency, ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving,
                  Sealed, Muted, Missed, AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange,
-                 Runs, Asked, KeepsDelay, ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay,
-                 FedFrom>;
+                 Runs, Asked, KeepsDelay, ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay, FedFrom,
+                 LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting>;
 
 struct Record {
   TrueTime at;

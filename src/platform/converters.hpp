@@ -2,11 +2,13 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/bytes.hpp"
 #include "control/telemetry.hpp"
 #include "media/block.hpp"
+#include "media/output_level.hpp"
 #include "media/route.hpp"
 
 namespace corvane::platform {
@@ -40,6 +42,14 @@ class Converters {
   /// While they are muted, the outputs do not fire what they have been given. Returns the sample on which that changes:
   /// `from`, unless a sound card has already taken it.
   virtual media::SampleTime set_muted(bool /*muted*/, media::SampleTime from) { return from; }
+
+  /// These two act on an output as it fires, and so also on samples that it has been given already. They are for
+  /// control. The change begins at once, and is ramped unless the device has only just taken the output over.
+  virtual void set_level(media::OutputId /*output*/, media::OutputLevel /*level*/, bool /*is_ramped*/) {}
+  virtual void set_tone(media::OutputId /*output*/, const media::Tone& /*tone*/) {}
+
+  /// For people: the sound card, if there is one.
+  virtual std::string card() const { return {}; }
 
   /// The sample clock at this very instant, which in real time is later than the start of the node's turn.
   virtual std::optional<ShowTime> read_clock() { return std::nullopt; }

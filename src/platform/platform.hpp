@@ -25,6 +25,7 @@ struct Platform {
   Disk* link_disk = nullptr;  ///< for the clock's round trips, apart so that their writes never hold up a route's
   std::uint64_t serial = 0;   ///< of the hardware. It outlasts the disk, and a copy of the box has another
   MediaThread* media_thread = nullptr;  ///< without one, a device's engine takes its turns within the device's own
+  std::string_view build{};             ///< names the program, for people
 };
 
 }  // namespace corvane::platform
