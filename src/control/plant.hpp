@@ -28,10 +28,12 @@ struct Plant {
     PerLeg<std::vector<LinkId>> to_root;
     Feeds feeds;  ///< the show file's
     Uid uid = 0;
-    bool removed = false;      ///< and so it has no outputs
-    Span displays{};           ///< these outputs take video, and all others audio
-    std::uint32_t birth = 0;   ///< with `uid`, its id
-    std::uint64_t placed = 0;  ///< the version of the show that gave its box the place
+    bool removed = false;                   ///< and so it has no outputs
+    Span displays{};                        ///< these outputs take video, and all others audio
+    std::uint32_t birth = 0;                ///< with `uid`, its id
+    std::uint64_t placed = 0;               ///< the version of the show that gave its box the place
+    std::optional<Duration> latency{};      ///< in place of the plant's
+    std::optional<Duration> skew_window{};  ///< likewise
   };
 
   struct Stream {
@@ -64,6 +66,9 @@ struct Plant {
   /// The foreign streams that requests and tables have named. An id is a digest of all that is said of its stream, so
   /// this is only a memo: no controller can disagree with another or with a disk, and nothing here needs saving.
   mutable std::map<StreamId, Stream> foreign{};
+
+  Duration latency_of(const Device& device) const { return device.latency.value_or(latency); }
+  Duration skew_window_of(const Device& device) const { return device.skew_window.value_or(skew_window); }
 
   bool knows(StreamId id) const { return id < streams.size() || foreign.contains(id); }
   const Stream& stream(StreamId id) const { return media::is_foreign(id) ? foreign.at(id) : streams[id]; }

@@ -18,6 +18,8 @@ CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender, birth, ss
 CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samples);
 CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset, second_payload_type);
 CORVANE_FIELDS(media::LatencyChange, version, from, before);
+CORVANE_FIELDS(media::OwnLatency, value, change);
+CORVANE_FIELDS(media::LatencyRange, shortest, longest);
 CORVANE_FIELDS(timing::Profile, election, servo, filter, domain, venue, uncalibrated, wander_ppb, drift_ppb, grace,
                standard, log_announce_interval, time_zone_minutes, frame_rate_numerator, frame_rate_denominator);
 

@@ -94,6 +94,7 @@ inline auto form(ShowStream& r)          { return Form("show-stream", r.show, r.
 inline auto form(ShowStreamName& r)      { return Form("show-name", r.show, r.original, r.name); }
 inline auto form(ShowMistake& r)         { return Form("show-mistake", r.show, r.stream); }
 inline auto form(ShowLatency& r)         { return Form("show-latency", r.show, r.latency); }
+inline auto form(ShowNodeLatency& r)     { return Form("show-node-latency", r.show, r.node, r.latency); }
 inline auto form(ShowForm& r)            { return Form("show-form", r.stream, r.channels); }
 inline auto form(ShowRoute& r)           { return Form("show-route", r.show, r.receiver, r.output, r.channels, r.stream,
                                                        r.first_channel, r.delay_samples); }

@@ -409,6 +409,13 @@ struct ShowLatency {
   Duration latency{};
 };
 
+/// Only for a device that has a latency of its own.
+struct ShowNodeLatency {
+  NameKey show = 0;
+  NodeId node = 0;
+  Duration latency{};
+};
+
 /// Follows a ShowStream whose sender and format no file of the run foresaw, and which the manifest therefore lacks.
 struct ShowForm {
   StreamId stream = 0;
@@ -569,7 +576,7 @@ using Fact =
                  LatencyChanged, ShowLatency, ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving,
                  Sealed, Muted, Missed, AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange,
                  Runs, Asked, KeepsDelay, ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay, FedFrom,
-                 LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting>;
+                 LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting, ShowNodeLatency>;
 
 struct Record {
   TrueTime at;

@@ -10,7 +10,9 @@ constexpr Duration kLapse = 1s;
 
 }  // namespace
 
-void LatencyTracker::configure(Duration latency, const LatencyChange& change, std::uint64_t show_version) {
+void LatencyTracker::configure(Duration latency, const LatencyChange& change, std::uint64_t show_version,
+                               const OwnLatency& of_device) {
+  of_device_ = of_device;
   show_version_ = show_version;
   own_ = {latency, std::max(change.version, std::min(show_version, LatencyClaim::kNeverChanged)), change.from};
   if (change.version > 0) own_.before = change.before;
@@ -33,6 +35,20 @@ bool LatencyTracker::hear(const LatencyClaim& theirs, LocalTime now) {
     heard_at_ = now;
   }
   return outranks || lapses;
+}
+
+std::optional<LatencyClaim> LatencyTracker::of_device() const {
+  const LatencyChange& change = of_device_.change;
+  if (!of_device_.value && (change.version == 0 || change.version < best().version)) return std::nullopt;
+  LatencyClaim claim{of_device_.value.value_or(best().latency), change.version, change.from};
+  if (change.version > 0) claim.before = change.before;
+  return claim;
+}
+
+bool LatencyTracker::is_in_doubt() const {
+  if (!heard_ || !heard_->before) return false;
+  // A change that left the show's latency as it was, was of some device's own.
+  return of_device_.value || samples_in(*heard_->before) == samples_in(heard_->latency);
 }
 
 }  // namespace corvane::media

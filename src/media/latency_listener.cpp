@@ -10,6 +10,12 @@ namespace {
 /// Every packet repeats its sender's claim, and control hears of each claim only this often.
 constexpr Duration kRepeatInterval = 20ms;
 
+bool is_to_come(ShowTime change, ShowTime stamp) { return stamp < change && change < stamp + kFurthestLatencyChange; }
+
+Duration latency_at(const LatencyClaim& claim, ShowTime stamp) {
+  return is_to_come(claim.from, stamp) ? claim.before.value_or(0ns) : claim.latency;
+}
+
 }  // namespace
 
 Duration LatencyListener::hear(const LatencyClaim& claim, ShowTime stamp, LocalTime now) {
@@ -18,9 +24,12 @@ Duration LatencyListener::hear(const LatencyClaim& claim, ShowTime stamp, LocalT
     *std::ranges::min_element(passed_on_, {}, &Heard::at) = {claim, now};
     actions_.latency_claimed();
   }
+  of_device_.update();
+  const auto& [own_claim, in_doubt_from] = of_device_.get();
+  if (in_doubt_from != ShowTime::never() && !is_to_come(in_doubt_from, stamp)) return -1ms;
+  if (own_claim) return latency_at(*own_claim, stamp);
   if (const Duration own = files_latency_.get(); own != 0ns) return own;
-  const bool is_to_come = stamp < claim.from && claim.from < stamp + kFurthestLatencyChange;
-  return is_to_come ? claim.before.value_or(0ns) : claim.latency;
+  return latency_at(claim, stamp);
 }
 
 void LatencyListener::follow(const LatencyTracker& tracker, Duration in_force, bool has_controller) {
@@ -28,10 +37,14 @@ void LatencyListener::follow(const LatencyTracker& tracker, Duration in_force, b
   const bool follows_file = has_controller && tracker.best().version == LatencyClaim::kFromFile;
   files_latency_.set(follows_file && tracker.is_overruled() ? tracker.own().latency : 0ns);
 
+  const std::optional<LatencyClaim> own_claim = tracker.of_device();
+  of_device_.publish({own_claim, tracker.is_in_doubt() ? tracker.best().from : ShowTime::never()});
+  if (own_claim) in_force = tracker.best().latency;
+
   const std::uint16_t offset = sequence_offset_for(in_force);
   const std::optional<LatencyClaim> plain = latency_in({}, offset, has_controller);
-  const bool is_known =
-      plain && samples_in(plain->latency) == samples_in(in_force) && !tracker.is_overruled() && plain == last_taken_;
+  const bool is_known = plain && samples_in(plain->latency) == samples_in(in_force) && !tracker.is_overruled() &&
+                        !tracker.is_in_doubt() && plain == last_taken_;
   agreed_offset_.set(is_known ? offset : 0);
 }
 

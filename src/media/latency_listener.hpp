@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/lockfree/spsc_queue.hpp>
 
+#include "base/published.hpp"
 #include "base/relaxed.hpp"
 #include "media/latency.hpp"
 #include "media/player_actions.hpp"
@@ -28,7 +29,8 @@ class LatencyListener {
   /// Whether a packet with no extension says only what is known already.
   bool is_agreed(std::uint16_t sequence_offset) const { return sequence_offset == agreed_offset_.get(); }
 
-  /// Returns the latency that other receivers may have for a packet with this claim and `stamp`.
+  /// Returns the latency that the others of this receiver's group may have for a packet with this claim and `stamp`.
+  /// It is negative if they may have any.
   Duration hear(const LatencyClaim& claim, ShowTime stamp, LocalTime now);
 
   // For control.
@@ -45,6 +47,13 @@ class LatencyListener {
   void follow(const LatencyTracker& tracker, Duration in_force, bool has_controller);
 
  private:
+  /// What no sender's claim overrules.
+  struct OfDevice {
+    std::optional<LatencyClaim> claim;
+    ShowTime in_doubt_from = ShowTime::never();
+  };
+
+  Published<OfDevice> of_device_;
   Relaxed<std::uint16_t> agreed_offset_;
   Relaxed<Duration> files_latency_;  ///< while another file overrules it
   PlayerActions& actions_;

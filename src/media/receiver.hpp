@@ -85,7 +85,9 @@ class Receiver {
 
   /// Moves every route to `latency` on the change's stamp, or on the first that is possible if that has passed.
   /// A sender's packets do the same, if they tell of a later version of the show than `show_version`.
-  void set_latency(Duration latency, const LatencyChange& change, std::uint64_t show_version);
+  /// A latency `of_device` replaces the show's.
+  void set_latency(Duration latency, const LatencyChange& change, std::uint64_t show_version,
+                   const OwnLatency& of_device = {});
   Duration latency() const { return latency_; }
   const LatencyTracker& latency_tracker() const { return tracker_; }
 

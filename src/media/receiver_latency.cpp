@@ -14,8 +14,9 @@ constexpr Duration kLatencyChangeAheadOfEngine = 60ms;
 
 }  // namespace
 
-void Receiver::set_latency(Duration latency, const LatencyChange& change, std::uint64_t show_version) {
-  tracker_.configure(latency, change, show_version);
+void Receiver::set_latency(Duration latency, const LatencyChange& change, std::uint64_t show_version,
+                           const OwnLatency& of_device) {
+  tracker_.configure(latency, change, show_version, of_device);
   follow_latency({});
 }
 
@@ -43,7 +44,7 @@ void Receiver::note_dispute(const LatencyClaim& theirs) {
 void Receiver::follow_latency(ShowTime horizon) {
   latency_due_ = {};
   if (!now_) return;
-  const LatencyClaim& claim = tracker_.best();
+  const LatencyClaim claim = tracker_.of_device().value_or(tracker_.best());
   const Duration ahead = threads_ == Threads::one ? kLatencyChangeAhead : kLatencyChangeAheadOfEngine;
   const ShowTime latest = std::max(*now_ + ahead, horizon + kLatencyChangeAhead);
   ShowTime due = claim.from - renumbering_;

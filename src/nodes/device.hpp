@@ -26,6 +26,8 @@ struct DeviceConfig {
   Uid uid = 0;
   std::uint64_t show_version = 0;  ///< zero if these come from a file
   media::LatencyChange latency_change{};
+  media::OwnLatency own_latency{};
+  media::LatencyRange own_latencies{};  ///< of all the devices that have one
   media::CatchUpLimits catch_up{};
 };
 
@@ -107,6 +109,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   Uid uid_;
   Uid show_;
   LocalTime next_notice_;  ///< of its latency, at the earliest
+  media::LatencyRange own_latencies_;
   bool has_controller_;
   std::optional<bool> was_unlocked_;  ///< when a media thread was last woken for that
   bool at_ease_ = false;              ///< nothing but media has come since the last run(), and no route waits to retire

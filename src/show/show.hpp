@@ -64,7 +64,9 @@ struct Node {
   /// because sound must not wait for a lock, and a delayed output is silent twice for each loss of lock. Turn it on
   /// where an echo is worse than silence, as on a delay tower. See journal/bugs/bug-K18-delayed-output-not-muted.md.
   bool mute_when_unlocked = false;
-  std::optional<bool> voter_in_file;  ///< overrules choose_voters()
+  media::OwnLatency own_latency{};        ///< as the file writes it. See show/latency.hpp
+  std::optional<Duration> skew_window{};  ///< in place of the show's
+  std::optional<bool> voter_in_file;      ///< overrules choose_voters()
   bool voter = false;
   bool is_added_voter = false;  ///< it gained its vote by an edit of the show
   std::uint16_t seat = 0;       ///< of a voter: its place in a ballot, which it keeps for life
@@ -153,7 +155,7 @@ struct ForeignRoute {
 struct Show {
   std::string name;
   ShowTime start;          ///< what a correct calendar reads when the run begins
-  Duration latency = 4ms;  ///< from capture to playout, on every output
+  Duration latency = 4ms;  ///< from capture to playout, on every device that has none of its own
   /// A looser latency for the rig on the wall clock, so that the host's stalls cost no sound: in runs of 22 s a host
   /// took a core away for 0.5 to 14 ms. None by default, so that a rehearsal tries the real latency. Set it when the
   /// whole plant shares one machine and is not in lockstep. See journal/latency.md.

@@ -67,7 +67,9 @@ struct NodeSettings {
   std::optional<wire::Marks> dscp;  ///< if they are not the defaults
 
   // Of a device.
-  Duration latency{};
+  Duration latency{};  ///< the show's
+  media::OwnLatency own_latency{};
+  media::LatencyRange own_latencies{};  ///< of all the devices that have one, if this node sends
   bool mute_when_unlocked = false;
   std::uint16_t outputs = 0;
   std::vector<Input> inputs;
