@@ -8,7 +8,7 @@
 #include <variant>
 
 #include "control/request.hpp"
-#include "scenario/target.hpp"
+#include "show/target.hpp"
 
 namespace corvane::show {
 

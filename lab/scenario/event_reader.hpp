@@ -2,21 +2,13 @@
 #pragma once
 
 #include "scenario/scenario.hpp"
-#include "show/file/table.hpp"
+#include "show/file/fault_reader.hpp"
 
 namespace corvane::show::file {
-
-inline constexpr Duration kLongestRun = 24h * 366;
 
 /// Reads `do`, `for`, `note`, the target and the verb's own keys. Leaves the time, and finishing, to the caller.
 /// `draw` sets its seeded pick apart from other events' picks.
 Event read_event(Table& table, const Show& show, std::uint64_t draw);
-
-/// How a disk comes back.
-DiskState read_disk(Table& table);
-
-/// Each name and pattern must match something in `show`.
-Target read_target(Table& table, const Show& show, std::uint64_t draw);
 
 /// The target of an event that has one.
 Target* target_of(Action& action);

@@ -6,19 +6,6 @@
 
 namespace corvane::show {
 
-namespace {
-
-/// A command line needs no quotes: whatever is not a TOML number, flag or list is text.
-void insert_typed(toml::table& table, std::string_view key, const std::string& value) {
-  if (const auto typed = parse_toml("value = " + value, "")) {
-    table.insert_or_assign(key, (*typed)["value"]);
-  } else {
-    table.insert_or_assign(key, value);
-  }
-}
-
-}  // namespace
-
 Result<Scenario> parse_scenario(std::string_view text, const Show& show, const std::filesystem::path& file,
                                 const LoadOptions& options) {
   return parse_with(text, file, [&](file::Table& top) { return file::read_scenario(top, show, options); });
@@ -29,14 +16,9 @@ Result<Scenario> load_scenario(const std::filesystem::path& file, const Show& sh
 }
 
 Result<Event> parse_event(std::span<const std::string> words, const Show& show) {
-  if (words.empty()) return fail("say what to do, such as: cut link=stage-red.up for=5s");
-  toml::table keys{{"do", words.front()}};
-  for (const std::string& word : words.subspan(1)) {
-    const std::size_t equals = word.find('=');
-    if (equals == std::string::npos) return fail("\"{0}\" is not key=value; write node={0} or link={0}", word);
-    insert_typed(keys, word.substr(0, equals), word.substr(equals + 1));
-  }
-  return catching(keys, words.front(), [&](file::Table& table) {
+  const Result<toml::table> keys = file::typed_event(words);
+  if (!keys) return tl::unexpected(keys.error());
+  return catching(*keys, words.front(), [&](file::Table& table) {
     Event event = file::read_event(table, show, 0);
     table.finish();
     if (const auto spare = table.find("spare"); spare && !show.any_address) {

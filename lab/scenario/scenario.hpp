@@ -9,8 +9,8 @@
 #include "base/time.hpp"
 #include "scenario/crew_event.hpp"
 #include "scenario/inventory.hpp"
-#include "scenario/target.hpp"
 #include "show/fault.hpp"
+#include "show/target.hpp"
 
 namespace corvane::show {
 

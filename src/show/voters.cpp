@@ -194,10 +194,12 @@ void choose_keepers(Show& show) {
   }
 }
 
-LockLoss lock_loss(const Show& show, const Failure& failure) {
+std::vector<TimeReach> time_reach(const Show& show, const Failure& failure) {
   std::vector<bool> down(show.nodes.size());
-  for (NodeId id = 0; id < down.size(); ++id) down[id] = !keeps_time(show.nodes[id].role);
+  for (NodeId id = 0; id < down.size(); ++id) down[id] = show.nodes[id].removed || !keeps_time(show.nodes[id].role);
   for (const NodeId id : failure.nodes) down[id] = true;
+  std::vector<bool> cut(show.links.size());
+  for (const LinkId id : failure.links) cut[id] = true;
 
   std::vector<NodeId> parts(show.nodes.size());
   std::iota(parts.begin(), parts.end(), 0);
@@ -208,7 +210,7 @@ LockLoss lock_loss(const Show& show, const Failure& failure) {
   std::vector<bool> cabled(show.nodes.size());
   for (LinkId id = 0; id < show.links.size(); ++id) {
     const Link& link = show.links[id];
-    if (down[link.upper.node] || down[link.lower.node] || std::ranges::count(failure.links, id) > 0) continue;
+    if (down[link.upper.node] || down[link.lower.node] || cut[id] || link.removed) continue;
     const NodeId part = part_of(link.upper.node);
     parts[part_of(link.lower.node)] = part;
     cabled[link.lower.node] = true;
@@ -216,17 +218,24 @@ LockLoss lock_loss(const Show& show, const Failure& failure) {
 
   std::vector<std::size_t> voters(show.nodes.size());
   std::vector<bool> has_grandmaster(show.nodes.size());
-  std::size_t all_voters = 0;
   for (NodeId id = 0; id < parts.size(); ++id) {
-    all_voters += show.nodes[id].voter;
     voters[part_of(id)] += show.nodes[id].voter;
     if (show.nodes[id].role == Role::grandmaster) has_grandmaster[part_of(id)] = true;
   }
+  std::vector<TimeReach> reach(show.nodes.size());
+  for (NodeId id = 0; id < reach.size(); ++id)
+    reach[id] = {part_of(id), cabled[id], has_grandmaster[part_of(id)], voters[part_of(id)]};
+  return reach;
+}
+
+LockLoss lock_loss(const Show& show, const Failure& failure) {
+  const std::vector<TimeReach> reach = time_reach(show, failure);
+  const auto all_voters = static_cast<std::size_t>(std::ranges::count_if(show.nodes, &Node::voter));
   LockLoss loss;
   for (const NodeId id : nodes_of(show, Role::device)) {
-    if (!cabled[id]) continue;
+    if (!reach[id].is_cabled) continue;
     ++loss.powered;
-    loss.unlocked += !has_grandmaster[part_of(id)] || 2 * voters[part_of(id)] <= all_voters;
+    loss.unlocked += !reach[id].has_grandmaster || 2 * reach[id].voters <= all_voters;
   }
   return loss;
 }

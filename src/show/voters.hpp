@@ -26,6 +26,17 @@ struct Failure {
   std::vector<LinkId> links;  ///< are cut
 };
 
+/// What one clock can still exchange time with.
+struct TimeReach {
+  NodeId part = 0;         ///< the same for all clocks that reach each other
+  bool is_cabled = false;  ///< of a host: it has power and a working cable
+  bool has_grandmaster = false;
+  std::size_t voters = 0;
+};
+
+/// By node.
+std::vector<TimeReach> time_reach(const Show& show, const Failure& failure);
+
 struct LockLoss {
   std::size_t powered = 0;   ///< devices that still have power and a working cable
   std::size_t unlocked = 0;  ///< those of them that do not reach a grandmaster and most of the voters

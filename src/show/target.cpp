@@ -1,4 +1,4 @@
-#include "scenario/target.hpp"
+#include "show/target.hpp"
 
 #include <algorithm>
 

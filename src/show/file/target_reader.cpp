@@ -1,8 +1,8 @@
 // Reads the keys by which an event chooses its nodes or links.
 #include <xxhash.h>
 
-#include "scenario/event_reader.hpp"
 #include "show/file/directory.hpp"
+#include "show/file/fault_reader.hpp"
 
 namespace corvane::show::file {
 namespace {
