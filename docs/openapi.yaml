@@ -67,8 +67,8 @@ paths:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Routes" } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
-      summary: Edit routes
-      x-needs: operator
+      summary: Edit routes. A guest may, in its own zones and without `at`
+      x-needs: guest
       parameters: &wait
         - name: wait_ms
           in: query
@@ -734,7 +734,7 @@ components:
       type: object
       required: [you, endpoints]
       properties:
-        you: { type: object, properties: { role: &role { enum: [stranger, viewer, operator] }, name: *maybe } }
+        you: { type: object, properties: { role: &role { enum: [stranger, viewer, guest, operator] }, name: *maybe, zones: { type: array, items: *text } } }
         endpoints: { type: array, items: { type: object, properties: { method: *text, path: *text, needs: *role } } }
 
     # ---- Events

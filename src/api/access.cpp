@@ -1,11 +1,14 @@
 #include "api/access.hpp"
 
+#include <fmt/ranges.h>
 #include <sodium.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 #include <fstream>
 #include <sstream>
 
+#include "base/text.hpp"
 #include "control/request.hpp"
 
 namespace corvane::api {
@@ -13,8 +16,24 @@ namespace {
 
 constexpr std::size_t kShortestToken = 16;
 constexpr std::string_view kScheme = "Bearer ";
+constexpr std::string_view kZoneKey = "zone=";
+
+/// Empty unless `limit` is "zone=" and a list of zones.
+std::vector<std::string> zones_in(std::string_view limit) {
+  if (!limit.starts_with(kZoneKey)) return {};
+  std::vector<std::string> zones;
+  for (const std::string_view zone : split(limit.substr(kZoneKey.size()), ','))
+    zones.push_back(boost::trim_copy(std::string(zone)));
+  std::erase(zones, "");
+  return zones;
+}
 
 }  // namespace
+
+std::string describe_token(const Caller& caller) {
+  if (caller.role != Role::guest) return fmt::format("{} has a {}'s token", caller.name, name(caller.role));
+  return fmt::format("{} has a token for zone {}", caller.name, fmt::join(caller.zones, ", "));
+}
 
 Access::Digest Access::digest_of(std::string_view token) {
   Digest digest;
@@ -28,18 +47,22 @@ Result<Access> Access::load(const std::filesystem::path& file) {
   Access access;
   int number = 0;
   for (std::string line; ++number, std::getline(lines, line);) {
-    std::string role, holder, token, more;
-    std::istringstream(line) >> role >> holder >> token >> more;
+    std::string role, holder, token, limit;
+    std::getline(std::istringstream(line) >> role >> holder >> token >> std::ws, limit);
     if (role.empty() || role.starts_with('#')) continue;
     const bool operates = role == name(Role::operator_);
-    if ((!operates && role != name(Role::viewer)) || token.empty() || !more.empty() ||
-        holder.size() > control::kLongestName) {
+    if ((!operates && role != name(Role::viewer)) || token.empty() || holder.size() > control::kLongestName) {
       return fail("{}:{}: write `operator NAME TOKEN` or `viewer NAME TOKEN`", file.string(), number);
     }
+    std::vector<std::string> zones = zones_in(limit);
+    if (!limit.empty() && (!operates || zones.empty()))
+      return fail("{}:{}: only an operator's token may be followed by more, which is `zone=ZONE,ZONE`", file.string(),
+                  number);
     if (token.size() < kShortestToken) {
       return fail("{}:{}: that token could be guessed; make one with `openssl rand -hex 16`", file.string(), number);
     }
-    access.holders_.push_back({digest_of(token), {operates ? Role::operator_ : Role::viewer, holder}});
+    const Role given = !operates ? Role::viewer : zones.empty() ? Role::operator_ : Role::guest;
+    access.holders_.push_back({digest_of(token), {given, holder, std::move(zones)}});
   }
   if (!access.has_tokens()) return fail("{}: it has no tokens; add a line `operator NAME TOKEN`", file.string());
   return access;

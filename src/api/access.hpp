@@ -9,25 +9,30 @@
 
 namespace corvane::api {
 
-/// Each may do all that those before it may.
-enum class Role : std::uint8_t { stranger, viewer, operator_ };
+/// Each may do all that those before it may. A guest is an operator who is limited to some zones: an endpoint that lets
+/// one in must call check_zones().
+enum class Role : std::uint8_t { stranger, viewer, guest, operator_ };
 
 constexpr std::string_view name(Role role) {
-  constexpr std::string_view kNames[] = {"stranger", "viewer", "operator"};
+  constexpr std::string_view kNames[] = {"stranger", "viewer", "guest", "operator"};
   return kNames[static_cast<int>(role)];
 }
 
 struct Caller {
   Role role = Role::stranger;
-  std::string name;  ///< the token's. Empty without tokens
+  std::string name;                  ///< the token's. Empty without tokens
+  std::vector<std::string> zones{};  ///< of a guest: names or patterns
 };
+
+/// For a refusal: "ben has a viewer's token".
+std::string describe_token(const Caller& caller);
 
 class Access {
  public:
   /// Without tokens, every caller is an operator.
   Access() = default;
 
-  /// A line for each token: ROLE NAME TOKEN.
+  /// A line for each token: ROLE NAME TOKEN, and for a guest zone=ZONE,ZONE after an operator's.
   static Result<Access> load(const std::filesystem::path& file);
 
   bool has_tokens() const { return !holders_.empty(); }

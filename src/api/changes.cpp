@@ -5,6 +5,7 @@
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
+#include "api/zone_limit.hpp"
 #include "show/names.hpp"
 
 namespace corvane::api {
@@ -53,6 +54,7 @@ class Changes {
   explicit Changes(Service& service) : service_(service) {}
 
   void submit(const Call& call, control::Request request) {
+    if (call.caller.role < Role::operator_) return submit_for_guest(call, std::move(request));
     submit_with(call, [request = std::move(request)](control::ControllerApi& desk) { return desk.submit(request); });
   }
 
@@ -95,6 +97,19 @@ class Changes {
  private:
   using Key = std::pair<std::string, std::uint64_t>;
 
+  /// The zones are checked here, so the controller must not have gone on to another version of the show.
+  void submit_for_guest(const Call& call, control::Request request) {
+    wait_of(call, 0);  // It may throw only while the router is calling.
+    service_.as_leader(call, [this, call, request = std::move(request)] {
+      if (const Result<> allowed = check_zones(call.caller, request, service_.show); !allowed)
+        return call.refuse(403, allowed.error().message);
+      submit_with(call, [request, checked = service_.version](control::ControllerApi& desk) {
+        if (desk.show()->version == checked && !desk.may_have_old_show()) return desk.submit(request);
+        return Reply{.id = request.id, .outcome = Outcome::unavailable, .reason = "the show is changing; try again"};
+      });
+    });
+  }
+
   void answer(const Call& call, Reply reply) const {
     if (reply.refusal == control::Refusal::unknown_name) reply.reason = with_suggestion(service_.listed, reply.reason);
     Json view = view_of(reply);
@@ -121,11 +136,11 @@ class Changes {
 
 void serve_changes(Service& service) {
   const auto changes = std::make_shared<Changes>(service);
-  const auto add = [&](const char* method, const char* path, auto* read) {
-    service.router.add({method, path, Role::operator_,
+  const auto add = [&](const char* method, const char* path, auto* read, Role needs = Role::operator_) {
+    service.router.add({method, path, needs,
                         [=](const Call& call, std::string_view body) { changes->submit(call, read(call, body)); }});
   };
-  add("POST", "/api/v1/routes", read_patch);
+  add("POST", "/api/v1/routes", read_patch, Role::guest);
   add("PUT", "/api/v1/scenes/{name}", read_save);
   add("DELETE", "/api/v1/scenes/{name}", read_deletion);
   add("POST", "/api/v1/scenes/{name}/recall", read_recall);

@@ -30,6 +30,7 @@ void get_health(Service& service, const Call& call) {
   for (const http::Address& peer : service.router.access().peers()) view["peers"].push_back(peer.url());
   view["show_version"] = service.version;
   view["rehearsal"] = service.launcher.has_value();
+  for (const auto& add_to : service.health_additions) add_to(view);
   call.answer(view);
 }
 

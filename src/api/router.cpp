@@ -56,6 +56,10 @@ http::Response with_header(http::Response response, const char* name, std::strin
   return response;
 }
 
+http::Response forbidden(const Caller& caller) {
+  return error_response(403, describe_token(caller) + ", and this needs an operator's");
+}
+
 }  // namespace
 
 std::uint64_t Call::number(std::string_view parameter, std::uint64_t otherwise, std::uint64_t most) const {
@@ -106,8 +110,7 @@ std::optional<http::Response> Router::refusal_of(const http::Request& head) cons
   if (!endpoint) return endpoint.error();
   const Caller caller = access_.identify(head.headers);
   if (caller.role >= (*endpoint)->needs) return std::nullopt;
-  if (caller.role == Role::viewer)
-    return error_response(403, caller.name + " has a viewer's token, and this needs an operator's");
+  if (caller.role != Role::stranger) return forbidden(caller);
   const char* why = head.headers.contains("authorization") ? "this controller does not know that token"
                                                            : "this needs a token: Authorization: Bearer TOKEN";
   return with_header(error_response(401, why), "www-authenticate", "Bearer");
@@ -121,11 +124,17 @@ std::size_t Router::longest_body(const http::Request& head) {
 void Router::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
   if (access_.is_from_peer(request.headers))
     responder = std::make_shared<http::ResponseFilter>(std::move(responder), readable_elsewhere);
-  Call call{request.target, {}, access_.identify(request.headers), std::move(responder)};
-  const Endpoint& endpoint = **find(request, call.parameters);
+  handle_for(access_.identify(request.headers), request, std::move(responder));
+}
+
+void Router::handle_for(Caller caller, const http::Request& request, std::shared_ptr<http::Responder> responder) const {
+  Call call{request.target, {}, std::move(caller), std::move(responder)};
+  const auto endpoint = find(request, call.parameters);
+  if (!endpoint) return call.responder->respond(endpoint.error());
+  if (call.caller.role < (*endpoint)->needs) return call.responder->respond(forbidden(call.caller));
   call.parameters.merge(http::query_of(request.target));
   try {
-    endpoint.handler(call, request.body);
+    (*endpoint)->handler(call, request.body);
   } catch (const BadRequest& bad) {
     call.refuse(400, bad.why);
   }

@@ -52,6 +52,9 @@ class Router final : public http::Site {
 
   const std::vector<Endpoint>& endpoints() const { return endpoints_; }
 
+  /// Serves a caller who is known by other means than a token.
+  void handle_for(Caller caller, const http::Request& request, std::shared_ptr<http::Responder> responder) const;
+
   std::optional<http::Response> screen(const http::Request& head) override;
   std::size_t longest_body(const http::Request& head) override;
   void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;

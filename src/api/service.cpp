@@ -25,8 +25,9 @@ void serve_index(Service& service) {
            if (!each.path.starts_with("/api/v1")) continue;
            endpoints.push_back({{"method", each.method}, {"path", each.path}, {"needs", name(each.needs)}});
          }
-         call.answer({{"you", {{"role", name(call.caller.role)}, {"name", text_or_null(call.caller.name)}}},
-                      {"endpoints", std::move(endpoints)}});
+         Json you{{"role", name(call.caller.role)}, {"name", text_or_null(call.caller.name)}};
+         if (call.caller.role == Role::guest) you["zones"] = call.caller.zones;
+         call.answer({{"you", std::move(you)}, {"endpoints", std::move(endpoints)}});
        }});
 }
 

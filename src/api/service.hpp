@@ -118,6 +118,9 @@ class Service {
   /// Adds the time to `entry`.
   std::function<void(const Json& entry)> add_to_show_log;
 
+  /// Before the server starts. Each adds what it knows to the answer of /api/v1/health.
+  std::vector<std::function<void(Json& health)>> health_additions;
+
   /// This controller, as it describes itself.
   Json describe(const control::Leadership& leadership) const;
 

@@ -166,7 +166,8 @@ void ControllerArguments::declare(CLI::App& options, bool one_controller) {
       "Every controller's API, so that an open console follows the lead from one to the next");
   add("--nmos", nmos, "HOW",
       "Present the devices through NMOS too: serve, or also register, at a URL or by mdns:INTERFACE or dns:DOMAIN");
-  add("--tokens", tokens, "FILE", "Lines of `viewer|operator NAME TOKEN`. Needed to listen beyond loopback");
+  add("--tokens", tokens, "FILE",
+      "Lines of `viewer|operator NAME TOKEN [zone=ZONE,...]`. Needed to listen beyond loopback");
   CLI::Option* certificate = add("--tls-cert", tls_certificate, "FILE", "Serve HTTPS with this PEM certificate");
   certificate->needs(add("--tls-key", tls_key, "FILE", "Its private key")->needs(certificate));
 }

@@ -1,0 +1,33 @@
+#include "api/zone_limit.hpp"
+
+#include <gtest/gtest.h>
+
+namespace corvane::api {
+namespace {
+
+bool allows(const control::Action& action, std::optional<ShowTime> at = {}) {
+  show::Show show;
+  show.nodes = {{.name = "wedge", .zone = "stage"}, {.name = "array", .zone = "field"}, {.name = "stray"}};
+  show.nodes.push_back({.name = "array", .zone = "stage", .removed = true});
+  return check_zones({Role::guest, "gina", {"sta*"}}, {.action = action, .at = at}, show).has_value();
+}
+
+const control::Edit kAtWedge{.receiver = "wedge"};
+
+TEST(ZoneLimit, APatchIsAllowedOnlyIfEveryEditIsInTheZone) {
+  EXPECT_TRUE(allows(control::Patch{{kAtWedge}, true}));
+  for (const char* other : {"array", "stray", "*", "wedg?", ""})
+    EXPECT_FALSE(allows(control::Patch{{kAtWedge, {.receiver = other}}})) << other;
+}
+
+TEST(ZoneLimit, NoOtherKindOfRequestIsAllowed) {
+  EXPECT_FALSE(allows(control::Patch{{kAtWedge}}, ShowTime{}));
+  EXPECT_FALSE(allows(control::Patch{.edits = {kAtWedge}, .restores = true}));
+  EXPECT_FALSE(allows(control::Patch{.edits = {kAtWedge}, .scenes = {{"headliner"}}}));
+  EXPECT_FALSE(allows(control::SaveScene{"headliner", {"wedge"}}));
+  EXPECT_FALSE(allows(control::RecallScene{"headliner"}));
+  EXPECT_FALSE(allows(control::ApplyShow{}));
+}
+
+}  // namespace
+}  // namespace corvane::api
