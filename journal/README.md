@@ -100,6 +100,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | | What was decided |
 |---|---|
 | [machines](machines.md) | One gateway on each, one colour to each, and no master of rig time. Every run on real ones. |
+| [deploy](deploy.md) | Red and blue as trees of VXLAN tunnels with no router ports, so that a stream goes only where it is wanted. |
 | [detours](detours.md) | A stalled or narrow path's frames are sent round by other machines. |
 | [crowded-hosts](crowded-hosts.md) | Nodes give way to the tunnel, and clocks may be given a grace. |
 | [scale](scale.md) | Ten sites needed neither spines nor summed status. Four other things were wrong. |

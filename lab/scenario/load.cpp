@@ -51,12 +51,4 @@ Result<std::vector<StoreFault>> load_store_faults(const std::filesystem::path& f
   });
 }
 
-Result<Machines> parse_machines(std::string_view text, const std::filesystem::path& file) {
-  return parse_with(text, file, file::read_machines);
-}
-
-Result<Machines> load_machines(const std::filesystem::path& file) {
-  return read_text(file).and_then([&](const std::string& text) { return parse_machines(text, file); });
-}
-
 }  // namespace corvane::show

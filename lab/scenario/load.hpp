@@ -37,7 +37,4 @@ struct StoreFault {
 Result<std::vector<StoreFault>> load_store_faults(const std::filesystem::path& file,
                                                   std::optional<std::chrono::system_clock::time_point> run_began);
 
-Result<Machines> load_machines(const std::filesystem::path& file);
-Result<Machines> parse_machines(std::string_view text, const std::filesystem::path& file = "machines.toml");
-
 }  // namespace corvane::show

@@ -1,4 +1,4 @@
-// Reads a machines file, and the outside faults that name machines.
+// Reads the outside faults that name machines.
 #pragma once
 
 #include <span>
@@ -7,8 +7,6 @@
 #include "show/file/table.hpp"
 
 namespace corvane::show::file {
-
-Machines read_machines(Table& top);
 
 /// All but its time. `names` are the run's machines.
 MachineFault read_machine_fault(Table& block, std::span<const std::string> names);

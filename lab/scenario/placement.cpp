@@ -20,17 +20,6 @@ constexpr double kSecondsForACopy = 0.15e-6;
 /// The rest is for catching up after a stall.
 constexpr double kMostShare = 0.85;
 
-Result<> check_holds(const Show& show, const Machines& machines) {
-  for (const Machine& machine : machines.list) {
-    for (const std::string& pattern : machine.holds) {
-      if (std::ranges::any_of(show.nodes, [&](const Node& node) { return matches(pattern, node.name); })) continue;
-      return fail("{} holds \"{}\", which is no node of {}; {}", machine.name, pattern, show.name,
-                  suggestion(pattern, names_of(show.nodes)));
-    }
-  }
-  return {};
-}
-
 bool must_be_apart(const Node& one, const Node& other) {
   if (one.role != other.role) return false;
   if (one.role == Role::network_switch) return one.network != other.network;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "cli/controller_client.hpp"
+#include "deploy/services.hpp"
 #include "os/key_file.hpp"
 
 namespace corvane::cli {
@@ -13,6 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using control::Keyring;
+
+constexpr char kHowToInstall[] = "# Install this as /etc/corvane/device.toml, or grandmaster.toml, with mode 600.\n";
 
 Result<Keyring> read_show_keys(const fs::path& file) {
   Result<Keyring> ring = os::read_key_file(file);
@@ -38,8 +41,7 @@ Action declare_new(CLI::App& options) {
     if (std::error_code unknown; fs::exists(*file, unknown)) {
       return fail("{0} exists already; to change its key, use `corvane key change {0}`", file->string());
     }
-    const auto plant_id = load_be<std::uint32_t>(os::random_key().data()) | 1;
-    return save(*file, {"", {control::KeyGeneration::of_show(1, os::random_key())}, plant_id},
+    return save(*file, deploy::new_show_keys(),
                 fmt::format("Made {}. Give it to the controllers, and `corvane key box` to the rest.", file->string()));
   };
 }
@@ -73,16 +75,6 @@ Action declare_retire(CLI::App& options) {
   };
 }
 
-std::string configuration(const std::string& name, const std::map<std::string, std::string>& settings,
-                          const std::string& keys) {
-  std::string text = fmt::format(
-      "# Install this as /etc/corvane/device.toml, or grandmaster.toml, with mode 600.\nname = {:?}\n", name);
-  for (const auto& [key, value] : settings) {
-    if (!value.empty()) text += fmt::format("{} = {:?}\n", key, value);
-  }
-  return text + "keys = '''\n" + keys + "'''\n";
-}
-
 Action declare_box_keys(CLI::App& options) {
   const auto file = declare_file(options);
   auto names = std::make_shared<std::vector<std::string>>();
@@ -97,8 +89,6 @@ Action declare_box_keys(CLI::App& options) {
   return [=]() -> Result<Exit> {
     Result<Keyring> ring = read_show_keys(*file);
     if (!ring) return tl::unexpected(ring.error());
-    // The controllers retire the older generations by themselves, and the file does not say whether they have.
-    ring->generations = {ring->newest()};
     for (const std::string& name : *names) {
       if (name.empty() || name.find_first_of(" \t\r\n#/") != std::string::npos) {
         return fail("\"{}\" cannot be the name of a box", name);
@@ -107,8 +97,9 @@ Action declare_box_keys(CLI::App& options) {
       if (std::error_code absent; fs::equivalent(out, *file, absent)) {
         return fail("{} would overwrite the show's keys; choose another folder with --out", out.string());
       }
-      const std::string keys = os::text_of(ring->for_box(name));
-      const Result<> saved = os::write_secret_file(out, *red ? configuration(name, *settings, keys) : keys);
+      const std::string keys = deploy::keys_for_box(*ring, name);
+      const Result<> saved =
+          os::write_secret_file(out, *red ? kHowToInstall + deploy::configuration(name, *settings, keys) : keys);
       if (!saved) return tl::unexpected(saved.error());
       fmt::print("Made {}\n", out.string());
     }

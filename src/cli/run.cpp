@@ -13,6 +13,7 @@
 #include "cli/armed.hpp"
 #include "cli/box.hpp"
 #include "cli/command.hpp"
+#include "cli/deploy.hpp"
 #include "cli/help.hpp"
 #include "cli/key.hpp"
 #include "cli/log.hpp"
@@ -34,6 +35,7 @@ const std::vector<Command> kCommands = {
     {"rehearse", "Play a scenario on a show, and judge the evidence", nullptr},
     {"check", "Judge a rehearsal's or a real show's evidence against the promises", nullptr},
     {"plan", "Validate a show; print link loads, the latency budget and the machine needed", declare_plan},
+    {"deploy", "Write the settings, keys and services that each machine of a show needs", declare_deploy},
     {"network-test", "Test a venue's red and blue networks, and say what to ask of its engineer", declare_network_test},
     {"up", "Run a plant until Ctrl-C", nullptr},
     {"status", "Show whether a running plant is safe, and its alarms, clocks and routes", declare_status},

@@ -1,0 +1,173 @@
+#include "deploy/folder.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "deploy/overlay.hpp"
+#include "os/key_file.hpp"
+#include "show/file/document.hpp"
+#include "show/words.hpp"
+
+namespace corvane::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::ordered_json;
+
+constexpr char kIndex[] = "deployment.json";
+constexpr char kKeys[] = "show.key";
+constexpr char kTokens[] = "tokens";
+
+/// Names become paths, units and words of a script.
+Result<> check_names(const show::Show& show, const show::Machines& machines) {
+  std::vector<std::string_view> names;
+  for (const show::Machine& machine : machines.list) names.insert(names.end(), {machine.name, machine.host});
+  for (const show::Node& node : show.nodes) names.emplace_back(node.name);
+  const auto is_letter = [](unsigned char it) { return std::isalnum(it) != 0; };
+  const auto is_plain = [&](char it) { return is_letter(it) || it == '-' || it == '_' || it == '.'; };
+  for (const std::string_view name : names) {
+    if (!name.empty() && name[0] != '.' && name[0] != '-' && std::ranges::all_of(name, is_plain)) continue;
+    return fail("{:?} cannot name a service or a host; use letters, digits, '-', '_' and '.'", name);
+  }
+  return {};
+}
+
+/// An empty index, for a folder that holds at most the keys and tokens to use.
+Result<Json> earlier_index(const fs::path& out) {
+  if (fs::exists(out / kIndex)) return Json::parse(std::ifstream(out / kIndex));
+  const auto is_foreign = [](const fs::path& it) { return it.filename() != kKeys && it.filename() != kTokens; };
+  if (fs::exists(out) && std::any_of(fs::directory_iterator(out), {}, is_foreign)) {
+    return fail("{} holds other files; choose a new folder", out.string());
+  }
+  return Json{{"machines", Json::array()}};
+}
+
+Homes homes_in(const Json& index) {
+  Homes homes;
+  for (const Json& machine : index.at("machines")) {
+    for (const Json& node : machine.at("nodes")) homes[node.at("name")] = machine.at("name");
+  }
+  return homes;
+}
+
+Json index_of(const Deployment& deployment) {
+  Json machines = Json::array();
+  for (const show::Machine& machine : deployment.machines.list) {
+    Json nodes = Json::array();
+    for (const NodeId id : deployment.placement[machines.size()]) {
+      const show::Node& node = deployment.show.nodes[id];
+      nodes.push_back({{"name", node.name}, {"role", show::word_for(node.role, show::kRoleWords)}});
+      const std::optional<std::string> space = namespace_of(node);
+      if (space && needs_overlays(deployment.machines)) nodes.back()["namespace"] = *space;
+    }
+    machines.push_back({{"name", machine.name}, {"host", machine.host}, {"nodes", nodes}});
+  }
+  return {{"controllers", deployment.controller_urls()}, {"machines", machines}};
+}
+
+Result<> keep_secrets(const fs::path& out, Deployment& deployment) {
+  const auto keep = [](const fs::path& file, const std::string& fresh) {
+    return fs::exists(file) ? Result<>() : os::write_secret_file(file, fresh);
+  };
+  return keep(out / kKeys, os::text_of(new_show_keys()))
+      .and_then(
+          [&] { return keep(out / kTokens, fmt::format("operator crew {:02x}\n", fmt::join(os::random_key(), ""))); })
+      .and_then([&] { return os::read_key_file(out / kKeys); })
+      .and_then([&](control::Keyring keys) {
+        deployment.keys = std::move(keys);
+        return show::file::read_text(out / kTokens);
+      })
+      .map([&](std::string tokens) { deployment.tokens = std::move(tokens); });
+}
+
+/// Services run as users of their own, so no mode may depend on the writer's umask.
+void make_folders(const fs::path& root, const fs::path& file) {
+  fs::path folder = root.parent_path();
+  for (const fs::path& part : root.filename() / file.parent_path()) {
+    folder /= part;
+    if (fs::create_directory(folder)) fs::permissions(folder, fs::perms(0755));
+  }
+}
+
+Result<> write_file(const fs::path& path, const File& file) {
+  return os::write_secret_file(path, file.text).map([&] {
+    if (file.kind != File::Kind::secret)
+      fs::permissions(path, fs::perms(file.kind == File::Kind::script ? 0755 : 0644));
+  });
+}
+
+/// A sender needs its own WAV files, and a controller checks them all.
+void copy_wavs(const show::Show& original, const Deployment& deployment, show::MachineId machine,
+               const fs::path& root) {
+  for (std::size_t id = 0; id < original.streams.size(); ++id) {
+    const show::Stream& stream = original.streams[id];
+    const auto needs_it = [&](NodeId it) {
+      return it == stream.sender || original.nodes[it].role == show::Role::controller;
+    };
+    if (stream.wav.empty() || std::ranges::none_of(deployment.placement[machine], needs_it)) continue;
+    const fs::path copy = "etc/corvane" / deployment.show.streams[id].wav;
+    make_folders(root, copy);
+    fs::copy_file(stream.wav, root / copy, fs::copy_options::skip_existing);
+    fs::permissions(root / copy, fs::perms(0644));
+  }
+}
+
+show::Show with_wavs_beside_it(show::Show show) {
+  std::map<fs::path, fs::path> copies;
+  for (show::Stream& stream : show.streams) {
+    if (stream.wav.empty()) continue;
+    const fs::path copy = fmt::format("wavs/{}-{}", copies.size() + 1, stream.wav.filename().string());
+    stream.wav = copies.try_emplace(stream.wav, copy).first->second;
+  }
+  return show;
+}
+
+Result<> write_machine(const show::Show& original, const Deployment& deployment, show::MachineId machine,
+                       const fs::path& out) {
+  const fs::path root = out / deployment.machines.list[machine].name;
+  fs::remove_all(root / "etc/corvane");
+  copy_wavs(original, deployment, machine, root);
+  for (const auto& [path, file] : files_of(deployment, machine)) {
+    make_folders(root, path);
+    if (Result<> written = write_file(root / path, file); !written) return written;
+  }
+  return {};
+}
+
+Result<Deployment> write_all(const show::Show& show, const show::Machines& machines, const fs::path& out) {
+  const Result<Placement> placement =
+      check_names(show, machines).and_then([&] { return earlier_index(out); }).and_then([&](const Json& it) {
+        return place(show, machines, homes_in(it));
+      });
+  if (!placement) return tl::unexpected(placement.error());
+  Deployment deployment{with_wavs_beside_it(show), machines, *placement};
+  if (deployment.controller_urls().empty())
+    return fail("{} has no controller to give its nodes their settings", show.name);
+  if (deployment.etcd_members() > machines.list.size()) {
+    return fail("the controllers share etcd, which needs three machines to outlive one; list another");
+  }
+  fs::create_directories(out);
+  Result<> written = keep_secrets(out, deployment).and_then([&] {
+    return write_file(out / kIndex, {index_of(deployment).dump(2) + "\n"});
+  });
+  for (std::size_t machine = 0; written && machine < machines.list.size(); ++machine) {
+    written = write_machine(show, deployment, static_cast<show::MachineId>(machine), out);
+  }
+  return written.map([&] { return std::move(deployment); });
+}
+
+}  // namespace
+
+Result<Deployment> write_deployment(const show::Show& show, const show::Machines& machines, const fs::path& out) {
+  try {
+    return write_all(show, machines, out);
+  } catch (const fs::filesystem_error& error) {
+    return fail("{}: {}", error.path1().string(), error.code().message());
+  } catch (const Json::exception&) {
+    return fail("{} is damaged; move show.key and tokens to a new folder, and use that", (out / kIndex).string());
+  }
+}
+
+}  // namespace corvane::deploy

@@ -1,0 +1,168 @@
+#include "deploy/placement.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+#include "deploy/overlay.hpp"
+#include "show/names.hpp"
+#include "show/traffic.hpp"
+
+namespace corvane::deploy {
+namespace {
+
+using show::Role;
+
+// A node's cost, in packets received each second. Sending costs more, since the sender's core also runs the bridge.
+constexpr double kCostOfANode = 500;
+constexpr double kCostOfSending = 3;
+
+/// With more than so many voters, the show's order spreads them well enough.
+constexpr int kFewVoters = 7;
+
+bool is_installed(const show::Node& node) {
+  return !node.removed && node.role != Role::network_switch && node.role != Role::wall_socket;
+}
+
+std::vector<double> costs_of(const show::Show& show) {
+  std::vector<double> costs(show.nodes.size(), kCostOfANode);
+  for (const show::Stream& stream : show.streams) {
+    if (!stream.removed) costs[stream.sender] += kCostOfSending * show::load_of(stream.media).packets_per_second;
+  }
+  for (const show::Route& route : show.routes) {
+    costs[route.receiver] += show::load_of(route.media.stream).packets_per_second;
+  }
+  return costs;
+}
+
+class Placer {
+ public:
+  Placer(const show::Show& show, const show::Machines& machines)
+      : show_(show), machines_(machines.list), costs_(costs_of(show)), placement_(machines_.size()) {
+    for (NodeId node = 0; node < show.nodes.size(); ++node) {
+      if (is_installed(show.nodes[node])) waiting_.push_back(node);
+    }
+  }
+
+  template <class Belongs>
+  void pin(Belongs belongs) {
+    std::erase_if(waiting_, [&](NodeId node) {
+      const auto home = std::ranges::find_if(
+          machines_, [&](const show::Machine& machine) { return belongs(show_.nodes[node].name, machine); });
+      if (home != machines_.end()) placement_[home - machines_.begin()].push_back(node);
+      return home != machines_.end();
+    });
+  }
+
+  void spread_the_vital() {
+    const bool few_vote = std::ranges::count(show_.nodes, true, &show::Node::voter) <= kFewVoters;
+    std::erase_if(waiting_, [&](NodeId id) {
+      const show::Node& node = show_.nodes[id];
+      const bool votes = node.voter && few_vote;
+      if (node.role == Role::device && !node.keeper && !votes) return false;
+      const auto crowding = [&](const std::vector<NodeId>& others) {
+        std::tuple<int, int, std::size_t> alike{0, 0, others.size()};
+        for (const NodeId each : others) {
+          const show::Node& other = show_.nodes[each];
+          std::get<0>(alike) += node.role != Role::device && node.role == other.role ? 1 : 0;
+          std::get<1>(alike) += (votes && other.voter) || (node.keeper && other.keeper) ? 1 : 0;
+        }
+        return alike;
+      };
+      std::ranges::min_element(placement_, {}, crowding)->push_back(id);
+      return true;
+    });
+  }
+
+  void fill() {
+    double cost = cost_of(waiting_);
+    double cores = 0;
+    for (std::size_t machine = 0; machine < machines_.size(); ++machine) {
+      cost += cost_of(placement_[machine]);
+      cores += machines_[machine].cores;
+    }
+    auto next = waiting_.begin();
+    double room = 0;
+    for (std::size_t machine = 0; machine < machines_.size(); ++machine) {
+      room += cost * machines_[machine].cores / cores - cost_of(placement_[machine]);
+      const bool is_last = machine + 1 == machines_.size();
+      for (; next != waiting_.end() && (is_last || room >= costs_[*next] / 2); ++next) {
+        placement_[machine].push_back(*next);
+        room -= costs_[*next];
+      }
+    }
+    waiting_.clear();
+  }
+
+  Result<Placement> finish() const {
+    if (!waiting_.empty()) {
+      return fail("no machine holds {0}; list one called \"{0}\", or name it in a machine's `holds`",
+                  show_.nodes[waiting_.front()].name);
+    }
+    for (std::size_t machine = 0; machine < machines_.size(); ++machine) {
+      if (const Result<> apart = check_apart(machines_[machine], placement_[machine]); !apart) {
+        return tl::unexpected(apart.error());
+      }
+    }
+    return placement_;
+  }
+
+ private:
+  double cost_of(const std::vector<NodeId>& nodes) const {
+    return std::accumulate(nodes.begin(), nodes.end(), 0.0, [&](double sum, NodeId it) { return sum + costs_[it]; });
+  }
+
+  Result<> check_apart(const show::Machine& machine, const std::vector<NodeId>& nodes) const {
+    if (!machine.interfaces.red.empty() && nodes.size() > 1) {
+      return fail("{} holds both {} and {}, but each node needs interfaces of its own", machine.name,
+                  show_.nodes[nodes[0]].name, show_.nodes[nodes[1]].name);
+    }
+    std::map<Role, NodeId> first;
+    for (const NodeId id : nodes) {
+      const show::Node& node = show_.nodes[id];
+      const auto [other, is_first] = first.try_emplace(node.role, id);
+      if (is_first) continue;
+      const std::string both = fmt::format("{} and {}", show_.nodes[other->second].name, node.name);
+      if (node.role != Role::device) {
+        return fail("{} would both be lost with {}; give each a machine of its own", both, machine.name);
+      }
+      if (!machine.card.empty()) return fail("{} cannot share the card of {}", both, machine.name);
+    }
+    return {};
+  }
+
+  const show::Show& show_;
+  const std::vector<show::Machine>& machines_;
+  std::vector<double> costs_;
+  Placement placement_;
+  std::vector<NodeId> waiting_;
+};
+
+Result<> check_machines(const show::Show& show, const show::Machines& machines) {
+  for (const show::Machine& machine : machines.list) {
+    if (machine.interfaces.red.empty() != needs_overlays(machines)) {
+      return fail("only one of {} and {} has `red` and `blue`; give them to every machine, or to none",
+                  machines.list.front().name, machine.name);
+    }
+  }
+  return show::check_holds(show, machines);
+}
+
+}  // namespace
+
+Result<Placement> place(const show::Show& show, const show::Machines& machines, const Homes& earlier) {
+  if (const Result<> known = check_machines(show, machines); !known) return tl::unexpected(known.error());
+  Placer placer(show, machines);
+  placer.pin([](const std::string& node, const show::Machine& it) { return show::matches_any(it.holds, node); });
+  placer.pin([](const std::string& node, const show::Machine& it) { return it.name == node; });
+  if (needs_overlays(machines)) {
+    placer.pin([&](const std::string& node, const show::Machine& it) {
+      return earlier.contains(node) && earlier.at(node) == it.name;
+    });
+    placer.spread_the_vital();
+    placer.fill();
+  }
+  return placer.finish();
+}
+
+}  // namespace corvane::deploy

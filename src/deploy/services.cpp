@@ -1,0 +1,179 @@
+#include "deploy/services.hpp"
+
+#include <fmt/format.h>
+
+#include "deploy/overlay.hpp"
+#include "os/key_file.hpp"
+#include "show/export.hpp"
+#include "show/words.hpp"
+
+namespace corvane::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+using Files = std::map<fs::path, File>;
+using Settings = std::map<std::string, std::string>;
+
+constexpr int kApiPort = 8480;
+constexpr int kEtcdPort = 8479;
+constexpr int kEtcdPeerPort = 8478;
+
+// These two have no dash in their names, or systemd would add the settings of a node to them.
+constexpr char kNetworkUnit[] = R"([Unit]
+Description=Corvane's red and blue networks
+Wants=network-online.target
+After=network-online.target
+PartOf=corvane.target
+
+[Service]
+Type=oneshot
+RemainAfterExit=yes
+ExecStart=/etc/corvane/network up
+ExecStop=/etc/corvane/network down
+Restart=on-failure
+RestartSec=5
+)";
+
+constexpr char kEtcdUnit[] = R"([Unit]
+Description=The store of Corvane's controllers
+Wants=network-online.target
+After=network-online.target
+PartOf=corvane.target
+
+[Service]
+ExecStart=/etc/corvane/etcd
+DynamicUser=yes
+StateDirectory=corvane_etcd
+Restart=always
+RestartSec=5
+)";
+
+constexpr char kEtcdScript[] = R"(#!/bin/sh
+# Runs this machine's member of the controllers' store. Any arguments go to etcd.
+set -eu
+own=$(getent ahostsv4 {host} | sed -n '/^127/d; s/ .*//p; q')
+exec etcd --name {name} --data-dir "$STATE_DIRECTORY" --pre-vote --auto-compaction-retention 1m \
+  --listen-client-urls "http://${{own:-{host}}}:{port}" --advertise-client-urls http://{host}:{port} \
+  --listen-peer-urls "http://${{own:-{host}}}:{peer_port}" --initial-advertise-peer-urls http://{host}:{peer_port} \
+  --initial-cluster {members} "$@"
+)";
+
+constexpr char kNodeDropIn[] = R"([Unit]
+Description=Corvane %j %i
+After=corvane_network.service
+PartOf=corvane.target
+
+[Service]
+LoadCredential=%j.toml:/etc/corvane/nodes/%i.toml
+StateDirectory=
+StateDirectory=corvane-%j-%i
+)";
+
+fs::path setting(const std::string& name) { return "etc/corvane/" + name; }
+fs::path unit(const std::string& name) { return "etc/systemd/system/" + name; }
+
+std::string etcd_script(const Deployment& deployment, const show::Machine& machine) {
+  std::vector<std::string> members;
+  for (const show::Machine& member : std::span(deployment.machines.list).first(deployment.etcd_members())) {
+    members.push_back(fmt::format("{}=http://{}:{}", member.name, member.host, kEtcdPeerPort));
+  }
+  return fmt::format(kEtcdScript, fmt::arg("name", machine.name), fmt::arg("host", machine.host),
+                     fmt::arg("port", kEtcdPort), fmt::arg("peer_port", kEtcdPeerPort),
+                     fmt::arg("members", fmt::join(members, ",")));
+}
+
+/// Adds the files that only a controller gets, and gives its settings.
+Settings add_controller(const Deployment& deployment, const show::Machine& machine, Files& files) {
+  files[setting("show.toml")] = {show::to_toml(deployment.show)};
+  files[setting("show.key")] = {os::text_of(deployment.keys), File::Kind::secret};
+  files[setting("tokens")] = {deployment.tokens, File::Kind::secret};
+  Settings settings = {
+      {"show", "show.toml"}, {"key", "show.key"}, {"tokens", "tokens"}, {"api", fmt::format("0.0.0.0:{}", kApiPort)}};
+  if (deployment.etcd_members() == 0) return settings;
+  std::vector<std::string> members;
+  for (const show::Machine& member : std::span(deployment.machines.list).first(deployment.etcd_members())) {
+    members.push_back(fmt::format("{}:{}", member.host, kEtcdPort));
+  }
+  settings["store"] = fmt::format("etcd://{}", fmt::join(members, ","));
+  settings["advertise"] = fmt::format("http://{}:{}", machine.host, kApiPort);
+  settings["peers"] = fmt::to_string(fmt::join(deployment.controller_urls(), ","));
+  return settings;
+}
+
+/// Gives the name of its unit.
+std::string add_node(const Deployment& deployment, const show::Machine& machine, const show::Node& node, Files& files) {
+  const bool controls = node.role == show::Role::controller;
+  const bool is_overlaid = needs_overlays(deployment.machines);
+  Settings settings = controls ? add_controller(deployment, machine, files) : Settings();
+  for (const Leg leg : kLegs) {
+    settings[std::string(name(leg))] = is_overlaid ? interface_of(node, leg) : machine.interfaces[leg];
+  }
+  if (node.role == show::Role::device) settings["card"] = machine.card;
+  const std::string& box = node.box.empty() ? node.name : node.box;
+  const std::string keys = controls ? "" : keys_for_box(deployment.keys, box);
+  files[setting("nodes/" + node.name + ".toml")] = {configuration(box, settings, keys), File::Kind::secret};
+
+  const std::string prefix = fmt::format("corvane-{}@", show::word_for(node.role, show::kRoleWords));
+  std::string drop_in = kNodeDropIn;
+  if (controls) drop_in += "ExecStart=\nExecStart=corvane %j --config %d/%j.toml --show /etc/corvane/show.toml\n";
+  if (!controls && is_overlaid) drop_in += "NetworkNamespacePath=/run/netns/corvane-%i\n";
+  files[unit(prefix + ".service.d/20-node.conf")] = {drop_in};
+  return prefix + node.name + ".service";
+}
+
+}  // namespace
+
+std::vector<std::string> Deployment::controller_urls() const {
+  std::vector<std::string> urls;
+  for (std::size_t machine = 0; machine < placement.size(); ++machine) {
+    for (const NodeId node : placement[machine]) {
+      if (show.nodes[node].role != show::Role::controller) continue;
+      urls.push_back(fmt::format("http://{}:{}", machines.list[machine].host, kApiPort));
+    }
+  }
+  return urls;
+}
+
+std::size_t Deployment::etcd_members() const { return controller_urls().size() > 1 ? 3 : 0; }
+
+Files files_of(const Deployment& deployment, show::MachineId machine) {
+  const show::Machine& self = deployment.machines.list[machine];
+  const std::vector<NodeId>& nodes = deployment.placement[machine];
+  Files files;
+  std::vector<std::string> units;
+  if (needs_overlays(deployment.machines)) {
+    files[setting("network")] = {network_script(deployment.show, deployment.machines, machine, nodes),
+                                 File::Kind::script};
+    files[unit(units.emplace_back("corvane_network.service"))] = {kNetworkUnit};
+  }
+  if (machine < deployment.etcd_members()) {
+    files[setting("etcd")] = {etcd_script(deployment, self), File::Kind::script};
+    files[unit(units.emplace_back("corvane_etcd.service"))] = {kEtcdUnit};
+  }
+  for (const NodeId node : nodes) units.push_back(add_node(deployment, self, deployment.show.nodes[node], files));
+  files[unit("corvane.target")] = {
+      fmt::format("[Unit]\nDescription=Corvane on {}\nWants={}\n\n[Install]\nWantedBy=multi-user.target\n", self.name,
+                  fmt::join(units, "\nWants="))};
+  return files;
+}
+
+std::string configuration(const std::string& name, const Settings& settings, const std::string& keys) {
+  std::string text = fmt::format("name = {:?}\n", name);
+  for (const auto& [key, value] : settings) {
+    if (!value.empty()) text += fmt::format("{} = {:?}\n", key, value);
+  }
+  return keys.empty() ? text : text + "keys = '''\n" + keys + "'''\n";
+}
+
+control::Keyring new_show_keys() {
+  const auto plant_id = load_be<std::uint32_t>(os::random_key().data()) | 1;
+  return {"", {control::KeyGeneration::of_show(1, os::random_key())}, plant_id};
+}
+
+std::string keys_for_box(control::Keyring ring, const std::string& box) {
+  // The controllers retire the older generations by themselves, and the file does not say whether they have.
+  ring.generations = {ring.newest()};
+  return os::text_of(ring.for_box(box));
+}
+
+}  // namespace corvane::deploy

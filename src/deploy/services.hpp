@@ -1,0 +1,45 @@
+// The files that one machine needs to run its share of a show: settings, keys and systemd units.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "control/keyring.hpp"
+#include "deploy/placement.hpp"
+
+namespace corvane::deploy {
+
+struct Deployment {
+  show::Show show;
+  show::Machines machines;
+  Placement placement;
+  control::Keyring keys;
+  std::string tokens;  ///< the text of the API's token file
+
+  /// Where the crew reaches each controller.
+  std::vector<std::string> controller_urls() const;
+  /// Several controllers share etcd, which runs on this many of the first machines.
+  std::size_t etcd_members() const;
+};
+
+struct File {
+  enum class Kind : std::uint8_t { plain, secret, script };
+
+  std::string text;
+  Kind kind = Kind::plain;
+};
+
+/// By their paths from the machine's root.
+std::map<std::filesystem::path, File> files_of(const Deployment& deployment, show::MachineId machine);
+
+/// A node's `--config` file. Empty settings are left out.
+std::string configuration(const std::string& name, const std::map<std::string, std::string>& settings,
+                          const std::string& keys);
+
+control::Keyring new_show_keys();
+
+/// The text of a box's key file.
+std::string keys_for_box(control::Keyring ring, const std::string& box);
+
+}  // namespace corvane::deploy

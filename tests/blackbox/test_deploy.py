@@ -1,0 +1,162 @@
+"""`corvane deploy`, with what it writes run on machines that are namespaces, joined by a network with no multicast."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from namespaces import Machine, open_hall
+from pace import CONTENT
+from product import CORVANE, REPOSITORY, as_file
+from sound import assert_unbroken, await_more_sound, await_sound, read_so_far, write_noise
+
+SHOW = """
+name = "Four machines"
+latency = "2s"
+switch = [{ name = "core", ptp = "unaware" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control-{1..2}", switch = "core" }]
+device = [{ name = "box", kind = "stage-box", switch = "core" }, { name = "amp-{1..2}", kind = "amplifier", switch = "core", outputs = 2 }]
+stream = [{ name = "music", from = "box", wav = "music.wav" }]
+route = [{ stream = "music", to = "amp-1" }]
+"""
+MACHINES = """
+machine = [
+  { name = "a", host = "10.9.0.1", cores = 2, holds = ["control-1"] },
+  { name = "b", host = "10.9.0.2", cores = 2, holds = ["control-2"] },
+  { name = "c", host = "10.9.0.3", cores = 2, holds = ["box", "gm", "amp-1"] },
+  { name = "d", host = "10.9.0.4", cores = 2, holds = ["amp-2"] },
+]
+"""
+UNPROTECTED = 3
+CLUB = REPOSITORY / "shows" / "club.toml"
+
+
+def deploy(folder, show, machines):
+    command = (CORVANE, "deploy", show, "--machines", as_file(machines, folder / "machines.toml"), "--out", folder / "out")
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def deployed(folder, show, machines):
+    done = deploy(folder, show, machines)
+    assert done.returncode == 0, done.stderr
+    return json.loads((folder / "out" / "deployment.json").read_text())
+
+
+class Server(Machine):
+    """Starts what the machine's units would, with its own /etc/corvane."""
+
+    def __init__(self, hall, entry):
+        super().__init__(hall, entry["name"], (*hall.enter, "unshare", "--net", "--mount"))
+        hall.ip(f"link add name to-{self.name} master lan up type veth peer name eth0 netns {self.id}",
+                f"link set dev to-{self.name} type bridge_slave mcast_flood off")
+        self.ip(f"address add {entry['host']}/24 dev eth0", "link set dev eth0 up")
+        own, etc = hall.folder / "out" / self.name / "etc" / "corvane", hall.folder / "etc"
+        etc.mkdir(exist_ok=True)
+        self.must("mount", "--bind", own, etc)
+        self.must("mount", "-t", "tmpfs", "tmpfs", "/run")
+        for _ in range(2):
+            self.must(etc / "network", "up")
+
+        def serve(name, *command):
+            (hall.folder / name).mkdir(mode=0o700)
+            return self.start("env", "-C", etc, f"STATE_DIRECTORY={hall.folder / name}", *command)
+
+        self.services = [serve(f"etcd-{self.name}", etc / "etcd")] if (own / "etcd").exists() else []
+        for node in entry["nodes"]:
+            enter = ("nsenter", f"--net=/run/netns/{node['namespace']}") if "namespace" in node else ()
+            listen = ("--listen", hall.folder / "heard") * node["name"].startswith("amp")
+            self.services.append(serve(node["name"], *enter, CORVANE, node["role"], "--config", f"nodes/{node['name']}.toml", *listen))
+
+    def must(self, *command):
+        done = self.run(*command)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    def trunks_that_get(self, *prefixes):
+        listed = json.loads(self.must("nsenter", "--net=/run/netns/corvane_switches", "/usr/sbin/bridge", "-d", "-j", "mdb"))[0]
+        assert not listed["router"]
+        return {it["port"] for it in listed["mdb"] if it["grp"].startswith(prefixes) and it["port"].startswith("trunk")}
+
+
+def test_a_deployed_plant_plays_and_takes_a_patch_over_its_overlays_after_losing_the_machine_that_forwards_red(tmp_path):
+    noise = write_noise(tmp_path / "music.wav")
+    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
+    token = (tmp_path / "out" / "tokens").read_text().split()[2]
+    with open_hall(tmp_path, own_mounts=True) as hall:
+        if hall.run("ip", "link", "add", "type", "vxlan", "id", 1, "dstport", 1).returncode != 0:
+            pytest.skip("this kernel has no VXLAN")
+        hall.ip("link add name lan up type bridge")
+        a, b, c, d = (Server(hall, entry) for entry in index["machines"])
+        await_sound(CONTENT, tmp_path / "heard" / "amp-1.wav")
+        assert not c.trunks_that_get("239.1.", "239.2."), "nobody else wants the stream"
+
+        hall.ip("link delete to-a")
+        for service in a.services:
+            service.process.kill()
+        patch = (CORVANE, "route", "add", "music", "amp-2", "--emergency", "--controller", index["controllers"][1], "--token", token)
+        CONTENT.wait_for(lambda: d.run(*patch).returncode == UNPROTECTED, 30, b.services[-1].log.read_text)
+        await_sound(CONTENT, tmp_path / "heard" / "amp-2.wav")
+        await_more_sound(CONTENT, tmp_path / "heard" / "amp-2.wav")
+        assert c.trunks_that_get("239.2.") == {"trunk2002"}
+        assert_unbroken(read_so_far(tmp_path / "heard" / "amp-2.wav"), noise, 0.1, but_for_silence=True)
+
+
+def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_path):
+    write_noise(tmp_path / "music.wav")
+    deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
+    out = tmp_path / "out"
+    assert {file.parts[-4] for file in out.glob("*/etc/corvane/show.key")} == {"a", "b"}
+    assert {file.parts[-5] for file in out.glob("*/etc/corvane/wavs/*")} == {"a", "b", "c"}
+    assert {file.stat().st_mode & 0o777 for name in ("show.key", "tokens", "nodes/*") for file in out.rglob(name)} == {0o600}
+    assert subprocess.run(["shellcheck", out / "c/etc/corvane/network", out / "c/etc/corvane/etcd"]).returncode == 0
+
+    for machine, unit in (("c", "corvane-device@amp-1.service"), ("a", "corvane-controller@control-1.service")):
+        units = out / machine / "etc" / "systemd" / "system"
+        shutil.copytree(REPOSITORY / "deploy" / "corvane-.service.d", units / "corvane-.service.d")
+        for role in ("device", "grandmaster", "controller"):
+            shutil.copy(REPOSITORY / "deploy" / f"corvane-{role}.service", units / f"corvane-{role}@.service")
+        environment = ("env", f"SYSTEMD_UNIT_PATH={units}:", "SYSTEMD_LOG_LEVEL=debug")
+        loaded = subprocess.run([*environment, "systemd-analyze", "verify", "--man=no", unit], capture_output=True, text=True)
+        assert "Unknown key" not in loaded.stderr
+        assert f"StateDirectory: {unit.removesuffix('.service').replace('@', '-')}\n" in loaded.stdout, loaded.stderr
+        assert ("NetworkNamespacePath: /run/netns/corvane-amp-1" in loaded.stdout) == (machine == "c")
+        assert "DynamicUser: yes" in loaded.stdout and f"Wants={unit}" in (units / "corvane.target").read_text()
+
+
+def test_deploying_again_keeps_the_keys_and_leaves_each_node_with_its_disk(tmp_path):
+    def homes(machines):
+        index = deployed(tmp_path, CLUB, f'machine = [{{ name = "m{{1..{machines}}}", cores = 4 }}]')
+        return {node["name"]: machine["name"] for machine in index["machines"] for node in machine["nodes"]}
+
+    first = homes(3)
+    secrets = [(tmp_path / "out" / name).read_text() for name in ("show.key", "tokens")]
+    assert homes(4) == first and set(first.values()) == {"m1", "m2", "m3"}
+    assert [(tmp_path / "out" / name).read_text() for name in ("show.key", "tokens")] == secrets
+
+
+def test_racks_on_real_networks_get_their_own_interfaces_and_no_overlay(tmp_path):
+    write_noise(tmp_path / "music.wav")
+    racks = 'machine = [{ name = "{gm,control-1,control-2,box,amp-1,amp-2}", red = "eth0", blue = "eth1", card = "hw:0" }]'
+    deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), racks)
+    assert not list((tmp_path / "out").rglob("*network*"))
+    assert 'blue = "eth1"\ncard = "hw:0"\nred = "eth0"' in (tmp_path / "out/amp-2/etc/corvane/nodes/amp-2.toml").read_text()
+
+
+@pytest.mark.parametrize("machines, complaint", [
+    ('{ name = "m{1..3}", cores = 1, holds = ["bar-anp"] }', 'did you mean "bar-amp"'),
+    ('{ name = "m", cores = 1, holds = ["gm-*"] }, { name = "n", cores = 1 }', "would both be lost with m"),
+    ('{ name = "m", cores = 1, host = "$(true)" }, { name = "n", cores = 1 }', "cannot name a service or a host"),
+    ('{ name = "m", red = "eth0", blue = "eth1" }, { name = "n", cores = 1 }', "to every machine, or to none"),
+    ('{ name = "m{1..2}", red = "eth0", blue = "eth1" }', "no machine holds gm-main"),
+])
+def test_a_mistake_in_the_machines_is_named_and_nothing_is_written(tmp_path, machines, complaint):
+    done = deploy(tmp_path, CLUB, f"machine = [{machines}]")
+    assert done.returncode == 2 and complaint in done.stderr, done.stderr
+    assert not (tmp_path / "out").exists()
+
+
+def test_a_folder_with_other_files_is_left_alone(tmp_path):
+    (tmp_path / "out" / "m1").mkdir(parents=True)
+    assert "holds other files" in deploy(tmp_path, CLUB, 'machine = [{ name = "m{1..3}", cores = 1 }]').stderr
+    assert [file.name for file in (tmp_path / "out").rglob("*")] == ["m1"]

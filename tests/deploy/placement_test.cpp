@@ -1,0 +1,51 @@
+#include "deploy/placement.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "deploy/overlay.hpp"
+#include "show/load.hpp"
+
+namespace corvane::deploy {
+namespace {
+
+TEST(Overlay, EachLegIsAShallowTreeAndNoMachineForwardsForBoth) {
+  for (std::size_t machines = 2; machines <= 250; ++machines) {
+    std::map<show::MachineId, std::set<Leg>> forwards;
+    for (const Leg leg : kLegs) {
+      std::set<show::MachineId> roots;
+      for (std::size_t leaf = 0; leaf < machines; ++leaf) {
+        auto at = static_cast<show::MachineId>(leaf);
+        for (int hops = 0; const auto parent = parent_of(at, leg, machines); ++hops) {
+          ASSERT_LT(hops, 3);
+          at = *parent;
+          ASSERT_LT(at, machines);
+          forwards[at].insert(leg);
+        }
+        roots.insert(at);
+      }
+      EXPECT_EQ(roots.size(), 1);
+    }
+    for (const auto& [machine, legs] : forwards) EXPECT_EQ(legs.size(), 1) << machine << " of " << machines;
+  }
+}
+
+TEST(Placement, StenholtFillsEightMachinesAndNoneHasTwoVotersOrTwoKeepers) {
+  const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml").value();
+  const show::Machines machines = show::parse_machines(R"(machine = [{ name = "m{1..8}", cores = 8 }])").value();
+  const Placement placement = place(show, machines).value();
+  std::multiset<NodeId> devices;
+  for (const std::vector<NodeId>& nodes : placement) {
+    EXPECT_GT(nodes.size(), 10);
+    EXPECT_LE(std::ranges::count_if(nodes, [&](NodeId it) { return show.nodes[it].voter; }), 1);
+    EXPECT_LE(std::ranges::count_if(nodes, [&](NodeId it) { return show.nodes[it].keeper; }), 1);
+    std::ranges::copy_if(nodes, std::inserter(devices, devices.end()),
+                         [&](NodeId it) { return show.nodes[it].role == show::Role::device; });
+  }
+  EXPECT_EQ(devices.size(), 600);
+  EXPECT_EQ(std::set<NodeId>(devices.begin(), devices.end()).size(), 600);
+}
+
+}  // namespace
+}  // namespace corvane::deploy
