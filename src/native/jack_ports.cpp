@@ -36,7 +36,9 @@ Result<> JackPorts::check() {
 }
 
 void JackPorts::close() {
-  client_.reset();
+  // The callbacks read client_ until this call has ended their threads, so reset() would clear it too soon.
+  if (client_) jack_client_close(client_.get());
+  std::ignore = client_.release();
   inputs_.clear();
   outputs_.clear();
   for (auto* side : {&input_connections_, &output_connections_}) {
