@@ -4,95 +4,16 @@
 
 #include <random>
 
+#include "api/request_body.hpp"
 #include "assembly/timing_settings.hpp"
-#include "base/text.hpp"
 #include "control/table/table.hpp"
 #include "media/description.hpp"
 #include "show/document.hpp"
 #include "show/load.hpp"
-#include "show/names.hpp"
 #include "show/units.hpp"
 
 namespace corvane::api {
 namespace {
-
-/// Not the ordered kind, which takes quadratic time over an object with very many keys.
-using Value = nlohmann::json;
-
-constexpr int kMostChannels = 65'535;
-constexpr int kDeepest = 8;
-
-/// One JSON object, which knows where it is and which of its keys have been asked for.
-class Object {
- public:
-  Object(const Value& value, std::string place) : value_(value), place_(std::move(place)) {
-    if (!value.is_object()) throw BadRequest{place_ + " must be a JSON object"};
-  }
-
-  [[noreturn]] void reject(std::string_view key, std::string_view what) const {
-    throw BadRequest{fmt::format("`{:.64}` in {} {}", key, place_, what)};
-  }
-
-  template <class T>
-  T need(const char* key, std::optional<T> value) const {
-    if (!value) reject(key, "is missing");
-    return *value;
-  }
-
-  std::optional<std::string> text(const char* key) {
-    const Value* value = find(key, &Value::is_string, "must be a string");
-    return value ? std::optional(value->get<std::string>()) : std::nullopt;
-  }
-
-  bool flag(const char* key) {
-    const Value* value = find(key, &Value::is_boolean, "must be true or false");
-    return value && value->get<bool>();
-  }
-
-  template <class Whole = int>
-  std::optional<Whole> number(const char* key, int least, std::type_identity_t<Whole> most) {
-    const Value* value = find(key, &Value::is_number_integer, "must be a whole number");
-    if (!value) return std::nullopt;
-    if (value->get<double>() < least || value->get<double>() > static_cast<double>(most)) {
-      reject(key, fmt::format("must be from {} to {}", least, most));
-    }
-    return value->get<Whole>();
-  }
-
-  const Value* list(const char* key) { return find(key, &Value::is_array, "must be a list"); }
-
-  std::vector<std::string> names(const char* key) {
-    const Value* values = list(key);
-    if (values && !std::ranges::all_of(*values, &Value::is_string)) reject(key, "must be a list of names");
-    return values ? values->get<std::vector<std::string>>() : std::vector<std::string>{};
-  }
-
-  std::optional<control::Version> version(const char* key) {
-    const Value* value = find(key, &Value::is_number_unsigned, "must be a version's number");
-    return value ? std::optional(value->get<control::Version>()) : std::nullopt;
-  }
-
-  void finish() const {
-    for (const auto& each : value_.items()) {
-      if (std::ranges::count(asked_, each.key()) > 0) continue;
-      const std::string key = each.key().substr(0, control::kLongestName);
-      reject(key, "means nothing there; " + show::suggestion(key, asked_));
-    }
-  }
-
- private:
-  const Value* find(const char* key, bool (Value::*is_right)() const noexcept, const char* otherwise) {
-    asked_.push_back(key);
-    const auto found = value_.find(key);
-    if (found == value_.end() || found->is_null()) return nullptr;
-    if (!((*found).*is_right)()) reject(key, otherwise);
-    return &*found;
-  }
-
-  const Value& value_;
-  std::string place_;
-  std::vector<std::string_view> asked_;
-};
 
 control::Verb read_verb(Object& object) {
   const std::string word = object.need("action", object.text("action"));
@@ -144,30 +65,6 @@ void read_time(Object& object, control::Request& request) {
   if (offset && !request.offset) object.reject("offset", "must be a duration such as 10s, beside `at`");
 }
 
-/// The parser's own callback could tell, but with one it takes quadratic time over a list of objects.
-bool is_shallow(std::string_view body) {
-  int depth = 0;
-  bool quoted = false;
-  for (std::size_t at = 0; at < body.size() && depth <= kDeepest; ++at) {
-    const char letter = body[at];
-    if (letter == '\\') ++at;
-    if (letter == '"') quoted = !quoted;
-    if (!quoted) depth += (letter == '[' || letter == '{') - (letter == ']' || letter == '}');
-  }
-  return depth <= kDeepest;
-}
-
-Value parse(std::string_view body) {
-  // A megabyte of brackets would otherwise become hundreds.
-  if (!is_shallow(body)) throw BadRequest{"the body is nested too deeply"};
-  try {
-    return body.empty() ? Value::object() : Value::parse(body);
-  } catch (const Value::exception& error) {
-    const std::string_view what = error.what();
-    throw BadRequest{fmt::format("the body is not JSON: {:.200}", what.substr(what.find("] ") + 2))};
-  }
-}
-
 show::Show read_show(Object& object, const show::Show& running) {
   const std::string file = object.text("file").value_or("show.toml").substr(0, control::kLongestName);
   show::LoadOptions options{.wall_clock_rehearsal = running.is_wall_clock_rehearsal,
@@ -181,22 +78,6 @@ show::Show read_show(Object& object, const show::Show& running) {
   Result<show::Show> show = show::parse_show(object.need("text", object.text("text")), file, options);
   if (!show) throw BadRequest{show.error().message};
   return running.has_kernel_stamps ? assembly::with_kernel_stamps(std::move(*show)) : std::move(*show);
-}
-
-template <class ReadRest>
-control::Request read_request(const Call& call, std::string_view body, ReadRest read_rest) {
-  const Value value = parse(body);
-  Object object(value, "the body");
-  control::Request request{object.text("id").value_or(fresh_request_id()), object.text("who").value_or("")};
-  if (!call.caller.name.empty()) request.who = call.caller.name;
-  request.emergency = object.flag("emergency");
-  if (const std::optional<std::string> ticket = object.text("ticket")) {
-    // Any other text is a stale ticket, with which a client can ask for its first.
-    request.ticket = whole_number<control::Ticket>(*ticket).value_or(0);
-  }
-  read_rest(object, request);
-  object.finish();
-  return request;
 }
 
 }  // namespace
@@ -298,7 +179,7 @@ BoxRequest read_replacement(const Call& call, std::string_view body) {
 }
 
 show::Show read_show_file(std::string_view body, const show::Show& running) {
-  const Value value = parse(body);
+  const Value value = parse_body(body);
   Object object(value, "the body");
   show::Show show = read_show(object, running);
   object.finish();
