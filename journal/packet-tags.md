@@ -38,18 +38,27 @@ a link that was full of stereo streams came to 104%, and one of mono in 125 µs 
 
 ## Who must have one
 
-The first idea was that the controller says when every device has tags. One absent box would then put them off for all. A receiver now learns it from the stream itself.
+Every packet in a plant with keys. Two narrower rules lost.
 
-**Two runs look alike.** In one a sender of 0.1.0 sends. In the other the sender is off, and a forger sends the same bytes from its address. The first must play, so a receiver that has had no good tag plays both.
-Once it has had one, it plays neither.
+| Rule | Why it lost |
+|---|---|
+| The controller says which senders run 0.1.0 | It cannot read their messages, and a plant may have no controller. |
+| A receiver demands tags from a stream's first good one on | A forger was played while the sender was off. Keeping that on the disk would still leave each new route and each empty disk open. |
 
-A packet with 1,440 bytes of audio has 20 to spare, and a renumbered sender needs all of those. Such streams have no tags.
+**Two runs look alike.** In one a sender of 0.1.0 sends. In the other the sender is off, and a forger sends the same bytes from its address. Silence is safe in both.
+The cost is an order for the upgrade, senders first. The rule also deleted the 40 ms wait and the state that two lanes shared.
+
+A packet with 1,440 bytes of audio has 20 to spare, and at first had no tags. But a packet tag proves more than a source tag, and the compact renumbering had four unused bytes.
+Without those, one whole tag always fits, and two do unless the sender is renumbered or adrift. The oldest generation's is kept, since every box has it.
+So only such a sender can lose sound to a retirement of keys, between its receiver's retiring them and its own. Tags of 32 bits would avoid that, but a forger could always choose them.
 
 ## An independent check (model-labelled)
 
+It was made under the second rule above. Both bugs are mended.
+
 | Claim | Verdict |
 |---|---|
-| The largest packets cannot have tags | **A bug**, `largest-packets-have-no-tags`. No two runs look alike here: the format says so beforehand, and a refusal is safe. It is open because a refusal would stop shows that 0.1.0 plays, and its receivers could not read smaller packets. |
+| The largest packets cannot have tags | **A bug**, `largest-packets-have-no-tags`. No two runs look alike here: the format says so beforehand, and a refusal is safe. It was left open because a refusal would stop shows that 0.1.0 plays, and its receivers could not read smaller packets. |
 | A receiver that has had no good tag must play both | **A bug**, `no-tag-is-asked-of-a-silent-sender`. Silence is safe in both runs. They also look alike only to the receiver, which forgets a sender's tags whenever it leaves the group. The controller could tell it each sender's build. |
 | Others play tagged packets | Holds. In network namespaces, PipeWire played them from each leg. A sender and a receiver of 0.1.0 each played bit for bit with this build, through a change and a retirement of keys. |
 

@@ -19,7 +19,7 @@ void tag(benchmark::State& state, Format format, bool is_checked) {
     const auto blank = sender.packetiser().begin(++packet, buffer, {}, sender.info());
     sender.sign(packet, MutableBytes(buffer).first(blank.packet.size()));
     for (int copy = 0; is_checked && copy < 2; ++copy) {
-      CORVANE_ASSERT(check.check(kKeys, blank.packet, blank.content, {}) == TagCheck::Verdict::passed);
+      CORVANE_ASSERT(check.passes(kKeys, blank.packet, blank.content, {}));
       check.note_played();
     }
   }

@@ -8,6 +8,7 @@ namespace corvane::media {
 namespace {
 
 bool has_its_tag(const Subscription& subscription, Leg leg, const wire::Datagram& datagram, PlayerActions& actions) {
+  if (!has_room_for_source_tags(subscription.packetiser)) return true;
   for (std::size_t pair = 0; pair < SourceTags{}.by_generation.size(); ++pair) {
     if (actions.admits(subscription.stream, leg, datagram.source.address, source_tag_in(datagram.payload, leg, pair)))
       return true;
@@ -40,7 +41,6 @@ void tell_standby_of_source(const Subscription& subscription, Leg leg, const wir
                             Verdict verdict) {
   Subscription::Lanes& lanes = *subscription.lanes;
   const std::uint64_t source = Subscription::Lanes::accepted(datagram);
-  lanes.demands_tags.set(subscription.tags.is_demanded());
   if (verdict == Verdict::taken) lanes.source[leg].set(source);
   if (verdict == Verdict::unwanted && lanes.source[leg].get() == source) lanes.source[leg].set(0);
 }
@@ -92,7 +92,7 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   const auto packet = cadence.packet_at(cadence.moved(opened->place, -opened->renumbering.total), at_sender);
   if (!packet) return Verdict::malformed;
   // A packet that is too far off to be played may be from another time, and so have been given the wrong number.
-  if (subscription.tags.is_demanded() && subscription.tags.is_replayed_at(cadence.stamp(*packet)) &&
+  if (rules_.tag_keys.count > 0 && subscription.tags.is_replayed_at(cadence.stamp(*packet)) &&
       abs(time_of(cadence.stamp(*packet)) - at_sender) < 2 * kLongestLatency) [[unlikely]]
     return Verdict::malformed;
   const auto sequence_offset = static_cast<std::uint16_t>(opened->sequence - *packet);
@@ -112,7 +112,7 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   if (copy.margin > -kSettleAfter && !copy.is_stray(clock_.now()) &&
       !subscription.copies.agrees(leg, *packet, copy.content, arrived)) [[unlikely]]
     actions_.copies_differ(subscription.stream);
-  if (subscription.copies.is_distrusted(leg, arrived, subscription.last_arrival) && !subscription.tags.is_demanded())
+  if (subscription.copies.is_distrusted(leg, arrived, subscription.last_arrival) && rules_.tag_keys.count == 0)
       [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
     return Verdict::unwanted;
@@ -134,12 +134,10 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
 }
 
 bool PacketIntake::passes_tag_check(Subscription& subscription, Bytes packet, Bytes content, LocalTime arrived) {
-  const TagCheck::Verdict verdict = subscription.tags.check(rules_.tag_keys, packet, content, arrived);
-  if (verdict == TagCheck::Verdict::forged) {
-    actions_.copies_differ(subscription.stream);
-    refuse(subscription, packet, arrived);
-  }
-  return verdict == TagCheck::Verdict::passed;
+  if (subscription.tags.passes(rules_.tag_keys, packet, content, arrived)) return true;
+  actions_.copies_differ(subscription.stream);
+  refuse(subscription, packet, arrived);
+  return false;
 }
 
 // Times that have only drifted apart count as one. A sender that has drifted looks just like packets that are slow, and
@@ -212,7 +210,7 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
   if (subscription.lanes) tell_standby_of_place(subscription, copy, clock_.now());
   if (!in_time) return;
   subscription.note_arrival(copy.leg, arrived);
-  if (subscription.tags.is_demanded()) subscription.tags.note_played();
+  if (rules_.tag_keys.count > 0) subscription.tags.note_played();
 }
 
 }  // namespace corvane::media

@@ -11,8 +11,6 @@
 namespace corvane::media {
 namespace {
 
-/// Longer than a join takes to reach a sender. It delays only the start of a route from a sender that has no tags.
-constexpr Duration kWaitForTag = 40ms;
 /// A copy that is further behind the first is checked in full.
 constexpr Duration kUsualSkew = 8ms;
 
@@ -58,7 +56,7 @@ std::optional<std::uint8_t> find_good_tag(const TagKeys& keys, Bytes packet) {
 
 }  // namespace
 
-bool has_room_for_tags(const Packetiser& packetiser) {
+bool has_room_for_source_tags(const Packetiser& packetiser) {
   // This is part of the protocol: 40 bytes of extension, three tags, and three other contributing sources.
   constexpr std::size_t kRoomNeeded = 76;
   return packetiser.largest_packet() + kRoomNeeded <= wire::kMaxDatagramPayload;
@@ -67,40 +65,31 @@ bool has_room_for_tags(const Packetiser& packetiser) {
 void write_tags(const TagKeys& keys, SampleTime stamp, MutableBytes packet) {
   std::size_t at = wire::kRtpHeaderSize;
   while (at < end_of_sources(packet) && load_be<std::uint64_t>(&packet[at]) != 0) at += kPacketTagSize;
-  CORVANE_ASSERT(at + keys.count * kPacketTagSize <= end_of_sources(packet));
-  for (const TagKeys::Key& key : std::span(keys.all).first(keys.count)) {
+  const std::size_t count = (end_of_sources(packet) - at) / kPacketTagSize;
+  CORVANE_ASSERT(count > 0 && count <= keys.count);
+  for (const TagKeys::Key& key : std::span(keys.all).first(count)) {
     store_be(&packet[at], tag_of(key, packet, body_digest(key, packet), era_of(stamp)));
     at += kPacketTagSize;
   }
 }
 
 TagCheck::TagCheck(const Packetiser& packetiser)
-    : has_room_(has_room_for_tags(packetiser)),
-      wait_for_tag_(packetiser.cadence().deadline(0, kWaitForTag) - ShowTime{}),
-      played_(
+    : played_(
           std::bit_ceil(static_cast<std::size_t>(seconds(kUsualSkew) * packetiser.cadence().packets_per_second()))) {}
 
-TagCheck::Verdict TagCheck::check(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived) {
+bool TagCheck::passes(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived) {
   last_.reset();
-  if (!has_room_) return Verdict::passed;
   const auto sequence = load_be<std::uint16_t>(&packet[2]);
   const std::uint64_t header_digest = siphash(keys.all[0].data(), {packet.data(), content.data()});
   if (const Passed& first = played_[sequence & (played_.size() - 1)];
       first.header_digest == header_digest && abs(arrived - first.arrived) < kUsualSkew) {
     last_ = first;
-    return Verdict::passed;
+    return true;
   }
   const std::optional<std::uint8_t> era = find_good_tag(keys, packet);
-  if (!era) return judge_untagged(arrived);
-  is_demanded_ = true;
+  if (!era) return false;
   last_ = {header_digest, arrived, sequence, *era};
-  return Verdict::passed;
-}
-
-TagCheck::Verdict TagCheck::judge_untagged(LocalTime arrived) {
-  if (is_demanded_) return Verdict::forged;
-  if (!first_untagged_) first_untagged_ = arrived;
-  return arrived - *first_untagged_ < wait_for_tag_ ? Verdict::undecided : Verdict::passed;
+  return true;
 }
 
 bool TagCheck::is_replayed_at(SampleTime stamp) const { return last_ && last_->era != era_of(stamp); }

@@ -23,28 +23,20 @@ struct TagKeys {
   std::uint8_t count = 0;
 };
 
-/// Whether the stream's packets have room for tags beside the longest header. Both ends know this from the format.
-bool has_room_for_tags(const Packetiser& packetiser);
+/// Whether every packet of the stream has room for source tags beside its packet tags. Both ends know this from the
+/// format.
+bool has_room_for_source_tags(const Packetiser& packetiser);
 
-/// Fills in the tags that SenderInfo::packet_tags has left room for, once the packet has its content.
+/// Fills in the tags that write_info() has left room for, once the packet has its content.
 void write_tags(const TagKeys& keys, SampleTime stamp, MutableBytes packet);
 
-/// A receiver's check of one stream's tags. Version 0.1.0 sends none, so they are demanded from the first good one on.
-/// Safe in real time, once it is made.
+/// A receiver's check of one stream's tags. Safe in real time, once it is made.
 class TagCheck {
  public:
   explicit TagCheck(const Packetiser& packetiser);
 
-  enum class Verdict : std::uint8_t {
-    passed,
-    undecided,  ///< it has no good tag, and a true sender has not yet had the time to show one
-    forged,
-  };
-
   /// `content` is the end of `packet`, which is sound RTP.
-  Verdict check(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived);
-
-  bool is_demanded() const { return is_demanded_; }
+  bool passes(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived);
 
   /// Whether the packet that last passed was made whole wraps of the RTP timestamp away from `stamp`.
   bool is_replayed_at(SampleTime stamp) const;
@@ -62,12 +54,6 @@ class TagCheck {
     std::uint8_t era = 0;
   };
 
-  Verdict judge_untagged(LocalTime arrived);
-
-  bool has_room_;
-  bool is_demanded_ = false;
-  Duration wait_for_tag_;
-  std::optional<LocalTime> first_untagged_;
   std::optional<Passed> last_;
   std::vector<Passed> played_;  ///< by sequence number
 };

@@ -49,7 +49,7 @@ class Sender {
 
   void set_tag_keys(const TagKeys& keys) {
     tag_keys_ = keys;
-    info_.packet_tags = has_room_for_tags(packetiser_) ? keys.count : 0;
+    info_.packet_tags = keys.count;
   }
 
   /// Completes a packet that has its content.

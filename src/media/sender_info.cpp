@@ -1,6 +1,7 @@
 #include "media/sender_info.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.hpp"
 #include "media/sample_time.hpp"
@@ -14,7 +15,7 @@ constexpr wire::RtpElement kHasOnlyAFile{.id = 4, .size = 16};
 constexpr wire::RtpElement kLatency{.id = 5, .size = 16};
 constexpr wire::RtpElement kAdrift{.id = 7, .size = 1};
 
-/// wire::kCompact goes on with these flags, and then four unused bytes.
+/// wire::kCompact goes on with these flags.
 constexpr std::size_t kCompactFlags = 6;
 constexpr std::uint8_t kIsAdrift = 8;
 constexpr int kTimeNameShift = 4;  // the flags' other bits, which are all that kAdrift holds
@@ -38,7 +39,7 @@ constexpr std::int64_t samples_meant_by(std::int64_t offset) {
 
 /// What follows the fixed header.
 struct Additions {
-  std::array<std::uint32_t, 15 + 2 * kMostPacketTags> sources{};
+  std::array<std::uint32_t, 4 * kMostPacketTags> sources{};
   std::uint8_t source_count = 0;
   wire::RtpElements elements;
 
@@ -51,40 +52,51 @@ std::uint8_t part_of_time_name(const SenderInfo& info, const Renumbering& renumb
   return static_cast<std::uint8_t>(renumbering.time_name >> first_told_bit(sequence) << kTimeNameShift);
 }
 
-Additions in_full(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, bool in_turn) {
-  Additions full{.elements = info.elements};
-  const std::size_t generations = in_turn ? std::min<std::size_t>(info.tags.generations, 1) : info.tags.generations;
-  for (std::size_t each = 0; each < generations; ++each) {
-    for (const Leg leg : kLegs) full.add_source(info.tags.by_generation[(packet + each) % info.tags.generations][leg]);
+/// How much a packet says.
+struct Form {
+  std::size_t source_pairs = 0;
+  std::size_t packet_tags = 0;
+  bool is_compact = false;
+};
+
+Additions additions(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, Form form) {
+  Additions added{.elements = info.elements};
+  for (std::size_t each = 0; each < form.source_pairs; ++each) {
+    for (const Leg leg : kLegs) added.add_source(info.tags.by_generation[(packet + each) % info.tags.generations][leg]);
   }
-  for (int each = 0; each < 2 * info.packet_tags; ++each) full.add_source(0);
-  if (renumbering.total != 0ns || renumbering.age)
-    wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), renumbering.age, full.elements);
-  if (renumbering.is_adrift && !renumbering.age)  // there may not be room for both
-    full.elements.add(kAdrift)[0] = part_of_time_name(info, renumbering, packet);
-  return full;
+  for (std::size_t each = 0; each < 2 * form.packet_tags; ++each) added.add_source(0);
+  const auto total = floor<std::chrono::milliseconds>(renumbering.total);
+  const bool says_adrift = renumbering.is_adrift && !renumbering.age;  // there may not be room for both
+  if (says_adrift && form.is_compact) {
+    const MutableBytes bytes = added.elements.add(wire::kCompact);
+    store_be<std::int64_t, kCompactFlags>(bytes.data(), total.count());
+    bytes[kCompactFlags] = kIsAdrift | part_of_time_name(info, renumbering, packet);
+    return added;
+  }
+  if (renumbering.total != 0ns || renumbering.age) wire::add_renumbering(total, renumbering.age, added.elements);
+  if (says_adrift) added.elements.add(kAdrift)[0] = part_of_time_name(info, renumbering, packet);
+  return added;
 }
 
-/// The two legs' tags take turns.
-Additions compacted(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet) {
-  Additions compact{.elements = info.elements};
-  if (info.tags.generations > 0)
-    compact.add_source(info.tags.by_generation[packet / 2 % info.tags.generations][kLegs[packet % 2]]);
-  const MutableBytes bytes = compact.elements.add(wire::kCompact);
-  store_be<std::int64_t, kCompactFlags>(bytes.data(), floor<std::chrono::milliseconds>(renumbering.total).count());
-  if (renumbering.is_adrift) bytes[kCompactFlags] |= kIsAdrift | part_of_time_name(info, renumbering, packet);
-  if (renumbering.age) wire::add_renumbering_age(*renumbering.age, compact.elements);
-  return compact;
+/// Gives up what matters least. False if there is nothing left to give up.
+bool shorten(Form& form) {
+  if (form.source_pairs > 0) {
+    form.source_pairs = form.source_pairs > 1 ? 1 : 0;
+  } else if (form.packet_tags > 1) {
+    --form.packet_tags;
+  } else {
+    return !std::exchange(form.is_compact, true);
+  }
+  return true;
 }
 
 }  // namespace
 
 MutableBytes write_info(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, std::size_t room,
                         MutableBytes buffer) {
-  Additions added = in_full(info, renumbering, packet, false);
-  if (added.bytes() > room || added.source_count > kLongestSourceList / 4)
-    added = in_full(info, renumbering, packet, true);
-  if (added.bytes() > room) added = compacted(info, renumbering, packet);
+  Form form{info.tags.generations, info.packet_tags};
+  Additions added = additions(info, renumbering, packet, form);
+  while (added.bytes() > room && shorten(form)) added = additions(info, renumbering, packet, form);
   if (added.bytes() > room && renumbering.age) {
     Renumbering ageless = renumbering;
     ageless.age.reset();
@@ -126,7 +138,7 @@ SenderInfo sender_info(std::uint16_t sequence_offset, bool has_only_a_file, cons
 
 std::optional<std::uint32_t> source_tag_in(Bytes packet, Leg leg, std::size_t pair) {
   const std::size_t sources = packet.empty() ? 0 : packet[0] & 0x0f;
-  const std::size_t wanted = 2 * pair + (leg == Leg::red || sources == 1 ? 0 : 1);
+  const std::size_t wanted = 2 * pair + (leg == Leg::red ? 0 : 1);
   if (wanted >= sources || packet.size() < wire::kRtpHeaderSize + 4 * sources) return std::nullopt;
   return load_be<std::uint32_t>(&packet[wire::kRtpHeaderSize + 4 * wanted]);
 }

@@ -16,14 +16,13 @@
 namespace corvane::media {
 
 /// A tag proves that the plant's keys are held at the sender's address on one leg. A packet carries red's and blue's
-/// as a pair of contributing sources for each of the sender's generations of keys, or for each in turn if room is
-/// short.
+/// as a pair of contributing sources for each of the sender's generations of keys, for each in turn if room is
+/// short, or for none.
 struct SourceTags {
   std::array<PerLeg<std::uint32_t>, 3> by_generation{};
   std::uint8_t generations = 0;
 };
 
-/// A packet that is short of room has red's tag or blue's, and then that one is returned for either leg.
 std::optional<std::uint32_t> source_tag_in(Bytes packet, Leg leg, std::size_t pair = 0);
 
 /// See media/packet_tag.hpp.

@@ -97,11 +97,11 @@ bool StandbyPlayer::play(Subscription& subscription, const Packet& packet) {
 }
 
 bool StandbyPlayer::is_genuine(Subscription& subscription, const Packet& packet) const {
-  Subscription::Lanes& lanes = *subscription.lanes;
-  if (!lanes.demands_tags.get()) return true;
-  TagCheck& tags = lanes.standbys_tags;
-  return tags.check(plan_.get().tag_keys, packet.bytes, packet.content, packet.arrived) == TagCheck::Verdict::passed &&
-         tags.is_demanded() && !tags.is_replayed_at(subscription.packetiser.cadence().stamp(packet.sent));
+  const TagKeys& keys = plan_.get().tag_keys;
+  if (keys.count == 0) return true;
+  TagCheck& tags = subscription.lanes->standbys_tags;
+  return tags.passes(keys, packet.bytes, packet.content, packet.arrived) &&
+         !tags.is_replayed_at(subscription.packetiser.cadence().stamp(packet.sent));
 }
 
 }  // namespace corvane::media

@@ -56,7 +56,6 @@ struct Subscription {
     Shared<PacketNumber> reach{-1};  ///< the latest packet that either lane has been about to play
     PerLeg<Shared<std::uint64_t>> source{Shared<std::uint64_t>(), Shared<std::uint64_t>()};
     Shared<Duration> shift{kNoShift};  ///< none while the outputs are out of place, or may be
-    Shared<bool> demands_tags;
     TagCheck standbys_tags;
   };
 

@@ -125,8 +125,8 @@ inline constexpr RtpElement kRenumbering{.id = 1, .size = 7};
 /// Just after a change of that, it also gives the change's age in milliseconds.
 inline constexpr RtpElement kRenumberingAge{.id = 2, .size = 3};
 
-/// In a packet that is short of room: six bytes of the renumbering, and five that media/sender_info describes.
-inline constexpr RtpElement kCompact{.id = 6, .size = 11};
+/// In a packet that is short of room: six bytes of the renumbering, and one that media/sender_info describes.
+inline constexpr RtpElement kCompact{.id = 6, .size = 7};
 
 inline void add_renumbering_age(std::chrono::nanoseconds age, RtpElements& elements) {
   store_be<std::int64_t, 3>(elements.add(kRenumberingAge).data(), floor<std::chrono::milliseconds>(age).count());

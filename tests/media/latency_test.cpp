@@ -153,14 +153,16 @@ TEST(WhatASenderSays, IsNotPlayedIfItsStreamHasTheSameUidAndAnotherBirth) {
   EXPECT_THAT(bench.played(), testing::IsEmpty());
 }
 
-TEST(WhatASenderSays, HasEachLegsTagInEveryOtherPacketAtLeastHoweverFull) {
-  for (const Format& format : {Format{AudioFormat{10, 48}}, Format{AudioFormat{2}}, Format{VideoFormat{186, 6}}}) {
+TEST(WhatASenderSays, HasEachLegsTagIfItsReceiversAskForIt) {
+  for (const Format& format : {Format{AudioFormat{19, 24}}, Format{AudioFormat{2}}, Format{VideoFormat{550, 6}}}) {
     for (const bool has_only_a_file : {false, true}) {
       const Stream stream = stream_of(7, format);
       Sender sender(stream, 4ms);
       sender.reconfigure(stream, has_only_a_file);
       sender.set_latency(6ms, {6ms, 1'800'000'000'000'000, kNoon, 4ms}, true);
       sender.set_tags({.by_generation = {{{1, 2}}}, .generations = 1});
+      sender.set_tag_keys({.count = kMostPacketTags});
+      ASSERT_TRUE(has_room_for_source_tags(sender.packetiser()));
       for (const Renumbering& renumbering : {Renumbering{}, Renumbering{-24h * 365 * 60}, Renumbering{1s, 5ms}}) {
         PerLeg<bool> tagged;
         for (const PacketNumber number : {1000, 1001}) {

@@ -61,7 +61,7 @@ TEST_F(Tags, AForgedCopyThatComesFirstIsNotPlayedEvenAsTheRouteBegins) {
   forge(70, packet(70, generations({9})));
   bench.finish(100);
   EXPECT_EQ(bench.played(), range(0, 100));
-  EXPECT_EQ(bench.differing_copies, 3);
+  EXPECT_EQ(bench.differing_copies, 4);
 }
 
 TEST_F(Tags, NoBitOfAPacketCanBeChanged) {
@@ -97,10 +97,10 @@ TEST_F(Tags, ATruePacketFromThreeTimestampWrapsAgoIsNotPlayed) {
   EXPECT_THAT(bench.played(), IsEmpty());
 }
 
-TEST_F(Tags, ASenderOfTheFirstReleaseIsPlayedAndSoIsItsUpgrade) {
+TEST_F(Tags, ASenderWithoutTagsIsSilentUntilItsUpgrade) {
   send(Leg::red, 0, 100, {}), send(Leg::red, 100, 200);
   bench.finish(200);
-  EXPECT_EQ(bench.played(), range(40, 200));
+  EXPECT_EQ(bench.played(), range(100, 200));
 }
 
 TEST_F(Tags, AChangeOfKeysLosesNothing) {
@@ -111,25 +111,47 @@ TEST_F(Tags, AChangeOfKeysLosesNothing) {
   EXPECT_EQ(bench.played(), range(0, 200));
 }
 
-TEST_F(Tags, DISABLED_AForgerIsNotPlayedWhileTheSenderHasYetToStart) {
+TEST_F(Tags, AForgerIsNotPlayedWhileTheSenderHasYetToStart) {
   for (int n = 0; n < 100; ++n) forge(n, packet(n, {}));
   bench.finish(100);
   EXPECT_THAT(bench.played(), IsEmpty());
 }
 
-TEST(TagLayout, DISABLED_TheLargestPacketsAreNotTakenWithoutATag) {
-  for (const Format& format : std::vector<Format>{AudioFormat{10, 48}, VideoFormat{1680, 1050}}) {
-    const Sender forger(stream_of(0, format), kLatency);
-    Sender sender = forger;
-    sender.set_tag_keys(generations({1}));
-    TagCheck tags(sender.packetiser());
-    const auto verdict = [&](const Packet& bytes) {
-      return tags.check(generations({1}), bytes, sender.packetiser().open(bytes).value().content, {});
-    };
-    EXPECT_EQ(verdict(made_by(sender, 1000)), TagCheck::Verdict::passed);
-    EXPECT_EQ(verdict(made_by(forger, 1001)), TagCheck::Verdict::forged);
+bool passes(const Sender& sender, const TagKeys& keys, const Packet& bytes) {
+  return TagCheck(sender.packetiser()).passes(keys, bytes, sender.packetiser().open(bytes).value().content, {});
+}
+
+class LargestPackets : public testing::TestWithParam<Format> {};
+
+TEST_P(LargestPackets, AreNotTakenWithoutATag) {
+  const Sender forger(stream_of(0, GetParam()), kLatency);
+  Sender sender = forger;
+  sender.set_tags({{{{11, 12}, {11, 12}}}, 2});
+  sender.set_tag_keys(generations({1, 2}));
+  EXPECT_TRUE(passes(sender, generations({1}), made_by(sender, 1000)));
+  EXPECT_TRUE(passes(sender, generations({2}), made_by(sender, 1000)));
+  EXPECT_FALSE(passes(sender, generations({1}), made_by(forger, 1001)));
+}
+
+TEST_P(LargestPackets, HaveTheOldestKeysTagWhateverElseTheySay) {
+  Sender sender(stream_of(0, GetParam()), kLatency);
+  sender.set_latency(kLatency, {kLatency, 5}, true);
+  sender.set_tags({{{{11, 12}, {11, 12}, {11, 12}}}, 3});
+  sender.set_tag_keys(generations({1, 2, 3}));
+  for (const std::optional<Duration> age : {std::optional<Duration>(), std::optional<Duration>(5ms)}) {
+    for (const bool is_adrift : {false, true}) {
+      const Packet bytes = made_by(sender, 1000, {.total = -24h * 365 * 60, .age = age, .is_adrift = is_adrift});
+      EXPECT_TRUE(passes(sender, generations({1}), bytes));
+      const Renumbering said = sender.packetiser().open(bytes).value().renumbering;
+      EXPECT_EQ(said.total, -24h * 365 * 60);
+      EXPECT_EQ(said.is_adrift, is_adrift && !said.age);
+    }
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Formats, LargestPackets,
+                         testing::Values(AudioFormat{10, 48}, AudioFormat{79, 6}, AudioFormat{39, 12},
+                                         VideoFormat{1680, 1050}, VideoFormat{186, 6}, VideoFormat{280, 6}));
 
 TEST(TagLayout, TagsFitBesideAllElseAndLeaveTheSourceTagsWhereTheFirstReleaseLooks) {
   for (const Format& format : std::vector<Format>{AudioFormat{1}, AudioFormat{19, 24}, VideoFormat{3840, 2160}}) {
@@ -141,8 +163,8 @@ TEST(TagLayout, TagsFitBesideAllElseAndLeaveTheSourceTagsWhereTheFirstReleaseLoo
     EXPECT_EQ(bytes[0] % 2, 0) << "an odd count of contributing sources meant fingerprints";
     EXPECT_EQ(source_tag_in(bytes, Leg::blue), 12);
     const Bytes content = sender.packetiser().open(bytes).value().content;
-    EXPECT_EQ(TagCheck(sender.packetiser()).check(generations({3}), bytes, content, {}), TagCheck::Verdict::passed);
-    EXPECT_NE(TagCheck(sender.packetiser()).check(generations({4}), bytes, content, {}), TagCheck::Verdict::passed);
+    EXPECT_TRUE(TagCheck(sender.packetiser()).passes(generations({3}), bytes, content, {}));
+    EXPECT_FALSE(TagCheck(sender.packetiser()).passes(generations({4}), bytes, content, {}));
   }
 }
 
