@@ -31,17 +31,20 @@ A stall that makes ffmpeg slip silences it for twenty times as long, since it ca
 ## Two runs that look alike
 
 In one, the sender restarted 100 ms ahead before the receiver listened, and announces nothing. In the other it sends 100 ms early, as software senders may.
-Every packet is the same. Silence in both would end the second, which 0.1.0 documents and plays, so that receiver plays by the route's offset.
+Every packet is the same. At first the receiver played both by the route's offset, as 0.1.0 did. It is now silent in both, until the sender's own announcement says which it is.
+No live capture comes before its stamp, so that costs only a sender of files that runs over 5 ms ahead. The same rule covers a sender that keeps its SSRC.
 
-A receiver that did hear the restart could follow it, but would then be 100 ms from that other receiver for good. So it falls silent and says why, and there is no echo.
-If the sender does announce, the two are apart from the late receiver's start until the next announcement.
+A pause that the latency hides, and then 50 kHz, looks like a stall that is made up at 4%. Catching up is now excused for one second only, which covers ffmpeg's stalls of up to 56 ms.
+With no excuse at all, a stall of 27 ms could silence it.
 
 ## An independent check (model-labelled)
 
+It was made before those two rules, which mend the two bugs that it left open.
+
 | Claimed limit | Verdict |
 |---|---|
-| 50 kHz after a pause of under 250 ms | **A bug**: silence is safe in both runs. After a pause of 240 ms it sounded for 6.06 s. A slip of over 40 ms now takes the proof away, and it is not heard. A pause that causes no slip is still open, as `hidden-pause-excuses-a-faster-rate`: silence there would break a true sender whose every packet is in time. |
-| An unannounced move ahead, at a receiver that came later | **A bug**, `late-receiver-misses-a-move-ahead`. The runs do look alike, but silence is safe in both. It is open because that would end every sender that sends early. A sender that keeps its SSRC is played late by every receiver (found by reading). |
+| 50 kHz after a pause of under 250 ms | **A bug**: silence is safe in both runs. After a pause of 240 ms it sounded for 6.06 s. A slip of over 40 ms now takes the proof away, and it is not heard. A pause that causes no slip was left open, as `hidden-pause-excuses-a-faster-rate`: silence there would break a true sender whose every packet is in time. |
+| An unannounced move ahead, at a receiver that came later | **A bug**, `late-receiver-misses-a-move-ahead`. The runs do look alike, but silence is safe in both. It was left open because that would end every sender that sends early. A sender that keeps its SSRC is played late by every receiver (found by reading). |
 | An unannounced move back, by less than the latency | **A limit.** It is packet for packet a sender on a slower path, which any sender may be. Silence in both would leave no foreign stream playing. |
 
 The check also found that only senders with their own clock were timed. One on show time that restarted at another rate was given an estimated offset, which fits any rate for a while:

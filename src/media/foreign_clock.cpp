@@ -32,7 +32,17 @@ bool is_just_early(Duration age) { return age < 0ns && age >= -kMostEarly; }
 }  // namespace
 
 ForeignClock::ForeignClock(const Stream& stream, Duration latency)
-    : cadence_(stream.format), latency_(latency), described_(stream.dialect->clock_offset), offset_(described_) {}
+    : cadence_(stream.format),
+      latency_(latency),
+      described_(stream.dialect->clock_offset),
+      offset_(described_),
+      earliest_age_(ShowTime{} - cadence_.deadline(0, kPlainlyAhead)) {}
+
+void ForeignClock::hear_announced(std::uint32_t offset, bool from_sender) {
+  (from_sender ? announced_ : hearsay_) = offset;
+  if (from_sender && offset == offset_ && is_just_early(last_age_))
+    earliest_age_ = std::min(earliest_age_, last_age_ - kLeastEarly);
+}
 
 void ForeignClock::set_latency(Duration latency) {
   latency_ = latency;
@@ -83,9 +93,10 @@ bool ForeignClock::follow_show_time(Leg leg, const wire::RtpHeader& header, Show
   const Duration age = age_by(*offset_, header.timestamp, arrival);
   // A delay does not change the SSRC, so a new one that cannot be played has a new offset, however near.
   const bool has_restarted = usual_age_ && ssrcs_.red != header.ssrc && ssrcs_.blue != header.ssrc;
-  // A receiver that comes later takes this for a sender that is always early, so to follow it would be an echo.
-  has_leapt_ahead_ = has_restarted && *usual_age_ >= 0ns && age < -kPlainlyAhead;
-  const bool can_play = fits(age) || (is_just_early(age) && !has_leapt_ahead_);
+  // A sender that has moved its offset ahead looks just like one that sends early. Only the sender can say which it is.
+  is_ahead_ = age < earliest_age_ && (has_restarted || is_just_early(age));
+  last_age_ = age;
+  const bool can_play = fits(age) || (is_just_early(age) && !is_ahead_);
   if (std::chrono::abs(age) >= kOtherOffset || (has_restarted && !can_play)) {
     if (arrival - last_in_step_ < kPatience) return false;
     if (take_exact_offset(header.timestamp, arrival)) return true;
@@ -110,7 +121,7 @@ bool ForeignClock::follow_show_time(Leg leg, const wire::RtpHeader& header, Show
 
 bool ForeignClock::fits(Duration age) const { return age >= 0ns && age <= cadence_.deadline(0, latency_) - ShowTime{}; }
 
-// The sender's own word comes first. Then the route's offset stands for as long as it plays, even if early.
+// The sender's own word comes first. Then the route's offset stands even if the packets are just early by it.
 std::optional<std::uint32_t> ForeignClock::exact_offset(std::uint32_t timestamp, ShowTime arrival) const {
   const auto is_borne_out = [&](std::optional<std::uint32_t> offset) {
     return offset && fits(age_by(*offset, timestamp, arrival));

@@ -30,7 +30,7 @@ class ForeignClock {
 
   /// True while the sender has another sample rate, or another offset that cannot be followed. It must not be played.
   bool is_not_as_described() const {
-    return (rate_.pace() == RateWatch::Pace::wrong && (!described_ || adrift_since_)) || has_leapt_ahead_;
+    return (rate_.pace() == RateWatch::Pace::wrong && (!described_ || adrift_since_)) || is_ahead_;
   }
 
   /// Whether the offset was worked out from the packets' age, and so holds only in the time in which that was done.
@@ -40,7 +40,7 @@ class ForeignClock {
 
   /// An announced offset is used only if the packets fit it. Anyone can announce one, so unless it came `from_sender`,
   /// the described offset must also have failed to play them.
-  void hear_announced(std::uint32_t offset, bool from_sender) { (from_sender ? announced_ : hearsay_) = offset; }
+  void hear_announced(std::uint32_t offset, bool from_sender);
 
   /// From now on, arrivals are given in a time that is later by `by`.
   void rebase(Duration by);
@@ -81,7 +81,10 @@ class ForeignClock {
 
   ShowTime last_held_;                   ///< when a packet last bore out the offset of a sender on show time
   std::optional<ShowTime> early_since_;  ///< every packet has been just early by the described offset
-  bool has_leapt_ahead_ = false;         ///< the sender was on time, and is early since it restarted
+  Duration last_age_{};
+  Duration
+      earliest_age_;  ///< that can be played. The sender's announcement of an offset that makes it early lowers this
+  bool is_ahead_ = false;  ///< the last packet was earlier than that
 
   RateWatch rate_;
 };

@@ -25,6 +25,8 @@ constexpr Duration kLeastStep = 6ms;
 /// A sender that slips further than this may have started again at another rate, which would look like catching up.
 /// 50 kHz makes up this much in the time that it takes to show anyway.
 constexpr Duration kLongestStall = 40ms;
+/// Likewise where the latency hides the stall: a steady catching up that lasts longer is taken for another rate.
+constexpr std::size_t kMostWindowsBehind = 10;
 
 }  // namespace
 
@@ -74,6 +76,7 @@ void RateWatch::close_window() {
   std::shift_right(windows_.begin(), windows_.end(), 1);
   windows_[0] = quickest_;
   closed_ = std::min(closed_ + 1, windows_.size());
+  windows_behind_ = quickest_.age > usual_age_ + kLeastStep ? windows_behind_ + 1 : 0;
   if (is_level()) {
     // It rises no faster than a crystal drifts, so that a sender may still make up a stall later.
     usual_age_ = pace_ == Pace::right ? std::min(quickest_.age, usual_age_ + kWindow / 1000) : quickest_.age;
@@ -97,7 +100,8 @@ bool RateWatch::drifts(std::size_t windows_in_step) const {
     return std::ranges::min(std::span(windows_).subspan(step * windows_in_step, windows_in_step), {}, &Point::age).age;
   };
   const int sign = age_at(0) > age_at(3) ? 1 : -1;
-  const bool is_catching_up = sign < 0 && pace_ == Pace::right && age_at(0) > usual_age_ - 3 * kLeastStep;
+  const bool is_catching_up = sign < 0 && pace_ == Pace::right && age_at(0) > usual_age_ - 3 * kLeastStep &&
+                              windows_behind_ <= kMostWindowsBehind;
   const auto step = [&](std::size_t each) { return sign * (age_at(each) - age_at(each + 1)); };
   const auto [least, most] = std::minmax({step(0), step(1), step(2)});
   const Duration tolerated = kWindow * static_cast<int>(windows_in_step) / kTolerance;

@@ -62,6 +62,7 @@ class RateWatch {
   Point quickest_;  ///< of the open window. Bursts and short stalls do not move a window's quickest packet
   std::array<Point, 32> windows_;  ///< the same of the closed ones, newest first
   std::size_t closed_ = 0;
+  std::size_t windows_behind_ = 0;  ///< the latest ones in a row whose age is over the usual
 };
 
 }  // namespace corvane::media

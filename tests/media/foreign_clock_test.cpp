@@ -19,7 +19,7 @@ class ForeignRestart : public Foreign {
   void send_span(int from_ms, int to_ms, std::uint32_t offset, Duration extra = {}) {
     for (int n = from_ms; n < to_ms; ++n) {
       std::vector<std::uint8_t> bytes = packet(48 * n, 48, offset);
-      store_be(&bytes[8], offset);
+      store_be(&bytes[8], kept_ssrc.value_or(offset));
       bench.deliver(captured(48 * n + 48) + extra + Duration{random_.next() % 300'000}, Leg::red, stream, bytes);
     }
     bench.run_until(captured(48 * to_ms) + 1ms);
@@ -40,6 +40,8 @@ class ForeignRestart : public Foreign {
     const auto samples = heard();
     return samples.contains(48 * ms) ? std::optional(48 * ms - samples.at(48 * ms)) : std::nullopt;
   }
+
+  std::optional<std::uint32_t> kept_ssrc;
 
  private:
   Random random_{1};
@@ -82,6 +84,7 @@ TEST_F(ForeignRestart, GoesBackToTheOffsetOfItsRouteWithNoAnnouncement) {
 
 TEST_F(ForeignRestart, AnAnnouncementDoesNotMoveASenderThatIsAlwaysEarly) {
   send_span(100, 500, kOffset, -50ms);
+  announce_itself(kOffset);
   announce(kOffset + 2400);
   send_span(560, 1500, kOffset, -50ms);
   EXPECT_EQ(lateness_at(1400), 0);
@@ -221,9 +224,21 @@ TEST_F(ForeignRestart, IsFollowedByItsAnnouncementToAnOffsetWithinTheLatency) {
   EXPECT_EQ(lateness_at(1400), 0);
 }
 
-TEST_F(ForeignRestart, DISABLED_IsNotPlayedLateByAReceiverThatMissedItsMoveAhead) {
+TEST_F(ForeignRestart, IsNotPlayedLateByAReceiverThatMissedItsMoveAhead) {
   send_span(0, 1000, kOffset + 4800);
   EXPECT_EQ(lateness_at(900).value_or(0), 0);
+}
+
+TEST_F(ForeignRestart, IsNotPlayedLateIfItMovesAheadAndKeepsItsSsrc) {
+  send_span(0, 500, kOffset);
+  announce_itself(kOffset);
+  kept_ssrc = kOffset;
+  send_span(600, 1500, kOffset + 4800);
+  EXPECT_EQ(bench.gaps.back().cause, GapCause::wrong_stream);
+  announce_itself(kOffset + 4800);
+  send_span(1502, 2000, kOffset + 4800);
+  EXPECT_EQ(lateness_at(1900), 0);
+  for (const auto& [stamp, value] : heard()) ASSERT_EQ(value, stamp);
 }
 
 class RestartAtAnotherRate : public ForeignRestart, public testing::WithParamInterface<int> {};

@@ -20,13 +20,24 @@ TEST_F(ForeignSenders, AnotherSampleRateIsSoonSilentAndTheRightOnePlaysAgain) {
   EXPECT_GE(heard().size(), until_it_was_known + 700 * 48);
 }
 
-TEST_F(ForeignSenders, OneThatCatchesUpWithinTheLatencyIsNotTakenForAnotherRate) {
+TEST_F(ForeignSenders, OneThatCatchesUpWithinTheLatencyAndASecondIsNotTakenForAnotherRate) {
+  play({96, 24});
+  bench.receiver.set_latency(400ms, {}, 2);
+  const auto at = [](int n) { return kNoon + n * 1ms + (n < 1000 ? 0us : std::max(0us, 50ms - (n - 1000) * 50us)); };
+  for (int n = 0; n < 6000; ++n) send_from(7, Leg::red, n, at(n));
+  bench.run_until(at(6000));
+  EXPECT_EQ(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 0);
+}
+
+TEST_F(ForeignSenders, OneThatTakesSecondsToCatchUpPlaysAgainInItsPlace) {
   play({96, 24});
   bench.receiver.set_latency(400ms, {}, 2);
   const auto at = [](int n) { return kNoon + n * 1ms + (n < 1000 ? 0us : std::max(0us, 150ms - (n - 1000) * 50us)); };
   for (int n = 0; n < 6000; ++n) send_from(7, Leg::red, n, at(n));
   bench.run_until(at(6000));
-  EXPECT_EQ(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 0);
+  EXPECT_GE(heard().size(), 2800 * 48);
+  EXPECT_EQ(heard().rbegin()->second, 6000 * 48 - 1);
+  EXPECT_EQ(heard().rbegin()->first - heard().rbegin()->second, heard().begin()->first - heard().begin()->second);
 }
 
 TEST_F(ForeignSenders, OneThatSlipsInAShortStallPlaysOnceItHasCaughtUp) {
@@ -124,9 +135,13 @@ class AfterAPause : public ForeignSenders {
 
 TEST_F(AfterAPause, AnotherRateFallsSilentAtTheSlip) { EXPECT_EQ(wrong_sound(240ms, 10ms), 0); }
 
-TEST_F(AfterAPause, DISABLED_AnotherRateFallsSilentThoughTheLatencyHidThePause) {
-  EXPECT_LE(wrong_sound(190ms, 400ms), 1600);
-}
+class AfterAHiddenPause : public AfterAPause, public testing::WithParamInterface<int> {};
+
+TEST_P(AfterAHiddenPause, AnotherRateSoonFallsSilent) { EXPECT_LE(wrong_sound(GetParam() * 1ms, 400ms), 1800); }
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, AfterAHiddenPause, testing::Values(0, 20, 40, 45, 50, 60, 100));
+
+TEST_F(AfterAPause, AnotherRateFallsSilentThoughTheLatencyHidThePause) { EXPECT_LE(wrong_sound(190ms, 400ms), 1600); }
 
 TEST_F(ForeignSenders, LegsWithTheirOwnSsrcAndPayloadTypeAreTimedAsOneAndMerged) {
   play({96, 24, {}, 101});
