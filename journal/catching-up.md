@@ -43,5 +43,13 @@ A gap of over 100 ms now counts as starvation only if the gap before it was long
 
 **Test.** `SharedLinks.ANearlyFullPortDoesNotOverflowAfterAShortPause` and `ASenderWithRoomHasCaughtUpOnALongPauseBeforeAShortOne`.
 
-**Open.** Live patches are not counted (`woken-sender-overflows-a-shared-port`). And where a show's streams could fill its slowest link, as Stenholt's could, the slow speed stays as it was.
-A short pause soon after a long one can still lose sound there (`short-pause-after-a-long-one`).
+## The routes in force
+
+Those speeds counted no live patch, and one slow link anywhere held every sender back. Now `Admission` works both out from the links that each sender really uses, and its copy in `show/` is gone.
+The controller gives them in a Poll, and repeats that until the device's status has them. A show with no controller cannot be patched, so its file's routes are enough.
+
+Each new figure costs a Poll and a status. So they go in steps of 5%, at most twice a second, and only to senders of over 12 Mb/s.
+
+**Test.** `SharedLinks.ASlowLinkThatASenderDoesNotUseDoesNotHoldItBack` and `APortThatLivePatchesHaveFilledDoesNotOverflowAfterAShortPause`.
+
+**Left.** A sender has the old figures for up to 0.5 s after a patch, and the file's after a restart, until it hears a controller.

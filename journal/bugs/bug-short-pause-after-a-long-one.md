@@ -8,4 +8,4 @@ At 100 ms, pauses of 120 and 60 ms lost 55 ms, and not 21.
 **Cause.** That fix made it. After a skip the sender is a whole latency behind, and `Sender::begin_burst` lets it gain only 10% or 80 Mb/s. Until it has caught up, a second pause finds little margin.
 If that skips, the slow catching up begins again.
 
-**Fix.** [A sender is told its room](../catching-up.md#a-sender-is-told-its-room). It is still open where a show's streams could fill its slowest link.
+**Fix.** [A sender is told its room](../catching-up.md#a-sender-is-told-its-room).

@@ -9,6 +9,6 @@
 **Fix.** After a pause that was longer than the latency, a device's audio has a head start of 128 KiB or 4 ms, and then catches up 10% or 80 Mb/s faster than it sends. Its oldest packets go first, so a backlog that can be played still is.
 
 **Cost.** A heavy sender's margin returns more slowly: at 700 Mb/s, in nine times the length of the pause. One stream of eight channels catches up much as before.
-A shorter pause is made up at the old speed: a tester of the first fix, which paced those too, lost half a second to two of them. That can still overflow a port, and so can video, which is not paced: `woken-sender-overflows-a-shared-port`.
+A shorter pause is made up at the old speed: a tester of the first fix, which paced those too, lost half a second to two of them. That could still overflow a port, until [a sender was told its room](../catching-up.md).
 
 **Test.** `SharedLinks.AThawedSenderCatchesUpWithoutOverflowingAPort` and `ASenderHasCaughtUpOnAShortPauseBeforeTheNext`.

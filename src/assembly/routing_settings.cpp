@@ -16,7 +16,6 @@
 #include "show/box_names.hpp"
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
-#include "show/catch_up.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
 #include "show/revise.hpp"
@@ -165,17 +164,31 @@ control::SwitchSettings switch_settings(const show::Show& show, NodeId node) {
           .latency = show.latency};
 }
 
+/// These hold until a controller's Poll gives those of the routes in force.
+std::map<Uid, media::CatchUpLimits> catch_up_limits_for_any_patch(const control::Plant& plant) {
+  double all = 1;
+  for (const control::Plant::Stream& stream : plant.streams) all += stream.removed ? 0 : stream.bits_per_second;
+  for (const auto& [id, stream] : plant.foreign) all += stream.bits_per_second;
+  auto limits = control::admission_of_file(plant).catch_up_limits();
+  if (limits.empty()) return limits;
+  const double slowest = std::ranges::min_element(plant.links, {}, &control::Plant::Link::line_rate)->line_rate;
+  for (auto& [sender, its] : limits) its.safe_percent = media::CatchUpLimits::on_link(slowest, all, all).safe_percent;
+  return limits;
+}
+
 control::CompiledShow compile_with(show::Show given, Blob document) {
   const auto show = std::make_shared<const show::Show>(std::move(given));
   const auto source = std::make_shared<const SettingsSource>(*show);
+  control::Plant plant = plant_of(*show);
+  auto limits = catch_up_limits_for_any_patch(plant);
   return {show->uid,
           show->name,
           std::move(document),
-          plant_of(*show),
+          std::move(plant),
           members_of(*show),
-          [show, source, catch_up = show::catch_up_limits(*show)](NodeId node) {
+          [show, source, catch_up = std::move(limits)](NodeId node) {
             control::NodeSettings settings = source->of(node);
-            settings.catch_up = catch_up[node];
+            if (catch_up.contains(settings.uid)) settings.catch_up = catch_up.at(settings.uid);
             return settings;
           },
           show->latency_change,
@@ -333,7 +346,8 @@ control::NodeSettings node_settings(const show::Show& show, NodeId node) {
   control::NodeSettings settings = SettingsSource(show).of(node);
   settings.timing = timing_settings_from_file(show, node);
   // These cost a pass over every route, so each node leaves that to a controller if there is one.
-  if (!settings.has_controller && !settings.inputs.empty()) settings.catch_up = show::catch_up_limits(show)[node];
+  if (!settings.has_controller && !settings.inputs.empty())
+    settings.catch_up = control::admission_of_file(plant_of(show)).catch_up_limits()[settings.uid];
   return settings;
 }
 

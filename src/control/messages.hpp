@@ -33,7 +33,8 @@ struct Poll {
   Challenge challenge;
   Life device = 0;
   std::uint64_t incidents_taken = 0;
-  bool is_crowded = false;  ///< a trunk is, so prompted messages are to wait behind audio
+  bool is_crowded = false;          ///< a trunk is, so prompted messages are to wait behind audio
+  media::CatchUpLimits catch_up{};  ///< under the routes that are in force
 };
 
 /// Counts a device's switches from 1, within one life.
@@ -74,6 +75,7 @@ struct Status {
   ShowSwitch show_switch{};
   std::uint64_t not_understood = 0;    ///< messages, since power-up
   std::uint64_t differing_copies = 0;  ///< of media packets, whose content was not that of an earlier copy
+  media::CatchUpLimits catch_up{};     ///< from the last Poll
 
   /// It may need several datagrams. If nothing has changed it is sent again as it was, so that its pieces add up.
   bool is_large() const { return playing.size() > 16; }

@@ -99,7 +99,7 @@ void Device::set_senders(const DeviceConfig& config) {
     dscp = sender.packetiser().cadence().is_video() ? network_.marks().video : network_.marks().audio;
   }
   senders_ = std::move(senders);
-  pace_catching_up(senders_, config.catch_up);
+  pace_catching_up(senders_, live_catch_up_.most_percent > 0 ? live_catch_up_ : config.catch_up);
   key_state_.reset();
   follow_keys();
   publish_senders();
@@ -231,6 +231,11 @@ LocalTime Device::run_media() {
   const std::optional<Timeline>& clock = timekeeper_.samples().count();
   const LocalTime now = platform_.clock.now();
   if (follow_keys()) publish_senders();
+  if (keeper_ && keeper_->catch_up() != live_catch_up_) {
+    live_catch_up_ = keeper_->catch_up();
+    pace_catching_up(senders_, live_catch_up_);
+    publish_senders();
+  }
   if (clock) {
     answer_dispute(now);
   }

@@ -26,6 +26,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   /// After the receiver has been told the time of this turn.
   LocalTime run(const timing::SampleClock& samples, const timing::ClockStatus& status);
 
+  media::CatchUpLimits catch_up() const { return agent_.catch_up(); }
   bool take_glance() { return agent_.take_glance(); }
   std::optional<control::Order> take_order() { return agent_.take_order(); }
   control::Outlet& outlet() { return outlet_; }

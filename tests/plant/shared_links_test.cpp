@@ -265,6 +265,46 @@ TEST(SharedLinks, ASenderWithRoomHasCaughtUpOnALongPauseBeforeAShortOne) {
   EXPECT_LT(packets_lost(run, "recorder", "desk"), 100);
 }
 
+TEST(SharedLinks, ASlowLinkThatASenderDoesNotUseDoesNotHoldItBack) {
+  for (const std::string controller : {"", R"(controller = [{ name = "ctl", switch = "core" }])"}) {
+    const Rehearsal run(load_show(controller + R"(
+      switch = [{ name = "core" }]
+      grandmaster = [{ name = "gm", switch = "core" }]
+      device = [{ name = "wedge", kind = "console", switch = "core", link = { rate = "100M" } },
+                { name = "recorder", kind = "console", switch = "core" },
+                { name = "desk", kind = "console", switch = "core", link = { rate = "10G" } }]
+      stream = [{ name = "stem", count = 30, from = "desk", channels = 8 }]
+      route = [{ stream = "stem-1", to = "recorder" }])",
+                                  1s),
+                        R"(
+      duration = "9s"
+      event = [{ at = "3s", for = "1.05s", do = "freeze", node = "desk" },
+               { at = "5s", for = "600ms", do = "freeze", node = "desk" }])");
+    EXPECT_LT(packets_lost(run, "recorder", "desk"), 100) << controller;
+  }
+}
+
+TEST(SharedLinks, APortThatLivePatchesHaveFilledDoesNotOverflowAfterAShortPause) {
+  std::string night = R"(
+    duration = "6s"
+    event = [{ at = "5s", do = "freeze", node = "desk", for = "80ms" },)";
+  for (int n = 1; n <= 55; ++n)
+    night += fmt::format("{{ at = '{}ms', do = 'add-route', node = 'recorder', stream = 'vocal-{}', output = {} }},",
+                         2000 + 20 * n, n, 233 + 8 * n);
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "ctl", switch = "core" }]
+    device = [{ name = ["recorder", "desk", "box"], kind = "console", switch = "core", outputs = 680 }]
+    stream = [{ name = "vocal", count = 55, from = "box", channels = 8 },
+              { name = "stem", count = 30, from = "desk", channels = 8 }]
+    route = [{ stream = "stem-*", to = "recorder" }])",
+                                100ms),
+                      night + "]");
+  EXPECT_EQ(packets_lost(run, "recorder", "box"), 0);
+  EXPECT_EQ(packets_lost(run, "recorder", "desk"), 0);
+}
+
 TEST(SharedLinks, ASenderHasCaughtUpOnAShortPauseBeforeTheNext) {
   const Rehearsal run(load_show(R"(
     switch = [{ name = "core" }]

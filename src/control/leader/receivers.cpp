@@ -123,6 +123,34 @@ void Receivers::claim(const Mirror& mirror) {
   admission_.claim(uid, streams);
 }
 
+/// It costs a pass over every route, so it is done only so often.
+LocalTime Receivers::update_catch_up(LocalTime now) {
+  constexpr Duration kInterval = 500ms;
+  constexpr double kHeavyBitsPerSecond = 12e6;  // at its top speed a lighter sender adds about what admission leaves
+  if (catch_up_revision_ == admission_.revision()) return LocalTime::never();
+  if (now < catch_up_due_) return catch_up_due_;
+  catch_up_revision_ = admission_.revision();
+  std::map<Uid, double> rates;
+  for (const Plant::Stream& stream : plant_.streams) {
+    if (!stream.removed) rates[plant_.devices[*stream.sender].uid] += stream.bits_per_second;
+  }
+  std::erase_if(rates, [&](const auto& it) { return it.second < kHeavyBitsPerSecond; });
+  catch_up_.clear();
+  if (rates.empty()) return LocalTime::never();
+  catch_up_due_ = now + kInterval;
+  for (const auto& [sender, limits] : admission_.catch_up_limits()) {
+    if (!rates.contains(sender)) continue;
+    catch_up_[sender] = limits;
+    stirred_.insert(sender);
+  }
+  return LocalTime::never();
+}
+
+media::CatchUpLimits Receivers::catch_up_of(const Mirror& mirror) const {
+  const auto found = catch_up_.find(mirror.device().uid);
+  return found == catch_up_.end() ? media::CatchUpLimits{} : found->second;
+}
+
 void Receivers::keep_room_of(const std::function<std::map<Uid, Streams>()>& leaving) {
   if (leaving_.empty()) return;
   std::map<Uid, Streams> left = leaving();
@@ -396,10 +424,11 @@ LocalTime Receivers::run(bool may_lead, LocalTime now) {
     stirred_.insert(agenda_.begin()->second);
     schedule(agenda_.begin()->second, LocalTime::never());
   }
+  const LocalTime next_catch_up = update_catch_up(now);
   for (const Uid receiver : std::exchange(stirred_, {})) attend(receiver, now);
   const LocalTime next_send = send(now);
   const LocalTime roll_call = timer_.roll_call_ends();
-  return std::min({next_send, timer_.release_due(), roll_call > now ? roll_call : LocalTime::never(),
+  return std::min({next_send, next_catch_up, timer_.release_due(), roll_call > now ? roll_call : LocalTime::never(),
                    agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
 }
 
@@ -412,7 +441,8 @@ void Receivers::schedule(Uid receiver, LocalTime when) {
 LocalTime Receivers::poll_due(const Mirror& mirror, LocalTime now) const {
   const StatusLink& link = mirror.link();
   if (mirror.device().removed && !link.is_prompted()) return LocalTime::never();
-  return link.due(!mirror.is_live() || !runs_the_show(mirror) || (!link.reachable(now) && !mirror.mailbox().empty()));
+  return link.due(!mirror.is_live() || !runs_the_show(mirror) ||
+                  (link.reachable(now) ? link.status()->catch_up != catch_up_of(mirror) : !mirror.mailbox().empty()));
 }
 
 LocalTime Receivers::due(const Mirror& mirror, LocalTime now) const {
@@ -444,6 +474,7 @@ LocalTime Receivers::send(LocalTime now) {
     if (poll_due(mirror, now) <= now) {
       Poll poll = mirror.link().poll(now);
       poll.is_crowded = is_crowded_;
+      poll.catch_up = catch_up_of(mirror);
       bytes += sender_.send(receiver, poll);
     }
     if (due(mirror, now) <= now) {

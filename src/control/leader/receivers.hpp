@@ -116,6 +116,8 @@ class Receivers {
   void touch(Uid receiver);
   void learn_sources(const Mirror& mirror) const;
   void claim(const Mirror& mirror);
+  LocalTime update_catch_up(LocalTime now);
+  media::CatchUpLimits catch_up_of(const Mirror& mirror) const;
   void queue_version(Mirror& mirror, LocalTime now);
   void queue_closings(Mirror& mirror, LocalTime now);
   bool runs_the_show(const Mirror& mirror) const;
@@ -146,6 +148,9 @@ class Receivers {
   Contents unclaimed_;  ///< the store's records of receivers that the show lacks, until a version brings them
   std::map<Uid, Streams> leaving_;
   Admission admission_;
+  std::map<Uid, media::CatchUpLimits> catch_up_;  ///< of the heavy senders
+  std::uint64_t catch_up_revision_ = 0;
+  LocalTime catch_up_due_;
   SceneTimer timer_{mirrors_};
   ShowTimeEstimator time_;
   LocalTime opened_;

@@ -62,6 +62,7 @@ void Admission::count(Lane lane, StreamId stream, int step) {
   const bool crossed = takers > 0;
   takers += step;
   if (crossed != (takers > 0)) {
+    ++revision_;
     load_[lane] += step * plant_.stream(stream).bits_per_second;
     audio_bytes_[lane] += step * plant_.stream(stream).audio_bytes;
   }
@@ -323,6 +324,23 @@ Result<> Admission::admit_beside(const std::vector<Uid>& unheard, const std::map
   return {};
 }
 
+std::map<Uid, media::CatchUpLimits> Admission::catch_up_limits() const {
+  std::map<std::pair<Uid, Lane>, double> shares;
+  for (const auto& [key, takers] : takers_) {
+    const Plant::Stream& stream = plant_.stream(static_cast<StreamId>(key));
+    if (stream.sender)
+      shares[{plant_.devices[*stream.sender].uid, static_cast<Lane>(key >> 32)}] += stream.bits_per_second;
+  }
+  std::map<Uid, media::CatchUpLimits> limits;
+  for (const auto& [where, share] : shares) {
+    const auto [sender, lane] = where;
+    const auto here = media::CatchUpLimits::on_link(plant_.links[lane / 2].line_rate, load_[lane], share);
+    media::CatchUpLimits& least = limits.try_emplace(sender, here).first->second;
+    least = {std::min(least.safe_percent, here.safe_percent), std::min(least.most_percent, here.most_percent)};
+  }
+  return limits;
+}
+
 Result<> Admission::check() const {
   std::map<Lane, double> loads;
   for (Lane lane = 0; lane < load_.size(); ++lane) loads.emplace_hint(loads.end(), lane, load_[lane]);
@@ -346,13 +364,18 @@ Result<> Admission::check(const std::map<Lane, double>& loads) const {
               link.name, fullest->second / 1e6, fullest->first % 2 == 1 ? "up" : "down", link.bits_per_second / 1e6);
 }
 
-Result<> admit_file(const Plant& plant) {
+Admission admission_of_file(const Plant& plant) {
   Admission admission(plant);
   for (const Plant::Device& device : plant.devices) {
     Streams streams;
     for (const Feed& feed : device.feeds) streams.insert(stream_key(plant.stream(feed.stream).source.stream));
     admission.claim(device.uid, streams);
   }
+  return admission;
+}
+
+Result<> admit_file(const Plant& plant) {
+  const Admission admission = admission_of_file(plant);
   for (Admission::Lane lane = 0; lane < admission.load_.size(); ++lane) {
     if (admission.check({{lane, admission.load_[lane]}})) continue;
     const Plant::Link& link = plant.links[lane / 2];

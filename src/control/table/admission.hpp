@@ -9,6 +9,7 @@
 #include "base/result.hpp"
 #include "control/plant.hpp"
 #include "control/telemetry.hpp"
+#include "media/catch_up_limits.hpp"
 
 namespace corvane::control {
 
@@ -41,6 +42,12 @@ class Admission {
   /// Whether every link has room for what is claimed. If not, it names the fullest, or a route for which its sound
   /// systems leave no time.
   Result<> check() const;
+
+  /// What the claims leave to each sender that catches up after a pause.
+  std::map<Uid, media::CatchUpLimits> catch_up_limits() const;
+
+  /// Changes whenever a link's load does.
+  std::uint64_t revision() const { return revision_; }
 
  private:
   friend Result<> admit_file(const Plant& plant);
@@ -80,7 +87,11 @@ class Admission {
   std::vector<double> audio_bytes_;
   std::unordered_map<Uid, SoundSystem> sound_systems_;
   std::unordered_map<std::uint64_t, int> takers_;  ///< by crossing
+  std::uint64_t revision_ = 0;
 };
+
+/// With the claims of the show file's routes.
+Admission admission_of_file(const Plant& plant);
 
 /// Whether the routes of a show file leave room for longer headers. Reading the file has checked the rest.
 Result<> admit_file(const Plant& plant);

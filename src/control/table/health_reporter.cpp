@@ -40,7 +40,9 @@ void HealthReporter::hear(Uid controller, const Poll& poll) {
   asker.awaits_answer = is_asked_ = true;
   is_crowded_ = poll.is_crowded;
   last_asker_ = controller;
-  if (poll.device == status().device) incidents.taken(poll.incidents_taken);
+  if (poll.device != status().device) return;
+  incidents.taken(poll.incidents_taken);
+  changed_ |= std::exchange(status().catch_up, poll.catch_up) != poll.catch_up;
 }
 
 /// An outage's first piece is told at once, and the later ones ever more seldom.

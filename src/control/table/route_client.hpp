@@ -62,6 +62,9 @@ class RouteClient {
   bool take_glance() { return std::exchange(glanced_, false); }
   std::optional<Order> take_order() { return std::exchange(order_, std::nullopt); }
 
+  /// What the routes in force leave to this device's senders. Zero until a controller has told it.
+  media::CatchUpLimits catch_up() const { return health_.status().catch_up; }
+
   IncidentLog& logbook() { return health_.incidents; }
 
   /// Empty while it plays nothing, because it waits for its disk or for a controller.
