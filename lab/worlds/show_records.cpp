@@ -95,7 +95,7 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     for (const show::Meaning& meaning : file->meanings)
       facts.emplace_back(evidence::ShowMistake{key, meaning.numbered});
   }
-  for (const auto& [receiver, route] : version.all_routes()) {
+  for (const auto& [receiver, route, foreign_backup] : version.all_routes()) {
     const std::optional<NodeId> number = box_of(version.nodes[receiver], version);
     if (!number) continue;
     facts.emplace_back(evidence::ShowRoute{key, *number, route.output, route.channels, number_of(route.stream),

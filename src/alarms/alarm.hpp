@@ -45,6 +45,8 @@ enum class Cause : std::uint8_t {
   fork,        ///< boxes run a version of the show that the controller's does not include
   silence,     ///< this and the next are in a feed that the crew has chosen to watch
   clipping,
+  backup_source,  ///< routes play from their backup, or their backup does not arrive
+  split_sources,  ///< outputs with the same two sources are not on the same one
 };
 
 struct Alarm {
@@ -93,10 +95,10 @@ constexpr std::string_view name(Severity severity) {
 
 constexpr std::string_view name(Cause cause) {
   constexpr std::string_view kNames[] = {
-      "cable-cut", "switch-down",    "path-down",      "node-lost",  "loss",         "skew",       "margin",
-      "gaps",      "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift", "wrong-time", "store",
-      "duplicate", "not-understood", "wrong-key",      "other-show", "disk",         "round-trip", "reference",
-      "input",     "fork",           "silence",        "clipping"};
+      "cable-cut", "switch-down",    "path-down",      "node-lost",  "loss",          "skew",         "margin",
+      "gaps",      "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift",  "wrong-time",   "store",
+      "duplicate", "not-understood", "wrong-key",      "other-show", "disk",          "round-trip",   "reference",
+      "input",     "fork",           "silence",        "clipping",   "backup-source", "split-sources"};
   return kNames[static_cast<int>(cause)];
 }
 

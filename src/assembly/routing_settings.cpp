@@ -106,7 +106,7 @@ class SettingsSource {
     for (const show::Stream& stream : show.streams) {
       if (!stream.removed) sent_[stream.sender].push_back(stream.media.id);
     }
-    for (const auto& [receiver, route] : show.routes)
+    for (const auto& [receiver, route, foreign_backup] : show.routes)
       routes_[receiver].push_back({show.name_of(route.stream.id), route});
     for (const auto& [name, route] : show.foreign_routes) routes_[route.receiver].push_back({name, route.media});
   }

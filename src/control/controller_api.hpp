@@ -39,6 +39,8 @@ struct ListedRoute {
   std::string stream;
   Standing standing = Standing::unconfirmed;
   std::string reason;
+  std::string backup{};
+  std::optional<PerLeg<bool>> unselected_arriving{};  ///< if it has a backup, and the receiver has said
 };
 
 /// What an armed request will do at one receiver.

@@ -42,10 +42,11 @@ using Serial = std::uint32_t;
 
 struct Playing {
   Feed feed;
-  PerLeg<bool> arriving;
+  PerLeg<bool> arriving;      ///< this and the next three are of its selected source
   Serial proved_on_both = 0;  ///< the last switch after which its stream came on both legs at once
   Serial proved_on_one = 0;
   bool wrong_stream = false;  ///< packets have lately come to its group, and proved to be something else
+  PerLeg<bool> unselected_arriving{};
 };
 
 /// The first switch that took hold under the table's present version of the show.

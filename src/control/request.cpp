@@ -11,14 +11,17 @@ namespace {
 constexpr std::size_t kMostNamed = 3;
 
 std::string describe_source(const Edit& edit) {
+  if (edit.first_channel == kSameChannels) return edit.stream;
   const int first = edit.first_channel + 1;
-  if (!edit.channels) return first == 1 ? edit.stream : fmt::format("{} from channel {}", edit.stream, first);
+  if (edit.channels.value_or(kAllOutputs.count) == kAllOutputs.count)
+    return first == 1 ? edit.stream : fmt::format("{} from channel {}", edit.stream, first);
   if (*edit.channels == 1) return fmt::format("{} channel {}", edit.stream, first);
   return fmt::format("{} channels {}-{}", edit.stream, first, first + *edit.channels - 1);
 }
 
 std::string describe(const Edit& edit) {
-  const std::string output = fmt::format("{} output {}", edit.receiver, edit.output + 1);
+  const std::string output =
+      edit.channels == kAllOutputs.count ? edit.receiver : fmt::format("{} output {}", edit.receiver, edit.output + 1);
   const std::string source = describe_source(edit);
   switch (edit.verb) {
     case Verb::add:
@@ -27,6 +30,12 @@ std::string describe(const Edit& edit) {
       return "remove the route on " + output;
     case Verb::swap:
       return fmt::format("swap {} to {}", output, source);
+    case Verb::backup:
+      return fmt::format("back up {} with {}", output, source);
+    case Verb::remove_backup:
+      return "remove the backup source of " + output;
+    case Verb::revert:
+      return fmt::format("revert {} to its first source", output);
     case Verb::delay:
       break;
   }

@@ -33,7 +33,14 @@ enum class Verb : std::uint8_t {
   remove,  ///< silences `channels` outputs, or else the whole route that feeds `output`
   swap,    ///< likewise gives them another source
   delay,   ///< likewise gives them another delay, which they keep whatever they play later
+  // For these three, kAllOutputs means every output that the edit can apply to.
+  backup,         ///< likewise gives them a second source
+  remove_backup,  ///< likewise takes that away
+  revert,         ///< likewise selects their first source again
 };
+
+/// As the `first_channel` of a backup: each output takes the channel that it has of its first source.
+inline constexpr std::uint16_t kSameChannels = 0xffff;
 
 /// Outputs and channels count from 0 here, and from 1 in every text for people.
 struct Edit {

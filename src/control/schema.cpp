@@ -14,7 +14,8 @@ namespace corvane::control {
 CORVANE_FIELDS(Source, name, stream);
 CORVANE_FIELDS(media::Tone, level, hertz, length);
 CORVANE_FIELDS(Span, first, count);
-CORVANE_FIELDS(Feed, outputs, stream, first_channel, delay_samples);
+CORVANE_FIELDS(FeedBackup, stream, first_channel, is_selected);
+CORVANE_FIELDS(Feed, outputs, stream, first_channel, delay_samples, backup);
 
 // ---- Telemetry
 
@@ -28,7 +29,7 @@ CORVANE_FIELDS(LineCheck, tones, silent, clipping);
 CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
 CORVANE_FIELDS(media::Reading, output, peaks, picture);
 CORVANE_FIELDS(SoundSystem, input, output);
-CORVANE_FIELDS(Health, clock, carrier, routes, sound_system, lane_takeovers, line_check);
+CORVANE_FIELDS(Health, clock, carrier, routes, sound_system, lane_takeovers, line_check, unselected_sources);
 CORVANE_FIELDS(CarrierChanged, leg, up);
 CORVANE_FIELDS(IncidentsLost, count);
 CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);
@@ -64,7 +65,7 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
                is_catching_up, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(Input, source, wav, wav_name, card_inputs, labels);
-CORVANE_FIELDS(FileRoute, name, route);
+CORVANE_FIELDS(FileRoute, name, route, backup_name);
 CORVANE_FIELDS(media::CatchUpLimits, safe_percent, most_percent);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
                inputs, file_routes, retired, latency_change, dscp, start, catch_up, output_labels, own_latency,
@@ -77,7 +78,7 @@ CORVANE_FIELDS(SettingsRecord, box, settings);
 
 CORVANE_FIELDS(Challenge, life, count);
 CORVANE_FIELDS(Poll, challenge, device, incidents_taken, is_crowded, catch_up);
-CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);
+CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream, unselected_arriving);
 CORVANE_FIELDS(ShowSwitch, version, serial, from);
 CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
                incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up);

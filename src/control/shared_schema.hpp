@@ -15,7 +15,8 @@ CORVANE_FIELDS(media::VideoFormat, width, height, rate_numerator, rate_denominat
 CORVANE_CHOICES(media::Format, audio, video);
 CORVANE_FIELDS(media::Flow, source, group);
 CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender, birth, ssrc_salt);
-CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samples);
+CORVANE_FIELDS(media::Backup, stream, first_channel, is_selected);
+CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samples, backup);
 CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset, second_payload_type);
 CORVANE_FIELDS(media::LatencyChange, version, from, before);
 CORVANE_FIELDS(media::OwnLatency, value, change);

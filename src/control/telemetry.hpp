@@ -64,6 +64,7 @@ struct Health {
   SoundSystem sound_system{};
   std::uint64_t lane_takeovers = 0;  ///< times since power-up that its second media lane has stepped in
   LineCheck line_check{};
+  std::vector<media::RouteStats> unselected_sources{};  ///< of routes that have a backup. `routes` has the selected
 };
 
 struct PoweredUp {};

@@ -31,7 +31,9 @@ bool makes_sense(Leg leg) { return leg == Leg::red || leg == Leg::blue; }
 
 bool makes_sense(Verb verb) {
   using enum Verb;
-  switch (verb) { case add: case remove: case swap: case delay: return true; }
+  switch (verb) {
+    case add: case remove: case swap: case delay: case backup: case remove_backup: case revert: return true;
+  }
   return false;
 }
 

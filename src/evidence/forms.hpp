@@ -54,6 +54,7 @@ inline auto form(media::RouteStats& r)   { return Form("stats", r.output, r.stre
 inline auto form(Described& r)           { return Form("described", r.stream, r.samples_per_packet, r.picture.width,
                                                        r.picture.height, r.picture.rate_numerator,
                                                        r.picture.rate_denominator); }
+inline auto form(OtherSource& r)         { return Form("other-source", r.stream, r.first_channel, r.is_first); }
 inline auto form(RouteStarted& r)        { return Form("started", r.output, r.channels, r.stream, r.first_channel,
                                                        r.delay_samples, r.from.n); }
 inline auto form(RouteStopped& r)        { return Form("stopped", r.output, r.from.n); }
@@ -147,7 +148,8 @@ constexpr auto words(Deed)               { return std::array{"patch", "save-live
 constexpr auto words(control::TableCause){ return std::array{"loaded", "restored", "took", "took-show", "fired", "folded",
                                                              "other"}; }
 constexpr auto words(BootKind)           { return std::array{"file", "other-show", "spare"}; }
-constexpr auto words(control::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }
+constexpr auto words(control::Verb)      { return std::array{"add", "remove", "swap", "delay", "backup",
+                                                             "remove-backup", "revert"}; }
 constexpr auto words(control::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",
                                                              "refused", "unavailable"}; }
 constexpr auto words(control::Refusal)   { return std::array{"-", "invalid", "unknown-name", "overload", "id-reused",

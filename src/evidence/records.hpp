@@ -71,6 +71,10 @@ struct Played {
   Duration ready{};          ///< from the first sample's capture to the hand-over; of a run, the longest
   bool singled_out = false;  ///< set by the writer: `ready` is in no ReadyTally, as these packets may not be owed
   media::Displacement displacement{};
+
+  // Never in a file: the writer keeps only what sounded. See PrecedenceFilter.
+  media::Precedence precedence = media::Precedence::only;
+  std::int32_t delay_samples = 0;
 };
 
 /// Packets of pictures handed to a display. Each picture is shown `fire - stamp` after its own stamp.
@@ -117,6 +121,7 @@ struct Tapped {
   std::uint16_t size = 0;
   std::uint32_t offset = 0;  ///< of these bytes within the picture
   std::array<std::uint8_t, 75> bytes{};
+  bool is_fallback = false;  ///< see media::Precedence
 };
 
 enum class Harm : std::uint8_t { dropped, corrupted, delayed, flooded_out, overflowed };
@@ -161,6 +166,13 @@ struct Described {
   StreamId stream = 0;
   std::uint16_t samples_per_packet = 0;  ///< zero for pictures
   media::VideoFormat picture;
+};
+
+/// The route in the next RouteStarted, ShowRoute, KeptRoute or AcknowledgedRoute has this source too.
+struct OtherSource {
+  StreamId stream = 0;
+  std::uint16_t first_channel = 0;
+  bool is_first = false;  ///< the RouteStarted names the backup, which is selected
 };
 
 struct RouteStarted {
@@ -576,7 +588,7 @@ using Fact =
                  LatencyChanged, ShowLatency, ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving,
                  Sealed, Muted, Missed, AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange,
                  Runs, Asked, KeepsDelay, ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay, FedFrom,
-                 LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting, ShowNodeLatency>;
+                 LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting, ShowNodeLatency, OtherSource>;
 
 struct Record {
   TrueTime at;

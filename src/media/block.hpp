@@ -18,6 +18,13 @@ struct Displacement {
   bool operator==(const Displacement&) const = default;
 };
 
+/// Of a route's two sources, both are handed to the converter as they come, and the selected one sounds if it came.
+enum class Precedence : std::uint8_t {
+  only,      ///< the route has one source
+  selected,  ///< it replaces what the outputs have been given for those samples
+  fallback,  ///< it is written only where the outputs have been given nothing
+};
+
 /// Packets and samples are in the count of the receiver's sample clock.
 struct Block {
   const Route& route;
@@ -32,6 +39,7 @@ struct Block {
   /// With two lanes, the converter says here what became of the block, once it has written the samples. If the other
   /// lane has said so first, the converter records nothing.
   Claims* claims = nullptr;
+  Precedence precedence = Precedence::only;
 
   ShowTime fire_time() const { return time_of(fire) + displacement.lag; }
 

@@ -15,6 +15,15 @@ using OutputId = std::uint16_t;
 
 inline constexpr std::int32_t kMaxDelaySamples = 6 * kSampleRate;
 
+/// An audio route's second source. Whatever the selected source lacks is played from the other.
+struct Backup {
+  Stream stream;
+  std::uint16_t first_channel = 0;
+  bool is_selected = false;  ///< the first source has failed, and the crew has not reverted to it
+
+  bool operator==(const Backup&) const = default;
+};
+
 /// Consecutive channels of a stream on consecutive outputs. One route feeds an output, so `output` names the route.
 /// A video route has one channel, and its delay is the lip-sync offset.
 struct Route {
@@ -23,6 +32,12 @@ struct Route {
   std::uint16_t channels = 1;
   OutputId output = 0;
   std::int32_t delay_samples = 0;
+  std::optional<Backup> backup{};
+
+  bool is_on_backup() const { return backup && backup->is_selected; }
+  const Stream& selected() const { return is_on_backup() ? backup->stream : stream; }
+  /// Of a route that has a backup.
+  const Stream& unselected() const { return is_on_backup() ? stream : backup->stream; }
 
   bool operator==(const Route&) const = default;
 };

@@ -62,7 +62,7 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<control::NodeSe
     return stream;
   };
   // Only the streams of its settings are this node's, so the others are given a sender that does not exist.
-  for (const auto& [name, route] : settings->file_routes) {
+  for (const auto& [name, route, backup_name] : settings->file_routes) {
     if (!route.stream.dialect) put({name, route.stream});
   }
   for (show::Stream& stream : show.streams) stream.sender = static_cast<NodeId>(show.nodes.size());

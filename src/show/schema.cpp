@@ -17,7 +17,7 @@ CORVANE_FIELDS(show::Link, name, network, upper, lower, length_m, bits_per_secon
                tunnelled, removed);
 CORVANE_FIELDS(show::Stream, name, sender, media, wav, was, removed, wav_name, card_inputs, earlier_names,
                has_written_id, ssrc_offset, labels);
-CORVANE_FIELDS(show::Route, receiver, media);
+CORVANE_FIELDS(show::Route, receiver, media, foreign_backup);
 CORVANE_FIELDS(show::ForeignRoute, name, route);
 CORVANE_FIELDS(show::Show, name, start, latency, rehearsal_latency, skew_window, stamp_noise, venue, surveyed, timing,
                nodes, links, streams, routes, foreign_routes, uid, was, any_address, latency_change, dscp,

@@ -144,6 +144,7 @@ struct Stream {
 struct Route {
   NodeId receiver = 0;
   media::Route media;
+  std::string foreign_backup{};  ///< the name of its backup, if other gear sends that
 };
 
 /// From a stream that other gear sends, which has no place in the show's list.

@@ -54,6 +54,7 @@ struct Input {
 struct FileRoute {
   std::string name;  ///< of its stream
   media::Route route;
+  std::string backup_name{};
 };
 
 /// All that a device or a grandmaster needs to know of the show.

@@ -49,12 +49,27 @@ struct Span {
 
 inline constexpr Span kAllOutputs{0, 0xffff};
 
+/// A media::Backup that names its stream without describing it.
+struct FeedBackup {
+  StreamId stream = 0;
+  std::uint16_t first_channel = 0;
+  bool is_selected = false;
+
+  bool operator==(const FeedBackup&) const = default;
+};
+
 /// A media::Route that names its stream without describing it.
 struct Feed {
   Span outputs;
   StreamId stream = 0;
   std::uint16_t first_channel = 0;
   std::int32_t delay_samples = 0;
+  std::optional<FeedBackup> backup{};
+
+  bool is_on_backup() const { return backup && backup->is_selected; }
+  StreamId selected() const { return is_on_backup() ? backup->stream : stream; }
+  /// Of a feed that has a backup.
+  StreamId unselected() const { return is_on_backup() ? stream : backup->stream; }
 
   bool operator==(const Feed&) const = default;
 };

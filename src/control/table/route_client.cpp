@@ -34,7 +34,7 @@ Table table_of(const RouteClientSettings& settings) {
   Table table;
   step(table, op);
   Outputs outputs(settings.outputs);
-  for (const auto& [name, route] : settings.file_routes) {
+  for (const auto& [name, route, backup_name] : settings.file_routes) {
     if (!table.source(stream_key(route.stream))) table.put(Source{name, route.stream});
     for (int each = 0; each < route.channels && route.output + each < settings.outputs; ++each) {
       proto::Output& output = outputs[route.output + each];
