@@ -140,3 +140,21 @@ add_test(NAME TheSwarmFound.AnOldStoreDoesNotGiveUpAnApplyThatTheDevicesKnowAsAc
          COMMAND swarm --edits --stores --names --copies --first 310000065 --seeds 1)
 add_test(NAME TheSwarmFound.ARouteThatIsFrozenBeforeItsFirstPacketReportsItsSilenceAtTheThaw
          COMMAND swarm --edits --stores --names --latency --keys --first 51100149 --seeds 1)
+add_test(NAME TheSwarmFound.ARequestEndsThoughAnEarlierTryListsMoreReceivers
+         COMMAND swarm --edits --stores --splits --armed --first 132 --seeds 1)
+add_test(NAME TheSwarmFound.ATableTakesTheTryThatWasReadByItsOwnVersion
+         COMMAND swarm --edits --stores --names --copies --splits --first 6400670 --seeds 1)
+add_test(NAME TheSwarmFound.AFileWithAnotherVenueMeansTheSameStreams
+         COMMAND swarm --edits --stores --forks --first 41100168 --seeds 1)
+add_test(NAME TheSwarmFound.AResetEndsAScenesSharesBeforeTheTablesHaveIt
+         COMMAND swarm --edits --stores --forks --first 41100001 --seeds 1)
+add_test(NAME TheSwarmFound.AnEndedApplyUndoesNoLaterChangeOnALostDisk
+         COMMAND swarm --edits --stores --names --copies --splits --first 8100190 --seeds 1)
+add_test(NAME TheSwarmFound.EditsThatNoLeaderCouldDateMayFollowACue
+         COMMAND swarm --copies --armed --first 88200084 --seeds 1)
+add_test(NAME TheSwarmFound.SparesTakeThePlacesOfMostKeepers
+         COMMAND swarm --edits --stores --splits --armed --first 154 --seeds 1)
+add_test(NAME TheSwarmFound.ARemovalEndsOnceItsDeadBoxIsSaidToBeOff
+         COMMAND swarm --edits --stores --names --latency --keys --first 7710125 --seeds 1)
+add_test(NAME TheSwarmFound.AChangeThatTimeHasLeftFarAheadCanBeWithdrawn
+         COMMAND swarm --copies --armed --first 7710037 --seeds 1)

@@ -67,6 +67,8 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
 bool may_be_forgotten(const CheckContext& context, TrueTime said, TrueTime unsaid) {
   const auto meanwhile = [&](TrueTime loss) { return said <= loss && loss <= unsaid; };
   if (std::ranges::none_of(store_losses(context), meanwhile)) return false;
+  // A disk that was lost earlier counts until it has been rewritten.
+  if (std::ranges::any_of(context.double_losses, meanwhile)) return true;
   for (NodeId node = 0; node < context.node_count(); ++node) {
     const bool keeps_words = context.is_device(node) || context.is_grandmaster(node);
     if (keeps_words && std::ranges::any_of(context.history.node(node).lost_disks, meanwhile)) return true;

@@ -16,6 +16,22 @@ constexpr std::int64_t kGrid = media::samples_in(1ms);
 
 constexpr char kUnreported[] = "fell silent with no route to report the gap";
 
+/// Whether a controller that ran another show has been asked for this stream at the receiver, or to delay these
+/// outputs.
+bool is_asked_of_another_show(const CheckContext& context, NodeId receiver, const Feed& feed, TrueTime by) {
+  const auto asks_for_it = [&](const evidence::Edited& edit) {
+    if (edit.verb == control::Verb::delay) return edit.delay_samples == feed.delay_samples;
+    return edit.verb != control::Verb::remove &&
+           context.versions.original_of(edit.stream) == context.versions.original_of(feed.stream);
+  };
+  return std::ranges::any_of(context.requests.all(), [&](const Request& request) {
+    const auto took_it = [&](const auto& controller) { return contains(controller.second, request.accepted.ns); };
+    return request.accepted <= by && request.edits.contains(receiver) &&
+           std::ranges::any_of(context.with_another_show, took_it) &&
+           std::ranges::any_of(request.edits.at(receiver), asks_for_it);
+  });
+}
+
 }  // namespace
 
 PatchJudge::PatchJudge(OutputAccount::Books& books, Rack& rack, std::size_t life)
@@ -114,7 +130,9 @@ bool PatchJudge::judge_running(const Piece& piece) {
   for (const Spell* spell : spells_) {
     if (!intersects(Span{spell->from, spell->until}, piece.stamps)) continue;
     if (contains(piece.allowed.allowing(spell->feed), spell->feed.outputs())) continue;
-    if (contains(rack_.serves_another_show, piece.time)) continue;
+    if (contains(rack_.serves_another_show, piece.time) &&
+        is_asked_of_another_show(context_, rack_.node, spell->feed, end_of(piece.time)))
+      continue;
     complain(spell->feed, std::max(start_of(piece.time), std::min(spell->started, end_of(piece.time))),
              "ran a route that nobody asked for, or that had been taken away");
     right = false;

@@ -57,8 +57,17 @@ Spans misread_file(const CheckContext& context, StreamId stream, NodeId receiver
   }
   // The converter goes by the show as soon as the box has it, though the file's routes play on until the table follows.
   for (const auto& [span, run] : spans_of(context.runs.at(receiver))) {
-    if (run.version == 0 && context.versions.at(run.show).mistakes.contains(stream))
-      times += between(end_of(span) - kSwitchOver, end_of(span) + kSwitchOver);
+    if (run.version != 0 || !context.versions.at(run.show).mistakes.contains(stream) ||
+        !context.table_steps.contains(receiver))
+      continue;
+    const auto is_taken = [told = end_of(span)](const auto& it) {
+      return it.first >= told && it.second.cause != control::TableCause::other;
+    };
+    const auto taken = std::ranges::find_if(context.table_steps.at(receiver), is_taken);
+    if (taken == context.table_steps.at(receiver).end()) continue;
+    const Duration latency = context.longest_latency();
+    times += between(end_of(span) - std::min(latency, kSwitchOver),
+                     std::min(taken->first + latency, end_of(span) + kSwitchOver));
   }
   return times;
 }

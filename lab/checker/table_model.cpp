@@ -55,7 +55,8 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
 
     touched += span;
     for (auto output = first; output != end; ++output) {
-      if (edit.delay_samples != kOwnDelay) output->delay_samples = edit.delay_samples;
+      if (edit.delay_samples != kOwnDelay)
+        std::tie(output->delay_samples, output->delayed_by) = std::pair(edit.delay_samples, request);
       if (edit.verb == Verb::delay) continue;
       output->stream = has_stream ? std::optional(edit.stream) : std::nullopt;
       output->channel = edit.channel + (output - first);
@@ -68,7 +69,7 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
     if (edit.is_cut) cut += span & Span{span.lower() + edit.width - edit.channel, kForever};
   }
   for (const Span span : cut) {
-    for (std::int64_t output = span.lower(); output < span.upper(); ++output) outputs[output].stream.reset();
+    for (std::int64_t output = span.lower(); output < span.upper(); ++output) outputs[output].cut();
   }
   return touched;
 }
@@ -148,20 +149,20 @@ Feeds TableModel::given_patch(const std::vector<Edit>& edits) {
 // ---- Versions of the show
 
 void TableModel::take_show(evidence::VersionId version, const ShowChange& change, std::size_t position,
-                           TrueTime gives_way_from) {
+                           const IsLater& is_later) {
   cut_to_fit(change);
   for (Output& output : base_) {
     if (!output.stream && output.delay_samples == default_delay_) output.delay_samples = change.default_delay();
   }
   default_delay_ = change.default_delay();
-  make({.key = version, .edits = edits_of_file(change, outputs_at(position), gives_way_from)}, position);
+  make({.key = version, .edits = edits_of_file(change, outputs_at(position), is_later)}, position);
 }
 
 void TableModel::cut_to_fit(const ShowChange& change) {
   most_outputs_ = change.outputs();
   if (std::ssize(base_) > most_outputs_) base_.resize(most_outputs_);
   for (Output& output : base_) {
-    if (output.stream && output.channel >= change.channels_left(*output.stream)) output.stream.reset();
+    if (output.stream && output.channel >= change.channels_left(*output.stream)) output.cut();
   }
   for (std::vector<Change>* changes : {&armed_, &made_}) {
     for (Change& each : *changes) {
@@ -186,7 +187,7 @@ void TableModel::cut_to_fit(const ShowChange& change) {
 }
 
 std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change, Outputs outputs,
-                                                        TrueTime gives_way_from) const {
+                                                        const IsLater& is_later) const {
   std::vector<Edit> edits;
   const auto add = [&](const Edit& edit) { run({edits.emplace_back(edit)}, outputs); };
   const auto where_it_plays = [&](const Feed& feed) {
@@ -196,15 +197,13 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
     }
     return playing;
   };
-  for (const Feed& feed : change.dropped()) {
-    for (const Span span : where_it_plays(feed)) add(Edit::removing(span));
-  }
   Spans later;
   for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
-    const Output& it = outputs[output];
-    if (it.stream && it.patched_by && it.patched_by->closed > gives_way_from) later += output;
+    if (outputs[output].patched_by && is_later(*outputs[output].patched_by, output)) later += output;
   }
-  for (const Feed& feed : change.added()) later -= where_it_plays(feed);
+  for (const Feed& feed : change.dropped()) {
+    for (const Span span : where_it_plays(feed) - later) add(Edit::removing(span));
+  }
   const AllowedRoutes added =
       AllowedRoutes{Feeds(change.added().begin(), change.added().end())}.within(Spans(kEveryOutput) - later);
   for (Feed feed : added.feeds) {
@@ -212,6 +211,7 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
     if (!contains(where_it_plays(feed), feed.outputs())) add(Edit::adding(feed));
     // A route with the device's default names no delay, so it leaves one that the crew has set.
     for (std::int64_t output = feed.first; output < std::min(feed.end, std::ssize(outputs)); ++output) {
+      if (outputs[output].delayed_by && is_later(*outputs[output].delayed_by, output)) continue;
       const std::int32_t has = outputs[output].delay_samples;
       if (has != delay && (delay != default_delay_ || has == change.earlier_delay_of(output)))
         add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = delay});

@@ -78,8 +78,9 @@ class TableModel {
   void forget(evidence::NameKey scene) { scenes_.erase(scene); }
 
   /// Cuts what no longer fits out of routes, cues and scenes, and patches the difference between the files' routes.
-  /// It replaces no route of a request that ended after `gives_way_from`.
-  void take_show(evidence::VersionId version, const ShowChange& change, std::size_t position, TrueTime gives_way_from);
+  /// It leaves what a request has set if that `is_later` than the apply which changes the output.
+  using IsLater = std::function<bool(const Request& request, std::int64_t output)>;
+  void take_show(evidence::VersionId version, const ShowChange& change, std::size_t position, const IsLater& is_later);
 
   /// Returns what each change that was still kept apart comes to. Those that nothing can alter any more are merged.
   std::vector<Effect> settle();
@@ -91,6 +92,12 @@ class TableModel {
     std::int32_t delay_samples = 0;  ///< outlasts the route
     bool continues = false;          ///< it was patched together with the output before it
     const Request* patched_by = nullptr;
+    const Request* delayed_by = nullptr;
+
+    void cut() {
+      stream.reset();
+      patched_by = nullptr;
+    }
   };
   using Outputs = std::vector<Output>;
 
@@ -100,7 +107,7 @@ class TableModel {
   void run_cues(const std::function<bool(const Change&)>& is_meant, Outputs& outputs) const;
   Outputs outputs_at(std::size_t position) const;
   void cut_to_fit(const ShowChange& change);
-  std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs, TrueTime gives_way_from) const;
+  std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs, const IsLater& is_later) const;
 
   Outputs base_;              ///< before `made_`. Outputs beyond its end are silent, and have the default delay
   std::vector<Change> made_;  ///< from the first that is revocable

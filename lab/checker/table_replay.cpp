@@ -173,7 +173,7 @@ class Replay {
     TableHistory& device = devices_.at(tenure->device);
     const std::vector<TableModel::Change>& armed = tenure->held->model.armed();
     const auto cue = std::ranges::find(armed, said.key, &TableModel::Change::key);
-    const Request* request = cue == armed.end() ? try_taken(tenure->device, said.key) : cue->request;
+    const Request* request = cue == armed.end() ? try_taken(*tenure, said.key) : cue->request;
     if (said.cause == TableCause::loaded || said.cause == TableCause::restored) {
       tenure->held = table_named(*tenure, said);
     } else if (said.cause != TableCause::other) {
@@ -218,13 +218,17 @@ class Replay {
 
   /// The latest try of a request that a controller has accepted by now, unless that is refused at this device.
   /// A store that finds itself behind forgets its tries.
-  const Request* try_taken(NodeId device, evidence::NameKey id) const {
+  /// A version reaches a table ahead of any try that is read by it, so a try under a later one is not the one taken.
+  const Request* try_taken(const Tenure& tenure, evidence::NameKey id) const {
+    const Lineage& lineage = context_.lineage;
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
       const Request& it = *each->second;
-      if (it.accepted <= now_ && may_take_effect(it, device) &&
-          !(latest && context_.lineage.was_behind(it.accepted, now_)))
-        latest = &it;
+      if (it.accepted > now_ || !may_take_effect(it, tenure.device)) continue;
+      const evidence::VersionId read_by = lineage.latest_at(it.accepted);
+      const bool is_ahead = tenure.held->version != 0 && !lineage.includes(tenure.held->version, read_by) &&
+                            contains(lineage.times_with(read_by), it.accepted.ns);
+      if (!latest || !(is_ahead || lineage.was_behind(it.accepted, now_))) latest = &it;
     }
     return latest;
   }
@@ -241,10 +245,9 @@ class Replay {
     if (said.key == 0) show.key = context_.lineage.first_of(tenure.version, now_);
     const Lineage::Version* version = context_.lineage.find(show.key);
     // Once a fork has ended, the table catches up by way of the other side's versions.
-    const auto has_both = [&](evidence::VersionId it) {
-      return context_.lineage.includes(it, show.key) && context_.lineage.includes(it, state->version);
-    };
-    const bool is_lawful = version && version->led <= now_ && (has_both(show.key) || has_both(tenure.version));
+    const bool is_lawful =
+        version && version->led <= now_ &&
+        (context_.lineage.includes(show.key, state->version) || context_.lineage.includes(tenure.version, show.key));
     return is_lawful ? steps.take_show(state, show) : state;
   }
 
@@ -397,6 +400,9 @@ class Replay {
       const auto& scenes = device.latest->owed->model.scenes();
       const auto share = scenes.find(recall.head.scene);
       if (share == scenes.end() || contains(context_.history.node(node).not_in_show, now_.ns)) continue;
+      // A reset has ended its scenes, though its table has yet to take that in.
+      if (is_born_again(context_, device.latest->owed->version, context_.lineage.latest_at(now_), {false, node}))
+        continue;
       const Request* save = share->second->saved_by;
       const std::int64_t step =
           save ? device.steps.number_of(TableCause::took, save->head.request) : TableSteps::kEarlierRuns;
@@ -487,7 +493,7 @@ class Replay {
     end_replaced(tenure, outputs,
                  [step = steps.number_of(cause, key)](const Spans& had) { return !contains(had, step); });
     // The acknowledgement also says that both networks bring those streams.
-    const Request* request = try_taken(tenure.device, key);
+    const Request* request = try_taken(tenure, key);
     if (!is_apply && !(request && request->is_acknowledged())) return;
     for (const Feed& feed : effect->after.within(effect->touched).feeds) {
       for (Join& join : context_.joins[{feed.stream, tenure.cables}]) {

@@ -138,6 +138,32 @@ TableStatePtr TableSteps::fold(const TableStatePtr& state, std::uint64_t key) {
   return state->is_blank ? state : finish(std::move(next));
 }
 
+/// What the clients saw decides. Only where that leaves the order open does the box's word count, that it gave way.
+TableModel::IsLater TableSteps::later_than(const TableState& state, const control::TableChange& said) const {
+  const Lineage& lineage = context_.lineage;
+  std::map<std::int64_t, const Request*> last_applies;
+  for (const Lineage::Version* version : lineage.all()) {
+    if (!lineage.includes(said.key, version->id) || lineage.includes(state.version, version->id)) continue;
+    const auto apply = std::ranges::find(context_.requests.applies(), version->id, &Request::version);
+    if (apply == context_.requests.applies().end()) continue;
+    const ShowChange change(context_.versions, show_before(context_, version->id), version->show, device_);
+    for (const std::set<Feed>* feeds : {&change.added(), &change.dropped()}) {
+      for (const Feed& feed : *feeds) {
+        for (std::int64_t output = feed.first; output < feed.end; ++output) last_applies[output] = *apply;
+      }
+    }
+  }
+  const bool gave_way = said.cause == TableCause::took_show && !said.done;
+  return [this, last_applies, gave_way](const Request& request, std::int64_t output) {
+    const auto found = last_applies.find(output);
+    if (found == last_applies.end()) return false;
+    const Request& apply = *found->second;
+    if (apply.head.deed == Deed::keep || apply.head.deed == Deed::reset) return false;
+    return request.first_asked > context_.lineage.find(apply.version)->led ||
+           (gave_way && request.closed > apply.first_asked);
+  };
+}
+
 TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::TableChange& said) {
   const Lineage& lineage = context_.lineage;
   if (!state->is_blank && lineage.includes(state->version, said.key)) return state;
@@ -145,13 +171,8 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
   next.is_blank = false;
   next.version = said.key;
   next.show = lineage.show_of(said.key);
-  // A box may say that it gave way, but only to a request that had not ended when the first of these versions was led.
-  TrueTime gives_way_from = TrueTime::never();
   for (const Lineage::Version* each : lineage.all()) {
-    if (!lineage.includes(said.key, each->id)) continue;
-    next.steps += number_of(TableCause::took_show, each->id);
-    if (said.cause == TableCause::took_show && !said.done && !lineage.includes(state->version, each->id))
-      gives_way_from = std::min(gives_way_from, each->led);
+    if (lineage.includes(said.key, each->id)) next.steps += number_of(TableCause::took_show, each->id);
   }
 
   const bool is_new = state->is_blank || is_born_again(context_, state->version, said.key, {false, device_});
@@ -162,7 +183,7 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
   }
   const ShowChange change(context_.versions, is_new ? std::nullopt : std::optional(state->show), next.show, device_,
                           born_again);
-  next.model.take_show(said.key, change, position_of(next, nullptr, said.accepted), gives_way_from);
+  next.model.take_show(said.key, change, position_of(next, nullptr, said.accepted), later_than(*state, said));
   const bool is_first = !effects_.contains(said.key);
   TableStatePtr taken = finish(std::move(next));
   if (!is_first) return taken;

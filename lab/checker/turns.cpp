@@ -35,6 +35,22 @@ bool may_wait_beyond(const CheckContext& context, const Request& edit, const Req
   });
 }
 
+/// A leader that hears no device knows no time, so only a later leader can date the requests that it took.
+TrueTime latest_date_of(const CheckContext& context, const Request& request) {
+  std::vector<TrueTime> takeovers = context.lineage.takeovers();
+  std::ranges::sort(takeovers);
+  TrueTime date = request.accepted;
+  for (auto next = std::ranges::upper_bound(takeovers, date); next != takeovers.begin() && next != takeovers.end();
+       ++next) {
+    const auto was_heard = [&](const auto& it) {
+      return context.is_device(it.first) && !contains(it.second, between(*std::prev(next), *next));
+    };
+    if (std::ranges::any_of(context.cut_off, was_heard)) break;
+    date = *next;
+  }
+  return date;
+}
+
 bool lost_its_disk(const CheckContext& context, NodeId node, Span span) {
   return std::ranges::any_of(context.history.node(node).lost_disks, [&](TrueTime at) { return contains(span, at.ns); });
 }
@@ -93,7 +109,7 @@ bool comes_before(const CheckContext& context, NodeId receiver, const Request& o
   if (kept_its_sample(context, receiver, one) && kept_its_sample(context, receiver, other))
     return *one.reply.stamp < *other.reply.stamp;
   if (!one.head.ahead && may_wait_beyond(context, one, other)) return false;
-  return *first + kCueDoubt < *second;
+  return (one.head.ahead ? *first : latest_date_of(context, one)) + kCueDoubt < *second;
 }
 
 bool was_done_before(const CheckContext& context, NodeId receiver, const Request& retry) {

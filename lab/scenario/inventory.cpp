@@ -1,6 +1,9 @@
 #include "scenario/inventory.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <set>
 #include <unordered_set>
 
 #include "media/packetiser.hpp"
@@ -28,6 +31,16 @@ Show with_any_address(Show show) {
   show.any_address = true;
   assign_identities(show);
   return show;
+}
+
+std::set<std::string> streams_and_routes(const Show& show) {
+  std::set<std::string> lines;
+  for (const Stream& it : show.streams) lines.insert(fmt::format("{} {}", it.name, media::ssrc_of(it.media)));
+  for (const Route& it : show.routes) {
+    lines.insert(fmt::format("{} {} {} {} {}", show.streams[it.media.stream.id].name, it.media.first_channel,
+                             it.media.channels, show.nodes[it.receiver].name, it.media.output));
+  }
+  return lines;
 }
 
 }  // namespace
@@ -78,8 +91,8 @@ Result<> InventoryBuilder::add_booted(const std::filesystem::path& path, Show fi
   if (inventory_.find(path)) return {};
   Inventory::File& added = inventory_.files.emplace_back(Inventory::File{path, with_any_address(std::move(file))});
   return add_hardware(added.show).map([&] {
-    // A copy of the first file means what the first file does.
-    if (to_toml(added.show) == to_toml(inventory_.files.front().show)) return;
+    // Other keys, such as the venue, do not change what the first file's streams mean.
+    if (streams_and_routes(added.show) == streams_and_routes(inventory_.files.front().show)) return;
     added.meanings = add_meanings(added.show, running_.at(applies.value_or(running_.size() - 1)));
   });
 }

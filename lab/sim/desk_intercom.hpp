@@ -67,7 +67,10 @@ class DeskIntercom final : public Intercom {
     std::string reason{};   ///< of a leader's latest answer
 
     bool is_apply() const { return std::holds_alternative<control::ApplyShow>(request.action); }
-    bool is_insisted_on() const { return is_apply() && !std::get<control::ApplyShow>(request.action).purpose.empty(); }
+    bool is_insisted_on() const {
+      const auto* apply = std::get_if<control::ApplyShow>(&request.action);
+      return apply && !apply->purpose.empty() && apply->switched_off.empty();
+    }
   };
 
   /// As `corvane box replace` does, a crew that insists builds its replacement on the show that is running.

@@ -2,8 +2,10 @@
 
 #include <sys/resource.h>
 
+#include <fmt/format.h>
 #include "assembly/timing_settings.hpp"
 #include "base/assert.hpp"
+#include "sim/box_round.hpp"
 #include "sim/desk_intercom.hpp"
 #include "sim/huge_pages.hpp"
 #include "sim/virtual_plant.hpp"
@@ -44,11 +46,28 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
   intercom.send_late_copies(TrueTime{} + options.late_copies_until, Random(options.seed).fork(60));
   conductor.emplace(show, scenario, options.seed, plant, recorder.conductor(), &intercom);
 
+  int sent = 0;
+  const auto check_boxes = [&](const control::ControllerApi& desk) {
+    if (desk.ticket() == 0 || intercom.unanswered().empty()) return;
+    sim::BoxRound found =
+        sim::check_boxes(desk, plant, show, scenario.inventory, scenario.duration - (plant.now() - TrueTime{}));
+    for (const NodeId node : found.missing) conductor->install(node);
+    for (control::Action& action : found.actions)
+      conductor->send({fmt::format("round-{}", ++sent), "crew", std::move(action)});
+  };
+  auto round = options.box_rounds.begin();
+
   const TrueTime end = TrueTime{} + scenario.duration;
   WallClock::time_point progress_due = WallClock::now() + kProgressInterval;
   while (plant.now() < end) {
+    const TrueTime round_due = round == options.box_rounds.end() ? end : TrueTime{} + *round;
+    if (plant.now() >= round_due) {
+      for (const NodeId controller : plant.controllers()) plant.at_desk(controller, check_boxes);
+      ++round;
+      continue;
+    }
     // The wall clock decides only when people hear of progress, never where a window ends.
-    const TrueTime cue = std::min(end, conductor->advance(plant.now()));
+    const TrueTime cue = std::min({end, round_due, conductor->advance(plant.now())});
     for (int windows = 0; windows < 256 && plant.now() < cue; ++windows) plant.step(cue);
     if (!options.on_progress || WallClock::now() < progress_due) continue;
     if (!options.on_progress(conductor->progress(plant.now()))) break;

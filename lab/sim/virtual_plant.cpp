@@ -201,6 +201,7 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
                              physics::draws(options_.seed, physics::Draw::link_disk, node, power_up.life),
                              [this] { return now_; });
   const assembly::Boot boot = boot_of(show_, inventory_, node, power_up);
+  berth.box = boot.name;
   const control::Keyring given = keys_given_to(boot, options_.keys);
   if (!berth.key_store || given.box.empty() || power_up.disk != show::DiskState::kept) berth.key_store.emplace(given);
   physics::Chassis& chassis =

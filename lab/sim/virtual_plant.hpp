@@ -37,6 +37,9 @@ class VirtualPlant final : public Plant {
   /// Between windows: lets `visit` use a controller's desk, and gives it a turn. False if it is off or frozen.
   bool at_desk(NodeId controller, const std::function<void(control::ControllerApi&)>& visit);
 
+  /// The name of the box on a node's cables. Empty while none has power there.
+  std::string box_on(NodeId node) const { return berths_[node]->chassis ? berths_[node]->box : ""; }
+
   /// What a node's disk holds, through all its lives. Several controllers have one between them.
   physics::Medium& medium(NodeId node);
 
@@ -68,6 +71,7 @@ class VirtualPlant final : public Plant {
     VirtualPlant& plant;
     NodeId node;
     evidence::Sink& witness;
+    std::string box;
     std::vector<Lead> leads;
     PortId uplinks = 0;  ///< of a switch: one, or none at the root
     bool sends_audio = false;

@@ -164,11 +164,13 @@ void Conductor::hear_answers() {
   for (const Answer& answer : answers) {
     evidence_.write({now_, evidence::Told{key_of(answer.id), answer.outcome, answer.took}});
     if (!crew_.insists(answer.id, answer.outcome)) continue;
-    schedule(now_ + 500ms, [this] {
-      intercom_->send(crew_.repeat(), std::nullopt, now_);
-      answers_due_ = now_;
-    });
+    schedule(now_ + 500ms, [this] { send(crew_.repeat()); });
   }
+}
+
+void Conductor::send(control::Request request) {
+  intercom_->send(std::move(request), std::nullopt, now_);
+  answers_due_ = now_;
 }
 
 // ---- Links

@@ -84,6 +84,11 @@ class Conductor {
   bool has_power(NodeId node) const { return nodes_[node].power; }
   bool is_frozen(NodeId node) const { return !nodes_[node].freezes.empty(); }
 
+  /// Plugs in a box that has never had power.
+  void install(NodeId node);
+  /// As one of the crew's.
+  void send(control::Request request);
+
  private:
   struct NodeState {
     bool power = false;
@@ -106,7 +111,7 @@ class Conductor {
   std::size_t call_crew(const show::CrewEvent& event, const show::Situation& situation);
   std::size_t edit_keys(show::KeyEvent event);
   void hear_answers();
-  void install(NodeId node);
+
   void power_on(NodeId node, show::PowerOn how, const show::BootWith& boot = {});
   void choose_file(NodeId node, const show::BootWith& boot, physics::PowerUp& power_up);
   void power_off(NodeId node);

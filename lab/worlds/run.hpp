@@ -48,6 +48,9 @@ struct RunOptions {
   /// Until then, the sim's crew sends some requests again, seconds after their last words.
   Duration late_copies_until{};
 
+  /// In the sim: at these times, if any request still waits, the crew compares the boxes with the show. See BoxRound.
+  std::vector<Duration> box_rounds{};
+
   /// Reads what the controller's store has from an earlier run, for the evidence.
   std::function<Contents()> kept_store = [] { return Contents{}; };
   bool has_leased_store = false;

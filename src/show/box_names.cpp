@@ -67,8 +67,13 @@ void keep_box_names(const Show& current, Show& next) {
             has_had_its_name(current.nodes[old]))
           node.box_names = before[old];
       }
-      const auto has_it = [&](const Node& it) { return !it.removed && has(it.box_names, node.name); };
-      if (std::none_of(next.nodes.begin(), next.nodes.begin() + id + 1, has_it)) node.box_names.push_back(node.name);
+      // The show may lack the apply that added it under its former name, which its box then has.
+      for (const std::string& name : {node.was, node.name}) {
+        const auto has_it = [&](const Node& it) { return !it.removed && has(it.box_names, name); };
+        const auto has_had_it = [&](const Node& it) { return &it != &node && has(every_name_of(it), name); };
+        if (name != node.name && (name.empty() || std::ranges::any_of(next.nodes, has_had_it))) continue;
+        if (std::none_of(next.nodes.begin(), next.nodes.begin() + id + 1, has_it)) node.box_names.push_back(name);
+      }
     }
     if (node.was.empty() && node.box_names == Names{node.name}) node.box_names.clear();
   }

@@ -2050,6 +2050,43 @@ TEST_F(AnApplyThatOutlivesTwoStores, StillReplacesAnEarlierPatchThatItHasConsent
   EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
 }
 
+TEST_F(AnApplyThatOutlivesTwoStores, KeepsALaterPatchThoughItHasConsentForTheRouteThatWasThere) {
+  const Rehearsal run = play_with(R"({ at = "2s", do = "add-route", node = "wedge", stream = "mix", output = 3 },
+    { at = "9.8s", do = "add-route", node = "wedge", stream = "mix", output = 3, emergency = true },)",
+                                  ", remove_routes = true");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"});
+}
+
+TEST_F(AnApplyThatOutlivesTwoStores, DoesNotUndoALaterRemoval) {
+  const Rehearsal run =
+      play_with(R"({ at = "9.8s", do = "remove-route", node = "wedge", output = 3, channels = 2, emergency = true },)");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"});
+}
+
+TEST_F(AnApplyThatOutlivesTwoStores, DoesNotDropARouteThatWasPatchedAgainLater) {
+  start_with("first.toml", {{"route = [", R"(route = [{ stream = "talkback", to = "wedge", output = 1 }, )"}});
+  const Rehearsal run = play_with(
+      R"({ at = "9.7s", do = "add-route", node = "wedge", stream = "talkback", output = 1, emergency = true },
+         { at = "9.8s", do = "remove-route", node = "wedge", output = 3, channels = 2, emergency = true },)");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
+TEST_F(ShowEdits, AnApplyMovesAStreamOnlyOnceTheRecallsBeforeItHaveSwitched) {
+  write("moved.toml", {{R"("mix", from = "desk")", R"("mix", from = "wedge")"}});
+  std::string night = R"({ at = "3s", do = "save-scene", node = "amp", scene = "one" },
+    { at = "4.01s", do = "delay-route", node = "amp", output = 1, delay_samples = 0 },
+    { at = "4.1s", do = "apply-show", file = "moved.toml" })";
+  for (int recalls = 0; recalls < 10; ++recalls) night += R"(, { at = "4s", do = "recall-scene", scene = "one" })";
+  const Rehearsal run = play(night);
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
+  std::int64_t lost = 0;
+  for (const auto& gap : run.facts<media::Gap>("amp")) lost += gap.packets;
+  EXPECT_LT(lost, 50);
+}
+
 TEST_F(AnApplyThatOutlivesTwoStores, PatchesTheOutputsThatALaterEditLeftAndIsSuperseded) {
   const Rehearsal run = play_with(
       R"({ at = "9.8s", do = "add-route", node = "wedge", stream = "mix", output = 3, channels = 1, emergency = true },)");

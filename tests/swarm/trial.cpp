@@ -59,8 +59,11 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (draws.sick_leaders) schedule.text += random_sick_leaders(*show, schedule.healed, Dice(random.fork(81)));
   // Parts that restart apart may each found a time, and a sick leader may have set clocks some milliseconds out.
   if (draws.voters || draws.sick_leaders) schedule.length += 25s;
+  // A split at the very start keeps the show from being founded, as a partial start does.
+  const bool all_start =
+      !partial && schedule.text.find(fmt::format("at = {}\ndo = \"cut\"", quoted(1ms))) == std::string::npos;
   if (draws.stores && !draws.two_stores)
-    schedule.text += random_wrong_controllers(*show, schedule.healed, !partial, folder, Dice(random.fork(17)));
+    schedule.text += random_wrong_controllers(*show, schedule.healed, all_start, folder, Dice(random.fork(17)));
   if (draws.forks) schedule.text += random_forks(*show, schedule.healed, folder, Dice(random.fork(18)));
   if (draws.stores || (draws.edits && draws.two_stores)) schedule.text += ending_of_forks(schedule.healed);
   if (has_crew && draws.ranges) schedule.text += random_ranges(schedule.healed, Dice(random.fork(52)));
@@ -79,6 +82,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
                                  .seed = seed,
                                  .threads = 1,
                                  .late_copies_until = draws.copies ? schedule.healed : 0s,
+                                 .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s},
                                  .has_separate_stores = draws.two_stores},
                                 &unanswered);
       })

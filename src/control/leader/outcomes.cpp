@@ -236,6 +236,8 @@ void Outcomes::follow_list(Key key, const Found& found, std::span<const Uid> lis
   }
   for (const Uid uid : list) {
     if (logged.contains(uid) || !receivers_.mirrors().contains(uid)) continue;
+    // No mailbox has its part, so only a receipt or a retry can end it.
+    stirred_.insert(key);
     found.edit().receivers.push_back(uid);
     found.edit().reply.receivers.push_back({.receiver = receivers_.at(uid).device().name});
   }

@@ -232,7 +232,7 @@ void Receivers::queue_version(Mirror& mirror, LocalTime now) {
   proto::Op op;
   set_show(op, show_.digest, show_.version, plant_, mirror.device(), streams);
   op.set_file(file_);
-  for (const std::uint32_t output : yielding_(mirror.device().uid, outlook.show().number())) op.add_yields(output);
+  add_precedences_(mirror.device().uid, outlook.show().number(), op);
   if (!has_run(outlook, op)) enqueue(mirror.device().uid, std::move(op), true, now);
 }
 

@@ -103,9 +103,9 @@ class Receivers {
   /// Says whether an apply that has yet to commit changes a receiver. Its fired cues stay open, and so on top of that.
   void set_apply_check(std::function<bool(Uid receiver)> check) { awaits_apply_ = std::move(check); }
 
-  /// See Applies::yielding_outputs().
-  using Yielding = std::function<std::set<std::uint32_t>(Uid receiver, std::uint64_t after)>;
-  void set_yielding(Yielding yielding) { yielding_ = std::move(yielding); }
+  /// See Applies::add_precedences().
+  using AddPrecedences = std::function<void(Uid receiver, std::uint64_t after, proto::Op& version)>;
+  void set_precedences(AddPrecedences add) { add_precedences_ = std::move(add); }
   /// What `op` waits for on account of its names, if anything.
   std::string doubt_of_names(const proto::Op& op) const;
 
@@ -137,7 +137,7 @@ class Receivers {
   Random random_;
   std::function<bool(Uid)> vouches_for_names_;
   std::function<bool(Uid)> awaits_apply_;
-  Yielding yielding_ = [](Uid, std::uint64_t) { return std::set<std::uint32_t>{}; };
+  AddPrecedences add_precedences_;
   std::optional<media::SampleTime> show_accepted_;
   ShowId show_;
   std::uint64_t file_ = 0;  ///< see proto::Op

@@ -22,8 +22,8 @@ Term::Term(const ShowLeader::Context& context, std::vector<Event>& events, const
   receivers_.set_name_check([this](Uid sender) { return show_.vouches_for_names(sender, now_); });
   receivers_.set_apply_check(
       [this](Uid receiver) { return std::as_const(show_).applies().is_being_changed(receiver); });
-  receivers_.set_yielding([this](Uid receiver, std::uint64_t after) {
-    return std::as_const(show_).applies().yielding_outputs(receiver, after);
+  receivers_.set_precedences([this](Uid receiver, std::uint64_t after, proto::Op& version) {
+    std::as_const(show_).applies().add_precedences(receiver, after, version);
   });
 }
 

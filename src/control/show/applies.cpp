@@ -246,7 +246,7 @@ void Applies::write(const Request& request, std::uint64_t digest, Proposal propo
   proto::ShowReceipt& receipt = proposal.plan.receipt;
   // A merge was planned without the tables of the other side.
   for (proto::ApplyPart& part : *receipt.mutable_parts()) {
-    for (auto& route : *part.mutable_added()) route.set_yields(route.yields() && apply.kind == Kind::apply);
+    if (apply.kind != Kind::apply) part.clear_precedence();
   }
   receipt.set_request(key_of(request.id));
   receipt.set_digest(digest);
@@ -386,20 +386,13 @@ Leaving Applies::leaving() const {
   return leaving;
 }
 
-std::set<std::uint32_t> Applies::yielding_outputs(Uid receiver, std::uint64_t after) const {
-  std::set<std::uint32_t> yielding;
-  std::set<std::uint32_t> consented;
+void Applies::add_precedences(Uid receiver, std::uint64_t after, proto::Op& version) const {
   for (const proto::ShowReceipt& receipt : context_.shared.running().receipts()) {
     for (const proto::ApplyPart& part : receipt.parts()) {
-      if (part.receiver() != receiver || receipt.version() <= after) continue;
-      for (const proto::ApplyPart::Route& route : part.added()) {
-        for (std::uint32_t each = 0; each < route.count(); ++each)
-          (route.yields() ? yielding : consented).insert(route.output() + each);
-      }
+      if (part.receiver() == receiver && receipt.version() > after && part.has_precedence())
+        *version.add_precedences() = part.precedence();
     }
   }
-  for (const std::uint32_t output : consented) yielding.erase(output);
-  return yielding;
 }
 
 void Applies::note_changes() {

@@ -70,8 +70,8 @@ class Applies {
 
   Leaving leaving() const;
 
-  /// The outputs that the pending applies after that version patch, with no consent to replace a route there.
-  std::set<std::uint32_t> yielding_outputs(Uid receiver, std::uint64_t after) const;
+  /// Tells `version` which requests came before each pending apply, of those that follow the version `after`.
+  void add_precedences(Uid receiver, std::uint64_t after, proto::Op& version) const;
 
   // ---- For the ShowLeader
 

@@ -180,6 +180,23 @@ Verdict check_boxes(const ApplyFacts& facts, const ApplyCase& asked) {
   return {};
 }
 
+/// A sender changes its stream at once, but a table takes the version only after the scenes before it have switched.
+Verdict check_scenes(const ApplyFacts& facts, const ApplyCase& asked) {
+  const auto ends = [&](const Plant::Stream& it) { return shrinks(it, asked.next.plant); };
+  if (!facts.time || asked.request.emergency) return {};
+  if (asked.plan.receipt.altered_streams().empty() && std::ranges::none_of(facts.show.plant.streams, ends)) return {};
+  const auto is_to_come = [&](const auto& change) {
+    const Duration ahead = media::time_of({change.at()}) - *facts.time;
+    return !change.scheduled() && ahead > 0ns && ahead < kLongestLead;
+  };
+  for (const auto& [uid, mirror] : facts.mirrors) {
+    if (std::ranges::any_of(mirror.table().cues(), [&](const proto::Cue* cue) { return is_to_come(*cue); }) ||
+        std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& each) { return is_to_come(each.second.op); }))
+      return must_wait("it changes a stream, and a scene is about to switch; send it again");
+  }
+  return {};
+}
+
 /// A receiver that plays on at the old latency echoes the rest, so each must have been heard since the crew asked.
 Verdict check_latency(const ApplyFacts& facts, const ApplyCase& asked) {
   if (facts.show.plant.latency == asked.next.plant.latency) return {};
@@ -219,7 +236,7 @@ tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vect
 
 Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked) {
   for (const auto check : {check_leader, check_foreign_streams, check_rehearsal, check_clocks, check_consent,
-                           check_unheard, check_room, check_boxes, check_latency}) {
+                           check_unheard, check_room, check_boxes, check_latency, check_scenes}) {
     if (Verdict verdict = check(facts, asked); !verdict) return verdict;
   }
   return {};

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/table/admission.hpp"
+#include "control/table/edit.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -138,13 +139,36 @@ void fit_cues_and_shares(const Table& table, LossFinder& finder) {
   }
 }
 
-void note_added(const Use& added, proto::ApplyPart& part, bool yields = false) {
+void note_added(const Use& added, proto::ApplyPart& part) {
   proto::ApplyPart::Route& route = *part.add_added();
   route.set_output(added.feed.outputs.first);
   route.set_count(added.feed.outputs.count);
   route.set_stream(stream_key(added.source->stream));
   route.set_channel(added.feed.first_channel);
-  route.set_yields(yields);
+}
+
+/// Records which requests came before the apply. `outlook` is the table as the apply expects to find it.
+void note_earlier(const ApplyFacts& facts, const Mirror& mirror, const Table& outlook, proto::Precedence& precedence) {
+  std::set<std::uint32_t> tags;
+  const Outputs outputs = mirror.table().pages(Table::Kind::kOutputs);
+  for (const std::uint32_t index : precedence.outputs()) {
+    if (index < outputs.size()) tags.insert({outputs[index].patched_by(), outputs[index].delayed_by()});
+  }
+  for (const proto::Cue* cue : mirror.table().cues()) tags.insert(tag_of(cue->request()));
+  for (const auto& [number, entry] : mirror.mailbox().entries()) {
+    if (entry.op.has_patch() || entry.op.has_recall()) tags.insert(tag_of(entry.op.request()));
+  }
+  for (const proto::Cue* cue : outlook.cues()) {
+    if (cue->fired() == 0) tags.erase(tag_of(cue->request()));
+  }
+  precedence.mutable_earlier()->Add(tags.begin(), tags.end());
+  // An unheard receiver may have earlier requests that the store has lost. Only show time tells them from later ones.
+  if (mirror.has_been_live()) return;
+  if (facts.time) {
+    precedence.set_earlier_until(version_at(media::sample_at(*facts.time)));
+  } else if (mirror.may_have_more()) {
+    precedence.set_earlier_until(~Version{});
+  }
 }
 
 /// Lists the receiver's losses, and the routes that the file adds in `part`. Returns the streams that it will play.
@@ -171,9 +195,14 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
 
   const Uses before = uses_in_file(facts.show.plant, mirror.device());
   const Uses after = uses_in_file(next, *device);
+  const auto note_outputs = [&](const Use& use) {
+    for (int output = use.feed.outputs.first; output < use.feed.outputs.end(); ++output)
+      part.mutable_precedence()->add_outputs(output);
+  };
   Feeds playing_on;  // the file drops these, but they sound until their successors come
   for (const Use& old : before) {
     if (std::ranges::count(after, old) > 0) continue;
+    note_outputs(old);
     cut(live, old, true);
     for (const Use& use : outgoing) {
       if (use.agrees_with(old)) std::ranges::copy(within({use.feed}, old.feed.outputs), std::back_inserter(playing_on));
@@ -182,9 +211,9 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   Streams streams;
   for (const Use& added : after) {
     if (std::ranges::count(before, added) > 0) continue;
-    const std::size_t lost_elsewhere = losses.size();
+    note_outputs(added);
     for (const Use& use : live) finder.displace(use, added);
-    note_added(added, part, mirror.has_been_live() && losses.size() == lost_elsewhere);
+    note_added(added, part);
     streams.insert(stream_key(added.source->stream));
     cut(live, added, false);
   }
@@ -197,6 +226,7 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   Streams others = mirror.streams();
   for (const proto::Output& output : table.outputs()) others.erase(output.stream());
   streams.merge(others);
+  if (part.has_precedence()) note_earlier(facts, mirror, table, *part.mutable_precedence());
   if (before != after || losses.size() > lost_before) part.set_proof(proto::ApplyPart::ALTERED);
   return streams;
 }

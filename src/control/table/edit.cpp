@@ -57,8 +57,10 @@ void run(const proto::Edit& edit, Span span, Outputs& outputs) {
   for (int index = span.first; index < span.end(); ++index) {
     proto::Output& output = outputs[index];
     const bool is_fed = names_stream(edit);
+    if (route.has_delay()) output.set_delayed_by(edit.tag());
     if (route.has_delay()) output.set_delay(route.delay());
     if (edit.verb() == proto::Edit::DELAY) continue;
+    output.set_patched_by(edit.tag());
     const std::uint32_t channel = route.channel() + index - span.first;
     output.set_stream(!is_fed ? 0 : edit.has_cut_to() && channel >= edit.cut_to() ? kCut : route.stream());
     output.set_channel(is_fed ? channel : 0);
@@ -87,6 +89,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
 }
 
 void silence(proto::Output& output) {
+  if (output.stream() != 0) output.clear_patched_by();
   output.clear_stream();
   output.clear_channel();
   output.clear_continues();

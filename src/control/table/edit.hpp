@@ -23,6 +23,14 @@ inline bool names_stream(const proto::Edit& edit) {
   return edit.verb() == proto::Edit::ADD || edit.verb() == proto::Edit::SWAP;
 }
 
+/// Stands for a request on the outputs that it has set. Never zero.
+constexpr std::uint32_t tag_of(RequestKey request) { return static_cast<std::uint32_t>(request) | 1U; }
+
+/// A table's versions follow show time, in microseconds.
+constexpr Version version_at(media::SampleTime sample) {
+  return media::time_of({std::max<std::int64_t>(sample.n, 0)}).ns / 1000;
+}
+
 /// The output keeps its settings.
 void silence(proto::Output& output);
 

@@ -167,6 +167,7 @@ Result<> change(Table& table, const proto::Op& op, Receipt& receipt) {
   cue.set_request(op.request());
   cue.set_version(receipt.version());
   *cue.mutable_edits() = edits_of(table, op);
+  for (proto::Edit& edit : *cue.mutable_edits()) edit.set_tag(tag_of(op.request()));
   if (cue.edits().empty()) {
     receipt.set_result(Receipt::NO_PART);
     return {};
@@ -282,7 +283,7 @@ void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
   cue.set_request(op.request() != 0 ? op.request() : op.show().id() ^ receipt.version());
   cue.set_version(receipt.version());
   const std::uint64_t rank = rank_of(table, op);
-  *cue.mutable_edits() = edits_between(old, op, table.outputs_before(rank));
+  *cue.mutable_edits() = edits_between(table, old, op, table.outputs_before(rank));
   fire(table, std::move(cue), rank, before, receipt);
 }
 
@@ -329,8 +330,7 @@ void step(Table& table, const proto::Op& op) {
   }
   // Version zero is the file's routes. Later ones follow show time, so that they rise even if both copies were lost.
   if (op.request() != 0 || table.show().id() != 0) {
-    const std::int64_t microseconds = media::time_of({std::max<std::int64_t>(op.accepted(), 0)}).ns / 1000;
-    table.edit_head().set_version(std::max<std::uint64_t>(table.head().version() + 1, microseconds));
+    table.edit_head().set_version(std::max(table.head().version() + 1, version_at({op.accepted()})));
   }
   if (op.has_list()) {
     proto::Row row;
@@ -438,14 +438,16 @@ Outputs outputs_of(const Table& table, const proto::Share& share) {
 
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   Outputs outputs = outputs_for(table, op);
-  Edits edits = op.has_show() ? edits_between(table.show(), op, table.outputs()) : edits_of(table, op);
+  Edits edits = op.has_show() ? edits_between(table, table.show(), op, table.outputs()) : edits_of(table, op);
   // The table may not have their streams yet, and an edit that is cut needs none.
   for (proto::Edit& edit : edits) edit.set_cut_to(0);
   return run_edits(edits, table, outputs).set;
 }
 
 bool gives_way(const Table& table, const proto::Op& op) {
-  return !op.yields().empty() && !spared_outputs(table.show(), op, table.outputs_before(rank_of(table, op))).empty();
+  if (!op.has_show()) return false;
+  const LaterChanges later = later_changes(table, table.show(), op, table.outputs_before(rank_of(table, op)));
+  return !later.patched.empty() || !later.delayed.empty();
 }
 
 void set_receivers(proto::Op& op, std::vector<Uid> receivers) {

@@ -129,6 +129,15 @@ std::vector<bool> dropped_outputs(const proto::ShowPart& old, const proto::ShowP
   return dropped;
 }
 
+bool came_after(const Table& table, std::uint32_t tag, const proto::Precedence& apply) {
+  if (tag == 0 || std::ranges::count(apply.earlier(), tag) > 0) return false;
+  if (apply.earlier_until() == 0) return true;
+  return std::ranges::any_of(table.rows(Kind::kReceipt), [&](const proto::Row* row) {
+    const proto::Receipt& it = row->receipt();
+    return tag_of(it.request()) == tag && std::max(it.version(), version_at({it.at()})) > apply.earlier_until();
+  });
+}
+
 /// The parts of `routes` that lie on other outputs than `spared`.
 std::vector<proto::Route> around(const std::vector<proto::Route>& routes, const std::set<std::uint32_t>& spared) {
   std::vector<proto::Route> parts;
@@ -182,20 +191,33 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding
   return old;
 }
 
-std::set<std::uint32_t> spared_outputs(const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs) {
-  const std::set<std::uint32_t> yields(op.yields().begin(), op.yields().end());
-  const std::vector<bool> dropped = dropped_outputs(old, op.show(), outputs);
-  std::set<std::uint32_t> spared;
-  for (const proto::Route& route : only_in(op.show(), old)) {
-    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
-      if (yields.contains(index) && outputs[index].stream() != 0 && !dropped[index] && !plays(route, outputs, index))
-        spared.insert(index);
+LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const proto::Op& op,
+                           const Outputs& outputs) {
+  // A table lacks an apply that has ended only if both its copies went back. What it has taken since that apply stays.
+  proto::Precedence ended;
+  ended.set_earlier_until(op.accepted() > 0 ? version_at({op.accepted()}) : ~Version{});
+  std::vector<const proto::Precedence*> last_applies(outputs.size());
+  for (const auto& routes : {only_in(old, op.show()), only_in(op.show(), old)}) {
+    for (const proto::Route& route : routes) {
+      for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) last_applies[index] = &ended;
     }
   }
-  return spared;
+  for (const proto::Precedence& apply : op.precedences()) {
+    for (const std::uint32_t index : apply.outputs()) {
+      if (index < outputs.size() && last_applies[index]) last_applies[index] = &apply;
+    }
+  }
+  LaterChanges later;
+  for (std::uint32_t index = 0; index < outputs.size(); ++index) {
+    const proto::Precedence* apply = last_applies[index];
+    if (!apply) continue;
+    if (came_after(table, outputs[index].patched_by(), *apply)) later.patched.insert(index);
+    if (came_after(table, outputs[index].delayed_by(), *apply)) later.delayed.insert(index);
+  }
+  return later;
 }
 
-Edits edits_between(const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs) {
+Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs) {
   const proto::ShowPart& next = op.show();
   Edits edits;
   std::vector<std::uint32_t> old_delays(outputs.size(), old.delay());
@@ -203,11 +225,12 @@ Edits edits_between(const proto::ShowPart& old, const proto::Op& op, const Outpu
     for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index)
       old_delays[index] = route.delay();
   }
+  const LaterChanges later = later_changes(table, old, op, outputs);
   const std::vector<bool> removed = dropped_outputs(old, next, outputs);
   for (std::uint32_t index = 0; index < removed.size(); ++index) {
-    if (removed[index]) edits.Add(make_edit(proto::Edit::REMOVE, one_output(index)));
+    if (removed[index] && !later.patched.contains(index)) edits.Add(make_edit(proto::Edit::REMOVE, one_output(index)));
   }
-  for (proto::Route route : around(only_in(next, old), spared_outputs(old, op, outputs))) {
+  for (proto::Route route : around(only_in(next, old), later.patched)) {
     const std::uint32_t delay = route.delay();
     route.clear_delay();
     // A file's route that plays already, as a part of a wider one, leaves that whole.
@@ -217,7 +240,7 @@ Edits edits_between(const proto::ShowPart& old, const proto::Op& op, const Outpu
     if (!is_playing) edits.Add(make_edit(proto::Edit::ADD, route));
     // A route that has only the device's default names no delay, so one that the crew has set stays.
     for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
-      if (outputs[index].delay() == delay) continue;
+      if (outputs[index].delay() == delay || later.delayed.contains(index)) continue;
       if (delay == next.delay() && outputs[index].delay() != old_delays[index]) continue;
       proto::Route output = one_output(index);
       output.set_delay(delay);

@@ -11,9 +11,13 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding
 
 /// Patches the routes that the file has gained, and removes those that it has lost where they still play. So the
 /// crew's other edits stay.
-Edits edits_between(const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs);
+Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs);
 
-/// The outputs that those edits leave out: the crew patched them after the apply, through a store that lacked it.
-std::set<std::uint32_t> spared_outputs(const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs);
+/// The outputs that those edits leave out: the crew set them after the apply, through a store that lacked it.
+struct LaterChanges {
+  std::set<std::uint32_t> patched;
+  std::set<std::uint32_t> delayed;
+};
+LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs);
 
 }  // namespace corvane::control

@@ -114,6 +114,13 @@ class Answers:
             return f"at {read['got']:.2f} the show is none of {versions}: {sorted(names)}"
         return None
 
+    def lists_its_file(self, read):
+        """Whether a controller that lost its store 5 s ago or more lists, unconfirmed, a file that it may have."""
+        names = {each["name"] for each in read["reply"]["devices"] + read["reply"]["streams"]}
+        files = [self.truth.record["names"][version] for version in self.truth.versions(0, read["got"])]
+        return (read["reply"].get("confirmed") is False and self.truth.store_lost(read["sent"], read["got"] - 5)
+                and any(names == set(file.values()) for file in files))
+
     def judge_verdict(self, read):
         health, before = read["reply"], span(read["sent"] - 2.5, read["got"])
         if health["verdict"] == "failing" and not (health["routes"]["failing"] or health["alarms"]):
@@ -131,8 +138,7 @@ class Answers:
                 self.truth.figures["reads"] += 1
                 promise, judge = judges[read["path"]]
                 if wrong := judge(read):
-                    unsure = read["reply"].get("confirmed") is False and self.truth.store_lost(read["sent"], read["got"])
-                    self.truth.breaks(promise, wrong, "L49" if unsure and promise == "D46" else None)
+                    self.truth.breaks(promise, wrong, "L49" if promise == "D46" and self.lists_its_file(read) else None)
 
     def judge_the_end(self):
         truth, last = self.truth, self.truth.record["last"]

@@ -1,0 +1,60 @@
+#include "sim/box_round.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "show/box_names.hpp"
+#include "show/document.hpp"
+#include "show/revise.hpp"
+
+namespace corvane::worlds::sim {
+namespace {
+
+/// A node that was removed and added again has a uid that no file foresaw.
+std::optional<NodeId> cables_of(const show::Node& node, const show::Show& hardware, const show::Inventory& inventory) {
+  if (const std::optional<NodeId> cables = inventory.node_with(node.uid, hardware)) return cables;
+  for (const show::Inventory::File& file : inventory.files) {
+    const auto named = std::ranges::find(file.show.nodes, node.name, &show::Node::name);
+    if (named != file.show.nodes.end()) return inventory.node_with(named->uid, hardware);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+BoxRound check_boxes(const control::ControllerApi& leader, const VirtualPlant& plant, const show::Show& hardware,
+                     const show::Inventory& inventory, Duration time_left) {
+  show::Show running = show::from_document(leader.show()->document).value();
+  std::set<std::string> powered;
+  for (NodeId node = 0; node < hardware.nodes.size(); ++node) powered.insert(plant.box_on(node));
+  const std::vector<control::Stranger> free = leader.strangers();
+  const std::vector<std::vector<std::string>> boxes = box_names_of(running);
+
+  BoxRound round;
+  std::vector<std::string> off;
+  for (NodeId id = 0; id < running.nodes.size(); ++id) {
+    show::Node& node = running.nodes[id];
+    const auto has_power = [&](const std::string& box) { return powered.contains(box); };
+    if (node.role != show::Role::device || std::ranges::any_of(boxes[id], has_power)) continue;
+    off.push_back(node.name);
+    const std::optional<NodeId> cables = cables_of(node, hardware, inventory);
+    if (node.removed || !cables) continue;
+    const std::string box = plant.box_on(*cables);
+    if (box.empty()) round.missing.push_back(*cables);
+    if (std::ranges::count(free, box, &control::Stranger::name) > 0) node.box = box;
+  }
+  if (!off.empty() && !leader.forks().empty()) {
+    round.actions.emplace_back(
+        control::ApplyShow{.may_remove = {"*"}, .switched_off = off, .kind = control::ApplyShow::Kind::keep});
+  } else if (!off.empty()) {
+    round.actions.emplace_back(control::ApplyShow{
+        .file = to_document(without_removed(running)), .purpose = "check the boxes", .switched_off = off});
+  }
+  for (const control::ArmedChange& change : leader.armed()) {
+    if (const auto time = leader.show_time(); time && media::time_of(change.at) > *time + time_left)
+      round.actions.emplace_back(control::Withdraw{change.id});
+  }
+  return round;
+}
+
+}  // namespace corvane::worlds::sim
