@@ -36,6 +36,7 @@ paths:
     get:
       summary: The show's streams, those that others announce by SAP, and the last announcements that were refused
       x-needs: viewer
+      parameters: [&find { name: find, in: query, description: "Part of a name or a label, in any case and with or without accents", schema: { type: string } }]
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Streams" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -62,6 +63,7 @@ paths:
       parameters:
         - { name: receiver, in: query, description: A name or a pattern, schema: { type: string } }
         - { name: stream, in: query, description: A name or a pattern, schema: { type: string } }
+        - *find
         - { name: unconfirmed, in: query, schema: { type: boolean }, description: "What the store has, instead of 503 for an empty list of a receiver that may have more" }
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Routes" } } } }
@@ -244,6 +246,34 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Keys" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/streams/{name}:
+    parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+    put:
+      summary: Add an audio stream to the running show
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/NewStream" } } } }
+      responses: *outcomes
+    delete:
+      summary: Take a stream out of the running show
+      x-needs: operator
+      parameters: *wait
+      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/StreamRemoval" } } } }
+      responses: *outcomes
+  /api/v1/labels:
+    get:
+      summary: The labels of channels and outputs
+      x-needs: viewer
+      parameters: [*find, { name: unconfirmed, in: query, schema: { type: boolean }, description: "Even if the leader's show may be old" }]
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Labels" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Set labels, as one version of the show
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Labels" } } } }
+      responses: *outcomes
   /api/v1/export:
     get:
       summary: The show with its live patch, as a show file
@@ -441,6 +471,39 @@ components:
         switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency or of the clocks' settings, nor save the apply; or *" }
         if_version: { type: integer, minimum: 0, description: It is refused unless this version is running }
         if_removals: { type: string, description: "A diff's removals_digest. It is refused if it would now remove another list of routes" }
+    NewStream:
+      type: object
+      required: [from]
+      properties:
+        id: *id
+        ticket: *ticket
+        who: *who
+        emergency: *emergency
+        from: { type: string, description: The device that sends it }
+        channels: { type: integer, minimum: 1, default: 2 }
+        card_inputs: *text
+        labels: &labels { type: array, items: *text, description: "In order, with an empty text for each that has none. The last may be left out" }
+        switched_off: { type: array, items: *text }
+    StreamRemoval:
+      type: object
+      properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency, may_remove: { type: array, items: *text }, switched_off: { type: array, items: *text } }
+    Labels:
+      type: object
+      required: [labels]
+      properties:
+        id: *id
+        ticket: *ticket
+        who: *who
+        labels:
+          type: array
+          items:
+            type: object
+            required: [name, number, text]
+            properties:
+              kind: { enum: [channel, output], description: Needed only where a stream and a receiver share the name }
+              name: *text
+              number: *ordinal
+              text: { type: string, description: "One line of 255 bytes at most, or empty for no label" }
     Keep:
       type: object
       properties:
@@ -561,6 +624,8 @@ components:
         first_channel: *ordinal
         delay_samples: *count
         standing: { enum: [unconfirmed, pending, unprotected, silent, acknowledged] }
+        channel_labels: *labels
+        output_labels: *labels
         reason: *text
         counters: { $ref: "#/components/schemas/Counters" }
     Streams:
@@ -574,6 +639,7 @@ components:
             properties:
               name: *text
               sender: { type: string, description: A device or the announcer's address }
+              labels: *labels
               format: *text
               kind: { enum: [audio, video] }
               channels: { type: integer, description: 1 for a picture }
@@ -726,10 +792,10 @@ components:
         latency_ms: *number
         devices:
           type: array
-          items: { type: object, properties: { name: *text, kind: *text, zone: *text, outputs: *count, displays: *count, first_display: *ordinal, delay_samples: *count } }
+          items: { type: object, properties: { name: *text, labels: *labels, kind: *text, zone: *text, outputs: *count, displays: *count, first_display: *ordinal, delay_samples: *count } }
         streams:
           type: array
-          items: { type: object, properties: { name: *text, sender: *text, kind: { enum: [audio, video] }, channels: *ordinal } }
+          items: { type: object, properties: { name: *text, labels: *labels, sender: *text, kind: { enum: [audio, video] }, channels: *ordinal } }
     Index:
       type: object
       required: [you, endpoints]

@@ -1,6 +1,6 @@
 #include "api/boxes.hpp"
 
-#include "show/document.hpp"
+#include "api/show_edit.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::api {
@@ -32,26 +32,18 @@ Result<show::Show> edited(const show::Show& running, const Replacement& replacem
 }  // namespace
 
 control::Reply submit(control::ControllerApi& desk, BoxRequest asked) {
-  const std::shared_ptr<const control::StoredShow> stored = desk.show();
   auto& apply = asked.request.action.emplace<control::ApplyShow>();
-  apply.base = stored->version;
   apply.switched_off = std::move(asked.switched_off);
   apply.purpose = std::visit([](const auto& edit) { return purpose_of(edit); }, asked.edit);
   apply.needs_box = std::visit([](const auto& edit) { return edit.box; }, asked.edit);
 
   const std::vector<control::Stranger> boxes = desk.strangers();
   const auto box = std::ranges::find(boxes, apply.needs_box, &control::Stranger::name);
-  const Result<show::Show> file = show::from_document(stored->document).and_then([&](const show::Show& running) {
+  const auto make_file = [&](const show::Show& running) {
     return std::visit([&](const auto& edit) { return edited(running, edit, box == boxes.end() ? nullptr : &*box); },
                       asked.edit);
-  });
-  if (file) {
-    apply.file = to_document(*file);
-  } else {
-    // The desk keeps the refusal. And a retry finds the box in the show already, which the desk knows by its purpose.
-    apply.mistake = file.error().message;
-  }
-  return desk.submit(asked.request);
+  };
+  return submit(desk, ShowEdit{asked.request, make_file});
 }
 
 }  // namespace corvane::api

@@ -136,6 +136,7 @@ class Changes {
 
 void serve_changes(Service& service) {
   const auto changes = std::make_shared<Changes>(service);
+  service.submit = [changes](const Call& call, const auto& submission) { changes->submit_with(call, submission); };
   const auto add = [&](const char* method, const char* path, auto* read, Role needs = Role::operator_) {
     service.router.add({method, path, needs,
                         [=](const Call& call, std::string_view body) { changes->submit(call, read(call, body)); }});

@@ -1,4 +1,5 @@
 // The endpoints that only look: the plant, its routes and scenes, the log, and the live patch as a show file.
+#include "api/labels.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
 #include "show/export.hpp"
@@ -142,9 +143,11 @@ void get_routes(Service& service, const Call& call) {
     for (const control::ListedDevice& device : devices) {
       if (!fits(call.text("receiver"), device.name)) continue;
       for (const control::ListedRoute& route : device.routes) {
-        if (fits(call.text("stream"), route.stream)) routes.push_back(view_of(device, route));
+        if (fits(call.text("stream"), route.stream))
+          add_labels(service.show, device.node, route.route, routes.emplace_back(view_of(device, route)));
       }
     }
+    keep_those_with(call.text("find"), routes);
     const bool is_empty = routes.empty() && !call.text("receiver").empty();
     Unheard(devices, false, call.text("receiver")).answer(call, {{"routes", std::move(routes)}}, is_empty);
   };

@@ -50,6 +50,8 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
   serve_listings(*this);
   serve_streams(*this);
   serve_events(*this);
+  serve_labels(*this);
+  serve_stream_edits(*this);
   serve_health(*this);
   serve_metrics(*this);
   serve_show_log(*this, std::move(log));

@@ -115,6 +115,10 @@ class Service {
   /// Passes a request to the rig's launcher, and `use` its reply. An error is answered here.
   std::function<void(const Call& call, const Json& request, std::function<void(const Json&)> use)> ask_launcher;
 
+  /// Has `submission` called on the controller's thread, and answers with the outcome. See serve_changes().
+  using Submission = std::function<control::Reply(control::ControllerApi&)>;
+  std::function<void(const Call& call, const Submission& submission)> submit;
+
   /// Adds the time to `entry`.
   std::function<void(const Json& entry)> add_to_show_log;
 
@@ -156,6 +160,10 @@ void serve_show_diff(Service& service);
 void serve_listings(Service& service);
 void serve_streams(Service& service);
 void serve_events(Service& service);
+void serve_labels(Service& service);
+void serve_stream_edits(Service& service);
+void serve_sheets(Service& service);
+void serve_backups(Service& service);
 void serve_health(Service& service);
 void serve_metrics(Service& service);
 void serve_show_log(Service& service, ShowLog log);

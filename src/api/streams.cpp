@@ -1,5 +1,6 @@
 #include "api/streams.hpp"
 
+#include "api/labels.hpp"
 #include "api/service.hpp"
 #include "media/description.hpp"
 #include "show/identity.hpp"
@@ -47,8 +48,10 @@ void get_streams(Service& service, const Call& call) {
     Json streams = Json::array();
     for (const show::Stream& own : show.streams) {
       streams.push_back(view_of(media::describe(own.name, own.media, {}), show.nodes[own.sender].name, {}));
+      if (!own.labels.texts.empty()) streams.back()["labels"] = own.labels.texts;
     }
     for (const auto& [sdp, announcer, age] : found.streams) streams.push_back(view_of(sdp, dotted(announcer), age));
+    keep_those_with(call.text("find"), streams);
     Json refused = Json::array();
     for (const auto& [announcer, why] : found.refusals)
       refused.push_back({{"from", dotted(announcer)}, {"error", why}});
@@ -101,6 +104,7 @@ std::string sdp_of(Service& service, const std::vector<control::ListedDevice>& d
     grandmaster = sender->health->clock.grandmaster;
 
   wire::Sdp sdp = media::describe(own.name, own.media, {grandmaster, show.timing.domain});
+  sdp.information = media::describe_channels(own.media, own.labels.texts, wire::kLongestSdp / 4);
   if (sdp.origin == wire::Ipv4{} && sender != devices.end() && sender->addresses)
     sdp.origin = media::origin_among(*sender->addresses);
   wire::Sdp& given = service.given_sdps[own.media.uid];

@@ -159,6 +159,7 @@ Json view_of(const show::Show& show) {
     devices.push_back({{"name", node.name},
                        {"kind", show::word_for(node.kind, show::kKindWords)},
                        {"zone", node.zone},
+                       {"labels", node.labels.texts},
                        {"outputs", node.outputs},
                        {"displays", std::clamp<int>(node.outputs - node.first_display, 0, node.displays)},
                        {"first_display", node.first_display + 1},
@@ -169,6 +170,7 @@ Json view_of(const show::Show& show) {
     const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
     streams.push_back({{"name", stream.name},
                        {"sender", show.nodes[stream.sender].name},
+                       {"labels", stream.labels.texts},
                        {"kind", audio ? "audio" : "video"},
                        {"channels", audio ? audio->channels : 1}});
   }

@@ -126,10 +126,12 @@ class SettingsSource {
                                    .retired = node.removed && node.role == show::Role::grandmaster};
     for (const StreamId sent : sent_[id]) {
       const show::Stream& stream = show_.streams[sent];
-      settings.inputs.push_back({{stream.name, stream.media}, stream.wav, stream.wav_name, card_inputs_[sent]});
+      settings.inputs.push_back(
+          {{stream.name, stream.media}, stream.wav, stream.wav_name, card_inputs_[sent], stream.labels.texts});
     }
     if (std::ranges::any_of(settings.inputs, [](const auto& it) { return !it.wav.empty(); }))
       settings.start = show_.start;
+    settings.output_labels = node.labels.texts;
     settings.file_routes = routes_[id];
     settings.latency_change = show_.latency_change;
     return settings;

@@ -49,6 +49,11 @@ corvane route export tonight.toml
 corvane stream list
 corvane stream sdp drums > drums.sdp
 corvane stream sdp drums --leg red
+corvane stream add dj --from box-keys --label 'DJ left' --label 'DJ right'
+corvane stream remove dj --remove-routes
+corvane label drums:1 'Kick in'              a stream's channel
+corvane label wedge-1:1 'Åsa, centre'        a receiver's output
+corvane label --find kick
 corvane scene save 'act one'
 corvane scene recall 'act one'               at the earliest safe sample
 corvane scene recall 'act one' --at +5s

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cli/controller_client.hpp"
+#include "cli/label.hpp"
 #include "cli/place.hpp"
 #include "cli/stream.hpp"
 #include "cli/table.hpp"
@@ -120,15 +121,17 @@ Action declare_list(CLI::App& options) {
     ControllerClient client;
     std::string receiver;
     std::string stream;
+    std::string sought;
   };
   auto arguments = std::make_shared<Arguments>();
   options.add_option("RECEIVER", arguments->receiver, "Only this one's: a name or a pattern");
   options.add_option("--stream", arguments->stream, "Only of this stream: a name or a pattern");
+  options.add_option("--find", arguments->sought, kFindHelp);
   arguments->client.declare(options);
   return [arguments] {
     const std::string target =
-        fmt::format("/api/v1/routes?receiver={}&stream={}", http::percent_encoded(arguments->receiver),
-                    http::percent_encoded(arguments->stream));
+        fmt::format("/api/v1/routes?receiver={}&stream={}&find={}", http::percent_encoded(arguments->receiver),
+                    http::percent_encoded(arguments->stream), http::percent_encoded(arguments->sought));
     return arguments->client.list(target, [](const Json& answer) { print_routes(answer["routes"]); });
   };
 }
@@ -171,13 +174,19 @@ void print_routes(const Json& routes) {
     rows.push_back({text(route["receiver"]), span_text(route["output"], route["channels"]), text(route["stream"]),
                     span_text(route["first_channel"], route["channels"]),
                     delay_ms == 0 ? "" : fmt::format("{:.2f} ms", delay_ms), route.value("standing", ""),
+                    labels_text(route, "channel_labels"), labels_text(route, "output_labels"),
                     route.value("reason", "")});
     if (route.contains("standing")) ++standings[route["standing"]];
   }
   std::string summary = fmt::format("{} route{}", rows.size(), rows.size() == 1 ? "" : "s");
   for (const auto& [standing, count] : standings) summary += fmt::format(", {} {}", count, standing);
   fmt::print("{}\n", summary);
-  print_table({"RECEIVER", "OUT", "STREAM", "CH", "DELAY", standings.empty() ? "" : "STANDING", ""}, "<<<<><<", rows);
+  const auto heading = [&](const char* key, const char* words) {
+    return std::ranges::any_of(routes, [&](const Json& route) { return route.contains(key); }) ? words : "";
+  };
+  print_table({"RECEIVER", "OUT", "STREAM", "CH", "DELAY", heading("standing", "STANDING"),
+               heading("channel_labels", "CHANNEL LABELS"), heading("output_labels", "OUTPUT LABELS"), ""},
+              "<<<<><<<<", rows);
 }
 
 Action declare_route(CLI::App& options) {

@@ -16,6 +16,7 @@
 #include "cli/deploy.hpp"
 #include "cli/help.hpp"
 #include "cli/key.hpp"
+#include "cli/label.hpp"
 #include "cli/log.hpp"
 #include "cli/network_test.hpp"
 #include "cli/node.hpp"
@@ -40,8 +41,9 @@ const std::vector<Command> kCommands = {
     {"up", "Run a plant until Ctrl-C", nullptr},
     {"status", "Show whether a running plant is safe, and its alarms, clocks and routes", declare_status},
     {"route", "Add, remove, swap, delay, list and export routes", declare_route},
-    {"stream", "List streams, ours and those announced, and print their SDP", declare_stream},
+    {"stream", "List, add and remove streams, and print their SDP", declare_stream},
     {"scene", "Save, recall, list and delete scenes", declare_scene},
+    {"label", "Label a channel or an output, or find labels", declare_label},
     {"armed", "List and withdraw the changes that wait for their time", declare_armed},
     {"order", "Give a clock an order, such as to count the missing voters as off", declare_order},
     {"show", "Compare an edited show file with the running show, and apply it", declare_show},

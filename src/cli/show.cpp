@@ -45,10 +45,6 @@ struct Arguments {
   }
 };
 
-std::string counted(std::size_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
 void print_changes(const Arguments& arguments, const Json& diff) {
   std::vector<Row> rows;
   for (const Json& each : diff["changes"]) {

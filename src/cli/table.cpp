@@ -25,6 +25,7 @@ void print_table(const Row& headings, std::string_view alignments, std::vector<R
   for (const Row& row : rows) {
     std::string line;
     for (std::size_t column = 0; column < row.size(); ++column) {
+      if (widths[column] == 0) continue;
       const std::string padding(widths[column] - width_of(row[column]), ' ');
       line += (alignments[column] == '<' ? row[column] + padding : padding + row[column]) + "  ";
     }
@@ -34,6 +35,10 @@ void print_table(const Row& headings, std::string_view alignments, std::vector<R
 
 std::string text(const Json& value) {
   return value.is_null() ? "-" : value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string counted(std::size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
 std::string span_text(int first, int count) {

@@ -84,8 +84,10 @@ std::uint64_t digest_of_request(Request request) {
   if (auto* save = std::get_if<SaveScene>(&request.action); save && save->routes)
     std::ranges::for_each(*save->routes, forget_what_may_differ);
   if (auto* apply = std::get_if<ApplyShow>(&request.action); apply && !apply->purpose.empty()) {
-    *apply = {.purpose = apply->purpose};
+    *apply = {.purpose = apply->purpose, .labels = apply->labels};
   }
+  if (auto* patch = std::get_if<Patch>(&request.action); patch && !patch->purpose.empty())
+    *patch = {.purpose = patch->purpose};
   return digest_of(encode(request));
 }
 

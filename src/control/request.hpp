@@ -84,7 +84,7 @@ struct Patch {
   /// It is of a backup: `scenes` replace all that its receivers have, and no lock stops it.
   bool restores = false;
   std::vector<SaveScene> scenes{};
-  std::string purpose{};  ///< for the log, in place of the edits
+  std::string purpose{};  ///< for the log. A retry is then known by this alone, since its edits may differ
   Hold hold = Hold::none;
 
   std::vector<OutputEdit> settings{};  ///< made after `edits`

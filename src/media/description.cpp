@@ -73,6 +73,20 @@ wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClo
   return sdp;
 }
 
+std::string describe_channels(const Stream& stream, const std::vector<std::string>& labels, std::size_t longest) {
+  if (labels.empty()) return {};
+  const auto* audio = std::get_if<AudioFormat>(&stream.format);
+  if (!audio) return labels.front().size() <= longest ? labels.front() : "";
+  std::string text = fmt::format("{} channel{}", audio->channels, audio->channels == 1 ? "" : "s");
+  for (std::size_t index = 0; index < audio->channels; ++index) {
+    const bool has_label = index < labels.size() && !labels[index].empty();
+    const std::string next = (index == 0 ? ": " : ", ") + (has_label ? labels[index] : std::to_string(index + 1));
+    if (text.size() + next.size() > longest) break;
+    text += next;
+  }
+  return text;
+}
+
 Stream foreign_stream(const wire::Sdp& sdp) {
   const wire::SdpMedia& media = sdp.media;
   const auto flow_of = [](const wire::SdpPath& path) { return Flow{path.source, path.group}; };

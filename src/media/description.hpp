@@ -11,6 +11,10 @@ namespace corvane::media {
 /// Red's section comes first. `clock` is what the plant follows now.
 wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClock& clock);
 
+/// For an i= line, in the form that AES67 gear writes: "2 channels: Kick, Snare". It has as many whole labels as fit in
+/// `longest` bytes, and a channel with none has its number. Empty if there are no labels.
+std::string describe_channels(const Stream& stream, const std::vector<std::string>& labels, std::size_t longest);
+
 /// Which of a sender's addresses its SDP and SAP give as their origin.
 inline wire::Ipv4 origin_among(const PerLeg<wire::Ipv4>& addresses) {
   return addresses.red == wire::Ipv4{} ? addresses.blue : addresses.red;

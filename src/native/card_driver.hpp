@@ -1,6 +1,7 @@
 // What a sound system must do for a device: JACK, or an ALSA card.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "base/result.hpp"
@@ -39,6 +40,8 @@ struct WantedPorts {
   std::vector<std::string> inputs;
   std::size_t outputs = 0;
   std::vector<std::optional<std::size_t>> card_inputs{};  ///< for each of `inputs` that is in use
+  std::map<std::size_t, std::string> input_labels{};
+  std::vector<std::string> output_labels{};
 };
 
 /// What a driver shares with the device's lanes.

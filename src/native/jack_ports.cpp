@@ -1,5 +1,6 @@
 #include "native/jack_ports.hpp"
 
+#include <jack/metadata.h>
 #include <spdlog/spdlog.h>
 
 #include "native/host_clock.hpp"
@@ -41,6 +42,7 @@ void JackPorts::close() {
   std::ignore = client_.release();
   inputs_.clear();
   outputs_.clear();
+  labels_.clear();
   for (auto* side : {&input_connections_, &output_connections_}) {
     for (auto& [port, connections] : *side) connections.note_restart();
   }
@@ -134,7 +136,21 @@ Result<> JackPorts::make_ports(const WantedPorts& wanted) {
     added = add_port(wanted.inputs[inputs_.size()], JackPortIsInput);
   while (added && outputs_.size() < wanted.outputs)
     added = add_port(fmt::format("output_{}", outputs_.size() + 1), JackPortIsOutput);
+  for (std::size_t input = 0; input < inputs_.size(); ++input)
+    label(inputs_[input], wanted.input_labels.contains(input) ? wanted.input_labels.at(input) : "");
+  for (std::size_t output = 0; output < outputs_.size(); ++output)
+    label(outputs_[output], output < wanted.output_labels.size() ? wanted.output_labels[output] : "");
   return added;
+}
+
+/// A port keeps its name, by which others' saved connections find it. Patch bays show its pretty name.
+void JackPorts::label(jack_port_t* port, const std::string& text) {
+  if (std::exchange(labels_[port], text) == text) return;
+  const jack_uuid_t id = jack_port_uuid(port);
+  const int failed = text.empty()
+                         ? jack_remove_property(client_.get(), id, JACK_METADATA_PRETTY_NAME)
+                         : jack_set_property(client_.get(), id, JACK_METADATA_PRETTY_NAME, text.c_str(), "text/plain");
+  if (failed != 0) spdlog::warn("the JACK server would not take the label of {}", jack_port_name(port));
 }
 
 Result<> JackPorts::add_port(const std::string& name, JackPortFlags direction) {

@@ -41,6 +41,7 @@ class JackPorts final : public CardDriver {
   };
 
   Result<> add_port(const std::string& name, JackPortFlags direction);
+  void label(jack_port_t* port, const std::string& text);
   void read_delays();
   void process(jack_nframes_t frames);
 
@@ -54,6 +55,7 @@ class JackPorts final : public CardDriver {
   PortList outputs_;
   std::map<std::size_t, JackConnections> input_connections_;
   std::map<std::size_t, JackConnections> output_connections_;
+  std::map<jack_port_t*, std::string> labels_;
   std::array<const float*, CardBridge::kMostChannels> input_buffers_{};
   std::array<float*, CardBridge::kMostChannels> output_buffers_{};
   std::atomic<std::uint64_t> periods_ = 0;

@@ -52,6 +52,7 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<control::NodeSe
   show.latency = settings->latency;
   if (settings->start != ShowTime{}) show.start = settings->start;
   show.nodes[own.node].outputs = settings->outputs;
+  show.nodes[own.node].labels = {settings->output_labels};
   const auto put = [&](const control::Source& source) -> show::Stream& {
     const auto known = std::ranges::find(show.streams, source.stream.uid, [](auto& it) { return it.media.uid; });
     const auto id = static_cast<StreamId>(known - show.streams.begin());
@@ -72,6 +73,7 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<control::NodeSe
     stream.sender = own.node;
     stream.wav = first_found(places_of(input, boot.folder));
     stream.card_inputs = input.card_inputs;
+    stream.labels = {input.labels};
     const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
     while (audio && input.wav.empty() && stream.card_inputs.size() < audio->channels)
       stream.card_inputs.push_back(in_order++);

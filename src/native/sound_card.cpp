@@ -47,9 +47,12 @@ Result<std::unique_ptr<SoundCard>> SoundCard::open(const show::Show& show, NodeI
   for (std::size_t each = 0; each < show.streams.size(); ++each) {
     const show::Stream& stream = show.streams[each];
     if (stream.sender == node)
-      inputs.push_back({.source = {stream.name, stream.media}, .wav = stream.wav, .card_inputs = card_inputs[each]});
+      inputs.push_back({.source = {stream.name, stream.media},
+                        .wav = stream.wav,
+                        .card_inputs = card_inputs[each],
+                        .labels = stream.labels.texts});
   }
-  const WantedPorts wanted = card->assign(inputs, show.nodes[node].outputs);
+  const WantedPorts wanted = card->assign(inputs, show.nodes[node].outputs, show.nodes[node].labels.texts);
   const Result<> started = card->start_driver(wanted, must_start ? std::nullopt : std::optional(show.latency));
   if (!started) return tl::unexpected(started.error());
   card->thread_ = std::jthread(std::bind_front(&SoundCard::run_driver, card.get(), wanted));
@@ -100,7 +103,8 @@ void SoundCard::run_driver(WantedPorts wanted, const std::stop_token& stop) {
   }
 }
 
-WantedPorts SoundCard::assign(const std::vector<control::Input>& inputs, std::size_t outputs) {
+WantedPorts SoundCard::assign(const std::vector<control::Input>& inputs, std::size_t outputs,
+                              const std::vector<std::string>& output_labels) {
   feeds_ = {};
   reports_with_time_ = 0;
   std::vector<InputPorts::Stream> streams;
@@ -113,7 +117,14 @@ WantedPorts SoundCard::assign(const std::vector<control::Input>& inputs, std::si
   for (std::size_t each = 0; each < streams.size(); ++each)
     feeds_.inputs[streams[each].uid] = std::move(assigned[each]);
   for (Published<Feeds>& reader : readers_) reader.publish(feeds_);
-  return {input_ports_.names(), outputs, input_ports_.card_inputs()};
+  WantedPorts wanted{input_ports_.names(), outputs, input_ports_.card_inputs(), {}, output_labels};
+  for (const control::Input& input : inputs) {
+    const auto ports = feeds_.inputs.find(input.source.stream.uid);
+    if (ports == feeds_.inputs.end()) continue;
+    for (std::size_t channel = 0; channel < std::min(input.labels.size(), ports->second.size()); ++channel)
+      wanted.input_labels[ports->second[channel]] = input.labels[channel];
+  }
+  return wanted;
 }
 
 Published<SoundCard::Feeds>& SoundCard::add_reader() {
@@ -125,7 +136,7 @@ void SoundCard::follow(const control::NodeSettings& settings) {
   latency_ = settings.latency;
   // A node runs its file for a moment while it reads its disk, but its ports were made from the disk.
   if (settings.show.version == 0) return;
-  wanted_.publish(assign(settings.inputs, settings.outputs));
+  wanted_.publish(assign(settings.inputs, settings.outputs, settings.output_labels));
   is_from_file_ = false;
 }
 

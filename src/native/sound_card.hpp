@@ -79,7 +79,8 @@ class SoundCard {
   void report();
 
  private:
-  WantedPorts assign(const std::vector<control::Input>& inputs, std::size_t outputs);
+  WantedPorts assign(const std::vector<control::Input>& inputs, std::size_t outputs,
+                     const std::vector<std::string>& output_labels);
   Result<> start_driver(const WantedPorts& wanted, std::optional<Duration> must_fit_in);
   void run_driver(WantedPorts wanted, const std::stop_token& stop);
   void report_delays();

@@ -15,6 +15,9 @@ constexpr Duration kLongestPause = 30s;
 constexpr Duration kBetweenSessions = 3ms;
 constexpr int kDeletionsSent = 3;
 
+/// RFC 2974, 6 allows 1 KiB. The rest is for SAP's header, the version and the ends of two lines.
+constexpr std::size_t kLongestAnnouncedSdp = 970;
+
 /// For gear that cannot read a=group:DUP. PipeWire, for one, would join blue's group on whichever network it is on.
 wire::Sdp one_leg_of(wire::Sdp sdp, Leg leg) {
   sdp.name = fmt::format("{} ({})", sdp.name, name(leg));
@@ -25,8 +28,9 @@ wire::Sdp one_leg_of(wire::Sdp sdp, Leg leg) {
 
 }  // namespace
 
-void Announcer::set_streams(std::vector<control::Source> streams, std::uint8_t ptp_domain) {
-  is_stale_ |= streams != streams_ || ptp_domain != ptp_domain_;
+void Announcer::set_streams(std::vector<control::Source> streams, std::uint8_t ptp_domain, ChannelLabels labels) {
+  is_stale_ |= streams != streams_ || ptp_domain != ptp_domain_ || labels != labels_;
+  labels_ = std::move(labels);
   streams_ = std::move(streams);
   ptp_domain_ = ptp_domain;
 }
@@ -78,8 +82,14 @@ std::vector<Announcer::Session> Announcer::wanted() const {
   for (const auto& [name, stream] : streams_) {
     wire::Sdp sdp = media::describe(name, stream, {grandmaster_, ptp_domain_});
     sdp.origin = origin_;
+    const std::size_t first = sessions.size();
     sessions.push_back({sdp});
     for (const Leg leg : kLegs) sessions.push_back({one_leg_of(sdp, leg), leg});
+    for (std::size_t each = first; each < sessions.size() && labels_.contains(stream.uid); ++each) {
+      wire::Sdp& own = sessions[each].sdp;
+      const std::size_t room = kLongestAnnouncedSdp - std::min(wire::write_sdp(own).size(), kLongestAnnouncedSdp);
+      own.information = media::describe_channels(stream, labels_.at(stream.uid), room / own.paths.size());
+    }
   }
   return sessions;
 }

@@ -1,6 +1,7 @@
 // Tells other people's gear of a device's streams, by SAP on both networks.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "control/table/table.hpp"
@@ -10,6 +11,8 @@
 
 namespace corvane::nodes {
 
+using ChannelLabels = std::map<Uid, std::vector<std::string>>;  ///< by stream
+
 /// Each stream is announced with both legs, and then on each network with that leg alone.
 /// It allocates only when the streams, the grandmaster or the device's address change.
 class Announcer {
@@ -17,7 +20,7 @@ class Announcer {
   explicit Announcer(platform::Network& network) : network_(network) {}
 
   /// A stream that is unchanged keeps its version and its hash, and one that is gone is withdrawn.
-  void set_streams(std::vector<control::Source> streams, std::uint8_t ptp_domain);
+  void set_streams(std::vector<control::Source> streams, std::uint8_t ptp_domain, ChannelLabels labels = {});
 
   bool is_idle() const { return streams_.empty() && sessions_.empty(); }
 
@@ -44,10 +47,11 @@ class Announcer {
 
   platform::Network& network_;
   std::vector<control::Source> streams_;
+  ChannelLabels labels_;
   std::uint8_t ptp_domain_ = 0;
   timing::ClockIdentity grandmaster_ = 0;
   wire::Ipv4 origin_;
-  bool is_stale_ = false;      ///< one of the four above has changed since the sessions were written
+  bool is_stale_ = false;      ///< one of the five above has changed since the sessions were written
   std::uint64_t version_ = 0;  ///< the last that was given out
   std::vector<Session> sessions_;
   std::size_t next_session_ = 0;

@@ -104,7 +104,7 @@ void Device::set_senders(const DeviceConfig& config) {
   follow_keys();
   publish_senders();
 
-  announcer_.set_streams(config.announced, config.timing.profile.domain);
+  announcer_.set_streams(config.announced, config.timing.profile.domain, config.labels);
 }
 
 void Device::publish_senders() {

@@ -29,6 +29,7 @@ struct DeviceConfig {
   media::OwnLatency own_latency{};
   media::LatencyRange own_latencies{};  ///< of all the devices that have one
   media::CatchUpLimits catch_up{};
+  ChannelLabels labels{};  ///< of the announced streams
 };
 
 /// This is its control side, which tells a MediaEngine what to do. It sends and plays nothing until it has show time.

@@ -131,6 +131,7 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   for (const control::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
     if (announces_) config.announced.push_back(input.source);
+    if (announces_ && !input.labels.empty()) config.labels[input.source.stream.uid] = input.labels;
   }
   if (settings.has_controller) {
     const control::ShowVersion saved = client_.is_saved() ? settings.show.version : 0;

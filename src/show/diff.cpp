@@ -10,6 +10,7 @@
 
 #include "show/card_inputs.hpp"
 #include "show/export.hpp"
+#include "show/labels.hpp"
 #include "show/voters.hpp"
 #include "show/words.hpp"
 
@@ -41,6 +42,7 @@ class Listed {
       if (value.is_array_of_tables() || key == "name" || key == "was" || key == "id" || key == "key") continue;
       if (key == "earlier_names" || key == "box_names") continue;  // they follow from the renames
       if (key == "card_inputs") continue;                          // an export leaves out those that are in order
+      if (key == "labels") continue;                               // each is told by itself
       std::ostringstream text;
       value.is_string() ? text << *value.value<std::string>() : text << toml::node_view(value);
       keys[std::string(key)] = text.str();
@@ -123,10 +125,22 @@ class Comparison {
         found_.push_back({Change::add, kind_of(thing), thing.name, in_words(next_, thing)});
       } else if (!thing.removed) {
         compare_survivor(kind_of(thing), before[each].name, thing.name, warning(before[each], thing));
+        compare_labels(thing.name, before[each].labels, thing.labels);
       } else if (!before[each].removed) {
         found_.push_back(
             {Change::remove, kind_of(thing), thing.name, in_words(current_, before[each]) + warning(before[each])});
       }
+    }
+  }
+
+  void compare_labels(const std::string& name, const Labels& before, const Labels& after) {
+    for (std::size_t index = 0; index < std::max(before.texts.size(), after.texts.size()); ++index) {
+      const std::string& old = label_at(before, index);
+      const std::string& text = label_at(after, index);
+      if (old == text) continue;
+      const Change change = old.empty() ? Change::add : text.empty() ? Change::remove : Change::change;
+      found_.push_back({change, "label", fmt::format("{}:{}", name, index + 1),
+                        change == Change::change ? fmt::format("from {} to {}", old, text) : old + text});
     }
   }
 

@@ -18,7 +18,7 @@ constexpr std::string_view name(Change change) {
 
 struct Difference {
   Change change = Change::add;
-  std::string_view kind;  ///< "show", "link", "stream", "route", or a node's role
+  std::string_view kind;  ///< "show", "link", "stream", "route", "label", or a node's role
   std::string name;       ///< in the later version, unless it is removed
   std::string detail;
 

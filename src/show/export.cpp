@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "media/description.hpp"
+#include "show/added_block.hpp"
 #include "show/card_inputs.hpp"
 #include "show/file/node_keys.hpp"
 #include "show/identity.hpp"
@@ -51,6 +52,12 @@ class Listing {
   /// A name has only plain characters.
   void put_names(std::string_view key, const std::vector<std::string>& names) {
     text_ << fmt::format("{} = [\"{}\"]\n", key, fmt::join(names, "\", \""));
+  }
+
+  void put_labels(const Labels& labels) {
+    std::vector<std::string> texts;
+    std::ranges::transform(labels.texts, std::back_inserter(texts), in_quotes);
+    if (!texts.empty()) text_ << fmt::format("labels = [{}]\n", fmt::join(texts, ", "));
   }
 
   void put_marks(const wire::Marks& marks) {
@@ -116,6 +123,7 @@ void list_node(Listing& out, const Show& show, NodeId id, bool is_export) {
     if (node.displays != (node.kind == DeviceKind::led_processor ? file::kMostOutputs : 0))
       out.put("displays", node.displays);
     out.put("mute_when_unlocked", node.mute_when_unlocked);
+    out.put_labels(node.labels);
   }
   if (keeps_time(node.role) && (is_export || node.voter_in_file)) out.put("voter", node.voter);
 }
@@ -137,6 +145,7 @@ void list_stream(Listing& out, const Show& show, const Stream& stream, const Car
   if (stream.ssrc_offset != 0) out.put("ssrc_offset", stream.ssrc_offset);
   if (!has_natural_group(stream)) out.put("group", wire::dotted(stream.media.flows.red.group.address));
   out.put("from", show.nodes[stream.sender].name);
+  out.put_labels(stream.labels);
   if (const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format)) {
     out.put("channels", audio->channels);
     out.put("packet_samples", audio->samples_per_packet);

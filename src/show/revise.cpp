@@ -12,6 +12,7 @@
 #include "show/box_names.hpp"
 #include "show/card_inputs.hpp"
 #include "show/identity.hpp"
+#include "show/labels.hpp"
 #include "show/tree.hpp"
 #include "show/voters.hpp"
 #include "timing/settings.hpp"
@@ -154,6 +155,7 @@ void revise_nodes(const Show& file, const Positions& positions, std::uint32_t bi
       }
       if (next.box != old.box && !old.box.empty()) next.earlier_names.push_back(old.box);
       next.ports = old.ports;
+      next.labels = merged(old.labels, next.labels, next.outputs);
       next.voter = old.voter;
       next.is_added_voter = old.is_added_voter;
       next.seat = old.seat;
@@ -215,6 +217,7 @@ void revise_streams(const Show& file, const Positions& positions, const Position
       next.media.birth = old.media.birth;
       next.ssrc_offset = old.ssrc_offset;
       next.media.flows = old.media.flows;
+      next.labels = merged(old.labels, next.labels, control::channels_of(next.media));
       next.was = old.name == next.name ? old.was : old.name;
       next.earlier_names = old.earlier_names;
       if (next.was != old.was && !old.was.empty() && std::ranges::count(next.earlier_names, old.was) == 0)

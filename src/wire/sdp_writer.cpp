@@ -31,12 +31,13 @@ std::string clock_line(const SdpPtpClock& clock) {
   return fmt::format("a=ts-refclk:ptp=IEEE1588-2008:{}:{}\r\n", identity.substr(1), clock.domain);
 }
 
-std::string section(const SdpMedia& media, const SdpPath& path) {
+std::string section(const SdpMedia& media, const SdpPath& path, const std::string& information) {
   const std::string group = dotted(path.group.address);
   const char* kind = std::holds_alternative<SdpAudio>(media.format) ? "audio" : "video";
   const int payload_type = path.payload_type.value_or(media.payload_type);
-  std::string text =
-      fmt::format("m={} {} RTP/AVP {}\r\nc=IN IP4 {}/32\r\n", kind, path.group.port, payload_type, group);
+  std::string text = fmt::format("m={} {} RTP/AVP {}\r\n", kind, path.group.port, payload_type);
+  if (!information.empty()) text += fmt::format("i={}\r\n", information.substr(0, information.find_first_of("\r\n")));
+  text += fmt::format("c=IN IP4 {}/32\r\n", group);
   if (path.source != Ipv4{}) text += fmt::format("a=source-filter: incl IN IP4 {} {}\r\n", group, dotted(path.source));
   text += std::visit([&](const auto& format) { return format_lines(payload_type, format); }, media.format);
   if (media.ptp) text += clock_line(*media.ptp);
@@ -55,7 +56,7 @@ std::string write_sdp(const Sdp& sdp) {
   std::string text = fmt::format("v=0\r\n{}s={}\r\nt=0 0\r\n", write_origin(sdp), sdp.name.empty() ? "-" : sdp.name);
   if (sdp.paths.size() == 2) text += fmt::format("a=group:DUP {} {}\r\n", sdp.paths[0].mid, sdp.paths[1].mid);
   for (const std::string& extension : sdp.extensions) text += fmt::format("a=extmap:{}\r\n", extension);
-  for (const SdpPath& path : sdp.paths) text += section(sdp.media, path);
+  for (const SdpPath& path : sdp.paths) text += section(sdp.media, path, sdp.information);
   return text;
 }
 

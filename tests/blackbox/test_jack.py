@@ -319,6 +319,24 @@ def test_an_apply_adds_and_renames_ports_and_the_new_ones_carry_sound(hall, jack
     recorder.await_that(has_come)
 
 
+def test_labels_are_the_pretty_names_of_ports_which_keep_their_own_names(hall, jackd):
+    text = hall.pace.show(SHOW).replace('from = "box"', 'from = "box", labels = ["Бочка", "Snare"]')
+    show = as_file(text + 'controller = [{ name = "control", switch = "core" }]\n', hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    box, amp = (machines[name].start_node("device", show, "--jack", "--disk", hall.folder / name) for name in ("box", "amp"))
+    amp.await_line("plays tone")
+
+    def shown(port):
+        return hall.run("jack_property", "--port", "--list", port).stdout
+
+    box.await_that(lambda: "Бочка" in shown("box:tone_1") and "Snare" in shown("box:tone_2"))
+    for place, label in (("amp:2", "右"), ("tone:2", "")):
+        assert machines["control"].run(CORVANE, "label", place, label, "--wait", 300).returncode == 0
+    box.await_that(lambda: "右" in shown("amp:output_2") and "Snare" not in shown("box:tone_2"))
+
+
 def test_each_channel_keeps_its_card_input_through_an_apply_a_restart_and_the_loss_of_the_disk(hall):
     hall.start("jackd", "--sync", "--timeout", hall.pace.timeout(2) * 1000, "-d", "dummy", "--period", "2048", "--capture", 8)
     assert hall.run("jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0

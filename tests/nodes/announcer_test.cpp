@@ -68,6 +68,14 @@ TEST_F(Announcing, ARemovedStreamIsWithdrawnAndTheOthersStayAsTheyWere) {
   EXPECT_TRUE(announcer.is_idle());
 }
 
+TEST_F(Announcing, NewLabelsAreAnnouncedAsFarAsTheyFit) {
+  run_for_a_minute();
+  announcer.set_streams({source("music", 16)}, 0, {{16, {"Бочка", std::string(255, 'x')}}});
+  run_for_a_minute();
+  EXPECT_THAT(said_of(16).at(0).sdp, testing::HasSubstr("i=2 channels: Бочка\r\n"));
+  EXPECT_THAT(said_of(16 ^ 2).at(0).sdp, testing::HasSubstr("Бочка, xxx")) << "one leg leaves more room";
+}
+
 TEST_F(Announcing, AChangeRaisesTheVersionEvenIfShowTimeHasGoneBack) {
   run_for_a_minute();
   const wire::Sap before = said_of(16).at(0);

@@ -6,8 +6,10 @@
 #include <span>
 
 #include "api/streams.hpp"
+#include "media/description.hpp"
 #include "media/source_filter.hpp"
 #include "show/identity.hpp"
+#include "show/labels.hpp"
 #include "wire/ethernet.hpp"
 
 namespace corvane::api::nmos {
@@ -173,6 +175,7 @@ void Catalogue::add_device(NodeId node, const std::string& url) {
     add_terminal({Kind::receiver, node, output, id_of(Kind::receiver, device.uid, output)},
                  receiver_label(device, output),
                  {{"format", pictures ? kVideo : kAudio},
+                  {"description", label_at(device.labels, output)},
                   {"caps", {{"media_types", types}}},
                   {"subscription", {{"sender_id", nullptr}, {"active", false}}}});
   }
@@ -183,6 +186,11 @@ void Catalogue::add_stream(const show::Stream& stream, const std::string& url) {
   const Json common = {{"device_id", id_of(Kind::device, show_.nodes[stream.sender].uid)}, {"parents", Json::array()}};
   Json& source = add(Kind::source, id_of(Kind::source, stream.media.uid), stream.name, essence.source);
   source.update(common);
+  const bool is_audio = source.contains("channels");
+  for (std::size_t index = 0; index < stream.labels.texts.size(); ++index) {
+    if (const std::string& text = stream.labels.texts[index]; !text.empty())
+      (is_audio ? source["channels"][index]["label"] : source["description"]) = text;
+  }
   source.update({{"caps", Json::object()}, {"clock_name", "clk0"}});
   Json& flow = add(Kind::flow, id_of(Kind::flow, stream.media.uid), stream.name, essence.flow);
   flow.update(common);
@@ -193,6 +201,7 @@ void Catalogue::add_stream(const show::Stream& stream, const std::string& url) {
   const std::uint16_t port = known == terminals_.end() ? 0 : known->second.pairing_port;
   add_terminal({Kind::sender, stream.sender, stream.media.id, id, port}, stream.name,
                {{"flow_id", flow["id"]},
+                {"description", media::describe_channels(stream.media, stream.labels.texts, wire::kLongestSdp)},
                 {"manifest_href", manifest},
                 {"subscription", {{"receiver_id", nullptr}, {"active", true}}}});
 }

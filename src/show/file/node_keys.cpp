@@ -2,6 +2,7 @@
 #include "show/file/node_keys.hpp"
 
 #include "media/sample_time.hpp"
+#include "show/file/labels_reader.hpp"
 #include "show/words.hpp"
 #include "wire/address_text.hpp"
 
@@ -54,6 +55,7 @@ void read_node_keys(Table& table, Node& node) {
     read_delay_keys(table, node.delay_samples);
     read_address(table, "red_address", node.addresses.red);
     read_address(table, "blue_address", node.addresses.blue);
+    read_labels(table, node.outputs, "output", node.labels);
   }
 }
 

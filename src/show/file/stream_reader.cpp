@@ -3,10 +3,12 @@
 
 #include <cstdio>
 
+#include "control/table/feed.hpp"
 #include "media/packetiser.hpp"
 #include "show/addresses.hpp"
 #include "show/card_inputs.hpp"
 #include "show/file/draft.hpp"
+#include "show/file/labels_reader.hpp"
 #include "show/file/limits.hpp"
 #include "wire/address_text.hpp"
 
@@ -165,6 +167,7 @@ void read_streams(std::span<Table> blocks, Draft& draft) {
       }
       stream.has_written_id = read_id(block, draft.stream_uids, stream.media.uid, stream.media.birth);
       block.read("ssrc_offset", stream.ssrc_offset, 0, UINT32_MAX);
+      read_labels(block, control::channels_of(stream.media), "channel", stream.labels, names.size() > 1);
       read_group(block, stream);
       draft.streams.add(stream.name, stream.media.id, block);
       draft.show.streams.push_back(std::move(stream));

@@ -99,6 +99,15 @@ Duration Value::date() const {
          time.second * 1s + Duration{time.nanosecond};
 }
 
+std::vector<Value> Value::list(bool of_one) const {
+  const toml::node& own = of_one || single().is_array() ? single() : *node_;
+  if (!own.is_array()) return {Value(own, key_, file)};
+  WorkLimit::count(own.as_array()->size() * WorkLimit::kStepsPerName, *this);
+  std::vector<Value> values;
+  for (const toml::node& each : *own.as_array()) values.emplace_back(each, key_, file);
+  return values;
+}
+
 std::vector<std::string> Value::names() const {
   std::vector<std::string> all;
   const auto add = [&](const Value& each) {

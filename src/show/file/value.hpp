@@ -42,6 +42,9 @@ class Value : public Place {
   /// One name or a list of them, with braces written out.
   std::vector<std::string> names() const;
 
+  /// A list for each member: the same one, or from a list of lists its own. `of_one` deals out a plain list too.
+  std::vector<Value> list(bool of_one) const;
+
   template <class T, std::size_t N>
   T choice(const Word<T> (&words)[N]) const {
     const std::string word = text();

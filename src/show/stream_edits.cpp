@@ -1,0 +1,40 @@
+#include "show/stream_edits.hpp"
+
+#include <fmt/ranges.h>
+
+#include "show/added_block.hpp"
+#include "show/names.hpp"
+#include "show/revise.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::show {
+
+std::string NewStream::text() const {
+  std::vector<std::string> texts;
+  texts.reserve(labels.size());
+  for (const std::string& label : labels) texts.push_back(in_quotes(label));
+  return fmt::format("\n[[stream]]\nname = {}\nfrom = {}\nchannels = {}\nlabels = [[{}]]\n{}\n", in_quotes(name),
+                     in_quotes(from), channels, fmt::join(texts, ", "),
+                     card_inputs.empty() ? "" : "card_inputs = " + in_quotes(card_inputs));
+}
+
+Result<Show> with_stream(const Show& running, const NewStream& stream) {
+  if (is_pattern(stream.from) || (stream.name + stream.from).find('{') != std::string::npos)
+    return fail("give a stream one name and one sender, and not a pattern");
+  if (find_stream(running, stream.name)) return fail("the show has a stream called \"{}\" already", stream.name);
+  return with_block(running, stream.text());
+}
+
+Result<Show> without_stream(const Show& running, const std::string& name) {
+  Show file = without_removed(running);
+  const std::optional<StreamId> id = find_stream(file, name);
+  if (!id) return fail("the show has no stream called \"{}\"; {}", name, suggestion(name, names_of(file.streams)));
+  file.streams[*id].removed = true;
+  std::erase_if(file.routes, [&](const Route& route) { return route.media.stream.id == *id; });
+  for (Route& route : file.routes) {
+    if (route.media.backup && route.media.backup->stream.id == *id) route.media.backup.reset();
+  }
+  return without_removed(file);
+}
+
+}  // namespace corvane::show
