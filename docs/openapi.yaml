@@ -293,6 +293,47 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Health" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/alarms:
+    get:
+      summary: The alarms of /health, from the leader only
+      x-needs: viewer
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: { type: object, properties: { alarms: { type: array, items: { $ref: "#/components/schemas/Alarm" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/shelf/{key}:
+    parameters: [{ name: key, in: path, required: true, description: An alarm's key or a pattern, schema: { type: string } }]
+    put:
+      summary: Shelves standing alarms, until the time is up or they get worse. The verdict does not change
+      x-needs: operator
+      parameters: *wait
+      requestBody: &shelving { content: { application/json: { schema: { $ref: "#/components/schemas/Shelving" } } } }
+      responses: &shelved
+        "200": { description: Saved, content: &shelf { application/json: { schema: { $ref: "#/components/schemas/Shelved" } } } }
+        "202": { description: Not saved yet. Send it again, content: *shelf }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      summary: Brings shelved alarms back
+      x-needs: operator
+      parameters: *wait
+      requestBody: *shelving
+      responses: *shelved
+  /api/v1/what-if:
+    get:
+      summary: What some faults would do, given what is broken now. It breaks nothing
+      x-needs: viewer
+      parameters:
+        - name: event
+          in: query
+          required: true
+          description: "The words of `corvane fault`, for one fault or several: cut link=amp-1.red power-off 'zone=main stage'"
+          schema: { type: string, maxLength: 2048 }
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Forecast" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/topology:
     get:
       summary: Every node and cable
@@ -812,7 +853,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, path-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork] }
+        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text
@@ -825,6 +866,32 @@ components:
         raised: *time
         lasted_s: *count
         clearing: { type: boolean, description: The cause has gone but not yet for 5 s }
+        shelved: { type: [object, "null"], properties: { who: *text, left_s: *count } }
+    Shelving:
+      type: object
+      properties: { id: *text, who: *text, for: { type: string, description: "To shelve: such as 30min, up to 24h; else 1h" } }
+    Shelved:
+      type: object
+      properties: { id: *text, outcome: { enum: [acknowledged, pending] }, reason: *text }
+    Forecast:
+      type: object
+      description: Each list has only what would be worse than it is now
+      properties:
+        verdict: { enum: [unknown, protected, unprotected, failing], description: The worst that the faults would add }
+        summary: *text
+        notes: *names
+        nodes: *names
+        links: *names
+        silent: &foreseen
+          type: array
+          items: { type: object, properties: { receiver: *text, output: *count, channels: *count, stream: *text, why: *text } }
+        gaps: *foreseen
+        on_backup: *foreseen
+        unprotected: *foreseen
+        uncertain: *foreseen
+        unlocked: &adrift { type: array, items: { type: object, properties: { node: *text, why: *text } } }
+        holdover: *adrift
+        uncertain_clocks: *adrift
     Health:
       type: object
       required: [time, age_ms, verdict, routes, grandmaster, alarms, controller]

@@ -16,6 +16,7 @@ function(add_suite folder)
 endfunction()
 
 # What a layer's tests use besides the layer itself.
+set(alarms_also sim)
 set(api_also worlds)
 set(native_also worlds)
 set(os_also worlds)

@@ -79,14 +79,15 @@ export interface Polled<T> {
 const retryMs = 500;
 
 /**
- * Asks for `path` whenever `version` changes, and every `everyMs` unless that is null. It keeps the last answer
+ * Asks for `path` whenever `version` changes, and every `everyMs`, unless either is null. It keeps the last answer
  * through a failure and tries again, which is all the reconnection that there is.
  */
-export function usePoll<T>(path: string, everyMs: number | null, version?: unknown): Polled<T> {
+export function usePoll<T>(path: string | null, everyMs: number | null, version?: unknown): Polled<T> {
   const [state, setState] = useState<Polled<T> & { path?: string }>({});
   const nudge = useRef(() => {});
   useEffect(() => nudge.current(), [version]);
   useEffect(() => {
+    if (path === null) return setState({});
     let wanted = true;
     (async () => {
       while (wanted) {

@@ -11,7 +11,12 @@ const cableWords: Record<string, string | undefined> = {
   loss: "lossy",
   skew: "running late",
 };
-const isBreak = ({ cause }: Alarm) => cause === "cable-cut" || cause === "switch-down" || cause === "path-down";
+const isBreak = ({ cause }: Alarm) => ["cable-cut", "switch-down", "path-down", "zone-down"].includes(cause);
+
+function lossOfPower({ alarms }: Live, node: string): Fault | undefined {
+  const zone = alarms.find((alarm) => alarm.cause === "zone-down" && alarm.nodes.includes(node));
+  return zone && [zone.severity, "no power"];
+}
 
 /** Of the cable from a node towards the root. */
 export function faultOnCable({ plant, alarms }: Live, node: string, network: Network): Fault | undefined {
@@ -24,7 +29,7 @@ export function faultOnCable({ plant, alarms }: Live, node: string, network: Net
 export function faultOfSwitch(live: Live, name: string, network: Network): Fault | undefined {
   const down = live.alarms.find((alarm) => alarm.cause === "switch-down" && alarm.nodes.includes(name));
   if (down) return [down.severity, "switch down"];
-  const fault = faultOnCable(live, name, network);
+  const fault = lossOfPower(live, name) ?? faultOnCable(live, name, network);
   return fault?.[1] === "cut" ? [fault[0], "uplink cut"] : fault;
 }
 
@@ -35,6 +40,7 @@ export const isBeyondBreak = ({ plant, alarms }: Live, node: string, network: Ne
 export function faultOfHost(live: Live, name: string): Fault | undefined {
   const lost = live.alarms.find((alarm) => alarm.cause === "node-lost" && alarm.nodes.includes(name));
   if (lost) return [lost.severity, "lost"];
+  if (lossOfPower(live, name)) return lossOfPower(live, name);
   const [red, blue] = networks.map((network) => faultOnCable(live, name, network));
   if (red && blue) return [worse(red[0], blue[0]), red[1] === blue[1] ? `both cables ${red[1]}` : "both cables bad"];
   return red ? [red[0], `red ${red[1]}`] : blue && [blue[0], `blue ${blue[1]}`];

@@ -4,7 +4,7 @@ import { usePoll } from "./api";
 import { useLeader } from "./leader";
 import { Plant } from "./plant";
 import { withAilments } from "./tones";
-import { Alarm, Health, Route, Show, Telemetry, Topology } from "./types";
+import { Alarm, Caller, Health, Route, Show, Telemetry, Topology } from "./types";
 import { setTimeOfDayOffset } from "./words";
 
 export interface Live {
@@ -16,7 +16,12 @@ export interface Live {
   routes: Route[];
   /** Why nothing may be changed just now. */
   forbidden: string | null;
+  caller: Caller;
 }
+
+/** For the parts in which a guest can change nothing. */
+export const forOperators = (live: Live): Live =>
+  live.caller.role === "guest" ? { ...live, forbidden: "Your token is only for routes and outputs in its zones." } : live;
 
 const staleAfterMs = 2000;
 
@@ -30,7 +35,7 @@ function useNow() {
   return performance.now();
 }
 
-export function useLive(isOperator: boolean) {
+export function useLive(caller: Caller) {
   const { value: health, heardAt, error } = usePoll<Health>("/health", 150);
   const ageMs = useNow() - (heardAt ?? 0) + (health?.age_ms ?? 0);
   const staleMs = ageMs > staleAfterMs && (health || error) ? ageMs : null;
@@ -51,7 +56,7 @@ export function useLive(isOperator: boolean) {
     [listed, JSON.stringify(telemetry?.ailing)],
   );
 
-  const forbidden = !isOperator
+  const forbidden = caller.role === "viewer"
     ? "You are a viewer, and cannot change anything."
     : staleMs !== null || !health?.controller.leading
     ? "Nothing can be changed without a leading controller."
@@ -68,6 +73,7 @@ export function useLive(isOperator: boolean) {
         telemetry,
         routes: routes ?? [],
         forbidden,
+        caller,
       },
     [plant, telemetry, routes, forbidden, JSON.stringify(health?.alarms)],
   );

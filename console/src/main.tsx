@@ -3,19 +3,21 @@ import "uplot/dist/uPlot.min.css";
 import "./style/base.css";
 import "./style/views.css";
 import "./style/patch.css";
+import "./style/map.css";
 import "./style/phone.css";
 
 import { JSX, render } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { Refusal, token, usePoll } from "./api";
 import { ignoreDoublePresses } from "./double_press";
-import { Live, useLive } from "./live";
+import { forOperators, Live, useLive } from "./live";
 import { Banner } from "./parts/banner";
 import { Login } from "./parts/login";
 import { Caller } from "./types";
 import { Alarms } from "./views/alarms";
 import { Clocks } from "./views/clocks";
 import { Devices } from "./views/devices";
+import { SiteMap } from "./views/map/map";
 import { Overview } from "./views/overview";
 import { Patch } from "./views/patch/patch";
 import { Rehearsal } from "./views/rehearsal";
@@ -31,11 +33,15 @@ const views = new Map<string, View>(
     clocks: Clocks,
     devices: Devices,
     show: ShowFile,
+    map: SiteMap,
     rehearsal: Rehearsal,
   }),
 );
 
-/** The address is #view or #view/device. The keys 1 to 7 change view, and / goes to its search. */
+/** Those in which a token that is limited to zones can change something. */
+const guestsViews = ["patch", "outputs"];
+
+/** The address is #view or #view/device. The keys 1 to 9 change view, and / goes to its search. */
 function usePlace(names: string[]): [view: string, subject?: string] {
   const [hash, setHash] = useState(location.hash);
   useEffect(() => {
@@ -54,13 +60,13 @@ function usePlace(names: string[]): [view: string, subject?: string] {
 }
 
 function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
-  const { live, health, staleMs, error } = useLive(caller.role === "operator");
+  const { live, health, staleMs, error } = useLive(caller);
   const names = [...views.keys()].filter((name) => name !== "rehearsal" || health?.rehearsal);
   const [view, subject] = usePlace(names);
   const Shown = views.get(view)!;
-  const content = useMemo(() => live && <Shown live={live} subject={subject} />, [live, view, subject]);
+  const content = useMemo(() => live && <Shown live={guestsViews.includes(view) ? live : forOperators(live)} subject={subject} />, [live, view, subject]);
   useEffect(() => void (error instanceof Refusal && error.status === 401 && onLeave()), [error]);
-  const alarms = health?.alarms.length ?? 0;
+  const alarms = health?.alarms.filter((alarm) => !alarm.shelved).length ?? 0;
   const stale = staleMs !== null || health?.verdict === "unknown";
   return (
     <>
@@ -85,7 +91,7 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
         <time title="The time of day in the show's time zone">{staleMs === null && health ? timeOfDay(health.time) : "--:--:--"}</time>
         {caller.name && (
           <button id="caller" onClick={onLeave} title="Log out">
-            {caller.name}, {caller.role} · log out
+            {caller.name}, {caller.zones ? `guest in ${caller.zones.join(", ")}` : caller.role} · log out
           </button>
         )}
       </header>

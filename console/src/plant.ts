@@ -73,8 +73,12 @@ export class Plant {
   /** Of a switch. */
   networkOf = (node: string) => this.networks.get(node) ?? "red";
 
-  private racksOf(switches: Node[]): Rack[] {
-    return [...groupBy(switches, (node) => node.name.replace(/-(red|blue)$/, ""))].map(([name, pair]) => ({
+  racksOf(switches: Node[]): Rack[] {
+    const rackOf = ({ name }: Node) => {
+      const stem = name.replace(new RegExp(`-${this.networkOf(name)}$`), "");
+      return this.nodes.get(stem)?.role === "switch" ? name : stem;
+    };
+    return [...groupBy(switches, rackOf)].map(([name, pair]) => ({
       name,
       ...Object.fromEntries(pair.map((node) => [this.networkOf(node.name), node.name])),
     }));

@@ -8,8 +8,9 @@ export type Verdict = "unknown" | "protected" | "unprotected" | "failing";
 export type Standing = "failing" | "unconfirmed" | "pending" | "unprotected" | "silent" | "acknowledged";
 
 export interface Caller {
-  role: "stranger" | "viewer" | "operator";
+  role: "stranger" | "viewer" | "guest" | "operator";
   name: string | null;
+  zones?: string[];
 }
 
 export interface Device {
@@ -80,6 +81,7 @@ export interface Alarm {
   raised: string | null;
   lasted_s: number;
   clearing: boolean;
+  shelved?: { who: string; left_s: number } | null;
 }
 
 export interface Health {
@@ -186,6 +188,8 @@ export interface Entry {
   network?: Network;
   up?: boolean;
   count?: number;
+  key?: string;
+  who?: string;
 }
 
 export interface Request {

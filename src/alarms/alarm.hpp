@@ -23,6 +23,7 @@ enum class Cause : std::uint8_t {
   cable_cut,
   switch_down,
   path_down,  ///< one network, somewhere among other makers' switches
+  zone_down,  ///< a zone has lost its power
   node_lost,  ///< a device or a grandmaster, on both networks
   loss,       ///< packets lost or late on one network
   skew,
@@ -95,10 +96,10 @@ constexpr std::string_view name(Severity severity) {
 
 constexpr std::string_view name(Cause cause) {
   constexpr std::string_view kNames[] = {
-      "cable-cut", "switch-down",    "path-down",      "node-lost",  "loss",          "skew",         "margin",
-      "gaps",      "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift",  "wrong-time",   "store",
-      "duplicate", "not-understood", "wrong-key",      "other-show", "disk",          "round-trip",   "reference",
-      "input",     "fork",           "silence",        "clipping",   "backup-source", "split-sources"};
+      "cable-cut", "switch-down", "path-down",      "zone-down",      "node-lost",  "loss",          "skew",
+      "margin",    "gaps",        "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift",  "wrong-time",
+      "store",     "duplicate",   "not-understood", "wrong-key",      "other-show", "disk",          "round-trip",
+      "reference", "input",       "fork",           "silence",        "clipping",   "backup-source", "split-sources"};
   return kNames[static_cast<int>(cause)];
 }
 

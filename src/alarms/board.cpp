@@ -20,7 +20,8 @@ bool is_break(const Alarm& alarm) { return alarm.cause <= Cause::node_lost; }
 bool covers(const Alarm& wider, const Alarm& alarm) {
   const auto is_its = [&](LinkId link) { return std::ranges::count(wider.links, link) > 0; };
   return is_break(wider) && wider.key != alarm.key &&
-         (alarm.cause == Cause::cable_cut || alarm.cause == Cause::path_down || !is_break(alarm)) &&
+         ((wider.cause == Cause::zone_down && alarm.cause != Cause::zone_down) || alarm.cause == Cause::cable_cut ||
+          alarm.cause == Cause::path_down || !is_break(alarm)) &&
          std::ranges::any_of(alarm.links, is_its);
 }
 

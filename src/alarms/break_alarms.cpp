@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "alarms/findings.hpp"
+#include "alarms/zone_power.hpp"
 
 namespace corvane::alarms {
 namespace {
@@ -52,9 +53,9 @@ const char* state_of_carrier(const Scene& scene, const show::Link& link) {
 Alarm name_cable(const Scene& scene, const Break& found) {
   const show::Link& link = scene.show.links[found.links.front()];
   Alarm alarm{.key = link.name, .title = fmt::format("Cable {} is cut", link.name), .network = link.network};
-  alarm.advice =
-      fmt::format("{}. It runs {:.0f} m from {} port {} to {}.", state_of_carrier(scene, link), link.length_m,
-                  scene.show.nodes[link.upper.node].name, link.upper.port + 1, scene.show.nodes[link.lower.node].name);
+  alarm.advice = fmt::format("{}. It runs {:.0f} m from {} port {} to {}. Reseat both ends, or replace it.",
+                             state_of_carrier(scene, link), link.length_m, scene.show.nodes[link.upper.node].name,
+                             link.upper.port + 1, scene.show.nodes[link.lower.node].name);
   if (found.node) alarm.title += fmt::format(", or switch {} is down", scene.show.nodes[*found.node].name);
   return alarm;
 }
@@ -124,6 +125,7 @@ std::string effect_of(const Scene& scene, const Alarm& alarm, const Alarm& faili
 Alarm alarm_for(const Scene& scene, const Break& found, const Traces& touched) {
   Alarm alarm = found.cause == Cause::cable_cut   ? name_cable(scene, found)
                 : found.cause == Cause::path_down ? name_path(scene, found)
+                : found.cause == Cause::zone_down ? name_zone(scene.show, found)
                                                   : name_node(scene, found);
   alarm.cause = found.cause;
   alarm.links = found.links;

@@ -9,9 +9,10 @@
 namespace corvane::alarms {
 
 struct Break {
-  Cause cause = Cause::cable_cut;  ///< or switch_down, path_down or node_lost
-  std::vector<LinkId> links;       ///< that carry nothing because of it
-  std::optional<NodeId> node;      ///< for a cable: a switch beyond it whose failure would look the same
+  Cause cause = Cause::cable_cut;   ///< or switch_down, path_down, zone_down or node_lost
+  std::vector<LinkId> links;        ///< that carry nothing because of it
+  std::optional<NodeId> node;       ///< for a cable: a switch beyond it whose failure would look the same
+  std::vector<NodeId> unpowered{};  ///< for a zone
 };
 
 /// `home` is the controller that listens.

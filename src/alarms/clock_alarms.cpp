@@ -57,9 +57,11 @@ Phrases phrases_for(Reason reason, timing::ElectionKind election) {
       return {"Red and blue disagree on the time",
               "One path has become asymmetric. Look for a changed or delayed link."};
     case Reason::bound_too_wide:
-      return {"Uncertain time", "The path to the grandmaster is too noisy, or a new one has only just taken over."};
+      return {"Uncertain time",
+              "The path to the grandmaster is too noisy, or a new one has only just taken over. If it lasts, look for "
+              "an overloaded link, or a switch without PTP."};
     default:
-      return {"No source of time", "They hear no grandmaster."};
+      return {"No source of time", "They hear no grandmaster. Check their cables, and that the switches pass PTP."};
   }
 }
 
@@ -206,7 +208,8 @@ void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
   if (!ready.empty()) return find_bare_quorum(scene, alarms);
   if (told) return;
   alarms.push_back({"", Cause::no_backup, Severity::warning, "No backup grandmaster", state,
-                    "If it fails, the plant keeps in step with itself but cannot say locked."});
+                    "If it fails, the plant keeps in step with itself but cannot say locked. Add a second grandmaster, "
+                    "or bring the other back."});
 }
 
 void find_wrong_calendars(const Scene& scene, std::vector<Alarm>& alarms) {
@@ -220,7 +223,8 @@ void find_wrong_calendars(const Scene& scene, std::vector<Alarm>& alarms) {
                       Severity::warning,
                       name + " has the wrong time of day",
                       fmt::format("It is {} {} show time.", span_in_words(error), error > 0ns ? "ahead of" : "behind"),
-                      "It keeps show time all the same, but would found the wrong one after a power cut.",
+                      "It keeps show time all the same, but would found the wrong one after a power cut. Set that "
+                      "machine's date and time.",
                       {},
                       {},
                       {node}});

@@ -101,7 +101,8 @@ void find_control_trouble(const show::Show& show, const Survey& survey, std::vec
   }
   if (!survey.keys.trouble.empty()) {
     alarms.push_back({"file", Cause::wrong_key, Severity::warning, "The controller cannot use its key file",
-                      "It goes on with the keys that it read before, and could not start again.", survey.keys.trouble});
+                      "It goes on with the keys that it read before, and could not start again.",
+                      survey.keys.trouble + ". Put the file back."});
   }
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "alarms/zone_power.hpp"
+
 namespace corvane::alarms {
 namespace {
 
@@ -67,6 +69,11 @@ std::vector<Change> Monitor::observe(const Survey& survey, Duration now) {
   return changes;
 }
 
+std::optional<Duration> Monitor::broken_for(LinkId link) const {
+  const auto since = broken_since_.find(link);
+  return since == broken_since_.end() ? std::nullopt : std::optional(assessment_.at - since->second);
+}
+
 Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes) {
   if (std::ranges::all_of(survey.notices, [&](const control::Notice& it) {
         return it.node >= show_.nodes.size() || hearsay.is_quiet(it.node);
@@ -82,13 +89,15 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   const timing::ClockIdentity leader = most_followed_clock(show_, hearsay);
   const Scene scene{show_, home_, hearsay, traces_, grandmaster_with(show_, leader), is_foreign_clock(show_, leader)};
 
-  std::vector<Alarm> findings = alarms_for(scene, breaks);
+  std::vector<Alarm> findings = alarms_for(scene, merged_by_zone(show_, home_, hearsay, breaks));
   find_symptoms(scene, findings);
   find_clock_trouble(scene, findings);
+  fold_reserve_into_zones(show_, findings);
   find_control_trouble(show_, survey, findings);
   if (const std::string& trouble = survey.leadership.trouble; !trouble.empty()) {
     findings.push_back({"", Cause::store, Severity::warning, "The controller's store is in trouble",
-                        "The show plays on, but changes may not be acknowledged.", trouble});
+                        "The show plays on, but changes may not be acknowledged.",
+                        trouble + ". If it cannot save, mend its disk or its etcd. Then check the patch."});
   }
 
   const auto worst = std::ranges::find(findings, Severity::failing, &Alarm::severity);
@@ -149,9 +158,11 @@ void Monitor::name_recent_failure(Duration now) {
 
 void Monitor::mark_breaks(std::span<const Break> breaks, Duration now) {
   std::vector<bool> is_placed(show_.links.size());
+  const std::map<LinkId, Duration> earlier = std::exchange(broken_since_, {});
   for (const Break& found : breaks) {
     for (const LinkId link : found.links) {
       broken_at_[link] = now;
+      broken_since_[link] = earlier.contains(link) ? earlier.at(link) : now;
       is_placed[link] = found.cause != Cause::path_down;
     }
   }

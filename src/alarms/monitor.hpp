@@ -27,6 +27,11 @@ class Monitor {
   /// By node: how its routes fared in the last second.
   const std::vector<Beat>& beats() const { return tracer_.beats(); }
 
+  NodeId home() const { return home_; }
+
+  /// Empty unless the link is part of a break.
+  std::optional<Duration> broken_for(LinkId link) const;
+
  private:
   Verdict assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes);
   void mark_breaks(std::span<const Break> breaks, Duration now);
@@ -40,6 +45,7 @@ class Monitor {
   Board board_;
   Assessment assessment_;
   std::vector<Duration> broken_at_;  ///< by link: when it last was
+  std::map<LinkId, Duration> broken_since_;
   std::optional<Duration> listening_since_;
   std::optional<NodeId> last_grandmaster_;
   Duration unprotected_at_ = -1h;

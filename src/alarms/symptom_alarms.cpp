@@ -72,7 +72,9 @@ Alarm skew_on(const Scene& scene, Leg leg) {
   alarm.effect =
       fmt::format("Skew is {}, {} the {} window, for {}.", span_in_words(worst), worst > window ? "beyond" : "near",
                   span_in_words(window), victims_in_words(scene.show, alarm));
-  alarm.advice = "Its copies still come in time. Once they do not, they protect nothing.";
+  alarm.advice =
+      "Its copies still come in time. Once they do not, they protect nothing. Look for a queue or a detour there, or "
+      "raise the latency.";
   return alarm;
 }
 
@@ -109,7 +111,8 @@ Alarm gaps(const Scene& scene) {
   alarm.title = "Gaps " + common_end(scene, is_sick, alarm);
   alarm.effect = fmt::format("Packets went unplayed on {}.", victims_in_words(scene.show, alarm));
   alarm.advice =
-      "Nothing on their way is known to be down. Each device's list of gaps says whether they were lost or late.";
+      "Nothing on their way is known to be down. Each device's list of gaps says whether they were lost or late. If "
+      "lost, check the sender and both paths. If late, look for queues, or raise the latency.";
   return alarm;
 }
 

@@ -8,9 +8,6 @@
 namespace corvane::alarms {
 namespace {
 
-/// A leg that misses more than this is not counted as protection.
-constexpr double kMostLoss = 0.01;
-
 /// A receiver that sends bulletins has answered the controller by then, unless the controller's messages are lost.
 constexpr Duration kLongestHandshake = 3s;
 

@@ -12,6 +12,9 @@ namespace corvane::alarms {
 /// A symptom counts for this long after the report that showed it.
 inline constexpr Duration kSymptomLasts = 2500ms;
 
+/// A leg that misses more than this is not counted as protection.
+inline constexpr double kMostLoss = 0.01;
+
 struct Trace {
   NodeId receiver = 0;
   media::OutputId output = 0;

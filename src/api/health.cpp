@@ -22,8 +22,7 @@ std::optional<NodeId> node_named(const Service& service, const Call& call, const
   return std::nullopt;
 }
 
-/// A standby answers too, so that a console which is pointed at one can say where the leader is.
-void get_health(Service& service, const Call& call) {
+Json health_of(Service& service) {
   Json view = view_of_health(service.show, service.lookout);
   view["controller"] = service.describe(service.leadership());
   view["peers"] = Json::array();
@@ -31,7 +30,18 @@ void get_health(Service& service, const Call& call) {
   view["show_version"] = service.version;
   view["rehearsal"] = service.launcher.has_value();
   for (const auto& add_to : service.health_additions) add_to(view);
-  call.answer(view);
+  return view;
+}
+
+/// A standby answers too, so that a console which is pointed at one can say where the leader is.
+void get_health(Service& service, const Call& call) { call.answer(health_of(service)); }
+
+void get_alarms(Service& service, const Call& call) {
+  if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
+  const Json health = health_of(service);
+  if (health["verdict"] == "unknown" && health["alarms"].empty())
+    return call.refuse(503, "the controller has only just begun to listen to the plant; try again");
+  call.answer({{"alarms", health["alarms"]}});
 }
 
 void get_topology(Service& service, const Call& call) {
@@ -98,6 +108,7 @@ void serve_health(Service& service) {
     service.router.add({"GET", path, Role::viewer, [&service, get](const Call& call, auto) { get(service, call); }});
   };
   add("/api/v1/health", get_health);
+  add("/api/v1/alarms", get_alarms);
   add("/api/v1/topology", get_topology);
   add("/api/v1/telemetry", get_telemetry);
   add("/api/v1/history", get_history);

@@ -133,6 +133,18 @@ OrderRequest read_order(const Call& call, std::string_view body) {
   return order;
 }
 
+ShelfRequest read_shelving(const Call& call, std::string_view body, bool shelves) {
+  std::optional<Duration> length;
+  const control::Request request = read_request(call, body, [&](Object& object, control::Request&) {
+    if (!shelves) return;
+    length = show::parse_duration(object.text("for").value_or("1h"));
+    if (!length || *length < 1s || *length > 24h)
+      object.reject("for", "must be a duration such as 30min, from 1s to 24h");
+  });
+  return {request.id.substr(0, control::kLongestName), request.who.substr(0, control::kLongestName), call.text("key"),
+          length};
+}
+
 control::Request read_apply(const Call& call, std::string_view body, const show::Show& running) {
   return read_request(call, body, [&](Object& object, control::Request& request) {
     request.action = control::ApplyShow{.file = to_document(read_show(object, running)),

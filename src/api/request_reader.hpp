@@ -35,6 +35,14 @@ struct OrderRequest {
 };
 OrderRequest read_order(const Call& call, std::string_view body);
 
+struct ShelfRequest {
+  std::string id;
+  std::string who;
+  std::string key;                 ///< of an alarm, or a pattern
+  std::optional<Duration> length;  ///< empty to unshelve
+};
+ShelfRequest read_shelving(const Call& call, std::string_view body, bool shelves);
+
 std::string fresh_request_id();
 
 }  // namespace corvane::api

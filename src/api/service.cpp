@@ -53,6 +53,8 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
   serve_labels(*this);
   serve_stream_edits(*this);
   serve_health(*this);
+  serve_what_if(*this);
+  serve_shelf(*this);
   serve_metrics(*this);
   serve_show_log(*this, std::move(log));
   serve_rehearsal(*this);

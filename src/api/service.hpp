@@ -165,6 +165,8 @@ void serve_stream_edits(Service& service);
 void serve_sheets(Service& service);
 void serve_backups(Service& service);
 void serve_health(Service& service);
+void serve_what_if(Service& service);
+void serve_shelf(Service& service);
 void serve_metrics(Service& service);
 void serve_show_log(Service& service, ShowLog log);
 void serve_rehearsal(Service& service);

@@ -9,8 +9,21 @@ namespace {
 
 /// By a comparison, so that whatever else a patch may come to carry is refused too.
 bool has_only_edits(const control::Patch& patch) {
-  const control::Patch plain{.edits = patch.edits, .together = patch.together};
+  const control::Patch plain{.edits = patch.edits, .together = patch.together, .settings = patch.settings};
   return digest_of_request(control::Request{.action = patch}) == digest_of_request(control::Request{.action = plain});
+}
+
+/// Whether a name or a pattern matches some device, and none outside `zones`.
+bool is_within(std::span<const std::string> zones, const std::string& receiver, const show::Show& show) {
+  const bool is_pattern = show::is_pattern(receiver);
+  bool has_match = false;
+  for (const show::Node& node : show.nodes) {
+    if (node.removed || !(is_pattern ? node.outputs > 0 && show::matches(receiver, node.name) : node.name == receiver))
+      continue;
+    if (node.zone.empty() || !show::matches_any(zones, node.zone)) return false;
+    has_match = true;
+  }
+  return has_match;
 }
 
 }  // namespace
@@ -21,13 +34,17 @@ Result<> check_zones(const Caller& caller, const control::Request& request, cons
   // By its time the device may be in another zone.
   if (request.at) return fail("{}, which cannot arm a change for later", describe_token(caller));
 
-  std::set<std::string_view> allowed;
-  for (const show::Node& node : show.nodes) {
-    if (!node.removed && !node.zone.empty() && show::matches_any(caller.zones, node.zone)) allowed.insert(node.name);
+  std::set<std::string> receivers;
+  for (const control::Edit& edit : patch->edits) receivers.insert(edit.receiver);
+  for (const control::OutputEdit& edit : patch->settings) {
+    using enum control::Setting;
+    if (edit.setting != mute && edit.setting != gain && edit.setting != polarity && edit.setting != tone)
+      return fail("{}, and locks and alarms need an operator's", describe_token(caller));
+    receivers.insert(edit.receiver);
   }
-  for (const control::Edit& edit : patch->edits) {
-    if (!allowed.contains(edit.receiver))
-      return fail("{}, and {:.64} is no device there", describe_token(caller), edit.receiver);
+  for (const std::string& receiver : receivers) {
+    if (!is_within(caller.zones, receiver, show))
+      return fail("{}, and {:.64} is not within that", describe_token(caller), receiver);
   }
   return {};
 }

@@ -37,6 +37,12 @@ corvane up shows/club.toml --api 0.0.0.0:8480 --tokens tokens   for a tablet on 
 corvane status --watch
 corvane status 'wedge-*'
 corvane status --controller 127.0.0.1:8480   the verdict and the alarms alone, of real gear too
+corvane alarm list
+corvane alarm shelve 'cable-cut field-red.up' --for 30min
+corvane alarm unshelve '*'
+corvane what-if cut link=field-red.up        may I unplug this?
+corvane what-if power-off zone=stage
+corvane what-if power-off node=core-red power-off role=grandmaster   both at once
 corvane route add talkback wedge-1:2         a whole stream, from output 2 on
 corvane route add drums:3-4 bar-amp:3        two of its channels
 corvane route add dj bar-amp --sdp dj.sdp    somebody else's stream, under a name of your choosing
@@ -104,6 +110,7 @@ constexpr std::pair<std::string_view, std::string_view> kNotes[] = {
      "sides may say locked."},
     {"corvane show ", "To rename a node or a stream, write was = \"old-name\" in its block."},
     {"corvane show apply ", kOutcomes},
+    {"corvane what-if ", "Exit codes: 0 answered, whatever the answer; 1 no controller can say; 2 bad input."},
     {"corvane fault ", "docs/scenarios.md lists every event and every way to choose its targets."}};
 
 std::string words_of(const CLI::App& command) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/log.hpp"
+#include "cli/alarm.hpp"
 #include "cli/armed.hpp"
 #include "cli/box.hpp"
 #include "cli/command.hpp"
@@ -27,6 +28,7 @@
 #include "cli/show.hpp"
 #include "cli/status.hpp"
 #include "cli/stream.hpp"
+#include "cli/what_if.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -40,6 +42,8 @@ const std::vector<Command> kCommands = {
     {"network-test", "Test a venue's red and blue networks, and say what to ask of its engineer", declare_network_test},
     {"up", "Run a plant until Ctrl-C", nullptr},
     {"status", "Show whether a running plant is safe, and its alarms, clocks and routes", declare_status},
+    {"alarm", "List the alarms with what to do about each, and shelve them", declare_alarm},
+    {"what-if", "Say what a fault would leave silent, unprotected or unlocked", declare_what_if},
     {"route", "Add, remove, swap, delay, list and export routes", declare_route},
     {"stream", "List, add and remove streams, and print their SDP", declare_stream},
     {"scene", "Save, recall, list and delete scenes", declare_scene},

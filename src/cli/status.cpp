@@ -105,7 +105,8 @@ void print_health(const Json& health) {
   fmt::print("{}: {} routes protected, {} unprotected, {} failing, {} pending\n", capitals(health["verdict"]),
              text(routes["protected"]), text(routes["unprotected"]), text(routes["failing"]), text(routes["pending"]));
   for (const Json& alarm : health["alarms"]) {
-    fmt::print("  {:<11}  {}. {}\n", alarm["clearing"] ? "clearing" : text(alarm["severity"]), text(alarm["title"]),
+    const std::string state = alarm.value("shelved", Json()).is_null() ? text(alarm["severity"]) : "shelved";
+    fmt::print("  {:<11}  {}. {}\n", alarm["clearing"] ? "clearing" : state, text(alarm["title"]),
                text(alarm["effect"]));
   }
   const bool is_bad = health["verdict"] == "failing" || health["verdict"] == "unprotected";

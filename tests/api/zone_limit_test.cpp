@@ -9,6 +9,7 @@ bool allows(const control::Action& action, std::optional<ShowTime> at = {}) {
   show::Show show;
   show.nodes = {{.name = "wedge", .zone = "stage"}, {.name = "array", .zone = "field"}, {.name = "stray"}};
   show.nodes.push_back({.name = "array", .zone = "stage", .removed = true});
+  for (show::Node& node : show.nodes) node.outputs = 2;
   return check_zones({Role::guest, "gina", {"sta*"}}, {.action = action, .at = at}, show).has_value();
 }
 
@@ -16,8 +17,15 @@ const control::Edit kAtWedge{.receiver = "wedge"};
 
 TEST(ZoneLimit, APatchIsAllowedOnlyIfEveryEditIsInTheZone) {
   EXPECT_TRUE(allows(control::Patch{{kAtWedge}, true}));
-  for (const char* other : {"array", "stray", "*", "wedg?", ""})
+  EXPECT_TRUE(allows(control::Patch{{{.receiver = "w*"}}}));
+  for (const char* other : {"array", "stray", "*", "[aw]*", "none-*", ""})
     EXPECT_FALSE(allows(control::Patch{{kAtWedge, {.receiver = other}}})) << other;
+}
+
+TEST(ZoneLimit, OutputsInTheZoneMayBeMutedButNotUnlocked) {
+  EXPECT_TRUE(allows(control::Patch{.settings = {{.receiver = "wedge", .setting = control::Setting::mute}}}));
+  EXPECT_FALSE(allows(control::Patch{.settings = {{.receiver = "*", .setting = control::Setting::mute}}}));
+  EXPECT_FALSE(allows(control::Patch{.settings = {{.receiver = "wedge", .setting = control::Setting::lock}}}));
 }
 
 TEST(ZoneLimit, NoOtherKindOfRequestIsAllowed) {

@@ -43,7 +43,7 @@ class Page:
 
     def button(self, label):
         """The first with that text or label, once it can be pressed."""
-        path = f"//button[not(@disabled) and (normalize-space()='{label}' or @aria-label='{label}')]"
+        path = f'//button[not(@disabled) and (normalize-space()="{label}" or @aria-label="{label}")]'
         return self.until(lambda: self.driver.find_elements(By.XPATH, path))[0]
 
     def press(self, label):

@@ -53,6 +53,11 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
         assert api.send("GET", path).status == 200
     for path in ("/health", "/topology", "/telemetry", "/history", "/devices/array", "/devices/array/meters"):
         assert api.send("GET", path).status == 200
+    for path in ("/alarms", "/what-if?event=power-off%20node%3Dgm"):
+        eventually(lambda: api.send("GET", path).status == 200)
+    eventually(lambda: b"no-backup" in api.send("GET", "/alarms").body)
+    for method in ("PUT", "DELETE"):
+        assert api.send(method, "/shelf/no-backup?wait_ms=60000").status == 200
     for path in ("/streams", "/streams/keys/sdp", "/keys", "/boxes"):
         assert api.send("GET", path).status == 200
     assert api.send("POST", "/faults", {"event": ["heat", "node=thin", "ppm=0.001"]}).status == 200

@@ -1,11 +1,10 @@
 // Alarms by cause, from whole plants in the simulator. The monitor sees only what reaches the controller.
 #include <gmock/gmock.h>
 
-#include "alarms/monitor.hpp"
+#include "alarms/watched.hpp"
 #include "plant/rehearsal.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"
-#include "worlds/modelled_node.hpp"
 
 namespace corvane::test {
 namespace {
@@ -45,60 +44,19 @@ struct Night {
   }
 };
 
-/// A controller with a monitor beside it, as the web service has one.
-class Watched final : public platform::Node {
- public:
-  Watched(const show::Show& show, NodeId node, const platform::Platform& platform, platform::Ports& ports,
-          control::ControllerApi** desk, Night& night)
-      : inner_(worlds::assemble_node(show, node, platform, ports, desk)),
-        desk_(**desk),
-        clock_(platform.clock),
-        born_(clock_.now()),
-        due_(born_),
-        monitor_(show, node),
-        night_(night) {}
-
-  void on_frame(PortId port, Bytes frame, LocalTime arrived) override { inner_->on_frame(port, frame, arrived); }
-  void on_departure(PortId port, platform::StampTag tag, LocalTime at) override { inner_->on_departure(port, tag, at); }
-  void on_carrier(PortId port, bool up) override { inner_->on_carrier(port, up); }
-
-  LocalTime run() override {
-    const LocalTime next = inner_->run();
-    if (clock_.now() >= due_) {
-      due_ += alarms::kSurveyInterval;
-      const Duration now = clock_.now() - born_;
-      for (const alarms::Change& change : monitor_.observe(alarms::Survey::of(desk_), now)) {
-        const auto* news = std::get_if<alarms::Raised>(&change);
-        if (news && now > kFault - 2s) night_.raised.push_back(news->alarm);
-      }
-      night_.surveys.push_back(monitor_.assessment());
-    }
-    return std::min(next, due_);
-  }
-
- private:
-  std::unique_ptr<platform::Node> inner_;
-  control::ControllerApi& desk_;
-  platform::Clock& clock_;
-  LocalTime born_;
-  LocalTime due_;
-  alarms::Monitor monitor_;
-  Night& night_;
-};
-
 /// Each of `events` is the inside of a TOML table, and happens at kFault.
 Night watch(const std::vector<std::string>& events, Duration lasting = 5s,
             show::Show show = load_show("shows/club.toml"), const std::string& earlier = {}) {
   std::string scenario = fmt::format("duration = '{}s'\nevent = [{}", (kFault + lasting) / 1s, earlier);
   for (const std::string& event : events) scenario += fmt::format("{{ at = '{}s', {} }},", kFault / 1s, event);
   Night night;
-  worlds::RunOptions options;
-  options.assemble = [&](const show::Show& plant, NodeId node, const platform::Platform& platform,
-                         platform::Ports& ports, control::ControllerApi** desk) -> std::unique_ptr<platform::Node> {
-    if (plant.nodes[node].role != show::Role::controller || plant.nodes[node].name == "standby")
-      return worlds::assemble_node(plant, node, platform, ports, desk);
-    return std::make_unique<Watched>(plant, node, platform, ports, desk, night);
-  };
+  const worlds::RunOptions options = watching([&](const alarms::Monitor& monitor, const auto&, auto changes) {
+    for (const alarms::Change& change : changes) {
+      const auto* news = std::get_if<alarms::Raised>(&change);
+      if (news && monitor.assessment().at > kFault - 2s) night.raised.push_back(news->alarm);
+    }
+    night.surveys.push_back(monitor.assessment());
+  });
   Rehearsal(std::move(show), scenario + "]", options);
   for (const alarms::Assessment& each : night.surveys) {
     EXPECT_FALSE(each.verdict == Verdict::failing && each.routes.failing == 0 && each.alarms.empty())
@@ -233,6 +191,16 @@ const Case kCases[] = {
      {"cable-cut field-blue.up", "cable-cut field-red.up"},
      Verdict::failing,
      "or switch field-"},
+    {"ZoneWithoutPower",
+     {"do = 'power-off', zone = 'field'"},
+     {"zone-down field"},
+     Verdict::failing,
+     "Zone field has lost power"},
+    {"ZoneWithTheBackupGrandmaster",
+     {"do = 'power-off', zone = 'foh'"},
+     {"zone-down foh"},
+     Verdict::failing,
+     "Zone foh has lost power"},
     {"DeadSender",
      {"do = 'power-off', node = 'box-drums'"},
      {"node-lost box-drums"},
@@ -271,6 +239,22 @@ const Case kCases[] = {
 };
 
 INSTANTIATE_TEST_SUITE_P(Alarms, Causes, testing::ValuesIn(kCases), [](const auto& each) { return each.param.name; });
+
+TEST(Alarms, AZoneWhoseSwitchesRunOnIsStillOneAlarmAndItsReturnRaisesNoOther) {
+  const Night night = watch({"do = 'power-off', zone = 'stage', role = 'device', for = '4s'"}, 16s,
+                            load_show("shows/club.toml", 3500us, show::Voters::few));
+  EXPECT_THAT(night.keys(), ElementsAre("zone-down stage"));
+  EXPECT_EQ(night.alarm(3s).title, "Most of zone stage has lost power");
+  EXPECT_THAT(night.after(15s).alarms, IsEmpty());
+}
+
+TEST(Alarms, AZoneWithoutPowerIsOneAlarmAmongSwitchesThatSendNoReports) {
+  show::Show show = load_show("shows/club.toml");
+  for (show::Node& node : show.nodes) {
+    if (node.role == show::Role::network_switch) node.ptp = timing::SwitchKind::transparent;
+  }
+  EXPECT_THAT(watch({"do = 'power-off', zone = 'field'"}, 5s, show).keys(), ElementsAre("zone-down field"));
+}
 
 TEST(Alarms, LossIsPlacedOnItsOwnCableEvenWhileTheOtherNetworkIsCutAndASenderIsDead) {
   const Night night = watch({"do = 'cut', link = 'field-blue.up'", "do = 'power-off', node = 'box-keys'",

@@ -1,4 +1,5 @@
-// One alarm: the cause, what it does to the show, and where to look.
+// One alarm: the cause, what it does to the show, and what to do.
+import { ComponentChildren } from "preact";
 import { Alarm } from "../types";
 import { counted, lasted, pageOf, timeOfDay } from "../words";
 import { Net, State } from "./marks";
@@ -24,7 +25,7 @@ export const AlarmRow = ({ alarm }: { alarm: Alarm }) => (
   </a>
 );
 
-export function AlarmCard({ alarm, brief }: { alarm: Alarm; brief?: boolean }) {
+export function AlarmCard({ alarm, brief, children }: { alarm: Alarm; brief?: boolean; children?: ComponentChildren }) {
   return (
     <article class={`alarm card ${alarm.severity} ${alarm.clearing ? "clearing" : ""}`}>
       <State tone={alarm.severity}>{alarm.severity}</State>
@@ -47,6 +48,7 @@ export function AlarmCard({ alarm, brief }: { alarm: Alarm; brief?: boolean }) {
       <div class="when">
         <b>{alarm.clearing ? "clearing" : `for ${lasted(alarm.lasted_s)}`}</b>
         <span class="dim">since {timeOfDay(alarm.raised)}</span>
+        {children}
       </div>
     </article>
   );

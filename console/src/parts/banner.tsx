@@ -22,7 +22,7 @@ function lineFor(health: Health | undefined, staleMs: number | null): Line {
     if (routes.protected + routes.pending === 0) return ["good", "Protected", "Nothing is patched yet."];
     return ["good", "Protected", `${counted(routes.protected, "route")} on both networks${pending}.`];
   }
-  const grave = alarms.filter((alarm) => alarm.severity !== "warning");
+  const grave = alarms.filter((alarm) => alarm.severity !== "warning").sort((one, other) => +!!one.shelved - +!!other.shelved);
   const others = grave.length > 1 ? ` (and ${counted(grave.length - 1, "other fault")})` : "";
   const cause = grave.length === 0 ? "" : `${grave[0].title}${others}. `;
   const word = verdict === "failing" ? "Failing" : "Unprotected";
@@ -36,7 +36,7 @@ function lineFor(health: Health | undefined, staleMs: number | null): Line {
 export function Banner({ health, staleMs }: { health?: Health; staleMs: number | null }) {
   const [tone, word, why] = lineFor(health, staleMs);
   const fresh = staleMs === null ? health : undefined;
-  const warnings = fresh?.alarms.filter((alarm) => alarm.severity === "warning") ?? [];
+  const warnings = fresh?.alarms.filter((alarm) => alarm.severity === "warning" && !alarm.shelved) ?? [];
   const leader = fresh?.controller.leader;
   useEffect(() => void (document.title = `${word} · Corvane`), [word]);
   return (

@@ -162,17 +162,20 @@ function ZoneCard({ live, zone, toneOf }: { live: Live; zone: Zone; toneOf: (hos
   );
 }
 
-function Alarms({ live: { alarms, telemetry } }: { live: Live }) {
+function Alarms({ live }: { live: Live }) {
+  const alarms = live.alarms.filter((alarm) => !alarm.shelved);
+  const shelved = live.alarms.length - alarms.length;
   const shown = alarms.length === mostAlarms + 1 ? alarms : alarms.slice(0, mostAlarms);
-  const [last] = telemetry.cleared;
-  if (alarms.length === 0 && !last) return null;
+  const [last] = live.telemetry.cleared;
+  if (live.alarms.length === 0 && !last) return null;
   return (
     <div class="rows">
       {shown.map((alarm) => (
         <AlarmRow key={alarm.key} alarm={alarm} />
       ))}
       {shown.length < alarms.length && <a href="#alarms">{counted(alarms.length - shown.length, "more alarm")}</a>}
-      {alarms.length === 0 && (
+      {shelved > 0 && <a href="#alarms">{counted(shelved, "shelved alarm")}</a>}
+      {live.alarms.length === 0 && (
         <a id="last-alarm" class="dim" href="#alarms">
           The last alarm is over. It began at {timeOfDay(last.raised)} and lasted {lasted(last.lasted_s)}: “{last.title}
           ”

@@ -11,7 +11,7 @@ from outside.run import TIMING
 from .shows import ZONES, first_name
 from .truth import span
 
-BREAKS = {"cable-cut", "switch-down", "path-down", "node-lost"}
+BREAKS = {"cable-cut", "switch-down", "path-down", "zone-down", "node-lost"}
 
 
 @functools.cache

@@ -98,6 +98,8 @@ Inputs api_requests() {
       blob_of("POST /api/v1/orders\n{\"id\": \"h\", \"order\": \"accept-cable\", \"node\": \"amp\", \"port\": 1}"),
       joined({blob_of(patch + R"({"id": "i", "at": "2027-07-11T21:30:00Z", "edits": [{)" + add + "}]}"),
               blob_of("DELETE /api/v1/armed/i?wait_ms=0\n{\"id\": \"j\"}")}),
+      blob_of("GET /api/v1/what-if?event=loss link=amp.red share=0.5 power-off 'node=[\"box\", \"a*\"]' for=1s"),
+      joined({blob_of("PUT /api/v1/shelf/*?wait_ms=0\n{\"for\": \"5min\"}"), blob_of("DELETE /api/v1/shelf/*")}),
       blob_of("POST /api/v1/faults\n{\"event\": [\"cut\"]}")};
   Stand stand("controller");
   for (const std::string& page : FrontDesk(stand).pages(false)) seeds.push_back(blob_of("GET " + page));

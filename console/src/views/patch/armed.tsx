@@ -2,7 +2,7 @@
 import { Fragment } from "preact";
 import { useState } from "preact/hooks";
 import { usePoll } from "../../api";
-import { Live } from "../../live";
+import { forOperators, Live } from "../../live";
 import { State } from "../../parts/marks";
 import { counted, timeOfDay } from "../../words";
 import { Changes } from "./changes";
@@ -41,7 +41,7 @@ export function Armed({ live, changes }: { live: Live; changes: Changes }) {
     <section class="card" id="armed">
       <h2>Armed</h2>
       {listed.unheard && <State tone="unknown">Not known for {someOf(listed.unheard)}</State>}
-      <fieldset disabled={!!live.forbidden}>
+      <fieldset disabled={!!forOperators(live).forbidden}>
         {listed.changes.map((change) => (
           <Fragment key={change.id}>
             <div class="scene">

@@ -2,7 +2,7 @@
 import { Fragment } from "preact";
 import { useState } from "preact/hooks";
 import { ask, usePoll } from "../../api";
-import { Live } from "../../live";
+import { forOperators, Live } from "../../live";
 import { counted } from "../../words";
 import { anyOutputs, Changes } from "./changes";
 import { Confirmation } from "./confirmation";
@@ -65,7 +65,7 @@ export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
   );
 
   return (
-    <fieldset disabled={!!live.forbidden}>
+    <fieldset disabled={!!forOperators(live).forbidden}>
       {listed?.unheard && <small>There may be more, on {counted(listed.unheard.length, "receiver")} not yet heard.</small>}
       {listed?.scenes.map((scene) => (
         <Fragment key={scene.name}>

@@ -1,0 +1,71 @@
+// The endpoint that says what some faults would do, and breaks nothing.
+#include "alarms/what_if.hpp"
+
+#include <iomanip>
+#include <sstream>
+
+#include "api/service.hpp"
+
+namespace corvane::api {
+namespace {
+
+constexpr std::size_t kLongestEvent = 2048;
+constexpr std::size_t kMostWords = 64;
+
+/// A word with a space in it stands in single quotes.
+std::vector<std::string> words_of(const std::string& event) {
+  std::vector<std::string> words;
+  std::istringstream text(event);
+  for (std::string word; text >> std::quoted(word, '\'');) words.push_back(word);
+  if (event.size() > kLongestEvent || words.size() > kMostWords)
+    throw BadRequest{
+        fmt::format("`event` holds at most {} words and {} bytes; use patterns", kMostWords, kLongestEvent)};
+  return words;
+}
+
+Json view_of(const show::Show& show, const alarms::Forecast& forecast) {
+  using enum alarms::RouteOutcome;
+  Json view{{"verdict", name(verdict_on(forecast))},
+            {"summary", summary_of(forecast)},
+            {"notes", forecast.notes},
+            {"nodes", Json::array()},
+            {"links", Json::array()}};
+  for (const NodeId node : forecast.nodes) view["nodes"].push_back(show.nodes[node].name);
+  for (const LinkId link : forecast.links) view["links"].push_back(show.links[link].name);
+  const auto list_of = [&](auto outcome) -> Json& { return view[std::string(name(outcome))]; };
+  for (const auto outcome : {silent, gaps, on_backup, unprotected, uncertain}) list_of(outcome) = Json::array();
+  for (const auto outcome :
+       {alarms::ClockOutcome::unlocked, alarms::ClockOutcome::holdover, alarms::ClockOutcome::uncertain})
+    list_of(outcome) = Json::array();
+  for (const alarms::RouteForecast& route : forecast.routes) {
+    list_of(route.outcome)
+        .push_back({{"receiver", show.nodes[route.receiver].name},
+                    {"output", route.listed.route.output + 1},
+                    {"channels", route.listed.route.channels},
+                    {"stream", route.listed.stream},
+                    {"why", route.why}});
+  }
+  for (const alarms::ClockForecast& clock : forecast.clocks)
+    list_of(clock.outcome).push_back({{"node", show.nodes[clock.node].name}, {"why", clock.why}});
+  return view;
+}
+
+void get_what_if(Service& service, const Call& call) {
+  const std::vector<std::string> words = words_of(call.text("event"));
+  if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
+  const alarms::Monitor& monitor = service.lookout.monitor();
+  const Result<alarms::Forecast> forecast = alarms::what_if(words, service.show, monitor, service.lookout.survey());
+  if (!forecast) throw BadRequest{forecast.error().message};
+  if (monitor.assessment().verdict == alarms::Verdict::unknown)
+    return call.refuse(503, "the controller has not heard enough of the plant to say; try again");
+  call.answer(view_of(service.show, *forecast));
+}
+
+}  // namespace
+
+void serve_what_if(Service& service) {
+  service.router.add({"GET", "/api/v1/what-if", Role::viewer,
+                      [&service](const Call& call, std::string_view) { get_what_if(service, call); }});
+}
+
+}  // namespace corvane::api
