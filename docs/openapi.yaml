@@ -461,15 +461,17 @@ components:
         offset: &offset { type: string, description: "If `at` was worked out from the present time: by how much, such as 10s. A retry is known by this instead" }
     Edit:
       type: object
-      required: [action, receiver, output]
+      required: [action, receiver]
       properties:
-        action: { enum: [add, remove, swap, delay] }
+        action: { enum: [add, remove, swap, delay, backup, remove-backup, revert], description: "The last three need no `output`, and then mean all. A revert switches together" }
         receiver: *text
         output: &ordinal { type: integer, minimum: 1 }
-        stream: { type: string, description: For add and swap }
+        stream: { type: string, description: "For add, swap and backup" }
         sdp: &sdp { type: string, description: "Describes a foreign stream, which `stream` then only labels" }
         sap: { type: boolean, description: "`stream` is an announced name, and never the show's own. A retry may have another `sdp`, or none" }
-        first_channel: { type: integer, minimum: 1, default: 1, description: For add and swap }
+        first_channel: { type: integer, minimum: 1, description: "For add and swap, else 1. For backup, else the route's own" }
+        backup: { type: string, description: For add }
+        backup_first_channel: *ordinal
         channels: { type: integer, minimum: 1, description: Exactly so many outputs; else the rest of the stream or the whole route }
         if_version: { type: integer, minimum: 0, description: Refuse it if the routes have changed since the receiver had this version }
         delay_samples: { type: integer, minimum: 0, description: For delay; and for add unless each output is to keep its own }
@@ -653,7 +655,7 @@ components:
     SceneRoute:
       type: object
       required: [receiver, output, stream]
-      properties: { receiver: *text, output: *ordinal, channels: *ordinal, stream: *text, sdp: *sdp, first_channel: *ordinal, delay_samples: *count }
+      properties: { receiver: *text, output: *ordinal, channels: *ordinal, stream: *text, sdp: *sdp, first_channel: *ordinal, delay_samples: *count, backup: *text, backup_first_channel: *ordinal }
     Route:
       type: object
       required: [receiver, output, channels, stream, first_channel, delay_samples, standing, reason]
@@ -664,6 +666,10 @@ components:
         stream: *text
         first_channel: *ordinal
         delay_samples: *count
+        backup: { type: string, description: Its second source. This and the next three are left out if it has none }
+        backup_first_channel: *ordinal
+        on_backup: { type: boolean, description: "The backup is selected, and `standing` and `counters` are its own" }
+        unselected_arriving: { type: [object, "null"], properties: { red: { type: boolean }, blue: { type: boolean } } }
         standing: { enum: [unconfirmed, pending, unprotected, silent, acknowledged] }
         channel_labels: *labels
         output_labels: *labels
@@ -853,7 +859,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork] }
+        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, backup-source, split-sources, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text

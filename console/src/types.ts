@@ -133,11 +133,16 @@ export interface Feed extends Outputs {
   stream: string;
   first_channel: number;
   delay_samples: number;
+  backup?: string;
+  backup_first_channel?: number;
 }
 export interface Route extends Feed {
   standing: Standing;
   reason: string;
   counters?: Counters | null;
+  on_backup?: boolean;
+  /** Of the source that is not playing. */
+  unselected_arriving?: { red: boolean; blue: boolean } | null;
 }
 
 export interface LegCounters {

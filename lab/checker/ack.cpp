@@ -54,11 +54,14 @@ class Claim {
       if (forms.empty()) continue;
       if (witnessed && std::ranges::none_of(forms, [&](const Feed& it) { return ran(it); }))
         complain(fmt::format("{} had not begun on output {}", stream, feed.first + 1));
-      if (std::ranges::none_of(forms, [&](const Feed& it) { return could_carry(it.stream); }))
+      if (witnessed && feed.backup && is_only(control::Verb::revert) &&
+          std::ranges::none_of(forms, [&](const Feed& it) { return ran(it, true); }))
+        complain(fmt::format("output {} had not gone back to {}", feed.first + 1, stream));
+      if (std::ranges::none_of(forms, [&](const Feed& it) { return was_proved(it, &Claim::could_carry); }))
         complain(stream + " could not reach it on both networks at once");
-      else if (is_new(feed) && !could_join())
+      else if (!feed.backup && is_new(feed) && !could_join())
         complain("it could not have joined " + stream + " on both networks");
-      else if (std::ranges::none_of(forms, [&](const Feed& it) { return arrived(it.stream); }))
+      else if (std::ranges::none_of(forms, [&](const Feed& it) { return was_proved(it, &Claim::arrived); }))
         complain(stream + " had not come in on both networks");
     }
     // A late copy repeats the outcome, though show time may have gone back since.
@@ -111,10 +114,25 @@ class Claim {
     return forms.empty() ? std::vector{feed} : forms;
   }
 
-  bool ran(const Feed& feed) const {
+  bool is_only(control::Verb verb) const {
+    const auto edits = request_.edits.find(rack_.node);
+    return edits != request_.edits.end() &&
+           std::ranges::all_of(edits->second, [&](const evidence::Edited& it) { return it.verb == verb; });
+  }
+
+  /// A new backup must come itself, and so must the first source after a revert. Otherwise either source will do.
+  bool was_proved(const Feed& feed, bool (Claim::*came)(StreamId) const) const {
+    if (is_only(control::Verb::revert)) return (this->*came)(feed.stream);
+    if (feed.backup && is_only(control::Verb::backup)) return (this->*came)(feed.backup->stream);
+    return feed.either_source([&](StreamId stream) { return (this->*came)(stream); });
+  }
+
+  bool ran(const Feed& feed, bool on_first_source = false) const {
     Spans outputs;
     for (const Spell& spell : box_.spells) {
-      const TrueTime ended = std::min(spell.stopped, end_of(context_.history.node(box_.node).lives[spell.life]));
+      TrueTime ended = std::min(spell.stopped, end_of(context_.history.node(box_.node).lives[spell.life]));
+      if (on_first_source && spell.began_on_backup()) continue;
+      if (on_first_source) ended = std::min(ended, spell.on_backup_since);
       if (spell.feed.sounds_like(feed) && intersects(between(spell.started, ended + kLongestFrame), wait())) {
         outputs += spell.feed.outputs();
       }
@@ -153,7 +171,8 @@ class Claim {
              std::ranges::any_of(other.edits.at(rack_.node), has_it);
     };
     return !media::is_foreign(feed.stream) && std::ranges::none_of(context_.requests.all(), asks_for_it) &&
-           std::ranges::none_of(box_.expected.stale_at(request_.first_asked - 1ns).feeds, has_it);
+           std::ranges::none_of(box_.expected.stale_at(request_.first_asked - 1ns).feeds,
+                                [&](const Feed& it) { return has_it(it) || (it.backup && has_it(*it.backup)); });
   }
 
   /// A switch sends a stream only to a port that has asked for it.

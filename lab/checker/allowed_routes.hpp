@@ -20,16 +20,32 @@ struct Feed {
   std::int64_t shift = 0;  ///< from an output to the channel on it
   std::int32_t delay_samples = 0;
 
+  struct Backup {
+    StreamId stream = 0;
+    std::int32_t shift = 0;
+
+    auto operator<=>(const Backup&) const = default;
+  };
+  std::optional<Backup> backup{};  ///< whichever source is selected
+
   /// Of anything with a route's other fields.
-  static Feed of(const auto& route, StreamId stream) {
-    return {route.output, route.output + route.channels, stream, route.first_channel - route.output,
-            route.delay_samples};
+  static Feed of(const auto& route, StreamId stream, const std::optional<evidence::OtherSource>& other = {}) {
+    Feed feed{route.output, route.output + route.channels, stream, route.first_channel - route.output,
+              route.delay_samples};
+    if (other) feed.backup = {other->stream, other->first_channel - route.output};
+    return other && other->is_first ? feed.with_sources_swapped() : feed;
   }
+
+  Feed with_sources_swapped() const {
+    return {first, end, backup->stream, backup->shift, delay_samples, Backup{stream, static_cast<std::int32_t>(shift)}};
+  }
+  bool either_source(const auto& test) const { return test(stream) || (backup && test(backup->stream)); }
 
   Span outputs() const { return {first, end}; }
   bool feeds(std::int64_t output) const { return first <= output && output < end; }
   bool sounds_like(const Feed& other) const {
-    return stream == other.stream && shift == other.shift && delay_samples == other.delay_samples;
+    return stream == other.stream && shift == other.shift && delay_samples == other.delay_samples &&
+           backup == other.backup;
   }
   auto operator<=>(const Feed&) const = default;
 };

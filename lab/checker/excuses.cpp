@@ -124,6 +124,19 @@ Spans Excuses::between_two_times(const Delivery& delivery) const {
   return delivery.stamped_in(apart - agreed, in_flight);
 }
 
+Spans Excuses::owed_by(StreamId other, const Delivery& delivery) {
+  if (media::is_foreign(other)) return {};
+  const media::Cadence cadence(context_.format_of(other));
+  const auto overlapping = [](Span packets, const media::Cadence& from, const media::Cadence& to) {
+    return Span{to.first_heard(from.stamp(packets.lower())), to.first_from(from.stamp(packets.upper()))};
+  };
+  const Delivery others{delivery.receiver, other,
+                        cadence,           overlapping(delivery.packets, delivery.cadence, cadence),
+                        delivery.time,     delivery.clock};
+  return Spans(delivery.packets) - mapped(excused(others) + between_two_times(others),
+                                          [&](Span span) { return overlapping(span, cadence, delivery.cadence); });
+}
+
 bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
   const NodeId sender = context_.sender_at(delivery.stream, at);
   const Span lately = between(at - kMeeting, at + kLongestPause);

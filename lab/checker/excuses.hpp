@@ -43,6 +43,9 @@ class Excuses {
   /// The packets of `delivery` that were sent while faults had its two ends on two times, or just after.
   Spans between_two_times(const Delivery& delivery) const;
 
+  /// The packets of `delivery` all of whose samples are owed by another stream, which is the route's other source.
+  Spans owed_by(StreamId other, const Delivery& delivery);
+
   /// Whether an end was renumbered just before `at`, with one path free of harm.
   bool only_renumbering_near(const Delivery& delivery, TrueTime at);
 

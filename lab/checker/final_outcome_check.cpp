@@ -44,11 +44,16 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
     return true;
 
   const AllowedRoutes routes = rack.expected.during(request.accepted - 1ns, request.closed);
-  const auto may_find_no_route = [&](const evidence::Edited& edit) {
+  const auto may_fail = [&](const evidence::Edited& edit) {
+    // A backup must fit the routes that it finds, and a revert is undone if the first source is still missing.
+    const auto failed_over = [&](const Rack::Spell& it) {
+      return !it.began_on_backup() && contains(wait, it.on_backup_since.ns);
+    };
+    if (edit.verb == control::Verb::revert) return std::ranges::any_of(rack.spells, failed_over);
+    if (edit.verb == control::Verb::backup && request.reply.stamp) return true;
     return edit.channels == 0 && contains(routes.silent, std::int64_t{edit.output});
   };
-  if (request.edits.contains(rack.node) && std::ranges::any_of(request.edits.at(rack.node), may_find_no_route))
-    return true;
+  if (request.edits.contains(rack.node) && std::ranges::any_of(request.edits.at(rack.node), may_fail)) return true;
 
   const Spans outputs = outputs_of(request, rack.node, routes);
   return std::ranges::any_of(context.requests.all(), [&](const Request& other) {

@@ -14,6 +14,7 @@ void read_kept_tables(evidence::FileReader& file, std::map<NodeId, KeptTable>& i
   KeptTable needless;
   bool is_needless = false;
   std::optional<NodeId> last_receiver;
+  evidence::Fact last;
   while (const auto record = file.next_before(TrueTime{1})) {
     if (const auto* head = std::get_if<evidence::KeptTable>(&record->fact)) {
       if (head->receiver >= hardware.nodes.size()) return reject();
@@ -40,12 +41,16 @@ void read_kept_tables(evidence::FileReader& file, std::map<NodeId, KeptTable>& i
       }
     } else if (const auto* delay = std::get_if<evidence::KeptDelay>(&record->fact)) {
       if (last_receiver && !is_needless) into[*last_receiver].delays[delay->output] = delay->delay_samples;
+    } else if (const auto* other = std::get_if<evidence::OtherSource>(&record->fact)) {
+      if (other->stream >= hardware.streams.size() && !media::is_foreign(other->stream)) return reject();
     } else if (const auto* route = std::get_if<evidence::KeptRoute>(&record->fact)) {
       if (!feeds || (route->stream >= hardware.streams.size() && !media::is_foreign(route->stream))) return reject();
-      Feed feed = Feed::of(*route, route->stream);
+      const auto* backup = std::get_if<evidence::OtherSource>(&last);
+      Feed feed = backup ? Feed::of(*route, route->stream, *backup) : Feed::of(*route, route->stream);
       if (feed.delay_samples < 0) feed.delay_samples = kOwnDelay;
       feeds->insert(feed);
     }
+    last = record->fact;
   }
 }
 

@@ -42,15 +42,15 @@ OutputAccount::OutputAccount(Books& books, NodeId receiver, std::size_t life, me
 
 // ---- CheckContext
 
-void OutputAccount::start(const evidence::RouteStarted& started, Duration latency) {
-  spells_.push_back({started, {unit_from(started.from), kForever}, latency});
+void OutputAccount::start(const evidence::RouteStarted& started, Duration latency, std::optional<Pairing> pairing) {
+  spells_.push_back({started, {unit_from(started.from), kForever}, latency, pairing});
 }
 
 void OutputAccount::continue_from(OutputAccount& former, const evidence::RouteRenumbered& route) {
   if (former.spells_.empty() || former.spells_.back().units.upper() != kForever) return;
   evidence::RouteStarted started = former.spells_.back().route;
   started.from = route.to;
-  start(started, former.spells_.back().latency);
+  start(started, former.spells_.back().latency, former.spells_.back().pairing);
   former.stop(route.from);
   former.last_stamp_ =
       std::min(former.last_stamp_,
@@ -134,6 +134,10 @@ std::optional<std::int64_t> OutputAccount::enter(TrueTime at, Span units, Outcom
 
   played_ += units;
   first_played_ = first_played_.value_or(at);
+  if (spell->pairing) {
+    source(stream_).units += units;
+    source(stream_).first_played = *first_played_;
+  }
   books_.context.report.media.packets_played += count(packets);
   books_.context.report[Promise::play].exercised |= !media::is_foreign(stream_);
   books_.context.report[Promise::gaps].exercised = true;
@@ -188,8 +192,12 @@ void OutputAccount::judge(TrueTime until, TrueTime heard) {
 void OutputAccount::judge(const Delivery& delivery) {
   const Span units{delivery.packets.lower() * units_per_packet_, delivery.packets.upper() * units_per_packet_};
   Spans routed;
-  for (const Spell& spell : spells_) routed += spell.units & units;
+  for (const Spell& spell : spells_) {
+    if (spell.is_selected()) routed += spell.units & units;
+  }
+  const Spans covered = take_from_other_sources(units);
   const Spans muted = judge_muting(units);
+  if (!covered.empty()) judge_covered(delivery, covered & played_);
   const Spans gaps = packets_of(routed - played_);
   if (!gaps.empty() || !singled_out_.empty()) judge_missing(delivery, gaps, muted);
   if (!clock_offset(judged_until_)) return;
@@ -222,6 +230,7 @@ Spans OutputAccount::judge_muting(Span units) {
 
   Spans excused;
   for (const Spell& spell : spells_) {
+    if (!spell.is_selected()) continue;
     const Spans muted = firing_in(muting.muted, spell) & units & played_;
     played_ -= muted;
     muted_[spell.route.delay_samples] += packets_of(muted);
@@ -249,6 +258,7 @@ Spans OutputAccount::firing_in(const Spans& samples, const Spell& spell) const {
 void OutputAccount::judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& muted) {
   Spans excused = books_.excuses.excused(delivery) + muted;
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
+  excused -= (gaps & owed_by_other_sources(delivery)) - muted;
   const Spans avoidable = gaps - excused;
   MediaFigures& figures = books_.context.report.media;
   figures.gaps_true += count(gaps);

@@ -24,11 +24,30 @@ class OutputAccount {
     Excuses excuses;
     evidence::Histogram ready;                                  ///< of owed audio packets
     std::map<std::pair<NodeId, std::size_t>, Muting> muting{};  ///< by life
+
+    /// What each source of a route that has two has played, for the other's ledger. By receiver, life, output and
+    /// stream.
+    struct Source {
+      Spans units;
+      TrueTime first_played = TrueTime::never();
+    };
+    std::map<std::tuple<NodeId, std::size_t, media::OutputId, StreamId>, Source> sources{};
   };
 
   OutputAccount(Books& books, NodeId receiver, std::size_t life, media::OutputId output, StreamId stream);
 
-  void start(const evidence::RouteStarted& started, Duration latency);
+  /// A route with two sources has a spell in the ledger of each. Only the selected source's answers for the gaps.
+  struct Pairing {
+    StreamId other = 0;
+    bool is_selected = false;
+    bool is_first = false;
+    bool failed_over = false;  ///< that is why the first source's spell ended
+  };
+
+  void start(const evidence::RouteStarted& started, Duration latency, std::optional<Pairing> pairing = {});
+  /// Its backup has been selected from this stamp on, and no change of the receiver's table explains that.
+  void note_failover(media::SampleTime from);
+  bool has_other_source_played_first() const;
   void stop(media::SampleTime from);
 
   /// Takes over a running route, whose `former` ledger keeps the stamps from before it was renumbered.
@@ -65,6 +84,9 @@ class OutputAccount {
     evidence::RouteStarted route;
     Span units;
     Duration latency{};
+    std::optional<Pairing> pairing{};
+
+    bool is_selected() const { return !pairing || pairing->is_selected; }
   };
   struct SingledOut {
     Span packets;
@@ -94,6 +116,13 @@ class OutputAccount {
   void complain_of_gaps(const Spans& packets, std::string_view what);
   void complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what, bool is_gap = false);
   void complain(Promise promise, TrueTime at, std::string what, bool is_gap = false);
+
+  // In output_account_pair.cpp.
+  Books::Source& source(StreamId stream) const;
+  Spans take_from_other_sources(Span units);
+  void judge_failover(const Spell& spell, Span units, const Spans& covered);
+  void judge_covered(const Delivery& delivery, const Spans& units);
+  Spans owed_by_other_sources(const Delivery& delivery);
 
   std::int64_t unit_from(media::SampleTime stamp) const;
   Span packets_of(Span units) const;
@@ -130,6 +159,16 @@ class OutputAccount {
   bool is_sequel_ = false;
   media::PacketNumber unbroken_from_ = 0;  ///< after the last gap that has been judged
   Spans near_deadline_;                    ///< the units that were played with hardly any time in hand
+
+  /// Of the last spell in which it was a route's first source, and selected.
+  struct Absence {
+    std::int64_t spell = -1;  ///< its first unit
+    bool has_played = false;
+    std::int64_t units = 0;                ///< that the backup has played since this source last did
+    std::int64_t long_enough = -kForever;  ///< the unit at which an earlier absence would have been, had it gone on
+    std::int64_t ended = -kForever;        ///< and that at which it did end
+  };
+  Absence absence_;
 };
 
 }  // namespace corvane::checker

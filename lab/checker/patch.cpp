@@ -44,8 +44,19 @@ PatchJudge::PatchJudge(OutputAccount::Books& books, Rack& rack, std::size_t life
 
 // ---- CheckContext
 
-void PatchJudge::start(TrueTime at, const evidence::RouteStarted& started) {
-  const Feed feed = Feed::of(started, started.stream);
+void PatchJudge::start(TrueTime at, const evidence::RouteStarted& started,
+                       const std::optional<evidence::OtherSource>& other_source) {
+  const Feed feed = Feed::of(started, started.stream, other_source);
+  const bool is_on_backup = other_source && other_source->is_first;
+  // To fail over is no change of route.
+  for (Spell* same : spells_) {
+    if (!is_on_backup || same->feed != feed || same->until != started.from.n || same->on_backup_from != kForever ||
+        same->latency != latency_)
+      continue;
+    std::tie(same->until, same->stopped) = std::pair(kForever, TrueTime::never());
+    std::tie(same->on_backup_from, same->on_backup_since) = std::pair(started.from.n, at + 1ns);
+    return;
+  }
   for (const Spell* other : spells_) {
     if (other->feed == feed && other->until == kForever) continue;  // it has found an earlier first packet
     const bool overlaps = other->until - other->from > 0 && intersects(other->feed.outputs(), feed.outputs()) &&
@@ -59,6 +70,8 @@ void PatchJudge::start(TrueTime at, const evidence::RouteStarted& started) {
   first_stamps_.try_emplace(feed.first, started.from.n);
   spells_.push_back(&rack_.spells.emplace_back(Spell{feed, life_, started.from.n, kForever, at}));
   spells_.back()->latency = spells_.back()->next_latency = latency_;
+  if (is_on_backup)
+    std::tie(spells_.back()->on_backup_from, spells_.back()->on_backup_since) = std::pair(started.from.n, at);
 }
 
 void PatchJudge::stop(TrueTime at, media::OutputId output, media::SampleTime from) {
@@ -256,8 +269,10 @@ Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& 
   const Span time = between(start_of(piece.time) - 1s, end_of(piece.time) + context_.longest_latency() + 2s);
   const Delivery delivery{rack_.node,    feed.stream, cadence,
                           hull(packets), time,        [&](TrueTime at) { return clock(at); }};
-  const Spans owed = packets - books_.excuses.excused(delivery) - delivery.stamped_in(without_table());
-  return owed.empty() ? owed : owed - books_.excuses.between_two_times(delivery);
+  const Spans ready = packets - delivery.stamped_in(without_table());
+  Spans owed = ready - books_.excuses.excused(delivery);
+  if (!owed.empty()) owed -= books_.excuses.between_two_times(delivery);
+  return feed.backup ? owed + (ready & books_.excuses.owed_by(feed.backup->stream, delivery)) : owed;
 }
 
 /// When it had good reason to begin no route. It may wait for a controller only as long as none can answer.

@@ -14,7 +14,8 @@ class PatchJudge {
  public:
   PatchJudge(OutputAccount::Books& books, Rack& rack, std::size_t life);
 
-  void start(TrueTime at, const evidence::RouteStarted& started);
+  void start(TrueTime at, const evidence::RouteStarted& started,
+             const std::optional<evidence::OtherSource>& other_source);
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
   void set_latency(Duration latency);
   void hear(TrueTime at, const control::TableStatus& table);

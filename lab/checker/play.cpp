@@ -7,6 +7,7 @@
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
 #include "checker/reused_names.hpp"
+#include "checker/selected_sources.hpp"
 #include "checker/table_replay.hpp"
 #include "control/validate.hpp"
 
@@ -29,7 +30,13 @@ void PlayJudge::hear_patch(const ReportedStatus& testimony) {
   if (testimony.as<evidence::Boot>() && context_.has_table_steps()) {
     patches_.try_emplace({testimony.node, testimony.life}, books_, racks_.at(testimony.node), testimony.life);
   } else if (const auto* started = testimony.as<evidence::RouteStarted>()) {
-    if (context_.knows(started->stream)) with_patch([&](PatchJudge& it) { it.start(testimony.at, *started); });
+    if (context_.knows(started->stream))
+      with_patch([&](PatchJudge& it) { it.start(testimony.at, *started, other_sources_[testimony.node]); });
+  } else if (const auto* other = testimony.as<evidence::OtherSource>()) {
+    if (context_.knows(other->stream) && !media::Cadence(context_.format_of(other->stream)).is_video())
+      other_sources_[testimony.node] = *other;
+  } else if (const auto* step = testimony.as<control::TableChange>()) {
+    if (step->cause != control::TableCause::other) table_changed_[testimony.node] = testimony.at;
   } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
   } else if (testimony.as<evidence::LatencyChanged>()) {
@@ -62,12 +69,7 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
   hear_patch(testimony);
   if (context_.is_device(testimony.node)) books_.muting[{testimony.node, testimony.life}].hear(at, testimony.fact);
   std::visit(Overloaded{
-                 [&](const evidence::RouteStarted& started) {
-                   note_remnant(testimony, started);
-                   stop(testimony, started.output, started.from);
-                   with_ledger(started,
-                               [&](OutputAccount& ledger) { ledger.start(started, latency_.claimed_by(testimony)); });
-                 },
+                 [&](const evidence::RouteStarted& started) { start(testimony, started); },
                  [&](const evidence::Described& described) { learn(described); },
                  [&](const evidence::RouteStopped& stopped) { stop(testimony, stopped.output, stopped.from); },
                  [&](const evidence::Played& played) {
@@ -116,6 +118,27 @@ OutputAccount* PlayJudge::ledger_of(const ReportedStatus& testimony, media::Outp
   }
   const Key key{testimony.node, testimony.life, output, stream};
   return &ledgers_.try_emplace(key, books_, testimony.node, testimony.life, output, stream).first->second;
+}
+
+void PlayJudge::start(const ReportedStatus& testimony, const evidence::RouteStarted& started) {
+  note_remnant(testimony, started);
+  stop(testimony, started.output, started.from);
+  const std::optional<evidence::OtherSource> other = std::exchange(other_sources_[testimony.node], {});
+  OutputAccount* ledger = ledger_of(testimony, started.output, started.stream);
+  if (!ledger) return;
+  const Duration latency = latency_.claimed_by(testimony);
+  if (!other) return ledger->start(started, latency);
+
+  evidence::RouteStarted unselected = started;
+  unselected.stream = other->stream;
+  unselected.first_channel = other->first_channel;
+  note_remnant(testimony, unselected);
+  OutputAccount& others = *ledger_of(testimony, started.output, other->stream);
+  const Spans& frozen = context_.history.node(testimony.node).frozen;
+  if (other->is_first && testimony.at > first_clear(frozen, table_changed_[testimony.node], kSwitchOver))
+    others.note_failover(started.from);
+  ledger->start(started, latency, {{.other = other->stream, .is_selected = true, .is_first = !other->is_first}});
+  others.start(unselected, latency, {{.other = started.stream, .is_first = other->is_first}});
 }
 
 void PlayJudge::stop(const ReportedStatus& testimony, media::OutputId output, media::SampleTime from) {
@@ -190,7 +213,7 @@ void PlayJudge::close(const Key& key, OutputAccount& ledger) {
   ledger.close();
   const auto [node, life, output, stream] = key;
   const bool is_remnant = remnants_.erase(key) > 0;
-  if (ledger.is_sequel()) return;
+  if (ledger.is_sequel() || ledger.has_other_source_played_first()) return;
   if (!ledger.first_played() || media::is_foreign(stream)) return;
   TrueTime& first = first_played_.try_emplace({node, output}, TrueTime::never()).first->second;
   first = std::min(first, *ledger.first_played());
@@ -223,6 +246,7 @@ void PlayJudge::finish() {
     for (const auto& [node, rack] : racks_) {
       judge_acknowledgements(context_, racks_, node);
       judge_supersessions(context_, rack);
+      judge_selected_sources(context_, rack);
     }
   } else {
     context_.report[Promise::play].exercised = false;

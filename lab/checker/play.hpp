@@ -34,6 +34,7 @@ class PlayJudge {
   OutputAccount* ledger_of(const ReportedStatus& testimony, media::OutputId output, StreamId stream);
   void learn(const evidence::Described& described);
   void hear_patch(const ReportedStatus& testimony);
+  void start(const ReportedStatus& testimony, const evidence::RouteStarted& started);
   void stop(const ReportedStatus& testimony, media::OutputId output, media::SampleTime from);
   OutputAccount* ledger_before_move(const ReportedStatus& testimony, const media::Gap& gap);
   void note_remnant(const ReportedStatus& testimony, const evidence::RouteStarted& started);
@@ -51,6 +52,8 @@ class PlayJudge {
   std::map<std::tuple<NodeId, std::size_t, PortId, StreamId>, std::pair<int, TrueTime>> flows_;
   std::map<std::pair<NodeId, std::size_t>, PatchJudge> patches_;  ///< by life
   std::map<Key, OutputAccount> ledgers_;
+  std::map<NodeId, std::optional<evidence::OtherSource>> other_sources_;  ///< of the next route to start
+  std::map<NodeId, TrueTime> table_changed_;
   std::list<std::pair<Key, OutputAccount>> superseded_;  ///< by a later ledger, when their routes were renumbered
   std::set<Key> remnants_;  ///< began as what was left of a wider route, so their outputs were playing already
   std::map<std::pair<NodeId, media::OutputId>, TrueTime> first_played_;

@@ -19,6 +19,10 @@ struct Rack {
     TrueTime stopped = TrueTime::never();
     Duration latency{};
     Duration next_latency{};  ///< the shortest that a route which follows it may have
+    std::int64_t on_backup_from = kForever;
+    TrueTime on_backup_since = TrueTime::never();  ///< when it said so
+
+    bool began_on_backup() const { return on_backup_since == started; }
   };
 
   NodeId node = 0;

@@ -28,8 +28,11 @@ AllowedRoutes ShowVersion::patch_of(NodeId receiver) const {
 
 ShowVersions::ShowVersions(Report& report) : report_(report), latencies_{report.manifest.show.latency} {
   const show::Show& show = report.manifest.show;
-  for (const show::Route& route : show.all_routes())
-    of_manifest_.routes[route.receiver].insert(Feed::of(route.media, route.media.stream.id));
+  for (const show::Route& route : show.all_routes()) {
+    std::optional<evidence::OtherSource> backup;
+    if (route.media.backup) backup = {route.media.backup->stream.id, route.media.backup->first_channel};
+    of_manifest_.routes[route.receiver].insert(Feed::of(route.media, route.media.stream.id, backup));
+  }
   for (NodeId node = 0; node < show.nodes.size(); ++node) of_manifest_.delays[node] = show.nodes[node].delay_samples;
 }
 
@@ -37,69 +40,75 @@ bool ShowVersions::concerns(const evidence::Record& record) {
   using namespace evidence;
   const Fact& fact = record.fact;
   return holds_alternative<ShowNode>(fact) || holds_alternative<ShowStream>(fact) ||
-         holds_alternative<ShowRoute>(fact) || holds_alternative<BootsWith>(fact) ||
-         holds_alternative<ShowLatency>(fact) || holds_alternative<ShowMistake>(fact) ||
-         holds_alternative<ShowStreamName>(fact) || holds_alternative<ShowForm>(fact) ||
-         holds_alternative<ShowNodeName>(fact) || holds_alternative<AddedVoter>(fact) ||
-         holds_alternative<ShowDelay>(fact);
+         holds_alternative<ShowRoute>(fact) || holds_alternative<OtherSource>(fact) ||
+         holds_alternative<BootsWith>(fact) || holds_alternative<ShowLatency>(fact) ||
+         holds_alternative<ShowMistake>(fact) || holds_alternative<ShowStreamName>(fact) ||
+         holds_alternative<ShowForm>(fact) || holds_alternative<ShowNodeName>(fact) ||
+         holds_alternative<AddedVoter>(fact) || holds_alternative<ShowDelay>(fact);
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
   const show::Show& hardware = report_.manifest.show;
   const auto is_node = [&](NodeId node) { return node < hardware.nodes.size(); };
   const auto is_stream = [&](StreamId stream) { return stream < hardware.streams.size() || media::is_foreign(stream); };
-  const bool sound = std::visit(Overloaded{[&](const evidence::ShowNode& it) {
-                                             if (!is_node(it.node)) return false;
-                                             versions_[it.show].nodes[it.node] = it;
-                                             versions_[it.show].node_names[it.node] = it.name;
-                                             return true;
-                                           },
-                                           [&](const evidence::ShowNodeName& it) {
-                                             if (is_node(it.node)) versions_[it.show].node_names[it.node] = it.name;
-                                             return is_node(it.node);
-                                           },
-                                           [&](const evidence::AddedVoter& it) {
-                                             if (is_node(it.node)) versions_[it.show].added_voters.insert(it.node);
-                                             return is_node(it.node);
-                                           },
-                                           [&](const evidence::ShowStream& it) {
-                                             if (!is_stream(it.stream) || !is_stream(it.original)) return false;
-                                             versions_[it.show].streams[it.original] = it.stream;
-                                             originals_[it.stream] = originals_[it.original] = it.original;
-                                             return true;
-                                           },
-                                           [&](const evidence::ShowForm& it) {
-                                             unforeseen_[it.stream] = it.channels;
-                                             return media::is_foreign(it.stream);
-                                           },
-                                           [&](const evidence::ShowRoute& it) {
-                                             if (!is_node(it.receiver) || !is_stream(it.stream)) return false;
-                                             versions_[it.show].routes[it.receiver].insert(Feed::of(it, it.stream));
-                                             return true;
-                                           },
-                                           [&](const evidence::ShowStreamName& it) {
-                                             versions_[it.show].names[it.original] = it.name;
-                                             return true;
-                                           },
-                                           [&](const evidence::ShowDelay& it) {
-                                             versions_[it.show].delays[it.node] = it.delay_samples;
-                                             return true;
-                                           },
-                                           [&](const evidence::ShowMistake& it) {
-                                             versions_[it.show].mistakes.insert(it.stream);
-                                             return true;
-                                           },
-                                           [&](const evidence::ShowLatency& it) {
-                                             if (it.latency < 0s || it.latency > media::kLongestLatency) return false;
-                                             latencies_.insert(*(versions_[it.show].latency = it.latency));
-                                             return true;
-                                           },
-                                           [&](const evidence::BootsWith& it) {
-                                             if (is_node(it.node)) boots_[it.node][record.at] = it;
-                                             return is_node(it.node);
-                                           },
-                                           [](const auto&) { return true; }},
-                                record.fact);
+  const bool sound =
+      std::visit(Overloaded{[&](const evidence::ShowNode& it) {
+                              if (!is_node(it.node)) return false;
+                              versions_[it.show].nodes[it.node] = it;
+                              versions_[it.show].node_names[it.node] = it.name;
+                              return true;
+                            },
+                            [&](const evidence::ShowNodeName& it) {
+                              if (is_node(it.node)) versions_[it.show].node_names[it.node] = it.name;
+                              return is_node(it.node);
+                            },
+                            [&](const evidence::AddedVoter& it) {
+                              if (is_node(it.node)) versions_[it.show].added_voters.insert(it.node);
+                              return is_node(it.node);
+                            },
+                            [&](const evidence::ShowStream& it) {
+                              if (!is_stream(it.stream) || !is_stream(it.original)) return false;
+                              versions_[it.show].streams[it.original] = it.stream;
+                              originals_[it.stream] = originals_[it.original] = it.original;
+                              return true;
+                            },
+                            [&](const evidence::ShowForm& it) {
+                              unforeseen_[it.stream] = it.channels;
+                              return media::is_foreign(it.stream);
+                            },
+                            [&](const evidence::ShowRoute& it) {
+                              if (!is_node(it.receiver) || !is_stream(it.stream)) return false;
+                              versions_[it.show].routes[it.receiver].insert(Feed::of(it, it.stream, other_source_));
+                              return true;
+                            },
+                            [&](const evidence::OtherSource& it) {
+                              if (is_stream(it.stream)) other_source_ = it;
+                              return is_stream(it.stream);
+                            },
+                            [&](const evidence::ShowStreamName& it) {
+                              versions_[it.show].names[it.original] = it.name;
+                              return true;
+                            },
+                            [&](const evidence::ShowDelay& it) {
+                              versions_[it.show].delays[it.node] = it.delay_samples;
+                              return true;
+                            },
+                            [&](const evidence::ShowMistake& it) {
+                              versions_[it.show].mistakes.insert(it.stream);
+                              return true;
+                            },
+                            [&](const evidence::ShowLatency& it) {
+                              if (it.latency < 0s || it.latency > media::kLongestLatency) return false;
+                              latencies_.insert(*(versions_[it.show].latency = it.latency));
+                              return true;
+                            },
+                            [&](const evidence::BootsWith& it) {
+                              if (is_node(it.node)) boots_[it.node][record.at] = it;
+                              return is_node(it.node);
+                            },
+                            [](const auto&) { return true; }},
+                 record.fact);
+  if (!holds_alternative<evidence::OtherSource>(record.fact)) other_source_.reset();
   if (!sound) report_.evidence.add({record.at, "a version of the show", "names something that there cannot be"});
 }
 
@@ -114,6 +123,7 @@ const ShowVersion& ShowVersions::at(evidence::NameKey show) const {
 
 Feed ShowVersions::original_of(Feed feed) const {
   feed.stream = original_of(feed.stream);
+  if (feed.backup) feed.backup->stream = original_of(feed.backup->stream);
   return feed;
 }
 
@@ -133,6 +143,8 @@ Feed ShowVersions::fit(Feed feed, const ShowVersion& version, NodeId receiver) c
     feed.end = 0;
   }
   feed.end = std::max(feed.first, feed.end);
+  const auto backup = feed.backup ? version.streams.find(original_of(feed.backup->stream)) : version.streams.end();
+  if (backup != version.streams.end()) feed.backup->stream = backup->second;
   return feed;
 }
 
@@ -177,7 +189,15 @@ ShowChange::ShowChange(const ShowVersions& versions, std::optional<evidence::Nam
   for (const Feed& feed : at_or_empty(to_.routes, receiver)) added_.insert(versions.original_of(feed));
   for (const Feed& each : at_or_empty(from_.routes, receiver)) {
     const Feed feed = versions.original_of(each);
-    if (channels_left(feed.stream) == 0 || added_.erase(feed) == 0) dropped_.insert(feed);
+    const auto without_backup = [](const Feed& it) {
+      return Feed{it.first, it.end, it.stream, it.shift, it.delay_samples};
+    };
+    const auto same = added_.lower_bound(without_backup(feed));
+    if (channels_left(feed.stream) > 0 && same != added_.end() && without_backup(*same) == without_backup(feed)) {
+      added_.erase(same);
+    } else {
+      dropped_.insert(feed);
+    }
   }
 }
 
@@ -203,7 +223,28 @@ std::int64_t ShowChange::channels_left(StreamId original) const {
 
 Feed ShowChange::part_that_fits(Feed feed) const {
   feed.end = std::max(feed.first, std::min({feed.end, outputs(), channels_left(feed.stream) - feed.shift}));
+  cut_backup(feed.backup, feed.end);
   return feed;
+}
+
+void ShowChange::cut_backup(std::optional<Feed::Backup>& backup, std::int64_t end) const {
+  if (backup && end + backup->shift > channels_left(backup->stream)) backup.reset();
+}
+
+std::optional<ShowChange::Backups> ShowChange::backups_in_files(std::int64_t output, StreamId stream,
+                                                                std::int64_t channel) const {
+  const auto route_in = [&](const ShowVersion& file) -> std::optional<Feed> {
+    for (const Feed& each : at_or_empty(file.routes, receiver_)) {
+      if (each.feeds(output) && versions_.original_of(each.stream) == stream && output + each.shift == channel)
+        return versions_.original_of(each);
+    }
+    return std::nullopt;
+  };
+  const std::optional<Feed> now = route_in(to_);
+  if (!now) return std::nullopt;
+  Feed before = route_in(from_).value_or(Feed{});
+  cut_backup(before.backup, before.end);
+  return Backups{before.backup, now->backup};
 }
 
 bool ShowChange::removes_unasked(const Feed& feed) const {

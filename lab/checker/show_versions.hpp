@@ -76,6 +76,7 @@ class ShowVersions {
   Report& report_;
   ShowVersion of_manifest_;
   std::set<Duration> latencies_;
+  std::optional<evidence::OtherSource> other_source_;  ///< of the next route
   std::map<evidence::NameKey, ShowVersion> versions_;
   std::map<StreamId, StreamId> originals_;
   std::map<StreamId, int> unforeseen_;  ///< the channels of forms that the manifest lacks
@@ -106,6 +107,13 @@ class ShowChange {
   std::int64_t channels_left(StreamId original) const;
   /// It may have no outputs.
   Feed part_that_fits(Feed feed) const;
+
+  /// Takes away the backup of outputs that end at `end`, unless all its channels are left.
+  void cut_backup(std::optional<Feed::Backup>& backup, std::int64_t end) const;
+
+  /// The backups that the old file and the new give an output beside that source. Empty unless the new has the source.
+  using Backups = std::pair<std::optional<Feed::Backup>, std::optional<Feed::Backup>>;
+  std::optional<Backups> backups_in_files(std::int64_t output, StreamId stream, std::int64_t channel) const;
 
   /// Whether some of `feed` no longer fits, though it is not a route that the new file drops.
   bool removes_unasked(const Feed& feed) const;

@@ -12,7 +12,7 @@ Span TableModel::route_at(const Outputs& outputs, std::int64_t output) {
     const Output& below = outputs[upper - 1];
     const Output& above = outputs[upper];
     return above.continues && above.stream && above.stream == below.stream && above.channel == below.channel + 1 &&
-           above.delay_samples == below.delay_samples;
+           above.delay_samples == below.delay_samples && above.backup == below.backup;
   };
   std::int64_t end = output + 1;
   while (is_joined(output)) --output;
@@ -25,7 +25,7 @@ AllowedRoutes TableModel::routes_of(const Outputs& outputs) {
   for (std::int64_t output = 0; output < std::ssize(outputs);) {
     const std::int64_t end = route_at(outputs, output).upper();
     if (const Output& first = outputs[output]; first.stream) {
-      routes.feeds.insert({output, end, *first.stream, first.channel - output, first.delay_samples});
+      routes.feeds.insert({output, end, *first.stream, first.channel - output, first.delay_samples, first.backup});
       routes.silent -= Span{output, end};
     }
     output = end;
@@ -39,6 +39,10 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
   Spans touched;
   Spans cut;
   for (const Edit& edit : edits) {
+    if (edit.verb >= Verb::backup) {
+      touched += run_backup_edit(edit, outputs);
+      continue;
+    }
     const bool clears_all = edit.count == length(kEveryOutput);
     const std::int64_t needed = std::min(edit.output + std::max<std::int64_t>(edit.count, 1), most_outputs_);
     if (!clears_all && needed > std::ssize(outputs)) outputs.resize(needed, {.delay_samples = default_delay_});
@@ -58,6 +62,9 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
       if (edit.delay_samples != kOwnDelay)
         std::tie(output->delay_samples, output->delayed_by) = std::pair(edit.delay_samples, request);
       if (edit.verb == Verb::delay) continue;
+      if (!has_stream || edit.backup || output->stream != edit.stream ||
+          output->channel != edit.channel + (output - first))
+        output->backup = edit.backup;
       output->stream = has_stream ? std::optional(edit.stream) : std::nullopt;
       output->channel = edit.channel + (output - first);
       output->continues = output != first;
@@ -151,6 +158,7 @@ Feeds TableModel::given_patch(const std::vector<Edit>& edits) {
 void TableModel::take_show(evidence::VersionId version, const ShowChange& change, std::size_t position,
                            const IsLater& is_later) {
   cut_to_fit(change);
+  cut_backups(change);
   for (Output& output : base_) {
     if (!output.stream && output.delay_samples == default_delay_) output.delay_samples = change.default_delay();
   }
@@ -189,6 +197,7 @@ void TableModel::cut_to_fit(const ShowChange& change) {
 std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change, Outputs outputs,
                                                         const IsLater& is_later) const {
   std::vector<Edit> edits;
+  const Outputs before = outputs;
   const auto add = [&](const Edit& edit) { run({edits.emplace_back(edit)}, outputs); };
   const auto where_it_plays = [&](const Feed& feed) {
     Spans playing;
@@ -217,6 +226,7 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
         add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = delay});
     }
   }
+  std::ranges::copy(backups_of_file(change, before, outputs), std::back_inserter(edits));
   return edits;
 }
 

@@ -23,11 +23,16 @@ class TableModel {
     std::int64_t channel = 0;
     std::int32_t delay_samples = kOwnDelay;
     std::int64_t width = kEveryOutput.upper();  ///< of the stream
-    bool is_cut = false;  ///< an apply has since narrowed the stream, so the edit plays what is left
+    bool is_cut = false;                   ///< an apply has since narrowed the stream, so the edit plays what is left
+    std::optional<Feed::Backup> backup{};  ///< of an addition
 
     static Edit adding(const Feed& feed) {
-      return {control::Verb::add,      feed.first,        feed.end - feed.first, feed.stream,
-              feed.first + feed.shift, feed.delay_samples};
+      return {.output = feed.first,
+              .count = feed.end - feed.first,
+              .stream = feed.stream,
+              .channel = feed.first + feed.shift,
+              .delay_samples = feed.delay_samples,
+              .backup = feed.backup};
     }
     static Edit removing(Span outputs) { return {control::Verb::remove, outputs.lower(), length(outputs)}; }
   };
@@ -93,6 +98,7 @@ class TableModel {
     bool continues = false;          ///< it was patched together with the output before it
     const Request* patched_by = nullptr;
     const Request* delayed_by = nullptr;
+    std::optional<Feed::Backup> backup{};
 
     void cut() {
       stream.reset();
@@ -108,6 +114,11 @@ class TableModel {
   Outputs outputs_at(std::size_t position) const;
   void cut_to_fit(const ShowChange& change);
   std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs, const IsLater& is_later) const;
+
+  // In table_model_backups.cpp.
+  static Spans run_backup_edit(const Edit& edit, Outputs& outputs);
+  void cut_backups(const ShowChange& change);
+  static std::vector<Edit> backups_of_file(const ShowChange& change, const Outputs& before, const Outputs& after);
 
   Outputs base_;              ///< before `made_`. Outputs beyond its end are silent, and have the default delay
   std::vector<Change> made_;  ///< from the first that is revocable

@@ -452,6 +452,7 @@ class Replay {
       const ShowChange change(context_.versions, last->show, next->show, tenure.device);
       for (const Feed& feed : next->routes.feeds) {
         if (change.alters(feed.stream)) note_join(tenure, feed.stream, from);
+        if (feed.backup && change.alters(feed.backup->stream)) note_join(tenure, feed.backup->stream, from);
       }
       for (const auto& [stream, form] : context_.versions.at(last->show).streams) {
         if (change.channels_left(stream) == 0 || is_born_again(context_, last->version, next->version, {true, stream}))
@@ -497,7 +498,7 @@ class Replay {
     if (!is_apply && !(request && request->is_acknowledged())) return;
     for (const Feed& feed : effect->after.within(effect->touched).feeds) {
       for (Join& join : context_.joins[{feed.stream, tenure.cables}]) {
-        if (effect->after.is_certain(feed) && tenure.owed->routes.is_certain(feed))
+        if (!feed.backup && effect->after.is_certain(feed) && tenure.owed->routes.is_certain(feed))
           join.proved = std::min(join.proved, now_);
       }
     }
@@ -530,10 +531,14 @@ class Replay {
     const AllowedRoutes before = tenure.allowed();
     std::set<StreamId> streams;
     for (const Feed& feed : next.feeds) {
-      if (!tenure.owed->routes.feeds.contains(feed)) streams.insert(feed.stream);
+      if (tenure.owed->routes.feeds.contains(feed)) continue;
+      streams.insert(feed.stream);
+      if (feed.backup) streams.insert(feed.backup->stream);
     }
     for (const Feed& feed : tenure.owed->routes.feeds) {
-      if (before.is_certain(feed)) streams.erase(feed.stream);
+      if (!before.is_certain(feed)) continue;
+      streams.erase(feed.stream);
+      if (feed.backup) streams.erase(feed.backup->stream);
     }
     for (const StreamId stream : streams) note_join(tenure, stream, from);
   }

@@ -38,11 +38,15 @@ Json json_of(const std::vector<control::Edit>& edits, bool with_verbs) {
   for (const control::Edit& edit : edits) {
     Json& each = list.emplace_back(Json{{"receiver", edit.receiver}, {"output", edit.output + 1}});
     if (with_verbs) each["action"] = api::kVerbWords[static_cast<int>(edit.verb)];
-    if (edit.verb == Verb::add || edit.verb == Verb::swap) {
+    if (edit.verb == Verb::add || edit.verb == Verb::swap || edit.verb == Verb::backup) {
       each.update({{"stream", edit.stream}, {"first_channel", edit.first_channel + 1}});
     }
     if (edit.channels) each["channels"] = *edit.channels;
     if (edit.delay_samples) each["delay_samples"] = *edit.delay_samples;
+    if (edit.first_channel == control::kSameChannels) each.erase("first_channel");
+    if (edit.channels != control::kAllOutputs.count) continue;
+    each.erase("output");
+    each.erase("channels");
   }
   return list;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "show/backups.hpp"
 #include "show/census.hpp"
 
 namespace corvane::rig {
@@ -47,7 +48,7 @@ std::vector<Traffic> traffic_of(const show::Show& show) {
       traffic[show.links[link].to(direction).node].in += loads[link][direction];
     }
   }
-  for (const show::Route& route : show.routes) {
+  for (const show::Route& route : routes_and_backups(show)) {
     traffic[route.receiver].packets_played += show::load_of(route.media.stream).packets_per_second;
   }
   return traffic;

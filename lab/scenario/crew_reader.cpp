@@ -47,8 +47,9 @@ Action read_edits(Table& table, const Show& show, std::optional<Verb> verb) {
   EditRoutes job{.verb = verb};
   table.read("edits", job.edits, 1, control::kMostEdits);
   table.read("together", job.together);
+  job.together |= verb == Verb::revert;
   if (verb) job.output = read_place(table, "output");
-  if (verb == Verb::add || verb == Verb::swap) read_source(table, show, job);
+  if (verb == Verb::add || verb == Verb::swap || verb == Verb::backup) read_source(table, show, job);
   if (verb) table.read("channels", job.channels, 1, kMostOutputs);
   if (verb == Verb::add || verb == Verb::delay) {
     std::int32_t delay = -1;

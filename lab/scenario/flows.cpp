@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "show/backups.hpp"
 #include "show/census.hpp"
 #include "show/traffic.hpp"
 
@@ -17,7 +18,7 @@ constexpr Flow kChatter{40'000, 40};
 
 Flows flows_between(const Show& show, std::span<const std::size_t> groups) {
   std::vector<std::set<NodeId>> receivers(show.streams.size());
-  for (const Route& route : show.routes) receivers[route.media.stream.id].insert(route.receiver);
+  for (const Route& route : routes_and_backups(show)) receivers[route.media.stream.id].insert(route.receiver);
 
   Flows flows;
   const auto add = [&](NodeId from, NodeId to, Flow more) {

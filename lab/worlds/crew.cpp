@@ -170,6 +170,7 @@ Crew::Actions Crew::act(const show::Withdraw&, const std::vector<NodeId>&) {
 }
 
 std::optional<control::Edit> Crew::edit(const show::EditRoutes& job, NodeId receiver) {
+  if (job.verb >= Verb::backup) return backup_edit(job, receiver);
   control::Feeds& feeds = live_[receiver];
   const Verb verb = job.verb ? *job.verb : draw_verb(receiver);
   std::optional<Feed> feed;
@@ -194,6 +195,24 @@ std::optional<control::Edit> Crew::edit(const show::EditRoutes& job, NodeId rece
   if (verb != Verb::add) made.channels = job.channels;
   if (verb == Verb::add) made.delay_samples = job.delay_samples;
   return made;
+}
+
+/// With no `output` it is for all the receiver's, unless the crew is to choose a backup, and so a route too.
+std::optional<control::Edit> Crew::backup_edit(const show::EditRoutes& job, NodeId receiver) {
+  control::Edit made{*job.verb, show_.nodes[receiver].name, job.output.value_or(0)};
+  made.channels = job.output ? job.channels : control::kAllOutputs.count;
+  if (job.verb != Verb::backup) return made;
+  if (job.stream) {
+    made.stream = show_.streams[*job.stream].name;
+    made.first_channel = job.first_channel.value_or(control::kSameChannels);
+    return made;
+  }
+  const control::Feeds feeds = within(live_[receiver], {made.output, made.channels.value_or(1)});
+  const std::optional<Feed> backup = feeds.empty() ? std::nullopt : with_source(draw(feeds), receiver);
+  if (!backup) return std::nullopt;
+  return control::Edit{Verb::backup,          made.receiver,
+                       backup->outputs.first, show_.streams[backup->stream].name,
+                       backup->first_channel, backup->outputs.count};
 }
 
 // A receiver keeps about as many routes as the show gave it, so that a long night ends with the load that it began

@@ -52,6 +52,7 @@ class Crew {
   std::vector<NodeId> in_show(const std::vector<NodeId>& targets) const;
   void follow(show::Show next);
   std::optional<control::Edit> edit(const show::EditRoutes& job, NodeId receiver);
+  std::optional<control::Edit> backup_edit(const show::EditRoutes& job, NodeId receiver);
   control::Verb draw_verb(NodeId receiver);
   std::optional<control::Feed> new_feed(const show::EditRoutes& job, NodeId receiver);
   std::optional<control::Feed> with_source(control::Feed feed, NodeId receiver, const show::EditRoutes& job = {});

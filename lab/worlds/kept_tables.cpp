@@ -93,6 +93,8 @@ void write_table(NodeId id, control::Table table, bool from_store, const evidenc
   const auto write = [&](const evidence::KeptTable& head, const control::Outputs& outputs) {
     evidence.write({{}, head});
     for (const media::Route& route : table.routes(outputs)) {
+      if (route.backup)
+        evidence.write({{}, evidence::OtherSource{numbers.of(route.backup->stream), route.backup->first_channel}});
       evidence.write({{},
                       evidence::KeptRoute{route.output, route.channels, numbers.of(route.stream), route.first_channel,
                                           route.delay_samples}});
@@ -114,6 +116,11 @@ void write_table(NodeId id, control::Table table, bool from_store, const evidenc
     for (const control::proto::Route& route : share->routes()) {
       const control::Source* source = table.source(route.stream());
       if (!source) continue;
+      if (const control::Source* backup = table.source(route.backup())) {
+        evidence.write(
+            {{},
+             evidence::OtherSource{numbers.of(backup->stream), static_cast<std::uint16_t>(route.backup_channel())}});
+      }
       evidence.write(
           {{},
            evidence::KeptRoute{static_cast<media::OutputId>(route.output()), static_cast<std::uint16_t>(route.count()),

@@ -98,6 +98,8 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
   for (const auto& [receiver, route, foreign_backup] : version.all_routes()) {
     const std::optional<NodeId> number = box_of(version.nodes[receiver], version);
     if (!number) continue;
+    if (route.backup)
+      facts.emplace_back(evidence::OtherSource{number_of(route.backup->stream), route.backup->first_channel});
     facts.emplace_back(evidence::ShowRoute{key, *number, route.output, route.channels, number_of(route.stream),
                                            route.first_channel, route.delay_samples});
   }

@@ -26,6 +26,9 @@ void find_symptoms(const Scene& scene, std::vector<Alarm>& alarms);
 /// After the breaks: if a lost grandmaster is why there is no backup, its own alarm says so.
 void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms);
 
+/// Routes that are on their backup source or have lost it, and outputs that ought to agree on a source and do not.
+void find_backup_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms);
+
 void find_control_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms);
 
 /// The clocks that can never lock as the plant is built, and are otherwise well.

@@ -17,21 +17,21 @@ std::uint64_t missed(const media::RouteStats& stats, Leg leg) { return stats.leg
 const media::RouteStats* stats_of(const control::ListedDevice& device, const media::Route& route) {
   if (!device.health) return nullptr;
   for (const media::RouteStats& stats : device.health->routes) {
-    if (stats.output == route.output && stats.stream == route.stream.id) return &stats;
+    if (stats.output == route.output && stats.stream == route.selected().id) return &stats;
   }
   return nullptr;
 }
 
 /// A foreign stream with one leg may be joined on both networks, and then only its packets tell which it is on.
 bool comes_on(Leg leg, const control::ListedDevice& device, const media::Route& route) {
-  if (route.stream.flows.red != route.stream.flows.blue) return route.stream.flows[leg].exists();
+  if (route.selected().flows.red != route.selected().flows.blue) return route.selected().flows[leg].exists();
   const media::RouteStats* stats = stats_of(device, route);
   return stats && stats->legs[leg].received > 0;
 }
 
 bool is_listed(const control::ListedDevice& device, const media::Route& route) {
   return std::ranges::any_of(device.routes, [&](const control::ListedRoute& it) {
-    return it.route.output == route.output && it.route.stream.id == route.stream.id;
+    return it.route.output == route.output && it.route.selected().id == route.selected().id;
   });
 }
 
@@ -77,9 +77,9 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
     beats_[device.node] = {};
     for (const control::ListedRoute* each : routes_of(device)) {
       const control::ListedRoute& listed = *each;
-      const bool foreign = media::is_foreign(listed.route.stream.id);
-      const NodeId sender = foreign ? device.node : show_.streams[listed.route.stream.id].sender;
-      const std::tuple key{device.node, listed.route.output, listed.route.stream.id};
+      const bool foreign = media::is_foreign(listed.route.selected().id);
+      const NodeId sender = foreign ? device.node : show_.streams[listed.route.selected().id].sender;
+      const std::tuple key{device.node, listed.route.output, listed.route.selected().id};
       if (auto known = earlier.extract(key)) memories_.insert(std::move(known));
       Memory& memory = memories_[key];
       for (const Leg leg : kLegs) {
@@ -91,7 +91,7 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
       }
       if (const media::RouteStats* stats = stats_of(device, listed.route)) remember(memory, listed.route, *stats, now);
       // A leg that a stream does not have has lost nothing.
-      if (foreign && !listed.route.stream.has_two_legs()) memory.seconds[0].beat.loss = {};
+      if (foreign && !listed.route.selected().has_two_legs()) memory.seconds[0].beat.loss = {};
       if (now - memory.seconds[0].reported < kSymptomLasts) fold(memory.seconds[0].beat, beats_[device.node]);
 
       Trace& trace = traces.emplace_back(Trace{device.node, listed.route.output, sender, memory.path, listed.standing});
@@ -110,7 +110,7 @@ void Tracer::remember(Memory& memory, const media::Route& route, const media::Ro
   const std::optional<media::RouteStats> before = std::exchange(memory.stats, stats);
   // Counters that went backwards belong to a new life of the route. Its gaps are news if that life is young.
   if (!before || due(stats) < due(*before) || stats.gaps < before->gaps) {
-    const double age_s = static_cast<double>(due(stats)) / media::Cadence(route.stream.format).packets_per_second();
+    const double age_s = static_cast<double>(due(stats)) / media::Cadence(route.selected().format).packets_per_second();
     if (stats.gaps == 0 || age_s > seconds(kSymptomLasts)) return;
     std::shift_right(memory.seconds.begin(), memory.seconds.end(), 1);
     memory.seconds[0] = {now, {.gaps = stats.gaps}};

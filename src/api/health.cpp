@@ -73,9 +73,10 @@ void get_device(Service& service, const Call& call) {
   for (const control::Incident& incident : service.lookout.gaps_at(*node)) {
     const media::Gap& gap = std::get<media::Gap>(incident.what);
     const bool own = gap.stream < service.show.streams.size();
-    const auto live = std::ranges::find(device->routes, gap.stream, [](const auto& it) { return it.route.stream.id; });
+    const auto live =
+        std::ranges::find(device->routes, gap.stream, [](const auto& it) { return it.route.selected().id; });
     if (!own && live == device->routes.end()) continue;
-    const media::Cadence cadence((own ? service.show.streams[gap.stream].media : live->route.stream).format);
+    const media::Cadence cadence((own ? service.show.streams[gap.stream].media : live->route.selected()).format);
     gaps.push_back({{"incident", view_of(service.show, control::DeviceIncident{*node, incident})},
                     {"length_ms", 1000.0 * gap.packets / cadence.packets_per_second()}});
   }

@@ -143,7 +143,7 @@ void get_routes(Service& service, const Call& call) {
     for (const control::ListedDevice& device : devices) {
       if (!fits(call.text("receiver"), device.name)) continue;
       for (const control::ListedRoute& route : device.routes) {
-        if (fits(call.text("stream"), route.stream))
+        if (fits(call.text("stream"), route.stream) || (route.route.backup && fits(call.text("stream"), route.backup)))
           add_labels(service.show, device.node, route.route, routes.emplace_back(view_of(device, route)));
       }
     }
@@ -162,8 +162,9 @@ void get_scenes(Service& service, const Call& call) {
         const auto& [scenes, unheard] = snapshot;
         Json views = Json::array();
         for (const control::ListedScene& scene : scenes) {
-          views.push_back(
-              {{"name", scene.name}, {"receivers", scene.receivers.size()}, {"routes", scene.routes.size()}});
+          views.push_back({{"name", scene.name},
+                           {"receivers", scene.receivers.size()},
+                           {"routes", std::ranges::count(scene.routes, control::Verb::add, &control::Edit::verb)}});
         }
         unheard.answer(call, {{"scenes", std::move(views)}}, scenes.empty());
       });
@@ -218,10 +219,11 @@ void get_export(Service& service, const Call& call) {
     std::string doubts;
     for (const control::ListedDevice& device : devices) {
       for (const control::ListedRoute& route : device.live ? *device.live : device.routes) {
+        const show::Route listed{device.node, route.route, route.backup};
         if (route.route.stream.dialect) {
-          live.foreign_routes.push_back({route.stream, {device.node, route.route}});
+          live.foreign_routes.push_back({route.stream, listed});
         } else {
-          live.routes.push_back({device.node, route.route});
+          live.routes.push_back(listed);
         }
       }
       if (device.live)

@@ -18,15 +18,18 @@ namespace {
 control::Verb read_verb(Object& object) {
   const std::string word = object.need("action", object.text("action"));
   const auto* found = std::ranges::find(kVerbWords, word);
-  if (found == std::end(kVerbWords)) object.reject("action", "must be add, remove, swap or delay");
+  if (found == std::end(kVerbWords))
+    object.reject("action", "must be add, remove, swap, delay, backup, remove-backup or revert");
   return static_cast<control::Verb>(found - kVerbWords);
 }
 
-control::Edit read_edit(Object object, bool has_verb) {
+control::Edit read_edit(Object& object, bool has_verb) {
   using enum control::Verb;
   control::Edit edit{has_verb ? read_verb(object) : add, object.need("receiver", object.text("receiver"))};
-  edit.output = static_cast<media::OutputId>(object.need("output", object.number("output", 1, kMostChannels)) - 1);
-  if (edit.verb == add || edit.verb == swap) {
+  const std::optional<int> output = object.number("output", 1, kMostChannels);
+  const bool means_all = !output && edit.verb >= backup;
+  if (!means_all) edit.output = static_cast<media::OutputId>(object.need("output", output) - 1);
+  if (edit.verb == add || edit.verb == swap || edit.verb == backup) {
     edit.stream = object.need("stream", object.text("stream"));
     if (const auto text = object.text("sdp")) {
       const Result<wire::Sdp> sdp = wire::parse_sdp(*text);
@@ -34,16 +37,30 @@ control::Edit read_edit(Object object, bool has_verb) {
       edit.foreign = media::foreign_stream(*sdp);
     }
     edit.announced = has_verb && object.flag("sap");
-    edit.first_channel = static_cast<std::uint16_t>(object.number("first_channel", 1, kMostChannels).value_or(1) - 1);
+    const std::optional<int> first = object.number("first_channel", 1, kMostChannels);
+    edit.first_channel = static_cast<std::uint16_t>(first                 ? *first - 1
+                                                    : edit.verb == backup ? control::kSameChannels
+                                                                          : 0);
   }
-  edit.channels = object.number("channels", 1, kMostChannels);
+  edit.channels = means_all ? control::kAllOutputs.count : object.number("channels", 1, kMostChannels);
   if (edit.verb == add || edit.verb == delay) {
     edit.delay_samples = object.number("delay_samples", 0, media::kMaxDelaySamples);
   }
   if (has_verb) edit.if_version = object.number<control::Version>("if_version", 0, control::Version{1} << 53);
+  return edit;
+}
+
+/// A route may name its backup, just as the lists give it.
+void add_edit(Object object, bool has_verb, std::vector<control::Edit>& edits) {
+  using enum control::Verb;
+  const control::Edit edit = edits.emplace_back(read_edit(object, has_verb));
+  if (const std::optional<std::string> stream = edit.verb == add ? object.text("backup") : std::nullopt) {
+    const int first = object.number("backup_first_channel", 1, kMostChannels).value_or(edit.first_channel + 1);
+    edits.push_back(
+        {backup, edit.receiver, edit.output, *stream, static_cast<std::uint16_t>(first - 1), edit.channels});
+  }
   object.finish();
   if (edit.verb == delay) object.need("delay_samples", edit.delay_samples);
-  return edit;
 }
 
 std::optional<std::vector<control::Edit>> read_edits(Object& object, const char* key, bool have_verbs) {
@@ -51,8 +68,8 @@ std::optional<std::vector<control::Edit>> read_edits(Object& object, const char*
   if (!list) return std::nullopt;
   if (list->size() > control::kMostEdits) object.reject(key, fmt::format("holds at most {}", control::kMostEdits));
   std::vector<control::Edit> edits;
-  for (const Value& each : *list)
-    edits.push_back(read_edit({each, fmt::format("{}[{}]", key, edits.size())}, have_verbs));
+  for (std::size_t index = 0; const Value& each : *list)
+    add_edit({each, fmt::format("{}[{}]", key, index++)}, have_verbs, edits);
   return edits;
 }
 
@@ -84,7 +101,9 @@ show::Show read_show(Object& object, const show::Show& running) {
 
 control::Request read_patch(const Call& call, std::string_view body) {
   return read_request(call, body, [](Object& object, control::Request& request) {
-    request.action = control::Patch{object.need("edits", read_edits(object, "edits", true)), object.flag("together")};
+    control::Patch patch{object.need("edits", read_edits(object, "edits", true)), object.flag("together")};
+    patch.together |= std::ranges::count(patch.edits, control::Verb::revert, &control::Edit::verb) > 0;
+    request.action = std::move(patch);
     read_time(object, request);
   });
 }

@@ -10,7 +10,8 @@
 namespace corvane::api {
 
 /// By control::Verb.
-inline constexpr std::string_view kVerbWords[] = {"add", "remove", "swap", "delay"};
+inline constexpr std::string_view kVerbWords[] = {"add",    "remove",        "swap",  "delay",
+                                                  "backup", "remove-backup", "revert"};
 
 // Each throws BadRequest. A request without an id is given one. A token's name overrides `who`.
 control::Request read_patch(const Call& call, std::string_view body);

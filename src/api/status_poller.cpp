@@ -34,6 +34,10 @@ std::uint64_t digest_of(const std::vector<control::ListedDevice>& devices) {
     for (const auto& [route, stream, standing, reason, backup, unselected_arriving] : device.routes) {
       boost::hash_combine(digest, std::tie(device.node, route.output, route.stream.id, route.first_channel,
                                            route.channels, route.delay_samples, standing, reason));
+      if (!route.backup) continue;
+      const PerLeg<bool> arriving = unselected_arriving.value_or(PerLeg<bool>{true, true});
+      boost::hash_combine(digest, std::tie(backup, route.backup->first_channel, route.backup->is_selected, arriving.red,
+                                           arriving.blue));
     }
   }
   return digest;

@@ -28,7 +28,7 @@ Json view_of(const control::Progress& progress) {
 Json counters_of(const control::ListedDevice& device, const media::Route& route) {
   if (!device.health) return nullptr;
   for (const media::RouteStats& stats : device.health->routes) {
-    if (stats.output == route.output && stats.stream == route.stream.id) return assembly::counters_json(stats);
+    if (stats.output == route.output && stats.stream == route.selected().id) return assembly::counters_json(stats);
   }
   return nullptr;
 }
@@ -94,6 +94,10 @@ Json view_of(const control::ArmedChange& change) {
 Json view_of(const control::ListedScene& scene) {
   Json routes = Json::array();
   for (const control::Edit& route : scene.routes) {
+    if (route.verb == control::Verb::backup) {
+      routes.back().update({{"backup", route.stream}, {"backup_first_channel", route.first_channel + 1}});
+      continue;
+    }
     routes.push_back({{"receiver", route.receiver},
                       {"output", route.output + 1},
                       {"channels", route.channels.value_or(1)},
@@ -105,14 +109,21 @@ Json view_of(const control::ListedScene& scene) {
 }
 
 Json view_of(const control::ListedDevice& device, const control::ListedRoute& route) {
-  return {{"receiver", device.name},
-          {"output", route.route.output + 1},
-          {"channels", route.route.channels},
-          {"stream", route.stream},
-          {"first_channel", route.route.first_channel + 1},
-          {"delay_samples", route.route.delay_samples},
-          {"standing", name(route.standing)},
-          {"reason", route.reason}};
+  Json view{{"receiver", device.name},
+            {"output", route.route.output + 1},
+            {"channels", route.route.channels},
+            {"stream", route.stream},
+            {"first_channel", route.route.first_channel + 1},
+            {"delay_samples", route.route.delay_samples},
+            {"standing", name(route.standing)},
+            {"reason", route.reason}};
+  if (const std::optional<media::Backup>& backup = route.route.backup) {
+    view.update({{"backup", route.backup},
+                 {"backup_first_channel", backup->first_channel + 1},
+                 {"on_backup", backup->is_selected},
+                 {"unselected_arriving", route.unselected_arriving ? view_of(*route.unselected_arriving) : Json()}});
+  }
+  return view;
 }
 
 Json view_of(const show::Show& show, const control::DeviceIncident& incident) {

@@ -13,6 +13,7 @@
 #include "control/stored.hpp"
 #include "control/table/admission.hpp"
 #include "show/addresses.hpp"
+#include "show/backups.hpp"
 #include "show/box_names.hpp"
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
@@ -88,6 +89,7 @@ control::Plant plant_of(const show::Show& show) {
       plant.streams.back().burst_bytes = static_cast<double>(show::load_of(stream.media).video_bytes);
   }
   for (const auto& [name, route] : show.foreign_routes) plant.learn({{name, route.media.stream}});
+  for (const show::Route& route : backup_routes(show, true)) plant.learn({{route.foreign_backup, route.media.stream}});
   for (const show::Link& link : show.links) {
     plant.links.push_back({link.name, show::kMostLinkShare * static_cast<double>(link.bits_per_second),
                            static_cast<double>(link.buffer_bytes), static_cast<double>(link.bits_per_second),
@@ -106,9 +108,10 @@ class SettingsSource {
     for (const show::Stream& stream : show.streams) {
       if (!stream.removed) sent_[stream.sender].push_back(stream.media.id);
     }
-    for (const auto& [receiver, route, foreign_backup] : show.routes)
-      routes_[receiver].push_back({show.name_of(route.stream.id), route});
-    for (const auto& [name, route] : show.foreign_routes) routes_[route.receiver].push_back({name, route.media});
+    for (const show::Route& route : show.routes)
+      routes_[route.receiver].push_back({show.name_of(route.media.stream.id), route.media, backup_name(show, route)});
+    for (const auto& [name, route] : show.foreign_routes)
+      routes_[route.receiver].push_back({name, route.media, backup_name(show, route)});
   }
 
   control::NodeSettings of(NodeId id) const {

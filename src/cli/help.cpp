@@ -49,6 +49,8 @@ corvane route add dj bar-amp --sdp dj.sdp    somebody else's stream, under a nam
 corvane route swap crowd bar-amp:1           another source, with no gap and no overlap
 corvane route delay field-delay:1 262ms      or in samples, or as 90m of air
 corvane route remove wedge-1:2
+corvane route backup spare-mix 'array-*'     plays whenever their first source does not come
+corvane route revert 'array-*'               back to the first source, on one sample
 corvane route list 'wedge-*'
 corvane route list --stream main
 corvane route export tonight.toml

@@ -25,6 +25,7 @@ struct EditArguments {
   std::string at;
   std::string sdp_file;
   bool announced = false;
+  bool removes = false;        ///< of `backup`
   bool is_whole_name = false;  ///< a stream is announced under all of `source`, though that may end like a channel
 };
 
@@ -64,6 +65,25 @@ Result<Json> edit_of(const EditArguments& arguments) {
   });
 }
 
+/// For `backup` and `revert`. A bare receiver is all its outputs, and a bare stream is the route's own channels.
+Result<Json> backup_edit_of(const EditArguments& arguments) {
+  const Result<Place> output = Place::parse(arguments.output);
+  if (!output) return tl::unexpected(output.error());
+  Json edit{{"action", arguments.removes ? "remove-backup" : arguments.action}, {"receiver", output->name}};
+  if (output->count) edit["output"] = output->first;
+  if (output->is_range) edit["channels"] = *output->count;
+  if (arguments.source.empty()) return edit;
+  const Result<Place> source = source_of(arguments);
+  if (!source) return tl::unexpected(source.error());
+  edit["stream"] = source->name;
+  if (source->count) edit["first_channel"] = source->first;
+  if (!source->is_range) return edit;
+  if (output->is_range && output->count != source->count)
+    return fail("{} and {} are not equally wide", arguments.source, arguments.output);
+  edit.update({{"output", output->first}, {"channels", *source->count}});
+  return edit;
+}
+
 /// Written afresh, so that what is sent is plain text whatever the file held.
 Result<std::string> read_sdp(const std::string& file) {
   std::ifstream in(file);
@@ -84,7 +104,8 @@ Result<Exit> send_edit(EditArguments& arguments) {
                                 return it["name"] == arguments.source;
                               });
   }
-  Result<Json> edit = edit_of(arguments);
+  const bool is_of_backup = arguments.action == "backup" || arguments.action == "revert";
+  Result<Json> edit = is_of_backup ? backup_edit_of(arguments) : edit_of(arguments);
   if (!edit) return tl::unexpected(edit.error());
   if (arguments.announced) (*edit)["sap"] = true;
   if (arguments.announced || !arguments.sdp_file.empty()) {
@@ -96,15 +117,38 @@ Result<Exit> send_edit(EditArguments& arguments) {
   return arguments.client.change_at(arguments.at, "/api/v1/routes", {{"edits", Json::array({*edit})}});
 }
 
+void declare_foreign(CLI::App& options, EditArguments& arguments) {
+  auto* file = options.add_option("--sdp", arguments.sdp_file, "STREAM is a foreign one, which this file describes");
+  options.add_flag("--sap", arguments.announced, "STREAM is a foreign one, which `stream list` shows")->excludes(file);
+}
+
+Action declare_backup_edit(CLI::App& options) {
+  auto arguments = std::make_shared<EditArguments>();
+  arguments->action = options.get_name();
+  const bool is_backup = arguments->action == "backup";
+  if (is_backup) {
+    options.add_option("STREAM", arguments->source, "STREAM for the channels that the route has, or STREAM:FIRST");
+    declare_foreign(options, *arguments);
+    options.add_flag("--remove", arguments->removes, "Take the backup away; name no STREAM");
+  }
+  options.add_option("OUTPUTS", arguments->output, kOutputsHelp)->required(!is_backup);
+  options.add_option("--at", arguments->at, kTimeHelp);
+  arguments->client.declare_change(options);
+  return [arguments]() -> Result<Exit> {
+    if (arguments->removes) std::swap(arguments->source, arguments->output);
+    if (arguments->output.empty() || (arguments->removes && !arguments->source.empty()))
+      return fail("give STREAM and OUTPUTS, or --remove and OUTPUTS");
+    return send_edit(*arguments);
+  };
+}
+
 Action declare_edit(CLI::App& options) {
   auto arguments = std::make_shared<EditArguments>();
   const std::string& action = arguments->action = options.get_name();
   if (action == "add" || action == "swap") {
     const char* help = action == "add" ? "STREAM, STREAM:CHANNEL or STREAM:FIRST-LAST" : "STREAM or STREAM:FIRST";
     options.add_option("STREAM", arguments->source, help)->required();
-    auto* file = options.add_option("--sdp", arguments->sdp_file, "STREAM is a foreign one, which this file describes");
-    options.add_flag("--sap", arguments->announced, "STREAM is a foreign one, which `stream list` shows")
-        ->excludes(file);
+    declare_foreign(options, *arguments);
   }
   options.add_option("OUTPUT", arguments->output, "RECEIVER:OUTPUT or RECEIVER:FIRST-LAST; RECEIVER is its output 1")
       ->required();
@@ -176,6 +220,10 @@ void print_routes(const Json& routes) {
                     delay_ms == 0 ? "" : fmt::format("{:.2f} ms", delay_ms), route.value("standing", ""),
                     labels_text(route, "channel_labels"), labels_text(route, "output_labels"),
                     route.value("reason", "")});
+    if (std::string& note = rows.back().back(); route.contains("backup")) {
+      note = fmt::format("{} {}:{}{}{}", route["on_backup"] == true ? "ON BACKUP" : "backup", text(route["backup"]),
+                         span_text(route["backup_first_channel"], route["channels"]), note.empty() ? "" : "; ", note);
+    }
     if (route.contains("standing")) ++standings[route["standing"]];
   }
   std::string summary = fmt::format("{} route{}", rows.size(), rows.size() == 1 ? "" : "s");
@@ -190,13 +238,16 @@ void print_routes(const Json& routes) {
 }
 
 Action declare_route(CLI::App& options) {
-  return declare_commands(options,
-                          {{"add", "Put a stream, or some of its channels, on outputs", declare_edit},
-                           {"remove", "Silence the route on an output, or a range of outputs", declare_edit},
-                           {"swap", "Give the route on an output, or a range of outputs, another source", declare_edit},
-                           {"delay", "Give the route on an output, or a range of outputs, another delay", declare_edit},
-                           {"list", "Show the live patch, and how each route stands", declare_list},
-                           {"export", "Write the show with its live patch as a show file", declare_export}});
+  return declare_commands(
+      options,
+      {{"add", "Put a stream, or some of its channels, on outputs", declare_edit},
+       {"remove", "Silence the route on an output, or a range of outputs", declare_edit},
+       {"swap", "Give the route on an output, or a range of outputs, another source", declare_edit},
+       {"delay", "Give the route on an output, or a range of outputs, another delay", declare_edit},
+       {"backup", "Give routes a second source, which plays whenever the first does not come", declare_backup_edit},
+       {"revert", "Put routes back on their first source, all on one sample", declare_backup_edit},
+       {"list", "Show the live patch, and how each route stands", declare_list},
+       {"export", "Write the show with its live patch as a show file", declare_export}});
 }
 
 }  // namespace corvane::cli

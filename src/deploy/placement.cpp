@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "deploy/overlay.hpp"
+#include "show/backups.hpp"
 #include "show/names.hpp"
 #include "show/traffic.hpp"
 
@@ -29,7 +30,7 @@ std::vector<double> costs_of(const show::Show& show) {
   for (const show::Stream& stream : show.streams) {
     if (!stream.removed) costs[stream.sender] += kCostOfSending * show::load_of(stream.media).packets_per_second;
   }
-  for (const show::Route& route : show.routes) {
+  for (const show::Route& route : routes_and_backups(show)) {
     costs[route.receiver] += show::load_of(route.media.stream).packets_per_second;
   }
   return costs;

@@ -61,6 +61,7 @@ TrueTime next_multiple(TrueTime now, Duration interval) { return now + (interval
 }  // namespace
 
 void Condenser::write(const Record& record) {
+  if (pairs_.is_due(now_)) release_pairs(now_);
   // What is held is dated by the record before this one, so a pause or a power cut cannot make a run look longer.
   if (record.at >= runs_due_) flush_what_is_due(record.at);
   if (std::holds_alternative<End>(record.fact)) {
@@ -92,6 +93,7 @@ void Condenser::take(const SampleClockReading& clock) {
 
 // The route's stamps may now go back, so what it did under the old ones must come first.
 void Condenser::take(const RouteRenumbered& route) {
+  for (const auto& block : pairs_.release_output(route.output)) add_played(block.given, block.played);
   close(grown_to(played_, route.output));
   close(grown_to(gaps_, route.output));
   grown_to(missed_, route.output).clear();
@@ -120,8 +122,16 @@ void Condenser::close(Run<Kind>& run) {
 void Condenser::take(const Captured& captured) { add(captured_[captured.stream], captured); }
 
 void Condenser::take(const Played& played) {
+  if (!pairs_.hold(now_, played)) add_played(now_, played);
+}
+
+void Condenser::release_pairs(TrueTime now) {
+  for (const auto& block : pairs_.release(now)) add_played(block.given, block.played);
+}
+
+void Condenser::add_played(TrueTime given, const Played& played) {
   Played next = played;
-  next.singled_out = !tally(played);
+  next.singled_out = !tally(given, played);
   add(grown_to(played_, played.output), next);
 }
 
@@ -142,10 +152,10 @@ void Condenser::take(const media::Gap& gap) {
 }
 
 // A packet in doubt may still be tallied when one beyond doubt was as slow: it cannot then be the maximum.
-bool Condenser::tally(const Played& played) {
+bool Condenser::tally(TrueTime given, const Played& played) {
   if (played.outcome == Outcome::late) return false;
   if (played.ready > slowest_undoubted_) {
-    if (doubt_.covers(now_)) return false;
+    if (doubt_.covers(given)) return false;
     slowest_undoubted_ = played.ready;
   }
   ready_.add(played.ready);
@@ -192,6 +202,7 @@ void Condenser::take(const media::RouteStats& stats) {
 }
 
 void Condenser::flush() {
+  release_pairs();
   for (const std::vector<media::Gap>& noticed : std::exchange(missed_, {})) {
     for (const media::Gap& gap : noticed) take(gap);
   }

@@ -8,6 +8,7 @@
 
 #include "evidence/doubt.hpp"
 #include "evidence/histogram.hpp"
+#include "evidence/precedence_filter.hpp"
 #include "evidence/records.hpp"
 #include "show/show.hpp"
 
@@ -60,7 +61,9 @@ class Condenser final : public Sink {
   template <class Kind>
   void close(Run<Kind>& run);
 
-  bool tally(const Played& played);
+  void add_played(TrueTime given, const Played& played);
+  void release_pairs(TrueTime now = TrueTime::never());
+  bool tally(TrueTime given, const Played& played);
   bool continues(const Harmed& run, const Harmed& next) const;
   void flush_what_is_due(TrueTime now);
   void flush_reports();
@@ -76,6 +79,7 @@ class Condenser final : public Sink {
   TrueTime reports_due_;
   TrueTime tallies_due_;
 
+  PrecedenceFilter pairs_;
   std::map<StreamId, Run<Captured>> captured_;
   std::vector<Run<Played>> played_;                   ///< by output
   std::vector<Run<Shown>> shown_;                     ///< by output

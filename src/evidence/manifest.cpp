@@ -7,6 +7,7 @@
 
 // Each part lists the members that are stored, once for both directions.
 #include "control/validate.hpp"
+#include "show/backups.hpp"
 
 namespace corvane {
 NLOHMANN_JSON_SERIALIZE_ENUM(Leg, {{Leg::red, "red"}, {Leg::blue, "blue"}})
@@ -45,6 +46,8 @@ static void to_json(nlohmann::json& out, const Route& route) {
   out = {{"receiver", route.receiver},       {"stream", route.media.stream.id},
          {"output", route.media.output},     {"first_channel", route.media.first_channel},
          {"channels", route.media.channels}, {"delay_samples", route.media.delay_samples}};
+  if (const auto& backup = route.media.backup)
+    out["backup"] = {{"stream", backup->stream.id}, {"first_channel", backup->first_channel}};
 }
 
 static void from_json(const nlohmann::json& in, Route& route) {
@@ -54,6 +57,10 @@ static void from_json(const nlohmann::json& in, Route& route) {
   in.at("first_channel").get_to(route.media.first_channel);
   in.at("channels").get_to(route.media.channels);
   in.at("delay_samples").get_to(route.media.delay_samples);
+  if (!in.contains("backup")) return;
+  media::Backup& backup = route.media.backup.emplace();
+  in.at("backup").at("stream").get_to(backup.stream.id);
+  in.at("backup").at("first_channel").get_to(backup.first_channel);
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ForeignRoute, name, route)
@@ -78,10 +85,8 @@ void link_up(show::Show& show) {
     std::ignore = show.nodes.at(show.streams[id].sender);
     if (!control::makes_sense(show.streams[id].media)) throw std::range_error("a stream has an impossible format");
   }
-  for (show::Route& route : show.routes) {
-    route.media.stream = show.streams.at(route.media.stream.id).media;
-    std::ignore = show.nodes.at(route.receiver);
-  }
+  describe_routed_streams(show);
+  for (const show::Route& route : show.routes) std::ignore = show.nodes.at(route.receiver);
   for (show::ForeignRoute& foreign : show.foreign_routes) foreign.route.media.stream.id |= media::kForeignBit;
   for (const show::Link& link : show.links) std::ignore = show.nodes.at(std::max(link.upper.node, link.lower.node));
   for (const show::Node& node : show.nodes) {

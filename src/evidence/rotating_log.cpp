@@ -1,5 +1,7 @@
 #include "evidence/rotating_log.hpp"
 
+#include <utility>
+
 #include "base/overloaded.hpp"
 
 namespace corvane::evidence {
@@ -81,7 +83,10 @@ void RotatingLog::make_room() const {
 
 void RotatingLog::remember(const Fact& fact) {
   std::visit(Overloaded{
-                 [&](const RouteStarted& route) { routes_[route.output] = route; },
+                 [&](const RouteStarted& route) {
+                   routes_[route.output] = {route, std::exchange(other_source_, {})};
+                 },
+                 [&](const OtherSource& source) { other_source_ = source; },
                  [&](const RouteStopped& route) { routes_.erase(route.output); },
                  [&](const Described& format) { formats_[format.stream] = format; },
                  [&](const control::TableStatus& table) { table_ = table; },
@@ -102,8 +107,11 @@ std::vector<Fact> RotatingLog::in_force() const {
   if (lost_records_) facts.emplace_back(Lost{});
   if (renumbering_ != 0) facts.emplace_back(Renumbered{{0}, {renumbering_}});
   if (table_) facts.emplace_back(*table_);
-  for (const auto& [output, route] : routes_) {
+  for (const auto& [output, started] : routes_) {
+    const auto& [route, other] = started;
     if (formats_.contains(route.stream)) facts.emplace_back(formats_.at(route.stream));
+    if (other && formats_.contains(other->stream)) facts.emplace_back(formats_.at(other->stream));
+    if (other) facts.emplace_back(*other);
     facts.emplace_back(route);
   }
   return facts;

@@ -36,7 +36,8 @@ class RotatingLog {
   TrueTime last_;
 
   // What a reader must know if the earlier segments have gone.
-  std::map<media::OutputId, RouteStarted> routes_;
+  std::map<media::OutputId, std::pair<RouteStarted, std::optional<OtherSource>>> routes_;
+  std::optional<OtherSource> other_source_;  ///< of the next route to start
   std::map<StreamId, Described> formats_;
   std::optional<control::TableStatus> table_;
   std::vector<Placed> places_;  ///< the last that it took while running, and its leaving of that

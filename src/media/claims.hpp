@@ -29,6 +29,11 @@ class Claims {
   /// A packet that was played did not sound after all. False if it had not been played.
   bool take_back(PacketNumber packet) { return change(packet, Fate::played, Fate::missed); }
 
+  /// The route's other source has played the packet's samples, whatever became of the packet itself.
+  void cover(PacketNumber packet) {
+    if (!claim(packet, Fate::played)) change(packet, Fate::missed, Fate::played);
+  }
+
   /// No packet before this can be remembered beside `packet`.
   PacketNumber oldest_beside(PacketNumber packet) const { return packet - std::ssize(words_) * kPacketsInWord; }
 

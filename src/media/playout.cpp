@@ -12,6 +12,9 @@ namespace {
 /// A stream may have been joined only just before its receiver got show time.
 constexpr Duration kJoinTime = 5ms;
 
+/// The first lane learns from the claims what was played while it was stalled: this is 4 s of the usual packets.
+constexpr std::size_t kFewestClaims = 4096;
+
 }  // namespace
 
 PatchedRoute::PatchedRoute(const Route& asked, Duration in_force, MergedStream& source, PlayerActions& actions)
@@ -21,6 +24,11 @@ PatchedRoute::PatchedRoute(const Route& asked, Duration in_force, MergedStream& 
       meter(asked),
       parts(asked.channels, Playout(*this, latency, source.merge(), actions)),
       stats(asked.channels) {}
+
+void PatchedRoute::keep_claims(Duration wait) {
+  const std::size_t packets = std::max(kFewestClaims, ring_packets(Cadence(route.stream.format), wait));
+  while (claims.size() < parts.size()) claims.emplace_back(packets);
+}
 
 // A packet can be muted, or missed by a sound card, until it has fired. So the misses last for the route's delay too.
 Playout::Playout(PatchedRoute& whole, Duration latency, const Merge& merge, PlayerActions& actions)
@@ -40,6 +48,7 @@ void Playout::assign(std::ptrdiff_t skipped, std::ptrdiff_t channels, SampleTime
   route_.channels = static_cast<std::uint16_t>(channels);
   earliest_ = not_before;
   if (!whole_->claims.empty()) claims_ = &whole_->claims[part()];
+  if (whole_->pair != nullptr) join_pair();
 }
 
 std::size_t Playout::part() const { return static_cast<std::size_t>(this - whole_->parts.data()); }
@@ -55,24 +64,30 @@ void Playout::tell_standby() const {
 }
 
 void Playout::begin(SampleTime from) {
+  begin_alone(from);
+  if (Playout* source = other()) source->begin_alone(from_);
+}
+
+void Playout::begin_alone(SampleTime from) {
+  if (whole_->pair != nullptr && begun_ && from_ <= std::max(earliest_, from)) return;
   begun_ = true;
   from_ = std::max(earliest_, from);
   unsettled_ = first_ = cadence_.first_heard(from_);
   whole_->stream.note_open(first_);
-  actions_->route_started(route_, from_);
+  report_start(from_);
   if (claims_ != nullptr) tell_standby();
 }
 
 SampleTime Playout::stop(SampleTime from) {
   until_ = std::max(from, from_);
   end_ = *until_ == from_ ? first_ : cadence_.first_from(*until_);
-  actions_->route_stopped(route_.output, *until_);
+  if (is_selected()) actions_->route_stopped(route_.output, *until_);
   notice_gaps_before(std::exchange(noticed_until_, 0));  // the earlier notices have lapsed
   return silent_from();
 }
 
 ShowTime Playout::try_to_retire(ShowTime now) {
-  const ShowTime last_deadline = cadence_.deadline(end_ - 1, latency_);
+  const ShowTime last_deadline = time_of(cadence_.stamp(end_ - 1) + cadence_.playout_offset(latency_) + others_lag_);
   // With the last packet on both legs, neither leg is behind.
   if (now < last_deadline && unsettled_ < end_ &&
       !(merge_->is_in_time_on_both(end_ - 1) && has_all_in_time_before(end_)))
@@ -93,7 +108,9 @@ bool Playout::play(const Copy& copy, bool is_astray, ShowTime now) {
   if (copy.packet < first_ && may_begin_sooner()) [[unlikely]]
     begin_with(copy, now);
   if (copy.packet < unsettled_ || copy.packet >= end_) return false;
-  const HandOver outcome = claims_ != nullptr ? hand_over_unless_claimed(copy, is_astray) : hand_over(copy, is_astray);
+  const HandOver outcome = claims_ == nullptr        ? hand_over(copy, is_astray, Precedence::only)
+                           : whole_->pair == nullptr ? hand_over_unless_claimed(copy, is_astray, Precedence::only)
+                                                     : hand_over_in_pair(copy, is_astray, now);
   if (outcome != HandOver::played) [[unlikely]]
     misses_.note(copy.packet, copy.packet + 1, outcome);
   return outcome == HandOver::played;
@@ -114,17 +131,24 @@ void Playout::count_unusual(const Copy& copy, const Merge::Outcome& outcome) {
 // It counts again from its right place, so that the packets which it skips are reported.
 void Playout::count_again(const Copy& copy, const Copy& kept) {
   settle_before(kept.packet);
-  if (stopped() || first_ > kept.packet) return;
+  if (stopped() || first_ > kept.packet || !is_selected()) return;
   actions_->route_renumbered(route_, kept.stamp, copy.stamp);
   earliest_ = from_ = copy.stamp;
   unsettled_ = first_ = copy.packet;
+  reports_from_ = 0;
+  recounted_until_ = kept.packet;
   whole_->stream.note_open(first_);
   misses_.clear();
   noticed_until_ = 0;
 }
 
 // The first packet to arrive need not be the first that was sent: the other leg may be bringing older ones.
-bool Playout::may_begin_sooner() const { return !begun_ || (from_ > earliest_ && !stopped() && unsettled_ == first_); }
+bool Playout::may_begin_sooner() const {
+  const auto has_only_begun = [](const Playout& it) {
+    return it.from_ > it.earliest_ && !it.stopped() && it.unsettled_ == it.first_ && it.covered_until_ == 0;
+  };
+  return !begun_ || (has_only_begun(*this) && (other() == nullptr || has_only_begun(*other())));
+}
 
 void Playout::begin_with(const Copy& copy, ShowTime now) {
   begin(first_owed(copy, now));
@@ -145,7 +169,7 @@ SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
   return cadence_.is_video() ? std::min(copy.stamp, sample_at(now)) : copy.stamp;
 }
 
-inline HandOver Playout::hand_over(const Copy& copy, bool is_astray) {
+inline HandOver Playout::hand_over(const Copy& copy, bool is_astray, Precedence precedence) {
   if (copy.packet < noticed_until_) [[unlikely]]
     return HandOver::too_late;
   const SampleTime stamp = copy.stamp;
@@ -161,23 +185,25 @@ inline HandOver Playout::hand_over(const Copy& copy, bool is_astray) {
   }
   block.meter = &whole_->meter;
   block.claims = claims_;
+  block.precedence = precedence;
   newest_ = std::max(newest_, copy.packet);
   return actions_->play(block);
 }
 
-HandOver Playout::hand_over_unless_claimed(const Copy& copy, bool is_astray) {
+HandOver Playout::hand_over_unless_claimed(const Copy& copy, bool is_astray, Precedence precedence) {
   newest_ = std::max(newest_, copy.packet);
   const bool is_open = claims_->of(copy.packet) == Claims::Fate::open;
-  const HandOver own = is_open ? hand_over(copy, is_astray) : HandOver::too_late;
+  const HandOver own = is_open ? hand_over(copy, is_astray, precedence) : HandOver::too_late;
   return own == HandOver::played || claims_->of(copy.packet) == Claims::Fate::played ? HandOver::played : own;
 }
 
 void Playout::note_outage(SampleSpan outage, GapCause cause) {
   const bool is_muted = cause == GapCause::muted;
   if (!begun_ || (cadence_.is_video() && !is_muted)) return;
-  const PacketNumber outage_end = std::min(end_, cadence_.first_from(outage.until - fire_offset_));
+  const PacketNumber outage_end = std::min({end_, reports_until_, cadence_.first_from(outage.until - fire_offset_)});
   const PacketNumber end = std::min(outage_end, newest_ + 1);
-  const PacketNumber first = std::max({first_, taken_back_until_, cadence_.first_heard(outage.from - fire_offset_)});
+  const PacketNumber first =
+      std::max({first_, reports_from_, taken_back_until_, cadence_.first_heard(outage.from - fire_offset_)});
   // A route may begin or end within a packet, and the rest of that packet is not its own.
   if (outage.until <= from_ + fire_offset_ || (until_ && outage.from >= *until_ + fire_offset_)) return;
   const auto take_back_all = [&](PacketNumber from, PacketNumber until) {
@@ -192,6 +218,7 @@ void Playout::note_outage(SampleSpan outage, GapCause cause) {
       gap.packets = 0;
     }
   };
+  if (whole_->pair != nullptr) claim_covered_before(outage_end);
   take_back_all(first, end);
   // The standby may have played packets that this lane has yet to read.
   if (claims_ != nullptr) take_back_all(std::max({first, end, claims_->oldest_beside(outage_end)}), outage_end);
@@ -218,12 +245,14 @@ bool Playout::take_back(PacketNumber packet, HandOver outcome) {
 }
 
 PacketNumber Playout::first_due_after(ShowTime time) const {
-  return cadence_.first_from(sample_at(time) - (fire_offset_ - route_.delay_samples) + 1);
+  return cadence_.first_from(sample_at(time) - (fire_offset_ - route_.delay_samples + others_lag_) + 1);
 }
 
 template <class Visit>
-void Playout::for_each_gap(const Merge::Run& run, const Visit& visit) const {
+void Playout::for_each_gap(const Merge::Run& run, const Visit& visit) {
   const auto found = [&](PacketNumber first, PacketNumber end, GapCause cause) {
+    first = std::max(first, reports_from_);
+    end = std::min(end, reports_until_);
     const auto visit_until = [&](PacketNumber until) {
       if (first < until)
         visit(Gap{route_.output, route_.stream.id, first, static_cast<std::uint32_t>(until - first),
@@ -231,8 +260,10 @@ void Playout::for_each_gap(const Merge::Run& run, const Visit& visit) const {
     };
     // What the standby has played is no gap, and it may not claim the rest from now on. A move counts some numbers
     // twice.
-    if (claims_ != nullptr && merge_->explain(first, cause) != GapCause::realigned) {
-      for (PacketNumber packet = std::max(first, claims_->oldest_beside(end)); packet < end; ++packet) {
+    if (claims_ != nullptr && (whole_->pair != nullptr || merge_->explain(first, cause) != GapCause::realigned)) {
+      if (whole_->pair != nullptr) claim_covered_before(end);
+      const PacketNumber counted_once = whole_->pair != nullptr ? recounted_until_ : 0;
+      for (PacketNumber packet = std::max({first, counted_once, claims_->oldest_beside(end)}); packet < end; ++packet) {
         if (claims_->claim(packet, Claims::Fate::missed) || claims_->of(packet) != Claims::Fate::played) continue;
         visit_until(packet);
         first = packet + 1;

@@ -21,6 +21,7 @@ inline constexpr SampleTime kNoStamp{std::numeric_limits<std::int64_t>::max()};
 
 struct PatchedRoute;
 class MergedStream;
+class SourcePair;
 
 /// A playout can be in its stream's list and in one of the patcher's, with no allocation.
 template <class Owner>
@@ -65,6 +66,9 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   /// Plays nothing stamped `from` or later. Returns when its outputs fall silent.
   SampleTime stop(SampleTime from);
 
+  /// For the first source of a pair: the backup reports the route from `from` on.
+  void give_way(SampleTime from);
+
   /// Whether it was stopped before its first stamp, and so never plays.
   bool is_empty() const { return until_ == from_ && newest_ < 0; }
 
@@ -108,18 +112,28 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   void report_stats();
 
  private:
+  void begin_alone(SampleTime from);
   bool may_begin_sooner() const;
   void begin_with(const Copy& copy, ShowTime now);
   SampleTime first_owed(const Copy& copy, ShowTime now) const;
-  HandOver hand_over(const Copy& copy, bool is_astray);
-  HandOver hand_over_unless_claimed(const Copy& copy, bool is_astray);
+  HandOver hand_over(const Copy& copy, bool is_astray, Precedence precedence);
+  HandOver hand_over_unless_claimed(const Copy& copy, bool is_astray, Precedence precedence);
   std::size_t part() const;
   void tell_standby() const;
   bool take_back(PacketNumber packet, HandOver outcome);
   void notice_gaps_before(PacketNumber end);
   void report(const Gap& gap);
   template <class Visit>
-  void for_each_gap(const Merge::Run& run, const Visit& visit) const;
+  void for_each_gap(const Merge::Run& run, const Visit& visit);
+
+  // In playout_pair.cpp.
+  Playout* other() const;
+  bool is_selected() const;
+  void join_pair();
+  void report_start(SampleTime from) const;
+  HandOver hand_over_in_pair(const Copy& copy, bool is_astray, ShowTime now);
+  bool other_has_played(PacketNumber packet, bool is_final) const;
+  void claim_covered_before(PacketNumber end);
 
   PacketNumber first_ = std::numeric_limits<PacketNumber>::max();
   PacketNumber end_ = std::numeric_limits<PacketNumber>::max();
@@ -144,6 +158,13 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   std::int64_t last_damaged_frame_ = -1;
   Duration least_margin_ = Duration::max();
   RouteStats stats_;
+
+  // Only in a pair. It reports the gaps of the packets for which it is the selected source.
+  PacketNumber reports_from_ = 0;
+  PacketNumber reports_until_ = std::numeric_limits<PacketNumber>::max();
+  PacketNumber covered_until_ = 0;
+  PacketNumber recounted_until_ = 0;  ///< a move has given the numbers before this to other packets
+  std::int64_t others_lag_ = 0;       ///< the other source's shorter packets may be due so many samples after its own
 };
 
 template <class Owner>
@@ -159,6 +180,9 @@ struct PatchedRoute {
 
   PatchedRoute(const Route& asked, Duration in_force, MergedStream& source, PlayerActions& actions);
 
+  /// Gives each part its Claims, for packets that have waited so long, unless it has them.
+  void keep_claims(Duration wait);
+
   const Route route;
   const Duration latency;
   MergedStream& stream;
@@ -172,7 +196,9 @@ struct PatchedRoute {
   std::atomic<Stage> stage = Stage::playing;
   std::vector<Published<RouteStats>> stats;  ///< of each part, for control
 
-  // Only with two lanes.
+  SourcePair* pair = nullptr;  ///< if it is one of a route's two sources
+
+  // Only with two lanes, or in a pair.
   std::vector<Claims> claims;                  ///< of each part
   Shared<SampleTime> all_play_from{kNoStamp};  ///< once every part has begun. A standby may then read the parts' routes
 };

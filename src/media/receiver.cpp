@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "media/source_pair.hpp"
+
 namespace corvane::media {
 namespace {
 
@@ -15,7 +17,10 @@ constexpr Duration kRetirementPoll = 2ms;
 template <class Routes>
 auto find_route(Routes& routes, const Route& wanted) {
   const auto [first, end] = routes.equal_range(wanted.output);
-  const auto found = std::find_if(first, end, [&](const auto& each) { return each.second.route->route == wanted; });
+  const auto found = std::find_if(first, end, [&](const auto& each) {
+    const PatchedRoute& source = *each.second.route;
+    return (source.pair != nullptr ? source.pair->known : source.route) == wanted;
+  });
   return found == end ? routes.end() : found;
 }
 
@@ -57,7 +62,10 @@ ShowTime Receiver::run() {
 
 void Receiver::prepare(std::span<const Route> routes) {
   for (auto& [id, joined] : joined_) joined.is_prepared = false;
-  for (const Route& route : routes) subscribe(route.stream).is_prepared = true;
+  for (const Route& route : routes) {
+    subscribe(route.stream).is_prepared = true;
+    if (route.backup) subscribe(route.backup->stream).is_prepared = true;
+  }
   leave_unused();
 }
 
@@ -80,14 +88,12 @@ std::shared_ptr<const PatchHeader> Receiver::compile(std::span<const Route> rout
     if (find_route(routes_, route) != routes_.end()) continue;
     outputs_in_use_ += route.channels;
     outputs = std::max<std::size_t>(outputs, route.output + route.channels);
-    if (const auto kept = find_route(removed, route); kept != removed.end() && !changes_latency) {
-      routes_.insert(removed.extract(kept));
+    if (changes_latency || find_route(removed, route) == removed.end()) {
+      make_route(route, header, added);
       continue;
     }
-    Joined& joined = subscribe(route.stream);
-    ++joined.routes;
-    auto made = std::make_shared<PatchedRoute>(route, latency_, joined.subscription->merged, player_actions_);
-    added.push_back(&routes_.emplace(route.output, Patched{{std::move(made), header, nullptr}, &joined})->second);
+    routes_.insert(removed.extract(find_route(removed, route)));
+    if (route.backup) routes_.insert(removed.extract(find_route(removed, route)));
   }
   if (outputs > outputs_) make_room_for(outputs);
   publish_index();
@@ -108,6 +114,22 @@ std::shared_ptr<const PatchHeader> Receiver::compile(std::span<const Route> rout
   return last_change_ = header;
 }
 
+void Receiver::make_route(const Route& route, const std::shared_ptr<PatchHeader>& header,
+                          std::vector<Patched*>& added) {
+  const auto merged = [&](const Stream& stream) -> MergedStream& { return subscribe(stream).subscription->merged; };
+  const auto add = [&](const std::shared_ptr<PatchedRoute>& made) {
+    Joined& joined = subscribe(made->route.stream);
+    ++joined.routes;
+    added.push_back(&routes_.emplace(route.output, Patched{{made, header, nullptr}, &joined})->second);
+  };
+  if (!route.backup) return add(std::make_shared<PatchedRoute>(route, latency_, merged(route.stream), player_actions_));
+  MergedStream& first = merged(route.stream);
+  const auto pair = std::make_shared<SourcePair>(route, latency_, first, merged(route.backup->stream), player_actions_,
+                                                 has_failovers_);
+  add({pair, &pair->first});
+  add({pair, &pair->backup});
+}
+
 void Receiver::post_patch(const std::shared_ptr<PatchHeader>& header, std::multimap<OutputId, Patched> removed,
                           std::span<Patched* const> added) {
   StepQueue& steps = player_.steps_;
@@ -118,7 +140,13 @@ void Receiver::post_patch(const std::shared_ptr<PatchHeader>& header, std::multi
   });
   retiring_ += removed.size();
   for (auto& each : removed) {
-    steps.add([&patcher, route = each.second.route.get()] { patcher.remove(*route); });
+    // Two sources go in one step, so that no packet of one can begin the other after that has gone.
+    if (PatchedRoute* route = each.second.route.get(); route->pair == nullptr || route == &route->pair->first) {
+      steps.add([&patcher, route, pair = route->pair] {
+        patcher.remove(*route);
+        if (pair != nullptr) patcher.remove(pair->backup);
+      });
+    }
     each.second.removed = header;
     removed_.push_back(std::move(each.second));
   }
@@ -179,6 +207,19 @@ void Receiver::begin_regardless(const Route& route) {
   if (found == routes_.end()) return;
   player_.steps_.add([this, patched = found->second.route.get()] { player_.patcher_.begin_regardless(*patched); });
   publish();
+}
+
+std::vector<Route> Receiver::take_failovers() {
+  std::vector<Route> routes;
+  if (!has_failovers_.exchange(false, std::memory_order_acquire)) return routes;
+  const auto take = [&](const Patched& patched) {
+    SourcePair* pair = patched.route->pair;
+    if (pair != nullptr && pair->is_on_backup() && !std::exchange(pair->known.backup->is_selected, true))
+      routes.push_back(pair->known);
+  };
+  std::ranges::for_each(removed_, take);
+  for (const auto& [output, patched] : routes_) take(patched);
+  return routes;
 }
 
 void Receiver::leave_all() {

@@ -76,6 +76,10 @@ class Receiver {
   /// See Patcher.
   void begin_regardless(const Route& route);
 
+  /// The routes that have failed over to their backups since the last call. A later patch must say so to keep them.
+  std::vector<Route> take_failovers();
+  bool has_failovers() const { return has_failovers_.load(std::memory_order_relaxed); }
+
   /// Stops every route at once, and leaves every group. The player must be taking no more turns.
   void leave_all();
 
@@ -160,6 +164,7 @@ class Receiver {
   void collect_routes();
   void make_room_for(std::size_t outputs, std::span<const SampleTime> silent_from = {});
   std::shared_ptr<const PatchHeader> compile(std::span<const Route> routes, SampleTime from, bool changes_latency);
+  void make_route(const Route& route, const std::shared_ptr<PatchHeader>& header, std::vector<Patched*>& added);
   void post_patch(const std::shared_ptr<PatchHeader>& header, std::multimap<OutputId, Patched> removed,
                   std::span<Patched* const> added);
 
@@ -190,7 +195,8 @@ class Receiver {
 
   std::multimap<StreamId, Joined> joined_;
   bool is_index_stale_ = false;
-  std::multimap<OutputId, Patched> routes_;
+  std::multimap<OutputId, Patched> routes_;  ///< one for each source of each route
+  std::atomic<bool> has_failovers_ = false;
   std::vector<Patched> removed_;  ///< that the player has yet to let go
   std::size_t retiring_ = 0;      ///< those of them that still need their streams
   std::uint64_t stage_changes_ = 0;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "media/receiver.hpp"
+#include "media/source_pair.hpp"
 
 namespace corvane::media {
 namespace {
@@ -67,7 +68,11 @@ void Receiver::change_latency(Duration latency, SampleTime wanted) {
   for (auto& [id, joined] : joined_) resize_buffers(joined);
   std::vector<Route> routes;
   routes.reserve(routes_.size());
-  for (const auto& [output, patched] : routes_) routes.push_back(patched.route->route);
+  for (const auto& [output, patched] : routes_) {
+    const PatchedRoute& source = *patched.route;
+    if (source.pair == nullptr) routes.push_back(source.route);
+    if (source.pair != nullptr && &source == &source.pair->first) routes.push_back(source.pair->route_on(source.route));
+  }
   compile(routes, wanted, true);
   actions_.latency_adopted();
 }

@@ -4,12 +4,6 @@
 #include "media/receiver.hpp"
 
 namespace corvane::media {
-namespace {
-
-/// The first lane learns from the claims what was played while it was stalled: this is 4 s of the usual packets.
-constexpr std::size_t kFewestClaims = 4096;
-
-}  // namespace
 
 void Receiver::share_with_standby(Patched& added) {
   const Route& route = added.route->route;
@@ -21,8 +15,7 @@ void Receiver::share_with_standby(Patched& added) {
     added.begins_whole &= longest <= offset;
     longest = std::max(longest, offset);
   }
-  for (int part = 0; part < route.channels; ++part)
-    added.route->claims.emplace_back(std::max(kFewestClaims, ring_packets(cadence, latency_)));
+  added.route->keep_claims(latency_);
 }
 
 void Receiver::publish_plan() {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "media/source_pair.hpp"
+
 namespace corvane::media {
 namespace {
 
@@ -90,7 +92,9 @@ bool StandbyPlayer::play(Subscription& subscription, const Packet& packet) {
       block.cut_to(span);
       block.displacement = {packet.number - packet.sent, -cadence.excess_over(packet.shift)};
       block.claims = &route.claims[part];
-      has_played |= outputs_.play(block) == HandOver::played;
+      if (route.pair != nullptr) block.precedence = route.pair->precedence(route, stamp);
+      // The first lane leaves a needless fallback unclaimed, so that is no sign of a stall.
+      has_played |= outputs_.play(block) == HandOver::played && block.precedence != Precedence::fallback;
     }
   }
   return has_played;

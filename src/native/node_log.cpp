@@ -120,7 +120,9 @@ void NodeLog::tell(const evidence::Record& record) {
           },
           [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
           [](const evidence::LatencyChanged& change) { tell_latency(change); },
-          [&](const evidence::Played& played) { fired_.add(played); },
+          [&](const evidence::Played& played) {
+            if (!pairs_.hold(record.at, played)) fired_.add(played);
+          },
           [&](const media::Gap& gap) {
             gap_packets_[{gap.stream, gap.cause == media::GapCause::wrong_stream}] += gap.packets;
           },
@@ -132,6 +134,8 @@ void NodeLog::tell(const evidence::Record& record) {
           [](const auto&) {},
       },
       record.fact);
+  if (!pairs_.is_due(record.at)) return;
+  for (const auto& block : pairs_.release(record.at)) fired_.add(block.played);
 }
 
 void NodeLog::tell_clock(const timing::ClockStatus& status) {

@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "evidence/precedence_filter.hpp"
 #include "evidence/record_merger.hpp"
 #include "native/fired_tally.hpp"
 #include "show/show.hpp"
@@ -61,6 +62,7 @@ class NodeLog final : private evidence::Sink {
   PerLeg<std::optional<bool>> carrier_;
   /// Since they were last told, by stream and by whether a wrong one came in its place.
   std::map<std::pair<StreamId, bool>, std::uint64_t> gap_packets_;
+  evidence::PrecedenceFilter pairs_;
   FiredTally fired_;
   TrueTime told_until_;
   std::mutex names_mutex_;

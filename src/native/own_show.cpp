@@ -65,6 +65,7 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<control::NodeSe
   // Only the streams of its settings are this node's, so the others are given a sender that does not exist.
   for (const auto& [name, route, backup_name] : settings->file_routes) {
     if (!route.stream.dialect) put({name, route.stream});
+    if (route.backup && !route.backup->stream.dialect) put({backup_name, route.backup->stream});
   }
   for (show::Stream& stream : show.streams) stream.sender = static_cast<NodeId>(show.nodes.size());
   std::uint16_t in_order = 0;  // the settings' order, which need not be the file's

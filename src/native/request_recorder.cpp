@@ -79,6 +79,8 @@ void RequestRecorder::record_tables(TrueTime now) {
     if (switching || device.has_queue || armed.contains(device.name)) continue;
     for (const control::ListedRoute& listed : device.routes) {
       const media::Route& route = listed.route;
+      if (route.backup)
+        sink_.write({now, evidence::OtherSource{evidence::key_of(route.backup->stream), route.backup->first_channel}});
       sink_.write({now, evidence::AcknowledgedRoute{route.output, route.channels, evidence::key_of(route.stream),
                                                     route.first_channel, route.delay_samples}});
     }

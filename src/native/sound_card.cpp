@@ -219,7 +219,8 @@ bool SoundCard::play(const media::Block& block) {
     SoundRing& ring = bridge_.output(route.output + channel);
     media::SampleTime sample = block.fire;
     for (std::size_t at = (route.first_channel + channel) * kSampleBytes; at < block.content.size(); ++sample.n) {
-      ring.put(sample, load_be<std::uint32_t, 3>(&block.content[at]));
+      const auto level = load_be<std::uint32_t, 3>(&block.content[at]);
+      block.precedence == media::Precedence::fallback ? ring.put_if_absent(sample, level) : ring.put(sample, level);
       at += format->channels * kSampleBytes;
     }
   }

@@ -21,6 +21,13 @@ class SoundRing {
     slot(sample).store(level << 8 | lap(sample), std::memory_order_relaxed);
   }
 
+  /// The same, unless that sample has been put already. A put() by another thread wins, whichever comes first.
+  void put_if_absent(media::SampleTime sample, std::uint32_t level) {
+    std::uint32_t held = slot(sample).load(std::memory_order_relaxed);
+    if (!level_in(held, sample))
+      slot(sample).compare_exchange_strong(held, level << 8 | lap(sample), std::memory_order_relaxed);
+  }
+
   /// For one reader. What is put in the same slot meanwhile is too late, and may be dropped.
   std::optional<std::int32_t> take(media::SampleTime sample) {
     std::atomic<std::uint32_t>& place = slot(sample);

@@ -64,6 +64,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return converters_.take_outage(now); }
   void route_started(const media::Route& route, media::SampleTime from) override {
     reporter_.route_started(route, from);
+    if (route.is_on_backup()) platform_.wake_control();
   }
   void route_stopped(media::OutputId output, media::SampleTime from) override { reporter_.route_stopped(output, from); }
   void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override {

@@ -26,6 +26,7 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   logbook().note_clock(status);
   logbook().note_sound_system(converters_.sound_system());
   outlet_.poll_disk(agent_);
+  if (receiver_.has_failovers()) agent_.note_failovers(receiver_.take_failovers());
   const LocalTime due = agent_.run(now, clock);
   if (agent_.table_status() != reported_) reporter_.table_status(*(reported_ = agent_.table_status()));
   return std::min(due, outlet_.poll_due());

@@ -32,7 +32,9 @@ evidence::Played played(const media::Block& block, StreamId stream, const media:
           .stamp = block.stamp,
           .fire = block.fire,
           .ready = now - media::time_of(block.stamp),
-          .displacement = block.displacement};
+          .displacement = block.displacement,
+          .precedence = block.precedence,
+          .delay_samples = route.delay_samples};
 }
 
 evidence::Shown shown(const media::Block& block, StreamId stream, Outcome outcome) {
@@ -118,6 +120,7 @@ void Converters::tap_audio(const media::Block& block, const media::AudioFormat& 
   const std::size_t stride = format.channels * kSampleBytes;
   for (std::uint16_t channel = 0; channel < block.route.channels; ++channel) {
     evidence::Tapped piece{.fire = block.fire, .output = static_cast<media::OutputId>(block.route.output + channel)};
+    piece.is_fallback = block.precedence == media::Precedence::fallback;
     for (std::size_t from = (block.route.first_channel + channel) * kSampleBytes; from < block.content.size();) {
       std::copy_n(&block.content[from], kSampleBytes, &piece.bytes[piece.size]);
       piece.size += kSampleBytes;

@@ -13,6 +13,9 @@ namespace {
 
 constexpr std::int64_t kSamples = media::samples_in(1ms);
 
+/// Marks a sample that has been loaded, in a bit that libsndfile leaves out: it takes the top 24.
+constexpr int kLoaded = 1;
+
 }  // namespace
 
 Result<SoundRecorder> SoundRecorder::open(const std::filesystem::path& stem, std::uint16_t outputs,
@@ -39,8 +42,9 @@ void SoundRecorder::load(const evidence::Tapped& piece) {
   media::SampleTime sample = piece.fire;
   for (std::size_t at = 0; at < piece.size; at += media::kSampleBytes, ++sample.n) {
     std::vector<int>& samples = loaded_.try_emplace(sample.n / kSamples, kSamples * outputs_).first->second;
-    samples[static_cast<std::size_t>(sample.n % kSamples) * outputs_ + piece.output] =
-        static_cast<int>(load_be<std::uint32_t, 3>(&piece.bytes[at]) << 8);  // libsndfile takes the top 24 bits
+    int& held = samples[static_cast<std::size_t>(sample.n % kSamples) * outputs_ + piece.output];
+    if (!piece.is_fallback || held == 0)
+      held = static_cast<int>(load_be<std::uint32_t, 3>(&piece.bytes[at]) << 8) | kLoaded;
   }
 }
 
@@ -78,6 +82,7 @@ void SoundRecorder::lose_power() {
 
 void SoundRecorder::write(const Firing& firing) {
   const auto samples = loaded_.try_emplace(firing.millisecond, kSamples * outputs_).first;
+  for (int& sample : samples->second) sample &= ~kLoaded;
   if (!has_failed_ && samples_written_ > 0 && samples_written_ % samples_per_file_ == 0)
     open_wav(fmt::format("{}.{}.wav", stem_, samples_written_ / samples_per_file_ + 1));
   // Nothing is written after a failure, since a hole would put every later sample out of place.

@@ -51,10 +51,14 @@ class StatusRecorder final : public platform::Reporter {
     if (std::exchange(has_lapsed_, false)) witness_.write(status_);
   }
   void route_started(const media::Route& route, media::SampleTime from) override {
-    const StreamId stream = streams_.of(route.stream);
-    if (media::is_foreign(stream)) describe(stream, route.stream.format);
-    witness_.write(
-        evidence::RouteStarted{route.output, route.channels, stream, route.first_channel, route.delay_samples, from});
+    evidence::OtherSource selected{described(route.stream), route.first_channel, true};
+    if (route.backup) {
+      evidence::OtherSource other{described(route.backup->stream), route.backup->first_channel, false};
+      if (route.backup->is_selected) std::swap(selected, other);
+      witness_.write(other);
+    }
+    witness_.write(evidence::RouteStarted{route.output, route.channels, selected.stream, selected.first_channel,
+                                          route.delay_samples, from});
   }
   void stream_named(const media::Stream& stream, std::string_view name) override {
     if (on_name) on_name(streams_.of(stream), stream.dialect.has_value(), name);
@@ -101,10 +105,14 @@ class StatusRecorder final : public platform::Reporter {
     return found == grandmasters_.end() ? clock : evidence::clock_number(found->second);
   }
 
-  void describe(StreamId stream, const media::Format& format) {
-    const auto* audio = std::get_if<media::AudioFormat>(&format);
-    witness_.write(audio ? evidence::Described{stream, audio->samples_per_packet}
-                         : evidence::Described{stream, 0, std::get<media::VideoFormat>(format)});
+  /// Returns the stream's number, and first writes its format if the manifest lacks that.
+  StreamId described(const media::Stream& stream) {
+    const StreamId number = streams_.of(stream);
+    if (!media::is_foreign(number)) return number;
+    const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
+    witness_.write(audio ? evidence::Described{number, audio->samples_per_packet}
+                         : evidence::Described{number, 0, std::get<media::VideoFormat>(stream.format)});
+    return number;
   }
 
   std::map<timing::ClockIdentity, NodeId> grandmasters_;  ///< a copy, because a process of the rig frees its show

@@ -4,6 +4,7 @@
 
 #include "control/plant.hpp"
 #include "media/sample_time.hpp"
+#include "show/backups.hpp"
 #include "show/traffic.hpp"
 
 namespace corvane::show {
@@ -40,8 +41,9 @@ Duration packet_time(const Show& show) {
 Budget latency_budget(const Show& show) {
   const std::vector<LinkLoad> loads = link_loads(show, show.routes);
   Budget worst;
-  for (std::size_t index = 0; index < show.routes.size(); ++index) {
-    const Route& route = show.routes[index];
+  const std::vector<Route> routes = routes_and_backups(show);
+  for (std::size_t index = 0; index < routes.size(); ++index) {
+    const Route& route = routes[index];
     if (!std::holds_alternative<media::AudioFormat>(route.media.stream.format)) continue;
     for (const Leg leg : kLegs) {
       const NodeId sender = show.streams[route.media.stream.id].sender;

@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "show/backups.hpp"
 #include "show/card_inputs.hpp"
 #include "show/export.hpp"
 #include "show/labels.hpp"
@@ -193,7 +194,10 @@ class Comparison {
   void list_routes(Change change, const Show& show, const Show& other) {
     const auto key_of = [](const Route& route) {
       const media::Route& it = route.media;
-      return std::tuple(route.receiver, it.output, it.channels, it.stream.id, it.first_channel, it.delay_samples);
+      const auto backup =
+          it.backup ? std::optional(std::pair(it.backup->stream.id, it.backup->first_channel)) : std::nullopt;
+      return std::tuple(route.receiver, it.output, it.channels, it.stream.id, it.first_channel, it.delay_samples,
+                        backup);
     };
     std::set<decltype(key_of({}))> others;
     for (const Route& route : other.all_routes()) others.insert(key_of(route));
@@ -206,6 +210,10 @@ class Comparison {
           "{} {} on {}", foreign == show.foreign_routes.end() ? show.name_of(it.stream.id) : foreign->name,
           span_in_words("channel", it.first_channel, it.channels), span_in_words("output", it.output, it.channels));
       if (it.delay_samples != 0) detail += fmt::format(", delayed by {} samples", it.delay_samples);
+      if (it.backup) {
+        detail += fmt::format(", backed up by {} {}", backup_name(show, route),
+                              span_in_words("channel", it.backup->first_channel, it.channels));
+      }
       found_.push_back({change, "route", show.nodes[route.receiver].name, detail});
     }
   }

@@ -8,6 +8,7 @@
 #include "base/assert.hpp"
 #include "control/codec.hpp"
 #include "show/addresses.hpp"
+#include "show/backups.hpp"
 #include "show/box_names.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"
@@ -50,7 +51,7 @@ bool names_only_what_exists(const Show& show) {
   for (StreamId id = 0; id < show.streams.size(); ++id) {
     sound &= show.streams[id].media.id == id && is_device(show.streams[id].sender);
   }
-  for (const Route& route : show.routes) sound &= route.media.stream.id < show.streams.size();
+  for_each_routed_stream(show, [&](const media::Stream& stream) { sound &= stream.id < show.streams.size(); });
   for (const Route& route : show.all_routes()) sound &= is_device(route.receiver);
   return sound;
 }
@@ -67,7 +68,7 @@ void convert_format_3(Show& show) {
 
 Blob to_document(const Show& show) {
   Show compact = show;
-  for (Route& route : compact.routes) route.media.stream = {.id = route.media.stream.id};
+  for_each_routed_stream(compact, [](media::Stream& stream) { stream = {.id = stream.id}; });
   const Blob fields = control::encode(compact);
 
   const std::unique_ptr<libdeflate_compressor, void (*)(libdeflate_compressor*)> compressor(
@@ -95,7 +96,7 @@ Result<Show> from_document(Bytes document) {
   std::optional<Show> show = control::decode<Show>(fields);
   if (!show || !names_only_what_exists(*show)) return damaged();
   if (std::ranges::none_of(show->nodes, &Node::keeper)) convert_format_3(*show);
-  for (Route& route : show->routes) route.media.stream = show->streams[route.media.stream.id].media;
+  describe_routed_streams(*show);
   return std::move(*show);
 }
 

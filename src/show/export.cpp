@@ -9,6 +9,7 @@
 
 #include "media/description.hpp"
 #include "show/added_block.hpp"
+#include "show/backups.hpp"
 #include "show/card_inputs.hpp"
 #include "show/file/node_keys.hpp"
 #include "show/identity.hpp"
@@ -169,6 +170,12 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
   out.put("delay_samples", route.media.delay_samples);
   if (route.media.stream.dialect)
     out.put_lines("sdp", wire::write_sdp(media::describe_foreign(stream, route.media.stream)));
+  const std::optional<media::Backup>& backup = route.media.backup;
+  if (!backup) return;
+  out.put("backup", backup_name(show, route));
+  out.put("backup_first_channel", backup->first_channel + 1);
+  if (backup->stream.dialect)
+    out.put_lines("backup_sdp", wire::write_sdp(media::describe_foreign(route.foreign_backup, backup->stream)));
 }
 
 std::string listing_of(const Show& revised, bool is_export) {

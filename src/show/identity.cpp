@@ -10,6 +10,7 @@
 #include "base/assert.hpp"
 #include "media/packetiser.hpp"
 #include "show/addresses.hpp"
+#include "show/backups.hpp"
 #include "show/card_inputs.hpp"
 
 namespace corvane::show {
@@ -99,7 +100,7 @@ void assign_identities(Show& show) {
   assign_uids(show.streams, show.uid);
   assign_groups(show);
   salt_ssrcs(show);
-  for (Route& route : show.routes) route.media.stream = show.streams[route.media.stream.id].media;
+  describe_routed_streams(show);
 }
 
 void assign_first_births(Show& show) {

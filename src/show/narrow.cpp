@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "media/raster.hpp"
+#include "show/backups.hpp"
 
 namespace corvane::show {
 namespace {
@@ -31,11 +32,18 @@ void narrow(Show& show) {
   }
   for (Route& route : show.routes) {
     const Stream& stream = show.streams[route.media.stream.id];
-    route.media.stream = stream.media;
     if (!stream.wav.empty()) continue;
     route.media.first_channel = 0;
     route.media.channels = 1;
   }
+  describe_routed_streams(show);
+  const auto fit_backup = [&](media::Route& route) {
+    if (!route.backup || route.backup->stream.dialect || !show.streams[route.backup->stream.id].wav.empty()) return;
+    route.backup->first_channel = 0;
+    route.channels = 1;
+  };
+  for (Route& route : show.routes) fit_backup(route.media);
+  for (ForeignRoute& foreign : show.foreign_routes) fit_backup(foreign.route.media);
 }
 
 }  // namespace corvane::show

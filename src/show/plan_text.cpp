@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 
+#include "show/backups.hpp"
 #include "show/plan.hpp"
 #include "show/units.hpp"
 #include "show/words.hpp"
@@ -97,7 +98,7 @@ std::string budget_table(const Plan& plan) {
   const Budget& budget = plan.budget;
   std::string text = "Latency budget";
   if (budget.route) {
-    const Route& route = plan.show.routes[*budget.route];
+    const Route route = routes_and_backups(plan.show)[*budget.route];
     text += fmt::format(", of the slowest route: {} to {}, across {} {} links",
                         plan.show.streams[route.media.stream.id].name, plan.show.nodes[route.receiver].name,
                         budget.hops, name(budget.network));

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "show/addresses.hpp"
+#include "show/backups.hpp"
 #include "show/box_names.hpp"
 #include "show/card_inputs.hpp"
 #include "show/identity.hpp"
@@ -232,10 +233,8 @@ void revise_streams(const Show& file, const Positions& positions, const Position
 }
 
 void move_routes(const Positions& nodes, const Positions& streams, Show& show) {
-  for (Route& route : show.routes) {
-    route.receiver = nodes[route.receiver];
-    route.media.stream.id = streams[route.media.stream.id];
-  }
+  for (Route& route : show.routes) route.receiver = nodes[route.receiver];
+  for_each_routed_stream(show, [&](media::Stream& stream) { stream.id = streams[stream.id]; });
   for (ForeignRoute& foreign : show.foreign_routes) foreign.route.receiver = nodes[foreign.route.receiver];
   assign_identities(show);
 }

@@ -7,6 +7,7 @@
 
 #include "control/plant.hpp"
 #include "media/packetiser.hpp"
+#include "show/backups.hpp"
 #include "wire/ethernet.hpp"
 #include "wire/frame.hpp"
 
@@ -47,7 +48,9 @@ Load load_of(const media::Stream& stream) {
 /// Nobody knows where a foreign stream comes in, so it is counted from the root down.
 static void add_foreign(const Show& show, std::vector<LinkLoad>& loads) {
   std::set<std::pair<LinkId, StreamId>> counted;
-  for (const auto& [label, route] : show.foreign_routes) {
+  std::vector<Route> routes = backup_routes(show, true);
+  for (const ForeignRoute& foreign : show.foreign_routes) routes.push_back(foreign.route);
+  for (const Route& route : routes) {
     const media::Stream& stream = route.media.stream;
     for (const Leg leg : kLegs) {
       for (auto link = uplink_of(show, route.receiver, leg); link;
@@ -61,6 +64,7 @@ static void add_foreign(const Show& show, std::vector<LinkLoad>& loads) {
 std::vector<LinkLoad> link_loads(const Show& show, std::span<const Route> routes) {
   std::vector<std::vector<NodeId>> receivers(show.streams.size());
   for (const Route& route : routes) receivers[route.media.stream.id].push_back(route.receiver);
+  for (const Route& route : backup_routes(show)) receivers[route.media.stream.id].push_back(route.receiver);
 
   std::vector<LinkLoad> loads(show.links.size());
   std::vector<const Stream*> last_counted(2 * show.links.size());

@@ -73,6 +73,12 @@ def test_nor_does_one_with_two_separate_stores_or_edits_of_exact_ranges(options,
     assert_all_hold(first, seeds, *options.split(), voters=())
 
 
+@pytest.mark.parametrize("options", ["--backups --armed", "--backups --edits"])
+@pytest.mark.parametrize("first, seeds", [(1, 12), pytest.param(800_001, 1_000, marks=pytest.mark.soak)])
+def test_nor_does_one_whose_routes_have_backup_sources(options, first, seeds):
+    assert_all_hold(first, seeds, *options.split(), voters=())
+
+
 def test_an_apply_waits_for_its_routes_stream_though_an_edit_has_widened_the_route():
     assert_all_hold(1_910_000_271, 1, "--edits", "--copies", "--ranges", voters=())
 

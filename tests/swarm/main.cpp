@@ -85,7 +85,8 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
               (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") + (draws.splits ? " --splits" : "") +
               (draws.copies ? " --copies" : "") + (draws.forks ? " --forks" : "") +
               (draws.two_stores ? " --two-stores" : "") + (draws.ranges ? " --ranges" : "") +
-              (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") + (draws.armed ? " --armed" : "") +
+              (draws.backups ? " --backups" : "") + (draws.latency ? " --latency" : "") +
+              (draws.keys ? " --keys" : "") + (draws.armed ? " --armed" : "") +
               (draws.unseen_delays ? " --unseen-delays" : "") + (draws.asymmetry ? " --asymmetry" : "") +
               (draws.venues ? " --venues" : "") + (draws.voters ? " --voters" : "") +
               (draws.sick_leaders ? " --sick-leaders" : "") + (draws.stock_election ? " --stock" : "") +
@@ -160,6 +161,7 @@ int main(int count, char** arguments) {
   std::string meet;
   options.add_option("--meet", meet, "Two times meet in every night, after a blackout or an hour apart")
       ->check(CLI::IsMember({"blackout", "hour"}));
+  options.add_flag("--backups", draws.backups, "Also routes with a backup source, whose desks fail");
   options.add_flag("--keys", draws.keys, "Also changes of keys");
   options.add_flag("--unseen-delays", draws.unseen_delays, "Also delays that neither end of a link saw come");
   options.add_flag("--asymmetry", draws.asymmetry, "Also delays one way that are there from power-up");

@@ -53,6 +53,7 @@ void ShowEditor::edit(Dice& dice) {
                                 &ShowEditor::remove_stream,   &ShowEditor::remove_device};
   just_added_.clear();
   for (int n = dice.between(1, 5); n > 0; --n) (this->*dice.one_of(edits))(dice);
+  change_backups(dice);
   for (const char* kind : {"device", "stream"}) shuffle(blocks(kind), dice);
 }
 
@@ -139,6 +140,7 @@ void ShowEditor::rename(std::string_view kind, toml::table& block, const std::st
       if (text_at(other, key) == from + suffix) other.as_table()->insert_or_assign(key, to + suffix);
     }
   };
+  if (kind == "stream") follow("route", "backup");
   if (kind == "stream") return follow("route", "stream");
   follow("stream", "from");
   follow("route", "to");
@@ -204,6 +206,22 @@ void ShowEditor::add_route(Dice& dice) {
                                         {"output", output},
                                         {"first_channel", dice.between(1, number_at(stream, "channels"))},
                                         {"channels", 1}});
+}
+
+/// Of the routes that have one, so a file with none uses up no draw. A backup that no longer fits is dropped.
+void ShowEditor::change_backups(Dice& dice) {
+  for (toml::node& node : blocks("route")) {
+    toml::table& route = *node.as_table();
+    if (!route.contains("backup")) continue;
+    if (dice.chance(0.2)) route.insert_or_assign("backup", text_at(any("stream", dice), "name"));
+    const auto fits = [&](const toml::node& stream) {
+      return text_at(stream, "name") == text_at(route, "backup") &&
+             text_at(stream, "name") != text_at(route, "stream") && is_audio(*stream.as_table());
+    };
+    if (std::ranges::any_of(blocks("stream"), fits) && dice.chance(0.9)) continue;
+    route.erase("backup");
+    route.erase("backup_first_channel");
+  }
 }
 
 void ShowEditor::drop_route(Dice& dice) {

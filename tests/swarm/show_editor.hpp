@@ -59,6 +59,7 @@ class ShowEditor {
   void change_outputs(Dice& dice);
   void remove_stream(Dice& dice);
   void remove_device(Dice& dice);
+  void change_backups(Dice& dice);
 
   toml::table file_;
   std::set<std::string> voters_;

@@ -5,6 +5,7 @@
 #include "checker/check.hpp"
 #include "scenario/load.hpp"
 #include "sim/simulate.hpp"
+#include "swarm/backups.hpp"
 #include "swarm/crew.hpp"
 #include "swarm/plant.hpp"
 #include "swarm/schedule.hpp"
@@ -37,7 +38,8 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   const std::string plant = std::string(draws.stock_election ? "election = \"stock\"\n" : "") +
                             random_plant(Dice(random.fork(1), temper), voters, referenced) +
                             (has_crew ? more_to_patch(Dice(random.fork(4)), draws.two_stores) : "") +
-                            (meeting ? more_to_align(Dice(random.fork(41))) : "");
+                            (meeting ? more_to_align(Dice(random.fork(41))) : "") +
+                            (draws.backups ? more_to_back_up(Dice(random.fork(110))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks, draws.unseen_delays);
@@ -67,6 +69,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (draws.forks) schedule.text += random_forks(*show, schedule.healed, folder, Dice(random.fork(18)));
   if (draws.stores || (draws.edits && draws.two_stores)) schedule.text += ending_of_forks(schedule.healed);
   if (has_crew && draws.ranges) schedule.text += random_ranges(schedule.healed, Dice(random.fork(52)));
+  if (draws.backups) schedule.text += random_backup_events(schedule.healed, has_crew, Dice(random.fork(111)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));
   if (has_crew && draws.copies) schedule.text += random_armed_edits(schedule.healed, Dice(random.fork(51)));
   // Parts that start apart may each found a time, and need as long to slew as after a blackout.

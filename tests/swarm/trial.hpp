@@ -30,6 +30,7 @@ struct Draws {
   bool ranges = false;      ///< the crew also swaps, delays and removes parts of routes
   bool venues = false;      ///< with `edits`: files name other venues
   bool armed = false;       ///< the crew also arms changes for a given time
+  bool backups = false;     ///< some routes have a backup source, and their desks fail
 
   /// Likewise, the plant has keys, and they are changed once or twice.
   bool keys = false;

@@ -49,6 +49,7 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
       <td>{range(route.output, route.channels)}</td>
       <td>
         <b>{route.stream}</b> <span class="dim">{range(route.first_channel, route.channels)}</span>
+        {route.on_backup && <b> · playing its backup, {route.backup}</b>}
         <small>
           from {stream ? <a href={pageOf(stream.sender)}>{stream.sender}</a> : "other gear"}
           {route.delay_samples > 0 && `, delayed ${(route.delay_samples / samplesIn.ms).toFixed(2)} ms`}

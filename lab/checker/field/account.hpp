@@ -20,6 +20,7 @@ struct RouteAccount {
   media::Cadence cadence;
   Spans running{};  ///< due while the route was in force, and long enough before the evidence ends
   Spans played{};
+  Spans covered{};  ///< samples that the route's other source played in its place
   Spans reported{};
   Spans reported_twice{};
   Spans overrun{};  ///< by their reports. A sound card that stalls loses what it had already been given
@@ -37,14 +38,19 @@ struct Feed {
   StreamId stream = 0;
   int channel = 0;
   std::int32_t delay_samples = 0;
+  std::optional<std::pair<StreamId, int>> backup{};  ///< its stream and channel
 
   bool operator==(const Feed&) const = default;
 };
 using Outputs = std::map<int, Feed>;
 
-void add_route(Outputs& outputs, const auto& route) {
-  for (int each = 0; each < route.channels; ++each)
-    outputs[route.output + each] = {route.stream, route.first_channel + each, route.delay_samples};
+void add_route(Outputs& outputs, const auto& route, const std::optional<evidence::OtherSource>& other) {
+  for (int each = 0; each < route.channels; ++each) {
+    Feed& feed = outputs[route.output + each] = {route.stream, route.first_channel + each, route.delay_samples};
+    if (other) feed.backup = {other->stream, other->first_channel + each};
+    if (other && other->is_first)
+      feed = {other->stream, feed.backup->second, feed.delay_samples, {{feed.stream, feed.channel}}};
+  }
 }
 
 /// A device's routes stayed so for long enough that no switch can still have been under way.

@@ -28,7 +28,10 @@ class MediaJudge {
                                           inquiry_.name_of(route.stream), route.output + 1, what)});
       }
     };
-    const Spans sounded = route.played - route.overrun;
+    const Spans covered = mapped(route.covered, [&](Span samples) {
+      return Span{route.cadence.first_from({samples.lower()}), route.cadence.first_heard({samples.upper()})};
+    });
+    const Spans sounded = route.played + covered - route.overrun;
     const Spans missed = route.running - sounded;
     accuse(Promise::gaps, missed - route.reported, "did not play, and no gap was reported");
     accuse(Promise::gaps, route.reported & sounded & route.running, "played, and a gap was reported");
@@ -38,7 +41,7 @@ class MediaJudge {
       accuse(Promise::play, played & shifted(skipped(route.stream), shift), "played, and the sender never sent them");
 
     report_[Promise::gaps].exercised |= !route.running.empty();
-    report_.media.packets_played += count(sounded);
+    report_.media.packets_played += count(sounded & route.played);
     report_.media.gaps_true += count(missed);
     report_.media.gaps_reported += count(route.reported & route.running);
     note_gaps(receiver, route, missed);

@@ -137,7 +137,8 @@ class RouteJudge {
     const auto in_words = [&](const Outputs& outputs, int output) -> std::string {
       if (!outputs.contains(output)) return "nothing";
       const Feed& feed = outputs.at(output);
-      return fmt::format("channel {} of {}{}", feed.channel + 1, inquiry_.name_of(feed.stream),
+      return fmt::format("channel {} of {}{}{}", feed.channel + 1, inquiry_.name_of(feed.stream),
+                         feed.backup ? ", backed up by " + inquiry_.name_of(feed.backup->first) : "",
                          feed.delay_samples == 0 ? "" : fmt::format(", delayed by {} samples", feed.delay_samples));
     };
     const auto [one, other] = std::ranges::mismatch(acknowledged, playing);

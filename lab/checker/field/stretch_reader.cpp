@@ -58,6 +58,8 @@ void StretchReader::end_stretch() {
     const std::int64_t wait = route.cadence.playout_offset(header_.latency);
     route.running -= Span{route.cadence.first_from({std::max(media::sample_at(judged).n - wait, 0L)}), kForever};
     route.played -= unfired_[key];
+    for (const Span packets : unfired_[key])
+      route.covered -= Span{route.cadence.stamp(packets.lower()).n, route.cadence.stamp(packets.upper()).n};
     account_.routes.push_back(std::move(route));
   }
   unfired_.clear();
@@ -214,7 +216,11 @@ void StretchReader::take(const evidence::Captured& captured) {
 void StretchReader::take(const evidence::RouteStarted& route) {
   close_state();
   if (const auto earlier = open_.find(route.output); earlier != open_.end()) close_route(earlier->second, route.from);
-  open_.insert_or_assign(route.output, OpenRoute{route, carried_ ? std::nullopt : std::optional(route.from)});
+  const std::optional<evidence::OtherSource> other = std::exchange(other_source_, {});
+  open_.insert_or_assign(route.output, OpenRoute{route, carried_ ? std::nullopt : std::optional(route.from), other});
+  if (!other) return;
+  paired_with_[{route.output, route.stream}].insert(other->stream);
+  paired_with_[{route.output, other->stream}].insert(route.stream);
 }
 
 void StretchReader::take(const evidence::RouteStopped& route) {
@@ -266,6 +272,9 @@ void StretchReader::take(const evidence::Played& played) {
     route->played_twice +=
         Span{route->cadence.first_heard({twice.lower()}), route->cadence.first_from({twice.upper()})};
   earlier += samples;
+  for (const StreamId other : paired_with_[{played.output, played.stream}]) {
+    if (RouteAccount* others = route_of(played.output, other)) others->covered += samples;
+  }
   note_played(*route, {route->cadence.first_heard(played.stamp), route->cadence.first_from(end)}, played.displacement);
 
   const auto open = open_.find(played.output);
@@ -312,16 +321,18 @@ void StretchReader::close_state() {
   for (const auto& [output, open] : open_) {
     evidence::RouteStarted route = open.route;
     route.stream = key_of(route.stream);
-    add_route(state.outputs, route);
+    std::optional<evidence::OtherSource> other = open.other;
+    if (other) other->stream = key_of(other->stream);
+    add_route(state.outputs, route, other);
   }
   account_.states.push_back(std::move(state));
 }
 
 void StretchReader::take(const evidence::AcknowledgedTable& table) {
-  const std::vector<evidence::AcknowledgedRoute> routes = std::exchange(listed_, {});
+  const auto routes = std::exchange(listed_, {});
   if (routes.size() != table.routes) return;
   Acknowledged& listed = account_.tables.emplace_back(Acknowledged{now(), table.receiver, table.version});
-  for (const evidence::AcknowledgedRoute& route : routes) add_route(listed.outputs, route);
+  for (const auto& [route, backup] : routes) add_route(listed.outputs, route, backup);
 }
 
 }  // namespace corvane::checker::field

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <deque>
+#include <set>
+#include <utility>
 
 #include "checker/field/account.hpp"
 
@@ -33,6 +35,7 @@ class StretchReader {
   struct OpenRoute {
     evidence::RouteStarted route;
     std::optional<media::SampleTime> from;  ///< empty until its first packet, if it began before this stretch
+    std::optional<evidence::OtherSource> other{};
     std::optional<std::int64_t> fire_offset{};
   };
 
@@ -47,6 +50,7 @@ class StretchReader {
   void take(const timing::ClockStatus& status);
   void take(const evidence::Described& stream);
   void take(const evidence::Captured& captured);
+  void take(const evidence::OtherSource& source) { other_source_ = source; }
   void take(const evidence::RouteStarted& route);
   void take(const evidence::RouteStopped& route);
   void take(const evidence::RouteRenumbered& route);
@@ -56,7 +60,7 @@ class StretchReader {
   void take(const media::Gap& gap);
   void take(const control::TableStatus& table);
   void take(const evidence::Answered& answer) { account_.answers.push_back({now(), answer}); }
-  void take(const evidence::AcknowledgedRoute& route) { listed_.push_back(route); }
+  void take(const evidence::AcknowledgedRoute& route) { listed_.emplace_back(route, std::exchange(other_source_, {})); }
   void take(const evidence::AcknowledgedTable& table);
   void take(const auto& /*other*/) {}
 
@@ -96,6 +100,8 @@ class StretchReader {
 
   std::map<StreamId, media::Format> formats_;
   std::map<media::OutputId, OpenRoute> open_;
+  std::optional<evidence::OtherSource> other_source_;  ///< of the next route
+  std::map<std::pair<media::OutputId, StreamId>, std::set<StreamId>> paired_with_;
   std::map<std::pair<media::OutputId, StreamId>, RouteAccount> routes_;
   std::map<std::tuple<media::OutputId, StreamId, std::int64_t>, Spans> samples_;  ///< played, by their fire offset too
   std::map<StreamId, Spans> captured_;
@@ -106,7 +112,7 @@ class StretchReader {
   std::optional<control::TableStatus> table_;
   TrueTime state_began_;  ///< by `running_`
   std::optional<TrueTime> settled_at_;
-  std::vector<evidence::AcknowledgedRoute> listed_;
+  std::vector<std::pair<evidence::AcknowledgedRoute, std::optional<evidence::OtherSource>>> listed_;
 };
 
 }  // namespace corvane::checker::field

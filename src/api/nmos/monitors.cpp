@@ -16,10 +16,10 @@ std::uint64_t missed(const media::RouteStats& stats) {
 media::RouteStats stats_of(const control::ListedDevice& device, const media::Route& route) {
   if (device.health) {
     for (const media::RouteStats& stats : device.health->routes) {
-      if (stats.output == route.output && stats.stream == route.stream.id) return stats;
+      if (stats.output == route.output && stats.stream == route.selected().id) return stats;
     }
   }
-  return {route.output, route.stream.id};
+  return {route.output, route.selected().id};
 }
 
 Json counters(const media::RouteStats& stats, std::uint64_t media::LegStats::*count) {
@@ -56,7 +56,8 @@ void Monitors::observe(const control::ListedDevice& listed, Device& device, Dura
   for (const control::ListedRoute& each : listed.routes) {
     const auto known = before.find(each.route.output);
     Route& route = device.routes[each.route.output];
-    if (known != before.end() && known->second.stats.stream == each.route.stream.id) route = std::move(known->second);
+    if (known != before.end() && known->second.stats.stream == each.route.selected().id)
+      route = std::move(known->second);
     observe(each, stats_of(listed, each.route), route, now);
   }
 }

@@ -177,13 +177,13 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
 void Controller::note_second_sender(Uid node, const Status& status, LocalTime arrived) {
   constexpr Duration kRivalAfter = 2500ms;
   const auto rivalled = std::ranges::find_if(status.playing, [&](const Playing& it) {
-    return it.wrong_stream && (it.arriving.red || it.arriving.blue) && show_.plant.knows(it.feed.stream);
+    return it.wrong_stream && (it.arriving.red || it.arriving.blue) && show_.plant.knows(it.feed.selected());
   });
   if (rivalled == status.playing.end()) {
     second_sender_since_.erase(node);
   } else if (arrived - second_sender_since_.try_emplace(node, arrived).first->second >= kRivalAfter) {
     troubles_.count(Trouble::Kind::rival, node, arrived,
-                    "The stream is " + show_.plant.stream(rivalled->feed.stream).source.name);
+                    "The stream is " + show_.plant.stream(rivalled->feed.selected()).source.name);
   }
 }
 

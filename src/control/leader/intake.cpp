@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "control/table/backup_fit.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/step.hpp"
 #include "media/description.hpp"
@@ -19,8 +20,26 @@ tl::unexpected<Rejection> reject(Refusal refusal, fmt::format_string<Args...> fo
 
 bool needs_a_route(const proto::Op& op) {
   return std::ranges::any_of(op.patch().edits(), [](const proto::Edit& it) {
-    return it.verb() == proto::Edit::SWAP || it.verb() == proto::Edit::DELAY;
+    return it.verb() == proto::Edit::SWAP || it.verb() == proto::Edit::DELAY || it.verb() == proto::Edit::BACKUP;
   });
+}
+
+proto::Edit::Verb table_verb(Verb verb) {
+  using E = proto::Edit;
+  return std::array{
+      E::ADD, E::REMOVE, E::SWAP, E::DELAY, E::BACKUP, E::REMOVE_BACKUP, E::REVERT}[static_cast<int>(verb)];
+}
+
+/// Of a scene: each route is an addition, which a backup of the same outputs may follow.
+bool are_routes(const std::vector<Edit>& edits) {
+  for (const Edit* last = nullptr; const Edit& edit : edits) {
+    const bool backs_up_last =
+        edit.verb == Verb::backup && last && last->verb == Verb::add && edit.first_channel != kSameChannels &&
+        std::tie(edit.receiver, edit.output, edit.channels) == std::tie(last->receiver, last->output, last->channels);
+    if (edit.verb != Verb::add && !backs_up_last) return false;
+    last = &edit;
+  }
+  return true;
 }
 
 std::set<std::string_view> receiver_names(const Request& request) {
@@ -126,7 +145,8 @@ Checked<const Source*> Intake::stream_of(const Edit& edit) const {
 
 Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto::Op& op) const {
   if (edit.channels == 0) return reject(Refusal::invalid, "an edit needs at least one channel");
-  if (const int last = edit.output + edit.channels.value_or(1); last > device.outputs) {
+  const bool means_all = edit.verb >= Verb::backup && edit.output == 0 && edit.channels == kAllOutputs.count;
+  if (const int last = edit.output + edit.channels.value_or(1); last > device.outputs && !means_all) {
     return reject(Refusal::invalid, "{} has no output {}: it has {}", device.name, last, device.outputs);
   }
   if (edit.verb == Verb::delay && !edit.delay_samples) return reject(Refusal::invalid, "give the new delay");
@@ -151,9 +171,19 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto:
       return reject(Refusal::invalid, "{}", fits.error().message);
     if (edit.verb == Verb::add) route.set_count(feed.outputs.count);
   }
+  if (edit.verb == Verb::backup) {
+    const Checked<const Source*> source = stream_of(edit);
+    if (!source) return tl::unexpected(source.error());
+    route.set_stream(name_source(op, **source));
+    route.set_channel(edit.first_channel);
+    // The rest depends on the route, which only the receiver's table has.
+    const Feed least{{edit.output, means_all ? std::uint16_t{1} : edit.channels.value_or(1)}};
+    if (const auto fits = fit_backup(least, {}, **source, edit.first_channel); !fits)
+      return reject(Refusal::invalid, "{}", fits.error().message);
+  }
   if (edit.if_version)
     op.set_if_version(std::min(*edit.if_version, op.has_if_version() ? op.if_version() : ~Version{}));
-  *op.mutable_patch()->add_edits() = make_edit(static_cast<proto::Edit::Verb>(edit.verb), route);
+  *op.mutable_patch()->add_edits() = make_edit(table_verb(edit.verb), route);
   return {};
 }
 
@@ -172,8 +202,7 @@ Checked<Parts> Intake::split(const std::vector<Edit>& edits) const {
 Checked<Parts> Intake::split(const SaveScene& save) const {
   if (!is_name(save.name)) return reject(Refusal::invalid, "a scene's name has 1 to {} plain characters", kLongestName);
   const std::vector<Edit>& routes = save.routes.value_or(std::vector<Edit>{});
-  if (std::ranges::any_of(routes, [](const Edit& it) { return it.verb != Verb::add; }))
-    return reject(Refusal::invalid, "a scene's routes can only be additions");
+  if (!are_routes(routes)) return reject(Refusal::invalid, "a scene's routes can only be additions");
   Checked<Parts> parts = split(routes);
   if (!parts) return parts;
   for (const std::string& name : save.receivers) {
@@ -190,7 +219,14 @@ Checked<Parts> Intake::split(const SaveScene& save) const {
     proto::Op::Save share;
     share.set_scene(save.name);
     if (save.routes) share.mutable_routes();
-    for (const proto::Edit& edit : op.patch().edits()) *share.mutable_routes()->add_routes() = edit.route();
+    for (proto::Route* last = nullptr; const proto::Edit& edit : op.patch().edits()) {
+      if (edit.verb() == proto::Edit::BACKUP && last) {
+        last->set_backup(edit.route().stream());
+        last->set_backup_channel(edit.route().channel());
+      } else {
+        *(last = share.mutable_routes()->add_routes()) = edit.route();
+      }
+    }
     *op.mutable_save() = std::move(share);
   }
   // The scene that it replaces may have had other receivers.
@@ -303,6 +339,7 @@ Checked<> Intake::set_time(const Request& request, bool is_retry, Parts& parts, 
 Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
   const std::optional<ShowTime> time = receivers_.time().time_despite_slow_reports(now);
   std::map<Uid, Streams> wanted;
+  std::size_t without_backups = 0;
   for (const auto& [uid, part] : parts) {
     const Mirror& mirror = receivers_.at(uid);
     if (!mirror.has_been_live()) {
@@ -324,8 +361,13 @@ Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
     // A receiver that has switched already must not keep the others armed.
     if (receipt->result() == proto::Receipt::REFUSED && !op.has_withdraw())
       return reject(static_cast<Refusal>(receipt->refusal()), "{}", receipt->reason());
+    const auto& edits = op.patch().edits();
+    without_backups += receipt->outputs().empty() && !edits.empty() && !op.scheduled() &&
+                       std::ranges::count(edits, proto::Edit::REVERT, &proto::Edit::verb) == edits.size();
     if (Streams streams = mirror.streams_of(op); !streams.empty()) wanted[uid] = std::move(streams);
   }
+  if (without_backups > 0 && without_backups == parts.size())
+    return reject(Refusal::invalid, "none of those outputs has a backup source");
   if (wanted.empty()) return {};
   const Receivers::Room room = receivers_.room_for(wanted);
   if (!room.known) return reject(Refusal::overload, "{}", room.known.error().message);

@@ -54,17 +54,29 @@ class RouteLister {
     return mirror_.link().status()->playing.empty() && std::ranges::any_of(taken_, is_settled);
   }
 
-  ListedRoute list(const Feed& feed, const Source& source) const {
+  ListedRoute list(const Feed& feed, const Source& first, const Source* backup) const {
+    const Source& source = backup && feed.is_on_backup() ? *backup : first;
     auto [standing, reason] = judge(feed, source);
     if (source.stream.dialect && source.stream.dialect->is_presumed()) {
       reason += (reason.empty() ? "" : "; ") + source.name + " came without an SDP, so its format is only presumed";
     } else if (source.stream.dialect && !source.stream.dialect->clock_offset) {
       reason += (reason.empty() ? "" : "; ") + source.name + " has its own clock, so it will slip now and then";
     }
-    return {route_of(feed, source.stream), source.name, standing, std::move(reason)};
+    ListedRoute listed{route_of(feed, first.stream), first.name, standing, std::move(reason)};
+    if (backup) add_backup(feed, *backup, listed);
+    return listed;
   }
 
  private:
+  void add_backup(const Feed& feed, const Source& backup, ListedRoute& listed) const {
+    listed.route.backup = {backup.stream, feed.backup->first_channel, feed.backup->is_selected};
+    listed.backup = backup.name;
+    if (listed.standing == Standing::unconfirmed) return;
+    const std::vector<Playing>& all = mirror_.link().status()->playing;
+    const auto playing = std::ranges::find(all, feed, &Playing::feed);
+    if (playing != all.end()) listed.unselected_arriving = playing->unselected_arriving;
+  }
+
   const proto::Receipt* change_of(const Feed& feed) const {
     const auto overlaps = [&](const proto::OutputRange& it) {
       return std::cmp_less(it.first(), feed.outputs.end()) && feed.outputs.first < it.first() + it.count();
@@ -107,6 +119,10 @@ class RouteLister {
   std::vector<const proto::Receipt*> under_way_;
 };
 
+const Source* backup_of(const Table& table, const media::Route& route) {
+  return route.backup ? table.source(stream_key(route.backup->stream)) : nullptr;
+}
+
 /// Adds what the receiver plays, where that is not what is listed.
 void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& lister, ListedDevice& listed,
                   LocalTime now) {
@@ -116,7 +132,11 @@ void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& l
                               !std::ranges::equal(status.playing, listed.routes, {}, &Playing::feed, feed_in);
   // An apply may have removed or narrowed what it still plays.
   const auto fits = [&](const Playing& it) {
-    return plant.knows(it.feed.stream) && check_fit(it.feed, mirror.device(), plant);
+    const auto has = [&](StreamId stream, std::uint16_t channel) {
+      return plant.knows(stream) && check_fit({it.feed.outputs, stream, channel}, mirror.device(), plant);
+    };
+    return has(it.feed.stream, it.feed.first_channel) &&
+           (!it.feed.backup || has(it.feed.backup->stream, it.feed.backup->first_channel));
   };
   if (listed.has_pending_routes && status.confirmed && status.time && mirror.link().reachable(now) &&
       !lister.is_starting() && std::ranges::all_of(status.playing, fits))
@@ -125,7 +145,9 @@ void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& l
   for (const Playing& each : status.playing) {
     if (!plant.knows(each.feed.stream)) continue;
     const Source& source = plant.stream(each.feed.stream).source;
-    if (listed.live) listed.live->push_back(lister.list(each.feed, source));
+    const std::optional<FeedBackup>& named = each.feed.backup;
+    const Source* backup = named && plant.knows(named->stream) ? &plant.stream(named->stream).source : nullptr;
+    if (listed.live) listed.live->push_back(lister.list(each.feed, source, backup));
     if (listed.plays_instead) listed.plays_instead->push_back(route_of(each.feed, source.stream));
   }
 }
@@ -140,7 +162,8 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
 
   ListedDevice listed{mirror.device().node, mirror.device().name, mirror.is_live(), mirror.table().head().version()};
   for (const media::Route& route : table.routes(table.outputs()))
-    listed.routes.push_back(lister.list(feed_of(route), *table.source(stream_key(route.stream))));
+    listed.routes.push_back(
+        lister.list(feed_of(route), *table.source(stream_key(route.stream)), backup_of(table, route)));
   for (auto& [cue, change] : armed_changes(table)) listed.cues.push_back({cue->id(), {cue->at()}, std::move(change)});
   listed.same_routes_since = mirror.table().head().routes_version();
   listed.has_queue = has_entry(mirror, [](const Mailbox::Entry& it) { return !it.op.has_close(); });
@@ -205,6 +228,11 @@ std::vector<ListedScene> list_scenes(const Receivers& receivers) {
         scene.routes.push_back({Verb::add, receiver, route.output, table.source(stream_key(route.stream))->name,
                                 route.first_channel, route.channels, route.delay_samples});
         if (route.stream.dialect) scene.routes.back().foreign = route.stream;
+        const Source* backup = backup_of(table, route);
+        if (!backup) continue;
+        scene.routes.push_back(
+            {Verb::backup, receiver, route.output, backup->name, route.backup->first_channel, route.channels});
+        if (backup->stream.dialect) scene.routes.back().foreign = backup->stream;
       }
     }
   }

@@ -96,14 +96,15 @@ std::set<StreamKey> Mirror::streams_of(const proto::Op& op) const {
   const auto& taken_in = table_.show().routes();
   for (const proto::Route& route : op.show().routes()) {
     const auto is_same = [&](const proto::Route& it) {
-      return it.stream() == route.stream() && it.output() == route.output();
+      return it.stream() == route.stream() && it.backup() == route.backup() && it.output() == route.output();
     };
-    if (std::ranges::none_of(taken_in, is_same)) streams.insert(route.stream());
+    if (std::ranges::none_of(taken_in, is_same)) streams.insert({route.stream(), route.backup()});
   }
   // A save that waits in the mailbox may come before the recall, or after it.
   for (const Table* table : {&table_, op.has_recall() ? &outlook() : &table_}) {
     const proto::Share* share = op.has_recall() ? table->share(op.recall()) : nullptr;
-    for (int i = 0; share && i < share->routes_size(); ++i) streams.insert(share->routes(i).stream());
+    for (int i = 0; share && i < share->routes_size(); ++i)
+      streams.insert({share->routes(i).stream(), share->routes(i).backup()});
   }
   streams.erase(0);
   return streams;

@@ -117,8 +117,10 @@ void Receivers::claim(const Mirror& mirror) {
   if (mirror.device().removed) return admission_.claim(uid, leaving_.contains(uid) ? leaving_.at(uid) : Streams{});
   Streams streams = mirror.streams();
   for (std::size_t i = 0; mirror.link().status() && i < mirror.link().status()->playing.size(); ++i) {
-    const StreamId id = mirror.link().status()->playing[i].feed.stream;
-    if (runs_the_show(mirror) && plant_.knows(id)) streams.insert(stream_key(plant_.stream(id).source.stream));
+    const Feed& feed = mirror.link().status()->playing[i].feed;
+    for (const StreamId id : {feed.stream, feed.backup ? feed.backup->stream : feed.stream}) {
+      if (runs_the_show(mirror) && plant_.knows(id)) streams.insert(stream_key(plant_.stream(id).source.stream));
+    }
   }
   admission_.claim(uid, streams);
 }

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "control/table/admission.hpp"
-#include "control/table/edit.hpp"
+#include "control/table/backup_edit.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -139,6 +139,30 @@ void fit_cues_and_shares(const Table& table, LossFinder& finder) {
   }
 }
 
+/// To lose a backup is a loss too, though its route stays.
+void fit_backups(const Table& table, const Plant& next, LossFinder& finder) {
+  const auto fit = [&](const Outputs& outputs, const Loss& where) {
+    for (const media::Route& route : table.routes(outputs)) {
+      if (!route.backup || (!route.stream.dialect && !same_in(next, route.stream))) continue;
+      const Feed feed{{route.output, route.channels}, 0, route.backup->first_channel};
+      finder.fit({feed, table.source(stream_key(route.backup->stream))}, where);
+    }
+  };
+  const Outputs live = table.outputs();
+  fit(live, {});
+  for (const proto::Share* share : table.shares()) {
+    if (std::ranges::any_of(share->routes(), &proto::Route::backup))
+      fit(outputs_of(table, *share), {.scene = share->scene()});
+  }
+  for (const auto& [cue, change] : armed_changes(table)) {
+    Outputs then = forecast(table, {cue->at()}).outputs;
+    for (std::size_t index = 0; index < then.size(); ++index) {
+      if (same_backup(then[index], live[index])) set_backup(then[index]);
+    }
+    fit(then, {.armed = true});
+  }
+}
+
 void note_added(const Use& added, proto::ApplyPart& part) {
   proto::ApplyPart::Route& route = *part.add_added();
   route.set_output(added.feed.outputs.first);
@@ -190,6 +214,7 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   fit_cues_and_shares(table, finder);
   const Plant::Device* device = same_in(next, mirror.device());
   if (!device) return {};
+  fit_backups(table, next, finder);
   const Uses outgoing = uses_in(table, table.outgoing());
   for (const Use& use : outgoing) finder.fit(use, {});
 
@@ -221,6 +246,16 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
     streams.insert(stream_key(use.source->stream));
     const auto is_under = [&](const Feed& it) { return it.outputs.overlaps(use.feed.outputs); };
     if (std::ranges::any_of(playing_on, is_under)) note_added(use, part);
+  }
+  for (const Use& use : after) {
+    const auto old = std::ranges::find(before, use);
+    if (use.feed.backup) streams.insert(stream_key(next.stream(use.feed.backup->stream).source.stream));
+    if (old == before.end() || old->feed.backup == use.feed.backup) continue;
+    part.set_proof(proto::ApplyPart::ALTERED);
+    for (const Use& playing : live) {
+      if (!use.feed.backup || !playing.agrees_with(use)) continue;
+      for (const Feed& feed : within({playing.feed}, use.feed.outputs)) note_added({feed, use.source}, part);
+    }
   }
   // What a pending request has removed, or an armed change is to bring, does not play in the outlook.
   Streams others = mirror.streams();
@@ -270,7 +305,11 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
   Admission meanwhile(next.plant);  // a switch counts the old stream and the new
   std::map<Uid, Streams> wanted;
   for (const Plant::Device& device : next.plant.devices) {
-    for (const Use& use : uses_in_file(next.plant, device)) wanted[device.uid].insert(stream_key(use.source->stream));
+    for (const Use& use : uses_in_file(next.plant, device)) {
+      wanted[device.uid].insert(stream_key(use.source->stream));
+      if (use.feed.backup)
+        wanted[device.uid].insert(stream_key(next.plant.stream(use.feed.backup->stream).source.stream));
+    }
   }
   std::vector<Uid> unheard;
   for (const Plant::Device& old : current.devices) {

@@ -114,19 +114,26 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
   }
   const bool is_spare = part.proof() == proto::ApplyPart::ALL;
   for (const media::Route& route : table.routes(outputs)) {
-    const StreamKey key = stream_key(route.stream);
+    const StreamKey key = stream_key(route.selected());
     // A later edit may have made the apply's route a part of a wider one.
     const bool has_added =
         std::count(is_added.begin() + route.output, is_added.begin() + route.output + route.channels, true) > 0;
     if (!is_spare && !has_added && std::ranges::count(apply.altered_streams(), key) == 0) continue;
     const std::string& stream = table.source(key)->name;
-    const bool has_one_leg = route.stream.dialect && !route.stream.has_two_legs();
+    const bool has_one_leg = route.selected().dialect && !route.selected().has_two_legs();
     const auto playing = std::ranges::find(status->playing, feed_of(route), &Playing::feed);
     const Playing seen = playing == status->playing.end() ? Playing{} : *playing;
+    if (has_added && route.backup && !route.backup->is_selected) {
+      const int needed = apply.emergency() || !route.backup->stream.has_two_legs() ? 1 : 2;
+      if (seen.unselected_arriving.red + seen.unselected_arriving.blue < needed) {
+        return wait(fmt::format("waiting for {} to arrive on {}", table.source(stream_key(route.backup->stream))->name,
+                                missing_legs(seen.unselected_arriving)));
+      }
+    }
     if ((apply.emergency() || has_one_leg ? seen.proved_on_one : seen.proved_on_both) >= made.serial) {
       if (has_one_leg && has_added)
         progress = {progress.receiver, Outcome::unprotected, stream + " comes on one network only"};
-    } else if (!is_spare || has_added || !is_sender_off(route.stream, part.receiver(), facts)) {
+    } else if (!is_spare || has_added || !is_sender_off(route.selected(), part.receiver(), facts)) {
       return wait(fmt::format("waiting for {} to arrive{}{}", stream, has_one_leg ? "" : " on ",
                               has_one_leg ? "" : missing_legs(seen.arriving)));
     }

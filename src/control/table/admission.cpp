@@ -368,7 +368,10 @@ Admission admission_of_file(const Plant& plant) {
   Admission admission(plant);
   for (const Plant::Device& device : plant.devices) {
     Streams streams;
-    for (const Feed& feed : device.feeds) streams.insert(stream_key(plant.stream(feed.stream).source.stream));
+    for (const Feed& feed : device.feeds) {
+      streams.insert(stream_key(plant.stream(feed.stream).source.stream));
+      if (feed.backup) streams.insert(stream_key(plant.stream(feed.backup->stream).source.stream));
+    }
     admission.claim(device.uid, streams);
   }
   return admission;

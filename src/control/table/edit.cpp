@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "control/table/backup_edit.hpp"
+#include "control/table/backup_fit.hpp"
+
 namespace corvane::control {
 namespace {
 
@@ -12,13 +15,15 @@ Span span_of(std::size_t first, std::size_t end) {
   return {static_cast<media::OutputId>(first), static_cast<std::uint16_t>(end - first)};
 }
 
-/// A route has one delay, so outputs whose delays differ are in different routes.
+/// A route has one delay and one backup, so outputs that differ in those are in different routes.
 bool continues(const Outputs& outputs, std::size_t index) {
   if (index == 0 || index >= outputs.size()) return false;
   const proto::Output& before = outputs[index - 1];
   const proto::Output& output = outputs[index];
   return output.continues() && output.stream() != 0 && output.stream() == before.stream() &&
-         output.channel() == before.channel() + 1 && output.delay() == before.delay();
+         output.channel() == before.channel() + 1 && output.delay() == before.delay() &&
+         output.backup() == before.backup() && output.on_backup() == before.on_backup() &&
+         (output.backup() == 0 || output.backup_channel() == before.backup_channel() + 1);
 }
 
 Span route_at(const Outputs& outputs, std::size_t index) {
@@ -32,12 +37,14 @@ Span route_at(const Outputs& outputs, std::size_t index) {
 Result<Span> check(const proto::Edit& edit, const Table& table, const Outputs& outputs) {
   const proto::Route& route = edit.route();
   const proto::ShowPart& show = table.show();
-  if (edit.verb() == proto::Edit::CLEAR) return span_of(0, outputs.size());
+  if (edit.verb() == proto::Edit::CLEAR || (is_backup_edit(edit) && route.count() == kAllOutputs.count))
+    return span_of(0, outputs.size());
   const std::size_t end = std::size_t{route.output()} + std::max(route.count(), 1U);
   if (end > outputs.size()) return fail("{} has no output {}: it has {}", show.name(), end, outputs.size());
   const Span span = route.count() > 0 ? span_of(route.output(), end) : route_at(outputs, route.output());
 
-  const bool alters_a_route = edit.verb() == proto::Edit::SWAP || edit.verb() == proto::Edit::DELAY;
+  const bool alters_a_route =
+      edit.verb() == proto::Edit::SWAP || edit.verb() == proto::Edit::BACKUP || edit.verb() == proto::Edit::DELAY;
   for (int index = span.first; alters_a_route && index < span.end(); ++index) {
     if (outputs[index].stream() == 0) return fail("nothing feeds output {} of {}: add a route", index + 1, show.name());
   }
@@ -48,6 +55,8 @@ Result<Span> check(const proto::Edit& edit, const Table& table, const Outputs& o
     const auto channel = static_cast<std::uint16_t>(std::min(route.channel(), 0xffffU));
     fits = check_fit({span, 0, channel}, *source, show.name(),
                      span_of(show.first_display(), show.first_display() + show.displays()));
+    if (const Source* backup = table.source(route.backup()); fits && backup)
+      fits = fit_backup({span}, *source, *backup, route.backup_channel()).map([](std::uint16_t) {});
   }
   return fits.map([&] { return span; });
 }
@@ -62,6 +71,8 @@ void run(const proto::Edit& edit, Span span, Outputs& outputs) {
     if (edit.verb() == proto::Edit::DELAY) continue;
     output.set_patched_by(edit.tag());
     const std::uint32_t channel = route.channel() + index - span.first;
+    if (!is_fed || route.backup() != 0 || output.stream() != route.stream() || output.channel() != channel)
+      set_backup(output, route.backup(), route.backup_channel() + index - span.first);
     output.set_stream(!is_fed ? 0 : edit.has_cut_to() && channel >= edit.cut_to() ? kCut : route.stream());
     output.set_channel(is_fed ? channel : 0);
     output.set_continues(is_fed && index > span.first);
@@ -73,11 +84,18 @@ void run(const proto::Edit& edit, Span span, Outputs& outputs) {
 
 EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
   EditResult result{std::vector<bool>(outputs.size()), std::vector<bool>(outputs.size())};
+  BackupSelection selection(outputs);
   for (const proto::Edit& edit : edits) {
     const Result<Span> span = check(edit, table, outputs);
     if (result.trouble.empty() && (!span || edit.has_cut_to()))
       result.trouble = span ? "an edit of the show took away some of what it was to play" : span.error().message;
     if (!span) continue;
+    if (is_backup_edit(edit)) {
+      const Result<> done = run_backup_edit(edit, *span, table, outputs, result.set);
+      if (!done && result.trouble.empty()) result.trouble = done.error().message;
+      if (edit.verb() == proto::Edit::REVERT) selection.revert(*span);
+      continue;
+    }
     run(edit, *span, outputs);
     std::fill_n(result.set.begin() + span->first, span->count, true);
     if (edit.verb() != proto::Edit::DELAY) std::fill_n(result.sourced.begin() + span->first, span->count, true);
@@ -85,6 +103,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
   for (proto::Output& output : outputs) {
     if (output.stream() == kCut) silence(output);
   }
+  selection.restore(outputs);
   return result;
 }
 
@@ -93,6 +112,7 @@ void silence(proto::Output& output) {
   output.clear_stream();
   output.clear_channel();
   output.clear_continues();
+  set_backup(output);
 }
 
 proto::Route make_route(Span outputs, StreamKey stream, std::uint32_t channel) {

@@ -7,6 +7,8 @@ namespace {
 
 Feed part_of(Feed feed, int first, int end) {
   feed.first_channel = static_cast<std::uint16_t>(feed.first_channel + first - feed.outputs.first);
+  if (feed.backup)
+    feed.backup->first_channel = static_cast<std::uint16_t>(feed.backup->first_channel + first - feed.outputs.first);
   feed.outputs = {static_cast<media::OutputId>(first), static_cast<std::uint16_t>(end - first)};
   return feed;
 }
@@ -27,7 +29,9 @@ Feeds without(const Feeds& feeds, Span cleared) {
 }  // namespace
 
 Feed feed_of(const media::Route& route) {
-  return {{route.output, route.channels}, route.stream.id, route.first_channel, route.delay_samples};
+  Feed feed{{route.output, route.channels}, route.stream.id, route.first_channel, route.delay_samples};
+  if (route.backup) feed.backup = {route.backup->stream.id, route.backup->first_channel, route.backup->is_selected};
+  return feed;
 }
 
 media::Route route_of(const Feed& feed, const media::Stream& stream) {

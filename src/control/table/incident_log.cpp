@@ -47,7 +47,9 @@ void IncidentLog::note_gap(const media::Gap& gap) {
 }
 
 void IncidentLog::note_stats(const media::RouteStats& stats) {
-  const auto known = std::ranges::find(health_.routes, stats.output, &media::RouteStats::output);
+  const auto known = std::ranges::find_if(health_.routes, [&](const media::RouteStats& it) {
+    return it.output == stats.output && it.stream == stats.stream;
+  });
   if (known == health_.routes.end()) {
     health_.routes.push_back(stats);
   } else {
@@ -78,12 +80,22 @@ void IncidentLog::restore(const std::vector<Incident>& gaps) {
 }
 
 void IncidentLog::describe(Status& status) {
-  std::erase_if(health_.routes, [&](const media::RouteStats& stats) {
-    return std::ranges::none_of(status.playing, [&](const Playing& each) {
-      return each.feed.outputs.first == stats.output && each.feed.stream == stats.stream;
+  const auto is_of = [&](const media::RouteStats& stats, bool selected) {
+    return std::ranges::any_of(status.playing, [&](const Playing& each) {
+      const Feed& feed = each.feed;
+      return feed.outputs.first == stats.output &&
+             (selected ? feed.selected() == stats.stream : feed.backup && feed.unselected() == stats.stream);
     });
+  };
+  std::vector<media::RouteStats> unselected;
+  std::erase_if(health_.routes, [&](const media::RouteStats& stats) {
+    if (is_of(stats, true)) return false;
+    if (is_of(stats, false)) unselected.push_back(stats);
+    return true;
   });
   status.health = health_;
+  health_.routes.insert(health_.routes.end(), unselected.begin(), unselected.end());
+  status.health.unselected_sources = std::move(unselected);
   status.differing_copies = differing_copies_;
   told_ = std::min(incidents_.size(), kIncidentsAtOnce);
   status.first_incident = forgotten_;

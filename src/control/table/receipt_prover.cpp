@@ -16,6 +16,8 @@ constexpr char kSwitching[] = "it is switching";
 
 bool has_one_leg(const Source& source) { return media::is_foreign(source.stream.id) && !source.stream.has_two_legs(); }
 
+StreamKey selected(const proto::Output& output) { return output.on_backup() ? output.backup() : output.stream(); }
+
 template <class Visit>
 void for_each_output(const Receipt& receipt, std::size_t outputs, const Visit& visit) {
   for (const proto::OutputRange& range : receipt.outputs()) {
@@ -95,8 +97,15 @@ bool ReceiptProver::is_proved(const Table& table, const Outputs& outputs, const 
                               Receipt& receipt) {
   std::set<StreamKey> streams;
   for_each_output(receipt, outputs.size(), [&](std::size_t index) {
-    if (receipt.withdraws() == 0 && table.source(outputs[index].stream())) streams.insert(outputs[index].stream());
+    const proto::Output& output = outputs[index];
+    for (const StreamKey stream : {selected(output), receipt.gives_backup() ? output.backup() : 0}) {
+      if (receipt.withdraws() == 0 && table.source(stream)) streams.insert(stream);
+    }
+    if (!receipt.reverts() || !output.on_backup() || !table.source(output.stream())) return;
+    receipt.set_result(Receipt::SUPERSEDED);
+    receipt.set_reason(table.source(output.stream())->name + " is not arriving, so its backup plays on");
   });
+  if (receipt.result() == Receipt::SUPERSEDED) return true;
   std::string reason;
   for (const StreamKey stream : streams) {
     const Switcher::Proof proof = switcher_.proof_of(stream);
@@ -143,17 +152,20 @@ std::string waits_for(const Table& table, const Receipt& receipt, const Status& 
   // The most telling reason wins.
   std::pair<int, std::string> reason{0, fmt::format("waiting to hear from it on {}", name(silent_leg))};
   for_each_output(receipt, outputs.size(), [&](std::size_t index) {
-    const Source* source = table.source(outputs[index].stream());
+    const Source* source = table.source(selected(outputs[index]));
     const auto playing = std::ranges::upper_bound(status.playing, static_cast<int>(index), {},
                                                   [](const Playing& it) { return it.feed.outputs.end(); });
     const bool plays = playing != status.playing.end() && playing->feed.outputs.first <= index;
     if (source && outgoing[index].stream() != 0 && reason.first < 4) {
       reason = {4, fmt::format("waiting for {} to arrive on red and blue; the old route plays on", source->name)};
-    } else if (plays ? !source || playing->feed.stream != source->stream.id : source != nullptr) {
+    } else if (plays ? !source || playing->feed.selected() != source->stream.id : source != nullptr) {
       if (reason.first < 3) reason = {3, kSwitching};
     } else if (source && receipt.withdraws() == 0) {
       const int rank = playing->arriving.red && playing->arriving.blue ? 1 : 2;
       if (reason.first < rank) reason = {rank, lacks_arrival(*source, *playing)};
+      const Source* backup =
+          receipt.gives_backup() && !outputs[index].on_backup() ? table.source(outputs[index].backup()) : nullptr;
+      if (backup && reason.first < 2) reason = {2, lacks_arrival(*backup, {.arriving = playing->unselected_arriving})};
     }
   });
   return receipt.withdraws() != 0 && reason.first > 0 ? "it is switching back" : reason.second;

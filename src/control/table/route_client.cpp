@@ -5,6 +5,7 @@
 
 #include "base/overloaded.hpp"
 #include "control/stored.hpp"
+#include "control/table/backup_edit.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/step.hpp"
 
@@ -36,12 +37,14 @@ Table table_of(const RouteClientSettings& settings) {
   Outputs outputs(settings.outputs);
   for (const auto& [name, route, backup_name] : settings.file_routes) {
     if (!table.source(stream_key(route.stream))) table.put(Source{name, route.stream});
+    if (route.backup) table.put(Source{backup_name, route.backup->stream});
     for (int each = 0; each < route.channels && route.output + each < settings.outputs; ++each) {
       proto::Output& output = outputs[route.output + each];
       output.set_stream(stream_key(route.stream));
       output.set_channel(route.first_channel + each);
       output.set_continues(each > 0);
       output.set_delay(route.delay_samples);
+      if (route.backup) set_backup(output, stream_key(route.backup->stream), route.backup->first_channel + each);
     }
   }
   table.put_pages(Kind::kOutputs, outputs);
@@ -282,6 +285,20 @@ void RouteClient::renumber(Duration by) {
   stirred_ = true;
 }
 
+void RouteClient::note_failovers(const std::vector<media::Route>& routes) {
+  failovers_.insert(failovers_.end(), routes.begin(), routes.end());
+  must_follow_ = stirred_ = true;
+  keep_failovers();
+}
+
+/// Those of the file's routes are kept for the real table too.
+void RouteClient::keep_failovers() {
+  if (failovers_.empty()) return;
+  if (is_blank(table_)) return fail_over(file_table_, failovers_);
+  fail_over(table_, std::exchange(failovers_, {}));
+  note_change();
+}
+
 // ---- Turns
 
 LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) {
@@ -315,6 +332,7 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
 
   if (sample) fire_cues_until(*sample);
   if (!std::exchange(must_follow_, false)) return LocalTime::never();
+  keep_failovers();
   // A new leader does not call a device that has left the show, so that device falls silent by its settings alone.
   const Table& played = is_blank(table_) || !has_outputs_ ? file_table_ : table_;
   if (observer_ && (&played == &file_table_ || std::exchange(must_name_, false))) {

@@ -55,6 +55,9 @@ class RouteClient {
 
   LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
 
+  /// The media engine has selected the backups of these routes. The table keeps that until the crew reverts them.
+  void note_failovers(const std::vector<media::Route>& routes);
+
   /// Show time has jumped by this much, as when two times meet.
   void renumber(Duration by);
 
@@ -87,6 +90,7 @@ class RouteClient {
   void take(proto::Op op, std::optional<media::SampleTime> sample);
   void fire_cues_until(media::SampleTime sample);
   void tell_folded(const std::vector<RequestKey>& cues) const;
+  void keep_failovers();
   LocalTime follow_table(LocalTime now, std::optional<media::SampleTime> sample);
   void note_switches(LocalTime now, std::optional<media::SampleTime> sample);
   LocalTime save(LocalTime now);
@@ -119,6 +123,7 @@ class RouteClient {
   LocalTime held_told_at_;
 
   Table file_table_;
+  std::vector<media::Route> failovers_;  ///< that the table does not have yet
   bool has_outputs_ = false;
   bool must_follow_ = true;  ///< the switcher has yet to be told of a change
   bool must_prove_ = false;

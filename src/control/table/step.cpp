@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/stored.hpp"
+#include "control/table/backup_edit.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/take_show.hpp"
 
@@ -70,7 +71,7 @@ std::vector<bool> differences(const Outputs& one, const Outputs& other) {
   for (std::size_t index = 0; index < differs.size(); ++index) {
     const proto::Output& a = index < one.size() ? one[index] : proto::Output::default_instance();
     const proto::Output& b = index < other.size() ? other[index] : proto::Output::default_instance();
-    differs[index] = !same_source(a, b) || (a.stream() != 0 && a.delay() != b.delay());
+    differs[index] = !same_source(a, b) || !same_backup(a, b) || (a.stream() != 0 && a.delay() != b.delay());
   }
   return differs;
 }
@@ -130,6 +131,9 @@ void fire(Table& table, proto::Cue cue, std::uint64_t rank, const Before& before
     moved.set_fired(moved.fired() + 1);
     table.put(moved);
   }
+  receipt.set_gives_backup(std::ranges::count(cue.edits(), proto::Edit::BACKUP, &proto::Edit::verb) > 0);
+  receipt.set_reverts(!cue.edits().empty() &&
+                      std::ranges::count(cue.edits(), proto::Edit::REVERT, &proto::Edit::verb) == cue.edits_size());
   cue.set_fired(rank);
   table.put(cue);
   settle(table, before, receipt.has_at() ? result.sourced : std::vector<bool>{});
@@ -227,6 +231,8 @@ Result<> save(Table& table, const proto::Op& op, Receipt& receipt) {
     const proto::Output& first = outputs[span.first];
     proto::Route& route = *row.mutable_share()->add_routes() = make_route(span, first.stream(), first.channel());
     if (first.delay() != kUnnamed) route.set_delay(first.delay());
+    route.set_backup(first.backup());
+    route.set_backup_channel(first.backup_channel());
   }
   table.put(std::move(row));
   receipt.set_result(Receipt::DONE);
@@ -384,6 +390,21 @@ void fire_imminent_cues(Table& table) {
   for (const RequestKey request : imminent) fire_armed(table, request, rank_at(table, table.cue(request)->at()));
 }
 
+void fail_over(Table& table, std::span<const media::Route> routes) {
+  proto::Cue cue;
+  cue.set_request(key_of("fail over") ^ table.head().checksum());
+  cue.set_version(table.head().version());
+  for (const media::Route& each : routes) {
+    proto::Route route = make_route({each.output, each.channels}, stream_key(each.stream));
+    route.set_backup(stream_key(each.backup->stream));
+    *cue.add_edits() = make_edit(proto::Edit::FAIL_OVER, route);
+  }
+  Before before(table);
+  run_edits(cue.edits(), table, before.heard);
+  Receipt none;
+  fire(table, std::move(cue), rank_at(table, std::nullopt), before, none);
+}
+
 std::vector<std::pair<const proto::Cue*, Change>> armed_changes(const Table& table) {
   std::vector<std::pair<const proto::Cue*, Change>> changes;
   Outputs outputs;
@@ -405,9 +426,9 @@ std::set<StreamKey> joined_streams(const Table& table) {
   // A withdrawal would bring back what a fired cue has replaced, so that keeps its room until the cue is closed.
   for (const Kind kind : {Kind::kOutputs, Kind::kOutgoing, Kind::kCue}) {
     for (const proto::Row* row : table.rows(kind)) {
-      for (const proto::Output& output : row->outputs().outputs()) streams.insert(output.stream());
-      for (const proto::Output& output : row->outgoing().outputs()) streams.insert(output.stream());
-      for (const proto::Edit& edit : row->cue().edits()) streams.insert(edit.route().stream());
+      for (const proto::Output& output : row->outputs().outputs()) streams.insert({output.stream(), output.backup()});
+      for (const proto::Output& output : row->outgoing().outputs()) streams.insert({output.stream(), output.backup()});
+      for (const proto::Edit& edit : row->cue().edits()) streams.insert({edit.route().stream(), edit.route().backup()});
     }
   }
   streams.erase(0);
@@ -475,12 +496,17 @@ void set_show(proto::Op& op, std::uint64_t id, std::uint64_t number, const Plant
   show.set_displays(device.displays.count);
   show.set_delay(device.delay_samples);
   std::set<StreamKey> named = streams;
+  const auto name = [&](StreamId stream) {
+    const Source& source = plant.stream(stream).source;
+    if (media::is_foreign(stream)) name_source(op, source);
+    return *named.insert(stream_key(source.stream)).first;
+  };
   for (const Feed& feed : device.feeds) {
-    const Source& source = plant.stream(feed.stream).source;
-    if (media::is_foreign(feed.stream)) name_source(op, source);
-    named.insert(stream_key(source.stream));
-    proto::Route& route = *show.add_routes() = make_route(feed.outputs, stream_key(source.stream), feed.first_channel);
+    proto::Route& route = *show.add_routes() = make_route(feed.outputs, name(feed.stream), feed.first_channel);
     route.set_delay(feed.delay_samples);
+    if (!feed.backup) continue;
+    route.set_backup(name(feed.backup->stream));
+    route.set_backup_channel(feed.backup->first_channel);
   }
   for (const Plant::Stream& each : plant.streams) {
     if (!each.removed && named.contains(stream_key(each.source.stream)))

@@ -40,6 +40,9 @@ struct Forecast {
 };
 Forecast forecast(const Table& table, media::SampleTime at);
 
+/// Selects the backup of the outputs that still have the sources of `routes`. The version stays, as no route changes.
+void fail_over(Table& table, std::span<const media::Route> routes);
+
 /// What the outputs would play if that scene were recalled now.
 Outputs outputs_of(const Table& table, const proto::Share& share);
 

@@ -28,6 +28,10 @@ Duration lately(const media::Stream& stream) {
                : kLately;
 }
 
+bool either_source(const media::Route& route, const auto& test) {
+  return test(route.stream) || (route.backup && test(route.backup->stream));
+}
+
 }  // namespace
 
 void Switcher::follow(const Table& table) {
@@ -106,9 +110,9 @@ void Switcher::join(media::SampleTime at, LocalTime now) {
   // Each new table must not begin the wait for a stream again, or a run of edits would put off every switch.
   const std::map<StreamKey, Joined> before = std::exchange(joined_, {});
   for (const media::Route& route : routes) {
-    const auto earlier = before.find(stream_key(route.stream));
-    const Joined first{route.stream, earlier == before.end() ? now : earlier->second.at};
-    joined_.try_emplace(stream_key(route.stream), first).first->second.replaces |=
+    const auto earlier = before.find(stream_key(route.selected()));
+    const Joined first{route.selected(), earlier == before.end() ? now : earlier->second.at};
+    joined_.try_emplace(stream_key(route.selected()), first).first->second.replaces |=
         std::ranges::any_of(std::span(then.outgoing).subspan(route.output, route.channels), &proto::Output::stream);
   }
   prepare(std::move(routes));
@@ -121,8 +125,9 @@ void Switcher::prepare(std::vector<media::Route> routes) {
   for (const proto::Cue* cue : table_->cues()) {
     if (cue->fired() > 0 || cue->at() <= last_.cues_until.n) continue;
     for (const proto::Edit& edit : cue->edits()) {
-      if (const Source* source = table_->source(edit.route().stream()))
-        streams.try_emplace(edit.route().stream(), source->stream);
+      for (const StreamKey key : {edit.route().stream(), edit.route().backup()}) {
+        if (const Source* source = table_->source(key)) streams.try_emplace(key, source->stream);
+      }
     }
   }
   for (const auto& [key, stream] : streams) routes.push_back({stream});
@@ -159,19 +164,20 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
   for (const media::Route& route : routes) {
     const auto old = std::span(then.outgoing).subspan(route.output, route.channels);
     if (std::ranges::none_of(old, &proto::Output::stream)) continue;
-    if (has_come(route.stream, now)) {
+    if (either_source(route, [&](const media::Stream& it) { return has_come(it, now); })) {
       takeovers_.push_back(feed_of(route).outputs);
       continue;
     }
     std::ranges::copy(old, then.outputs.begin() + route.output);
     std::fill_n(last_.deferred.begin() + route.output, route.channels, true);
     awaited_[stream_key(route.stream)] = route.stream;
+    if (route.backup) awaited_[stream_key(route.backup->stream)] = route.backup->stream;
   }
   patched_ = table_->routes(then.outputs);
 
   // A route whose stream has stopped begins with its next packet, rather than with a gap, if it is not prepared.
   std::erase_if(routes, [&](const media::Route& it) {
-    return legs_arriving(it.stream, now) == 0 &&
+    return !either_source(it, [&](const media::Stream& source) { return legs_arriving(source, now) > 0; }) &&
            (playout_.last_arrival(it.stream, Leg::red) || playout_.last_arrival(it.stream, Leg::blue));
   });
   prepare(std::move(routes));
@@ -189,11 +195,14 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
 void Switcher::take_hold(LocalTime now) {
   last_.from = playout_.patch_stamp().value_or(last_.from);
   const std::map<StreamKey, Watched> before = std::exchange(watched_, {});
+  const auto watch = [&](const media::Stream& stream) {
+    const auto old = before.find(stream_key(stream));
+    const bool is_same = old != before.end() && old->second.stream == stream;
+    watched_.try_emplace(stream_key(stream), is_same ? old->second : Watched{stream, DualLegProof(stream)});
+  };
   for (const media::Route& route : patched_) {
-    const auto old = before.find(stream_key(route.stream));
-    const bool is_same = old != before.end() && old->second.stream == route.stream;
-    watched_.try_emplace(stream_key(route.stream),
-                         is_same ? old->second : Watched{route.stream, DualLegProof(route.stream)});
+    watch(route.stream);
+    if (route.backup) watch(route.backup->stream);
   }
   changed_ |= playing_ != patched_ || last_.show != show_switch_.version;
   if (last_.show != show_switch_.version) show_switch_ = {last_.show, last_.serial, last_.from};
@@ -250,13 +259,15 @@ bool Switcher::has_come(const media::Stream& stream, LocalTime now) const {
 void Switcher::describe(std::vector<Playing>& playing, LocalTime now) const {
   playing.clear();
   for (const media::Route& route : playing_) {
-    const Watched& watched = watched_.at(stream_key(route.stream));
-    const std::optional<LocalTime> refused = playout_.last_refusal(route.stream);
+    const Watched& watched = watched_.at(stream_key(route.selected()));
+    const std::optional<LocalTime> refused = playout_.last_refusal(route.selected());
     playing.push_back({feed_of(route),
-                       {arriving(route.stream, Leg::red, now), arriving(route.stream, Leg::blue, now)},
+                       {arriving(route.selected(), Leg::red, now), arriving(route.selected(), Leg::blue, now)},
                        watched.proved_on_both,
                        watched.proved_on_one,
-                       refused && now - *refused <= lately(route.stream)});
+                       refused && now - *refused <= lately(route.selected())});
+    for (const Leg leg : kLegs)
+      playing.back().unselected_arriving[leg] = route.backup && arriving(route.unselected(), leg, now);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "control/stored.hpp"
+#include "control/table/backup_fit.hpp"
 #include "control/table/edit.hpp"
 
 namespace corvane::control {
@@ -117,6 +118,10 @@ std::vector<media::Route> Table::routes(const Outputs& outputs) const {
     if (!its || first.channel() + span.count > channels_of(its->stream)) continue;
     routes.push_back({its->stream, static_cast<std::uint16_t>(first.channel()), span.count, span.first,
                       static_cast<std::int32_t>(first.delay())});
+    const Source* backup = first.backup() == 0 ? nullptr : source(first.backup());
+    if (!backup) continue;
+    if (const auto channel = fit_backup(feed_of(routes.back()), *its, *backup, first.backup_channel()))
+      routes.back().backup = {backup->stream, *channel, first.on_backup()};
   }
   return routes;
 }
@@ -198,10 +203,14 @@ void Table::index(const Stored& stored, int step) {
     maybe_unused_.insert({kind, id});
   };
   edit_head().set_checksum(step > 0 ? head_.checksum() + stored.digest : head_.checksum() - stored.digest);
-  for (const proto::Output& output : row.outputs().outputs()) refer(Kind::kSource, output.stream());
-  for (const proto::Output& output : row.outgoing().outputs()) refer(Kind::kSource, output.stream());
-  for (const proto::Edit& edit : row.cue().edits()) refer(Kind::kSource, edit.route().stream());
-  for (const proto::Route& route : row.share().routes()) refer(Kind::kSource, route.stream());
+  const auto refer_to_sources = [&](const auto& fed) {
+    refer(Kind::kSource, fed.stream());
+    refer(Kind::kSource, fed.backup());
+  };
+  std::ranges::for_each(row.outputs().outputs(), refer_to_sources);
+  std::ranges::for_each(row.outgoing().outputs(), refer_to_sources);
+  for (const proto::Edit& edit : row.cue().edits()) refer_to_sources(edit.route());
+  std::ranges::for_each(row.share().routes(), refer_to_sources);
   refer(Kind::kReceivers, row.receipt().receivers());
 
   auto& by_age = receipts_by_age_[row.receipt().result() == proto::Receipt::NO_PART ? 1 : 0];

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "control/codec.hpp"
+#include "control/table/backup_edit.hpp"
 #include "media/packetiser.hpp"
 
 namespace corvane::control {
@@ -41,12 +42,16 @@ class Remains {
     outputs.resize(show_.outputs());
     for (std::uint32_t index = 0; index < outputs.size(); ++index) {
       if (!fits(outputs[index].stream(), outputs[index].channel(), index)) silence(outputs[index]);
+      if (!fits(outputs[index].backup(), outputs[index].backup_channel(), index)) set_backup(outputs[index]);
     }
   }
 
   void cut(proto::Share& share) const {
     auto& routes = *share.mutable_routes();
-    for (proto::Route& route : routes) route.set_count(fitting(route, route.count()));
+    for (proto::Route& route : routes) {
+      route.set_count(fitting(route, route.count()));
+      cut_backup(route);
+    }
     routes.erase(std::remove_if(routes.begin(), routes.end(), [](const proto::Route& it) { return it.count() == 0; }),
                  routes.end());
   }
@@ -62,6 +67,14 @@ class Remains {
       if (count == 0) route.clear_stream();
     }
     if (route.output() < show_.outputs()) route.set_count(std::min(route.count(), show_.outputs() - route.output()));
+    if (edit.verb() == proto::Edit::BACKUP && !streams_.contains(route.stream())) route.clear_stream();
+    if (names_stream(edit)) cut_backup(route);
+  }
+
+  void cut_backup(proto::Route& route) const {
+    if (fits(route.backup(), route.backup_channel() + route.count() - 1, route.output())) return;
+    route.clear_backup();
+    route.clear_backup_channel();
   }
 
  private:
@@ -154,6 +167,40 @@ std::vector<proto::Route> around(const std::vector<proto::Route>& routes, const 
   return parts;
 }
 
+/// A stream and a channel, or zeros.
+using BackupChannel = std::pair<StreamKey, std::uint32_t>;
+
+BackupChannel backup_on(const proto::Route& route, std::uint32_t output) {
+  return {route.backup(), route.backup() == 0 ? 0 : route.backup_channel() + output - route.output()};
+}
+
+/// Follows `edits`, which are those of the routes. A backup that the crew has set stays, unless the file has a new one.
+void add_backup_edits(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs, Edits& edits) {
+  std::vector<const proto::Route*> olds(outputs.size());
+  for (const proto::Route& route : old.routes()) {
+    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) olds[index] = &route;
+  }
+  std::vector<bool> added(outputs.size());
+  for (const proto::Edit& edit : edits) {
+    for (std::uint32_t index = edit.route().output(); names_stream(edit) && index < end_of(edit.route(), outputs);
+         ++index)
+      added[index] = true;
+  }
+  for (const proto::Route& route : next.routes()) {
+    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
+      if (!plays(route, outputs, index)) continue;
+      const BackupChannel own{outputs[index].backup(), outputs[index].backup_channel()};
+      const BackupChannel was =
+          olds[index] && plays(*olds[index], outputs, index) ? backup_on(*olds[index], index) : BackupChannel{};
+      const BackupChannel is = backup_on(route, index);
+      const BackupChannel wanted = is != was && (is.first != 0 || own == was) ? is : own;
+      if (wanted == own && (!added[index] || (wanted.first == 0 && is.first == 0))) continue;
+      edits.Add(make_edit(wanted.first == 0 ? proto::Edit::REMOVE_BACKUP : proto::Edit::BACKUP,
+                          make_route({static_cast<media::OutputId>(index), 1}, wanted.first, wanted.second)));
+    }
+  }
+}
+
 }  // namespace
 
 proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding) {
@@ -167,6 +214,7 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding
   // A stream that has been born again under its old key is new to the file too.
   for (proto::Route& route : *old.mutable_routes()) {
     if (table.source(route.stream()) && remains.fitting(route, 1) == 0) route.clear_stream();
+    if (table.source(route.backup())) remains.cut_backup(route);
   }
   Outputs outputs = table.pages(Kind::kOutputs);
   remains.cut(outputs);
@@ -247,6 +295,7 @@ Edits edits_between(const Table& table, const proto::ShowPart& old, const proto:
       edits.Add(make_edit(proto::Edit::DELAY, output));
     }
   }
+  add_backup_edits(old, next, outputs, edits);
   return edits;
 }
 

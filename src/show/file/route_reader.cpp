@@ -1,6 +1,7 @@
 // Reads the routes of a show, and finds each its outputs.
 #include "control/plant.hpp"
 #include "control/request.hpp"
+#include "control/table/backup_fit.hpp"
 #include "media/description.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/limits.hpp"
@@ -83,10 +84,10 @@ void take_outputs(Table& block, const Node& receiver, Outputs& outputs, media::R
   route.output = static_cast<media::OutputId>(first - 1);
 }
 
-/// The block's `stream` is then only a label.
-Stream read_foreign(Table& block, const Value& text, const Show& show) {
+/// The block's `key` is then only a label.
+Stream read_foreign(Table& block, std::string_view key, const Value& text, const Show& show) {
   Stream stream;
-  block.need("stream").put(stream.name);
+  block.need(key).put(stream.name);
   std::string description;
   text.put(description);
   const Result<wire::Sdp> sdp = wire::parse_sdp(description);
@@ -112,6 +113,43 @@ Route read_route(Table& block, const Stream& stream, const Show& show, NodeId re
   return {receiver, route};
 }
 
+/// A block's `backup` is one stream for all its routes, or one for each of its streams, in their order.
+class Backups {
+ public:
+  Backups(Table& block, const Draft& draft) : block_(block), show_(draft.show) {
+    if (const auto sdp = block.find("backup_sdp")) foreign_ = read_foreign(block, "backup", *sdp, show_);
+    const auto names = block.find("backup");
+    if (!names || foreign_) return;
+    own_ = draft.streams.select(*names);
+    if (own_.size() == 1) return;
+    const std::vector<StreamId> firsts =
+        block.find("sdp") ? std::vector<StreamId>(1) : draft.streams.select(block.need("stream"));
+    if (own_.size() != firsts.size())
+      names->reject("`backup` names {} streams, and `stream` {}; name one, or one for each", own_.size(),
+                    firsts.size());
+    for (std::size_t each = 0; each < firsts.size(); ++each) positions_[firsts[each]] = each;
+  }
+
+  void give(Route& route, const Stream& first) {
+    if (!foreign_ && own_.empty()) return;
+    const Stream& stream = foreign_ ? *foreign_ : show_.streams[own_[positions_[first.media.id]]];
+    int channel = control::kSameChannels + 1;
+    block_.read("backup_first_channel", channel, 1, kMostOutputs);
+    const Result<std::uint16_t> fitted = control::fit_backup(control::feed_of(route.media), {first.name, first.media},
+                                                             {stream.name, stream.media}, channel - 1);
+    if (!fitted) block_.reject("{}", fitted.error().message);
+    route.media.backup = {stream.media, *fitted};
+    if (foreign_) route.foreign_backup = stream.name;
+  }
+
+ private:
+  Table& block_;
+  const Show& show_;
+  std::optional<Stream> foreign_;
+  std::vector<StreamId> own_;
+  std::map<StreamId, std::size_t> positions_;  ///< in `own_`, by the first source
+};
+
 }  // namespace
 
 void read_routes(std::span<Table> blocks, Draft& draft) {
@@ -119,13 +157,16 @@ void read_routes(std::span<Table> blocks, Draft& draft) {
   std::vector<Outputs> outputs(show.nodes.size());
   for (Table& block : blocks) {
     std::size_t member = 0;
+    Backups backups(block, draft);
     const auto next = [&](const Stream& stream, NodeId receiver) {
       check_room(block, show, 1);
       block.speak_for(member++);
-      return read_route(block, stream, show, receiver, outputs[receiver]);
+      Route route = read_route(block, stream, show, receiver, outputs[receiver]);
+      backups.give(route, stream);
+      return route;
     };
     if (const auto sdp = block.find("sdp")) {
-      const Stream stream = read_foreign(block, *sdp, show);
+      const Stream stream = read_foreign(block, "stream", *sdp, show);
       for (const NodeId receiver : draft.devices.select(block.need("to")))
         show.foreign_routes.push_back({stream.name, next(stream, receiver)});
     } else {

@@ -51,7 +51,7 @@ async function feedsOn(touches: Outputs[]): Promise<Feed[]> {
   const { routes } = await ask<{ routes: Route[] }>("/routes");
   return routes
     .filter((route) => touches.some((outputs) => overlap(route, outputs)))
-    .map(({ standing: _, reason: __, ...feed }) => feed);
+    .map(({ standing: _, reason: __, on_backup: ___, unselected_arriving: ____, ...feed }) => feed);
 }
 
 const showVersion = async () => (await ask<Health>("/health")).show_version;

@@ -8,6 +8,7 @@ import { toneOfStanding } from "../../tones";
 import { Device, Route, Stream } from "../../types";
 import { pageOf, range } from "../../words";
 import { Line } from "./axes";
+import { BackupSource } from "./backup_source";
 import { Changes, overlap } from "./changes";
 import { Delay } from "./delay";
 
@@ -142,6 +143,10 @@ export function Crosspoint({ live, stream, row, column, routes, changes }: Props
         {routes.map((route) => (
           <Patched key={`${row.key} ${column.key} ${route.output}`} route={route} only={outputOf(route)} changes={changes} />
         ))}
+        {stream.kind === "audio" &&
+          routes.map((route) => (
+            <BackupSource key={`backup ${row.key} ${column.key} ${route.output}`} live={live} route={route} changes={changes} />
+          ))}
         {routes.length === 0 ? (
           draft
         ) : (

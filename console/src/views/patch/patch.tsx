@@ -7,6 +7,7 @@ import { toneOfStanding } from "../../tones";
 import { Standing } from "../../types";
 import { Armed } from "./armed";
 import { Grid, Line } from "./axes";
+import { OnBackup } from "./backup_source";
 import { useChanges } from "./changes";
 import { Crosspoint } from "./crosspoint";
 import { Matrix } from "./matrix";
@@ -98,6 +99,7 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
         onEnter={() => document.querySelector<HTMLElement>("button.act")?.focus()}
       />
       <aside class="stack">
+        <OnBackup live={live} changes={changes} />
         <section class="card" id="crosspoint" aria-live="polite">
           {live.forbidden && (
             <p>

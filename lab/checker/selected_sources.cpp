@@ -1,0 +1,78 @@
+#include "checker/selected_sources.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checker/limits.hpp"
+
+namespace corvane::checker {
+namespace {
+
+using Spell = Rack::Spell;
+
+/// A receiver that runs has saved a failover, or has given it to its next routes, by then.
+constexpr Duration kKeeping = 200ms;
+
+bool same_sources(const CheckContext& context, const Spell& one, const Spell& other) {
+  Feed feed = context.versions.original_of(one.feed);
+  feed.delay_samples = other.feed.delay_samples;
+  return feed.sounds_like(context.versions.original_of(other.feed));
+}
+
+/// By a revert, or by two changes that took a source away and brought it back too soon to be heard.
+bool may_have_reverted(const CheckContext& context, NodeId receiver, Span time) {
+  std::size_t changes = 0;
+  for (const Request& request : context.requests.all()) {
+    if (!intersects(between(request.first_asked, request.closed), time) || request.was_refused()) continue;
+    if (request.head.deed == evidence::Deed::withdraw || request.head.deed >= evidence::Deed::apply_removing)
+      return true;
+    changes += request.head.deed == evidence::Deed::recall || request.is_apply();
+    if (request.head.deed != evidence::Deed::patch || !request.edits.contains(receiver)) continue;
+    for (const evidence::Edited& edit : request.edits.at(receiver)) {
+      if (edit.verb == control::Verb::revert) return true;
+      changes += edit.verb != control::Verb::delay;
+    }
+  }
+  return changes > 1;
+}
+
+/// Whether the receiver may have had another copy of its table than its own latest.
+bool may_have_other_table(const Rack& rack, Span time) {
+  return intersects(rack.expected.behind(), time) || intersects(rack.serves_another_show, time) ||
+         std::ranges::any_of(rack.expected.double_losses(), [&](TrueTime at) { return contains(time, at.ns); });
+}
+
+std::string fault_in(const CheckContext& context, const Rack& rack, const Spell& last, const Spell& next) {
+  const NodeHistory& history = context.history.node(rack.node);
+  const bool was_on_backup = last.on_backup_from != kForever;
+  if (was_on_backup == next.began_on_backup() || !same_sources(context, last, next)) return {};
+  const Duration keeping = can_stall(context.report.manifest) ? 10 * kKeeping : kKeeping;
+  const TrueTime ended = std::min(last.stopped, end_of(history.lives[last.life]));
+  const TrueTime since = was_on_backup ? last.on_backup_since : last.started;
+  const Span time = between(since, next.started + 1ns);
+  if (ended < first_clear(history.frozen, since, keeping) || may_have_other_table(rack, time)) return {};
+  if (may_have_reverted(context, rack.node, time)) return {};
+  return was_on_backup ? "left its backup source, though nobody had reverted it"
+                       : "began on its backup source, though it had not failed over";
+}
+
+}  // namespace
+
+void judge_selected_sources(CheckContext& context, const Rack& rack) {
+  std::map<std::int64_t, const Spell*> latest;
+  for (const Spell& spell : rack.spells) {
+    const auto last = latest.find(spell.feed.first);
+    const std::string fault =
+        spell.feed.backup && last != latest.end() ? fault_in(context, rack, *last->second, spell) : "";
+    if (!fault.empty()) {
+      const std::string who = fmt::format("{} output {} ({})", context.name(rack.node), spell.feed.first + 1,
+                                          context.show.name_of(spell.feed.stream));
+      context.report[last->second->life == spell.life ? Promise::play : Promise::keep].add({spell.started, who, fault});
+    }
+    for (std::int64_t output = spell.feed.first; output < spell.feed.end; ++output)
+      spell.feed.backup ? void(latest[output] = &spell) : void(latest.erase(output));
+  }
+}
+
+}  // namespace corvane::checker

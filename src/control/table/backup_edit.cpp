@@ -1,0 +1,81 @@
+#include "control/table/backup_edit.hpp"
+
+#include <algorithm>
+
+#include "control/table/backup_fit.hpp"
+
+namespace corvane::control {
+namespace {
+
+Result<> give_backup(const proto::Route& asked, Span span, const Table& table, Outputs& outputs,
+                     std::vector<bool>& set) {
+  const proto::ShowPart& show = table.show();
+  const Source* backup = table.source(asked.stream());
+  if (!backup) return fail("its stream has been removed from the show");
+  Feeds routes = within(table.feeds(outputs), span);
+  if (asked.count() == kAllOutputs.count) {
+    std::erase_if(routes, [&](const Feed& it) {
+      return it.outputs.first >= show.first_display() && it.outputs.first < show.first_display() + show.displays();
+    });
+    if (routes.empty()) return fail("nothing feeds the audio outputs of {}: add a route", show.name());
+    if (std::ranges::count(routes, routes.front().stream, &Feed::stream) < std::ssize(routes))
+      return fail("{} plays several streams: name the outputs that {} is to back up", show.name(), backup->name);
+  }
+  for (Feed& route : routes) {
+    const std::uint32_t skipped =
+        asked.channel() == kSameChannels ? 0 : route.outputs.first - routes.front().outputs.first;
+    const Result<std::uint16_t> channel =
+        fit_backup(route, *table.source(outputs[route.outputs.first].stream()), *backup, asked.channel() + skipped);
+    if (!channel) return tl::unexpected(channel.error());
+    route.backup = {.first_channel = *channel};
+  }
+  for (const Feed& route : routes) {
+    for (int each = 0; each < route.outputs.count; ++each) {
+      set_backup(outputs[route.outputs.first + each], asked.stream(), route.backup->first_channel + each);
+      set[route.outputs.first + each] = true;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void set_backup(proto::Output& output, StreamKey stream, std::uint32_t channel) {
+  output.set_backup(stream);
+  output.set_backup_channel(stream == 0 ? 0 : channel);
+  output.clear_on_backup();
+}
+
+Result<> run_backup_edit(const proto::Edit& edit, Span span, const Table& table, Outputs& outputs,
+                         std::vector<bool>& set) {
+  const proto::Route& route = edit.route();
+  if (edit.verb() == proto::Edit::BACKUP) return give_backup(route, span, table, outputs, set);
+  for (int index = span.first; index < span.end(); ++index) {
+    proto::Output& output = outputs[index];
+    if (output.backup() == 0) continue;
+    set[index] = true;
+    if (edit.verb() == proto::Edit::REMOVE_BACKUP) set_backup(output);
+    if (edit.verb() == proto::Edit::REVERT) output.clear_on_backup();
+    if (edit.verb() == proto::Edit::FAIL_OVER && output.stream() == route.stream() && output.backup() == route.backup())
+      output.set_on_backup(true);
+  }
+  return {};
+}
+
+BackupSelection::BackupSelection(const Outputs& before) {
+  for (std::size_t index = 0; index < before.size(); ++index) {
+    if (before[index].on_backup()) on_backup_[index] = before[index];
+  }
+}
+
+void BackupSelection::revert(Span span) {
+  on_backup_.erase(on_backup_.lower_bound(span.first), on_backup_.lower_bound(span.end()));
+}
+
+void BackupSelection::restore(Outputs& after) const {
+  for (const auto& [index, before] : on_backup_) {
+    if (same_source(before, after[index]) && same_backup(before, after[index])) after[index].set_on_backup(true);
+  }
+}
+
+}  // namespace corvane::control

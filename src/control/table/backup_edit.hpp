@@ -1,0 +1,34 @@
+// The edits that give outputs a backup source, take it away, and select one source or the other.
+#pragma once
+
+#include "control/table/edit.hpp"
+
+namespace corvane::control {
+
+inline bool is_backup_edit(const proto::Edit& edit) {
+  return edit.verb() >= proto::Edit::BACKUP && edit.verb() <= proto::Edit::FAIL_OVER;
+}
+
+inline bool same_backup(const proto::Output& one, const proto::Output& other) {
+  return one.backup() == other.backup() && one.backup_channel() == other.backup_channel();
+}
+
+/// Zero is none. The first source is then selected.
+void set_backup(proto::Output& output, StreamKey stream = 0, std::uint32_t channel = 0);
+
+/// Runs such an edit on the outputs of `span` that it applies to, and marks those in `set`. It does all or nothing.
+Result<> run_backup_edit(const proto::Edit& edit, Span span, const Table& table, Outputs& outputs,
+                         std::vector<bool>& set);
+
+/// Outputs stay on their backup through any edits but a revert, such as a recall, that leave them the same two sources.
+class BackupSelection {
+ public:
+  explicit BackupSelection(const Outputs& before);
+  void revert(Span span);
+  void restore(Outputs& after) const;
+
+ private:
+  std::map<std::size_t, proto::Output> on_backup_;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,75 @@
+#include "media/source_pair.hpp"
+
+#include "media/patcher.hpp"
+
+namespace corvane::media {
+namespace {
+
+Route with_source(Route route, const Stream& stream, std::uint16_t first_channel) {
+  route.stream = stream;
+  route.first_channel = first_channel;
+  route.backup.reset();
+  return route;
+}
+
+SampleTime end_of(const Copy& copy, const PatchedRoute& source) {
+  return copy.stamp + std::get<AudioFormat>(source.route.stream.format).samples_per_packet;
+}
+
+}  // namespace
+
+SourcePair::SourcePair(const Route& route, Duration latency, MergedStream& first_stream, MergedStream& backup_stream,
+                       PlayerActions& actions, std::atomic<bool>& news)
+    : first(with_source(route, route.stream, route.first_channel), latency, first_stream, actions),
+      backup(with_source(route, route.backup->stream, route.backup->first_channel), latency, backup_stream, actions),
+      known(route),
+      backup_from_(route.is_on_backup() ? SampleTime{} : kNoStamp),
+      news_(news) {
+  for (PatchedRoute* source : {&first, &backup}) {
+    source->pair = this;
+    // A packet that the other source stood in for can still be muted, until it has fired.
+    source->keep_claims(latency + (time_of({route.delay_samples}) - ShowTime{}));
+  }
+}
+
+Route SourcePair::route_on(const Route& part) const {
+  const auto channel_of = [&](const Route& whole) {
+    return static_cast<std::uint16_t>(whole.first_channel + part.output - whole.output);
+  };
+  Route route = with_source(part, first.route.stream, channel_of(first.route));
+  route.backup = Backup{backup.route.stream, channel_of(backup.route), is_on_backup()};
+  return route;
+}
+
+// A sender that has only stalled goes on where it left off, and the latency may have covered all of that.
+void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
+  if (failed_ && copy.stamp >= *failed_) fail_over(now);
+  failed_.reset();
+  alone_ = 0;
+  first_until_ = std::max(first_until_, end_of(copy, first));
+}
+
+void SourcePair::after_backup_came(const Copy& copy, bool has_played, ShowTime now) {
+  if (has_played && !failed_ && copy.stamp >= first_until_ && std::exchange(counted_, copy.packet) != copy.packet) {
+    backup_until_ = std::max(backup_until_, end_of(copy, backup));
+    alone_ += end_of(copy, backup) - copy.stamp;
+    const std::int64_t beyond = backup_until_.n % samples_in(1ms);  // both sources begin a packet on each millisecond
+    const Duration enough = first.stream.merge().newest() < 0 ? kFirstSourcePatience : kFailOverAfter;
+    if (alone_ - beyond >= samples_in(enough)) failed_ = backup_until_ - beyond;
+  }
+  if (failed_ && copy.arrived >= time_of(*failed_) + first.latency) fail_over(now);
+}
+
+// The first source stays answerable for the packets whose deadlines have passed, as it may have reported them.
+void SourcePair::fail_over(ShowTime now) {
+  const auto parts = std::span(first.parts).first(first.parts_used);
+  if (is_on_backup() || first.parts_playing != backup.parts_used || std::ranges::any_of(parts, &Playout::stopped))
+    return;
+  const SampleTime from = std::max(*failed_, whole_millisecond(sample_at(now) - samples_in(first.latency) + 1));
+  for (Playout& part : parts) part.report_stats();
+  backup_from_.set(from);
+  news_.store(true, std::memory_order_release);
+  for (Playout& part : parts) part.give_way(from);
+}
+
+}  // namespace corvane::media

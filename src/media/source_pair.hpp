@@ -1,0 +1,59 @@
+// A route's two sources, and the rule by which it fails over from the first to the backup.
+//
+// Both are handed to the converter as they come, each with its Precedence. So no content is held, and nothing has to
+// wake just before a deadline to fill a hole. See journal/backup-source.md.
+#pragma once
+
+#include <atomic>
+
+#include "media/playout.hpp"
+
+namespace corvane::media {
+
+/// The backup is selected once it has played alone for this long.
+inline constexpr Duration kFailOverAfter = 20ms;
+
+/// The same, if the first source has never come. Two desks do not get show time at the same instant.
+inline constexpr Duration kFirstSourcePatience = 2s;
+
+/// Each source is a route of its own on the same outputs. They begin and stop together, and only the selected one
+/// reports. It fails over once at most: a revert is a patch, which makes a new pair. Safe in real time, once it is
+/// made.
+class SourcePair {
+ public:
+  /// It sets `news` when it fails over.
+  SourcePair(const Route& route, Duration latency, MergedStream& first_stream, MergedStream& backup_stream,
+             PlayerActions& actions, std::atomic<bool>& news);
+
+  PatchedRoute first;
+  PatchedRoute backup;
+  Route known;  ///< control's own: the route as it last told the table
+
+  // For any thread.
+  PatchedRoute& other_than(const PatchedRoute& source) { return &source == &first ? backup : first; }
+  bool is_on_backup() const { return backup_from_.get() != kNoStamp; }
+  bool is_selected(const PatchedRoute& source) const { return (&source == &backup) == is_on_backup(); }
+  Precedence precedence(const PatchedRoute& source, SampleTime stamp) const {
+    return (&source == &backup) == (stamp >= backup_from_.get()) ? Precedence::selected : Precedence::fallback;
+  }
+
+  /// With both sources, on the outputs of `part`.
+  Route route_on(const Route& part) const;
+
+  // For the first lane. Each is told of the first copy of a packet to come in time.
+  void before_first_plays(const Copy& copy, ShowTime now);
+  void after_backup_came(const Copy& copy, bool has_played, ShowTime now);
+
+ private:
+  void fail_over(ShowTime now);
+
+  Shared<SampleTime> backup_from_;
+  std::atomic<bool>& news_;
+  SampleTime first_until_;  ///< the end of its newest packet
+  SampleTime backup_until_;
+  PacketNumber counted_ = -1;         ///< each part of the route tells of the same packet
+  std::int64_t alone_ = 0;            ///< samples that the backup has played since the first last came
+  std::optional<SampleTime> failed_;  ///< the stamp at which those were enough
+};
+
+}  // namespace corvane::media
