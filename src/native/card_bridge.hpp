@@ -50,7 +50,7 @@ class CardBridge {
   void expect_receipts() { expects_receipts_ = true; }
 
   /// The card has taken the last period. From the card's thread.
-  void note_receipt() { given_until_ = taken_until_.load(); }
+  void note_receipt() { given_until_ = position_.n; }
 
   /// Empties the outputs' rings of what was due well before `now`, or it would sound when their laps come round again.
   /// From one thread, every few seconds for as long as nothing calls exchange().
@@ -142,7 +142,7 @@ class CardBridge {
   double fraction_ = 0;                        ///< of a sample, after that
   media::SampleTime recorded_until_;           ///< for an input with no delay
   std::atomic<std::int64_t> taken_until_ = 0;  ///< for an output with no delay
-  std::atomic<std::int64_t> given_until_ = 0;  ///< taken_until_, once the card has that period
+  std::atomic<std::int64_t> given_until_ = 0;  ///< position_, once the card has that period. The resampler has the rest
   std::int64_t dropped_until_ = 0;
   bool expects_receipts_ = false;
   std::atomic<std::int64_t> delivered_until_ = 0;  ///< recorded_until_, once every input has its samples

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kPeriod = 256;
 constexpr double kPitch = 997;
 constexpr std::int64_t kLatency = 2400;
+constexpr double kJitterSamples = 10;  ///< by which a period may be reported late
 constexpr ShowTime kStart{1'800'000'000'000'000'000};
 
 struct Card {
@@ -49,6 +50,8 @@ struct Card {
 
   /// How far the card has read beyond the start of its last period.
   double samples_ahead() const { return static_cast<double>(bridge.horizon(0) - carried); }
+
+  media::SampleTime end_of_last_period() const { return carried + std::int64_t{kPeriod}; }
 
   double turn() const { return 2 * std::numbers::pi * kPitch / rate; }
 
@@ -243,14 +246,14 @@ TEST(APeriodThatTheCardRefused, IsPartOfTheOutageWhetherThatIsFoundBeforeOrAfter
     card.run(1s);
     card.bridge.note_receipt();
     EXPECT_FALSE(card.bridge.take_outage(card.carried));
-    const media::SampleTime first_unheard = card.bridge.horizon(0);
+    const media::SampleTime first_unheard = card.end_of_last_period();
     card.run(1ms);
     card.lost = 50ms;
     card.bridge.note_restart();
     if (restarts) card.run(1ms);
     const std::optional<media::SampleSpan> outage = card.bridge.take_outage(first_unheard + 2400);
     ASSERT_TRUE(outage);
-    EXPECT_EQ(outage->from, first_unheard);
+    EXPECT_NEAR(static_cast<double>(outage->from - first_unheard), 0, kJitterSamples);
   }
 }
 
@@ -292,16 +295,30 @@ TEST(ASampleThatCameLate, IsNotHeardALapLater) {
   EXPECT_FALSE(ring.take({3 + 16}));
 }
 
+TEST(ACardThatStalls, BeginsTheOutageWithTheFirstSampleThatWasNotHeard) {
+  Card card(48'000, 0);
+  card.run(1s);
+  EXPECT_FALSE(card.bridge.take_outage(card.carried));
+  // Each sample's level is its number, counted from `base`.
+  constexpr std::uint32_t kStep = 1 << 12;
+  const media::SampleTime base = card.bridge.horizon(0);
+  for (std::uint32_t n = 0; n < 1000; ++n) card.bridge.output(0).put(base + n, n * kStep);
+  const double last_heard = static_cast<double>(card.run(1ms).back()) * (1 << 23) / kStep;
+  const auto outage = card.bridge.take_outage(base + 24'000);
+  ASSERT_TRUE(outage);
+  EXPECT_NEAR(static_cast<double>(outage->from - base), last_heard + 0.5, 1);
+}
+
 TEST(ACardThatStalls, TellsEachSampleThatItMissedOnce) {
   Card card(48'000, 0);
   EXPECT_FALSE(card.bridge.take_outage(card.carried));
   card.run(1s);
   EXPECT_FALSE(card.bridge.take_outage(card.carried));
 
-  const media::SampleTime stopped = card.bridge.horizon(0);
+  const media::SampleTime stopped = card.end_of_last_period();
   const auto so_far = card.bridge.take_outage(card.carried + 24'000);
   ASSERT_TRUE(so_far);
-  EXPECT_EQ(so_far->from, stopped);
+  EXPECT_NEAR(static_cast<double>(so_far->from - stopped), 0, kJitterSamples);
   EXPECT_FALSE(card.bridge.take_outage(card.carried + 24'000));
 
   card.lost = 1s;
