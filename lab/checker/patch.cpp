@@ -295,8 +295,15 @@ void PatchJudge::complain(const Feed& feed, TrueTime at, std::string_view what, 
 }
 
 void PatchJudge::close() {
-  for (const auto& [feed, owed] : owed_at_thaw_) {
-    const auto& [at, stamps] = owed;
+  // A node that is frozen until it loses power has no thaw at which to report.
+  const NodeHistory& node = context_.history.node(rack_.node);
+  std::int64_t last_freeze = kForever;
+  for (const Span span : node.frozen& node.lives[life_]) {
+    if (end_of(span) == end_of(node.lives[life_])) last_freeze = stamp_at(start_of(span) - media::kRoutePatience);
+  }
+  for (auto& [feed, owed] : owed_at_thaw_) {
+    auto& [at, stamps] = owed;
+    stamps -= Span{last_freeze, kForever};
     if (!stamps.empty()) blame(Promise::gaps, feed, at, kUnreported, is_before_first_route(feed, last(stamps)));
   }
   for (const auto& [kind, complaint] : complaints_) {
