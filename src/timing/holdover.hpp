@@ -16,6 +16,13 @@ class Holdover {
   /// What to steer by. A path that may hide a millisecond cannot correct a clock that has drifted by microseconds.
   Timeline course(const Estimate& estimate, LocalTime now) {
     if (!best_ || !prefers(*best_, estimate, now)) best_ = estimate;
+    // A leader that came in with a large error makes its own time show time. What is kept from before may be as far
+    // from that, however lately a quorum confirmed it.
+    if (const double inherited = estimate.uncertainty.inherited; inherited > kAdoptedNs) {
+      for (std::optional<Estimate>* kept : {&good_, &best_}) {
+        if (*kept) (*kept)->uncertainty.inherited = std::max((*kept)->uncertainty.inherited, inherited);
+      }
+    }
     if (const std::optional<Estimate> kept = better_than(estimate, now)) return kept->timeline;
     if (is_good(estimate) && estimate.uncertainty.surprise <= kAdoptedNs) good_ = estimate;
     return estimate.timeline;

@@ -154,8 +154,13 @@ void LinkEstimator::take_delayed(const LinkSample& sample, double excess) {
   // false.
   if (!detour_ && lately_ > delay().tolerance() / 4 && sample.at - started_at_ < kYouth) return start(sample, excess);
   kalman_.dismiss_suspicion_of_heat();
+  const bool was_steady = detour_ && detour_->samples >= kDetourProof;
   follow_detour(sample);
-  if (detour_->samples < kDetourProof) return take_stray(sample, excess);
+  if (detour_->samples < kDetourProof) {
+    // An early stamp can cancel most of a steady delay, and is then out by more than its round trip allows.
+    if (!was_steady) take_stray(sample, excess);
+    return;
+  }
 
   // The doubt of an even one has no room for a round trip that creeps on.
   if (detour_->even) lately_ += (sample.round_trip - detour_->round_trip - lately_) / 4;

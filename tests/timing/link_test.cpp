@@ -242,6 +242,22 @@ TEST(Link, DoesNotTrustOneExchangeWhoseBadStampCancelsADelay) {
   }
 }
 
+TEST(Link, DoesNotTrustOneWhoseBadStampCancelsMostOfADelay) {
+  for (const Duration left : {500ns, 1000ns, 4000ns}) {
+    Cable cable;
+    cable.link.delay().recall(20'000);
+    cable.inward = cable.outward = 30us;
+    cable.exchange(5);
+    cable.inward -= 40us - left;
+    cable.exchange(1);
+    cable.inward = 30us;
+    for (int exchange = 0; exchange < 10; ++exchange) {
+      ASSERT_LE(cable.error(), cable.whole_bound()) << left.count() << ' ' << exchange;
+      cable.exchange(1);
+    }
+  }
+}
+
 TEST(Link, CountsRoundTripsFromBeforeTheRateWasKnownAmongThoseThatAgree) {
   Cable cable;
   cable.turn = 3ms;

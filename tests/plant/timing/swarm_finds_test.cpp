@@ -343,6 +343,22 @@ TEST(TheSwarmFound, AGoodClockIsNotSteeredByALinkThatWasLastMeasuredLongAgo) {
   EXPECT_TRUE(replayed(6100032).holds({align}));
 }
 
+TEST(TheSwarmFound, AnEarlyStampOnADelayedLinkMovesNoClock) {
+  EXPECT_TRUE(replayed(6100739, show::Voters::few).holds({align}));
+}
+
+TEST(TheSwarmFound, ARackThatIsFrozenUntilItsPowerCutOwesNoReport) {
+  EXPECT_TRUE(replayed(20620190, show::Voters::few).holds({gaps}));
+}
+
+TEST(TheSwarmFound, ACourseKeptThroughAPoorLeadersTermGivesNoHoldoverAtOnce) {
+  const Rehearsal run(load_show("tests/cases/swarm/1700200140-show.toml", 4ms, show::Voters::few),
+                      "tests/cases/swarm/1700200140-scenario.toml", {.seed = 30});
+  // The two amplifiers are then 100 µs apart. The first follows the poor leader's time, and the second a switch.
+  EXPECT_TRUE(stayed(run, "amp-5", LockState::holdover, 5500ms, 5800ms));
+  EXPECT_TRUE(stayed(run, "amp-2", LockState::unlocked, 5500ms, 5800ms));
+}
+
 TEST(TheSwarmFound, ALinkFirstMeasuredUnderADelayRecoversWhenTheDelayEnds) {
   EXPECT_TRUE(replayed(6300031, show::Voters::few).holds({status}));
 }
