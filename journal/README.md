@@ -16,6 +16,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [founding](founding.md) | A plant with no time waits 6 s for missing voters. Also pledges, and cables of declared length. |
 | [few-voters](few-voters.md) | The grandmasters and a witness or two vote, and any part plays by a provisional time. It replaces that wait. Also a takeover in 0.1 s and a cold start in 1 s. |
 | [crowded-segments](crowded-segments.md) | Devices behind transparent switches take turns to serve. |
+| [look-alikes](look-alikes.md) | The pairs of runs that no node can tell apart, and the one answer that each pair gets. |
 | [even-delays](even-delays.md) | A delay both ways is told from an asymmetry by the oscillators' course. |
 | [bad-stamps](bad-stamps.md) | Noise is learned from a link's quieter direction, no one exchange sets its shortest round trip, and a recording proves nothing. |
 | [round-trips](round-trips.md) | Both ends keep a link's round trip on disk. The crew's acceptance is a count, so one end is enough. |
@@ -64,7 +65,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [native-world](native-world.md) | On real interfaces a node uses kernel sockets, and never steers a clock of the machine. |
 | [native-receiver](native-receiver.md) | Media comes in through packet rings. The races against GStreamer and ptp4l. |
 | [native-rehearsal](native-rehearsal.md) | Frames stay in the kernel until a fault diverts them to the rig's own fault code. It found joins that were never repeated. |
-| [packet-tags](packet-tags.md) | SipHash in a pair of CSRCs, which others step over, demanded from the first good one on. |
+| [packet-tags](packet-tags.md) | SipHash in a pair of CSRCs, which others step over, in every packet of a plant with keys. |
 | [foreign-pace-and-offsets](foreign-pace-and-offsets.md) | A sender is silent until its pace is proved, and its own announcement outranks its route's offset. |
 | [others-sdp-and-sap](others-sdp-and-sap.md) | Where real gear makes us part from the RFCs. |
 | [foreign-streams](foreign-streams.md) | They are recut into our packets before the merge, and slip rather than being resampled. |

@@ -245,7 +245,8 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-gap-reports-died-with-the-power](bug-gap-reports-died-with-the-power.md) | Gaps that a device had reported never reached the show log |
 | [bug-gentle-slew-after-two-times-meet](bug-gentle-slew-after-two-times-meet.md) | A gentle slew parted outputs when two times met |
 | [bug-guessing-grandmaster-parts-outputs](bug-guessing-grandmaster-parts-outputs.md) | A grandmaster that led with a guess put outputs apart |
-| [bug-heat-hides-a-turning-delay](bug-heat-hides-a-turning-delay.md) | Heat can hide a delay that changes direction (open) |
+| [bug-heat-hides-a-turning-delay](bug-heat-hides-a-turning-delay.md) | Heat can hide a delay that changes direction (a limit) |
+| [bug-two-false-holdovers](bug-two-false-holdovers.md) | Two clocks said holdover while over a sample out |
 | [bug-histories-that-numbers-cannot-order](bug-histories-that-numbers-cannot-order.md) | Of two histories the older won, because it had the higher number or was heard first |
 | [bug-id-in-use-refusal-plays-later](bug-id-in-use-refusal-plays-later.md) | A patch that was refused because a waiting refusal had its id played later |
 | [bug-ignored-box-line-undoes-a-replacement](bug-ignored-box-line-undoes-a-replacement.md) | A `box` line threw out a running box |

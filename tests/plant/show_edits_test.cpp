@@ -469,7 +469,7 @@ TEST_F(ShowEdits, NorDoesItIfNoControllerHadTheRenameAndTheRoutesHaveGoneWithIt)
   EXPECT_EQ(ends_playing(run, "amp"), Names{});
 }
 
-// Both ends see just what they see in tests/bugs/honest-edited-file-falls-silent, so a fix for that must pass this.
+// Both ends see just what they see if the file only adds a stream, so that is silent too: see docs/limits.md.
 TEST_F(ShowEdits, NorDoesItIfBothEndsMissedTheRenameAndTheFileAddsARoute) {
   write("applied.toml", kRenamed);
   write("tidied.toml", {kTidied[0], {"route = [", R"(route = [{ stream = "mix", to = "wedge" }, )"}});

@@ -1,0 +1,160 @@
+"""Each of docs/limits.md's limits, as two runs that a node cannot tell apart and the answer that it gives in both."""
+
+import pytest
+from live import eventually
+from patching import patchable, show_file
+from product import REPOSITORY, as_file, corvane, rehearse
+
+
+@pytest.fixture(autouse=True)
+def usual_voters(monkeypatch):
+    monkeypatch.delenv("CORVANE_VOTERS", raising=False)
+
+
+def night(folder, show, seconds, *events, seed=1):
+    run = rehearse(folder, show, f'duration = "{seconds}s"\nevent = [{", ".join(events)}]', "--sim", "--seed", seed)
+    assert run.code in (0, 1), run.stderr
+    return run
+
+
+def records(run, node, kind, from_s=0):
+    rows = (line.split() for line in (run.out / "evidence" / "nodes" / f"{node}.txt").read_text().splitlines())
+    return [row for row in rows if row[1:2] == [kind] and int(row[0]) >= from_s * 1e9]
+
+
+def states(run, node, from_s):
+    return {row[2] for row in records(run, node, "status", from_s)}
+
+
+def broken(run):
+    return {name for name, verdict in run.report["promises"].items() if verdict == "broken"}
+
+
+PLAIN = """name = "Plain"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+device = [{ name = ["near", "amp"], kind = "amplifier", switch = "core" }]
+"""
+EVEN_DELAY = '{ at = "10s", for = "4s", do = "delay", node = "amp", by = "2us" }'
+HEAT = '{ at = "13.8s", do = "heat", node = "amp", ppm = 0.1, ramp = "0.4s" }'
+
+
+def turning_to(**delays):
+    return [f'{{ at = "14s", do = "delay", node = "amp", direction = "{way}", from = "2us", by = "{by}", ramp = "20s" }}'
+            for way, by in delays.items()]
+
+
+def test_heat_that_mirrors_a_turning_delay_looks_like_a_steady_delay_which_must_lock(tmp_path):
+    steady = night(tmp_path / "steady", PLAIN, 33, EVEN_DELAY, *turning_to(down="2us", up="2us"))
+    hidden = night(tmp_path / "hidden", PLAIN, 33, EVEN_DELAY, *turning_to(down="0us", up="4us"), HEAT)
+    steady.assert_holds("time", "status")
+    assert states(steady, "amp", 14) == states(hidden, "amp", 14) == {"locked"}
+    bounds = [max(int(row[4]) for row in records(run, "amp", "status", 30)) for run in (steady, hidden)]
+    assert abs(bounds[0] - bounds[1]) < 20
+    assert broken(hidden) == {"time"}
+
+
+def test_either_of_the_two_alone_gives_holdover(tmp_path):
+    for name, events in {"turning": turning_to(down="0us", up="4us"), "heat": [*turning_to(down="2us", up="2us"), HEAT]}.items():
+        run = night(tmp_path / name, PLAIN, 33, EVEN_DELAY, *events)
+        assert "time" not in broken(run) and states(run, "amp", 20) == {"holdover"}
+
+
+EAST = """name = "East and west"
+switch = [{ name = "east", zone = "east" }]
+grandmaster = [{ name = "gm-main", switch = "east" }]
+device = [{ name = "east-{1..2}", kind = "amplifier", switch = "east" }]
+"""
+EAST_AND_WEST = """name = "East and west"
+switch = [{ name = "east", zone = "east" }, { name = "west", zone = "west", uplink = "east", link = { length_m = 2000 } }]
+grandmaster = [{ name = "gm-main", switch = "east", priority1 = 100 }, { name = "gm-backup", switch = "SIDE" }]
+controller = [{ name = "controller", switch = "SIDE" }]
+device = [{ name = "west-desk", kind = "console", switch = "west", voter = true },
+          { name = "east-{1..2}", kind = "amplifier", switch = "east" }, { name = "west-{1..2}", kind = "amplifier", switch = "west" }]
+"""
+
+
+def split(folder, earlier_file):
+    """The east is cut off, and restarts on empty disks from another file."""
+    as_file(earlier_file, folder / "earlier.toml")
+    return night(folder, EAST_AND_WEST.replace("SIDE", "west"), 20, '{ at = "4s", do = "cut", link = "west-*.up" }',
+                 '{ at = "4s", for = "1s", do = "power-off", zone = "east", show = "earlier.toml", disk = "empty" }')
+
+
+def test_an_island_whose_file_names_nothing_else_looks_like_that_files_first_night_which_must_lock(tmp_path):
+    first = night(tmp_path / "first", EAST, 20, '{ at = "0s", for = "5s", do = "power-off", zone = "east" }')
+    island = split(tmp_path / "island", EAST)
+    first.assert_holds("time", "status")
+    assert states(first, "east-1", 10) == states(island, "east-1", 10) == states(island, "west-1", 10) == {"locked"}
+
+
+def test_a_first_night_without_a_zone_looks_like_a_split_and_is_in_holdover_until_the_crew_says(tmp_path):
+    show, zone_off = EAST_AND_WEST.replace("SIDE", "east"), '{ at = "0s", do = "power-off", node = ["controller", "west-*"] }'
+    first = night(tmp_path / "first", show, 20, zone_off)
+    island = split(tmp_path / "island", EAST_AND_WEST.replace(', { name = "gm-backup", switch = "SIDE" }', "")
+                   .replace("SIDE", "west").replace(", voter = true", ""))
+    assert states(first, "east-1", 12) == states(island, "east-1", 12) == {"holdover"}
+    assert states(island, "west-1", 12) == {"locked"} and "time" not in broken(island)
+    declared = night(tmp_path / "declared", show, 20, zone_off, '{ at = "8s", do = "declare-off", node = "gm-main" }')
+    assert states(declared, "east-1", 15) == {"locked"}
+
+
+GIG = """name = "Gig"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = "desk", kind = "console", switch = "core" }, { name = ["amp", "wedge"], kind = "amplifier", switch = "core" }]
+stream = [{ name = "mix", from = "desk" }]
+route = [{ stream = "mix", to = "amp" }]
+"""
+
+
+def test_a_sender_with_only_an_edited_file_is_a_reported_silence_until_a_controller_is_back(tmp_path):
+    edited = GIG.replace("stream = [", 'stream = [{ name = "click", from = "desk" }, ')
+    as_file(edited.replace("route = [", 'route = [{ stream = "mix", to = "wedge" }, '), tmp_path / "edited.toml")
+    run = night(tmp_path, GIG, 18, '{ at = "4s", for = "8s", do = "power-off", node = "control" }',
+                '{ at = "5s", for = "1s", do = "power-off", node = "desk", show = "edited.toml", disk = "empty" }')
+    run.assert_holds("play", "gaps")
+    assert 7000 <= run.report["gaps_true"] == run.report["gaps_reported"] < 11000
+
+
+@pytest.mark.rig
+def test_a_lone_controller_lists_its_file_as_unconfirmed(tmp_path):
+    text = show_file(tmp_path).read_text()
+    edited = as_file(text.replace("stream = [", 'stream = [{ name = "click", from = "box" }, '), tmp_path / "edited.toml")
+    with patchable(tmp_path, "--also", edited) as (plant, api):
+        def listed(has_click):
+            try:
+                answer = api.send("GET", "/show")
+            except ConnectionError:
+                return None
+            return answer.status == 200 and (b'"click"' in answer.body) == has_click and answer.json
+
+        assert plant.ask("show", "apply", edited, "--wait", 300).returncode == 0
+        eventually(lambda: (show := listed(has_click=True)) and show["confirmed"], 60)
+        plant.fault("cut", "node=control", "traffic=control")
+        plant.fault("power-off", "node=control", "for=300ms", "disk=empty")
+        assert eventually(lambda: listed(has_click=False), 60)["confirmed"] is False
+
+
+def test_a_new_key_file_has_no_older_key_since_that_may_have_been_stolen(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for words in "new show.key", "box show.key amp", "change show.key", "box show.key gm":
+        assert corvane("key", *words.split()).returncode == 0
+    generations = [[line.split()[1] for line in (tmp_path / f"{box}.key").read_text().splitlines() if line.startswith("box ")]
+                   for box in ("amp", "gm")]
+    assert generations == [["1"], ["2"]]
+
+
+@pytest.mark.parametrize("seed", [31410303, 61230064, 61230098, 77400109, 77400165, 99501186])
+def test_a_grandmaster_too_noisy_to_know_the_rate_is_slow_to_lead_and_breaks_nothing_else(tmp_path, seed):
+    files = (REPOSITORY / "tests" / "cases" / "noisy-grandmaster" / str(seed) / f"{name}.toml" for name in ("show", "scenario"))
+    assert broken(rehearse(tmp_path, *files, "--sim", "--seed", seed)) <= {"election"}
+
+
+def test_a_delay_both_ways_on_every_link_of_a_deep_plant_gives_holdover_at_worst(tmp_path):
+    tables = (REPOSITORY / "shows" / "towers.toml").read_text().split("\n[")
+    show = "\n[".join(table for table in tables if not table.startswith(("[stream", "[route", "[scene")))
+    run = night(tmp_path, show, 38, '{ at = "5s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" }')
+    assert broken(run) <= {"status"} and run.report["clock_spread_ns"] < 1000
+    assert {"locked"} <= states(run, "amp-10-01", 16) <= {"locked", "holdover"}
