@@ -98,6 +98,7 @@ void LinkEstimator::add(const LinkSample& sample, const Classification& verdict)
   } else {
     take_on_trust(sample, verdict.excess);
   }
+  has_repeated_ = std::abs(sample.round_trip - last_.round_trip) <= 2 * (delay().tolerance() + sample.slack);
   last_ = sample;
 }
 
@@ -154,11 +155,11 @@ void LinkEstimator::take_delayed(const LinkSample& sample, double excess) {
   // false.
   if (!detour_ && lately_ > delay().tolerance() / 4 && sample.at - started_at_ < kYouth) return start(sample, excess);
   kalman_.dismiss_suspicion_of_heat();
-  const bool was_steady = detour_ && detour_->samples >= kDetourProof;
   follow_detour(sample);
   if (detour_->samples < kDetourProof) {
     // An early stamp can cancel most of a steady delay, and is then out by more than its round trip allows.
-    if (!was_steady) take_stray(sample, excess);
+    if (!has_repeated_ || sample.round_trip > last_.round_trip - 2 * (delay().tolerance() + sample.slack))
+      take_stray(sample, excess);
     return;
   }
 

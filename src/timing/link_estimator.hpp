@@ -72,6 +72,7 @@ class LinkEstimator {
   Kalman kalman_;
 
   bool started_ = false;
+  bool has_repeated_ = false;  ///< the last round trip was that of the one before
   LinkSample last_;
   LocalTime started_at_;
   LocalTime measured_at_;

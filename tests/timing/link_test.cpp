@@ -247,7 +247,7 @@ TEST(Link, DoesNotTrustOneWhoseBadStampCancelsMostOfADelay) {
     Cable cable;
     cable.link.delay().recall(20'000);
     cable.inward = cable.outward = 30us;
-    cable.exchange(5);
+    cable.exchange(50);
     cable.inward -= 40us - left;
     cable.exchange(1);
     cable.inward = 30us;
