@@ -13,4 +13,7 @@ Three cuts of 4 s on Linux bridges then silenced the output for 3,997, 4,003 and
 
 **Test.** `test_a_device_that_hears_nothing_at_all_reports_its_streams_in_any_10_ms`.
 
-**What is left.** Up to 5 ms and the switches' own time after such a cut, reported as a gap. No receiver can see that a silent cut has ended. The checker still owes those packets: 16 in the run above.
+**What is left.** Up to 5 ms and the switches' own time after such a cut, reported as a gap. No receiver can see that a silent cut has ended.
+
+**A cut of control traffic alone** stops IGMP too, so the same leave silences the receiver from 2 s later until the cut ends: 5,140 packets in a run that had no gap without the leave. No receiver can prevent that.
+The checker now counts a neighbour's leave on Linux bridges as a time at which the receiver must join again, and excuses it as it does any join that a fault hinders.

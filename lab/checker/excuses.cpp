@@ -57,6 +57,30 @@ void Excuses::hear(const ReportedStatus& testimony) {
   }
 }
 
+void Excuses::hear_routes(const ReportedStatus& testimony) {
+  if (const auto* started = testimony.as<evidence::RouteStarted>()) {
+    if (context_.report.manifest.world == "native") playing_[{testimony.node, started->output}] = started->stream;
+  } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
+    if (const auto was = playing_.extract({testimony.node, stopped->output}))
+      leaves_[was.mapped()].emplace_back(testimony.at, testimony.node);
+  }
+}
+
+/// After a leave, a bridge asks twice who else wants the stream, and then drops it. A fault may have stopped the
+/// receiver's answers.
+Spans Excuses::pruned(const Path& path, const Delivery& delivery) const {
+  constexpr Duration kLastQuery = 1s;
+  Spans times;
+  const auto leaves = leaves_.find(delivery.stream);
+  if (leaves == leaves_.end()) return times;
+  const wire::Traffic traffic = delivery.cadence.is_video() ? wire::Traffic::video : wire::Traffic::audio;
+  for (const auto& [at, leaver] : leaves->second) {
+    if (leaver != delivery.receiver)
+      times += outages_of(context_, path.hops, traffic, {{between(at, at + kLastQuery)}});
+  }
+  return times;
+}
+
 void Excuses::forget_before(TrueTime limit) {
   forget_in(harmed_, limit);
   forget_in(captured_, limit);
@@ -88,7 +112,7 @@ Spans Excuses::excused(const Delivery& delivery, NodeId sender) {
   PerLeg<Spans> taken;
   for (const Leg leg : kLegs) {
     taken[leg] = delivery.stamped_in(paths.legs[leg].outages, crossing) + harmed_on(paths.legs[leg], delivery) +
-                 delivery.stamped_in(paths.legs[leg].blocked);
+                 delivery.stamped_in(paths.legs[leg].blocked + pruned(paths.legs[leg], delivery));
   }
   const Spans unsendable = delivery.stamped_in(context_.without_time[sender]) - captured(delivery);
   const Spans muted = delivery.stamped_in(context_.may_mute[delivery.receiver], in_flight);

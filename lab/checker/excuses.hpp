@@ -31,6 +31,7 @@ class Excuses {
   explicit Excuses(const CheckContext& context) : context_(context) {}
 
   void hear(const ReportedStatus& testimony);
+  void hear_routes(const ReportedStatus& testimony);
   void forget_before(TrueTime limit);
 
   /// When more has been learnt of its joins.
@@ -70,11 +71,14 @@ class Excuses {
   Spans excused(const Delivery& delivery, NodeId sender);
   const Paths& paths_of(const Delivery& delivery, NodeId sender);
   Spans packets_named(const evidence::Harmed& harmed, const Delivery& delivery) const;
+  Spans pruned(const Path& path, const Delivery& delivery) const;
   Spans harmed_on(const Path& path, const Delivery& delivery) const;
 
   const CheckContext& context_;
   std::map<std::tuple<NodeId, PortId, StreamId>, Log<evidence::Harmed>> harmed_;
   std::map<StreamId, Log<evidence::Captured>> captured_;
+  std::map<std::pair<NodeId, media::OutputId>, StreamId> playing_;
+  std::map<StreamId, Log<NodeId>> leaves_;                       ///< on the kernel's bridges
   std::map<std::tuple<StreamId, NodeId, NodeId>, Paths> paths_;  ///< by receiver, then sender
 };
 

@@ -67,6 +67,7 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
   };
   const TrueTime at = testimony.at;
   hear_patch(testimony);
+  books_.excuses.hear_routes(testimony);
   if (context_.is_device(testimony.node)) books_.muting[{testimony.node, testimony.life}].hear(at, testimony.fact);
   std::visit(Overloaded{
                  [&](const evidence::RouteStarted& started) { start(testimony, started); },

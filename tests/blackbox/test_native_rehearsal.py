@@ -172,6 +172,16 @@ def test_joins_that_a_switch_forgot_or_never_got_are_repeated_without_a_query(tm
     assert [name for name in ("array", "wedge") if is_back(run, name, 13)] == ["array", "wedge"]
 
 
+def test_a_stream_that_a_bridge_drops_since_a_fault_stopped_the_receivers_igmp_is_not_owed(tmp_path):
+    night = """duration = "11s"
+    event = [{ at = "4s", for = "4s", do = "cut", node = "array", traffic = "control" },
+             { at = "5s", do = "remove-route", node = "wedge", output = 1 }]"""
+    with open_pace("deadlines", tmp_path) as pace:
+        run = rehearse(tmp_path, SHOW.replace('to = "array"', 'to = ["array", "wedge"]'), night, "--native", prefix=pace.prefix)
+    assert run.report["gaps_true"] > 0
+    run.assert_holds("play", "gaps")
+
+
 def test_a_handover_that_is_ordered_through_the_api_is_not_taken_for_a_second_leader(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         api = f"127.0.0.1:{probe.getsockname()[1]}"
