@@ -101,8 +101,9 @@ void Chassis::run_node() {
   status_recorder_.renew_lock();
   wake_ = std::max(now + 1ns, oscillator_.when(wanted_));
   if (now >= counters_due_) {
-    ports_.write_counters();
-    counters_due_ = now + 1s;
+    // A box that waits for a place has no clock, whose readings would show that it runs.
+ports_.write_counters(!clock_.is_set());
+counters_due_ = now + 1s;
   }
 }
 

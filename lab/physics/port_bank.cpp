@@ -165,7 +165,7 @@ void PortBank::count_discard(PortId port, platform::Discard why) {
   ++(why == platform::Discard::malformed ? counters.malformed : counters.unwanted);
 }
 
-void PortBank::write_counters() {
+void PortBank::write_counters(bool must_write) {
   if (arrivals_) arrivals_->sweep();
   for (PortId port = 0; port < count(); ++port) {
     evidence::PortCounters& counters = tallies_[port].counters;
@@ -173,7 +173,7 @@ void PortBank::write_counters() {
     outputs_[port].count_into(counters);
     const std::uint64_t frames = counters.frames_in + counters.frames_out + counters.overflowed + counters.no_carrier;
     const std::uint64_t digest = 2 * frames + counters.carrier;
-    if (std::exchange(tallies_[port].written, digest) != digest) backplane_.witness.write(counters);
+    if (std::exchange(tallies_[port].written, digest) != digest || (must_write && port == 0)) backplane_.witness.write(counters);
   }
 }
 

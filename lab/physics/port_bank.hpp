@@ -72,7 +72,8 @@ class PortBank final : public platform::Ports, public recording::DiscardCounter 
   void abandon_queues();
 
   void count_discard(PortId port, platform::Discard why) override;
-  void write_counters();
+  /// With `must_write`, the first port's are written even if they have not changed.
+void write_counters(bool must_write = false);
 
  private:
   /// The frame that the node is being told of.

@@ -21,7 +21,6 @@ CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 
 # These run real processes, so the host's speed can hide the bug or stop the case. The others give one answer anywhere.
 ON_THE_WALL_CLOCK = {
-    "check-blames-a-box-with-no-place",
 }
 
 LONGEST_S = 150
