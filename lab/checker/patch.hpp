@@ -20,6 +20,8 @@ class PatchJudge {
   void set_latency(Duration latency);
   void hear(TrueTime at, const control::TableStatus& table);
   void hear_clock_reading(TrueTime at) { has_time_ = std::min(has_time_, at); }
+  /// As when the box starts again under another uid. The judge of `status` says whether it may.
+  void hear_loss_of_time() { has_time_ = TrueTime::never(); }
 
   /// Judges the stamps up to `until`.
   void judge(TrueTime until);

@@ -198,13 +198,14 @@ void StatusJudge::excuse_start(const Moment& moment, NodeId node, TrueTime due) 
   if (moment.claims[node].speaks && moment.claims[node].has_time) device.life_with_time = life;
   if (contains(history.not_in_show, moment.from.ns)) device.life_with_time.reset();
   // A box that is given another uid starts again as that node, with no time.
-if (!moment.claims[node].has_time && context_.said_runs.contains(node)) {
-  Uid uid = 0;
-  for (const auto& [at, said] : context_.said_runs.at(node)) {
-    if (std::exchange(uid, said.node) != said.node && moment.from <= at && at < moment.until) device.life_with_time.reset();
+  if (!moment.claims[node].has_time && context_.said_runs.contains(node)) {
+    Uid uid = 0;
+    for (const auto& [at, said] : context_.said_runs.at(node)) {
+      if (std::exchange(uid, said.node) != said.node && moment.from <= at && at < moment.until)
+        device.life_with_time.reset();
+    }
   }
-}
-const bool had_time = life && device.life_with_time == life;
+  const bool had_time = life && device.life_with_time == life;
   const bool waiting = (!moment.claims[node].has_time && !had_time) || (starting && !moment.reach.is_awake(node));
   if (waiting && moment.from < due) device.had_no_time = std::min(moment.until, due);
   context_.without_time[node] +=

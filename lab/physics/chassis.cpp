@@ -102,8 +102,8 @@ void Chassis::run_node() {
   wake_ = std::max(now + 1ns, oscillator_.when(wanted_));
   if (now >= counters_due_) {
     // A box that waits for a place has no clock, whose readings would show that it runs.
-ports_.write_counters(!clock_.is_set());
-counters_due_ = now + 1s;
+    ports_.write_counters(!clock_.is_set());
+    counters_due_ = now + 1s;
   }
 }
 

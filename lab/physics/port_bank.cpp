@@ -173,7 +173,8 @@ void PortBank::write_counters(bool must_write) {
     outputs_[port].count_into(counters);
     const std::uint64_t frames = counters.frames_in + counters.frames_out + counters.overflowed + counters.no_carrier;
     const std::uint64_t digest = 2 * frames + counters.carrier;
-    if (std::exchange(tallies_[port].written, digest) != digest || (must_write && port == 0)) backplane_.witness.write(counters);
+    if (std::exchange(tallies_[port].written, digest) != digest || (must_write && port == 0))
+      backplane_.witness.write(counters);
   }
 }
 

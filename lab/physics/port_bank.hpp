@@ -73,7 +73,7 @@ class PortBank final : public platform::Ports, public recording::DiscardCounter 
 
   void count_discard(PortId port, platform::Discard why) override;
   /// With `must_write`, the first port's are written even if they have not changed.
-void write_counters(bool must_write = false);
+  void write_counters(bool must_write = false);
 
  private:
   /// The frame that the node is being told of.

@@ -85,6 +85,12 @@ void Condenser::pass(const Fact& fact) {
   next_.write({passed_, fact});
 }
 
+// They are all that shows a box to be running while it waits for a place.
+void Condenser::take(const PortCounters& counters) {
+  counters_[counters.port] = counters;
+  if (now_ - passed_ > 1s) pass(counters_.extract(counters.port).mapped());
+}
+
 void Condenser::take(const ClockReading& clock) { pass(ClockReading{clock.reading + std::max(passed_ - now_, 0ns)}); }
 
 void Condenser::take(const SampleClockReading& clock) {

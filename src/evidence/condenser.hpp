@@ -52,7 +52,7 @@ class Condenser final : public Sink {
   void take(const Tapped&) {}
   void take(const Harmed& harmed);
   void take(const timing::ClockStatus& status);
-  void take(const PortCounters& counters) { counters_[counters.port] = counters; }
+  void take(const PortCounters& counters);
   void take(const media::RouteStats& stats);
   void take(const auto& fact) { pass(fact); }
 

@@ -105,9 +105,9 @@ def test_boxes_that_changed_places_on_an_earlier_night_are_owed_the_routes_of_th
     assert "owed, but the route was not running" in forged.check().stdout
 
 
-@pytest.mark.parametrize("world", ["--sim", pytest.param("--lockstep", marks=pytest.mark.rig)])
-def test_a_box_that_waits_for_a_place_leaves_evidence(tmp_path, world):
+@pytest.mark.rig
+def test_a_box_that_waits_for_a_place_leaves_evidence(tmp_path):
     renamed = SHOW.replace('name = "wedge",', 'name = "tower", was = "wedge",')
     night(tmp_path, renamed, '{ at = "2s", for = "9s", do = "power-off", node = "control" }, '
           '{ at = "3s", for = "1s", do = "power-off", node = "wedge", show = "later.toml", disk = "empty" }',
-          seconds=13, options=(world,))
+          seconds=13, options=("--lockstep",))

@@ -68,6 +68,9 @@ Result<std::size_t> Receivers::load(const Contents& store, LocalTime now) {
 }
 
 void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nodes, LocalTime now) {
+  const auto is_another_side = [&](std::uint64_t it) { return it != show_.digest && !ancestors_.contains(it); };
+  const bool ends_a_fork = is_founded_ && std::ranges::any_of(show.ancestors, is_another_side);
+  ancestors_ = {show.ancestors.begin(), show.ancestors.end()};
   show_ = show.id();
   show_accepted_ = show.accepted;
   is_founded_ = is_founded;
@@ -82,7 +85,9 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     const bool is_of_another_file = !is_founded && std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& it) {
       return it.second.op.has_show() && it.second.op.file() != file_;
     });
-    if (is_new || is_from_nodes || is_of_another_file) has_forgotten |= mirror.forget_all();
+    // A table from the other side of a fork would pass over the versions by which these entries were read.
+    const bool may_have_forked = ends_a_fork && !mirror.is_live();
+    if (is_new || is_from_nodes || is_of_another_file || may_have_forked) has_forgotten |= mirror.forget_all();
     if (device.removed) leaving_.try_emplace(device.uid, mirror.streams());
     if (!device.removed) leaving_.erase(device.uid);
     mirror.follow(device);

@@ -140,6 +140,7 @@ class Receivers {
   AddPrecedences add_precedences_;
   std::optional<media::SampleTime> show_accepted_;
   ShowId show_;
+  std::set<std::uint64_t> ancestors_;
   std::uint64_t file_ = 0;  ///< see proto::Op
   bool is_founded_ = false;
   bool may_lead_ = false;
