@@ -165,3 +165,7 @@ add_test(NAME TheSwarmFound.NoEditThatOneSideOfAForkHasReadRunsOnTheOthersTable
          COMMAND swarm --edits --stores --forks --first 8300065 --seeds 1)
 add_test(NAME TheSwarmFound.ABoxWithANewUidWaitsForTimeAgain
          COMMAND swarm --edits --stores --names --copies --splits --first 8100511 --seeds 1)
+add_test(NAME TheSwarmFound.AKeepEndsThoughAReceiverThatItRemovedIsAddedAgain
+         COMMAND swarm --edits --stores --forks --first 8300427 --seeds 1)
+add_test(NAME TheSwarmFound.AnApplyThatPutsADeadKeeperBackNeedsSwitchedOff
+         COMMAND swarm --edits --stores --names --copies --splits --first 8200147 --seeds 1)

@@ -19,9 +19,14 @@ class PatchJudge {
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
   void set_latency(Duration latency);
   void hear(TrueTime at, const control::TableStatus& table);
-  void hear_clock_reading(TrueTime at) { has_time_ = std::min(has_time_, at); }
-  /// As when the box starts again under another uid. The judge of `status` says whether it may.
-  void hear_loss_of_time() { has_time_ = TrueTime::never(); }
+  void hear_clock_reading(TrueTime at) {
+    if (!has_lost_time_) has_time_ = std::min(has_time_, at);
+  }
+  /// A box loses its time when it starts again under another uid. The judge of `status` says whether it may.
+  void hear_time(TrueTime at, bool has_time) {
+    if (has_time && std::exchange(has_lost_time_, false)) has_time_ = at;
+    if (!has_time) has_lost_time_ |= std::exchange(has_time_, TrueTime::never()) != TrueTime::never();
+  }
 
   /// Judges the stamps up to `until`.
   void judge(TrueTime until);
@@ -83,6 +88,7 @@ class PatchJudge {
   Spans unconfirmed_;
   Spans joining_;  ///< after each new table
   TrueTime has_time_ = TrueTime::never();
+  bool has_lost_time_ = false;
   TrueTime has_table_ = TrueTime::never();
   bool unreported_ = false;                                  ///< it has been blamed for a silence
   bool began_late_ = false;                                  ///< likewise, for one before an output's first route

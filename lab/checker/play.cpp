@@ -58,9 +58,8 @@ void PlayJudge::hear_patch(const ReportedStatus& testimony) {
     if (table->confirmed) context_.confirmed[testimony.node] += between(testimony.at, end_of(life));
   } else if (testimony.as<evidence::ClockReading>() || testimony.as<evidence::SampleClockReading>()) {
     with_patch([&](PatchJudge& it) { it.hear_clock_reading(testimony.at); });
-  } else if (const auto* status = testimony.as<timing::ClockStatus>();
-             status && status->reason == timing::Reason::no_show_time) {
-    with_patch([](PatchJudge& it) { it.hear_loss_of_time(); });
+  } else if (const auto* status = testimony.as<timing::ClockStatus>()) {
+    with_patch([&](PatchJudge& it) { it.hear_time(testimony.at, status->reason != timing::Reason::no_show_time); });
   }
 }
 

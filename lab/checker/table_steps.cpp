@@ -142,10 +142,12 @@ TableStatePtr TableSteps::fold(const TableStatePtr& state, std::uint64_t key) {
 TableModel::IsLater TableSteps::later_than(const TableState& state, const control::TableChange& said) const {
   const Lineage& lineage = context_.lineage;
   std::map<std::int64_t, const Request*> last_applies;
+  bool has_merge = false;  // the two sides of a fork have no order
   for (const Lineage::Version* version : lineage.all()) {
     if (!lineage.includes(said.key, version->id) || lineage.includes(state.version, version->id)) continue;
     const auto apply = std::ranges::find(context_.requests.applies(), version->id, &Request::version);
     if (apply == context_.requests.applies().end()) continue;
+    has_merge |= (*apply)->head.deed == Deed::keep || (*apply)->head.deed == Deed::reset;
     const ShowChange change(context_.versions, show_before(context_, version->id), version->show, device_);
     for (const std::set<Feed>* feeds : {&change.added(), &change.dropped()}) {
       for (const Feed& feed : *feeds) {
@@ -154,12 +156,11 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
     }
   }
   const bool gave_way = said.cause == TableCause::took_show && !said.done;
-  return [this, last_applies, gave_way](const Request& request, std::int64_t output) {
+  return [this, last_applies, has_merge, gave_way](const Request& request, std::int64_t output) {
     const auto found = last_applies.find(output);
     if (found == last_applies.end()) return false;
     const Request& apply = *found->second;
-    if (apply.head.deed == Deed::keep || apply.head.deed == Deed::reset) return false;
-    return request.first_asked > context_.lineage.find(apply.version)->led ||
+    return (!has_merge && request.first_asked > context_.lineage.find(apply.version)->led) ||
            (gave_way && request.closed > apply.first_asked);
   };
 }

@@ -31,7 +31,7 @@ BoxRound check_boxes(const control::ControllerApi& leader, const VirtualPlant& p
   const std::vector<std::vector<std::string>> boxes = box_names_of(running);
 
   BoxRound round;
-  std::vector<std::string> off;
+  std::vector<std::string>& off = round.switched_off;
   for (NodeId id = 0; id < running.nodes.size(); ++id) {
     show::Node& node = running.nodes[id];
     const auto has_power = [&](const std::string& box) { return powered.contains(box); };
@@ -43,10 +43,7 @@ BoxRound check_boxes(const control::ControllerApi& leader, const VirtualPlant& p
     if (box.empty()) round.missing.push_back(*cables);
     if (std::ranges::count(free, box, &control::Stranger::name) > 0) node.box = box;
   }
-  if (!off.empty() && !leader.forks().empty()) {
-    round.actions.emplace_back(
-        control::ApplyShow{.may_remove = {"*"}, .switched_off = off, .kind = control::ApplyShow::Kind::keep});
-  } else if (!off.empty()) {
+  if (!off.empty()) {
     round.actions.emplace_back(control::ApplyShow{
         .file = to_document(without_removed(running)), .purpose = "check the boxes", .switched_off = off});
   }

@@ -11,6 +11,7 @@ namespace corvane::worlds::sim {
 struct BoxRound {
   /// Nodes of the hardware that the show has, and where no box has been plugged in.
   std::vector<NodeId> missing;
+  std::vector<std::string> switched_off;  ///< nodes of the show, or removed ones, none of whose boxes has power
   /// An apply gives each place whose box is gone to the free box on its cables, and names as off what truly is.
   /// A change is withdrawn if show time has gone back so far that it is armed for after the night.
   std::vector<control::Action> actions;

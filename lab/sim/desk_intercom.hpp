@@ -37,6 +37,7 @@ class DeskIntercom final : public Intercom {
       if (call.due <= now || (applying && call.is_apply() && call.sent <= now)) {
         const bool holds_back = earlier_waits && call.is_insisted_on();
         const control::Outcome outcome = holds_back ? control::Outcome::unavailable : try_each_controller(call);
+        call.was_taken |= outcome != control::Outcome::unavailable;
         earlier_waits |= call.is_apply() && outcome == control::Outcome::unavailable && !call.is_copy;
         call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, 1s);
         if (is_last_word(outcome) || std::exchange(call.is_stale, false)) {
@@ -48,6 +49,14 @@ class DeskIntercom final : public Intercom {
       return false;
     });
     return next;
+  }
+
+  /// As the reply to an apply that no controller can take advises.
+  void add_switched_off(const std::vector<std::string>& names) {
+    for (Call& call : calls_) {
+      auto* apply = std::get_if<control::ApplyShow>(&call.request.action);
+      if (apply && !call.was_taken && apply->switched_off.empty()) apply->switched_off = names;
+    }
   }
 
   std::vector<std::string> unanswered() const {
@@ -62,6 +71,7 @@ class DeskIntercom final : public Intercom {
     TrueTime sent;
     TrueTime due;
     std::optional<Duration> ahead;
+    bool was_taken = false;
     bool is_copy = false;
     bool is_stale = false;  ///< a leader has turned a copy away for its ticket
     std::string reason{};   ///< of a leader's latest answer

@@ -65,7 +65,10 @@ Progress ApplyProgress::of(const proto::ShowReceipt& apply, const proto::ApplyPa
   if (const auto ended = ended_.find(part.receiver()); ended != ended_.end()) return ended->second;
   const Member* member = facts.boxes.member(part.receiver());
   Progress progress{member ? member->name : part.name(), Outcome::acknowledged};
-  if (part.proof() == proto::ApplyPart::SILENT) {
+  if (part.proof() == proto::ApplyPart::SILENT && member && !member->removed) {
+    // The side of a fork that was kept had never had it, so it has come back under the same uid.
+    progress = {member->name, Outcome::superseded, "it has been added to the show again"};
+  } else if (part.proof() == proto::ApplyPart::SILENT) {
     progress.reason = silence_waits_for(apply, part, facts, outlet);
   } else if (!member || member->removed) {
     if (part.proof() != proto::ApplyPart::SAVED)
