@@ -43,7 +43,10 @@ BoxRound check_boxes(const control::ControllerApi& leader, const VirtualPlant& p
     if (box.empty()) round.missing.push_back(*cables);
     if (std::ranges::count(free, box, &control::Stranger::name) > 0) node.box = box;
   }
-  if (!off.empty()) {
+  if (!off.empty() && !leader.forks().empty()) {
+    round.actions.emplace_back(
+        control::ApplyShow{.may_remove = {"*"}, .switched_off = off, .kind = control::ApplyShow::Kind::keep});
+  } else if (!off.empty()) {
     round.actions.emplace_back(control::ApplyShow{
         .file = to_document(without_removed(running)), .purpose = "check the boxes", .switched_off = off});
   }
