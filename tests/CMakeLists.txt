@@ -161,7 +161,7 @@ add_test(NAME TheSwarmFound.ARemovalEndsOnceItsDeadBoxIsSaidToBeOff
          COMMAND swarm --edits --stores --names --latency --keys --first 7710125 --seeds 1)
 add_test(NAME TheSwarmFound.AChangeThatTimeHasLeftFarAheadCanBeWithdrawn
          COMMAND swarm --copies --armed --first 7710037 --seeds 1)
-add_test(NAME TheSwarmFound.NoEditThatOneSideOfAForkHasReadRunsOnTheOthersTable
+add_test(NAME TheSwarmFound.NeitherEditsNorAResetCrossFromOneSideOfAForkToTheOther
          COMMAND swarm --edits --stores --forks --first 8300065 --seeds 1)
 add_test(NAME TheSwarmFound.ABoxWithANewUidWaitsForTimeAgain
          COMMAND swarm --edits --stores --names --copies --splits --first 8100511 --seeds 1)
@@ -169,3 +169,5 @@ add_test(NAME TheSwarmFound.AKeepEndsThoughAReceiverThatItRemovedIsAddedAgain
          COMMAND swarm --edits --stores --forks --first 8300427 --seeds 1)
 add_test(NAME TheSwarmFound.AnApplyThatPutsADeadKeeperBackNeedsSwitchedOff
          COMMAND swarm --edits --stores --names --copies --splits --first 8200147 --seeds 1)
+add_test(NAME TheSwarmFound.NoTableTakesATryFromAStoreThatHasNotLed
+         COMMAND swarm --edits --stores --forks --first 8300499 --seeds 1)

@@ -228,7 +228,8 @@ class Replay {
       const evidence::VersionId read_by = lineage.latest_at(it.accepted);
       const bool is_ahead = tenure.held->version != 0 && !lineage.includes(tenure.held->version, read_by) &&
                             contains(lineage.times_with(read_by), it.accepted.ns);
-      if (!latest || !(is_ahead || lineage.was_behind(it.accepted, now_))) latest = &it;
+      const bool was_led = intersects(lineage.times_with(0), between(it.accepted, now_ + 1ns));
+      if (!latest || (was_led && !is_ahead && !lineage.was_behind(it.accepted, now_))) latest = &it;
     }
     return latest;
   }

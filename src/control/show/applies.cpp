@@ -198,6 +198,10 @@ Result<std::vector<Loss>> Applies::losses(const ApplyShow& apply, LocalTime now)
 tl::expected<Applies::Proposal, Reply> Applies::judge(const Request& request, LocalTime now) {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   if (const Verdict ready = check_ready(apply, now); !ready) return tl::unexpected(ready.error());
+  for (const auto& [id, other] : context_.others.all()) {
+    if (other.value && find_receipt(*other.value, key_of(request.id), digest_of_request(request)))
+      return must_wait("the other side of a fork has taken it already; run `corvane show keep`, and send it again");
+  }
   if (request.at) return must_refuse(Refusal::invalid, "only a patch or a recall can be given a time");
   if (!apply.mistake.empty()) return must_refuse(Refusal::invalid, apply.mistake);
   if (apply.base != 0 && apply.base != id_of(context_.shared.running()).version)
