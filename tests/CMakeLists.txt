@@ -171,3 +171,6 @@ add_test(NAME TheSwarmFound.AnApplyThatPutsADeadKeeperBackNeedsSwitchedOff
          COMMAND swarm --edits --stores --names --copies --splits --first 8200147 --seeds 1)
 add_test(NAME TheSwarmFound.NoTableTakesATryFromAStoreThatHasNotLed
          COMMAND swarm --edits --stores --forks --first 8300499 --seeds 1)
+add_test(NAME TheSwarmFound.AKeepOvertakesAnApplyThatTheForkKeepsFromCommitting
+         COMMAND swarm --edits --stores --forks --first 8600099 --seeds 1)
+add_test(NAME TheSwarmFound.AnArmedDelayMayFindItsOutputsSilent COMMAND swarm --ranges --armed --first 102 --seeds 2)

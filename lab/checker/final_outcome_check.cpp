@@ -51,7 +51,10 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
     };
     if (edit.verb == control::Verb::revert) return std::ranges::any_of(rack.spells, failed_over);
     if (edit.verb == control::Verb::backup && request.reply.stamp) return true;
-    return edit.channels == 0 && contains(routes.silent, std::int64_t{edit.output});
+
+    const bool needs_a_route =
+        edit.channels == 0 || edit.verb == control::Verb::swap || edit.verb == control::Verb::delay;
+    return needs_a_route && intersects(routes.silent, Span{edit.output, edit.output + std::max<int>(edit.channels, 1)});
   };
   if (request.edits.contains(rack.node) && std::ranges::any_of(request.edits.at(rack.node), may_fail)) return true;
 

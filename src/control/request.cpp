@@ -92,16 +92,19 @@ std::uint64_t digest_of_request(Request request) {
 }
 
 std::string describe(const Request& request) {
-  const auto action =
-      std::visit(Overloaded{
-                     [](const Patch& patch) { return describe(patch.edits); },
-                     [](const SaveScene& save) { return "save scene " + save.name; },
-                     [](const RecallScene& recall) { return "recall scene " + recall.name; },
-                     [](const DeleteScene& deletion) { return "delete scene " + deletion.name; },
-                     [](const Withdraw& withdraw) { return fmt::format("withdraw request {:.64}", withdraw.request); },
-                     [](const ApplyShow& apply) { return apply.purpose.empty() ? "apply a show file" : apply.purpose; },
-                 },
-                 request.action);
+  const auto action = std::visit(
+      Overloaded{
+          [](const Patch& patch) { return describe(patch.edits); },
+          [](const SaveScene& save) { return "save scene " + save.name; },
+          [](const RecallScene& recall) { return "recall scene " + recall.name; },
+          [](const DeleteScene& deletion) { return "delete scene " + deletion.name; },
+          [](const Withdraw& withdraw) { return fmt::format("withdraw request {:.64}", withdraw.request); },
+          [](const ApplyShow& apply) {
+            constexpr const char* kKinds[] = {"apply a show file", "keep one side of a fork", "begin the show afresh"};
+            return apply.purpose.empty() ? kKinds[static_cast<int>(apply.kind)] : apply.purpose;
+          },
+      },
+      request.action);
   return request.emergency ? "emergency: " + action : action;
 }
 

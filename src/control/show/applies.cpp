@@ -116,7 +116,10 @@ Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
   if (shared.is_changing_version()) {
     // A change of keys is never forced, and must not stand in the way.
     const bool is_by_apply = shared.latest().version().request() != shared.running().version().request();
-    if (is_by_apply || apply.switched_off.empty()) {
+    // Nor must a version that cannot commit until the fork has ended.
+    const bool is_forked =
+        is_merge && !shared.missing_keepers(shared.latest().version()).empty() && !context_.others.all().empty();
+    if (!is_forked && (is_by_apply || apply.switched_off.empty())) {
       forced_off_ = apply.switched_off;
       if (Verdict enough = check_keepers(shared.latest().version(), is_merge); !enough) return enough;
       return must_wait("the last change of the show is being committed; send it again");

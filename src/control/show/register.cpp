@@ -171,6 +171,10 @@ proto::RegisterValue& Register::edit() {
 
 void Register::abandon_version() {
   *edit().mutable_version() = record_.running().version();
+  for (proto::ShowReceipt& receipt : *latest_.mutable_receipts()) {
+    if (is_open(receipt) && receipt.version() > latest_.version().id().number())
+      receipt = closed(receipt, Outcome::superseded);
+  }
   begin_write();
 }
 

@@ -57,7 +57,7 @@ class Register {
   /// The edit is written when the write before it has committed.
   proto::RegisterValue& edit();
 
-  /// Takes back a version that has not committed.
+  /// Takes back a version that has not committed. Its apply is superseded.
   void abandon_version();
 
   bool is_changing_version() const { return id_of(latest_) != id_of(running_); }
