@@ -39,7 +39,7 @@ class DeskIntercom final : public Intercom {
         const control::Outcome outcome = holds_back ? control::Outcome::unavailable : try_each_controller(call);
         call.was_taken |= outcome != control::Outcome::unavailable;
         earlier_waits |= call.is_apply() && outcome == control::Outcome::unavailable && !call.is_copy;
-        call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, 1s);
+        call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, longest_wait_);
         if (is_last_word(outcome) || std::exchange(call.is_stale, false)) {
           if (!call.is_copy) answers.push_back({call.request.id, outcome, now - call.sent});
           if (!becomes_late_copy(call, now)) return true;
@@ -50,6 +50,9 @@ class DeskIntercom final : public Intercom {
     });
     return next;
   }
+
+  /// Applies go in one at a time, so a long queue of them needs quicker tries to be through before the night ends.
+  void hurry() { longest_wait_ = 20ms; }
 
   /// As the reply to an apply that no controller can take advises.
   void add_switched_off(const std::vector<std::string>& names) {
@@ -133,6 +136,7 @@ class DeskIntercom final : public Intercom {
   VirtualPlant& plant_;
   std::list<Call> calls_;
   control::Ticket ticket_ = 1;  ///< the latest that a leader has given. None gives the first
+  Duration longest_wait_ = 1s;  ///< between the tries of a request
   TrueTime copies_until_;
   Random random_{0};
 };

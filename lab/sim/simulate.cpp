@@ -51,6 +51,7 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
     if (desk.ticket() == 0 || intercom.unanswered().empty()) return;
     sim::BoxRound found =
         sim::check_boxes(desk, plant, show, scenario.inventory, scenario.duration - (plant.now() - TrueTime{}));
+    intercom.hurry();
     intercom.add_switched_off(found.switched_off);
     for (const NodeId node : found.missing) conductor->install(node);
     for (control::Action& action : found.actions)

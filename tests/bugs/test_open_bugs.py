@@ -19,10 +19,6 @@ REPOSITORY = HERE.parents[1]
 BUILD = Path(os.environ.get("CORVANE", REPOSITORY / "build" / "corvane")).resolve().parent
 CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 
-# These run real processes, so the host's speed can hide the bug or stop the case. The others give one answer anywhere.
-ON_THE_WALL_CLOCK = {
-}
-
 LONGEST_S = 150
 
 
@@ -48,14 +44,8 @@ def run_case(case, folder):
     return code, "".join((folder / "said").read_text(errors="replace").splitlines()[-1:])
 
 
-def expected_to_fail(case):
-    if case not in ON_THE_WALL_CLOCK:
-        return pytest.param(case, marks=pytest.mark.xfail(reason="an open bug", strict=True))
-    # One at a time, so that they starve no other test.
-    return pytest.param(case, marks=[pytest.mark.xfail(reason="an open bug", strict=False), pytest.mark.xdist_group("open-bugs")])
-
-
-@pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES])
+@pytest.mark.xfail(reason="an open bug", strict=True)
+@pytest.mark.parametrize("case", CASES)
 def test_the_bug_is_mended(case, tmp_path):
     code, said = run_case(case, tmp_path)
     if code not in (0, 1):
@@ -66,7 +56,6 @@ def test_the_bug_is_mended(case, tmp_path):
 def test_the_known_issues_name_every_open_bug():
     known_issues = (REPOSITORY / "docs" / "known-issues.md").read_text()
     assert [case for case in CASES if f"`{case}`" not in known_issues] == []
-    assert ON_THE_WALL_CLOCK <= set(CASES)
 
 
 def test_a_case_runs_every_disabled_test():

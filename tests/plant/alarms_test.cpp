@@ -75,7 +75,8 @@ TEST(Alarms, AHealthyShowIsProtectedAndRaisesNone) {
 
 TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceAndIsNamed) {
   const show::Show show = load_show("shows/club.toml");
-  const auto& [receiver, route] = show.routes.front();
+  const NodeId receiver = show.routes.front().receiver;
+  const media::Route& route = show.routes.front().media;
   alarms::Survey survey{{.leading = true}};
   survey.devices.push_back({.node = receiver, .routes = {{route, "", control::Standing::acknowledged}}});
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
