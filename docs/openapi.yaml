@@ -343,6 +343,15 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Topology" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/latency:
+    get:
+      summary: Each receiver's latency, what its live routes need of that, and its margin
+      x-needs: viewer
+      parameters:
+        - { name: node, in: query, schema: { type: string }, description: Only this receiver }
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Latencies" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/telemetry:
     get:
       summary: Each clock, each cable's load, and the latest elections and cleared alarms
@@ -839,7 +848,7 @@ components:
         latency_ms: *number
         devices:
           type: array
-          items: { type: object, properties: { name: *text, labels: *labels, kind: *text, zone: *text, outputs: *count, displays: *count, first_display: *ordinal, delay_samples: *count } }
+          items: { type: object, properties: { name: *text, labels: *labels, kind: *text, zone: *text, outputs: *count, displays: *count, first_display: *ordinal, latency_ms: *number, skew_window_ms: *number, delay_samples: *count } }
         streams:
           type: array
           items: { type: object, properties: { name: *text, labels: *labels, sender: *text, kind: { enum: [audio, video] }, channels: *ordinal } }
@@ -914,6 +923,20 @@ components:
         peers: { type: array, items: *text, description: The APIs of all the show's controllers if it has several }
         show_version: { type: integer, description: Changes when the answers of /show and /topology do }
         rehearsal: { type: boolean, description: Faults can be injected }
+    Latencies:
+      type: object
+      required: [receivers]
+      properties:
+        receivers:
+          type: array
+          items:
+            type: object
+            properties:
+              name: *text
+              latency_ms: *number
+              skew_window_ms: *number
+              budget_ms: { type: [object, "null"], properties: { packet: *number, skew: *number, cable: *number, queueing: *number, needed: *number }, description: Of its slowest audio route from the show's own streams }
+              margin_ms: { type: [number, "null"], description: What its worst route has lately had to spare }
     Topology:
       type: object
       properties:

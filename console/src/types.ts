@@ -21,6 +21,8 @@ export interface Device {
   /** So many outputs, from `first_display` on, take only video. The others take only audio. */
   displays: number;
   first_display: number;
+  latency_ms: number;
+  skew_window_ms: number;
 }
 export interface Stream {
   name: string;

@@ -5,6 +5,7 @@
 
 #include "evidence/condenser.hpp"
 #include "media/cadence.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::checker {
 namespace {
@@ -90,7 +91,7 @@ void Chronicler::for_each_slice(TrueTime from, TrueTime until, auto mark) {
 void Chronicler::hear(const ReportedStatus& testimony) {
   const TrueTime at = testimony.at;
   if (const auto* played = testimony.as<evidence::Played>(); played && played->outcome != evidence::Outcome::late) {
-    const Duration margin = context_.show.latency - played->ready;
+    const Duration margin = show::latency_of(context_.show, testimony.node) - played->ready;
     for_each_slice(at - from_seconds(static_cast<double>(played->samples) / media::kSampleRate), at,
                    [&](Slice& slice, double) { slice.margin = std::min(slice.margin.value_or(margin), margin); });
   } else if (const auto* stats = testimony.as<media::RouteStats>()) {

@@ -104,7 +104,8 @@ Spans Excuses::excused(const Delivery& delivery) {
 Spans Excuses::excused(const Delivery& delivery, NodeId sender) {
   const Paths& paths = paths_of(delivery, sender);
   const Duration in_flight =
-      media::time_of({delivery.cadence.playout_offset(context_.longest_latency()) + 1}) - ShowTime{};
+      media::time_of({delivery.cadence.playout_offset(context_.versions.longest_latency_of(delivery.receiver)) + 1}) -
+      ShowTime{};
   // On the wall clock a stalled process may hold a packet for the whole latency, and a picture is sent over a frame.
   const bool is_prompt = context_.report.manifest.world == "sim" && !delivery.cadence.is_video();
   const Duration crossing =
@@ -144,7 +145,9 @@ Spans Excuses::between_two_times(const Delivery& delivery) const {
       if (context_.meetings.agreed(sender, delivery.receiver, at)) agreed += between(at, at + kLook);
     }
   }
-  const Duration in_flight = media::time_of({delivery.cadence.playout_offset(context_.longest_latency())}) - ShowTime{};
+  const Duration in_flight =
+      media::time_of({delivery.cadence.playout_offset(context_.versions.longest_latency_of(delivery.receiver))}) -
+      ShowTime{};
   return delivery.stamped_in(apart - agreed, in_flight);
 }
 

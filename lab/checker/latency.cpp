@@ -19,10 +19,11 @@ constexpr Duration kLongestWait = 6s;
 
 bool differ(Duration one, Duration other) { return media::samples_in(one) != media::samples_in(other); }
 
-std::set<Duration> latencies_during(const CheckContext& context, NodeId node, Span span) {
+std::set<Duration> latencies_during(const CheckContext& context, NodeId node, Span span,
+                                    std::optional<NodeId> receiver) {
   std::set<Duration> latencies;
   for (const auto& [version, times] : context.running.at(node)) {
-    if (intersects(times, span)) latencies.insert(context.versions.latency_of(version));
+    if (intersects(times, span)) latencies.insert(context.versions.latency_of(version, receiver));
   }
   return latencies;
 }
@@ -67,6 +68,7 @@ void LatencyJudge::hear(const ReportedStatus& testimony, StreamId stream, Span s
 void LatencyJudge::hear(const ReportedStatus& testimony, const evidence::Played& played, Duration latency) {
   if (context_.versions.latencies().size() == 1) return;
   hear(testimony, played.stream, {played.stamp.n, played.stamp.n + played.samples}, latency);
+  if (may_have_own_latency(testimony.node, testimony.at)) return;
 
   const bool is_foreign = media::is_foreign(played.stream);
   const std::int64_t packet = media::Cadence(context_.format_of(played.stream)).stamp(1).n;
@@ -106,11 +108,12 @@ void LatencyJudge::judge(const Run& run) {
   for (const std::int64_t count : {run.stamps.lower(), run.stamps.upper() - 1}) {
     const TrueTime at = std::min(TrueTime{(media::time_of({count}) - *offset).ns}, run.at);
     const media::SampleTime stamp{count + media::samples_in(clock.renumbering_at(at))};
-    std::optional<Known> known = known_to(run.receiver, at, stamp);
+    std::optional<Known> known = known_to(run.receiver, at, stamp, run.receiver);
     // A device that the controller could not tell must learn it from the first packets of a sender that was told.
-    const bool had_time = count - run.stamps.lower() > media::samples_in(context_.longest_latency() + kSwitching);
-    if (!known && had_time && !media::is_foreign(run.stream)) {
-      known = known_to(context_.sender_at(run.stream, at), at, stamp);
+    const bool had_time =
+        count - run.stamps.lower() > media::samples_in(context_.versions.longest_latency_of(run.receiver) + kSwitching);
+    if (!known && had_time && !media::is_foreign(run.stream) && !may_have_own_latency(run.receiver, at)) {
+      known = known_to(context_.sender_at(run.stream, at), at, stamp, std::nullopt);
       if (known && known->is_about_to_change) continue;
     }
     if (!known || !wrong_[run.receiver](differ(known->latency, run.latency))) continue;
@@ -121,13 +124,26 @@ void LatencyJudge::judge(const Run& run) {
   }
 }
 
-/// Nothing, where faults leave it open which of several latencies the node has been told.
-std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime at, media::SampleTime stamp) const {
+bool LatencyJudge::may_have_own_latency(NodeId node, TrueTime at) const {
+  if (!context_.versions.ever_has_own_latency(node)) return false;
+  const Span lately = between(at - kLongestWait, at + kSwitching);
+  if (context_.versions.empty() || intersects(context_.uninformed.at(node), lately)) return true;
+  return std::ranges::any_of(context_.running.at(node), [&](const auto& it) {
+    return intersects(it.second, lately) && context_.versions.at(it.first).own_latencies.contains(node);
+  });
+}
+
+/// What `node` has been told of the latency of `receiver`, or without one of the show's. Nothing, where faults leave
+/// that open.
+std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime at, media::SampleTime stamp,
+                                                          std::optional<NodeId> receiver) const {
+  if (context_.versions.empty()) return Known{context_.versions.latency_of(evidence::kFirstShow, receiver)};
   const Span span = between(at - kSwitching, at + kSwitching);
   if (intersects(context_.uninformed.at(node), span)) return std::nullopt;
-  const bool is_recent = latencies_during(context_, node, between(at - kLongestWait, end_of(span))).size() > 1;
+  const bool is_recent =
+      latencies_during(context_, node, between(at - kLongestWait, end_of(span)), receiver).size() > 1;
   if (is_recent && has_two_times(context_, at)) return std::nullopt;
-  std::set<Duration> latencies = latencies_during(context_, node, span);
+  std::set<Duration> latencies = latencies_during(context_, node, span, receiver);
   const std::vector<const Request*>& applies = context_.requests.applies();
   const auto led = [&](const Request* it) { return context_.lineage.find(it->version)->led; };
   const auto last =
@@ -144,12 +160,13 @@ std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime 
   if (latencies.size() != 2) return std::nullopt;
   if (last == applies.rend() || !(*last)->is_acknowledged() || !(*last)->reply.stamp) return std::nullopt;
   const Request& apply = **last;
-  const Duration after = context_.versions.latency_of(apply.head.scene);
+  const Duration after = context_.versions.latency_of(apply.head.scene, receiver);
   const Span telling = between(apply.accepted - kCatchingUp, led(&apply) + kCatchingUp);
   // A version whose commit was held up comes after its own sample.
   if (led(&apply) > apply.accepted + kShortestNotice) return std::nullopt;
   if (intersects(out_of_touch(context_, node), telling) || latencies.erase(after) == 0) return std::nullopt;
-  if (latencies_during(context_, node, between(start_of(telling), apply.accepted)) != latencies) return std::nullopt;
+  if (latencies_during(context_, node, between(start_of(telling), apply.accepted), receiver) != latencies)
+    return std::nullopt;
   return stamp.n >= *apply.reply.stamp ? Known{after} : Known{*latencies.begin(), true};
 }
 

@@ -1,4 +1,4 @@
-// Judges, for `play`, that every output has the show's latency, and changes it on the sample that the apply recorded.
+// Judges, for `play`, that every output has its latency, and changes it on the sample that the apply recorded.
 #pragma once
 
 #include <map>
@@ -49,7 +49,9 @@ class LatencyJudge {
   };
 
   void judge(const Run& run);
-  std::optional<Known> known_to(NodeId node, TrueTime at, media::SampleTime stamp) const;
+  std::optional<Known> known_to(NodeId node, TrueTime at, media::SampleTime stamp,
+                                std::optional<NodeId> receiver) const;
+  bool may_have_own_latency(NodeId node, TrueTime at) const;
 
   CheckContext& context_;
   std::map<std::pair<NodeId, std::size_t>, Duration> claims_;  ///< by life

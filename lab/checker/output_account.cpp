@@ -5,6 +5,7 @@
 #include "checker/reused_names.hpp"
 #include "checker/words.hpp"
 #include "evidence/condenser.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::checker {
 namespace {
@@ -33,7 +34,8 @@ OutputAccount::OutputAccount(Books& books, NodeId receiver, std::size_t life, me
       stream_(stream),
       cadence_(books.context.format_of(stream)),
       units_per_packet_(cadence_.is_video() ? 1 : cadence_.stamp(1).n),
-      playout_(media::time_of({cadence_.playout_offset(books.context.longest_latency())}) - ShowTime{}) {
+      playout_(media::time_of({cadence_.playout_offset(books.context.versions.longest_latency_of(receiver))}) -
+               ShowTime{}) {
   const Span span = books.context.history.node(receiver).lives[life];
   judged_until_ = start_of(span);
   life_ends_ = std::min(books.context.history.node(receiver).witnessed_until(life), books.context.history.end());
@@ -345,7 +347,7 @@ void OutputAccount::tally_latency(const Delivery& delivery, const Spans& excused
   std::erase_if(singled_out_, [&](const SingledOut& run) { return run.packets.upper() <= delivery.packets.upper(); });
 
   // All that is known of a packet that never reached the converter is that the latency was not enough for it.
-  if (!avoidable.empty()) books_.ready.add(books_.context.show.latency + 1us, count(avoidable));
+  if (!avoidable.empty()) books_.ready.add(show::latency_of(books_.context.show, receiver_) + 1us, count(avoidable));
 }
 
 void OutputAccount::await_reports(TrueTime heard) {
@@ -415,7 +417,7 @@ const OutputAccount::Spell* OutputAccount::spell_of(Span units) const {
 
 Duration OutputAccount::latency_at(media::SampleTime stamp) const {
   const Spell* spell = spell_of({unit_from(stamp), unit_from(stamp) + 1});
-  return spell ? spell->latency : books_.context.show.latency;
+  return spell ? spell->latency : show::latency_of(books_.context.show, receiver_);
 }
 
 // A route that stops and starts again between two of its packets leaves them in one run.

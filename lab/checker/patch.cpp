@@ -39,7 +39,7 @@ PatchJudge::PatchJudge(OutputAccount::Books& books, Rack& rack, std::size_t life
   const Span span = context_.history.node(rack.node).lives[life];
   judged_until_ = start_of(span);
   last_stamp_ = std::min(context_.history.node(rack.node).witnessed_until(life), context_.history.end()) -
-                context_.longest_latency() - order_lag(context_.report.manifest);
+                context_.versions.longest_latency_of(rack_.node) - order_lag(context_.report.manifest);
 }
 
 // ---- CheckContext
@@ -99,7 +99,8 @@ void PatchJudge::hear(TrueTime at, const control::TableStatus& table) {
 Spans PatchJudge::stale() const {
   const Spans& frozen = context_.history.node(rack_.node).frozen;
   return mapped(unconfirmed_ & rack_.expected.behind(), [&](Span span) {
-    return between(start_of(span), first_clear(frozen, end_of(span), kSwitchOver + 2 * context_.longest_latency()));
+    return between(start_of(span), first_clear(frozen, end_of(span),
+                                               kSwitchOver + 2 * context_.versions.longest_latency_of(rack_.node)));
   });
 }
 
@@ -180,7 +181,7 @@ bool PatchJudge::judge_missing(const Piece& piece) {
         start_of(piece.time) + (media::time_of(cadence.stamp(first(packets))) - clock(start_of(piece.time)));
     context_.report.media.gaps_true += count(packets);
     context_.report.media.avoidable_gaps += count(packets);
-    if (!cadence.is_video()) books_.ready.add(context_.longest_latency() + 1us, count(packets));
+    if (!cadence.is_video()) books_.ready.add(context_.versions.longest_latency_of(rack_.node) + 1us, count(packets));
     books_.rejoin.hear_gap(rack_.node, at, count(packets));
     complain(feed, at, "owed, but the route was not running", count(packets),
              is_before_first_route(feed, cadence.stamp(last(packets)).n));
@@ -266,7 +267,8 @@ Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& 
   };
   const Spans packets = mapped(stamps, packets_of);
   if (packets.empty()) return {};
-  const Span time = between(start_of(piece.time) - 1s, end_of(piece.time) + context_.longest_latency() + 2s);
+  const Span time =
+      between(start_of(piece.time) - 1s, end_of(piece.time) + context_.versions.longest_latency_of(rack_.node) + 2s);
   const Delivery delivery{rack_.node,    feed.stream, cadence,
                           hull(packets), time,        [&](TrueTime at) { return clock(at); }};
   const Spans ready = packets - delivery.stamped_in(without_table());

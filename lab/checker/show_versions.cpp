@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/overloaded.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::checker {
 namespace {
@@ -26,14 +27,37 @@ AllowedRoutes ShowVersion::patch_of(NodeId receiver) const {
   return patch;
 }
 
-ShowVersions::ShowVersions(Report& report) : report_(report), latencies_{report.manifest.show.latency} {
+ShowVersions::ShowVersions(Report& report)
+    : report_(report), latencies_{report.manifest.show.latency}, longest_show_latency_(report.manifest.show.latency) {
   const show::Show& show = report.manifest.show;
   for (const show::Route& route : show.all_routes()) {
     std::optional<evidence::OtherSource> backup;
     if (route.media.backup) backup = {route.media.backup->stream.id, route.media.backup->first_channel};
     of_manifest_.routes[route.receiver].insert(Feed::of(route.media, route.media.stream.id, backup));
   }
-  for (NodeId node = 0; node < show.nodes.size(); ++node) of_manifest_.delays[node] = show.nodes[node].delay_samples;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    of_manifest_.delays[node] = show.nodes[node].delay_samples;
+    if (const auto own = show::own_latency_of(show, show.nodes[node])) set_own_latency(of_manifest_, node, *own);
+  }
+}
+
+void ShowVersions::set_own_latency(ShowVersion& version, NodeId node, Duration latency) {
+  latencies_.insert(version.own_latencies[node] = latency);
+  longest_own_latencies_[node] = std::max(longest_own_latencies_[node], latency);
+}
+
+Duration ShowVersions::latency_of(evidence::NameKey show, std::optional<NodeId> receiver) const {
+  const ShowVersion& version = at(show);
+  if (receiver && version.own_latencies.contains(*receiver)) return version.own_latencies.at(*receiver);
+  return version.latency.value_or(report_.manifest.show.latency);
+}
+
+Duration ShowVersions::longest_latency_of(NodeId receiver) const {
+  if (!ever_has_own_latency(receiver)) return longest_show_latency_;
+  const bool ever_lacks_one = std::ranges::any_of(versions_, [&](const auto& it) {
+    return it.second.nodes.contains(receiver) && !it.second.own_latencies.contains(receiver);
+  });
+  return std::max(longest_own_latencies_.at(receiver), ever_lacks_one ? longest_show_latency_ : 0ns);
 }
 
 bool ShowVersions::concerns(const evidence::Record& record) {
@@ -44,7 +68,8 @@ bool ShowVersions::concerns(const evidence::Record& record) {
          holds_alternative<BootsWith>(fact) || holds_alternative<ShowLatency>(fact) ||
          holds_alternative<ShowMistake>(fact) || holds_alternative<ShowStreamName>(fact) ||
          holds_alternative<ShowForm>(fact) || holds_alternative<ShowNodeName>(fact) ||
-         holds_alternative<AddedVoter>(fact) || holds_alternative<ShowDelay>(fact);
+         holds_alternative<AddedVoter>(fact) || holds_alternative<ShowDelay>(fact) ||
+         holds_alternative<ShowNodeLatency>(fact);
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
@@ -100,6 +125,13 @@ void ShowVersions::hear(const evidence::Record& record) {
                             [&](const evidence::ShowLatency& it) {
                               if (it.latency < 0s || it.latency > media::kLongestLatency) return false;
                               latencies_.insert(*(versions_[it.show].latency = it.latency));
+                              longest_show_latency_ = std::max(longest_show_latency_, it.latency);
+                              return true;
+                            },
+                            [&](const evidence::ShowNodeLatency& it) {
+                              if (it.latency < 0s || it.latency > media::kLongestLatency || !is_node(it.node))
+                                return false;
+                              set_own_latency(versions_[it.show], it.node, it.latency);
                               return true;
                             },
                             [&](const evidence::BootsWith& it) {

@@ -20,6 +20,7 @@ struct ShowVersion {
   std::optional<Duration> latency;              ///< unless it is the manifest's
   std::map<NodeId, std::set<Feed>> routes;
   std::map<NodeId, std::int32_t> delays;
+  std::map<NodeId, Duration> own_latencies;
 
   AllowedRoutes patch_of(NodeId receiver) const;
   /// Of its outputs, until they are given another.
@@ -48,9 +49,13 @@ class ShowVersions {
   std::vector<const ShowVersion*> all() const;
   std::vector<evidence::NameKey> keys() const;
 
-  Duration latency_of(evidence::NameKey show) const { return at(show).latency.value_or(report_.manifest.show.latency); }
-  /// Of all the versions, and of the manifest.
+  /// That of `receiver`, or without one the show's.
+  Duration latency_of(evidence::NameKey show, std::optional<NodeId> receiver) const;
+  /// Of all the versions and their devices, and of the manifest.
   const std::set<Duration>& latencies() const { return latencies_; }
+  /// That `receiver` may ever have.
+  Duration longest_latency_of(NodeId receiver) const;
+  bool ever_has_own_latency(NodeId receiver) const { return longest_own_latencies_.contains(receiver); }
 
   /// Whether the show that the run starts with has this node.
   bool at_start(NodeId node) const { return empty() || at(evidence::kFirstShow).nodes.contains(node); }
@@ -73,10 +78,14 @@ class ShowVersions {
   evidence::BootsWith boot_at(NodeId node, TrueTime power_up) const;
 
  private:
+  void set_own_latency(ShowVersion& version, NodeId node, Duration latency);
+
   Report& report_;
   ShowVersion of_manifest_;
   std::set<Duration> latencies_;
   std::optional<evidence::OtherSource> other_source_;  ///< of the next route
+  Duration longest_show_latency_;
+  std::map<NodeId, Duration> longest_own_latencies_;
   std::map<evidence::NameKey, ShowVersion> versions_;
   std::map<StreamId, StreamId> originals_;
   std::map<StreamId, int> unforeseen_;  ///< the channels of forms that the manifest lacks

@@ -4,6 +4,7 @@
 
 #include "show/backups.hpp"
 #include "show/census.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -108,7 +109,7 @@ RingSize ring_size(const show::Show& show, show::Hop hop, const show::Load& load
   const bool trunk = below != show::Role::device && below != show::Role::grandmaster;  // or talks to everyone at once
   const std::size_t outputs = show.nodes[link.to(hop.direction).node].outputs;
   const std::size_t spare = trunk ? kSpareRingBytesForATrunk : kSpareRingBytes + outputs * kSpareRingBytesForAnOutput;
-  const Duration backlog = std::min(show.latency + 20ms, kLongestBacklog);
+  const Duration backlog = std::min(show::latencies(show).longest + 20ms, kLongestBacklog);
   const auto bytes_at = [&](double bits_per_second) {
     return static_cast<std::size_t>(bits_per_second / 8 * seconds(backlog));
   };

@@ -17,6 +17,7 @@
 #include "rig/stepper.hpp"
 #include "rig/understudies.hpp"
 #include "rig/usage.hpp"
+#include "show/latency.hpp"
 #include "worlds/conductor.hpp"
 #include "worlds/recorder.hpp"
 
@@ -29,7 +30,9 @@ class Launcher {
            ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom, fleet::Fleet* fleet,
            std::span<const os::Core> cores);
 
-  void call_usher(const CoreAssignment& seating) { core_balancer_.emplace(plant_, seating, stalls_, show_.latency); }
+  void call_usher(const CoreAssignment& seating) {
+    core_balancer_.emplace(plant_, seating, stalls_, show::latencies(show_).shortest);
+  }
   void start_dispatchers(const CoreAssignment& seating) { dispatchers_.emplace(plant_, seating.stage()); }
   void call_understudies(const CoreAssignment& seating) { understudies_.emplace(plant_, seating, stalls_); }
 

@@ -34,6 +34,7 @@
 #include "rig/wall_socket.hpp"
 #include "rig/witnessed_store.hpp"
 #include "show/document.hpp"
+#include "show/latency.hpp"
 #include "show/tree.hpp"
 #include "worlds/modelled_node.hpp"
 #include "worlds/recording_api.hpp"
@@ -139,7 +140,7 @@ struct Kit {
       : frames(briefing.frames), chain(wake_table_in(commons, show.nodes.size()), briefing.node, briefing.wiring) {
     if (briefing.lockstep) lockstep = lockstep_in(commons);
     if (briefing.options.stamps != physics::Stamps::kernel) cables = plug_in(briefing, std::nullopt, lockstep);
-    if (briefing.freight) freight.emplace(*briefing.freight, show.latency + kStaleMedia);
+    if (briefing.freight) freight.emplace(*briefing.freight, show::latencies(show).longest + kStaleMedia);
   }
 
   std::optional<Lockstep> lockstep;
@@ -164,7 +165,7 @@ class Life final : physics::Surroundings, FrameSink {
         clock_(lockstep_ ? RigClock(*lockstep_) : RigClock(start.epoch, &commons.correction)),
         vigil_(commons.vigil),
         due_(start.power_up.at),
-        sieve_(*this, start.power_up.at, show.latency + kStaleMedia),
+        sieve_(*this, start.power_up.at, show::latencies(show).longest + kStaleMedia),
         vitals_(umbilical.vitals()),
         witnessed_(office && briefing.witnessed ? std::make_unique<WitnessedStore>(office->store(), vitals_) : nullptr),
         cues_(umbilical.cues()),

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "rig/sieve.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -87,7 +88,7 @@ Result<> PatchPanel::build_depot(const show::Show& show, Leg network) {
            show.nodes[node].network == network;
   };
   const std::vector<show::LinkLoad> loads = show::link_loads(show, show.routes);
-  const double kept_s = seconds(Freight::keep_for(show.latency + kStaleMedia));
+  const double kept_s = seconds(Freight::keep_for(show::latencies(show).longest + kStaleMedia));
   std::vector<FreightPlan*> plans;
   std::uint32_t bays = 0;
   for (NodeId node = 0; node < gateway(); ++node) {

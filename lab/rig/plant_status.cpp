@@ -69,7 +69,10 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
                      {"real_time", alive && vitals.real_time},
                      {"udp_ports", plant.udp_ports_of(node)},
                      {"junk_datagrams", vitals.junk.load()}});
-    if (!latest.routes.empty() || latest.latency) ++devices_by_latency[latest.latency.value_or(show.latency)];
+    if (show.nodes[node].role == show::Role::device && power == "on")
+      nodes.back()["latency_ms"] = milliseconds(latest.latency.value_or(show.latency));
+    if (!show.nodes[node].own_latency.value && (!latest.routes.empty() || latest.latency))
+      ++devices_by_latency[latest.latency.value_or(show.latency)];
     for (const auto& [output, route] : latest.routes) routes.push_back(route_of(show, names, node, route));
   }
   const std::optional<NodeId> grandmaster = conductor.progress(TrueTime{} + so_far.duration).grandmaster;

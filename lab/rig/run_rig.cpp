@@ -5,6 +5,7 @@
 #include "rig/launcher.hpp"
 #include "rig/machine.hpp"
 #include "show/census.hpp"
+#include "show/latency.hpp"
 #include "worlds/modelled_node.hpp"
 
 namespace corvane::worlds {
@@ -42,7 +43,8 @@ rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, 
   if (!settings.cover) settings.cover = settings.berth ? rig::Cover::roaming : rig::Cover::usher;
   const bool quick = !big && settings.cables == rig::CableKind::memory && settings.schedule == rig::Schedule::relay;
   if (!settings.switch_tick && quick) settings.switch_tick = kShortRelayStep;
-  if (big && show.latency >= kLeastLatencyForSlowListeners) settings.listener_tick = kSlowListenerTick;
+  if (big && show::latencies(show).shortest >= kLeastLatencyForSlowListeners)
+    settings.listener_tick = kSlowListenerTick;
   const bool long_bundles = big && settings.cables == rig::CableKind::sockets;
   if (!settings.bundle_bytes) settings.bundle_bytes = long_bundles ? kLongBundleBytes : kBundleBytes;
   return settings;
@@ -74,8 +76,9 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_writ
 
   // A bad WAV file is reported once from here, rather than by every node.
   if (const auto sources = physics::Sources::load(show); !sources) return tl::unexpected(sources.error());
-  Result<fleet::TunnelSocket> socket =
-      settings.berth ? fleet::TunnelSocket::open(*settings.berth, show.latency) : fleet::TunnelSocket();
+  Result<fleet::TunnelSocket> socket = settings.berth
+                                           ? fleet::TunnelSocket::open(*settings.berth, show::latencies(show).longest)
+                                           : fleet::TunnelSocket();
   if (!socket) return tl::unexpected(socket.error());
   const auto recorder =
       options.out.empty() ? nullptr : Recorder::open(settings.lockstep ? "lockstep" : "rig", show, scenario, options);

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "rig/fleet/machine_slot.hpp"
+#include "show/latency.hpp"
 #include "show/show.hpp"
 #include "worlds/intercom.hpp"
 
@@ -70,7 +71,7 @@ struct Settings {
   Duration switch_tick_of(const show::Show& show) const {
     return switch_tick.value_or(is_relaxed(show) && schedule != Schedule::relay ? 1000us : 250us);
   }
-  static bool is_relaxed(const show::Show& show) { return show.latency >= 50ms; }
+  static bool is_relaxed(const show::Show& show) { return show::latencies(show).shortest >= 50ms; }
 
   /// Most of a big plant. A turn costs such a device more than its frames do, and rarer ones make no bursts.
   static bool only_listens(const show::Show& show, NodeId node) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "show/budget.hpp"
+#include "show/latency.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::rig {
@@ -19,7 +20,10 @@ constexpr Duration kPaceSlack = 2ms;
 }  // namespace
 
 Duration lockstep_step(const show::Show& show) {
-  const Duration spare = show.latency - show::packet_time(show) - show.skew_window;
+  Duration spare = show.latency - show::packet_time(show) - show.skew_window;
+  const std::vector<Duration> packets = show::packet_times(show);
+  for (NodeId node = 0; node < show.nodes.size(); ++node)
+    spare = std::min(spare, show::latency_of(show, node) - packets[node] - show::skew_window_of(show, node));
   const auto nodes_on_a_path = 2 * std::ssize(show::tiers_of(show)) + 1;
   return std::clamp<Duration>(spare / (nodes_on_a_path + 2), 10us, 1ms);
 }

@@ -1,10 +1,12 @@
 #include "sim/virtual_plant.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "assembly/assemble.hpp"
 #include "physics/draws.hpp"
 #include "show/budget.hpp"
+#include "show/latency.hpp"
 #include "show/tree.hpp"
 #include "sim/foreign_disks.hpp"
 #include "sim/homes.hpp"
@@ -32,6 +34,19 @@ unsigned threads_for(const show::Show& show, const RunOptions& options) {
   return std::max(1u, std::min({useful, kMostThreads, usable_cores(), std::max(kFewestThreads, idle_cores())}));
 }
 
+/// Short packets wait for the longest, which saves windows. The show's latency holds that, but a device's own may not.
+Duration sending_interval(const show::Show& show, const show::Inventory& inventory) {
+  const auto has_own = [](const show::Show& it) { return show::own_latencies(it).longest > 0ns; };
+  if (!has_own(show) && std::ranges::none_of(inventory.files, has_own, &show::Inventory::File::show))
+    return show::packet_time(show);
+  std::int64_t samples = media::samples_in(1ms);
+  for (const show::Stream& stream : show.streams) {
+    if (const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format))
+      samples = std::gcd(samples, audio->samples_per_packet);
+  }
+  return media::time_of({samples}) - ShowTime{};
+}
+
 }  // namespace
 
 VirtualPlant::VirtualPlant(const show::Show& show, const show::Inventory& inventory, const physics::Sources& sources,
@@ -43,7 +58,7 @@ VirtualPlant::VirtualPlant(const show::Show& show, const show::Inventory& invent
       recorder_(recorder),
       on_status_(std::move(on_status)),
       workers_(threads_for(show, options)),
-      packet_time_(show::packet_time(show)),
+      packet_time_(sending_interval(show, inventory)),
       needs_(show.nodes.size()),
       shares_(workers_.threads()) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {

@@ -201,6 +201,8 @@ void write_kept_show(const show::Show& hardware, const show::Inventory& inventor
       return assembly::settled_for(hardware, control::bytes_in(found.whole.at(digest).document())).value_or(file);
     for (const control::NodeSettings& settings : found.runs.at(digest)) {
       if (settings.latency > 0ns) contents.latency = settings.latency;
+      const auto node = std::ranges::find(contents.nodes, settings.uid, &show::Node::uid);
+      if (node != contents.nodes.end()) node->own_latency = settings.own_latency;
     }
     return contents;
   };

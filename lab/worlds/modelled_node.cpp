@@ -4,6 +4,7 @@
 #include "fabric/host_stack.hpp"
 #include "fabric/switch.hpp"
 #include "show/addresses.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::worlds {
 
@@ -49,7 +50,7 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
   return {show::address_of(node, show.nodes[node].network),
           kinds,
           assembly::timing_settings_from_file(show, node),
-          show.latency,
+          show::latencies(show).longest,
           show.nodes[node].ptp,
           assembly::neighbours_of(show, node),
           show.nodes[node].network,

@@ -4,6 +4,7 @@
 
 #include "evidence/line.hpp"
 #include "show/card_inputs.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::worlds {
 
@@ -78,6 +79,8 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     if (!number || node.removed) continue;
     facts.emplace_back(evidence::ShowNode{key, *number, box, node.outputs});
     if (node.delay_samples != 0) facts.emplace_back(evidence::ShowDelay{key, *number, node.delay_samples});
+    if (const auto own = show::own_latency_of(version, node))
+      facts.emplace_back(evidence::ShowNodeLatency{key, *number, *own});
     if (node.is_added_voter) facts.emplace_back(evidence::AddedVoter{key, *number});
     if (box != key_of(node.name)) facts.emplace_back(evidence::ShowNodeName{key, *number, key_of(node.name)});
   }

@@ -5,6 +5,7 @@
 
 #include "alarms/blame.hpp"
 #include "alarms/findings.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::alarms {
 namespace {
@@ -62,11 +63,16 @@ Alarm loss_on(const Scene& scene, Leg leg) {
 }
 
 Alarm skew_on(const Scene& scene, Leg leg) {
-  const Duration window = scene.show.skew_window;
+  const auto window_of = [&](const Trace& trace) { return show::skew_window_of(scene.show, trace.receiver); };
   const auto lag = [&](const Trace& trace) { return trace.skew.value_or(0ns) * (leg == Leg::blue ? 1 : -1); };
-  const Test is_sick = [&](const Trace& trace) { return lag(trace) > window * 3 / 4 && !is_excused(trace); };
+  const Test is_sick = [&](const Trace& trace) { return lag(trace) > window_of(trace) * 3 / 4 && !is_excused(trace); };
   Duration worst{};
-  Alarm alarm = gather(scene, Cause::skew, is_sick, [&](const Trace& trace) { worst = std::max(worst, lag(trace)); });
+  Duration window{};
+  Alarm alarm = gather(scene, Cause::skew, is_sick, [&](const Trace& trace) {
+    if (lag(trace) <= worst) return;
+    worst = lag(trace);
+    window = window_of(trace);
+  });
   if (alarm.routes == 0) return alarm;
   alarm.title = fmt::format("{} is running late {}", title_of(leg), place(scene, leg, is_sick, alarm));
   alarm.effect =
@@ -91,15 +97,23 @@ std::string common_end(const Scene& scene, const Test& is_sick, Alarm& alarm) {
 }
 
 Alarm thin_margin(const Scene& scene) {
-  const Duration least = std::max(scene.show.skew_window * 3 / 4, scene.show.latency / 4);
-  const Test is_sick = [&](const Trace& trace) { return trace.margin && *trace.margin < least && trace.gaps == 0; };
-  Duration worst = least;
-  Alarm alarm = gather(scene, Cause::margin, is_sick, [&](const Trace& it) { worst = std::min(worst, *it.margin); });
+  const Test is_sick = [&](const Trace& trace) {
+    const Duration least = std::max(show::skew_window_of(scene.show, trace.receiver) * 3 / 4,
+                                    show::latency_of(scene.show, trace.receiver) / 4);
+    return trace.margin && *trace.margin < least && trace.gaps == 0;
+  };
+  Duration worst = Duration::max();
+  Duration latency{};
+  Alarm alarm = gather(scene, Cause::margin, is_sick, [&](const Trace& trace) {
+    if (*trace.margin >= worst) return;
+    worst = *trace.margin;
+    latency = show::latency_of(scene.show, trace.receiver);
+  });
   if (alarm.routes == 0) return alarm;
   alarm.title = "The margin is shrinking " + common_end(scene, is_sick, alarm);
   alarm.effect = fmt::format("Only {} to spare for {}.", span_in_words(worst), victims_in_words(scene.show, alarm));
   alarm.advice = fmt::format("Even the first copies come late in the {} of latency. Look for queues on both networks.",
-                             span_in_words(scene.show.latency));
+                             span_in_words(latency));
   return alarm;
 }
 

@@ -1,4 +1,5 @@
 // The endpoints that say how the plant is faring: verdict, alarms, clocks, loads, history and meters.
+#include "api/latency_view.hpp"
 #include "api/plant_views.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
@@ -61,6 +62,13 @@ void get_history(Service& service, const Call& call) {
     call.answer(view_of_history(service.lookout, node));
 }
 
+void get_latency(Service& service, const Call& call) {
+  if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
+  if (call.text("node").empty()) return call.answer(view_of_latencies(service.show, service.lookout, std::nullopt));
+  if (const auto node = node_named(service, call, call.text("node")))
+    call.answer(view_of_latencies(service.show, service.lookout, node));
+}
+
 void get_device(Service& service, const Call& call) {
   const std::optional<NodeId> node = node_named(service, call, call.text("name"));
   if (!node) return;
@@ -113,6 +121,7 @@ void serve_health(Service& service) {
   add("/api/v1/topology", get_topology);
   add("/api/v1/telemetry", get_telemetry);
   add("/api/v1/history", get_history);
+  add("/api/v1/latency", get_latency);
   add("/api/v1/devices/{name}", get_device);
   add("/api/v1/devices/{name}/meters", get_meters);
 }

@@ -3,6 +3,7 @@
 #include "api/time_of_day.hpp"
 #include "assembly/status_json.hpp"
 #include "base/overloaded.hpp"
+#include "show/latency.hpp"
 #include "show/words.hpp"
 
 namespace corvane::api {
@@ -174,6 +175,8 @@ Json view_of(const show::Show& show) {
                        {"outputs", node.outputs},
                        {"displays", std::clamp<int>(node.outputs - node.first_display, 0, node.displays)},
                        {"first_display", node.first_display + 1},
+                       {"latency_ms", milliseconds(show::latency_of(show, node))},
+                       {"skew_window_ms", milliseconds(node.skew_window.value_or(show.skew_window))},
                        {"delay_samples", node.delay_samples}});
   }
   Json streams = Json::array();

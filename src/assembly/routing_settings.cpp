@@ -19,6 +19,7 @@
 #include "show/card_inputs.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
+#include "show/latency.hpp"
 #include "show/revise.hpp"
 #include "show/traffic.hpp"
 #include "show/tree.hpp"
@@ -60,6 +61,8 @@ control::Plant::Device device_of(const show::Show& show, NodeId node) {
   if (facts.removed) return device;
   device.outputs = facts.outputs;
   device.delay_samples = facts.delay_samples;
+  device.latency = show::own_latency_of(show, facts);
+  device.skew_window = facts.skew_window;
   device.displays = {facts.first_display, facts.displays};
   return device;
 }
@@ -137,6 +140,8 @@ class SettingsSource {
     settings.output_labels = node.labels.texts;
     settings.file_routes = routes_[id];
     settings.latency_change = show_.latency_change;
+    settings.own_latency = {show::own_latency_of(show_, node), node.own_latency.change};
+    if (!settings.inputs.empty()) settings.own_latencies = own_latencies_;
     return settings;
   }
 
@@ -144,6 +149,7 @@ class SettingsSource {
   const show::Show& show_;
   bool has_controller_ = std::ranges::count(show_.nodes, show::Role::controller, &show::Node::role) > 0;
   std::vector<show::CardInputs> card_inputs_ = show::unusual_card_inputs(show_);
+  media::LatencyRange own_latencies_ = show::own_latencies(show_);
   std::vector<std::vector<StreamId>> sent_;
   std::vector<std::vector<control::FileRoute>> routes_;
 };
@@ -166,7 +172,7 @@ control::SwitchSettings switch_settings(const show::Show& show, NodeId node) {
   }
   return {.timing = {.ports = std::move(all.ports), .stamp_noise = all.stamp_noise, .profile = all.profile},
           .neighbours = std::move(neighbours),
-          .latency = show.latency};
+          .latency = show::latencies(show).longest};
 }
 
 /// These hold until a controller's Poll gives those of the routes in force.
@@ -201,6 +207,26 @@ control::CompiledShow compile_with(show::Show given, Blob document) {
           [show](NodeId node) { return switch_settings(*show, node); }};
 }
 
+/// The show's `latency_change` marks a change of any latency, so that senders tell of it. See
+/// LatencyTracker::is_in_doubt().
+void mark_latency_changes(const show::Show& earlier, const control::Revision& revision, show::Show& next) {
+  const auto change_from = [&](Duration before) {
+    return media::LatencyChange{revision.number, revision.latency_from, before};
+  };
+  if (next.latency != earlier.latency) next.latency_change = change_from(earlier.latency);
+  std::map<Uid, const show::Node*> nodes;
+  for (const show::Node& node : earlier.nodes) nodes[node.uid] = &node;
+  for (show::Node& node : next.nodes) {
+    const show::Node* old = nodes[node.uid];
+    if (!old || node.removed) continue;
+    media::LatencyChange& change = node.own_latency.change;
+    if (old->own_latency.change.version > change.version) change = old->own_latency.change;
+    if (show::own_latency_of(earlier, *old) == show::own_latency_of(next, node)) continue;
+    change = change_from(show::latency_of(earlier, *old));
+    if (next.latency_change.version != revision.number) next.latency_change = change_from(next.latency);
+  }
+}
+
 /// What a controller's file owes to the kind of run that it was read for.
 class KindOfRun {
  public:
@@ -226,11 +252,11 @@ class KindOfRun {
 
   Result<control::CompiledShow> settle(Bytes document, const control::Revision& revision) const {
     return show::from_document(document).map([&](show::Show&& show) {
-      const Duration before = show.latency;
+      const show::Show before = show;
       if (std::exchange(show.is_wall_clock_rehearsal, is_wall_clock_rehearsal_) != is_wall_clock_rehearsal_ ||
           is_unmarked_rehearsal(show))
         settle_latency(show);
-      if (show.latency != before) show.latency_change = {revision.number, revision.latency_from, before};
+      mark_latency_changes(before, revision, show);
       // allowing_for() cannot be undone, so these come from the file.
       if (std::exchange(show.has_kernel_stamps, has_kernel_stamps_) != has_kernel_stamps_) {
         show.stamp_noise = stamp_noise_;
@@ -286,7 +312,7 @@ void mark_replaced_voters(const show::Show& current, const control::Revision& re
 
 /// Notes what `next` changes for the nodes that run `earlier`: the latency, and which box has a place.
 void mark_changes(const show::Show& earlier, const control::Revision& revision, show::Show& next) {
-  if (next.latency != earlier.latency) next.latency_change = {revision.number, revision.latency_from, earlier.latency};
+  mark_latency_changes(earlier, revision, next);
   const auto before = show::box_names_of(earlier);
   const auto after = show::box_names_of(next);
   std::map<Uid, NodeId> positions;

@@ -105,10 +105,12 @@ bool makes_sense(const NodeSettings& settings) {
   const auto is_own = [](const Input& input) { return !input.source.stream.dialect; };
   const std::int8_t log_announce = timing.profile.log_announce();
   if (log_announce < timing::kLogInterval || log_announce > timing::kLongestLogAnnounceInterval) return false;
+  const auto [shortest, longest] = std::minmax(
+      {settings.latency, settings.latency_change.before, settings.own_latency.value.value_or(0s),
+       settings.own_latency.change.before, settings.own_latencies.shortest, settings.own_latencies.longest});
   return timing.ports.size() == kLegs.size() && timing.voters <= timing::kMostVoters &&
-         (!timing.voter || *timing.voter < timing::room_for_seats(timing.voters)) && settings.latency >= 0s &&
-         settings.latency <= 1min && settings.latency_change.before >= 0s && settings.latency_change.before <= 1min &&
-         std::ranges::all_of(settings.inputs, is_own);
+         (!timing.voter || *timing.voter < timing::room_for_seats(timing.voters)) && shortest >= 0s &&
+         longest <= 1min && std::ranges::all_of(settings.inputs, is_own);
 }
 
 bool makes_sense(const SwitchSettings& settings) {

@@ -8,6 +8,7 @@
 // Each part lists the members that are stored, once for both directions.
 #include "control/validate.hpp"
 #include "show/backups.hpp"
+#include "show/latency.hpp"
 
 namespace corvane {
 NLOHMANN_JSON_SERIALIZE_ENUM(Leg, {{Leg::red, "red"}, {Leg::blue, "blue"}})
@@ -90,6 +91,8 @@ void link_up(show::Show& show) {
   for (show::ForeignRoute& foreign : show.foreign_routes) foreign.route.media.stream.id |= media::kForeignBit;
   for (const show::Link& link : show.links) std::ignore = show.nodes.at(std::max(link.upper.node, link.lower.node));
   for (const show::Node& node : show.nodes) {
+    if (const Duration own = show::latency_of(show, node); own < 0s || own > 1min)
+      throw std::range_error("a latency is out of range");
     for (const LinkId link : node.ports) std::ignore = show.links.at(link);
   }
 }
@@ -100,8 +103,11 @@ Result<> save(const Manifest& manifest, const std::filesystem::path& file) {
   std::ofstream out(file);
   nlohmann::json stored = manifest;
   stored["show"]["stock_election"] = manifest.show.timing.election == timing::ElectionKind::stock;
-  for (NodeId node = 0; node < manifest.show.nodes.size(); ++node)
-    stored["show"]["nodes"][node]["delay_samples"] = manifest.show.nodes[node].delay_samples;
+  for (NodeId node = 0; node < manifest.show.nodes.size(); ++node) {
+    nlohmann::json& entry = stored["show"]["nodes"][node];
+    entry["delay_samples"] = manifest.show.nodes[node].delay_samples;
+    if (const auto own = show::own_latency_of(manifest.show, manifest.show.nodes[node])) entry["latency"] = *own;
+  }
   out << stored.dump(1) << std::endl;
   if (!out) return fail("cannot write {}", file.string());
   return {};
@@ -116,8 +122,11 @@ Result<Manifest> load_manifest(const std::filesystem::path& file) {
     if (stored.at("measured").is_object()) stored["measured"].emplace("late_changes", nlohmann::json::array());
     auto manifest = stored.get<Manifest>();
     if (stored.at("show").value("stock_election", false)) manifest.show.timing.election = timing::ElectionKind::stock;
-    for (NodeId node = 0; node < manifest.show.nodes.size(); ++node)
-      manifest.show.nodes[node].delay_samples = stored["show"]["nodes"][node].value("delay_samples", 0);
+    for (NodeId node = 0; node < manifest.show.nodes.size(); ++node) {
+      const nlohmann::json& entry = stored["show"]["nodes"][node];
+      manifest.show.nodes[node].delay_samples = entry.value("delay_samples", 0);
+      if (entry.contains("latency")) manifest.show.nodes[node].own_latency.value = entry["latency"].get<Duration>();
+    }
     link_up(manifest.show);
     return manifest;
   } catch (const std::exception& error) {

@@ -17,6 +17,7 @@ class Sender {
       : stream_(stream),
         packetiser_(stream),
         latency_(latency),
+        latencies_{latency, latency},
         info_{.sequence_offset = sequence_offset_for(latency), .is_first = true} {}
 
   /// For a description of the stream that has the same SSRC. It goes on with the next packet.
@@ -25,9 +26,14 @@ class Sender {
     has_only_a_file_ = has_only_a_file;
   }
 
-  /// Brings what its packets say of the latency and the plant up to date.
-  void set_latency(Duration in_force, const LatencyClaim& claim, bool has_controller, std::uint32_t plant_id = 0) {
+  /// Brings what its packets say of the latency and the plant up to date. Some receivers may have latencies
+  /// `of_devices`.
+  void set_latency(Duration in_force, const LatencyClaim& claim, bool has_controller, std::uint32_t plant_id = 0,
+                   LatencyRange of_devices = {}) {
+    latencies_ = of_devices.with(in_force);
     latency_ = in_force;
+    if (!packetiser_.cadence().is_video())
+      latency_ = std::min(in_force, std::max(latencies_.shortest, kLeastHeadStart));
     const bool is_full = packetiser_.largest_packet() + kLongestExtension > wire::kMaxDatagramPayload;
     const SenderInfo said = sender_info(info_.sequence_offset, has_only_a_file_, claim, has_controller, is_full);
     info_.sequence_offset = said.sequence_offset;
@@ -64,6 +70,7 @@ class Sender {
     const bool is_first = info_.is_first;
     stream_ = described.stream_;
     latency_ = described.latency_;
+    latencies_ = described.latencies_;
     info_ = described.info_;
     info_.is_first = is_first;
     tag_keys_ = described.tag_keys_;
@@ -75,6 +82,13 @@ class Sender {
   const Stream& stream() const { return stream_; }
   const Packetiser& packetiser() const { return packetiser_; }
   const SenderInfo& info() const { return info_; }
+  LatencyRange latencies() const { return latencies_; }
+
+  /// The oldest packet that a backlog may begin with at `now`.
+  PacketNumber first_in_time(ShowTime now) const {
+    const Cadence& cadence = packetiser_.cadence();
+    return cadence.first_from(sample_at(now) - cadence.playout_offset(latency_) + 1);
+  }
 
   /// The packet to send at `now`, if one is due. It begins with what is captured after the first call. After a pause it
   /// catches up only on packets that can still meet their deadline, and a burst at a time.
@@ -118,10 +132,29 @@ class Sender {
     spent_ += next_time_ - before;
   }
 
+  /// A packet that was skipped, but that a receiver with a longer latency can still play. These go beside the new
+  /// packets and not before them, so that a recorder's backlog never holds up the PA.
+  std::optional<PacketNumber> take_skipped(ShowTime now) {
+    if (skipped_from_ >= skipped_until_) [[likely]]
+      return std::nullopt;
+    const Cadence& cadence = packetiser_.cadence();
+    const PacketNumber oldest = cadence.first_from(sample_at(now) - cadence.playout_offset(latencies_.longest) + 1);
+    skipped_from_ = std::max(skipped_from_, oldest);
+    const auto fresh = static_cast<double>(*next_ - std::exchange(credited_until_, *next_));
+    const auto most = static_cast<double>(cadence.is_video() ? kMostVideoCredit : cadence.packets_in(kLeastHeadStart));
+    credit_ = std::min(credit_ + fresh * (speed_after_skip_ - 1), most);
+    if (credit_ < 1 || skipped_from_ >= skipped_until_) return std::nullopt;
+    credit_ -= 1;
+    return skipped_from_++;
+  }
+
   /// Another lane has sent the packets before `packet`, so that one is not the first either.
   void pass_over(PacketNumber packet) {
     info_.is_first = false;
-    if (next_ && *next_ < packet) move_to(packet);
+    if (!next_ || *next_ >= packet) return;
+    // That lane may have stalled too, and skipped some.
+    if (*next_ < first_in_time(packetiser_.cadence().send_time(packet))) note_skipped(packet);
+    move_to(packet);
   }
 
   /// The packet that is due has no content. Its receivers report a gap.
@@ -132,6 +165,7 @@ class Sender {
  private:
   // Senders that share a host stall together, and their whole backlogs at once would overflow a console's port.
   static constexpr Duration kLongestBurst = 8ms;
+  static constexpr std::int64_t kMostVideoCredit = 16;
   static constexpr Duration kBetweenBursts = 750us;
   static constexpr Duration kLongestStarvedGap = 100ms;  ///< longer than a busy scheduler keeps a thread waiting
 
@@ -167,8 +201,15 @@ class Sender {
 
   void skip_to(ShowTime now) {
     has_skipped_ = true;
-    const Cadence& cadence = packetiser_.cadence();
-    move_to(cadence.first_from(sample_at(now + lead_) - cadence.playout_offset(latency_) + 1));
+    const PacketNumber packet = first_in_time(now + lead_);
+    note_skipped(packet);
+    move_to(packet);
+  }
+
+  void note_skipped(PacketNumber until) {
+    if (latencies_.longest <= latency_ || info_.is_first) return;
+    if (skipped_from_ >= skipped_until_) skipped_from_ = *next_;
+    skipped_until_ = credited_until_ = until;
   }
 
   void move_to(PacketNumber packet) {
@@ -178,7 +219,8 @@ class Sender {
 
   Stream stream_;
   Packetiser packetiser_;
-  Duration latency_;
+  Duration latency_;        ///< that a backlog must meet, to be sent ahead of newer packets
+  LatencyRange latencies_;  ///< of all receivers
   SenderInfo info_;
   bool has_only_a_file_ = false;
   Duration first_total_{};  ///< the renumbering of its first packet
@@ -191,8 +233,12 @@ class Sender {
   std::optional<Duration> head_start_;
   double speed_ = 1;  ///< at which it catches up after that
   double speed_after_skip_ = 1;
-  bool has_skipped_ = false;  ///< and has not caught up since
-  Duration spent_{};          ///< of the head start
+  bool has_skipped_ = false;       ///< and has not caught up since
+  Duration spent_{};               ///< of the head start
+  PacketNumber skipped_from_ = 0;  ///< see take_skipped()
+  PacketNumber skipped_until_ = 0;
+  PacketNumber credited_until_ = 0;
+  double credit_ = 0;  ///< in skipped packets that may go now
   TagKeys tag_keys_;
 };
 

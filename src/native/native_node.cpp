@@ -21,6 +21,7 @@
 #include "platform/absent_disk.hpp"
 #include "recording/listener.hpp"
 #include "recording/status_recorder.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::native {
 namespace {
@@ -88,7 +89,8 @@ struct NoConverters final : platform::Converters {
 std::size_t lanes_of(const show::Show& show, const show::Node& node, const Options& options) {
   constexpr Duration kLongLatency = 30ms;
   if (node.role != show::Role::device) return 0;
-  return options.lanes.value_or(os::allowed_cores().size() > 1 && show.latency < kLongLatency ? 2 : 1);
+  return options.lanes.value_or(os::allowed_cores().size() > 1 && show::latencies(show).shortest < kLongLatency ? 2
+                                                                                                                : 1);
 }
 
 /// The lanes have half of the cores each. Devices that share a machine do not all give the same half to their first.
@@ -136,7 +138,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       spdlog::info("it has two media lanes");
       lanes_.front()->set_standby(*lanes_.back());
     }
-    if (uses_rings(node, options)) rings_.open(node.outputs, show.latency);
+    if (uses_rings(node, options)) rings_.open(node.outputs, show::latency_of(show, node));
     if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
     clock_.on_steer = [this](const std::optional<Timeline>& count) {
       for (const auto& lane : lanes_) lane->set_sample_clock(count);

@@ -7,6 +7,7 @@
 #include "native/stream_inputs.hpp"
 #include "nodes/managed_host.hpp"
 #include "show/identity.hpp"
+#include "show/latency.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::native {
@@ -25,7 +26,8 @@ evidence::SegmentHeader segment_header(const OwnShow& own, const OwnShow& number
   const auto listed = [](const show::Node& it) {
     return evidence::SegmentNode{it.name, it.role, it.uid, show::identity_of(it)};
   };
-  evidence::SegmentHeader header{show.name, show.uid, show.latency, show.timing.election == timing::ElectionKind::stock,
+  evidence::SegmentHeader header{show.name, show.uid, show::latency_of(show, numbered.node),
+                                 show.timing.election == timing::ElectionKind::stock,
                                  listed(show.nodes[numbered.node])};
   if (const auto& settings = own.settings) {
     header.show_name = settings->show_name;
@@ -50,6 +52,8 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<control::NodeSe
   if (!settings || settings->show.version == 0) return own;
 
   show.latency = settings->latency;
+  show.written_latency.reset();
+  show.nodes[own.node].own_latency = settings->own_latency;
   if (settings->start != ShowTime{}) show.start = settings->start;
   show.nodes[own.node].outputs = settings->outputs;
   show.nodes[own.node].labels = {settings->output_labels};

@@ -7,6 +7,7 @@
 #include "native/host_clock.hpp"
 #include "native/jack_ports.hpp"
 #include "show/card_inputs.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::native {
 
@@ -30,7 +31,7 @@ constexpr int kMostReportsUntilExact = 60;
 Result<std::unique_ptr<SoundCard>> SoundCard::open(const show::Show& show, NodeId node, const CardOptions& options,
                                                    bool must_start, const MakeDriver& make_driver) {
   auto card = std::make_unique<SoundCard>();
-  card->latency_ = show.latency;
+  card->latency_ = show::latency_of(show, node);
   if (options.word_clock) {
     card->bridge_.expect_word_clock();
     card->reports_until_exact_ = kMostReportsUntilExact;
@@ -53,7 +54,7 @@ Result<std::unique_ptr<SoundCard>> SoundCard::open(const show::Show& show, NodeI
                         .labels = stream.labels.texts});
   }
   const WantedPorts wanted = card->assign(inputs, show.nodes[node].outputs, show.nodes[node].labels.texts);
-  const Result<> started = card->start_driver(wanted, must_start ? std::nullopt : std::optional(show.latency));
+  const Result<> started = card->start_driver(wanted, must_start ? std::nullopt : std::optional(card->latency_));
   if (!started) return tl::unexpected(started.error());
   card->thread_ = std::jthread(std::bind_front(&SoundCard::run_driver, card.get(), wanted));
   return card;
@@ -133,7 +134,7 @@ Published<SoundCard::Feeds>& SoundCard::add_reader() {
 }
 
 void SoundCard::follow(const control::NodeSettings& settings) {
-  latency_ = settings.latency;
+  latency_ = settings.own_latency.value.value_or(settings.latency);
   // A node runs its file for a moment while it reads its disk, but its ports were made from the disk.
   if (settings.show.version == 0) return;
   wanted_.publish(assign(settings.inputs, settings.outputs, settings.output_labels));

@@ -44,8 +44,9 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
       show_(config.keeper ? config.keeper->routing.show.uid : 0),
       has_controller_(config.keeper.has_value()),
       timekeeper_(config.timing, platform, network),
-      engine_(config.latency, platform.media_thread ? *platform.media_thread : static_cast<MediaPlatform&>(*this),
-              *this, platform.media_thread ? media::Threads::two : media::Threads::one),
+      engine_(config.own_latency.value.value_or(config.latency),
+              platform.media_thread ? *platform.media_thread : static_cast<MediaPlatform&>(*this), *this,
+              platform.media_thread ? media::Threads::two : media::Threads::one),
       receiver_(engine_.receiver()) {
   platform::MediaThread* standby = platform_.media_thread ? platform_.media_thread->standby() : nullptr;
   if (standby != nullptr) standby->start(engine_.add_standby(*standby));
@@ -70,7 +71,8 @@ void Device::reconfigure(const DeviceConfig& config) {
   engine_.set_mutes_when_unlocked(config.mute_when_unlocked);
   timekeeper_.reconfigure(config.timing);
   receiver_.set_has_controller(has_controller_);
-  receiver_.set_latency(config.latency, config.latency_change, config.show_version);
+  own_latencies_ = config.own_latencies;
+  receiver_.set_latency(config.latency, config.latency_change, config.show_version, config.own_latency);
   set_senders(config);
   if (!config.keeper) {
     receiver_.patch(config.routes);
@@ -108,10 +110,11 @@ void Device::set_senders(const DeviceConfig& config) {
 }
 
 void Device::publish_senders() {
-  const media::LatencyClaim& claim = receiver_.latency_tracker().own();
+  const media::LatencyTracker& tracker = receiver_.latency_tracker();
+  const Duration of_show = tracker.of_device() ? tracker.best().latency : receiver_.latency();
   std::vector<platform::MediaThread::SourcePort> ports;
   for (auto& [sender, port, dscp] : senders_) {
-    sender.set_latency(receiver_.latency(), claim, has_controller_, platform_.keys.ring().plant_id);
+    sender.set_latency(of_show, tracker.own(), has_controller_, platform_.keys.ring().plant_id, own_latencies_);
     for (const Leg leg : kLegs) {
       const std::uint16_t groups = sender.stream().flows[leg].group.port;
       ports.push_back({port.value_or(groups), groups});

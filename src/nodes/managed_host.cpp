@@ -127,6 +127,8 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   config.uid = settings.uid;
   config.show_version = settings.show.version;
   config.catch_up = settings.catch_up;
+  config.own_latency = settings.own_latency;
+  config.own_latencies = settings.own_latencies;
   config.latency_change = settings.latency_change;
   for (const control::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);

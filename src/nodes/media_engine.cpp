@@ -131,6 +131,8 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     }
     if (running.progress && !sender.info().is_first) running.progress->raise_to(*packet + 1);
   }
+  while (const auto packet = sender.take_skipped(now))
+    running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_);
   return sender.next_time() + delay;
 }
 

@@ -14,7 +14,11 @@ constexpr Duration kSameTakeover = 50ms;
 }  // namespace
 
 /// At 4 ms, a packet and the skew window leave 1 ms: this interval, and kOverdue.
-Duration StandbyEngine::interval() const { return std::max<Duration>(latency_.get() / 5, kOverdue); }
+Duration StandbyEngine::interval() const {
+  Duration latency = latency_.get();
+  if (!streams_.get().empty()) latency = std::min(latency, streams_.get().front().sending.sender.latencies().shortest);
+  return std::max<Duration>(latency / 5, kOverdue);
+}
 
 void StandbyEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   // A busy first lane reads its packets only every sixteenth of the latency.
@@ -40,7 +44,7 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   media::PacketNumber packet = stream.progress->get();
   if (packet == 0 || cadence.send_time(packet) + kOverdue > now) return;
   if (!platform_.converters().has_source(sender.stream())) return;
-  packet = std::max(packet, cadence.first_from(media::sample_at(now) - cadence.playout_offset(latency_.get()) + 1));
+  packet = std::max(packet, sender.first_in_time(now));
   const ShowTime until = std::min(now - kOverdue - platform_.converters().capture_delay(sender.stream()),
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
   media::Renumbering renumbering = player_.clock().renumbering();

@@ -3,14 +3,15 @@
 #include <algorithm>
 
 #include "control/plant.hpp"
-#include "media/sample_time.hpp"
-#include "show/backups.hpp"
+#include "media/packet_time.hpp"
+#include "show/latency.hpp"
 #include "show/traffic.hpp"
 
 namespace corvane::show {
 namespace {
 
 constexpr double kMostSecondsPerMetre = 5e-9;
+constexpr Duration kShortestPacket = 125us;
 
 Budget transit(const Show& show, const std::vector<Hop>& path, const std::vector<LinkLoad>& loads) {
   Budget budget{.hops = path.size()};
@@ -30,33 +31,55 @@ Duration cable_time(const Link& link) {
 }
 
 Duration packet_time(const Show& show) {
-  std::int64_t samples = 0;
-  for (const Stream& stream : show.streams) {
-    const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
-    if (audio) samples = std::max<std::int64_t>(samples, audio->samples_per_packet);
-  }
-  return samples == 0 ? 1ms : Duration{media::time_of({samples}).ns};
+  Duration longest{};
+  for (const Stream& stream : show.streams) longest = std::max(longest, media::audio_packet_time(stream.media.format));
+  return longest == 0ns ? 1ms : longest;
 }
 
-Budget latency_budget(const Show& show) {
-  const std::vector<LinkLoad> loads = link_loads(show, show.routes);
-  Budget worst;
-  const std::vector<Route> routes = routes_and_backups(show);
+std::vector<Duration> packet_times(const Show& show) {
+  std::vector<Duration> times(show.nodes.size(), kShortestPacket);
+  for (const Route& route : show.all_routes()) {
+    Duration& longest = times[route.receiver];
+    longest = std::max(longest, media::audio_packet_time(route.media.stream.format));
+    if (route.media.backup) longest = std::max(longest, media::audio_packet_time(route.media.backup->stream.format));
+  }
+  return times;
+}
+
+std::vector<Budget> latency_budgets(const Show& show, const std::vector<Route>& routes) {
+  const std::vector<LinkLoad> loads = link_loads(show, routes);
+  std::vector<Budget> worst(show.nodes.size());
   for (std::size_t index = 0; index < routes.size(); ++index) {
-    const Route& route = routes[index];
-    if (!std::holds_alternative<media::AudioFormat>(route.media.stream.format)) continue;
+    const NodeId receiver = routes[index].receiver;
+    const media::Route& route = routes[index].media;
+    if (!std::holds_alternative<media::AudioFormat>(route.stream.format)) continue;
     for (const Leg leg : kLegs) {
-      const NodeId sender = show.streams[route.media.stream.id].sender;
-      const Budget budget = transit(show, path_between(show, sender, route.receiver, leg), loads);
-      if (budget.needed() <= worst.needed()) continue;
-      worst = budget;
-      worst.route = index;
-      worst.network = leg;
+      Budget budget = transit(show, path_between(show, show.streams[route.stream.id].sender, receiver, leg), loads);
+      budget.packet = media::audio_packet_time(route.stream.format);
+      budget.skew = skew_window_of(show, receiver);
+      budget.route = index;
+      budget.network = leg;
+      if (budget.needed() > worst[receiver].needed()) worst[receiver] = budget;
     }
   }
-  worst.packet = packet_time(show);
-  worst.skew = show.skew_window;
   return worst;
+}
+
+std::vector<LatencyGroup> latency_groups(const Show& show, const std::vector<Budget>& budgets) {
+  std::vector<LatencyGroup> groups{{show.latency, {.packet = packet_time(show), .skew = show.skew_window}}};
+  std::map<std::pair<Duration, Duration>, std::size_t> places{{{show.latency, show.skew_window}, 0}};
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].outputs == 0 || show.nodes[node].removed) continue;
+    const Duration latency = latency_of(show, node);
+    const Duration skew = skew_window_of(show, node);
+    const auto [place, is_new] = places.try_emplace({latency, skew}, groups.size());
+    if (is_new) groups.push_back({latency, {.packet = kShortestPacket, .skew = skew}});
+    LatencyGroup& group = groups[place->second];
+    group.receivers.push_back(node);
+    const Budget& budget = budgets[node];
+    if (budget.route && (!group.budget.route || budget.needed() > group.budget.needed())) group.budget = budget;
+  }
+  return groups;
 }
 
 }  // namespace corvane::show

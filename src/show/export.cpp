@@ -119,6 +119,8 @@ void list_node(Listing& out, const Show& show, NodeId id, bool is_export) {
         out.put(fmt::format("{}_address", name(leg)), wire::dotted(node.addresses[leg]));
     }
     out.put("outputs", node.outputs);
+    if (node.own_latency.value) out.put("latency", *node.own_latency.value);
+    if (node.skew_window) out.put("skew_window", *node.skew_window);
     out.put("delay_samples", node.delay_samples);
     if (node.first_display > 0) out.put("first_display", node.first_display + 1);
     if (node.displays != (node.kind == DeviceKind::led_processor ? file::kMostOutputs : 0))

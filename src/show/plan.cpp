@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "show/backups.hpp"
+#include "show/latency.hpp"
 #include "show/units.hpp"
 
 namespace corvane::show {
@@ -15,10 +17,14 @@ using Json = nlohmann::ordered_json;
 std::vector<std::string> warnings_of(const Plan& plan) {
   const Show& show = plan.show;
   std::vector<std::string> warnings;
-  if (plan.budget.needed() > show.latency) {
-    warnings.push_back(
-        fmt::format("the slowest route may miss its deadline on a late leg; raise `latency` to {}",
-                    format_duration(std::chrono::ceil<std::chrono::microseconds>(plan.budget.needed()))));
+  for (const auto& [latency, budget, receivers] : plan.groups) {
+    if (budget.needed() <= latency) continue;
+    const std::string needed = format_duration(std::chrono::ceil<std::chrono::microseconds>(budget.needed()));
+    const bool is_the_shows = &budget == &plan.groups.front().budget || !budget.route;
+    const std::string to =
+        is_the_shows ? "" : " to " + show.nodes[routes_and_backups(show)[*budget.route].receiver].name;
+    warnings.push_back(fmt::format("the slowest route{} may miss its deadline on a late leg; raise {}`latency` to {}",
+                                   to, is_the_shows ? "" : "that device's ", needed));
   }
   for (LinkId id = 0; id < show.links.size(); ++id) {
     const auto burst = [](const Load& load) { return load.audio_bytes + load.video_bytes; };
@@ -70,6 +76,19 @@ Json json_of_links(const Plan& plan) {
   return links;
 }
 
+Json json_of_receivers(const Plan& plan) {
+  Json receivers = Json::array();
+  for (const LatencyGroup& group : plan.groups) {
+    for (const NodeId node : group.receivers) {
+      receivers.push_back({{"name", plan.show.nodes[node].name},
+                           {"latency_ms", milliseconds(group.latency)},
+                           {"skew_window_ms", milliseconds(skew_window_of(plan.show, node))},
+                           {"budget_ms", plan.budgets[node].route ? json_of(plan.budgets[node]) : Json()}});
+    }
+  }
+  return receivers;
+}
+
 Json json_of_lock_losses(const Plan& plan) {
   Json losses = Json::array();
   for (const auto& [failure, loss] : plan.lock_losses)
@@ -80,7 +99,11 @@ Json json_of_lock_losses(const Plan& plan) {
 }  // namespace
 
 Plan::Plan(const Show& planned)
-    : show(planned), census(census_of(show)), budget(latency_budget(show)), loads(link_loads(show, show.routes)) {
+    : show(planned),
+      census(census_of(show)),
+      budgets(latency_budgets(show, routes_and_backups(show))),
+      groups(latency_groups(show, budgets)),
+      loads(link_loads(show, show.routes)) {
   for (const Node& node : show.nodes) {
     if (node.votes()) voters.push_back(node.name);
     if (node.keeper) keepers.push_back(node.name);
@@ -92,6 +115,14 @@ Plan::Plan(const Show& planned)
 double Plan::share_of(LinkId link) const {
   return std::max(loads[link].down.bits_per_second, loads[link].up.bits_per_second) /
          static_cast<double>(show.links[link].bits_per_second);
+}
+
+Json json_of(const Budget& budget) {
+  return {{"packet", milliseconds(budget.packet)},
+          {"skew", milliseconds(budget.skew)},
+          {"cable", milliseconds(budget.cable)},
+          {"queueing", milliseconds(budget.queueing)},
+          {"needed", milliseconds(budget.needed())}};
 }
 
 std::string to_json(const Plan& plan) {
@@ -108,12 +139,8 @@ std::string to_json(const Plan& plan) {
                      {"video_packets_per_s", census.video_packets_per_second},
                      {"deliveries_per_s", census.deliveries_per_second},
                      {"latency_ms", milliseconds(plan.show.latency)},
-                     {"budget_ms",
-                      {{"packet", milliseconds(plan.budget.packet)},
-                       {"skew", milliseconds(plan.budget.skew)},
-                       {"cable", milliseconds(plan.budget.cable)},
-                       {"queueing", milliseconds(plan.budget.queueing)},
-                       {"needed", milliseconds(plan.budget.needed())}}},
+                     {"budget_ms", json_of(plan.groups.front().budget)},
+                     {"receivers", json_of_receivers(plan)},
                      {"cores_busy", census.busy_cores()},
                      {"cores_needed", census.cores_needed()},
                      {"voters", plan.voters},

@@ -1,6 +1,7 @@
 // Everything that can be worked out about a show without running it, for people and for programs.
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,8 @@ struct Plan {
 
   const Show& show;
   Census census;
-  Budget budget;
+  std::vector<Budget> budgets;  ///< by NodeId
+  std::vector<LatencyGroup> groups;
   std::vector<LinkLoad> loads;  ///< by LinkId
   std::vector<std::string> voters;
   std::vector<AssessedFailure> lock_losses;
@@ -32,5 +34,8 @@ struct Plan {
 std::string to_text(const Plan& plan, bool every_link);
 
 std::string to_json(const Plan& plan);
+
+/// In milliseconds.
+nlohmann::ordered_json json_of(const Budget& budget);
 
 }  // namespace corvane::show

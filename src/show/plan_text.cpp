@@ -94,9 +94,12 @@ std::string link_table(const Plan& plan, bool every_link) {
   return text;
 }
 
-std::string budget_table(const Plan& plan) {
-  const Budget& budget = plan.budget;
+std::string budget_table(const Plan& plan, const LatencyGroup& group) {
+  const Budget& budget = group.budget;
+  const bool is_the_shows = &group == &plan.groups.front();
   std::string text = "Latency budget";
+  if (!is_the_shows) text += " of " + plan.show.nodes[group.receivers.front()].name;
+  if (!is_the_shows && group.receivers.size() > 1) text += fmt::format(" and {} more", group.receivers.size() - 1);
   if (budget.route) {
     const Route route = routes_and_backups(plan.show)[*budget.route];
     text += fmt::format(", of the slowest route: {} to {}, across {} {} links",
@@ -112,8 +115,14 @@ std::string budget_table(const Plan& plan) {
   line("cable", budget.cable);
   line("queueing, at most", budget.queueing);
   line("needed", budget.needed());
-  line("the show's latency", plan.show.latency);
-  line("left for the hosts", plan.show.latency - budget.needed());
+  line(is_the_shows ? "the show's latency" : "the device's latency", group.latency);
+  line("left for the hosts", group.latency - budget.needed());
+  return text;
+}
+
+std::string budget_tables(const Plan& plan) {
+  std::string text;
+  for (const LatencyGroup& group : plan.groups) text += (text.empty() ? "" : "\n") + budget_table(plan, group);
   return text;
 }
 
@@ -139,7 +148,7 @@ std::string lock_table(const Plan& plan) {
 }  // namespace
 
 std::string to_text(const Plan& plan, bool every_link) {
-  std::string text = fmt::format("{}\n{}\n{}\n{}\n", summary(plan), link_table(plan, every_link), budget_table(plan),
+  std::string text = fmt::format("{}\n{}\n{}\n{}\n", summary(plan), link_table(plan, every_link), budget_tables(plan),
                                  lock_table(plan));
   if (std::ranges::count(plan.show.nodes, Role::controller, &Node::role) > 0) {
     text += fmt::format("A change of the show\n  needs {} of {} keepers, each with a disk: {}\n\n",

@@ -58,6 +58,8 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
     eventually(lambda: b"no-backup" in api.send("GET", "/alarms").body)
     for method in ("PUT", "DELETE"):
         assert api.send(method, "/shelf/no-backup?wait_ms=60000").status == 200
+    [array] = api.send("GET", "/latency?node=array").json["receivers"]
+    assert array["name"] == "array" and array["skew_window_ms"] < array["latency_ms"]
     for path in ("/streams", "/streams/keys/sdp", "/keys", "/boxes"):
         assert api.send("GET", path).status == 200
     assert api.send("POST", "/faults", {"event": ["heat", "node=thin", "ppm=0.001"]}).status == 200

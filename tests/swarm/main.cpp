@@ -80,18 +80,18 @@ class Tally {
 };
 
 int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uint64_t count, unsigned jobs) {
-  Tally tally(program + (draws.temper == Temper::harsh ? " --harsh" : "") +
-              (draws.all_devices_vote ? " --all-devices-vote" : "") + (draws.edits ? " --edits" : "") +
-              (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") + (draws.splits ? " --splits" : "") +
-              (draws.copies ? " --copies" : "") + (draws.forks ? " --forks" : "") +
-              (draws.two_stores ? " --two-stores" : "") + (draws.ranges ? " --ranges" : "") +
-              (draws.backups ? " --backups" : "") + (draws.latency ? " --latency" : "") +
-              (draws.keys ? " --keys" : "") + (draws.armed ? " --armed" : "") +
-              (draws.unseen_delays ? " --unseen-delays" : "") + (draws.asymmetry ? " --asymmetry" : "") +
-              (draws.venues ? " --venues" : "") + (draws.voters ? " --voters" : "") +
-              (draws.sick_leaders ? " --sick-leaders" : "") + (draws.stock_election ? " --stock" : "") +
-              (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
-              (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
+  Tally tally(
+      program + (draws.temper == Temper::harsh ? " --harsh" : "") +
+      (draws.all_devices_vote ? " --all-devices-vote" : "") + (draws.edits ? " --edits" : "") +
+      (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") + (draws.splits ? " --splits" : "") +
+      (draws.copies ? " --copies" : "") + (draws.forks ? " --forks" : "") + (draws.two_stores ? " --two-stores" : "") +
+      (draws.ranges ? " --ranges" : "") + (draws.backups ? " --backups" : "") + (draws.latency ? " --latency" : "") +
+      (draws.own_latencies ? " --own-latencies" : "") + (draws.keys ? " --keys" : "") +
+      (draws.armed ? " --armed" : "") + (draws.unseen_delays ? " --unseen-delays" : "") +
+      (draws.asymmetry ? " --asymmetry" : "") + (draws.venues ? " --venues" : "") + (draws.voters ? " --voters" : "") +
+      (draws.sick_leaders ? " --sick-leaders" : "") + (draws.stock_election ? " --stock" : "") +
+      (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
+      (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
   while (workers.size() < jobs) {
@@ -171,6 +171,7 @@ int main(int count, char** arguments) {
   options.add_flag("--edits", draws.edits, "Also applies, spares, and boots with other files and disks");
   options.add_flag("--names", draws.names, "Files lose their `was` lines, and reuse names")->needs("--edits");
   options.add_flag("--latency", draws.latency, "Files have other latencies")->needs("--edits");
+  options.add_flag("--own-latencies", draws.own_latencies, "Devices have latencies of their own, which --edits change");
   options.add_flag("--venues", draws.venues, "Files name other venues")->needs("--edits");
   options.add_flag("--stores", draws.stores, "Controllers too boot with any file, on any store")->needs("--edits");
   options.add_flag("--splits", draws.splits, "An apply reaches some nodes, and the next store hears the others")

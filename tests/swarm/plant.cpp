@@ -10,7 +10,7 @@ class Draft {
  public:
   explicit Draft(Dice dice) : dice_(dice), switches_{draw_switches(), draw_switches()} {}
 
-  std::string write(show::Voters voters, double referenced) {
+  std::string write(show::Voters voters, double referenced, bool own_latencies) {
     text_ = "name = \"swarm\"\nlatency = \"4ms\"\n";
     text_ += fmt::format("voters = \"{}\"\n", word_for(voters, show::kVotersWords));
     if (dice_.harsh_chance(0.4)) text_ += fmt::format("stamp_noise = \"{}ns\"\n", dice_.one_of<int>({0, 4, 8, 30}));
@@ -28,6 +28,8 @@ class Draft {
       text_ += "kind = \"amplifier\"\noutputs = 4\n";
       if (n > 1 && dice_.harsh_chance(0.15)) text_ += "voter = false\n";
       if (dice_.harsh_chance(0.1)) text_ += "mute_when_unlocked = true\n";
+      if (Dice own(dice_.fork(200 + n)); own_latencies && own.chance(0.5))
+        text_ += fmt::format("latency = \"{}\"\n", random_own_latency(own));
     }
     media(devices);
     return text_;
@@ -84,8 +86,13 @@ class Draft {
 
 }  // namespace
 
-std::string random_plant(Dice dice, show::Voters voters, double referenced) {
-  return Draft(dice).write(voters, referenced);
+// None is under 3.5 ms, because a night may delay a packet by 2 ms and it is still owed.
+std::string random_own_latency(Dice& dice) {
+  return dice.one_of<std::string>({"3.5ms", "4ms", "4.5ms", "10ms", "50ms", "50ms", "200ms"});
+}
+
+std::string random_plant(Dice dice, show::Voters voters, double referenced, bool own_latencies) {
+  return Draft(dice).write(voters, referenced, own_latencies);
 }
 
 }  // namespace corvane::swarm

@@ -71,6 +71,7 @@ class Night {
     editor.edit(dice_);
     if (draws_.names && dice_.chance(0.5)) editor.rename_and_reuse(dice_);
     if (draws_.venues && dice_.chance(0.5)) editor.set("venue", dice_.one_of<std::string>({"here", "there", "away"}));
+    while (draws_.own_latencies && dice_.chance(0.6)) editor.change_own_latency(dice_);
     if (draws_.latency && dice_.chance(0.5))
       editor.set("latency", dice_.one_of<std::string>({"4ms", "4ms", "4.5ms", "10ms", "54ms", "200ms"}));
   }
@@ -91,8 +92,9 @@ class Night {
     edit(editor_);
     applied_.push_back(save(editor_));
     const bool removes = always_removes_ || dice_.chance(0.5);
-    event(at, fmt::format("do = \"apply-show\"\nfile = \"{}\"\nremove_routes = {}\nswitched_off = {}",
-                          applied_.back().name, removes, draws_.latency && dice_.chance(0.6)));
+    event(at,
+          fmt::format("do = \"apply-show\"\nfile = \"{}\"\nremove_routes = {}\nswitched_off = {}", applied_.back().name,
+                      removes, (draws_.latency || draws_.own_latencies) && dice_.chance(0.6)));
     if (draws_.splits && dice_.chance(0.4)) split(at);
     if (dice_.chance(share_cut_)) reboot(at + dice_.span(500us, 300ms) - dice_.one_of<Duration>({0s, 0s, 300ms}));
   }

@@ -15,11 +15,12 @@ enum class Stores { none, kept, any };
 
 struct EditDraws {
   Stores stores = Stores::none;
-  bool names = false;    ///< files lose their `was` lines, and old names go to new streams
-  bool latency = false;  ///< files have other latencies
-  bool splits = false;   ///< an apply reaches some nodes, and the next store hears only the others
-  bool voters = false;   ///< files remove voters too, and most spares are for voters
-  bool venues = false;   ///< files name other venues
+  bool names = false;          ///< files lose their `was` lines, and old names go to new streams
+  bool latency = false;        ///< files have other latencies
+  bool splits = false;         ///< an apply reaches some nodes, and the next store hears only the others
+  bool voters = false;         ///< files remove voters too, and most spares are for voters
+  bool venues = false;         ///< files name other venues
+  bool own_latencies = false;  ///< files give devices latencies of their own, and take them away
 };
 
 /// Events for a scenario, all over by `until`. The show files that they name are written into `folder`.

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "show/export.hpp"
+#include "swarm/plant.hpp"
 
 namespace corvane::swarm {
 namespace {
@@ -96,6 +97,11 @@ void ShowEditor::reuse_old_name(toml::table renamed, Dice& dice) {
   for (toml::node& route : blocks("route")) {
     if (text_at(route, "stream") == name && dice.chance(0.3)) route.as_table()->insert_or_assign("stream", old);
   }
+}
+
+void ShowEditor::change_own_latency(Dice& dice) {
+  toml::table& device = any("device", dice);
+  if (device.erase("latency") == 0 || dice.chance(0.5)) device.insert("latency", random_own_latency(dice));
 }
 
 void ShowEditor::set_box(const std::string& first_name_of_device, const std::string& box) {

@@ -29,6 +29,9 @@ class ShowEditor {
 
   void set(std::string_view key, const std::string& value) { file_.insert_or_assign(key, value); }
 
+  /// Gives a device another latency of its own, or takes that away.
+  void change_own_latency(Dice& dice);
+
   void allow_removing_voters() { may_remove_voters_ = true; }
   bool is_voter(const std::string& first_name) const { return voters_.contains(first_name); }
 

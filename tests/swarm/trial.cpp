@@ -36,7 +36,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   std::optional<Meeting> meeting = draws.meeting;
   if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
   const std::string plant = std::string(draws.stock_election ? "election = \"stock\"\n" : "") +
-                            random_plant(Dice(random.fork(1), temper), voters, referenced) +
+                            random_plant(Dice(random.fork(1), temper), voters, referenced, draws.own_latencies) +
                             (has_crew ? more_to_patch(Dice(random.fork(4)), draws.two_stores) : "") +
                             (meeting ? more_to_align(Dice(random.fork(41))) : "") +
                             (draws.backups ? more_to_back_up(Dice(random.fork(110))) : "");
@@ -54,9 +54,10 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   }
   const Stores stores = draws.stores ? Stores::any : partial ? Stores::none : Stores::kept;
   if (draws.edits)
-    schedule.text += random_show_changes(*show, schedule.healed,
-                                         {stores, draws.names, draws.latency, draws.splits, draws.voters, draws.venues},
-                                         folder, Dice(random.fork(15)));
+    schedule.text += random_show_changes(
+        *show, schedule.healed,
+        {stores, draws.names, draws.latency, draws.splits, draws.voters, draws.venues, draws.own_latencies}, folder,
+        Dice(random.fork(15)));
   if (draws.voters) schedule.text += random_voter_trouble(*show, schedule.healed, folder, Dice(random.fork(80)));
   if (draws.sick_leaders) schedule.text += random_sick_leaders(*show, schedule.healed, Dice(random.fork(81)));
   // Parts that restart apart may each found a time, and a sick leader may have set clocks some milliseconds out.

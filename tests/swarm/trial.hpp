@@ -44,6 +44,7 @@ struct Draws {
   bool voters = false;
   bool sick_leaders = false;
   bool stock_election = false;
+  bool own_latencies = false;  ///< devices have latencies of their own, which `edits` change
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.

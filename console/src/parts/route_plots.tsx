@@ -1,10 +1,10 @@
 // Loss, skew and margin over time, for one device or for the worst route of the show.
 import { Plant } from "../plant";
-import { History } from "../types";
+import { Device, History } from "../types";
 import { Plot } from "./plot";
 
-export function RoutePlots({ plant, history }: { plant: Plant; history?: History }) {
-  const window = plant.topology.skew_window_ms;
+export function RoutePlots({ plant, history, device }: { plant: Plant; history?: History; device?: Device }) {
+  const window = (device ?? plant.topology).skew_window_ms;
   const losses = [
     { column: "red_loss_percent", colour: "red" },
     { column: "blue_loss_percent", colour: "blue", dashed: true },
@@ -23,7 +23,7 @@ export function RoutePlots({ plant, history }: { plant: Plant; history?: History
         title="Margin: ms to spare (a gap comes at 0)"
         history={history}
         lines={[{ column: "margin_ms" }]}
-        least={[0, plant.show.latency_ms]}
+        least={[0, (device ?? plant.show).latency_ms]}
       />
     </div>
   );

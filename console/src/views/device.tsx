@@ -4,6 +4,7 @@ import { Live } from "../live";
 import { CableState, ClockState } from "../parts/host_states";
 import { Net, State } from "../parts/marks";
 import { BoundPlot } from "../parts/plot";
+import { Latency } from "../parts/latency";
 import { RoutePlots } from "../parts/route_plots";
 import { toneOfStanding, withAilments, worstFirst } from "../tones";
 import { Counters, Device, DeviceDetail, History, Network, networks, Reading, Route } from "../types";
@@ -137,7 +138,8 @@ function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
   );
 }
 
-export function DevicePage({ live, device: { name, kind, zone, outputs } }: { live: Live; device: Device }) {
+export function DevicePage({ live, device }: { live: Live; device: Device }) {
+  const { name, kind, zone, outputs } = device;
   const path = `/devices/${encodeURIComponent(name)}`;
   const detail = usePoll<DeviceDetail>(path, 500).value;
   const history = usePoll<History>(`/history?node=${encodeURIComponent(name)}`, 2000).value;
@@ -171,6 +173,7 @@ export function DevicePage({ live, device: { name, kind, zone, outputs } }: { li
               <ClockState live={live} of={name} />
             </dd>
           </div>
+          {outputs > 0 && <Latency of={name} />}
           {sends.length > 0 && (
             <div>
               <dt>Sends</dt>
@@ -194,7 +197,7 @@ export function DevicePage({ live, device: { name, kind, zone, outputs } }: { li
         </section>
       )}
       <section class="card">
-        {outputs > 0 && <RoutePlots plant={live.plant} history={history} />}
+        {outputs > 0 && <RoutePlots plant={live.plant} history={history} device={device} />}
         <BoundPlot title="Clock error bound" history={history} />
       </section>
       {detail && outputs > 0 && (

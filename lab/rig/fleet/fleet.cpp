@@ -7,6 +7,7 @@
 
 #include "base/log.hpp"
 #include "evidence/layout.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::fleet {
 namespace {
@@ -25,7 +26,7 @@ constexpr Duration kLatencyToSpare = 200ms;
 
 // Real-time nodes would starve a tunnel or a driver that runs at ordinary priority.
 rig::CoreAssignment seat_machine(const show::Show& show, const MachineSlot& berth, std::span<const os::Core> cores) {
-  if (show.latency >= kLatencyToSpare) {
+  if (show::latencies(show).shortest >= kLatencyToSpare) {
     rig::CoreAssignment seating = rig::seat_anywhere(show, cores);
     seating.gateway = {seating.backstage, os::Priority::gateway};
     return seating;

@@ -199,12 +199,23 @@ Verdict check_scenes(const ApplyFacts& facts, const ApplyCase& asked) {
 
 /// A receiver that plays on at the old latency echoes the rest, so each must have been heard since the crew asked.
 Verdict check_latency(const ApplyFacts& facts, const ApplyCase& asked) {
-  if (facts.show.plant.latency == asked.next.plant.latency) return {};
+  const Plant& plant = facts.show.plant;
+  const Plant& next = asked.next.plant;
+  std::map<Uid, const Plant::Device*> later;
+  for (const Plant::Device& device : next.devices) later[device.uid] = device.removed ? nullptr : &device;
+  const auto own_changes = [&](const Plant::Device& it) {
+    return later[it.uid] && later[it.uid]->latency != it.latency;
+  };
+  const auto moves = [&](const Plant::Device& it) {
+    return plant.latency_of(it) != next.latency_of(later[it.uid] ? *later[it.uid] : it);
+  };
+  if (plant.latency == next.latency && std::ranges::none_of(plant.devices, own_changes)) return {};
   if (latency_is_changing(facts)) return must_wait("the last change of latency waits for its sample; send it again");
   std::vector<std::string> away;
   bool all_heard = true;
   for (const auto& [uid, mirror] : facts.mirrors) {
-    if (!may_be_playing(mirror) || covers(apply_of(asked).switched_off, mirror.device().name)) continue;
+    if (!moves(mirror.device()) || !may_be_playing(mirror)) continue;
+    if (covers(apply_of(asked).switched_off, mirror.device().name)) continue;
     if (!mirror.link().reachable(facts.now)) away.push_back(mirror.device().name);
     all_heard &= mirror.link().heard_since(asked.first_asked);
   }

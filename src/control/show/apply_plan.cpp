@@ -24,7 +24,8 @@ bool is_same(media::Stream one, const media::Stream& other) {
 
 bool sounds_the_same(const NodeSettings& one, const NodeSettings& other) {
   const auto stream_of = [](const Input& input) { return input.source.stream; };
-  return one.latency == other.latency && one.mute_when_unlocked == other.mute_when_unlocked &&
+  return one.own_latency.value.value_or(one.latency) == other.own_latency.value.value_or(other.latency) &&
+         one.mute_when_unlocked == other.mute_when_unlocked &&
          std::ranges::equal(one.inputs, other.inputs, is_same, stream_of, stream_of);
 }
 

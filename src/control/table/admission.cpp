@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "media/packet_time.hpp"
+
 namespace corvane::control {
 namespace {
 
@@ -136,7 +138,7 @@ Admission::Needs Admission::needs(StreamId stream, std::size_t receiver, const s
   };
   Needs most{{}, {sound_system(plant_.stream(stream).sender).input, sound_system(receiver).output}};
   for (const Leg leg : kLegs) {
-    Duration time = plant_.packet_time;
+    Duration time = media::audio_packet_time(plant_.stream(stream).source.stream.format);
     walk(stream, receiver, leg, [&](Lane lane) {
       const Plant::Link& link = plant_.links[lane / 2];
       time += link.cable + queueing_time(audio_bytes[lane], link.line_rate);
@@ -148,13 +150,24 @@ Admission::Needs Admission::needs(StreamId stream, std::size_t receiver, const s
 
 Result<> Admission::check_sound_systems(StreamId stream, std::size_t receiver, const Needs& needs) const {
   const Duration ends = needs.ends.input + needs.ends.output;
-  if (ends == 0ns || needs.network + ends <= plant_.latency) return {};
+  const Plant::Device& device = plant_.devices[receiver];
+  const Source& source = plant_.stream(stream).source;
+  const Duration latency = plant_.latency_of(device);
+  const Duration packet = media::audio_packet_time(source.stream.format);
+  // A show is valid only if its own latency holds every stream's packets.
+  if ((device.latency || device.skew_window) && packet + plant_.skew_window_of(device) > latency) {
+    return fail(
+        "{} cannot play at {}, whose latency of {:g} ms cannot hold a {:g} ms packet and the {:g} ms skew window; "
+        "lower the stream's `packet_samples`, or raise the device's `latency`",
+        source.name, device.name, in_ms(latency), in_ms(packet), in_ms(plant_.skew_window_of(device)));
+  }
+  if (ends == 0ns || needs.network + ends <= latency) return {};
   return fail(
       "{} cannot play at {} within the latency of {:.1f} ms: the sound systems take {:.1f} ms coming in and {:.1f} ms "
       "going "
       "out, and the packets {:.1f} ms; shorten their periods, or raise `latency` to {:.1f} ms",
-      plant_.stream(stream).source.name, plant_.devices[receiver].name, in_ms(plant_.latency), in_ms(needs.ends.input),
-      in_ms(needs.ends.output), in_ms(needs.network), in_ms(needs.network + ends + 50us));
+      source.name, device.name, in_ms(latency), in_ms(needs.ends.input), in_ms(needs.ends.output), in_ms(needs.network),
+      in_ms(needs.network + ends + 50us));
 }
 
 /// A show may choose a latency that holds no whole skew window, and `plan` warns of that. So routes are refused only
@@ -175,17 +188,18 @@ Result<> Admission::check_latency(const Wanted& more) const {
     }
   }
   const auto check_window = [&](StreamId stream, std::size_t device, const std::vector<double>& before) -> Result<> {
-    const Duration most = plant_.latency - plant_.skew_window;
+    const Duration latency = plant_.latency_of(plant_.devices[device]);
+    const Duration window = plant_.skew_window_of(plant_.devices[device]);
+    const Duration most = latency - window;
     const Duration needed = needs(stream, device, after).network;
     if (needed <= most) return {};
     const Duration had = needs(stream, device, before).network;
-    if (had > plant_.latency || (had > most && needed <= plant_.latency)) return {};
+    if (had > latency || (had > most && needed <= latency)) return {};
     return fail(
         "{} would need {:.1f} ms to reach {} through the queues on its way, with the skew window, and the latency is "
         "{:.1f} ms: "
         "remove a route that shares its links first, or raise `latency`",
-        plant_.stream(stream).source.name, in_ms(needed + plant_.skew_window + 50us), plant_.devices[device].name,
-        in_ms(plant_.latency));
+        plant_.stream(stream).source.name, in_ms(needed + window + 50us), plant_.devices[device].name, in_ms(latency));
   };
   const std::vector<double> idle(after.size());
   for (const auto& [device, streams] : added) {
@@ -345,7 +359,8 @@ Result<> Admission::check() const {
   std::map<Lane, double> loads;
   for (Lane lane = 0; lane < load_.size(); ++lane) loads.emplace_hint(loads.end(), lane, load_[lane]);
   Result<> fits = check(loads);
-  for (std::size_t device = 0; device < claims_.size() && !sound_systems_.empty(); ++device) {
+  for (std::size_t device = 0; device < claims_.size(); ++device) {
+    if (sound_systems_.empty() && !plant_.devices[device].latency && !plant_.devices[device].skew_window) continue;
     for (const StreamId stream : claims_[device]) {
       if (fits && plant_.stream(stream).audio_bytes > 0)
         fits = check_sound_systems(stream, device, needs(stream, device, audio_bytes_));

@@ -52,6 +52,8 @@ void read_node_keys(Table& table, Node& node) {
     table.read("outputs", node.outputs, 0, kMostOutputs);
     read_display_keys(table, node);
     table.read("mute_when_unlocked", node.mute_when_unlocked);
+    table.read("latency", node.own_latency.value, 0s, media::kLongestLatency);
+    table.read("skew_window", node.skew_window, 0s, 500ms);
     read_delay_keys(table, node.delay_samples);
     read_address(table, "red_address", node.addresses.red);
     read_address(table, "blue_address", node.addresses.blue);

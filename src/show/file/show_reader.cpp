@@ -5,6 +5,7 @@
 #include "show/file/limits.hpp"
 #include "show/file/sites.hpp"
 #include "show/identity.hpp"
+#include "show/latency.hpp"
 #include "show/narrow.hpp"
 #include "show/traffic.hpp"
 #include "show/units.hpp"
@@ -34,6 +35,20 @@ void check_latency(Table& top, const Show& show, bool from_option) {
       "a latency of {} cannot hold a {} packet and the {} skew window; raise {} above {}, or narrow `skew_window`",
       format_duration(show.latency), format_duration(packet_time(show)), format_duration(show.skew_window),
       from_option ? "--latency-ms" : "`latency`", format_duration(least));
+}
+
+void check_own_latencies(Table& top, const Show& show) {
+  const std::vector<Duration> packets = packet_times(show);
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    const Node& node = show.nodes[id];
+    const Duration least = packets[id] + skew_window_of(show, id);
+    if ((!node.own_latency.value && !node.skew_window) || latency_of(show, id) >= least) continue;
+    top.reject(
+        "\"{}\" has a latency of {}, which cannot hold a {} packet and its {} skew window; raise its `latency` above "
+        "{}, narrow its `skew_window`, or lower its streams' `packet_samples`",
+        node.name, format_duration(latency_of(show, id)), format_duration(packets[id]),
+        format_duration(skew_window_of(show, id)), format_duration(least));
+  }
 }
 
 void check_voters(Table& top, const Show& show) {
@@ -199,6 +214,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   check_boxes(top, draft.show);
   if (const Result<> apart = check_card_inputs(draft.show); !apart) top.reject("{}", apart.error().message);
   check_latency(top, draft.show, options.latency.has_value());
+  check_own_latencies(top, draft.show);
   check_loads(draft);
   return std::move(draft.show);
 }
