@@ -212,7 +212,7 @@ NativeAction declare_native(CLI::App& options, assembly::OpenServices open_servi
     options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");
     declare_sound(options, *arguments);
     options.add_flag("--sockets", world.sockets,
-                     "Take media from UDP sockets, behind the firewall, and not from packet rings");
+                     "Send and take media through UDP sockets, behind the firewall, and not through packet sockets");
     options
         .add_option(
             "--lanes", world.lanes,

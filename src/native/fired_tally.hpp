@@ -1,4 +1,4 @@
-// What a device's audio converters have really been given, which is not the node's own account of what it played.
+// What a device's converters have really been given, which is not the node's own account of what it played.
 #pragma once
 
 #include <algorithm>
@@ -25,6 +25,14 @@ class FiredTally {
     next = std::max(next, played.fire.n + played.samples);
   }
 
+  void add(const evidence::Shown& shown) {
+    if (shown.outcome == evidence::Outcome::late) return;
+    packets_shown += shown.packets;
+    wrong_packets += shown.outcome == evidence::Outcome::wrong ? shown.packets : 0;
+  }
+
+  std::int64_t packets_shown = 0;  ///< of pictures
+  std::int64_t wrong_packets = 0;
   std::int64_t routes = 0;   ///< first outputs that have ever sounded
   std::int64_t samples = 0;  ///< for each route, however many channels it has
   std::int64_t wrong = 0;    ///< that differ from the stream's source in the show

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "native/local_groups.hpp"
 #include "wire/ptp.hpp"
 #include "wire/sap.hpp"
 
@@ -47,6 +48,7 @@ MediaLeg& KernelLeg::add_lane(WakeEvent& wake) {
 
 // For a moment both rings take packets, so none is lost.
 void KernelLeg::open_rings(std::size_t frames) {
+  look_at_outgoing(true);
   for (Lane& lane : lanes_) {
     Result<PacketRing> ring = PacketRing::open(frames);
     const Result<> ready =
@@ -58,9 +60,20 @@ void KernelLeg::open_rings(std::size_t frames) {
   }
 }
 
+void KernelLeg::find_local_listeners() {
+  if (!frames_ || source_ports_.empty()) return;
+  const std::vector<std::uint32_t> before = std::exchange(local_groups_, local_groups(index_));
+  are_lanes_stale_ |= local_groups_ != before;
+}
+
 void KernelLeg::set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports) {
   source_ports_.clear();
   for (const auto& [wanted, fallback] : ports) source_ports_[wanted] = fallback;
+  if (may_send_frames_ && !frames_ && !ports.empty()) {
+    if (std::optional<FrameSocket> socket = FrameSocket::open())
+      frames_ = std::make_shared<FrameSocket>(std::move(*socket));
+  }
+  find_local_listeners();
   are_lanes_stale_ = true;
   attend_lanes();
 }
@@ -87,7 +100,14 @@ void KernelLeg::publish_to_lanes() {
     if (!socket) socket = socket_for({fallback, address});
     if (socket) links.senders[wanted] = socket;
   }
+  links.interface_index = index_;
+  links.frames = frames_;
+  links.local_groups = local_groups_;
+  for (const auto& [group, source] : streams) links.local_groups.push_back(group.address.bits);
+  std::ranges::sort(links.local_groups);
   for (Lane& lane : lanes_) {
+    if (!lane.outbox && !links.senders.empty()) lane.outbox = std::make_shared<Outbox>();
+    links.outbox = lane.outbox;
     const std::map<std::uint16_t, SharedSocket> before = std::exchange(lane.receivers, {});
     for (const auto& [group, source] : streams) {
       if (lane.receivers.contains(group.port) || (!lane.rings.empty() && PacketRing::takes(group))) continue;
@@ -109,6 +129,14 @@ void KernelLeg::hear_lanes() {
     if (join.source != platform::kThisHost && join.source != interface_.address())
       stream_heard_in_ = heard_in_ = ticks_;
   });
+}
+
+// Any stream may turn out to be sent by this machine, until it is heard from the cable.
+void KernelLeg::look_at_outgoing(bool looks) {
+  if (std::exchange(looks_at_outgoing_, looks) == looks) return;
+  for (const Lane& lane : lanes_) {
+    if (!lane.rings.empty()) lane.rings.back()->look_at_outgoing(looks);
+  }
 }
 
 evidence::PortCounters KernelLeg::all_counters() const {
@@ -143,6 +171,7 @@ void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
   joins_.add(group, source);
   memberships_.join(membership(group, source));
   if (!is_stream(group)) return;
+  look_at_outgoing(true);
   // A switch goes on sending for 2 s after a leave, and might stop between this join and the kernel's report of it.
   reporter_.add(membership(group, source));
   reporter_.send();
@@ -211,12 +240,16 @@ void KernelLeg::repeat_silent_joins(bool may_have_lost_ptp) {
   if (!memberships_.catch_up() || !counters_.carrier) return;
   // Any clock on this side of that switch, of any domain, keeps PTP's group from falling silent.
   checks_in_doubt_ = may_have_lost_ptp ? checks_in_doubt_ + 1 : 0;
+  bool may_be_local = source_ports_.empty();
+  for (const Lane& lane : lanes_) may_be_local |= lane.leg->take_heard_outgoing();
   joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t silences) {
+    may_be_local |= silences > 0 && is_stream(group);
     if (group.port == kPtpEventPort) silences = std::max(silences, checks_in_doubt_);
     if (silences > 0 && (is_stream(group) || silences % kSilencesOfSlowGroups == 0)) {
       memberships_.report_again(membership(group, source));
     }
   });
+  look_at_outgoing(may_be_local);
 }
 
 // A switch that has forgotten a port's groups asks for them when the port returns, and Linux waits up to 10 s to

@@ -43,6 +43,9 @@ class KernelLeg {
 
   /// Gives each lane a ring, or a longer one in place of the one that it has. Until then, media comes through sockets.
   void open_rings(std::size_t frames);
+
+  /// Before any stream is sent. The lanes then use a FrameSocket, if the kernel permits that.
+  void allow_frames() { may_send_frames_ = true; }
   void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports);
 
   /// At the end of each turn: tells the lanes what has changed, and answers a query that one has heard.
@@ -63,6 +66,9 @@ class KernelLeg {
   /// and for PTP's while the node leads, or has no grandmaster with a quorum.
   void repeat_silent_joins(bool may_have_lost_ptp);
   static constexpr Duration kJoinCheckInterval = 250ms;
+
+  /// To be called every kJoinCheckInterval, so that other programs on this machine hear the streams that they join.
+  void find_local_listeners();
 
   /// To be called every kQuietAfter. A switch's query is answered at once for the streams that have been quiet for that
   /// long.
@@ -112,12 +118,14 @@ class KernelLeg {
     WakeEvent* wake;
     std::map<std::uint16_t, SharedSocket> receivers{};
     std::vector<std::shared_ptr<PacketRing>> rings{};
+    std::shared_ptr<Outbox> outbox{};
   };
 
   const SharedSocket& socket_for(SocketName name);
   SharedSocket open_socket(SocketName name);
   void publish_to_lanes();
   void hear_lanes();
+  void look_at_outgoing(bool looks);
   void answer_query();
   void open_card_clock();
   void reopen();
@@ -132,7 +140,11 @@ class KernelLeg {
   int index_ = 0;
   std::vector<Lane> lanes_;
   bool are_lanes_stale_ = false;
+  bool may_send_frames_ = false;
+  bool looks_at_outgoing_ = true;
   std::map<std::uint16_t, std::uint16_t> source_ports_;  ///< and the fallback of each
+  std::shared_ptr<const FrameSocket> frames_;
+  std::vector<std::uint32_t> local_groups_;
   std::shared_ptr<const StreamJoins> stream_joins_ = std::make_shared<StreamJoins>();
   StampClock system_clock_;
   std::optional<StampClock> card_clock_;

@@ -59,7 +59,11 @@ class MediaLane final : public platform::MediaThread,
   // For the engine. Control may ask the converters for source_trouble().
   platform::Converters& converters() override { return inputs_; }
   platform::Reporter& reporter() override { return status_recorder_; }
-  void send(Leg leg, const wire::Datagram& datagram) override { legs_[leg]->send(datagram); }
+  void send(Leg leg, const wire::Datagram& datagram) override { legs_[leg]->send(datagram, false); }
+  void send_in_burst(Leg leg, const wire::Datagram& datagram) override { legs_[leg]->send(datagram, true); }
+  void flush() override {
+    for (const Leg leg : kLegs) legs_[leg]->flush();
+  }
   void wake_control() override { control_.raise(); }
 
  private:

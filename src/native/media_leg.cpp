@@ -38,14 +38,28 @@ void MediaLeg::add_counters_to(evidence::PortCounters& counters) const {
   counters.unwanted += unwanted_.get();
 }
 
-void MediaLeg::send(const wire::Datagram& datagram) {
+void MediaLeg::send(const wire::Datagram& datagram, bool is_of_a_burst) {
   const Links& links = links_.get();
   const auto socket = links.senders.find(datagram.source.port);
   if (socket == links.senders.end() || !links.carrier) return no_carrier_.add(1);
-  if (!socket->second->send(datagram, false))
-    return (errno == EAGAIN || errno == ENOBUFS ? overflowed_ : no_carrier_).add(1);
-  frames_out_.add(1);
-  bytes_out_.add(datagram.payload.size());
+  if (links.outbox->is_full()) flush();
+  if (is_of_a_burst) return links.outbox->add_segment(datagram, *socket->second);
+  const wire::Ipv4 group = datagram.destination.address;
+  if (!links.frames || !group.is_multicast() || std::ranges::binary_search(links.local_groups, group.bits))
+    return links.outbox->add(datagram, *socket->second);
+  wire::Datagram whole = datagram;
+  whole.source = {links.address, socket->second->udp_port()};
+  links.outbox->add(whole, *links.frames, links.interface_index);
+}
+
+void MediaLeg::flush() {
+  Outbox* outbox = links_.get().outbox.get();
+  if (outbox == nullptr || outbox->is_empty()) return;
+  const Outbox::Sent tally = outbox->send();
+  frames_out_.add(tally.sent);
+  bytes_out_.add(tally.bytes);
+  overflowed_.add(tally.overflowed);
+  no_carrier_.add(tally.refused);
 }
 
 void MediaLeg::watch(std::vector<pollfd>& watched) const {
@@ -75,11 +89,16 @@ Haul MediaLeg::collect_ring(PacketRing& ring, const pollfd& ready, Taker& taker)
   system_clock_.compare();
   taker.begin_batch();
   for (std::size_t taken = 0; taken < count; ++taken, ring.pop()) {
-    const auto [stamped, outgoing, is_query] = ring.front();
+    auto [stamped, outgoing, is_query, segment_bytes] = ring.front();
     if (is_query) {
       has_query_ = true;
-    } else {
+    } else if (segment_bytes == 0) {
       take_arrival(stamped, outgoing, taker);
+    } else {
+      for (Bytes rest = stamped.datagram.payload; !rest.empty(); rest = rest.subspan(stamped.datagram.payload.size())) {
+        stamped.datagram.payload = rest.first(std::min(rest.size(), segment_bytes));
+        take_arrival(stamped, outgoing, taker);
+      }
     }
   }
   return {count, count == kRingBatch};
@@ -89,6 +108,7 @@ void MediaLeg::take_arrival(const Stamped& stamped, bool is_outgoing, Taker& tak
   const Links& links = links_.get();
   const bool wanted = links.joins->cover(stamped.datagram, links.address);
   if (is_outgoing && !wanted) return;
+  if (is_outgoing) has_heard_outgoing_.store(true, std::memory_order_relaxed);
   frames_in_.add(1);
   if (stamped.truncated || !wanted) return count_discard(stamped.truncated);
   taker.arrived(leg_, stamped.datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()));

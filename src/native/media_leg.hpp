@@ -11,6 +11,7 @@
 #include "base/relaxed.hpp"
 #include "evidence/records.hpp"
 #include "native/host_clock.hpp"
+#include "native/outbox.hpp"
 #include "native/packet_ring.hpp"
 #include "platform/joins.hpp"
 
@@ -60,6 +61,10 @@ class MediaLeg {
     bool carrier = false;
     std::shared_ptr<const StreamJoins> joins = std::make_shared<StreamJoins>();
     std::map<std::uint16_t, SharedSocket> senders{};  ///< by the port that a stream wants to be sent from
+    int interface_index = 0;
+    std::shared_ptr<const FrameSocket> frames{};  ///< in place of `senders`, if it is permitted
+    std::vector<std::uint32_t> local_groups{};    ///< in order. What is sent to these must reach this machine too
+    std::shared_ptr<Outbox> outbox{};             ///< if there are `senders`
     std::vector<SharedSocket> receivers{};
     std::vector<std::shared_ptr<PacketRing>> rings{};  ///< all but the last take nothing new
   };
@@ -86,9 +91,12 @@ class MediaLeg {
   /// Whether a switch's general query has come since the last call.
   bool take_query() { return has_query_.exchange(false); }
 
+  /// Whether a wanted packet has come from this machine itself since the last call.
+  bool take_heard_outgoing() { return has_heard_outgoing_.exchange(false); }
+
   // For the lane. Safe in real time.
 
-  /// Takes up what control has published. Not between watch() and collect().
+  /// Takes up what control has published. Not between watch() and collect(), nor between send() and flush().
   void update() { links_.update(); }
 
   void watch(std::vector<pollfd>& watched) const;
@@ -100,7 +108,9 @@ class MediaLeg {
   /// To be called now and then, so that two steps of the system's clock do not pass for one.
   void compare_clocks() { system_clock_.compare(); }
 
-  void send(const wire::Datagram& datagram);
+  /// See platform::MediaPlatform.
+  void send(const wire::Datagram& datagram, bool is_of_a_burst);
+  void flush();
   void count_discard(bool is_malformed) { (is_malformed ? malformed_ : unwanted_).add(1); }
 
  private:
@@ -117,6 +127,7 @@ class MediaLeg {
   Relaxed<std::uint64_t> malformed_;
   Relaxed<std::uint64_t> unwanted_;
   std::atomic<bool> has_query_ = false;
+  std::atomic<bool> has_heard_outgoing_ = false;
   Published<Links> links_;
 };
 

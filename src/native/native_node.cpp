@@ -139,6 +139,9 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       lanes_.front()->set_standby(*lanes_.back());
     }
     if (uses_rings(node, options)) rings_.open(node.outputs, show::latency_of(show, node));
+    for (const Leg leg : kLegs) {
+      if (!lanes_.empty() && !options.sockets) legs_[leg].allow_frames();
+    }
     if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
     clock_.on_steer = [this](const std::optional<Timeline>& count) {
       for (const auto& lane : lanes_) lane->set_sample_clock(count);
@@ -280,6 +283,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
       if (changed || counters_due) witness_.write(legs_[leg].all_counters());
       if (tick_due) legs_[leg].tick();
+      if (joins_due) legs_[leg].find_local_listeners();
       if (joins_due && !changed) legs_[leg].repeat_silent_joins(may_have_lost_ptp());
       if (legs_[leg].is_silently_cut()) legs_[leg].report_quiet_streams();
     }

@@ -123,6 +123,7 @@ void NodeLog::tell(const evidence::Record& record) {
           [&](const evidence::Played& played) {
             if (!pairs_.hold(record.at, played)) fired_.add(played);
           },
+          [&](const evidence::Shown& shown) { fired_.add(shown); },
           [&](const media::Gap& gap) {
             gap_packets_[{gap.stream, gap.cause == media::GapCause::wrong_stream}] += gap.packets;
           },
@@ -165,6 +166,8 @@ void NodeLog::tell_gaps() {
     spdlog::debug("converters: {} routes, {} samples fired, {} wrong, {} skipped, by {}", fired_.routes, fired_.samples,
                   fired_.wrong, fired_.skipped, told_until_.ns);
   }
+  if (fired_.packets_shown > 0)
+    spdlog::debug("displays: {} packets shown, {} wrong", fired_.packets_shown, fired_.wrong_packets);
   for (const auto& [gap, packets] : std::exchange(gap_packets_, {})) {
     spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(gap.first),
                  gap.second

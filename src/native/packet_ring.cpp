@@ -6,6 +6,8 @@
 
 #include <atomic>
 
+#include "native/outbox.hpp"
+#include "wire/classify.hpp"
 #include "wire/frame.hpp"
 #include "wire/igmp.hpp"
 #include "wire/ptp.hpp"
@@ -27,12 +29,19 @@ constexpr std::size_t kLinesAhead = 7;
 constexpr std::uint16_t kLowestMediaPort = 1024;
 constexpr std::size_t kUdpChecksumAt = wire::kUdpFrameOverhead - 2;
 
+// A virtio_net_hdr comes before each frame. Its own header file does not compile as C++.
+constexpr std::size_t kVirtioHeaderBytes = 10;
+constexpr std::size_t kSegmentBytesAt = 4;
+constexpr std::size_t kLongestFrame = kVirtioHeaderBytes + wire::kEthernetHeaderSize + 0xffff;
+
 bool attach_filter(const Descriptor& socket) {
   constexpr int kByte = BPF_LD | BPF_B | BPF_ABS, kHalf = BPF_LD | BPF_H | BPF_ABS;
   constexpr int kIs = BPF_JMP | BPF_JEQ | BPF_K, kAtLeast = BPF_JMP | BPF_JGE | BPF_K;
-  // Each test that fails jumps to the last line, but for those that tell tagged frames and IGMP from the rest.
-  // A tag with VLAN id 0 only gives a priority (IEEE 802.1Q, 9.6).
-  sock_filter program[] = {{kByte, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_VLAN_TAG_PRESENT)},
+  // Each test that fails jumps to the last line, but for those that tell our own frames, tagged frames and IGMP from
+  // the rest. A tag with VLAN id 0 only gives a priority (IEEE 802.1Q, 9.6).
+  sock_filter program[] = {{BPF_LD | BPF_W | BPF_ABS, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_MARK)},
+                           {kIs, 22, 0, FrameSocket::mark()},
+                           {kByte, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_VLAN_TAG_PRESENT)},
                            {kIs, 2, 0, 0},
                            {kHalf, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_VLAN_TAG)},
                            {BPF_JMP | BPF_JSET | BPF_K, 18, 0, 0xfff},
@@ -73,9 +82,12 @@ Result<PacketRing> PacketRing::open(std::size_t frames) {
   const Descriptor& it = ring.socket_;
   const tpacket_req shape{kBlockBytes, blocks, kFrameBytes, static_cast<unsigned>(ring.frames_)};
   if (!it || !attach_filter(it) || !set_option(it, SOL_PACKET, PACKET_VERSION, int{TPACKET_V2}) ||
+      !set_option(it, SOL_PACKET, PACKET_VNET_HDR, 1) || !set_option(it, SOL_PACKET, PACKET_COPY_THRESH, 1) ||
       !set_option(it, SOL_PACKET, PACKET_RX_RING, shape)) {
     return refused("make a packet ring, which needs cap_net_raw");
   }
+  enlarge_buffers(it);
+  ring.long_frame_.resize(kLongestFrame);
   void* memory = mmap(nullptr, blocks * kBlockBytes, PROT_READ | PROT_WRITE, MAP_SHARED, it.number(), 0);
   if (memory == MAP_FAILED) return refused("map a packet ring");
   ring.memory_ = {static_cast<std::uint8_t*>(memory), Unmap{blocks * kBlockBytes}};
@@ -88,6 +100,10 @@ Result<> PacketRing::move_to(int interface_index) const {
   if (bind(number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
     return refused("bind a packet ring");
   return {};
+}
+
+void PacketRing::look_at_outgoing(bool looks) const {
+  set_option(socket_, SOL_PACKET, PACKET_IGNORE_OUTGOING, looks ? 0 : 1);
 }
 
 void PacketRing::stop_taking() const {
@@ -110,22 +126,39 @@ std::size_t PacketRing::waiting(std::size_t most) const {
   return count;
 }
 
-PacketRing::Entry PacketRing::front() const {
+// The kernel queues a whole copy of a frame that is too long for the ring.
+MutableBytes PacketRing::read_long_frame() {
+  iovec span{long_frame_.data(), long_frame_.size()};
+  mmsghdr message{{.msg_iov = &span, .msg_iovlen = 1}};
+  if (recvmmsg(number(), &message, 1, 0, nullptr) < 0 && recvmmsg(number(), &message, 1, 0, nullptr) < 0)
+    return {};  // the first call may only have reported that the interface once went down
+  return MutableBytes(long_frame_).first(message.msg_len).subspan(kVirtioHeaderBytes);
+}
+
+PacketRing::Entry PacketRing::front() {
   for (std::size_t line = 1; line < kLinesAhead; ++line) {
     __builtin_prefetch(reinterpret_cast<const char*>(&frame(kLookAhead)) + line * kLineBytes);
   }
   tpacket2_hdr& header = frame(0);
   auto* start = reinterpret_cast<std::uint8_t*>(&header);
-  const MutableBytes bytes(start + header.tp_mac, header.tp_snaplen);
+  const MutableBytes bytes =
+      header.tp_status & TP_STATUS_COPY ? read_long_frame() : MutableBytes(start + header.tp_mac, header.tp_snaplen);
+  std::uint16_t segment_bytes = 0;
+  std::memcpy(&segment_bytes, start + header.tp_mac - kVirtioHeaderBytes + kSegmentBytesAt, sizeof segment_bytes);
   // The card has checked it, or it never met a card and is unfinished. Zero means that there is none to check.
   if (header.tp_status & (TP_STATUS_CSUM_VALID | TP_STATUS_CSUMNOTREADY) && bytes.size() >= wire::kUdpFrameOverhead) {
     store_be<std::uint16_t>(&bytes[kUdpChecksumAt], 0);
   }
   const std::optional<wire::Frame> opened = wire::parse_frame(bytes);
-  const bool sound = opened && opened->content == wire::Content::udp;
-  return {{sound ? opened->datagram : wire::Datagram{}, !sound, {header.tp_sec, header.tp_nsec}},
+  std::optional<wire::Datagram> datagram;
+  if (opened && opened->content == wire::Content::udp) datagram = opened->datagram;
+  // A burst is longer than any frame. This kernel has put it together, so no cable can have damaged it.
+  if (segment_bytes > 0 && segment_bytes <= wire::kMaxDatagramPayload && bytes.size() == header.tp_len)
+    datagram = wire::peek_udp(bytes);
+  return {{datagram.value_or(wire::Datagram{}), !datagram, {header.tp_sec, header.tp_nsec}},
           reinterpret_cast<const sockaddr_ll*>(start + TPACKET_ALIGN(sizeof header))->sll_pkttype == PACKET_OUTGOING,
-          opened && opened->content == wire::Content::igmp};
+          opened && opened->content == wire::Content::igmp,
+          datagram ? segment_bytes : 0u};
 }
 
 void PacketRing::pop() {

@@ -9,8 +9,8 @@
 
 namespace corvane::native {
 
-/// It takes every multicast datagram but PTP's, SAP's and control's, in or out, and IGMP's general queries. The kernel
-/// still holds the memberships.
+/// It takes every multicast datagram but PTP's, SAP's and control's, in or out, and IGMP's general queries. It leaves
+/// out what this process's FrameSockets send. The kernel still holds the memberships.
 class PacketRing {
  public:
   /// Making a ring and closing one each take tens of milliseconds, so a node keeps its rings for life.
@@ -19,6 +19,9 @@ class PacketRing {
 
   /// It takes nothing until it has an interface, or after that has been removed.
   Result<> move_to(int interface_index) const;
+
+  /// It does at first. That costs each packet that this machine sends a sixth more, even if the ring leaves it out.
+  void look_at_outgoing(bool looks) const;
 
   /// It takes nothing more, and keeps what it has.
   void stop_taking() const;
@@ -29,13 +32,14 @@ class PacketRing {
     Stamped stamped;  ///< `truncated` if it is damaged in any way
     bool outgoing = false;
     bool is_query = false;
+    std::size_t segment_bytes = 0;  ///< if the payload is a burst of datagrams that no card has cut up, as on a veth
   };
 
   /// How many have come, up to `most`.
   std::size_t waiting(std::size_t most) const;
 
   /// The oldest. Its bytes last until pop().
-  Entry front() const;
+  Entry front();
   void pop();
 
   /// Or poll() would go on reporting that the interface once went down.
@@ -47,10 +51,12 @@ class PacketRing {
     void operator()(std::uint8_t* memory) const;
   };
 
+  MutableBytes read_long_frame();
   tpacket2_hdr& frame(std::size_t ahead) const;
 
   Descriptor socket_;
   std::unique_ptr<std::uint8_t, Unmap> memory_{nullptr, Unmap{0}};
+  std::vector<std::uint8_t> long_frame_;
   std::size_t frames_ = 0;
   std::size_t next_ = 0;
 };

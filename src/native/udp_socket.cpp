@@ -27,11 +27,6 @@ void read_control(msghdr& header, Stamped& into) {
   }
 }
 
-void write_control(cmsghdr* message, int level, int type, int value) {
-  *message = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
-  std::memcpy(CMSG_DATA(message), &value, sizeof value);
-}
-
 }  // namespace
 
 std::span<const Stamped> Inbox::fill(int socket, std::uint16_t udp_port, int flags) {
@@ -76,15 +71,15 @@ Result<UdpSocket> UdpSocket::open(int interface_index, wire::Endpoint local, Sta
 }
 
 bool UdpSocket::send(const wire::Datagram& datagram, bool stamped) const {
-  constexpr std::size_t kSpace = CMSG_SPACE(sizeof(int));
-  alignas(cmsghdr) std::array<char, 2 * kSpace> control{};
-  write_control(reinterpret_cast<cmsghdr*>(&control[0]), IPPROTO_IP, IP_TOS, datagram.dscp << 2);
-  write_control(reinterpret_cast<cmsghdr*>(&control[kSpace]), SOL_SOCKET, SO_TIMESTAMPING,
+  alignas(cmsghdr) std::array<char, 2 * kControlSpace> control{};
+  write_control(control.data(), IPPROTO_IP, IP_TOS, datagram.dscp << 2);
+  write_control(&control[kControlSpace], SOL_SOCKET, SO_TIMESTAMPING,
                 stamper_ == Stamper::card ? SOF_TIMESTAMPING_TX_HARDWARE : SOF_TIMESTAMPING_TX_SOFTWARE);
 
   sockaddr_in destination = socket_address(datagram.destination);
   iovec span{const_cast<std::uint8_t*>(datagram.payload.data()), datagram.payload.size()};
-  const msghdr header{&destination, sizeof destination, &span, 1, control.data(), stamped ? 2 * kSpace : kSpace};
+  const msghdr header{
+      &destination, sizeof destination, &span, 1, control.data(), stamped ? 2 * kControlSpace : kControlSpace};
   return sendmsg(number(), &header, 0) >= 0;
 }
 

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <cstring>
 #include <span>
 
 #include "native/interface.hpp"
@@ -21,6 +22,16 @@ struct Stamped {
   timespec by_kernel{};
   timespec by_card{};
 };
+
+inline constexpr std::size_t kControlSpace = CMSG_SPACE(sizeof(int));
+
+/// A control message for sendmsg(), in kControlSpace bytes.
+template <class T>
+void write_control(char* place, int level, int type, T value) {
+  auto* message = reinterpret_cast<cmsghdr*>(place);
+  *message = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(CMSG_DATA(message), &value, sizeof value);
+}
 
 /// Room for one batch. What it holds lasts until it is next filled.
 class Inbox {
@@ -48,6 +59,7 @@ class UdpSocket {
   static Result<UdpSocket> open(int interface_index, wire::Endpoint local, Stamper stamper);
 
   int number() const { return socket_.number(); }
+  std::uint16_t udp_port() const { return udp_port_; }
 
   bool send(const wire::Datagram& datagram, bool stamped) const;
   std::span<const Stamped> arrivals(Inbox& inbox) const { return inbox.fill(number(), udp_port_, 0); }

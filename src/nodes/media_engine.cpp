@@ -16,6 +16,9 @@ constexpr Duration kSourceWait = 20ms;
 /// rest of a longer period at its own pace, so that no switch gets a long burst.
 constexpr Duration kCardBurst = 2ms;
 
+/// ST 2110-21 lets a wide sender be 16 packets ahead of its pace. That leaves a lane four packets' time to wake late.
+constexpr int kBurstPackets = 12;
+
 /// How long after its time a packet is first tried.
 Duration first_try(Duration capture_delay) {
   return capture_delay <= 0ns ? 0ns : std::max<Duration>(capture_delay - kCardBurst, 20us);
@@ -104,6 +107,7 @@ LocalTime MediaEngine::run() {
   ShowTime due = ShowTime::never();
   if (clock.is_set()) {
     for (const auto& sending : senders_) due = std::min(due, send_due(*sending, clock.now()));
+    batch_.flush();
   }
   due = std::min(due, player_.run());
   const LocalTime soonest = clock.local_now() + kShortestSleep;
@@ -129,11 +133,15 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     } else {
       return delay > 0ns ? now + kCardBurst : sender.next_time();
     }
-    if (running.progress && !sender.info().is_first) running.progress->raise_to(*packet + 1);
+    if (!sender.info().is_first) batch_.add(running.progress, *packet);
   }
-  while (const auto packet = sender.take_skipped(now))
+  while (const auto packet = sender.take_skipped(now)) {
     running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_);
-  return sender.next_time() + delay;
+    batch_.add(nullptr, *packet);
+  }
+  if (threads_ == media::Threads::one || !running.sending.goes_in_bursts()) return sender.next_time() + delay;
+  return sender.next_time() + delay +
+         from_seconds((kBurstPackets - 1) / sender.packetiser().cadence().packets_per_second());
 }
 
 media::HandOver MediaEngine::play(media::Block block) {

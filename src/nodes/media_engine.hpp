@@ -85,6 +85,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   }
 
   platform::MediaPlatform& platform_;
+  SendBatch batch_{platform_};
   platform::Converters& converters_;
   platform::Reporter& reporter_;
   Relaxed<bool> mutes_when_unlocked_;

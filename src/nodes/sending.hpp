@@ -1,6 +1,7 @@
 // One stream as a lane sends it.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <memory>
 #include <optional>
 
@@ -15,6 +16,12 @@ struct Sending {
   std::optional<std::uint16_t> port{};  ///< that it sends from, if not its group's
   std::uint8_t dscp = 0;
 
+  /// Whether it is a picture with more packets than a core could send one by one.
+  bool goes_in_bursts() const {
+    const media::Cadence& cadence = sender.packetiser().cadence();
+    return cadence.is_video() && cadence.packets_per_second() >= 50'000;
+  }
+
   /// Captures a packet and sends it on both legs. False if it could not be captured. Safe in real time.
   bool send(media::PacketNumber packet, const media::Renumbering& renumbering,
             platform::MediaPlatform& platform) const {
@@ -24,7 +31,8 @@ struct Sending {
     sender.sign(packet, MutableBytes(buffer).first(blank.packet.size()));
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = sender.stream().flows[leg].group;
-      platform.send(leg, {{.port = port.value_or(group.port)}, group, dscp, blank.packet});
+      const wire::Datagram datagram{{.port = port.value_or(group.port)}, group, dscp, blank.packet};
+      goes_in_bursts() ? platform.send_in_burst(leg, datagram) : platform.send(leg, datagram);
     }
     return true;
   }
@@ -32,5 +40,32 @@ struct Sending {
 
 /// The first packet of a stream that neither lane has sent. Zero until the first lane has begun.
 using SendProgress = std::shared_ptr<Shared<media::PacketNumber>>;
+
+/// Tells the other lane of packets only once they have left, since this lane may stall while they wait in its platform.
+class SendBatch {
+ public:
+  explicit SendBatch(platform::MediaPlatform& platform) : platform_(platform) {}
+
+  /// `packet` has been sent or left out. `progress` may be null, and must last until flush().
+  void add(const SendProgress& progress, media::PacketNumber packet) {
+    waiting_.emplace_back(progress.get(), packet + 1);
+    if (waiting_.size() == kMostPackets) flush();
+  }
+
+  void flush() {
+    if (waiting_.empty()) return;
+    platform_.flush();
+    for (const auto& [progress, next] : waiting_) {
+      if (progress != nullptr) progress->raise_to(next);
+    }
+    waiting_.clear();
+  }
+
+ private:
+  static constexpr std::size_t kMostPackets = 16;
+
+  platform::MediaPlatform& platform_;
+  boost::container::static_vector<std::pair<Shared<media::PacketNumber>*, media::PacketNumber>, kMostPackets> waiting_;
+};
 
 }  // namespace corvane::nodes

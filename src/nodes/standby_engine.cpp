@@ -31,6 +31,7 @@ LocalTime StandbyEngine::run() {
   streams_.update();
   if (!clock.is_set() || (streams_.get().empty() && !player_.has_streams())) return LocalTime::never();
   for (const Stream& stream : streams_.get()) send_overdue(stream, clock.now());
+  batch_.flush();
   if (std::exchange(has_covered_, false) &&
       std::exchange(takeover_ends_, clock.local_now() + kSameTakeover) < clock.local_now())
     takeovers_.add(1);
@@ -52,8 +53,8 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   while (cadence.send_time(packet) <= until) {
     if (!stream.sending.send(packet, renumbering, platform_) && !platform_.converters().has_lost_capture()) return;
     has_covered_ = true;
-    stream.progress->raise_to(packet + 1);
-    packet = stream.progress->get();
+    batch_.add(stream.progress, packet);
+    packet = std::max(packet + 1, stream.progress->get());
   }
 }
 

@@ -37,6 +37,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   Duration interval() const;
 
   platform::MediaPlatform& platform_;
+  SendBatch batch_{platform_};
   const Relaxed<bool>& mutes_when_unlocked_;
   Relaxed<Duration> latency_;
   Relaxed<std::uint64_t> takeovers_;

@@ -21,7 +21,12 @@ class MediaPlatform {
 
   virtual Converters& converters() = 0;
   virtual Reporter& reporter() = 0;
+
+  /// The datagram may wait until flush(), which must come before the turn's run() ends.
   virtual void send(Leg leg, const wire::Datagram& datagram) = 0;
+  /// The same, for a stream so fast that its packets go several at a time.
+  virtual void send_in_burst(Leg leg, const wire::Datagram& datagram) { send(leg, datagram); }
+  virtual void flush() {}
 
   /// The engine has news that cannot wait for control's next turn.
   virtual void wake_control() = 0;

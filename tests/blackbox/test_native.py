@@ -433,14 +433,15 @@ def test_a_device_keeps_its_packet_rings_when_an_interface_is_replaced(hall):
     box.await_line("red is up")
 
     def rings():
-        return {line.split()[-1] for line in machine.run("cat", "/proc/net/packet").stdout.splitlines()[1:]}
+        """Every packet socket, with its type. A ring is raw, which is 3."""
+        return {line.split()[-1]: line.split()[2] for line in machine.run("cat", "/proc/net/packet").stdout.splitlines()[1:]}
 
     before = rings()
     hall.ip("link delete box-red")
     box.await_line("red is down")
     hall.plug_in(machine, "red")
     box.await_line("red is up", times=2)
-    assert len(before) == 2 and rings() == before
+    assert list(before.values()).count("3") == 2 and rings() == before
 
 
 @at_paces("deadlines")

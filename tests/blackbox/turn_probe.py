@@ -90,7 +90,7 @@ ON_THE_WALL_CLOCK = Rules(wait="clock_nanosleep", calls={"clock_nanosleep": "rig
 # An installed device's own thread runs only its media engine. It wakes control, and is woken, by an eventfd.
 NATIVE_DEVICE = Rules(
     wait="ppoll",
-    calls=dict.fromkeys("ppoll read_clock recvmmsg sendmsg getsockopt".split(), "/native/") | {"read": "/wake_event", "write": "/wake_event"},
+    calls=dict.fromkeys("ppoll read_clock recvmmsg sendmmsg getsockopt".split(), "/native/") | {"read": "/wake_event", "write": "/wake_event"},
     may_allocate="(?!)",
 )
 NATIVE = Rules(
