@@ -78,7 +78,7 @@ add_layer(src/api USES alarms assembly os LINKS OpenSSL::SSL PkgConfig::promethe
 add_layer(src/store USES api LINKS SQLite::SQLite3)
 add_layer(src/deploy USES os)
 add_layer(src/cli USES deploy store venue LINKS CLI11::CLI11 PkgConfig::systemd)
-set_property(SOURCE src/cli/run.cpp PROPERTY COMPILE_DEFINITIONS CORVANE_VERSION="${PROJECT_VERSION}")
+set_property(SOURCE src/cli/run.cpp src/os/build_name.cpp PROPERTY COMPILE_DEFINITIONS CORVANE_VERSION="${PROJECT_VERSION}")
 
 include(cmake/embed.cmake)
 embed_file(/api/v1/openapi.yaml docs/openapi.yaml)

@@ -192,6 +192,38 @@ paths:
       parameters: *wait
       requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Recall" } } } }
       responses: *outcomes
+  /api/v1/outputs:
+    get:
+      summary: Each output, with what it plays and its settings
+      x-needs: viewer
+      parameters:
+        - { name: receiver, in: query, schema: { type: string }, description: A name or a pattern }
+        - { name: output, in: query, schema: { type: integer } }
+        - { name: channels, in: query, schema: { type: integer } }
+        - { name: limit, in: query, schema: { type: integer } }
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/OutputList" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Mute, trim, invert, lock or watch outputs. A request that only mutes takes effect before it is saved
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/OutputSettings" } } } }
+      responses: *outcomes
+  /api/v1/outputs/tone:
+    post:
+      summary: Sound a tone in place of what outputs play. The receiver ends it
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Tone" } } } }
+      responses: *outcomes
+  /api/v1/inventory:
+    get:
+      summary: Every device, grandmaster and controller, with its build, addresses and sound card
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Inventory" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/armed:
     get:
       summary: The recalls and patches that wait for their time, soonest first
@@ -495,7 +527,84 @@ components:
         routes: { type: array, items: { $ref: "#/components/schemas/SceneRoute" }, description: Else the live patch }
     Recall:
       type: object
-      properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency, at: *time, offset: *offset }
+      properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency, at: *time, offset: *offset, keep_delays: { type: boolean } }
+    OutputSettings:
+      type: object
+      required: [edits]
+      properties:
+        id: *id
+        ticket: *ticket
+        who: *who
+        emergency: *emergency
+        edits:
+          type: array
+          items:
+            type: object
+            required: [receiver]
+            properties:
+              receiver: &receivers { type: string, description: A name or a pattern }
+              output: &first_output { type: integer, minimum: 1, description: "Without it, all the receiver's outputs" }
+              channels: &output_count { type: integer, minimum: 1, default: 1 }
+              muted: { type: boolean }
+              gain_db: &gain { type: number, minimum: -60, maximum: 12 }
+              polarity: &polarity { enum: [normal, inverted] }
+              locked: { type: boolean }
+              silence_alarm_s: &silence_alarm { type: integer, minimum: 0, maximum: 3600, description: Zero for no alarm }
+              clipping_alarm: { type: boolean }
+    Tone:
+      type: object
+      required: [receiver]
+      properties:
+        id: *id
+        ticket: *ticket
+        who: *who
+        emergency: *emergency
+        receiver: *receivers
+        output: *first_output
+        channels: *output_count
+        level_dbfs: { type: number, minimum: -90, maximum: 0, default: -20 }
+        hz: { type: integer, minimum: 20, maximum: 20000, default: 1000 }
+        seconds: { type: number, minimum: 0, maximum: 600, default: 10, description: Zero ends a tone }
+    OutputList:
+      type: object
+      properties:
+        total: { type: integer, description: With those beyond the limit }
+        outputs:
+          type: array
+          items:
+            type: object
+            properties:
+              receiver: { type: string }
+              output: { type: integer }
+              kind: { enum: [audio, video] }
+              stream: { type: [string, "null"] }
+              channel: { type: [integer, "null"] }
+              delay_samples: { type: integer }
+              muted: { type: boolean }
+              gain_db: *gain
+              polarity: *polarity
+              locked: { type: boolean }
+              silence_alarm_s: *silence_alarm
+              clipping_alarm: { type: boolean }
+              tone: { type: boolean }
+              silent: { type: boolean, description: "This and the next are true only if the output has that alarm" }
+              clipping: { type: boolean }
+              standing: { enum: [confirmed, pending, unconfirmed], description: Whether the receiver has reported these settings }
+    Inventory:
+      type: object
+      properties:
+        boxes:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              box: { type: string }
+              build: { type: [string, "null"] }
+              red: { type: [string, "null"] }
+              blue: { type: [string, "null"] }
+              card: { type: [string, "null"] }
+              heard_ms_ago: { type: [integer, "null"] }
     Deletion:
       type: object
       properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency }
@@ -628,7 +737,7 @@ components:
         order: &count { type: integer, minimum: 0 }
         at: *time
         at_sample: &sample { type: [integer, "null"], description: Counted at 48 kHz from 1970 }
-        refusal: { enum: [invalid, unknown-name, overload, id-reused, would-remove, changed] }
+        refusal: { enum: [invalid, unknown-name, overload, id-reused, would-remove, changed, locked] }
         ticket: { type: string, description: For the next try or request }
         error: *text
         removals: &removals
@@ -868,7 +977,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, backup-source, split-sources, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork] }
+        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, backup-source, split-sources, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork, silence, clipping] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text
@@ -913,6 +1022,7 @@ components:
       properties:
         time: *time
         age_ms: { type: integer, description: Of the survey that this comes from }
+        muted_outputs: { type: integer }
         verdict: { enum: [unknown, protected, unprotected, failing] }
         routes: { type: object, properties: { protected: *count, unprotected: *count, failing: *count, pending: *count } }
         grandmaster: { type: [string, "null"], description: A node's name; or the identity of another maker's clock }
@@ -990,6 +1100,10 @@ components:
     Meters:
       type: object
       properties:
+        inputs:
+          description: Of the audio streams that it sends
+          type: array
+          items: { type: object, properties: { stream: { type: string }, peaks_dbfs: { type: array, items: { type: [number, "null"] } } } }
         readings:
           type: array
           items:

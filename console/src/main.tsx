@@ -18,6 +18,7 @@ import { Alarms } from "./views/alarms";
 import { Clocks } from "./views/clocks";
 import { Devices } from "./views/devices";
 import { SiteMap } from "./views/map/map";
+import { Outputs } from "./views/outputs";
 import { Overview } from "./views/overview";
 import { Patch } from "./views/patch/patch";
 import { Rehearsal } from "./views/rehearsal";
@@ -34,6 +35,7 @@ const views = new Map<string, View>(
     devices: Devices,
     show: ShowFile,
     map: SiteMap,
+    outputs: Outputs,
     rehearsal: Rehearsal,
   }),
 );
@@ -80,6 +82,7 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
             <a href={`#${name}`} aria-current={name === view ? "page" : undefined}>
               {name}
               {name === "alarms" && alarms > 0 && <span class="count">{alarms}</span>}
+              {name === "outputs" && !!health?.muted_outputs && <span class="count muted" title="Muted">{health.muted_outputs}</span>}
             </a>
           ))}
         </nav>

@@ -87,6 +87,7 @@ export interface Alarm {
 }
 
 export interface Health {
+  muted_outputs: number;
   time: string | null;
   age_ms: number;
   verdict: Verdict;

@@ -42,7 +42,7 @@ export const gapCauses: Record<string, string> = {
 
 export const spaced = (word: string) => word.replace(/[-_]/g, " ");
 
-export const samplesIn = { ms: 48, samples: 1, metres: 48000 / 343 };
+export const samplesIn = { ms: 48, samples: 1, metres: 48000 / 343, feet: (0.3048 * 48000) / 343 };
 
 /** Every word of the search must be somewhere in the texts. */
 export function matches(search: string, ...texts: string[]) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
 #include "checker/turns.hpp"
@@ -31,6 +32,26 @@ Spans outputs_of(const Request& request, NodeId receiver, const AllowedRoutes& r
   return outputs;
 }
 
+bool set_the_same(const Request& one, const Request& other, NodeId receiver) {
+  if (!one.settings.contains(receiver) || !other.settings.contains(receiver)) return false;
+  return std::ranges::any_of(one.settings.at(receiver), [&](const evidence::Adjusted& edit) {
+    return std::ranges::any_of(other.settings.at(receiver), [&](const evidence::Adjusted& it) {
+      return it.setting == edit.setting && intersects(checker::outputs_of(it), checker::outputs_of(edit));
+    });
+  });
+}
+
+/// A tone is dropped when its time has run out, or if its receiver cannot tell.
+bool may_have_run_out(const CheckContext& context, const Rack& rack, const Request& request) {
+  if (!request.settings.contains(rack.node)) return false;
+  const Duration length = request.settings.at(rack.node).front().tone.length;
+  const Span around = between(request.accepted - kMeeting, request.closed + 1ns);
+  const auto renumbered = [&](const SampleTrack& it) { return intersects(it.renumbered(), around); };
+  return length > 0s && (request.closed + kCueDoubt >= request.accepted + length ||
+                         intersects(rack.without_time + outages_of(context, rack.node), around) ||
+                         std::ranges::any_of(context.sample_clocks, renumbered));
+}
+
 /// A controller that takes over a queue says `superseded` of whatever it cannot carry out.
 bool may_have_changed_leader(const CheckContext& context, NodeId receiver, Span wait) {
   const std::vector<NodeId> controllers = controllers_of(context.show);
@@ -43,6 +64,7 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
   if (request.is_retry() || lost_a_copy(context, rack.node, wait) || may_have_changed_leader(context, rack.node, wait))
     return true;
 
+  if (may_have_run_out(context, rack, request)) return true;
   const AllowedRoutes routes = rack.expected.during(request.accepted - 1ns, request.closed);
   const auto may_fail = [&](const evidence::Edited& edit) {
     // A backup must fit the routes that it finds, and a revert is undone if the first source is still missing.
@@ -65,7 +87,7 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
     if (other.is_apply()) return true;
     if (other.head.deed == Deed::withdraw) return other.head.scene == request.head.request;
     if (!changes_outputs(other)) return other.head.scene == request.head.scene;
-    return intersects(outputs_of(other, rack.node, routes), outputs) &&
+    return (intersects(outputs_of(other, rack.node, routes), outputs) || set_the_same(other, request, rack.node)) &&
            !comes_before(context, rack.node, other, request);
   });
 }

@@ -43,6 +43,10 @@ void read_kept_tables(evidence::FileReader& file, std::map<NodeId, KeptTable>& i
       if (last_receiver && !is_needless) into[*last_receiver].delays[delay->output] = delay->delay_samples;
     } else if (const auto* other = std::get_if<evidence::OtherSource>(&record->fact)) {
       if (other->stream >= hardware.streams.size() && !media::is_foreign(other->stream)) return reject();
+    } else if (const auto* kept = std::get_if<evidence::KeptSetting>(&record->fact)) {
+      if (kept->setting >= control::Setting::tone) return reject();
+      if (last_receiver && !is_needless)
+        into[*last_receiver].settings[kept->output][kept->setting] = static_cast<std::int16_t>(kept->value);
     } else if (const auto* route = std::get_if<evidence::KeptRoute>(&record->fact)) {
       if (!feeds || (route->stream >= hardware.streams.size() && !media::is_foreign(route->stream))) return reject();
       const auto* backup = std::get_if<evidence::OtherSource>(&last);

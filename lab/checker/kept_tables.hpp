@@ -9,6 +9,9 @@
 
 namespace corvane::checker {
 
+/// Of the outputs that have any which is not zero.
+using SettingsByOutput = std::map<std::int64_t, control::OutputSettings>;
+
 struct KeptTable {
   Feeds live;
   std::map<std::int64_t, Feeds> armed;  ///< what it comes to at the stamp of each armed change
@@ -16,6 +19,7 @@ struct KeptTable {
   std::map<evidence::NameKey, Feeds> scenes;
   std::map<media::OutputId, std::int32_t> delays;  ///< of the silent outputs that have their own
   Feeds outdated;  ///< what it may play until it has caught up, from a disk that is older than the store
+  SettingsByOutput settings{};
 };
 
 /// `file` is a conductor's, which begins with these records. Its damage is reported when it is read for the others.

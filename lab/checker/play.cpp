@@ -70,6 +70,7 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
   const TrueTime at = testimony.at;
   hear_patch(testimony);
   books_.excuses.hear_routes(testimony);
+  levels_.hear(testimony);
   if (context_.is_device(testimony.node)) books_.muting[{testimony.node, testimony.life}].hear(at, testimony.fact);
   std::visit(Overloaded{
                  [&](const evidence::RouteStarted& started) { start(testimony, started); },
@@ -250,6 +251,7 @@ void PlayJudge::finish() {
       judge_acknowledgements(context_, racks_, node);
       judge_supersessions(context_, rack);
       judge_selected_sources(context_, rack);
+      levels_.judge(racks_, rack);
     }
   } else {
     context_.report[Promise::play].exercised = false;

@@ -10,6 +10,7 @@
 #include "checker/align.hpp"
 #include "checker/echo.hpp"
 #include "checker/latency.hpp"
+#include "checker/levels.hpp"
 #include "checker/outputs.hpp"
 #include "checker/patch.hpp"
 
@@ -47,6 +48,7 @@ class PlayJudge {
   OutputJudge outputs_{context_};
   EchoJudge echo_{context_};
   LatencyJudge latency_{context_};
+  LevelJudge levels_{context_};
   OutputAccount::Books books_;
   std::map<NodeId, Rack> racks_;
   std::map<std::tuple<NodeId, std::size_t, PortId, StreamId>, std::pair<int, TrueTime>> flows_;

@@ -33,6 +33,7 @@ struct Rack {
   Spans serves_another_show{};  ///< when that show's controller may have patched it
   std::map<std::pair<PortId, StreamId>, Spans>
       arriving{};  ///< when each stream came in. Empty if nothing witnessed that
+  std::vector<std::pair<Span, SettingsByOutput>> settings{};  ///< of the table that it had to follow
 };
 
 }  // namespace corvane::checker

@@ -13,6 +13,20 @@ bool is_one_of(const evidence::Fact& fact) {
   return (std::holds_alternative<Kinds>(fact) || ...);
 }
 
+/// A retry goes to the receivers of its first try, whatever its names and patterns have come to mean.
+void give_retries_their_settings(std::deque<Request>& requests) {
+  std::map<evidence::NameKey, decltype(Request::settings)> earlier;
+  for (Request& request : requests) {
+    if (request.reply.order == 0) continue;
+    auto& known = earlier[request.head.request];
+    known.insert(request.settings.begin(), request.settings.end());
+    if (!request.is_retry()) continue;
+    request.settings.insert(known.begin(), known.end());
+    if (!request.settled.empty())
+      std::erase_if(request.settings, [&](const auto& it) { return !request.settled.contains(it.first); });
+  }
+}
+
 }  // namespace
 
 void Requests::hear(const evidence::Record& record) {
@@ -22,6 +36,13 @@ void Requests::hear(const evidence::Record& record) {
                           if (unnamed_) return asked_.edits[edit.receiver].push_back(edit);
                           report_.evidence.add({record.at, "a controller", "took an edit that there cannot be"});
                         },
+                        [&](const evidence::Adjusted& edit) {
+                          const bool can_be = edit.receiver < report_.manifest.show.nodes.size() &&
+                                              edit.setting <= control::Setting::tone;
+                          if (can_be && edit.channels > 0) return asked_.settings[edit.receiver].push_back(edit);
+                          report_.evidence.add({record.at, "a controller", "took a setting that there cannot be"});
+                        },
+                        [&](const evidence::KeepsDelays&) { asked_.keeps_delays = true; },
                         [&](const evidence::Asked& asked) { asked_.asked = asked; },
                         [&](const evidence::KeepsDelay&) {
                           if (unnamed_ && asked_.edits.contains(unnamed_->receiver))
@@ -76,8 +97,8 @@ bool Requests::is_pending(const Request& request) const {
 
 bool Requests::concerns(const evidence::Record& record) {
   using namespace evidence;
-  return is_one_of<Requested, Asked, KeepsDelay, Edited, Named, Included, Replied, Settled, KeysRetired, Told>(
-      record.fact);
+  return is_one_of<Requested, Adjusted, KeepsDelays, Asked, KeepsDelay, Edited, Named, Included, Replied, Settled,
+                   KeysRetired, Told>(record.fact);
 }
 
 void Requests::hear_all(std::vector<evidence::Record> records) {
@@ -87,6 +108,7 @@ void Requests::hear_all(std::vector<evidence::Record> records) {
   for (Request& request : all_) {
     request.first_asked = first.try_emplace(request.head.request, request.accepted).first->second;
   }
+  give_retries_their_settings(all_);
 }
 
 void Requests::list_applies() {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "checker/report.hpp"
+#include "checker/spans.hpp"
 #include "evidence/records.hpp"
 
 namespace corvane::checker {
@@ -16,12 +17,16 @@ namespace corvane::checker {
 /// In place of the delay of an edit that names none.
 inline constexpr std::int32_t kOwnDelay = std::numeric_limits<std::int32_t>::min();
 
+inline Span outputs_of(const evidence::Adjusted& edit) { return {edit.output, edit.output + edit.channels}; }
+
 /// One acceptance. A controller whose store has lost a request accepts its retry as another.
 struct Request {
   evidence::Requested head;
   evidence::Asked asked;
   evidence::VersionId version = 0;  ///< of the show, if it is an apply that made one
   std::map<NodeId, std::vector<evidence::Edited>> edits;
+  std::map<NodeId, std::vector<evidence::Adjusted>> settings;
+  bool keeps_delays = false;
   std::vector<std::pair<evidence::Edited, evidence::Named>> named;  ///< each edit as the controller read it
   std::set<NodeId> included;
   std::optional<std::int64_t> first_stamp;  ///< in its first reply

@@ -38,6 +38,11 @@ AllowedRoutes TableModel::routes_of(const Outputs& outputs) {
 Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Request* request) const {
   Spans touched;
   Spans cut;
+  const auto is_locked = std::mem_fn(&Output::is_locked);
+  const bool is_recall =
+      !edits.empty() && edits.front().verb == Verb::remove && edits.front().count == length(kEveryOutput);
+  const bool spares_locks = is_recall && !edits.front().overrides_lock && std::ranges::any_of(outputs, is_locked);
+  const Outputs before = spares_locks ? outputs : Outputs{};
   for (const Edit& edit : edits) {
     if (edit.verb >= Verb::backup) {
       touched += run_backup_edit(edit, outputs);
@@ -52,6 +57,12 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
         edit.count == 0 ? route_at(outputs, edit.output) : Span{edit.output, std::min(needed, std::ssize(outputs))};
     const auto first = outputs.begin() + span.lower();
     const auto end = outputs.begin() + span.upper();
+    if (!is_recall && edit.is_stopped_by_a_lock() && std::any_of(first, end, is_locked)) continue;
+    if (edit.setting) {
+      for (Output& output : std::span(first, end))
+        output.settings[*edit.setting] = static_cast<std::int16_t>(edit.value);
+      continue;
+    }
     const bool has_stream = edit.verb == Verb::add || edit.verb == Verb::swap;
     const bool needs_a_route = edit.verb == Verb::swap || edit.verb == Verb::delay;
     if (needs_a_route && !std::all_of(first, end, [](const Output& it) { return it.stream.has_value(); })) continue;
@@ -78,6 +89,11 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
   for (const Span span : cut) {
     for (std::int64_t output = span.lower(); output < span.upper(); ++output) outputs[output].cut();
   }
+  for (std::int64_t output = 0; output < std::ssize(before); ++output) {
+    if (!is_locked(before[output])) continue;
+    outputs[output] = before[output];
+    touched -= output;
+  }
   return touched;
 }
 
@@ -88,6 +104,15 @@ TableModel::Outputs TableModel::outputs_at(std::size_t position) const {
 }
 
 AllowedRoutes TableModel::routes() const { return routes_of(outputs_at(made_.size())); }
+
+SettingsByOutput TableModel::settings() const {
+  SettingsByOutput settings;
+  for (std::int64_t index = 0; const Output& output : outputs_at(made_.size())) {
+    if (output.settings != control::OutputSettings{}) settings[index] = output.settings;
+    ++index;
+  }
+  return settings;
+}
 
 void TableModel::run_cues(const std::function<bool(const Change&)>& is_meant, Outputs& outputs) const {
   std::multimap<std::optional<std::int64_t>, const Change*> cues;
@@ -198,7 +223,10 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
                                                         const IsLater& is_later) const {
   std::vector<Edit> edits;
   const Outputs before = outputs;
-  const auto add = [&](const Edit& edit) { run({edits.emplace_back(edit)}, outputs); };
+  const auto add = [&](const Edit& edit) {
+    edits.emplace_back(edit).overrides_lock = true;
+    run({edits.back()}, outputs);
+  };
   const auto where_it_plays = [&](const Feed& feed) {
     Spans playing;
     for (std::int64_t output = feed.first; output < std::min(feed.end, std::ssize(outputs)); ++output) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "checker/kept_tables.hpp"
 #include "checker/requests.hpp"
 #include "checker/show_versions.hpp"
 
@@ -25,6 +26,14 @@ class TableModel {
     std::int64_t width = kEveryOutput.upper();  ///< of the stream
     bool is_cut = false;                   ///< an apply has since narrowed the stream, so the edit plays what is left
     std::optional<Feed::Backup> backup{};  ///< of an addition
+    std::optional<control::Setting> setting{};  ///< if it has one, it only gives that `value`
+    std::int32_t value = 0;
+    bool overrides_lock = false;
+
+    bool is_stopped_by_a_lock() const {
+      using enum control::Setting;
+      return !overrides_lock && verb != control::Verb::revert && (!setting || setting == gain || setting == polarity);
+    }
 
     static Edit adding(const Feed& feed) {
       return {.output = feed.first,
@@ -35,6 +44,14 @@ class TableModel {
               .backup = feed.backup};
     }
     static Edit removing(Span outputs) { return {control::Verb::remove, outputs.lower(), length(outputs)}; }
+    /// Like a delay, it names no stream.
+    static Edit setting_of(Span outputs, control::Setting setting, std::int32_t value) {
+      return {.verb = control::Verb::delay,
+              .output = outputs.lower(),
+              .count = length(outputs),
+              .setting = setting,
+              .value = value};
+    }
   };
 
   /// Edits that take effect together.
@@ -61,6 +78,7 @@ class TableModel {
   explicit TableModel(std::int32_t default_delay = 0) : default_delay_(default_delay) {}
 
   AllowedRoutes routes() const;
+  SettingsByOutput settings() const;
   /// The same, once the cues up to that sample have fired.
   AllowedRoutes routes_at(std::optional<std::int64_t> sample) const;
   const std::map<evidence::NameKey, std::shared_ptr<const Share>>& scenes() const { return scenes_; }
@@ -99,7 +117,9 @@ class TableModel {
     const Request* patched_by = nullptr;
     const Request* delayed_by = nullptr;
     std::optional<Feed::Backup> backup{};
+    control::OutputSettings settings{};
 
+    bool is_locked() const { return settings[control::Setting::lock] != 0; }
     void cut() {
       stream.reset();
       patched_by = nullptr;

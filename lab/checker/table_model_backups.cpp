@@ -19,6 +19,7 @@ Spans TableModel::run_backup_edit(const Edit& edit, Outputs& outputs) {
   std::set<StreamId> firsts;
   for (std::int64_t output = span.lower(); output < span.upper(); ++output) {
     const Output& had = outputs[output];
+    if (had.is_locked() && edit.is_stopped_by_a_lock()) return {};
     if (edit.verb != Verb::backup) {
       if (had.stream && had.backup) touched += output;
       if (edit.verb == Verb::remove_backup) next[output].backup.reset();
@@ -64,6 +65,7 @@ std::vector<TableModel::Edit> TableModel::backups_of_file(const ShowChange& chan
     if (wanted == after[output].backup) continue;
     edits.push_back(wanted ? Edit{Verb::backup, output, 1, wanted->stream, output + wanted->shift}
                            : Edit{Verb::remove_backup, output, 1});
+    edits.back().overrides_lock = true;
   }
   return edits;
 }

@@ -54,6 +54,7 @@ class Replay {
     std::map<NodeId, std::vector<Allowance>> allowances = std::move(beside_tenures_);
     for (Tenure& tenure : tenures_) {
       note_forms(tenure, TrueTime::never());
+      note_settings(tenure);
       tenure.allowances.push_back({between(tenure.owed_since, TrueTime::never()), tenure.owed->routes});
       for (const Replaced& each : tenure.replaced)
         tenure.allowances.push_back({between(each.since, TrueTime::never()), each.routes});
@@ -460,7 +461,15 @@ class Replay {
           context_.old_ids[{stream, tenure.cables}] += between(from, switched(tenure.cables, now_));
       }
     }
+    if (last != next && last->settings != next->settings) tenure.settings.emplace_back(now_, last->settings);
     tenure.owed = next;
+  }
+
+  void note_settings(Tenure& tenure) {
+    tenure.settings.emplace_back(TrueTime::never(), tenure.owed->settings);
+    for (TrueTime since{-kForever}; const auto& [until, settings] : tenure.settings)
+      racks_.at(tenure.cables)
+          .settings.emplace_back(between(std::exchange(since, until), until) & tenure.time, settings);
   }
 
   /// A table has each stream in the form of the last version that it took in.

@@ -27,6 +27,14 @@ std::vector<Edit> edits_between(const AllowedRoutes& before, const AllowedRoutes
   return edits;
 }
 
+std::vector<Edit> with_settings(std::vector<Edit> edits, const Request& request, NodeId device) {
+  if (!request.settings.contains(device)) return edits;
+  for (const evidence::Adjusted& it : request.settings.at(device)) {
+    if (it.setting != control::Setting::tone) edits.push_back(Edit::setting_of(outputs_of(it), it.setting, it.value));
+  }
+  return edits;
+}
+
 }  // namespace
 
 TableSteps::TableSteps(const CheckContext& context, NodeId device) : context_(context), device_(device) {
@@ -41,6 +49,11 @@ TableStatePtr TableSteps::kept(const KeptTable& table) const {
   for (const auto& [output, delay] : table.delays)
     edits.push_back({.verb = control::Verb::remove, .output = output, .count = 1, .delay_samples = delay});
   std::ranges::copy(edits_between({}, state.routes), std::back_inserter(edits));
+  for (const auto& [output, settings] : state.settings = table.settings) {
+    for (std::size_t each = 0; each < control::kKeptSettings; ++each)
+      edits.push_back(
+          Edit::setting_of({output, output + 1}, static_cast<control::Setting>(each), settings.values[each]));
+  }
   state.model.make({.edits = edits}, 0);
   state.model.settle();
   for (const auto& [scene, feeds] : table.scenes) state.model.save(scene, {in_original_forms(context_, feeds).feeds});
@@ -69,6 +82,9 @@ std::vector<Edit> TableSteps::edits_of(const TableState& state, const Request& r
   if (request.head.deed == Deed::recall && state.model.scenes().contains(request.head.scene)) {
     edits.push_back(Edit::removing(kEveryOutput));
     for (const Feed& feed : state.model.scenes().at(request.head.scene)->feeds) edits.push_back(Edit::adding(feed));
+  }
+  for (Edit& edit : edits) {
+    if (request.keeps_delays) edit.delay_samples = kOwnDelay;
   }
   if (!request.edits.contains(device_)) return edits;
   const std::map<StreamId, StreamId>& forms = context_.versions.at(state.show).streams;
@@ -104,7 +120,8 @@ TableStatePtr TableSteps::take(const TableStatePtr& state, const Request& reques
     model.withdraw(head.scene);
     next.steps += number_of(TableCause::took, head.scene);
   } else if (head.deed == Deed::patch || head.deed == Deed::recall) {
-    TableModel::Change change{head.request, &request, edits_of(next, request), said.cue, head.ahead.has_value()};
+    TableModel::Change change{head.request, &request, with_settings(edits_of(next, request), request, device_),
+                              said.cue, head.ahead.has_value()};
     said.cue || head.ahead ? model.arm(change) : model.make(change, position());
   } else if (head.deed == Deed::forget || !names_receiver(context_, request, device_)) {
     model.forget(head.scene);
@@ -219,6 +236,7 @@ TableStatePtr TableSteps::finish(TableState next) {
     known->second.after += each.after;
   }
   next.routes = next.model.routes();
+  next.settings = next.model.settings();
   return std::make_shared<TableState>(std::move(next));
 }
 

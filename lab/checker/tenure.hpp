@@ -30,6 +30,7 @@ struct Tenure {
   evidence::VersionId version = 0;  ///< that the box runs
   std::vector<Replaced> replaced{};
   std::vector<ExpectedRoutes::Allowance> allowances{};
+  std::vector<std::pair<TrueTime, SettingsByOutput>> settings{};  ///< that were owed before, each until that time
 
   AllowedRoutes replaced_routes() const {
     AllowedRoutes all{.silent = {}};

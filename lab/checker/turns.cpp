@@ -58,7 +58,8 @@ bool lost_its_disk(const CheckContext& context, NodeId node, Span span) {
 }  // namespace
 
 bool names_receiver(const CheckContext& context, const Request& request, NodeId receiver) {
-  if (request.edits.contains(receiver) || request.included.contains(receiver)) return true;
+  if (request.edits.contains(receiver) || request.settings.contains(receiver) || request.included.contains(receiver))
+    return true;
   return request.head.deed == evidence::Deed::save_live && request.included.empty() &&
          (request.settled.contains(receiver) || request.settled.empty() ||
           !contains(context.history.node(receiver).not_in_show, request.accepted.ns));

@@ -51,6 +51,22 @@ Json json_of(const std::vector<control::Edit>& edits, bool with_verbs) {
   return list;
 }
 
+Json json_of(const control::OutputEdit& edit) {
+  Json view{{"receiver", edit.receiver}};
+  if (edit.channels) view.update({{"output", edit.output + 1}, {"channels", *edit.channels}});
+  const bool is_on = edit.value != 0;
+  const Json by_setting[] = {
+      {{"muted", is_on}},
+      {{"gain_db", edit.value / 100.0}},
+      {{"polarity", is_on ? "inverted" : "normal"}},
+      {{"locked", is_on}},
+      {{"silence_alarm_s", edit.value}},
+      {{"clipping_alarm", is_on}},
+      {{"level_dbfs", edit.tone.level / 100.0}, {"hz", edit.tone.hertz}, {"seconds", seconds(edit.tone.length)}}};
+  view.update(by_setting[static_cast<int>(edit.setting)]);
+  return view;
+}
+
 http::Request http_of(const control::Request& request, const char* query) {
   Json body{{"id", request.id}, {"who", request.who}, {"emergency", request.emergency}};
   body["ticket"] = request.ticket.value_or(0) == 0 ? "none" : std::to_string(*request.ticket);
@@ -61,6 +77,12 @@ http::Request http_of(const control::Request& request, const char* query) {
   const auto scene = [](const auto& action) { return "scenes/" + http::percent_encoded(action.name); };
   return std::visit(
       Overloaded{[&](const control::Patch& patch) {
+                   if (!patch.settings.empty() && patch.settings.front().setting == control::Setting::tone) {
+                     body.update(json_of(patch.settings.front()));
+                     return to("POST", "outputs/tone");
+                   }
+                   for (const control::OutputEdit& edit : patch.settings) body["edits"].push_back(json_of(edit));
+                   if (!patch.settings.empty()) return to("POST", "outputs");
                    body.update({{"edits", json_of(patch.edits, true)}, {"together", patch.together}});
                    return to("POST", "routes");
                  },
@@ -72,7 +94,10 @@ http::Request http_of(const control::Request& request, const char* query) {
                  [&](const control::Withdraw& withdraw) {
                    return to("DELETE", "armed/" + http::percent_encoded(withdraw.request));
                  },
-                 [&](const control::RecallScene& recall) { return to("POST", scene(recall) + "/recall"); },
+                 [&](const control::RecallScene& recall) {
+                   if (recall.keeps_delays) body["keep_delays"] = true;
+                   return to("POST", scene(recall) + "/recall");
+                 },
                  [&](const control::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
                  [&](const control::ApplyShow& apply) {
                    using Kind = control::ApplyShow::Kind;

@@ -35,6 +35,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
       counters_due_(spec.power_up.at + 1s) {
   frames.set_marks(show.marks());
   platform_.panel = &panel_;
+  platform_.build = spec.build;
   platform_.link_disk = world.link_disk();
   Random serial(show.nodes[spec.node].uid);
   for (const char letter : spec.power_up.spare) serial = serial.fork(static_cast<std::uint8_t>(letter));

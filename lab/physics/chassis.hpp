@@ -22,6 +22,7 @@ struct ChassisSpec {
   std::vector<PortId> pcap_ports;
   Duration kernel_lateness{};  ///< see timing::StampQuality
   std::uint64_t salt = 0;      ///< makes the node's own random numbers differ between runs with one seed
+  std::string_view build{};    ///< see platform::Platform
 };
 
 /// A world builds one, seats a node in it, and then repeats: obey() and receive() whatever has come, and turn().

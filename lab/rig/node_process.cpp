@@ -15,6 +15,7 @@
 #include "media/playout.hpp"
 #include "migration/convert.hpp"
 #include "nodes/managed_host.hpp"
+#include "os/build_name.hpp"
 #include "os/file_disk.hpp"
 #include "os/huge_heap.hpp"
 #include "os/key_file.hpp"
@@ -127,6 +128,7 @@ std::unique_ptr<Cables> plug_in(const Briefing& briefing, const std::optional<Ho
 
 physics::ChassisSpec measured_spec(const show::Show& show, const Briefing& briefing, const physics::PowerUp& power_up) {
   physics::ChassisSpec spec = worlds::chassis_spec(show, briefing.options, briefing.node, power_up);
+  spec.build = os::build_name();
   if (spec.stamps == physics::Stamps::kernel) spec.kernel_lateness = measure_kernel_lateness();
   // Disks outlive a run, so a controller must not draw the sessions, tickets and versions of an earlier one again.
   if (show.nodes[briefing.node].role == show::Role::controller) spec.salt = Random(std::random_device()()).next();

@@ -23,6 +23,11 @@ struct EditRoutes {
   std::optional<std::int32_t> delay_samples;
 };
 
+/// One request for all the targets.
+struct SetOutputs {
+  std::vector<control::OutputEdit> settings;  ///< without their receivers. If there are none, one is drawn
+};
+
 struct SaveScene {
   std::string name;
   std::optional<double> changes;  ///< the show file's patch with this share of its sources swapped; else the live one
@@ -30,6 +35,7 @@ struct SaveScene {
 
 struct RecallScene {
   std::string name;
+  bool keeps_delays = false;
 };
 
 struct DeleteScene {
@@ -58,7 +64,9 @@ struct ReplaceWithSpare {
 
 struct CrewEvent {
   Target target;  ///< receivers, or the devices to be replaced
-  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare, DeleteScene, Withdraw, KeepShow> job;
+  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare, DeleteScene, Withdraw, KeepShow,
+               SetOutputs>
+      job;
   bool emergency = false;
   std::optional<Duration> ahead{};  ///< it is armed, to switch this long after a controller is first asked
 };

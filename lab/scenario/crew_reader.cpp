@@ -69,7 +69,36 @@ Action read_delete_scene(Table& table, const Show&) { return event_of(table, Del
 
 Action read_withdraw(Table& table, const Show&) { return event_of(table, Withdraw{}); }
 
-Action read_recall_scene(Table& table, const Show&) { return event_of(table, RecallScene{read_scene_name(table)}); }
+Action read_recall_scene(Table& table, const Show&) {
+  RecallScene job{read_scene_name(table)};
+  table.read("keep_delays", job.keeps_delays);
+  return event_of(table, job);
+}
+
+Action read_set_outputs(Table& table, const Show&) {
+  using enum control::Setting;
+  control::OutputEdit edit;
+  if (const std::optional<std::uint16_t> output = read_place(table, "output")) {
+    edit = {.output = *output, .channels = 1};
+    table.read("channels", edit.channels, 1, kMostOutputs);
+  }
+  SetOutputs job;
+  const auto add = [&](control::Setting setting) -> control::OutputEdit& {
+    edit.setting = setting;
+    return job.settings.emplace_back(edit);
+  };
+  if (const auto decibels = table.find("gain_db"))
+    add(gain).value = static_cast<std::int32_t>(
+        std::lround(100 * decibels->number(media::kLeastGain / 100.0, media::kMostGain / 100.0)));
+  if (const auto length = table.find("tone"))
+    add(tone).tone = {media::kUsualTone.level, media::kUsualTone.hertz, length->duration(0s, media::Tone::kLongest)};
+  for (const auto& [key, setting] : {std::pair("muted", mute), {"inverted", polarity}, {"locked", lock}}) {
+    std::optional<bool> is_on;
+    table.read(key, is_on);
+    if (is_on) add(setting).value = *is_on ? 1 : 0;
+  }
+  return event_of(table, job);
+}
 
 Action read_apply_show(Table& table, const Show&) {
   ApplyFile job{read_path(table.need("file"))};

@@ -12,6 +12,7 @@ namespace corvane::show::file {
 Action read_edits(Table& table, const Show& show, std::optional<control::Verb> verb);
 Action read_save_scene(Table& table, const Show& show);
 Action read_delete_scene(Table& table, const Show& show);
+Action read_set_outputs(Table& table, const Show& show);
 Action read_withdraw(Table& table, const Show& show);
 Action read_recall_scene(Table& table, const Show& show);
 Action read_apply_show(Table& table, const Show& show);

@@ -62,6 +62,7 @@ constexpr Word<Verb> kCrewVerbs[] = {
     {"save-scene", read_save_scene},
     {"recall-scene", read_recall_scene},
     {"delete-scene", read_delete_scene},
+    {"set-outputs", read_set_outputs},
     {"withdraw", read_withdraw},
     {"change-keys", read_keys<false>},
     {"retire-keys", read_keys<true>},

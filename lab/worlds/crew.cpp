@@ -154,7 +154,7 @@ Crew::Actions Crew::act(const show::SaveScene& job, const std::vector<NodeId>& r
 
 Crew::Actions Crew::act(const show::RecallScene& job, const std::vector<NodeId>&) {
   for (const auto& [receiver, feeds] : scenes_[job.name]) live_[receiver] = feeds;
-  return {control::RecallScene{job.name}};
+  return {control::RecallScene{job.name, job.keeps_delays}};
 }
 
 Crew::Actions Crew::act(const show::DeleteScene& job, const std::vector<NodeId>&) {

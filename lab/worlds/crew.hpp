@@ -39,6 +39,7 @@ class Crew {
   using Actions = std::vector<control::Action>;
 
   Actions act(show::EditRoutes job, const std::vector<NodeId>& receivers);
+  Actions act(const show::SetOutputs& job, const std::vector<NodeId>& receivers);
   Actions act(const show::SaveScene& job, const std::vector<NodeId>& receivers);
   Actions act(const show::RecallScene& job, const std::vector<NodeId>& receivers);
   Actions act(const show::DeleteScene& job, const std::vector<NodeId>& receivers);

@@ -106,6 +106,10 @@ void write_table(NodeId id, control::Table table, bool from_store, const evidenc
   for (media::OutputId index = 0; const control::proto::Output& output : table.outputs()) {
     if (output.stream() == 0 && output.delay() != table.show().delay())
       evidence.write({{}, evidence::KeptDelay{index, static_cast<std::int32_t>(output.delay())}});
+    for (int each = 0; each < output.settings_size(); ++each) {
+      if (output.settings(each) != 0)
+        evidence.write({{}, evidence::KeptSetting{index, static_cast<control::Setting>(each), output.settings(each)}});
+    }
     ++index;
   }
   std::set<std::int64_t> armed;

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "base/pattern.hpp"
 #include "control/plant.hpp"
+#include "control/table/settings.hpp"
 #include "media/description.hpp"
 #include "show/document.hpp"
 #include "show/revise.hpp"
@@ -20,6 +22,17 @@ constexpr std::uint64_t kOrdersBetweenSweeps = 1000;
 
 bool is_being_refused(const control::Reply& reply) {
   return reply.outcome == control::Outcome::pending && reply.order == 0;
+}
+
+using Nodes = std::vector<const show::Node*>;
+
+Nodes receivers_in(const show::Show& show, const std::string& pattern) {
+  Nodes receivers;
+  for (const show::Node& node : show.nodes) {
+    if (node.removed || node.outputs == 0) continue;
+    if (is_pattern(pattern) ? matches(pattern, node.name) : pattern == node.name) receivers.push_back(&node);
+  }
+  return receivers;
 }
 
 Deed deed_of(const control::ApplyShow& apply) {
@@ -115,12 +128,21 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
   };
   const auto write_edits = [&](const std::vector<control::Edit>& edits) {
     for (const control::Edit& edit : edits) {
+      for (const show::Node* receiver :
+           accepted&& is_pattern(edit.receiver) ? receivers_in(show_, edit.receiver) : Nodes{}) {
+        control::Edit own = edit;
+        own.receiver = receiver->name;
+        record(std::move(own));
+      }
       if (accepted) record(edit);
     }
   };
   std::visit(Overloaded{[&](const control::Patch& patch) {
                           write_head(Deed::patch, {});
                           write_edits(patch.edits);
+                          for (const control::OutputEdit& edit : patch.settings) {
+                            if (accepted) record(edit);
+                          }
                         },
                         [&](const control::SaveScene& save) {
                           write_head(save.routes ? Deed::save_routes : Deed::save_live, save.name);
@@ -130,7 +152,10 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
                           }
                         },
                         [&](const control::Withdraw& withdraw) { write_head(Deed::withdraw, withdraw.request); },
-                        [&](const control::RecallScene& recall) { write_head(Deed::recall, recall.name); },
+                        [&](const control::RecallScene& recall) {
+                          write_head(Deed::recall, recall.name);
+                          if (recall.keeps_delays) write(evidence::KeepsDelays{});
+                        },
                         [&](const control::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); },
                         [&](const control::ApplyShow& apply) {
                           head.scene = accepted ? record_show_of(apply) : 0;
@@ -173,6 +198,14 @@ void RecordingApi::record(control::Edit edit) const {
   write(edited);
   if (!edit.delay_samples && edit.verb != control::Verb::delay) write(evidence::KeepsDelay{});
   write(named);
+}
+
+void RecordingApi::record(const control::OutputEdit& edit) const {
+  for (const show::Node* node : receivers_in(show_, edit.receiver)) {
+    if (!nodes_.contains(node->name)) continue;
+    for (const control::Span span : spans_set_by(edit, node->outputs, {node->first_display, node->displays}))
+      write(evidence::Adjusted{nodes_.at(node->name), span.first, span.count, edit.setting, edit.value, edit.tone});
+  }
 }
 
 // The newest is not touched, nor is one that is still open.

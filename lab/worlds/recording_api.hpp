@@ -59,6 +59,7 @@ class RecordingApi final : public control::ControllerApi {
   evidence::NameKey record_show_of(const control::ApplyShow& apply) const;
   void record(const control::Request& request, bool accepted) const;
   void record(control::Edit edit) const;
+  void record(const control::OutputEdit& edit) const;
   void record(const control::Reply& reply) const;
   void forget_before(std::uint64_t newest) const;
   void write(const evidence::Fact& fact) const { evidence_.write({now_(), fact}); }

@@ -30,6 +30,7 @@ void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms);
 void find_backup_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms);
 
 void find_control_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms);
+void find_feed_trouble(const Survey& survey, std::vector<Alarm>& alarms);
 
 /// The clocks that can never lock as the plant is built, and are otherwise well.
 std::vector<NodeId> clocks_at_their_best(const Scene& scene);

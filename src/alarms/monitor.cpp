@@ -94,6 +94,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   find_clock_trouble(scene, findings);
   fold_reserve_into_zones(show_, findings);
   find_backup_trouble(show_, survey, findings);
+  find_feed_trouble(survey, findings);
   find_control_trouble(show_, survey, findings);
   if (const std::string& trouble = survey.leadership.trouble; !trouble.empty()) {
     findings.push_back({"", Cause::store, Severity::warning, "The controller's store is in trouble",

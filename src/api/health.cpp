@@ -91,6 +91,17 @@ void get_device(Service& service, const Call& call) {
   call.answer({{"device", view_of(service.show, *device)}, {"gaps", std::move(gaps)}});
 }
 
+Json view_of_inputs(const show::Show& show, const std::vector<control::InputReading>& readings) {
+  Json views = Json::array();
+  for (const show::Stream& stream : show.streams) {
+    const auto reading = std::ranges::find(readings, stream.media.uid, &control::InputReading::stream);
+    if (reading == readings.end()) continue;
+    views.push_back(
+        {{"stream", stream.name}, {"peaks_dbfs", view_of(media::Reading{0, reading->peaks, {}})["peaks_dbfs"]}});
+  }
+  return views;
+}
+
 void get_meters(Service& service, const Call& call) {
   const std::optional<NodeId> node = node_named(service, call, call.text("name"));
   if (!node) return;
@@ -100,13 +111,15 @@ void get_meters(Service& service, const Call& call) {
         desk.glance(*node);
         return desk.notices(node);
       },
-      [call](const std::vector<control::Notice>& notices) {
+      [&service, call](const std::vector<control::Notice>& notices) {
         Json readings = Json::array();
+        Json inputs = Json::array();
         for (const control::Notice& notice : notices) {
           if (std::min(notice.age.red, notice.age.blue) > alarms::Hearsay::kQuiet) continue;
           for (const media::Reading& reading : notice.bulletin.readings) readings.push_back(view_of(reading));
+          inputs = view_of_inputs(service.listed, notice.bulletin.inputs);
         }
-        call.answer({{"readings", std::move(readings)}});
+        call.answer({{"readings", std::move(readings)}, {"inputs", std::move(inputs)}});
       });
 }
 

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include "api/router.hpp"
 #include "control/request.hpp"
 #include "show/names.hpp"
@@ -36,10 +37,7 @@ class Object {
     return value ? std::optional(value->get<std::string>()) : std::nullopt;
   }
 
-  bool flag(const char* key) {
-    const Value* value = find(key, &Value::is_boolean, "must be true or false");
-    return value && value->get<bool>();
-  }
+  bool flag(const char* key) { return choice(key).value_or(false); }
 
   template <class Whole = int>
   std::optional<Whole> number(const char* key, int least, std::type_identity_t<Whole> most) {
@@ -49,6 +47,20 @@ class Object {
       reject(key, fmt::format("must be from {} to {}", least, most));
     }
     return value->get<Whole>();
+  }
+
+  std::optional<bool> choice(const char* key) {
+    const Value* value = find(key, &Value::is_boolean, "must be true or false");
+    return value ? std::optional(value->get<bool>()) : std::nullopt;
+  }
+
+  /// A number that may have a fraction, counted in `parts` of one. So are `least` and `most`.
+  std::optional<int> scaled(const char* key, int parts, int least, int most) {
+    const Value* value = find(key, &Value::is_number, "must be a number");
+    if (!value) return std::nullopt;
+    const double count = std::round(value->get<double>() * parts);
+    if (count < least || count > most) reject(key, fmt::format("must be from {} to {}", least / parts, most / parts));
+    return static_cast<int>(count);
   }
 
   const Value* list(const char* key) { return find(key, &Value::is_array, "must be a list"); }

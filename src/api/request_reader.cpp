@@ -73,6 +73,37 @@ std::optional<std::vector<control::Edit>> read_edits(Object& object, const char*
   return edits;
 }
 
+/// With no `output`, all the receiver's outputs. With no `channels`, only that one.
+control::OutputEdit read_outputs(Object& object) {
+  control::OutputEdit edit{object.need("receiver", object.text("receiver"))};
+  if (const std::optional<int> output = object.number("output", 1, kMostChannels)) {
+    edit.output = static_cast<media::OutputId>(*output - 1);
+    edit.channels = object.number("channels", 1, kMostChannels).value_or(1);
+  }
+  return edit;
+}
+
+void add_settings(Object object, std::vector<control::OutputEdit>& edits) {
+  using enum control::Setting;
+  control::OutputEdit edit = read_outputs(object);
+  const auto add = [&](control::Setting setting, std::optional<int> value) {
+    edit.setting = setting;
+    if (value) edits.emplace_back(edit).value = *value;
+  };
+  const std::optional<std::string> sign = object.text("polarity");
+  if (sign && sign != "normal" && sign != "inverted") object.reject("polarity", "must be normal or inverted");
+  // The edit's own lock is no obstacle to its other settings.
+  const std::optional<bool> locks = object.choice("locked");
+  if (locks == false) add(lock, 0);
+  add(mute, object.choice("muted"));
+  add(gain, object.scaled("gain_db", 100, media::kLeastGain, media::kMostGain));
+  if (sign) add(polarity, sign == "inverted");
+  add(silence_alarm, object.number("silence_alarm_s", 0, control::kLongestSilenceSeconds));
+  add(clipping_alarm, object.choice("clipping_alarm"));
+  if (locks == true) add(lock, 1);
+  object.finish();
+}
+
 void read_time(Object& object, control::Request& request) {
   const std::optional<std::string> text = object.text("at");
   request.at = text ? parse_time(*text) : std::nullopt;
@@ -108,6 +139,30 @@ control::Request read_patch(const Call& call, std::string_view body) {
   });
 }
 
+control::Request read_settings(const Call& call, std::string_view body) {
+  return read_request(call, body, [](Object& object, control::Request& request) {
+    auto& patch = request.action.emplace<control::Patch>();
+    const Value* edits = object.list("edits");
+    for (std::size_t each = 0; edits && each < edits->size(); ++each)
+      add_settings({(*edits)[each], fmt::format("edits[{}]", each)}, patch.settings);
+    if (patch.settings.empty()) object.reject("edits", "must give at least one setting");
+  });
+}
+
+control::Request read_tone(const Call& call, std::string_view body) {
+  return read_request(call, body, [](Object& object, control::Request& request) {
+    using media::kUsualTone, media::Tone;
+    control::OutputEdit edit = read_outputs(object);
+    const int level = object.scaled("level_dbfs", 100, Tone::kLeastLevel, 0).value_or(kUsualTone.level);
+    const int hertz = object.number("hz", Tone::kLeastHertz, Tone::kMostHertz).value_or(kUsualTone.hertz);
+    const std::optional<int> ms = object.scaled("seconds", 1000, 0, Tone::kLongest / 1ms);
+    edit.setting = control::Setting::tone;
+    edit.tone = {static_cast<media::Millibels>(level), static_cast<std::uint16_t>(hertz),
+                 ms ? *ms * 1ms : kUsualTone.length};
+    request.action = control::Patch{.settings = {edit}};
+  });
+}
+
 control::Request read_save(const Call& call, std::string_view body) {
   return read_request(call, body, [&](Object& object, control::Request& request) {
     control::SaveScene save{.name = call.text("name"), .routes = read_edits(object, "routes", false)};
@@ -118,7 +173,7 @@ control::Request read_save(const Call& call, std::string_view body) {
 
 control::Request read_recall(const Call& call, std::string_view body) {
   return read_request(call, body, [&](Object& object, control::Request& request) {
-    request.action = control::RecallScene{call.text("name")};
+    request.action = control::RecallScene{call.text("name"), object.flag("keep_delays")};
     read_time(object, request);
   });
 }

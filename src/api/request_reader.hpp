@@ -15,6 +15,8 @@ inline constexpr std::string_view kVerbWords[] = {"add",    "remove",        "sw
 
 // Each throws BadRequest. A request without an id is given one. A token's name overrides `who`.
 control::Request read_patch(const Call& call, std::string_view body);
+control::Request read_settings(const Call& call, std::string_view body);
+control::Request read_tone(const Call& call, std::string_view body);
 control::Request read_save(const Call& call, std::string_view body);
 control::Request read_recall(const Call& call, std::string_view body);
 control::Request read_deletion(const Call& call, std::string_view body);

@@ -48,6 +48,7 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
   serve_changes(*this);
   serve_show_diff(*this);
   serve_listings(*this);
+  serve_outputs(*this);
   serve_streams(*this);
   serve_events(*this);
   serve_labels(*this);

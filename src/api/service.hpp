@@ -125,6 +125,8 @@ class Service {
   /// Before the server starts. Each adds what it knows to the answer of /api/v1/health.
   std::vector<std::function<void(Json& health)>> health_additions;
 
+  NodeId home() const { return home_; }
+
   /// This controller, as it describes itself.
   Json describe(const control::Leadership& leadership) const;
 
@@ -158,6 +160,7 @@ class Service {
 void serve_changes(Service& service);
 void serve_show_diff(Service& service);
 void serve_listings(Service& service);
+void serve_outputs(Service& service);
 void serve_streams(Service& service);
 void serve_events(Service& service);
 void serve_labels(Service& service);

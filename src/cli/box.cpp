@@ -45,6 +45,26 @@ Action declare_list(CLI::App& options) {
   return [client] { return client->list("/api/v1/boxes", print_boxes); };
 }
 
+void print_inventory(const Json& answer) {
+  std::vector<Row> rows;
+  for (const Json& box : answer["boxes"]) {
+    Row& row = rows.emplace_back();
+    for (const char* key : {"name", "box", "build", "red", "blue", "card"})
+      row.push_back(box[key].is_null() ? "-" : text(box[key]));
+    const Json& age = box["heard_ms_ago"];
+    row.push_back(age.is_null() ? "never heard"
+                  : age < 2000  ? ""
+                                : fmt::format("not heard for {} s", age.get<std::int64_t>() / 1000));
+  }
+  print_table({"NODE", "BOX", "BUILD", "RED", "BLUE", "CARD", ""}, "<<<<<<<", rows);
+}
+
+Action declare_inventory(CLI::App& options) {
+  auto client = std::make_shared<ControllerClient>();
+  client->declare(options);
+  return [client] { return client->list("/api/v1/inventory", print_inventory); };
+}
+
 Action declare_adopt(CLI::App& options) {
   auto arguments = std::make_shared<Arguments>();
   options.add_option("BOX", arguments->box, "As `corvane box list` names it")->required();
@@ -79,6 +99,7 @@ Action declare_replace(CLI::App& options) {
 Action declare_box(CLI::App& options) {
   return declare_commands(
       options, {{"list", "Show the boxes that have this show's key, and no place in it", declare_list},
+                {"inventory", "Show every box of the show, with its build, addresses and card", declare_inventory},
                 {"adopt", "Add a box to the show", declare_adopt},
                 {"replace", "Give a dead box's place, streams, routes and scenes to a spare", declare_replace}});
 }

@@ -47,13 +47,24 @@ corvane route add talkback wedge-1:2         a whole stream, from output 2 on
 corvane route add drums:3-4 bar-amp:3        two of its channels
 corvane route add dj bar-amp --sdp dj.sdp    somebody else's stream, under a name of your choosing
 corvane route swap crowd bar-amp:1           another source, with no gap and no overlap
-corvane route delay field-delay:1 262ms      or in samples, or as 90m of air
+corvane route delay field-delay:1 262ms      or in samples, or as 90m or 295ft of air
 corvane route remove wedge-1:2
 corvane route backup spare-mix 'array-*'     plays whenever their first source does not come
 corvane route revert 'array-*'               back to the first source, on one sample
 corvane route list 'wedge-*'
 corvane route list --stream main
 corvane route export tonight.toml
+corvane output mute '*'                      everything that can be reached, at once
+corvane output unmute '*'
+corvane output gain 'wedge-*:1' -3.5
+corvane output polarity bar-amp:2 inverted
+corvane output lock stage-array
+corvane output unlock stage-array
+corvane output tone bar-amp:1 --level -30 --for 5s
+corvane output watch stage-array --silence 30s
+corvane output unwatch stage-array
+corvane output list 'wedge-*'
+corvane meters bar-amp
 corvane stream list
 corvane stream sdp drums > drums.sdp
 corvane stream sdp drums --leg red
@@ -65,6 +76,7 @@ corvane label --find kick
 corvane scene save 'act one'
 corvane scene recall 'act one'               at the earliest safe sample
 corvane scene recall 'act one' --at +5s
+corvane scene recall 'act one' --keep-delays
 corvane scene list
 corvane scene delete 'act one'
 corvane armed list
@@ -77,6 +89,7 @@ corvane show apply tonight.toml                   add, rename and change things 
 corvane show apply tonight.toml --remove-routes   also where routes or scenes use what the file has lost
 corvane log --last 10
 corvane box list
+corvane box inventory
 corvane box adopt guest-desk --kind console --switch foh
 corvane box replace wedge-1 spare-1          the spare is on the dead box's cables
 corvane key new show.key

@@ -19,9 +19,11 @@
 #include "cli/key.hpp"
 #include "cli/label.hpp"
 #include "cli/log.hpp"
+#include "cli/meters.hpp"
 #include "cli/network_test.hpp"
 #include "cli/node.hpp"
 #include "cli/order.hpp"
+#include "cli/output.hpp"
 #include "cli/plan.hpp"
 #include "cli/route.hpp"
 #include "cli/scene.hpp"
@@ -45,6 +47,8 @@ const std::vector<Command> kCommands = {
     {"alarm", "List the alarms with what to do about each, and shelve them", declare_alarm},
     {"what-if", "Say what a fault would leave silent, unprotected or unlocked", declare_what_if},
     {"route", "Add, remove, swap, delay, list and export routes", declare_route},
+    {"output", "Mute, trim, invert, lock, test and list outputs", declare_output},
+    {"meters", "Show the levels at a device's inputs and outputs", declare_meters},
     {"stream", "List, add and remove streams, and print their SDP", declare_stream},
     {"scene", "Save, recall, list and delete scenes", declare_scene},
     {"label", "Label a channel or an output, or find labels", declare_label},

@@ -14,6 +14,7 @@ struct Arguments {
   std::string name;
   std::vector<std::string> receivers;
   std::string at;
+  bool keeps_delays = false;
 
   std::string path() const { return "/api/v1/scenes/" + http::percent_encoded(name); }
 };
@@ -36,8 +37,11 @@ Action declare_save(CLI::App& options) {
 Action declare_recall(CLI::App& options) {
   auto arguments = declare_change(options);
   options.add_option("--at", arguments->at, kTimeHelp);
-  return
-      [arguments] { return arguments->client.change_at(arguments->at, arguments->path() + "/recall", Json::object()); };
+  options.add_flag("--keep-delays", arguments->keeps_delays, "Leave every output's delay as it is");
+  return [arguments] {
+    return arguments->client.change_at(arguments->at, arguments->path() + "/recall",
+                                       {{"keep_delays", arguments->keeps_delays}});
+  };
 }
 
 Action declare_delete(CLI::App& options) {

@@ -30,6 +30,7 @@ class Outlet {
 
   /// Where the node was last heard from. Empty until it has been heard on both legs.
   virtual std::optional<PerLeg<wire::Ipv4>> addresses_of(Uid /*node*/) const { return std::nullopt; }
+  virtual wire::Ipv4 address_of(Uid /*node*/, Leg /*leg*/) const { return {}; }
 
   /// One at a time. The answer comes in a later call, never within this one.
   virtual void commit(Transaction transaction) = 0;

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "control/stored.hpp"
+#include "control/table/settings.hpp"
 
 namespace corvane::control {
 namespace {
@@ -42,7 +43,8 @@ std::string describe(const Edit& edit) {
   return fmt::format("set the delay of {} to {} samples", output, edit.delay_samples.value_or(0));
 }
 
-std::string describe(const std::vector<Edit>& edits) {
+template <class Kind>
+std::string describe(const std::vector<Kind>& edits) {
   constexpr std::size_t kMostTold = 8;
   std::string text;
   for (std::size_t i = 0; i < std::min(edits.size(), kMostTold); ++i) text += (i > 0 ? "; " : "") + describe(edits[i]);
@@ -94,9 +96,11 @@ std::uint64_t digest_of_request(Request request) {
 std::string describe(const Request& request) {
   const auto action = std::visit(
       Overloaded{
-          [](const Patch& patch) { return describe(patch.edits); },
+          [](const Patch& patch) { return patch.edits.empty() ? describe(patch.settings) : describe(patch.edits); },
           [](const SaveScene& save) { return "save scene " + save.name; },
-          [](const RecallScene& recall) { return "recall scene " + recall.name; },
+          [](const RecallScene& recall) {
+            return "recall scene " + recall.name + (recall.keeps_delays ? ", keeping delays" : "");
+          },
           [](const DeleteScene& deletion) { return "delete scene " + deletion.name; },
           [](const Withdraw& withdraw) { return fmt::format("withdraw request {:.64}", withdraw.request); },
           [](const ApplyShow& apply) {

@@ -18,6 +18,20 @@ std::uint32_t pixel_of(const std::uint8_t* group, bool second) {
   return byte(second ? 2 : 22) << 16 | byte(32) << 8 | byte(12);
 }
 
+// Each packet begins on another frame, so that no tone is always read at its zeros.
+void listen(PacketNumber packet, Bytes content, std::size_t channels, std::size_t first_channel, std::size_t stride,
+            std::span<std::atomic<std::uint16_t>> peaks) {
+  const std::size_t frame_bytes = channels * kSampleBytes;
+  std::size_t first = static_cast<std::size_t>(packet) % stride * frame_bytes + first_channel * kSampleBytes;
+  for (auto& peak : peaks) {
+    int most = 0;
+    for (std::size_t at = first; at < content.size(); at += stride * frame_bytes)
+      most = std::max(most, std::abs(static_cast<std::int16_t>(load_be<std::uint16_t>(&content[at]))));
+    if (most > peak.load(kRelaxed)) peak.store(static_cast<std::uint16_t>(most), kRelaxed);
+    first += kSampleBytes;
+  }
+}
+
 int step_of(const VideoFormat& format) {
   return 1 + std::max((format.width - 1) / Thumbnail::kWidest, (format.height - 1) / Thumbnail::kTallest);
 }
@@ -38,25 +52,17 @@ Meter::Meter(const Route& route) : output_(route.output) {
 
 void Meter::measure(const Block& block, std::size_t stride) {
   if (const auto* audio = std::get_if<AudioFormat>(&block.route.stream.format)) {
-    listen(block, *audio, stride);
+    listen(block.packet, block.content, audio->channels, block.route.first_channel, stride,
+           std::span(peaks_).subspan(block.route.output - output_, block.route.channels));
   } else {
     look(block, std::get<VideoFormat>(block.route.stream.format));
   }
   has_moved_.store(true, kRelaxed);
 }
 
-// Each packet begins on another frame, so that no tone is always read at its zeros.
-void Meter::listen(const Block& block, const AudioFormat& format, std::size_t stride) {
-  const std::size_t frame_bytes = format.channels * kSampleBytes;
-  std::size_t first = static_cast<std::size_t>(block.packet) % stride * frame_bytes;
-  first += block.route.first_channel * kSampleBytes;
-  for (auto& peak : std::span(peaks_).subspan(block.route.output - output_, block.route.channels)) {
-    int most = 0;
-    for (std::size_t at = first; at < block.content.size(); at += stride * frame_bytes)
-      most = std::max(most, std::abs(static_cast<std::int16_t>(load_be<std::uint16_t>(&block.content[at]))));
-    if (most > peak.load(kRelaxed)) peak.store(static_cast<std::uint16_t>(most), kRelaxed);
-    first += kSampleBytes;
-  }
+void Meter::measure_input(PacketNumber packet, Bytes content, std::size_t stride) {
+  listen(packet, content, peaks_.size(), 0, stride, peaks_);
+  has_moved_.store(true, kRelaxed);
 }
 
 void Meter::look(const Block& block, const VideoFormat& format) {

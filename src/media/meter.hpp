@@ -36,12 +36,13 @@ class Meter {
 
   /// A block of the route, or of some of its outputs. Safe in real time.
   void measure(const Block& block, std::size_t stride = 1);
+  /// The same for a packet at its sender. The route must have all the channels of an audio stream.
+  void measure_input(PacketNumber packet, Bytes content, std::size_t stride);
 
   /// Empty unless it has measured since the last call.
   std::optional<Reading> take(bool with_picture);
 
  private:
-  void listen(const Block& block, const AudioFormat& format, std::size_t stride);
   void look(const Block& block, const VideoFormat& format);
 
   std::atomic<bool> has_moved_ = false;

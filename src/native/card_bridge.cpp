@@ -141,6 +141,8 @@ void CardBridge::play(std::span<float* const> out, std::size_t frames) {
         if (next < muted_until && next >= muted_from) sample = 0;
         ++next;
       }
+      levels_.update(channel, output.level);
+      output.level.stage.process(std::span(samples).first(pass.read));
       to_card_.run(output.history, samples.data(), out[channel] + done);
     }
     done += pass.written;

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "native/card_levels.hpp"
 #include "native/drift_loop.hpp"
 #include "native/resampler.hpp"
 #include "native/sound_ring.hpp"
@@ -102,6 +103,8 @@ class CardBridge {
   /// While it is muted, every output gives the card silence in place of what its ring holds.
   void set_muted(bool muted, media::SampleTime from);
 
+  CardLevels& levels() { return levels_; }
+
   /// Samples that the card has jumped over, or is too late for by `now`. Each is told once. There must be an output.
   std::optional<media::SampleSpan> take_outage(media::SampleTime now);
 
@@ -116,6 +119,7 @@ class CardBridge {
 
     SoundRing ring;
     Resampler::History history;
+    CardLevels::Output level;
     std::uint64_t begun_in = 0;  ///< which of the bridge's starts it has joined
     std::atomic<std::int64_t> delay = 0;
     std::atomic<std::int64_t> delay_in_use = 0;  ///< as of this period
@@ -137,6 +141,7 @@ class CardBridge {
   std::vector<std::unique_ptr<Channel>> outputs_{kMostChannels};
   std::atomic<std::size_t> input_count_ = 0;
   std::atomic<std::size_t> output_count_ = 0;
+  CardLevels levels_{kMostChannels};
   bool must_restart_ = true;
   media::SampleTime position_;                 ///< of the next period's first frame
   double fraction_ = 0;                        ///< of a sample, after that

@@ -7,6 +7,7 @@
 #include "assembly/assemble.hpp"
 #include "native/address_watch.hpp"
 #include "native/box_serial.hpp"
+#include "native/control_converters.hpp"
 #include "native/media_lane.hpp"
 #include "native/node_log.hpp"
 #include "native/own_show.hpp"
@@ -15,6 +16,7 @@
 #include "native/software_clock.hpp"
 #include "native/sound_card.hpp"
 #include "native/stream_inputs.hpp"
+#include "os/build_name.hpp"
 #include "os/file_disk.hpp"
 #include "os/key_file.hpp"
 #include "os/scheduling.hpp"
@@ -77,14 +79,6 @@ bool uses_rings(const show::Node& node, const Options& options) {
   return permitted;
 }
 
-/// For a node that carries no media.
-struct NoConverters final : platform::Converters {
-  bool capture(const media::Stream& /*stream*/, media::PacketNumber /*packet*/, MutableBytes /*content*/) override {
-    return false;
-  }
-  bool play(const media::Block& /*block*/) override { return false; }
-};
-
 /// A second lane rides out a core that is taken away for some tens of milliseconds. A long latency does that by itself.
 std::size_t lanes_of(const show::Show& show, const show::Node& node, const Options& options) {
   constexpr Duration kLongLatency = 30ms;
@@ -128,12 +122,12 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         disk_(mount_disk(options)),
         link_disk_(mount_link_disk(options)),
         keys_(mount_keys(options)),
-        platform_{clock_,           lanes_.empty() ? no_converters_ : lanes_.front()->converters(),
-                  status_recorder_, office ? office->store() : *disk_,
-                  *keys_,           entropy(),
-                  &panel_,          link_disk_.get()} {
+        converters_(lanes_.empty() ? nullptr : &lanes_.front()->converters(), sound_card, clock_, numbers_, witness_),
+        platform_{clock_, converters_, status_recorder_, office ? office->store() : *disk_,
+                  *keys_, entropy(),   &panel_,          link_disk_.get()} {
     platform_.serial = box_serial(control::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
+    platform_.build = os::build_name();
     if (lanes_.size() > 1) {
       spdlog::info("it has two media lanes");
       lanes_.front()->set_standby(*lanes_.back());
@@ -349,12 +343,12 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   InputFiles files_;
   WakeEvent woken_;  ///< by a lane
   std::vector<std::unique_ptr<MediaLane>> lanes_;
-  NoConverters no_converters_;
   recording::StatusRecorder status_recorder_;
   std::unique_ptr<platform::Disk> disk_;
   std::unique_ptr<platform::Disk> link_disk_;
   std::unique_ptr<control::KeyStore> keys_;
   platform::Panel panel_;
+  ControlConverters converters_;
   platform::Platform platform_;
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
   std::vector<pollfd> watched_;

@@ -20,7 +20,7 @@ constexpr Duration kReportInterval = 1s;
 /// A tenth of a second or more. With packets, a lane has a record for each, and two more for each channel that is
 /// listened to. Without, it has at most a few for each route in each sweep.
 std::size_t room_for(const show::Node& node, std::size_t thread, bool with_packets) {
-  if (thread == 0) return node.role == show::Role::controller ? 16'384 : 2048;
+  if (thread == 0) return node.role == show::Role::controller ? 16'384 : 2048 + 2U * node.outputs;
   // A standby writes only through the first lane's stalls, which are short.
   const std::size_t outputs = thread == 1 ? node.outputs : node.outputs / 4;
   return with_packets ? 16'384 + 1'500 * outputs : 1024 + 100 * outputs;

@@ -25,6 +25,7 @@ class SoftwareClock final : public platform::Clock {
 
   /// Gets what the converters are to run on, whenever that may have changed.
   std::function<void(const std::optional<Timeline>&)> on_steer;
+  const std::optional<Timeline>& samples() const { return clocks_.samples(); }
 
   timing::StampQuality stamp_quality(PortId port) const override { return stamps_[leg_of(port)]; }
   void set_stamp_quality(Leg leg, const timing::StampQuality& quality) { stamps_[leg] = quality; }

@@ -32,6 +32,7 @@ Result<std::unique_ptr<SoundCard>> SoundCard::open(const show::Show& show, NodeI
                                                    bool must_start, const MakeDriver& make_driver) {
   auto card = std::make_unique<SoundCard>();
   card->latency_ = show::latency_of(show, node);
+  card->name_ = options.device.empty() ? "JACK" : options.device;
   if (options.word_clock) {
     card->bridge_.expect_word_clock();
     card->reports_until_exact_ = kMostReportsUntilExact;
@@ -230,6 +231,10 @@ bool SoundCard::play(const media::Block& block) {
   // The route's other channels still sound.
   return std::ranges::none_of(std::span(link_.goes_nowhere).subspan(route.output, channels),
                               [](bool it) { return it; });
+}
+
+std::string SoundCard::description() const {
+  return fmt::format("{:.64}, {:.0f} Hz, {} frames", name_, bridge_.card_rate(), bridge_.period());
 }
 
 void SoundCard::report_delays() {

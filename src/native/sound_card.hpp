@@ -59,6 +59,11 @@ class SoundCard {
   /// False when the card has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
 
+  CardLevels& levels() { return bridge_.levels(); }
+
+  /// For people: which card, at what rate and period.
+  std::string description() const;
+
   TrueTime next_period() const { return bridge_.next_period(); }
   bool may_be_out_of_step() const { return bridge_.may_be_out_of_step(); }
 
@@ -88,6 +93,7 @@ class SoundCard {
 
   CardLink link_;
   CardBridge& bridge_ = link_.bridge;
+  std::string name_;
   Duration latency_{};
   std::atomic<Duration> input_wait_{};
   std::atomic<Duration> output_lead_{};

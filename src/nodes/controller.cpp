@@ -16,6 +16,7 @@ Controller::Controller(ControllerConfig config, const platform::Platform& platfo
       outlet_(addresses_, platform, network),
       controller_(std::move(config.routing), platform.entropy, outlet_,
                   [&clock = platform.clock] { return clock.now(); }) {
+  controller_.set_build(platform.build);
   if (config.peers.empty()) outlet_.join_beacons();
   if (!config.discovers) return;
   for (const Leg leg : kLegs) {

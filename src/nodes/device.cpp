@@ -208,7 +208,9 @@ LocalTime Device::run() {
   due = std::min(due, run_media());
   if (!announcer_.is_idle()) due = std::min(due, announce());
   if (keeper_) due = std::min({due, keeper_->run(timekeeper_.samples(), timekeeper_.status()), run_herald()});
-  engine_.set_meter_stride(metered_until_ ? media::meter_stride(receiver_.outputs_in_use()) : 0);
+  const bool meters = metered_until_ || (keeper_ && keeper_->watches_feeds());
+  engine_.set_meter_stride(meters ? media::meter_stride(receiver_.outputs_in_use()) : 0);
+  engine_.meter_inputs(metered_until_.has_value());
   at_ease_ = !platform_.media_thread && timekeeper_.samples().count() && receiver_.patched();
   return due;
 }
@@ -219,6 +221,10 @@ LocalTime Device::run_herald() {
   if (metered_until_ < platform_.clock.now()) metered_until_.reset();
   control::StatusReport& bulletin = status_reporter_->bulletin();
   receiver_.take_readings(bulletin.readings, bulletin.sequence % kReadingsToAPicture == 0);
+  keeper_->hear(bulletin.readings);
+  if (!metered_until_) bulletin.readings.clear();
+  engine_.take_input_readings(bulletin.inputs);
+  bulletin.card = platform_.converters.card();
   status_reporter_->send(metered_until_ ? kMeterInterval : control::kStatusReportInterval);
   return status_reporter_->due();
 }

@@ -24,6 +24,7 @@ platform::Platform with_disk(const platform::Platform& platform, platform::Disk&
   copy.panel = platform.panel;
   copy.serial = platform.serial;
   copy.media_thread = platform.media_thread;
+  copy.build = platform.build;
   return copy;
 }
 

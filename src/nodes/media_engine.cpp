@@ -55,9 +55,13 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
   auto before = std::exchange(senders_by_ssrc_, {});
   std::vector<std::shared_ptr<Running>> senders;
   std::vector<StandbyEngine::Stream> standbys;
+  input_meters_.clear();
+  input_channels_ = 0;
   for (const Sending& each : described) {
     const std::uint32_t ssrc = each.sender.packetiser().ssrc();
     std::shared_ptr<Running> running = std::move(before[ssrc]);
+    const media::Stream& stream = each.sender.stream();
+    const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
     if (running) {
       steps_.add([&own = running->sending, each] {
         own.sender.follow(each.sender);
@@ -67,6 +71,11 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
     } else {
       running = std::make_shared<Running>(
           Running{each, standby_ ? std::make_shared<Shared<media::PacketNumber>>() : nullptr});
+      if (audio) running->meter = std::make_shared<media::Meter>(media::Route{stream, 0, audio->channels});
+    }
+    if (audio) {
+      input_meters_[stream.uid] = running->meter;
+      input_channels_ += audio->channels;
     }
     senders.push_back(senders_by_ssrc_[ssrc] = running);
     if (standby_) standbys.emplace_back(Running{each, running->progress}).sending.sender.pass_over(0);
@@ -77,6 +86,13 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
     standby_->set_latency(receiver_.latency());
   }
   publish();
+}
+
+void MediaEngine::take_input_readings(std::vector<control::InputReading>& readings) {
+  readings.clear();
+  for (const auto& [stream, meter] : input_meters_) {
+    if (auto reading = meter->take(false)) readings.push_back({stream, std::move(reading->peaks)});
+  }
 }
 
 void MediaEngine::set_source_keys(SourceKeys keys) {
@@ -126,7 +142,9 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   };
   while (const auto packet = next_due()) {
     if (sender.is_behind(now) && !sender.keeps_up(converters_.read_clock().value_or(now), delay)) continue;
-    if (running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_)) {
+    const std::size_t stride = input_stride_.get();
+    media::Meter* meter = stride > 0 ? running.meter.get() : nullptr;
+    if (running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_, meter, stride)) {
       sender.sent();
     } else if (converters_.has_lost_capture()) {
       sender.leave_out();

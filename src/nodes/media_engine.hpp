@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/status_report.hpp"
 #include "media/receiver.hpp"
 #include "nodes/source_tag.hpp"
 #include "nodes/standby_engine.hpp"
@@ -41,6 +42,10 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
 
   /// See media::meter_stride(). Zero turns the meters off.
   void set_meter_stride(std::size_t stride) { meter_stride_.set(stride); }
+
+  /// The meters of the streams that it sends.
+  void meter_inputs(bool is_on) { input_stride_.set(is_on ? media::meter_stride(input_channels_) : 0); }
+  void take_input_readings(std::vector<control::InputReading>& readings);
 
   /// What the engine has found. The same has gone to its reporter.
   struct Findings {
@@ -90,6 +95,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   platform::Reporter& reporter_;
   Relaxed<bool> mutes_when_unlocked_;
   Relaxed<std::size_t> meter_stride_;
+  Relaxed<std::size_t> input_stride_;
   std::optional<bool> muted_;  ///< as the converters were last told
   std::vector<std::shared_ptr<Running>> senders_;
   SourceKeys source_keys_;
@@ -102,6 +108,8 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   media::Threads threads_;
   std::unique_ptr<StandbyEngine> standby_;
   std::map<std::uint32_t, std::shared_ptr<Running>> senders_by_ssrc_;
+  std::map<Uid, std::shared_ptr<media::Meter>> input_meters_;  ///< by stream
+  std::size_t input_channels_ = 0;
 
   Findings findings_;
 };

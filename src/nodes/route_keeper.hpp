@@ -5,6 +5,7 @@
 
 #include "control/table/route_client.hpp"
 #include "media/receiver.hpp"
+#include "nodes/feed_watch.hpp"
 #include "nodes/route_outlet.hpp"
 #include "timing/sample_clock.hpp"
 
@@ -32,6 +33,11 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   control::Outlet& outlet() { return outlet_; }
   control::IncidentLog& logbook() { return agent_.logbook(); }
 
+  bool watches_feeds() const { return feed_watch_.is_watching(); }
+  void hear(std::span<const media::Reading> readings) {
+    if (feed_watch_.hear(readings, clock_.now(), logbook().line_check())) agent_.hurry();
+  }
+
  private:
   void prepare(std::span<const media::Route> routes) override { receiver_.prepare(routes); }
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override {
@@ -53,14 +59,21 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   std::optional<LocalTime> last_refusal(const media::Stream& stream) const override {
     return receiver_.last_refusal(stream);
   }
+  void set_output(media::OutputId output, const control::OutputSettings& settings, bool is_ramped) override {
+    converters_.set_level(output, settings.level(), is_ramped);
+    feed_watch_.set(output, settings);
+  }
+  void set_tone(media::OutputId output, const media::Tone& tone) override { converters_.set_tone(output, tone); }
+  Duration output_lead() const override { return converters_.sound_system().output; }
   void table_changed(const control::TableChange& change) override { reporter_.table_changed(change); }
   void stream_named(const control::Source& source) override { reporter_.stream_named(source.stream, source.name); }
 
   platform::Clock& clock_;
   platform::Reporter& reporter_;
-  const platform::Converters& converters_;
+  platform::Converters& converters_;
   media::Receiver& receiver_;
   RouteOutlet outlet_;
+  FeedWatch feed_watch_;
   control::RouteClient agent_;
   Duration renumbering_{};  ///< the agent works in show time, and the receiver in the sample clock's count
   std::optional<control::TableStatus> reported_;

@@ -35,6 +35,8 @@ class RouteOutlet final : public control::Outlet {
     return PerLeg<wire::Ipv4>{*red, *blue};
   }
 
+  wire::Ipv4 address_of(Uid node, Leg leg) const override { return peers_.find(node, leg).value_or(wire::Ipv4{}); }
+
   bool has_stopped(Uid node, PerLeg<std::uint64_t> cards) override {
     const std::optional<PerLeg<wire::Ipv4>> addresses = addresses_of(node);
     return addresses && network_.has_stopped(*addresses, cards);

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/shared.hpp"
+#include "media/meter.hpp"
 #include "media/sender.hpp"
 #include "platform/media_thread.hpp"
 
@@ -23,11 +24,13 @@ struct Sending {
   }
 
   /// Captures a packet and sends it on both legs. False if it could not be captured. Safe in real time.
-  bool send(media::PacketNumber packet, const media::Renumbering& renumbering,
-            platform::MediaPlatform& platform) const {
+  bool send(media::PacketNumber packet, const media::Renumbering& renumbering, platform::MediaPlatform& platform,
+            media::Meter* meter = nullptr, std::size_t stride = 1) const {
     std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
     const media::Packetiser::Blank blank = sender.packetiser().begin(packet, buffer, renumbering, sender.info());
     if (!platform.converters().capture(sender.stream(), packet, blank.content)) return false;
+    if (meter != nullptr) [[unlikely]]
+      meter->measure_input(packet, blank.content, stride);
     sender.sign(packet, MutableBytes(buffer).first(blank.packet.size()));
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = sender.stream().flows[leg].group;

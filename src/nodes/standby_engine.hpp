@@ -12,6 +12,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   struct Stream {
     Sending sending;
     SendProgress progress;
+    std::shared_ptr<media::Meter> meter{};  ///< of audio, in the first lane
   };
 
   StandbyEngine(platform::MediaPlatform& platform, const Shared<std::uint64_t>& patches_posted,

@@ -30,6 +30,7 @@ StatusReporter::StatusReporter(const StatusReporterConfig& config, PortId ports,
   Random random(~platform.entropy);
   transport_.set_life(bulletin().life = random.next() | 1);
   bulletin().ports.resize(ports);
+  bulletin().build = platform.build;
   if (keys_.ring().is_secret()) bulletin().echo = 0;
   // A plant powers up all at once, and must not report all at once.
   first_delay_ = kWarmUp + from_seconds(random.uniform() * seconds(control::kStatusReportInterval));

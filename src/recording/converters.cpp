@@ -100,6 +100,20 @@ media::SampleTime Converters::set_muted(bool muted, media::SampleTime from) {
   return from;
 }
 
+void Converters::set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) {
+  if (output >= levels_.size()) levels_.resize(output + 1U);
+  if (std::exchange(levels_[output], level) == level) return;
+  const WordClock::Tick now = clock_.tick();
+  constexpr auto kRamp = static_cast<std::uint32_t>(media::samples_in(media::kLevelRamp));
+  const media::SampleTime from = control::whole_millisecond_after(now.reading - (is_ramped ? 0ms : 1ms));
+  evidence_.write({now.at, evidence::LevelSet{output, level, from, is_ramped ? kRamp : 0}});
+}
+
+void Converters::set_tone(media::OutputId output, const media::Tone& tone) {
+  const WordClock::Tick now = clock_.tick();
+  evidence_.write({now.at, evidence::ToneSet{output, tone, control::whole_millisecond_after(now.reading)}});
+}
+
 bool Converters::is_intact(const media::Block& block, StreamId stream) const {
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
   CORVANE_ASSERT(block.content.size() <= buffer.size());

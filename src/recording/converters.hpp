@@ -23,7 +23,7 @@ class WordClock {
   virtual Tick tick() = 0;
 };
 
-/// Safe in real time.
+/// Safe in real time, but for set_level().
 class Converters final : public platform::Converters {
  public:
   /// When `tapped`, what the outputs were given goes into the evidence too, for a Listener.
@@ -35,6 +35,8 @@ class Converters final : public platform::Converters {
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool play(const media::Block& block) override;
   media::SampleTime set_muted(bool muted, media::SampleTime from) override;
+  void set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) override;
+  void set_tone(media::OutputId output, const media::Tone& tone) override;
   std::optional<ShowTime> read_clock() override { return clock_.tick().reading; }
 
   /// While the node goes by a file alone, its inputs and outputs are for the streams that the file's author meant.
@@ -52,6 +54,7 @@ class Converters final : public platform::Converters {
   evidence::Sink& evidence_;
   bool tapped_;
   bool muted_ = false;
+  std::vector<media::OutputLevel> levels_;
   std::vector<show::Meaning> meanings_;
 };
 

@@ -27,6 +27,8 @@ class Listener final : public evidence::Sink {
       drop_muted(muted->from);
       muted_from_ = muted->on ? std::optional(muted->from) : std::nullopt;
     }
+    if (const auto* level = std::get_if<evidence::LevelSet>(&record.fact); level && sound_) sound_->load(*level);
+    if (const auto* tone = std::get_if<evidence::ToneSet>(&record.fact); tone && sound_) sound_->load(*tone);
     if (const auto* piece = std::get_if<evidence::Tapped>(&record.fact)) {
       if (piece->width > 0) {
         pictures_.load(*piece);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 
 #include "base/bytes.hpp"
 #include "base/log.hpp"
@@ -77,12 +79,37 @@ void SoundRecorder::flush() {
 
 void SoundRecorder::lose_power() {
   loaded_.clear();
+  levels_.clear();
+  tones_.clear();
+  stages_.clear();
+  has_fired_ = false;
   firing_.reset();
+}
+
+void SoundRecorder::apply_levels(Millisecond millisecond, std::vector<int>& samples) {
+  constexpr float kFullScale = 1 << 23;
+  const auto is_due = [&](const auto& changes) {
+    return !changes.empty() && changes.front().from.n / kSamples <= millisecond;
+  };
+  for (; is_due(levels_); levels_.pop_front())
+    stages_[levels_.front().output].set_level(levels_.front().level, has_fired_ && levels_.front().ramp > 0);
+  for (; is_due(tones_); tones_.pop_front()) stages_[tones_.front().output].set_tone(tones_.front().tone);
+  has_fired_ = true;
+  for (auto& [output, stage] : stages_) {
+    if (output >= outputs_ || stage.is_transparent()) continue;
+    std::array<float, kSamples> own;
+    for (std::size_t n = 0; n < own.size(); ++n)
+      own[n] = static_cast<float>(samples[n * outputs_ + output] >> 8) / kFullScale;
+    stage.process(own);
+    for (std::size_t n = 0; n < own.size(); ++n)
+      samples[n * outputs_ + output] = static_cast<int>(std::lrint(own[n] * kFullScale)) * 256;
+  }
 }
 
 void SoundRecorder::write(const Firing& firing) {
   const auto samples = loaded_.try_emplace(firing.millisecond, kSamples * outputs_).first;
   for (int& sample : samples->second) sample &= ~kLoaded;
+  apply_levels(firing.millisecond, samples->second);
   if (!has_failed_ && samples_written_ > 0 && samples_written_ % samples_per_file_ == 0)
     open_wav(fmt::format("{}.{}.wav", stem_, samples_written_ / samples_per_file_ + 1));
   // Nothing is written after a failure, since a hole would put every later sample out of place.

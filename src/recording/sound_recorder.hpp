@@ -1,6 +1,7 @@
 // What a device's audio outputs fired, as a WAV file and a table of when each millisecond of it began.
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -11,6 +12,7 @@
 
 #include "base/result.hpp"
 #include "evidence/records.hpp"
+#include "media/output_stage.hpp"
 #include "recording/clock_span.hpp"
 
 namespace corvane::recording {
@@ -24,6 +26,9 @@ class SoundRecorder {
                                     std::int64_t bytes_per_file = 4'000'000'000);
 
   void load(const evidence::Tapped& piece);
+  /// These act from the millisecond in which they begin.
+  void load(const evidence::LevelSet& level) { levels_.push_back(level); }
+  void load(const evidence::ToneSet& tone) { tones_.push_back(tone); }
   void drop(media::SampleSpan samples);
 
   /// Afterwards both files are whole, so a kill leaves them readable.
@@ -41,6 +46,7 @@ class SoundRecorder {
   };
 
   void open_wav(const std::string& path);
+  void apply_levels(Millisecond millisecond, std::vector<int>& samples);
   void write(const Firing& firing);
   void flush();
 
@@ -51,6 +57,10 @@ class SoundRecorder {
   std::string unwritten_rows_;
   std::size_t outputs_ = 0;
   std::map<Millisecond, std::vector<int>> loaded_;
+  std::deque<evidence::LevelSet> levels_;
+  std::deque<evidence::ToneSet> tones_;
+  std::map<media::OutputId, media::OutputStage> stages_;
+  bool has_fired_ = false;  ///< since power-up
   std::optional<Firing> firing_;
   std::int64_t samples_per_file_ = 0;
   std::int64_t samples_written_ = 0;

@@ -1,7 +1,6 @@
 #include "show/names.hpp"
 
 #include <fmt/format.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 #include <charconv>
@@ -60,12 +59,6 @@ std::size_t longest(const std::vector<std::string>& texts) {
 }
 
 }  // namespace
-
-bool is_pattern(std::string_view text) { return text.find_first_of("*?[") != std::string_view::npos; }
-
-bool matches(const std::string& pattern, const std::string& name) {
-  return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
-}
 
 bool matches_any(std::span<const std::string> patterns, const std::string& name) {
   return std::ranges::any_of(patterns, [&](const std::string& pattern) { return matches(pattern, name); });

@@ -7,12 +7,12 @@
 #include <string_view>
 #include <vector>
 
+#include "base/pattern.hpp"
+
 namespace corvane::show {
 
-/// Whether `text` has any of the shell's wildcards: *, ? or [1-4].
-bool is_pattern(std::string_view text);
-
-bool matches(const std::string& pattern, const std::string& name);
+using corvane::is_pattern;
+using corvane::matches;
 bool matches_any(std::span<const std::string> patterns, const std::string& name);
 
 /// Writes out braces as the shell does: "{left,right}-{08..10}" is six names.

@@ -63,6 +63,9 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
     for path in ("/streams", "/streams/keys/sdp", "/keys", "/boxes"):
         assert api.send("GET", path).status == 200
     assert api.send("POST", "/faults", {"event": ["heat", "node=thin", "ppm=0.001"]}).status == 200
+    assert api.get("/outputs")["outputs"] and api.get("/inventory")["boxes"]
+    assert api.send("POST", "/outputs?wait_ms=10000", {"edits": [{"receiver": "*", "muted": False}]}).status == 200
+    assert api.send("POST", "/outputs/tone?wait_ms=10000", {"receiver": "thin", "seconds": 0}).status == 200
     assert api.send("POST", "/orders", {"order": "found"}).status == 200
     unchanged = {"text": api.send("GET", "/export").body.decode().partition("[[route]]")[0]}
     assert api.send("POST", "/show/diff", unchanged).status == 200

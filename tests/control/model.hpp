@@ -118,6 +118,8 @@ struct Model::Node final : private Outlet, private Playout {
   KeyStore key_store;
   std::size_t rejected = 0;
   media::SampleTime last_switch;
+  std::map<media::OutputId, OutputSettings> settings;
+  std::map<media::OutputId, media::Tone> tones;
   bool has_played = false;  ///< in this life, if only silence
   std::optional<ShowClient> box;
   std::optional<RouteClient> agent;
@@ -148,6 +150,8 @@ struct Model::Node final : private Outlet, private Playout {
   void prepare(std::span<const media::Route> routes) override;
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override;
   void begin_regardless(const media::Route&) override {}
+  void set_output(media::OutputId output, const OutputSettings& its, bool) override { settings[output] = its; }
+  void set_tone(media::OutputId output, const media::Tone& tone) override { tones[output] = tone; }
   bool patched() const override;
   std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const override;
   std::optional<LocalTime> last_refusal(const media::Stream&) const override { return std::nullopt; }

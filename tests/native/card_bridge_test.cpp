@@ -194,6 +194,24 @@ TEST(ACardThatIsMuted, IsGivenNothingOfWhatItsRingsHoldUntilItIsUnmuted) {
   EXPECT_GT(std::ranges::max(card.run(10ms)), 0.4);
 }
 
+TEST(ACardsOutput, RampsToItsLevelWhateverItsRingHoldsAndEndsAToneByItself) {
+  Card card(44'100, 0);
+  card.bridge.levels().set_level(0, {.muted = true}, false);
+  card.bridge.levels().set_level(0, {.muted = true, .gain = -600}, true);
+  EXPECT_EQ(std::ranges::max(card.run(1s)), 0);
+  card.bridge.levels().set_level(0, {}, true);
+  EXPECT_LT(card.worst_click(card.run(40ms)), 0.002);
+  card.bridge.levels().set_level(0, {.gain = -2000}, true);
+  card.run(15ms);
+  EXPECT_NEAR(std::ranges::max(card.run(20ms)), 0.05, 0.001);
+  for (int times = 0; times < 2; ++times) {
+    card.bridge.levels().set_tone(0, {-4000, 100, 200ms});
+    card.run(15ms);
+    EXPECT_NEAR(std::ranges::max(card.run(150ms)), 0.01, 0.0001);
+    EXPECT_NEAR(std::ranges::max(card.run(100ms)), 0.05, 0.001);
+  }
+}
+
 TEST(ACardOnWordClock, GetsBackEveryBitOneLatencyLaterAndIsResampledWithoutAClickIfItDrifts) {
   Card card(48'000, 0);
   card.bridge.expect_word_clock();

@@ -84,6 +84,21 @@ std::string random_ranges(Duration until, Dice dice) {
   return text;
 }
 
+std::string random_output_settings(Duration until, Dice dice) {
+  std::string text;
+  for (Duration at = 1s + dice.span(1ms, 3s); at < until; at += dice.span(5ms, 3s)) {
+    const std::string set = "do = \"set-outputs\"";
+    const std::string one = set + "\nrole = \"receiver\"\npick = \"busy\"";
+    const std::string recall =
+        fmt::format("do = \"recall-scene\"\nscene = \"{}\"\nkeep_delays = true", dice.between(1, 2));
+    text += event(at, dice.one_of<std::string>({set, set, one, one, one + "\nemergency = true", recall}));
+    const Duration cut = at + dice.span(100us, 300ms);
+    const Duration length = dice.span(10ms, 4s);
+    if (dice.chance(0.15) && cut + length < until) text += event(cut, power_cut(length, dice));
+  }
+  return text;
+}
+
 std::string random_armed_edits(Duration until, Dice dice) {
   const auto edit = [&] {
     return fmt::format("do = \"{}-route\"\nedits = 2", dice.one_of<std::string>({"swap", "delay", "remove", "add"}));

@@ -90,7 +90,7 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
       (draws.armed ? " --armed" : "") + (draws.unseen_delays ? " --unseen-delays" : "") +
       (draws.asymmetry ? " --asymmetry" : "") + (draws.venues ? " --venues" : "") + (draws.voters ? " --voters" : "") +
       (draws.sick_leaders ? " --sick-leaders" : "") + (draws.stock_election ? " --stock" : "") +
-      (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
+      (draws.outputs ? " --outputs" : "") + (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
       (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
@@ -180,6 +180,8 @@ int main(int count, char** arguments) {
   options.add_flag("--forks", draws.forks, "Parts of the plant are founded apart; the crew keeps a side, or resets")
       ->needs("--stores");
   options.add_flag("--two-stores", draws.two_stores, "A second controller has a store of its own");
+  options.add_flag("--outputs", draws.outputs,
+                   "The crew also mutes, trims, inverts and locks outputs, and sounds tones");
   options.add_flag("--ranges", draws.ranges, "The crew also swaps, delays and removes parts of routes");
   bool recabling = false;
   options.add_flag("--recabling", recabling, "Instead: applies that move, change and remove switches, and restarts");

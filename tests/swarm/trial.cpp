@@ -32,7 +32,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   const std::optional<Dice> clocks =
       draws.all_devices_vote ? std::nullopt : std::optional(Dice(random.fork(30), temper));
   const double referenced = clocks && random.fork(31).chance(0.3) ? 0.8 : 0;
-  const bool has_crew = random.fork(3).chance(0.5) || draws.two_stores;
+  const bool has_crew = random.fork(3).chance(0.5) || draws.outputs || draws.two_stores;
   std::optional<Meeting> meeting = draws.meeting;
   if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
   const std::string plant = std::string(draws.stock_election ? "election = \"stock\"\n" : "") +
@@ -69,6 +69,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
     schedule.text += random_wrong_controllers(*show, schedule.healed, all_start, folder, Dice(random.fork(17)));
   if (draws.forks) schedule.text += random_forks(*show, schedule.healed, folder, Dice(random.fork(18)));
   if (draws.stores || (draws.edits && draws.two_stores)) schedule.text += ending_of_forks(schedule.healed);
+  if (has_crew && draws.outputs) schedule.text += random_output_settings(schedule.healed, Dice(random.fork(452)));
   if (has_crew && draws.ranges) schedule.text += random_ranges(schedule.healed, Dice(random.fork(52)));
   if (draws.backups) schedule.text += random_backup_events(schedule.healed, has_crew, Dice(random.fork(111)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));

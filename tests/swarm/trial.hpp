@@ -28,6 +28,7 @@ struct Draws {
   bool forks = false;    ///< with `stores`: parts of the plant are founded apart, and the crew keeps a side or resets
   bool two_stores = false;  ///< a second controller has a store of its own
   bool ranges = false;      ///< the crew also swaps, delays and removes parts of routes
+  bool outputs = false;     ///< the crew also sets outputs' settings, and sounds tones
   bool venues = false;      ///< with `edits`: files name other venues
   bool armed = false;       ///< the crew also arms changes for a given time
   bool backups = false;     ///< some routes have a backup source, and their desks fail

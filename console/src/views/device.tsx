@@ -9,6 +9,7 @@ import { RoutePlots } from "../parts/route_plots";
 import { toneOfStanding, withAilments, worstFirst } from "../tones";
 import { Counters, Device, DeviceDetail, History, Network, networks, Reading, Route } from "../types";
 import { gapCauses, number, pageOf, range, samplesIn, someOf, spaced, timeOfDay } from "../words";
+import { audioSentBy, Inputs } from "./inputs";
 import { Levels, Thumbnail } from "./meters";
 
 function Cable({ live, device, network }: { live: Live; device: string; network: Network }) {
@@ -162,6 +163,11 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
               Patch
             </a>
           )}
+          {outputs > 0 && (
+            <a class="button" href={`#outputs/${encodeURIComponent(name)}`}>
+              Outputs
+            </a>
+          )}
         </h2>
         <dl class="facts">
           {networks.map((network) => (
@@ -187,6 +193,7 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
           </a>
         ))}
       </section>
+      {audioSentBy(live, name).length > 0 && <Inputs live={live} device={name} />}
       {detail && detail.device.routes.length > 0 && (
         <section class="card scrolls">
           <h2>

@@ -10,6 +10,7 @@ import { Device, networks, Route } from "../types";
 import { counted, matches, pageOf, spaced } from "../words";
 import { Boxes } from "./boxes";
 import { DevicePage } from "./device";
+import { Inventory } from "./inventory";
 
 const mostRows = 100;
 
@@ -120,6 +121,7 @@ export function Devices({ live, subject }: { live: Live; subject?: string }) {
       <Boxes live={live} />
       {finder}
       <Table live={live} listed={listed} toneOf={toneOf} />
+      <Inventory />
     </section>
   );
 }

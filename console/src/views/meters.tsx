@@ -4,7 +4,7 @@ import { Picture, Reading } from "../types";
 
 const floorDb = -60;
 
-export function Levels({ channels, reading }: { channels: number; reading?: Reading }) {
+export function Levels({ channels, reading }: { channels: number; reading?: Pick<Reading, "peaks_dbfs"> }) {
   const peaks = Array.from({ length: channels }, (_, channel) => reading?.peaks_dbfs[channel] ?? -Infinity);
   const loudest = Math.max(...peaks);
   return (

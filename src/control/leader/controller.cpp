@@ -366,7 +366,10 @@ const Member* Controller::member_at(NodeId node) const {
 /// The boards know nodes by uid, and the desk by position.
 std::vector<Notice> Controller::placed(std::vector<Notice> notices) const {
   std::erase_if(notices, [&](const Notice& notice) { return !nodes_.contains(notice.node); });
-  for (Notice& notice : notices) notice.node = nodes_.at(notice.node);
+  for (Notice& notice : notices) {
+    for (const Leg leg : kLegs) notice.addresses[leg] = outlet_.address_of(notice.node, leg);
+    notice.node = nodes_.at(notice.node);
+  }
   std::ranges::sort(notices, {}, &Notice::node);
   return notices;
 }
@@ -374,6 +377,7 @@ std::vector<Notice> Controller::placed(std::vector<Notice> notices) const {
 std::vector<Notice> Controller::notices(std::optional<NodeId> only) const {
   if (!only) return placed(noticeboard_.list(std::nullopt, now_()));
   const Member* member = member_at(*only);
+  if (member && member->uid == uid_) return {{*only, {0s, 0s}, greeting_, addresses_}};
   return member ? placed(noticeboard_.list(member->uid, now_())) : std::vector<Notice>{};
 }
 

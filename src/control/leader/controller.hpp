@@ -43,6 +43,7 @@ class Controller final : public ControllerApi {
 
   /// This controller's own, which its beacons state.
   void set_addresses(PerLeg<wire::Ipv4> addresses) { addresses_ = addresses; }
+  void set_build(std::string_view name) { greeting_.build = name; }
 
   /// A SAP packet, from anyone. False if it is refused.
   bool on_announcement(const wire::Datagram& datagram) { return directory_.hear(datagram, now_()); }

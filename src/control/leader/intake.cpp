@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "base/pattern.hpp"
 #include "control/table/backup_fit.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/step.hpp"
@@ -50,6 +51,8 @@ std::set<std::string_view> receiver_names(const Request& request) {
   if (patch || (save && save->routes)) {
     for (const Edit& edit : patch ? patch->edits : *save->routes) names.insert(edit.receiver);
   }
+  for (std::size_t each = 0; patch && each < patch->settings.size(); ++each)
+    names.insert(patch->settings[each].receiver);
   return names;
 }
 
@@ -59,9 +62,10 @@ proto::Op erasure_of(const std::string& scene) {
   return op;
 }
 
-proto::Op recall_of(const std::string& scene) {
+proto::Op recall_of(const RecallScene& recall) {
   proto::Op op;
-  op.set_recall(scene);
+  op.set_recall(recall.name);
+  op.set_keeps_delays(recall.keeps_delays);
   return op;
 }
 
@@ -87,10 +91,16 @@ void Intake::index_names() {
 
 std::vector<Uid> Intake::named_in(const Request& request) const {
   const std::set<std::string_view> names = receiver_names(request);
-  const auto is_former = [&](const std::string& name) { return names.contains(name); };
+  std::vector<std::string> patterns;
+  for (const std::string_view name : names) {
+    if (is_name(name) && is_pattern(name) && patterns.size() < kMostPatterns) patterns.emplace_back(name);
+  }
+  const auto is_meant = [&](const std::string& name) {
+    return names.contains(name) || std::ranges::any_of(patterns, [&](const auto& it) { return matches(it, name); });
+  };
   std::vector<Uid> named;
   for (const Member& member : show_.members) {
-    const bool is_named = names.contains(member.name) || std::ranges::any_of(member.former_names, is_former);
+    const bool is_named = is_meant(member.name) || std::ranges::any_of(member.former_names, is_meant);
     if (!is_named || member.role != Member::Role::device) continue;
     if (member.removed || receivers_.at(member.uid).device().outputs > 0) named.push_back(member.uid);
   }
@@ -98,8 +108,9 @@ std::vector<Uid> Intake::named_in(const Request& request) const {
 }
 
 bool Intake::has_unknown_receiver(const Request& request) const {
+  Budget budget;
   return std::ranges::any_of(receiver_names(request),
-                             [&](std::string_view name) { return !receiver_named(std::string(name)); });
+                             [&](std::string_view name) { return !receivers_matching(std::string(name), budget); });
 }
 
 Checked<const Plant::Device*> Intake::receiver_named(const std::string& name) const {
@@ -190,12 +201,22 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto:
 Checked<Parts> Intake::split(const std::vector<Edit>& edits) const {
   if (edits.size() > kMostEdits) return reject(Refusal::invalid, "a request holds at most {} edits", kMostEdits);
   Parts parts;
+  Budget budget;
   for (const Edit& edit : edits) {
-    const Checked<> added = receiver_named(edit.receiver).and_then([&](const Plant::Device* device) {
-      return add_edit(edit, *device, parts[device->uid]);
-    });
-    if (!added) return tl::unexpected(added.error());
+    const Checked<Devices> devices = receivers_matching(edit.receiver, budget);
+    if (!devices) return tl::unexpected(devices.error());
+    for (const Plant::Device* device : *devices) {
+      if (const Checked<> added = add_edit(edit, *device, parts[device->uid]); !added)
+        return tl::unexpected(added.error());
+    }
   }
+  return parts;
+}
+
+Checked<Parts> Intake::split(const Patch& patch) const {
+  Checked<Parts> parts = split(patch.edits);
+  if (!parts) return parts;
+  if (const Checked<> added = add_settings(patch, *parts); !added) return tl::unexpected(added.error());
   return parts;
 }
 
@@ -289,9 +310,9 @@ Checked<Parts> Intake::split(const Withdraw& withdraw, LocalTime now) const {
 Checked<Parts> Intake::split(const Request& request, LocalTime now) const {
   Checked<Parts> parts =
       std::visit(Overloaded{
-                     [&](const Patch& patch) { return split(patch.edits); },
+                     [&](const Patch& patch) { return split(patch); },
                      [&](const SaveScene& save) { return split(save); },
-                     [&](const RecallScene& recall) { return split(recall.name, recall_of(recall.name)); },
+                     [&](const RecallScene& recall) { return split(recall.name, recall_of(recall)); },
                      [&](const DeleteScene& deletion) { return split(deletion.name, erasure_of(deletion.name)); },
                      [&](const Withdraw& withdraw) { return split(withdraw, now); },
                      [](const ApplyShow&) { return Checked<Parts>(); },
@@ -303,7 +324,7 @@ Checked<Parts> Intake::split(const Request& request, LocalTime now) const {
 
 /// The scene may by now be known only to receivers that have not been heard.
 Parts Intake::split_retry(const Request& request, LocalTime now) const {
-  if (const auto* it = std::get_if<RecallScene>(&request.action)) return holders_of(it->name, recall_of(it->name));
+  if (const auto* it = std::get_if<RecallScene>(&request.action)) return holders_of(it->name, recall_of(*it));
   if (const auto* it = std::get_if<DeleteScene>(&request.action)) return holders_of(it->name, erasure_of(it->name));
   return split(request, now).value_or(Parts{});
 }
@@ -314,6 +335,9 @@ Checked<> Intake::set_time(const Request& request, bool is_retry, Parts& parts, 
     if (request.at) return reject(Refusal::invalid, "only a patch or a recall can be given a time");
     return {};
   }
+  const auto sounds = [](const OutputEdit& it) { return it.tone.length > 0s; };
+  if (patch && std::ranges::any_of(patch->settings, sounds) && !receivers_.time().time_despite_slow_reports(now))
+    return reject(Refusal::none, "the controller has not heard enough from the devices to time a tone yet");
   if (patch && !patch->together && !request.at) return {};
   const std::optional<ShowTime> time = receivers_.time().show_time(now);
   if (!time)

@@ -44,6 +44,19 @@ class Intake {
   bool has_unknown_receiver(const Request& request) const;
 
  private:
+  /// Each is compared with every receiver's name.
+  static constexpr std::size_t kMostPatterns = 100;
+
+  using Devices = std::vector<const Plant::Device*>;
+  /// What a request has come to so far.
+  struct Budget {
+    std::size_t patterns = 0;
+    std::size_t edits = 0;
+  };
+
+  Checked<Devices> receivers_matching(const std::string& text, Budget& budget) const;
+  Checked<> add_settings(const Patch& patch, Parts& parts) const;
+  Checked<Parts> split(const Patch& patch) const;
   Checked<const Plant::Device*> receiver_named(const std::string& name) const;
   Checked<const Source*> stream_of(const Edit& edit) const;
   Checked<> add_edit(const Edit& edit, const Plant::Device& device, proto::Op& op) const;

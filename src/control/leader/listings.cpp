@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/table/edit.hpp"
+#include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -152,6 +153,18 @@ void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& l
   }
 }
 
+/// `reported` may be empty if it is the same.
+std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& reported) {
+  std::vector<ListedOutput> listed;
+  listed.reserve(outputs.size());
+  for (const proto::Output& output : outputs) {
+    const OutputSettings settings = settings_of(output);
+    const bool is_pending = listed.size() < reported.size() && settings_of(reported[listed.size()]) != settings;
+    listed.push_back({settings, static_cast<std::int32_t>(output.delay()), is_pending});
+  }
+  return listed;
+}
+
 ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, LocalTime now) {
   const StatusLink& link = mirror.link();
   const RouteLister lister(receivers, mirror, now);
@@ -161,7 +174,9 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
   const Table& table = draft ? *draft : mirror.outlook();
 
   ListedDevice listed{mirror.device().node, mirror.device().name, mirror.is_live(), mirror.table().head().version()};
-  for (const media::Route& route : table.routes(table.outputs()))
+  const Outputs outputs = table.outputs();
+  listed.outputs = list_settings(outputs, &table == &mirror.table() ? Outputs{} : mirror.table().outputs());
+  for (const media::Route& route : table.routes(outputs))
     listed.routes.push_back(
         lister.list(feed_of(route), *table.source(stream_key(route.stream)), backup_of(table, route)));
   for (auto& [cue, change] : armed_changes(table)) listed.cues.push_back({cue->id(), {cue->at()}, std::move(change)});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/stored.hpp"
+#include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -197,6 +198,7 @@ bool Mirror::forget_all() {
 
 bool Mirror::forget_oldest() {
   std::set<std::string_view> recalled;
+  std::set<std::string> muted;
   const Mailbox::Entry* oldest = nullptr;
   for (auto each = mailbox_.entries().rbegin(); each != mailbox_.entries().rend() && each->first >= cleared_end_;
        ++each) {
@@ -204,6 +206,7 @@ bool Mirror::forget_oldest() {
     if (op.has_save() || op.has_erase()) recalled.clear();
     if (op.has_end() || (op.has_recall() && !op.scheduled() && !recalled.insert(op.recall()).second))
       oldest = &each->second;
+    if (is_of_mutes(op) && !muted.insert(op.patch().SerializeAsString()).second) oldest = &each->second;
   }
   return forget([&](const Mailbox::Entry& entry) { return &entry == oldest; });
 }

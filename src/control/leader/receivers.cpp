@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/codec.hpp"
+#include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -205,7 +206,8 @@ void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now
   if (time && op.has_show() && show_accepted_) op.set_accepted(std::min(op.accepted(), show_accepted_->n));
   const bool is_timed = Mailbox::is_timed(op);
   if (is_timed) timer_.add(receiver, op, false);
-  const bool may_join = op.has_patch() || op.has_recall();
+  if (is_of_mutes(op)) early_mutes_.review(receiver);
+  const bool may_join = (op.has_patch() && !is_of_mutes(op)) || op.has_recall();
   Mirror& mirror = mirrors_.at(receiver);
   mirror.push({std::move(op), admitted || !may_join, is_timed, false, time ? std::nullopt : std::optional(now)});
   if (may_join) claim(mirror);
@@ -366,6 +368,7 @@ void Receivers::note_old_store() {
 void Receivers::hear(Leg leg, Mirror& mirror, Status&& status, LocalTime arrived, LocalTime now) {
   const StatusLink::News news = mirror.hear(leg, std::move(status), arrived, now);
   if (news == StatusLink::News::doubtful || news == StatusLink::News::old) return;
+  if (!mirror.is_live() && mirror.mailbox().has_changes()) early_mutes_.review(mirror.device().uid);
   StatusLink& link = mirror.link();
   const Status& latest = *link.status();
   time_.hear(latest, arrived);
@@ -395,6 +398,7 @@ void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, 
     mirror.edit_versions([&](proto::Op& version) { name_sources(version, mirror.table(), plant_); });
     queue_version(mirror, now);
     listener_.on_live(mirror);
+    if (mirror.mailbox().has_changes()) early_mutes_.review(mirror.device().uid);
     if (!report.set_aside().empty()) {
       fork_ = fmt::format(
           "the store and the disk of {} had different histories. The copy with {} lost, and is set aside on that disk: "
@@ -433,7 +437,9 @@ LocalTime Receivers::run(bool may_lead, LocalTime now) {
   }
   const LocalTime next_catch_up = update_catch_up(now);
   for (const Uid receiver : std::exchange(stirred_, {})) attend(receiver, now);
-  const LocalTime next_send = send(now);
+  const LocalTime next_mute =
+      may_lead ? early_mutes_.run(mirrors_, plant_, sender_, line_free_, now) : LocalTime::never();
+  const LocalTime next_send = std::min(next_mute, send(now));
   const LocalTime roll_call = timer_.roll_call_ends();
   return std::min({next_send, next_catch_up, timer_.release_due(), roll_call > now ? roll_call : LocalTime::never(),
                    agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "control/leader/early_mutes.hpp"
 #include "control/leader/scene_timer.hpp"
 #include "control/leader/show_time_estimator.hpp"
 #include "control/show/key_server.hpp"
@@ -153,6 +154,7 @@ class Receivers {
   std::uint64_t catch_up_revision_ = 0;
   LocalTime catch_up_due_;
   SceneTimer timer_{mirrors_};
+  EarlyMuteSender early_mutes_;
   ShowTimeEstimator time_;
   LocalTime opened_;
   LocalTime asked_time_;  ///< when a device last answered, or was last asked to for the time's sake

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -32,11 +33,14 @@ std::vector<ReceiverOutputs> outputs_patched(const Parts& parts, const Receivers
   constexpr int kMostListed = 16;
   std::vector<ReceiverOutputs> patched;
   for (const auto& [uid, op] : parts) {
-    if ((op.has_recall() && receivers.at(uid).outlook().share(op.recall())) || op.patch().edits_size() > kMostListed) {
+    const auto edits =
+        op.patch().edits_size() - std::ranges::count(op.patch().edits(), proto::Edit::SET, &proto::Edit::verb);
+    if ((op.has_recall() && receivers.at(uid).outlook().share(op.recall())) || edits > kMostListed) {
       patched.push_back({uid, kAllOutputs});
       continue;
     }
     for (const proto::Edit& edit : op.patch().edits()) {
+      if (edit.verb() == proto::Edit::SET) continue;
       const auto count = static_cast<std::uint16_t>(std::max(edit.route().count(), 1U));
       patched.push_back({uid, {static_cast<media::OutputId>(edit.route().output()), count}});
     }
@@ -62,7 +66,7 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
   const bool is_renewal = is_logged && is_apply && logged->outcome == Outcome::pending && logged->order > 0;
   if (is_renewal && !is_stale && obstacle.empty()) show_.applies().submit(request, asked.digest, now);
   if (is_logged) return *logged;
-  if (!obstacle.empty()) return unavailable(obstacle);
+  if (!obstacle.empty() && !is_of_mutes(request)) return unavailable(obstacle);
   const std::optional<Reply> recorded = show_.applies().lookup(asked.key, asked.digest, now);
   // The register outlives the log, and its answer starts nothing.
   const bool is_recorded = recorded && recorded->refusal != Refusal::id_reused;
@@ -161,7 +165,8 @@ std::string Requests::obstacle_to(const Parts& parts) const {
     for (const mapped::Source& source : op.sources()) {
       if (!source.stream().has_dialect() && applies.is_being_changed(source.stream().uid())) name = source.name();
     }
-    if (!name.empty() && !op.has_withdraw()) return fmt::format("an apply that changes {} is pending", name);
+    if (!name.empty() && !op.has_withdraw() && !is_of_mutes(op))
+      return fmt::format("an apply that changes {} is pending", name);
   }
   return {};
 }
@@ -257,11 +262,12 @@ Reply Requests::record(const Try& asked, const Rejection& rejection) {
   return outcomes_.add_recorded(entry_for(asked), std::move(reply), asked.now);
 }
 
-/// A receiver that is away must not stop the scenes of all the others.
+/// A receiver that is away must not stop the scenes or the mutes of all the others.
 Checked<> Requests::make_room(const Parts& parts, LocalTime now) {
   for (const auto& [uid, op] : parts) {
     const Mirror& mirror = receivers_.at(uid);
-    if (mirror.mailbox().entries().size() + mirror.unproved() < Mailbox::kCapacity) continue;
+    const std::size_t room = Mailbox::kCapacity * (is_of_mutes(op) ? 2 : 1);
+    if (mirror.mailbox().entries().size() + mirror.unproved() < room) continue;
     if (!mirror.link().reachable(now) && receivers_.forget_oldest(uid)) continue;
     return tl::unexpected(Rejection{
         Refusal::none, fmt::format("{} has {} requests pending already", mirror.device().name, Mailbox::kCapacity)});

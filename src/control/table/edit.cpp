@@ -1,9 +1,11 @@
 #include "control/table/edit.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "control/table/backup_edit.hpp"
 #include "control/table/backup_fit.hpp"
+#include "control/table/settings.hpp"
 
 namespace corvane::control {
 namespace {
@@ -61,6 +63,16 @@ Result<Span> check(const proto::Edit& edit, const Table& table, const Outputs& o
   return fits.map([&] { return span; });
 }
 
+Result<> check_settings(const proto::Edit& edit, Span span, const Table& table, const Outputs& outputs) {
+  for (int index = span.first; is_stopped_by_a_lock(edit) && index < span.end(); ++index) {
+    const std::string& name = table.show().name();
+    if (is_locked(outputs[index])) return fail("output {} of {} is locked: unlock it first", index + 1, name);
+    if (sets(edit, Setting::tone) && setting_of(outputs[index], Setting::mute) != 0)
+      return fail("output {} of {} is muted: unmute it first", index + 1, name);
+  }
+  return {};
+}
+
 void run(const proto::Edit& edit, Span span, Outputs& outputs) {
   const proto::Route& route = edit.route();
   for (int index = span.first; index < span.end(); ++index) {
@@ -85,8 +97,19 @@ void run(const proto::Edit& edit, Span span, Outputs& outputs) {
 EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
   EditResult result{std::vector<bool>(outputs.size()), std::vector<bool>(outputs.size())};
   BackupSelection selection(outputs);
+  result.adjusted.resize(outputs.size());
+  const bool is_recall = !edits.empty() && edits[0].verb() == proto::Edit::CLEAR;
+  std::map<std::size_t, proto::Output> spared;
+  for (std::size_t index = 0; is_recall && !edits[0].overrides_lock() && index < outputs.size(); ++index) {
+    if (is_locked(outputs[index])) spared[index] = outputs[index];
+  }
   for (const proto::Edit& edit : edits) {
-    const Result<Span> span = check(edit, table, outputs);
+    const Result<Span> span = check(edit, table, outputs).and_then([&](Span its) {
+      const Result<> allowed = is_recall ? Result<>() : check_settings(edit, its, table, outputs);
+      if (!allowed && result.trouble.empty())
+        result.met_a_lock = std::ranges::any_of(std::span(outputs).subspan(its.first, its.count), is_locked);
+      return allowed.map([&] { return its; });
+    });
     if (result.trouble.empty() && (!span || edit.has_cut_to()))
       result.trouble = span ? "an edit of the show took away some of what it was to play" : span.error().message;
     if (!span) continue;
@@ -94,6 +117,13 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
       const Result<> done = run_backup_edit(edit, *span, table, outputs, result.set);
       if (!done && result.trouble.empty()) result.trouble = done.error().message;
       if (edit.verb() == proto::Edit::REVERT) selection.revert(*span);
+      continue;
+    }
+    if (edit.verb() == proto::Edit::SET) {
+      for (proto::Output& output : std::span(outputs).subspan(span->first, span->count))
+        put_setting(output, static_cast<Setting>(edit.setting()), edit.value());
+      std::fill_n(result.adjusted.begin() + span->first, span->count, true);
+      result.settings |= 1U << edit.setting();
       continue;
     }
     run(edit, *span, outputs);
@@ -104,6 +134,10 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
     if (output.stream() == kCut) silence(output);
   }
   selection.restore(outputs);
+  for (auto& [index, output] : spared) {
+    outputs[index] = std::move(output);
+    result.set[index] = result.sourced[index] = false;
+  }
   return result;
 }
 
@@ -159,13 +193,18 @@ std::vector<Span> spans_of(const std::vector<bool>& marked) {
   return spans;
 }
 
-void list_outputs(proto::Receipt& receipt, const std::vector<bool>& marked) {
-  receipt.clear_outputs();
+google::protobuf::RepeatedPtrField<proto::OutputRange> ranges_of(const std::vector<bool>& marked) {
+  google::protobuf::RepeatedPtrField<proto::OutputRange> ranges;
   for (const Span span : spans_of(marked)) {
-    proto::OutputRange& range = *receipt.add_outputs();
+    proto::OutputRange& range = *ranges.Add();
     range.set_first(span.first);
     range.set_count(span.count);
   }
+  return ranges;
+}
+
+void list_outputs(proto::Receipt& receipt, const std::vector<bool>& marked) {
+  *receipt.mutable_outputs() = ranges_of(marked);
 }
 
 }  // namespace corvane::control

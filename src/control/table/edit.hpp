@@ -11,12 +11,16 @@ namespace corvane::control {
 using Edits = google::protobuf::RepeatedPtrField<proto::Edit>;
 
 struct EditResult {
-  std::vector<bool> set;      ///< for each output, whether an edit set it, even to what it had
-  std::vector<bool> sourced;  ///< the same, leaving out changes of delay
-  std::string trouble{};      ///< for people: why the first edit that could not be carried out in full could not
+  std::vector<bool> set;         ///< for each output, whether an edit set it, even to what it had
+  std::vector<bool> sourced;     ///< the same, leaving out changes of delay
+  std::string trouble{};         ///< for people: why the first edit that could not be carried out in full could not
+  bool met_a_lock = false;       ///< that is why
+  std::vector<bool> adjusted{};  ///< for each output, whether an edit set any of its settings
+  std::uint32_t settings = 0;    ///< see proto::Receipt
 };
 
 /// Runs them in order, leaving out those that cannot be carried out. `table` only describes the streams and the device.
+/// Those of a recall, which begin with a CLEAR, leave the locked outputs as they are.
 EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs);
 
 inline bool names_stream(const proto::Edit& edit) {
@@ -45,6 +49,7 @@ inline bool same_source(const proto::Output& one, const proto::Output& other) {
 }
 
 std::vector<Span> spans_of(const std::vector<bool>& marked);
+google::protobuf::RepeatedPtrField<proto::OutputRange> ranges_of(const std::vector<bool>& marked);
 
 /// Whether any output that the receipt lists is marked.
 bool lists_any(const proto::Receipt& receipt, const std::vector<bool>& marked);

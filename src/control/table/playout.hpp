@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "control/output_settings.hpp"
 #include "media/route.hpp"
 
 namespace corvane::control {
@@ -23,6 +24,12 @@ class Playout {
   /// True if both legs are known to have brought the same packet last.
   virtual bool has_same_last_packet(const media::Stream& /*stream*/) const { return false; }
   virtual std::optional<LocalTime> last_refusal(const media::Stream& stream) const = 0;
+
+  // platform::Converters documents these.
+  virtual void set_output(media::OutputId /*output*/, const OutputSettings& /*settings*/, bool /*is_ramped*/) {}
+  virtual void set_tone(media::OutputId /*output*/, const media::Tone& /*tone*/) {}
+  /// How long after such a call it is heard.
+  virtual Duration output_lead() const { return {}; }
 };
 
 }  // namespace corvane::control

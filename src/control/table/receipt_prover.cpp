@@ -60,7 +60,7 @@ void ReceiptProver::run(Table& table, Reports reports, LocalTime now, media::Sam
       wait.made = now;
       wait.revision = fresh.revision;
     }
-    if (!has_switched(open, wait, reports, sample) || is_armed) continue;
+    if (!driver_.has_reached(open, now) || !has_switched(open, wait, reports, sample) || is_armed) continue;
 
     Receipt receipt = open;
     if (!receipt.has_from()) {

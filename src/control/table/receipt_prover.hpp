@@ -6,12 +6,14 @@
 #include <string>
 #include <vector>
 
+#include "control/table/output_driver.hpp"
 #include "control/table/switcher.hpp"
 
 namespace corvane::control {
 
-/// A change is in force once the outputs have switched, and its streams have come on both legs after that. A removal or
-/// a withdrawal has no stream to show that a leg is alive, so a later report must have reached the leader on both.
+/// A change is in force once the outputs have switched, and its streams have come on both legs after that. A removal, a
+/// setting or a withdrawal has no stream to show that a leg is alive, so a later report must have reached the leader on
+/// both.
 class ReceiptProver {
  public:
   /// The sequence numbers of the receiver's reports.
@@ -20,7 +22,7 @@ class ReceiptProver {
     std::uint64_t heard_on_both = 0;
   };
 
-  explicit ReceiptProver(const Switcher& switcher) : switcher_(switcher) {}
+  ReceiptProver(const Switcher& switcher, const OutputDriver& driver) : switcher_(switcher), driver_(driver) {}
 
   /// Call it whenever the table, the switcher or `reports` has news, after the switcher has followed the table.
   void run(Table& table, Reports reports, LocalTime now, media::SampleTime sample);
@@ -51,6 +53,7 @@ class ReceiptProver {
                  proto::Receipt& receipt);
 
   const Switcher& switcher_;
+  const OutputDriver& driver_;
   std::map<RequestKey, Wait> waits_;
   std::uint64_t wanted_report_ = 0;
 };

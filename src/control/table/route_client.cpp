@@ -7,6 +7,7 @@
 #include "control/stored.hpp"
 #include "control/table/backup_edit.hpp"
 #include "control/table/edit.hpp"
+#include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -69,7 +70,8 @@ RouteClient::RouteClient(const RouteClientSettings& settings, std::uint64_t entr
       transport_(settings.node, outlet, settings.show.uid),
       attachment_(table_, random_.next()),
       switcher_(playout),
-      prover_(switcher_),
+      driver_(playout),
+      prover_(switcher_, driver_),
       health_(settings.node, settings.outputs, random_.uniform(), transport_, switcher_) {
   transport_.pace_long_messages();
   transport_.set_life(status().device = random_.next() | 1);
@@ -86,6 +88,7 @@ void RouteClient::reconfigure(const RouteClientSettings& settings) {
   health_.controllers = settings.controllers;
   if (Table file = table_of(settings); file.head().checksum() != file_table_.head().checksum()) {
     file_table_ = std::move(file);
+    driver_.note_change();
     // The controller that sent these settings is about to send the real table, so the outputs wait for that.
     if (is_blank(table_) && !std::exchange(must_follow_, true)) patience_ends_.reset();
   }
@@ -115,6 +118,7 @@ bool RouteClient::on_datagram(Bytes datagram) {
                  },
                  [&](proto::Grant& grant) { hear(from, grant); },
                  [&](proto::Ops& ops) { hear(std::move(ops)); },
+                 [&](proto::EarlyMutes& early) { driver_.hear(early, status()); },
                  [&](proto::Release& release) {
                    if (release.leader() == inbox_.leader) inbox_.released = std::max(inbox_.released, release.batch());
                  },
@@ -129,6 +133,7 @@ void RouteClient::hear(Uid controller, const proto::Grant& grant) {
   if (verdict == Attachment::Verdict::ignored) return;
   if (verdict == Attachment::Verdict::took_mirror) note_new_table(TableCause::restored);
   attachment_.attach(grant);
+  driver_.note_grant(status());
   tell({TableCause::other});
   inbox_ = {.leader = grant.leader(), .heard_on_both = inbox_.heard_on_both};
   health_.leader = controller;
@@ -168,6 +173,7 @@ void RouteClient::tell(TableChange change) const {
 void RouteClient::note_new_table(TableCause cause) {
   tell({cause});
   prover_.reset();
+  driver_.note_change();
   unsaved_receipts_.clear();
   must_follow_ = must_name_ = true;
 }
@@ -180,6 +186,7 @@ void RouteClient::note_change(TableChange change) {
     if (kind == Kind::kReceipt) unsaved_receipts_[id] = false;
     if (kind == Kind::kReceipt && !table_.find(kind, id)) unsaved_receipts_.erase(id);
     must_name_ |= kind == Kind::kSource;
+    if (kind == Kind::kOutputs || kind == Kind::kCue || kind == Kind::kShow) driver_.note_change();
   }
   if (!keys.empty()) tell(change);
 }
@@ -214,6 +221,8 @@ LocalTime RouteClient::ready_at(const proto::Op& op, LocalTime now, std::optiona
   const bool lacks_list = op.receivers() != 0 && !op.has_list() && !table_.find(Kind::kReceivers, op.receivers());
   if (op.batch() > inbox_.released || lacks_list || !has_settings_of(op.show())) return LocalTime::never();
   const std::vector<bool> outputs = outputs_set_by(table_, op);
+  // A lock decides which outputs a recall sets.
+  const bool locks = std::ranges::any_of(op.patch().edits(), [](const auto& it) { return sets(it, Setting::lock); });
   for (const proto::Cue* cue : table_.cues()) {
     if (cue->fired() > 0 || op.has_withdraw()) continue;
     if (!sample) return LocalTime::never();
@@ -221,9 +230,9 @@ LocalTime RouteClient::ready_at(const proto::Op& op, LocalTime now, std::optiona
     const proto::Receipt* receipt = table_.receipt(cue->request());
     // Requests take effect in the order of the log, except that one with a given time takes effect at that time.
     const bool would_overtake =
-        cue->scheduled()
-            ? !op.has_at() && op.has_accepted() && cue->at() <= op.accepted() && ahead < kLongestLead
-            : !op.scheduled() && (!op.has_at() || cue->at() > op.at()) && receipt && lists_any(*receipt, outputs);
+        cue->scheduled() ? !op.has_at() && op.has_accepted() && cue->at() <= op.accepted() && ahead < kLongestLead
+                         : !op.scheduled() && (!op.has_at() || cue->at() > op.at()) && receipt &&
+                               (locks || lists_any(*receipt, outputs));
     if (would_overtake) return now + std::max<Duration>(ahead, 1ms);
   }
   const bool is_patient = attachment_.reports_sent() <= inbox_.heard_on_both + kMostReportsOnOneLeg &&
@@ -234,6 +243,10 @@ LocalTime RouteClient::ready_at(const proto::Op& op, LocalTime now, std::optiona
 
 void RouteClient::take(proto::Op op, std::optional<media::SampleTime> sample) {
   if (has_run(table_, op)) return;
+  if (!driver_.shorten_tones(op, sample)) {
+    op.mutable_end()->set_result(proto::Receipt::SUPERSEDED);
+    op.mutable_end()->set_reason("the tone could not be sounded within its time");
+  }
   // What fired before show time went back came before this, whatever its sample.
   for (const proto::Cue* cue : table_.cues()) {
     const bool is_ahead = sample && cue->fired() > 0 && cue->at() > sample->n;
@@ -250,6 +263,7 @@ void RouteClient::take(proto::Op op, std::optional<media::SampleTime> sample) {
   change.done = op.has_show() || (receipt && !op.has_end() && receipt->result() != proto::Receipt::REFUSED &&
                                   receipt->result() != proto::Receipt::NO_PART);
   if (change.done && op.has_at() && table_.cue(op.request())) change.cue = op.at();
+  if (change.done) driver_.note_done(op);
   if (op.has_accepted()) change.accepted = op.accepted();
   must_follow_ |= change.done && !op.has_save() && !op.has_erase() && !op.has_close();
   if (gave_way) change.done = false;
@@ -311,6 +325,7 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
   const auto sample = clock ? std::optional(media::sample_at(clock->show_time(now))) : std::nullopt;
   next_run_ = run_ops(now, sample);
   next_run_ = std::min(next_run_, follow_table(now, sample));
+  next_run_ = std::min(next_run_, drive_outputs(now));
   next_run_ = std::min(next_run_, switcher_.run(now, clock));
   note_switches(now, sample);
   next_run_ = std::min(next_run_, save(now));
@@ -341,6 +356,17 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
   switcher_.follow(played);
   must_prove_ = true;
   return LocalTime::never();
+}
+
+LocalTime RouteClient::drive_outputs(LocalTime now) {
+  if (switcher_.revision() == 0) return LocalTime::never();
+  const LocalTime next = driver_.run(is_blank(table_) ? file_table_ : table_, now);
+  must_prove_ |= driver_.take_news();
+  if (auto tones = driver_.take_tones()) {
+    logbook().line_check().tones = std::move(*tones);
+    health_.hurry();
+  }
+  return next;
 }
 
 void RouteClient::note_switches(LocalTime now, std::optional<media::SampleTime> sample) {

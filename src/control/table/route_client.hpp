@@ -69,6 +69,11 @@ class RouteClient {
   media::CatchUpLimits catch_up() const { return health_.status().catch_up; }
 
   IncidentLog& logbook() { return health_.incidents; }
+  /// The logbook has news that should not wait for the next regular status.
+  void hurry() {
+    health_.hurry();
+    stirred_ = true;
+  }
 
   /// Empty while it plays nothing, because it waits for its disk or for a controller.
   const std::optional<TableStatus>& table_status() const { return table_status_; }
@@ -92,6 +97,7 @@ class RouteClient {
   void tell_folded(const std::vector<RequestKey>& cues) const;
   void keep_failovers();
   LocalTime follow_table(LocalTime now, std::optional<media::SampleTime> sample);
+  LocalTime drive_outputs(LocalTime now);
   void note_switches(LocalTime now, std::optional<media::SampleTime> sample);
   LocalTime save(LocalTime now);
   void mark_unsaved(std::uint64_t id, bool unsaved);
@@ -105,6 +111,7 @@ class RouteClient {
   Table table_;
   Attachment attachment_;
   Switcher switcher_;
+  OutputDriver driver_;
   ReceiptProver prover_;
   HealthReporter health_;
   bool glanced_ = false;

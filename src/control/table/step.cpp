@@ -7,6 +7,7 @@
 #include "control/stored.hpp"
 #include "control/table/backup_edit.hpp"
 #include "control/table/edit.hpp"
+#include "control/table/settings.hpp"
 #include "control/table/take_show.hpp"
 
 namespace corvane::control {
@@ -101,23 +102,28 @@ struct Before {
   Outputs heard;
 };
 
+/// Leaves the armed changes alone.
+void supersede_pending(Table& table, auto is_overtaken) {
+  for (const std::uint64_t id : std::set(table.open_receipts())) {
+    const Receipt& open = table.find(Kind::kReceipt, id)->receipt();
+    if (open.result() != Receipt::PENDING || !is_overtaken(open)) continue;
+    if (const proto::Cue* cue = table.cue(id); cue && cue->fired() == 0) continue;
+    Receipt overtaken = open;
+    supersede(overtaken);
+    table.put(overtaken);
+  }
+}
+
 /// Follows any change of the outputs. Returns which of them changed.
 std::vector<bool> settle(Table& table, const Before& before, const std::vector<bool>& cued = {}) {
   fold(table);
   const Outputs outputs = table.outputs();
   table.put_pages(Kind::kOutgoing, outgoing_under(outputs, before.heard, cued));
+  supersede_pending(table, [&](const Receipt& it) { return has_changed_settings(it, before.outputs, outputs); });
   std::vector<bool> changed = differences(before.outputs, outputs);
   if (std::ranges::count(changed, true) == 0) return changed;
   table.edit_head().set_routes_version(table.head().version());
-  for (const std::uint64_t id : std::set(table.open_receipts())) {
-    const Receipt& open = table.find(Kind::kReceipt, id)->receipt();
-    const proto::Cue* cue = table.cue(id);
-    if (open.result() != Receipt::PENDING || open.withdraws() != 0 || (cue && cue->fired() == 0)) continue;
-    if (!lists_any(open, changed)) continue;
-    Receipt overtaken = open;
-    supersede(overtaken);
-    table.put(overtaken);
-  }
+  supersede_pending(table, [&](const Receipt& it) { return it.withdraws() == 0 && lists_any(it, changed); });
   return changed;
 }
 
@@ -139,6 +145,11 @@ void fire(Table& table, proto::Cue cue, std::uint64_t rank, const Before& before
   settle(table, before, receipt.has_at() ? result.sourced : std::vector<bool>{});
   list_outputs(receipt, result.set);
   if (lists_any(receipt, differences(own, table.outputs()))) supersede(receipt);
+  *receipt.mutable_adjusted() = ranges_of(result.adjusted);
+  receipt.set_settings(result.settings);
+  if (has_set(receipt, Setting::tone))
+    supersede_pending(table, [&](const Receipt& it) { return share_a_tone(it, receipt); });
+  if (result.settings != 0 && has_changed_settings(receipt, own, table.outputs())) supersede(receipt);
   if (!result.trouble.empty()) supersede(receipt, result.trouble);
 }
 
@@ -159,6 +170,9 @@ Edits edits_of(const Table& table, const proto::Op& op) {
   if (!share) return edits;
   edits.Add(make_edit(proto::Edit::CLEAR, {}));
   for (const proto::Route& route : share->routes()) edits.Add(make_edit(proto::Edit::ADD, route));
+  for (proto::Edit& edit : edits) {
+    if (op.keeps_delays()) edit.mutable_route()->clear_delay();
+  }
   return edits;
 }
 
@@ -179,8 +193,10 @@ Result<> change(Table& table, const proto::Op& op, Receipt& receipt) {
   Outputs outputs = outputs_for(table, op);
   const EditResult result = run_edits(cue.edits(), table, outputs);
   // Others are armed for a scheduled change, and by its time it may be possible here too.
-  if (!result.trouble.empty() && !(op.scheduled() && table.receivers(receipt).size() > 1))
+  if (!result.trouble.empty() && !(op.scheduled() && table.receivers(receipt).size() > 1)) {
+    if (result.met_a_lock) receipt.set_refusal(static_cast<std::uint32_t>(Refusal::locked));
     return fail("{}", result.trouble);
+  }
   if (!op.has_at()) {
     fire(table, std::move(cue), rank_of(table, op), Before(table), receipt);
     return {};
@@ -220,7 +236,10 @@ Result<> save(Table& table, const proto::Op& op, Receipt& receipt) {
     Edits edits;
     edits.Add(make_edit(proto::Edit::CLEAR, {}));
     for (const proto::Route& route : op.save().routes().routes()) edits.Add(make_edit(proto::Edit::ADD, route));
-    for (proto::Output& output : outputs) output.set_delay(kUnnamed);
+    for (proto::Output& output : outputs) {
+      output.set_delay(kUnnamed);
+      output.clear_settings();
+    }
     if (const EditResult result = run_edits(edits, table, outputs); !result.trouble.empty())
       return fail("{}", result.trouble);
   }
@@ -290,6 +309,7 @@ void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
   cue.set_version(receipt.version());
   const std::uint64_t rank = rank_of(table, op);
   *cue.mutable_edits() = edits_between(table, old, op, table.outputs_before(rank));
+  for (proto::Edit& edit : *cue.mutable_edits()) edit.set_overrides_lock(true);
   fire(table, std::move(cue), rank, before, receipt);
 }
 
@@ -453,6 +473,7 @@ Outputs outputs_of(const Table& table, const proto::Share& share) {
   proto::Op op;
   op.set_recall(share.scene());
   Outputs outputs = table.outputs();
+  for (proto::Output& output : outputs) output.clear_settings();
   run_edits(edits_of(table, op), table, outputs);
   return outputs;
 }
@@ -462,7 +483,11 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   Edits edits = op.has_show() ? edits_between(table, table.show(), op, table.outputs()) : edits_of(table, op);
   // The table may not have their streams yet, and an edit that is cut needs none.
   for (proto::Edit& edit : edits) edit.set_cut_to(0);
-  return run_edits(edits, table, outputs).set;
+  EditResult result = run_edits(edits, table, outputs);
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    if (result.adjusted[index]) result.set[index] = true;
+  }
+  return result.set;
 }
 
 bool gives_way(const Table& table, const proto::Op& op) {

@@ -43,7 +43,7 @@ Forecast forecast(const Table& table, media::SampleTime at);
 /// Selects the backup of the outputs that still have the sources of `routes`. The version stays, as no route changes.
 void fail_over(Table& table, std::span<const media::Route> routes);
 
-/// What the outputs would play if that scene were recalled now.
+/// What the outputs would play if that scene were recalled now, and none were locked.
 Outputs outputs_of(const Table& table, const proto::Share& share);
 
 /// The outputs that `op` would set.

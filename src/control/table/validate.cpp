@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "control/codec.hpp"
+#include "control/table/settings.hpp"
 #include "control/table/table.hpp"
 #include "media/packetiser.hpp"
 
@@ -17,21 +18,33 @@ struct Fields : google::protobuf::MessageLite {
   }
 };
 
-/// To ignore a later build's field, such as a mute, could play the wrong sound.
+/// To ignore a later build's field could play the wrong sound.
 bool are_known(const auto&... messages) { return (Fields::are_known(messages) && ...); }
 
 bool is_sample(std::int64_t sample) { return makes_sense(media::SampleTime{sample}); }
 
+bool has_sound_settings(const proto::Output& output) {
+  for (int each = 0; each < output.settings_size(); ++each) {
+    if (each >= int{kKeptSettings} || !check_setting(static_cast<Setting>(each), output.settings(each))) return false;
+  }
+  return true;
+}
+
+bool has_sound_settings(const proto::Edit& edit) {
+  return edit.setting() < kSettingWords.size() && check_setting(static_cast<Setting>(edit.setting()), edit.value()) &&
+         are_known(edit.tone()) && (!edit.has_tone() || check_tone(tone_of(edit)));
+}
+
 bool is_sound(const proto::OutputPage& page) {
   return are_known(page) && std::ranges::all_of(page.outputs(), [](const proto::Output& output) {
-           return are_known(output) && output.delay() <= media::kMaxDelaySamples &&
+           return are_known(output) && has_sound_settings(output) && output.delay() <= media::kMaxDelaySamples &&
                   output.channel() < media::kMaxChannels;
          });
 }
 
 bool is_sound(const google::protobuf::RepeatedPtrField<proto::Edit>& edits) {
   return std::ranges::all_of(edits, [](const proto::Edit& edit) {
-    return are_known(edit, edit.route()) && proto::Edit::Verb_IsValid(edit.verb());
+    return are_known(edit, edit.route()) && has_sound_settings(edit) && proto::Edit::Verb_IsValid(edit.verb());
   });
 }
 

@@ -89,6 +89,12 @@ Inputs api_requests() {
           {"action": "remove", "receiver": "amp", "output": 2, "channels": 1}]})"),
       joined({save, blob_of("POST /api/v1/scenes/encore/recall\n{\"id\": \"d\"}"), blob_of("GET /api/v1/requests/d")}),
       joined({save, blob_of("GET /api/v1/scenes/encore"), blob_of("DELETE /api/v1/scenes/encore")}),
+      joined({blob_of(R"(POST /api/v1/outputs?wait_ms=0
+          {"edits": [{"receiver": "a*", "muted": true, "gain_db": -3.5, "polarity": "inverted", "silence_alarm_s": 1},
+                     {"receiver": "amp", "output": 2, "channels": 2, "locked": true, "clipping_alarm": true}]})"),
+              blob_of("GET /api/v1/outputs?receiver=amp&output=2&channels=2&limit=1")}),
+      blob_of(R"(POST /api/v1/outputs/tone?wait_ms=0
+          {"receiver": "amp", "output": 1, "level_dbfs": -30, "hz": 60, "seconds": 0.5})"),
       blob_of("GET /api/v1/log?after=0&limit=5&receiver=amp&last=2"),
       blob_of("POST /api/v1/show/diff\n" + Json{{"text", show::to_toml(recording().show)}}.dump()),
       blob_of("PUT /api/v1/show?wait_ms=0\n" +

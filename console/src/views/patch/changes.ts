@@ -11,6 +11,8 @@ export interface Change {
   body?: object;
   /** The outputs that it may alter. Without them it cannot be undone. */
   touches?: Outputs[];
+  /** Changes of one queue keep their order. */
+  queue?: string;
   /** The rest of it, which the controller has been asked for, or why it cannot be sent. It keeps its place meanwhile. */
   rest?: Promise<Partial<Change> | string>;
 }
@@ -75,6 +77,7 @@ const isApply = ({ path }: Change) => path === "/show";
 const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
 
 function orderMatters(one: Change, other: Change) {
+  if (one.queue || other.queue) return one.queue === other.queue;
   if (one.touches && other.touches) return one.touches.some((it) => other.touches?.some((its) => overlap(it, its)));
   return [one, other].every((change) => change.touches || mayTouchAny(change));
 }

@@ -28,6 +28,7 @@ const tidied = (name: string) => name.normalize().trim().replace(/\s+/g, " ");
 export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
   const listed = usePoll<Listing>(listing, 5000, changes.news).value;
   const [name, setName] = useState("");
+  const [keepsDelays, setKeepsDelays] = useState(false);
   const [asking, setAsking] = useState<{ verb: Verb; scene: string } | null>(null);
   const askFirst = (verb: Verb, scene: string) => (changes.clearNews(), setAsking({ verb, scene }));
 
@@ -38,7 +39,7 @@ export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
     const rest = ask<{ receivers: string[] }>(path)
       .then(({ receivers }) => ({ touches: receivers.map((receiver) => ({ ...anyOutputs, receiver })) }))
       .catch(() => ({ touches: undefined }));
-    changes.send({ label, path: `${path}/recall`, touches: [anyOutputs], rest });
+    changes.send({ label, path: `${path}/recall`, body: { keep_delays: keepsDelays }, touches: [anyOutputs], rest });
   };
   const save = (event: Event) => {
     event.preventDefault();
@@ -80,6 +81,11 @@ export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
           {asking?.scene === scene.name && asking.verb !== "Replace" && confirmation}
         </Fragment>
       ))}
+      {!!listed?.scenes.length && (
+        <button aria-pressed={keepsDelays} onClick={() => setKeepsDelays(!keepsDelays)}>
+          Keep delays on recall
+        </button>
+      )}
       <form class="scene" onSubmit={save}>
         <input
           placeholder="Name the live patch"

@@ -1,0 +1,171 @@
+// Each output's mute, gain, polarity and lock, and its part in a line check: tone, and alarms on its feed.
+import "../style/outputs.css";
+
+import { useState } from "preact/hooks";
+import { usePoll } from "../api";
+import { Live } from "../live";
+import { State } from "../parts/marks";
+import { counted, pageOf, samplesIn } from "../words";
+import { Changes, useChanges } from "./patch/changes";
+import { Confirmation } from "./patch/confirmation";
+
+interface Output {
+  receiver: string;
+  output: number;
+  kind: "audio" | "video";
+  stream: string | null;
+  channel: number | null;
+  delay_samples: number;
+  muted: boolean;
+  gain_db: number;
+  polarity: "normal" | "inverted";
+  locked: boolean;
+  silence_alarm_s: number;
+  clipping_alarm: boolean;
+  tone: boolean;
+  silent: boolean;
+  clipping: boolean;
+  standing: "confirmed" | "pending" | "unconfirmed";
+}
+
+const mostRows = 64;
+const tone = { level_dbfs: -20, hz: 1000, seconds: 10 };
+const silenceS = 10;
+
+/** A mute keeps its place among the mutes, and waits for nothing else. */
+const set = (changes: Changes, label: string, edit: object) =>
+  changes.send({ label, path: "/outputs", body: { edits: [edit] }, queue: "muted" in edit ? "mutes" : "settings" });
+
+function Gain({ name, output, onSet }: { name: string; output: Output; onSet: (decibels: number) => void }) {
+  const [typed, setTyped] = useState<string | null>(null);
+  const submit = (event: Event) => (event.preventDefault(), typed !== null && onSet(+typed), setTyped(null));
+  return (
+    <form class="gain" onSubmit={submit}>
+      <input
+        type="number"
+        min={-60}
+        max={12}
+        step="any"
+        required
+        aria-label={`Gain of ${name}`}
+        disabled={output.locked}
+        value={typed ?? output.gain_db}
+        onInput={(event) => setTyped(event.currentTarget.value)}
+      />
+      <button disabled={typed === null} aria-label={`Set the gain of ${name}`}>
+        Set dB
+      </button>
+    </form>
+  );
+}
+
+function Row({ output, changes }: { output: Output; changes: Changes }) {
+  const name = `${output.receiver}:${output.output}`;
+  const place = { receiver: output.receiver, output: output.output };
+  const isWatched = output.silence_alarm_s > 0 || output.clipping_alarm;
+  const isInverted = output.polarity === "inverted";
+  const toggle = (word: string, isOn: boolean, edit: object, disabled = false) => (
+    <button
+      class={word.toLowerCase()}
+      aria-label={`${word} ${name}`}
+      aria-pressed={isOn}
+      disabled={disabled}
+      onClick={() => set(changes, `${isOn ? `Un${word.toLowerCase()}` : word} ${name}`, { ...place, ...edit })}
+    >
+      {word}
+    </button>
+  );
+  const toggleTone = () =>
+    changes.send({
+      label: output.tone ? `Stop the tone on ${name}` : `Tone on ${name}`,
+      path: "/outputs/tone",
+      body: { ...place, ...tone, ...(output.tone && { seconds: 0 }) },
+      queue: "settings",
+    });
+  return (
+    <tr>
+      <td class="strong">
+        <a href={pageOf(output.receiver)}>{name}</a>
+      </td>
+      <td>
+        {output.stream ?? <span class="dim">no route</span>} <span class="dim">{output.channel}</span>
+        {output.delay_samples > 0 && <span class="dim">, {(output.delay_samples / samplesIn.ms).toFixed(2)} ms</span>}
+      </td>
+      <td class="states">
+        {output.standing !== "confirmed" && (
+          <State tone={output.standing === "pending" ? "pending" : "unknown"}>{output.standing}</State>
+        )}
+        {(output.silent || output.clipping) && <State tone="warning">{output.silent ? "silent" : "clipping"}</State>}
+      </td>
+      <td class="controls">
+        <div class="bar">
+          {output.kind === "audio" && (
+            <>
+              {toggle("Mute", output.muted, { muted: !output.muted })}
+              <Gain name={name} output={output} onSet={(gain_db) => set(changes, `Gain of ${name}`, { ...place, gain_db })} />
+              {toggle("Invert", isInverted, { polarity: isInverted ? "normal" : "inverted" }, output.locked)}
+              <button aria-label={`Tone ${name}`} aria-pressed={output.tone} disabled={output.locked && !output.tone} onClick={toggleTone}>
+                Tone
+              </button>
+              {toggle("Watch", isWatched, { silence_alarm_s: isWatched ? 0 : silenceS, clipping_alarm: !isWatched })}
+            </>
+          )}
+          {toggle("Lock", output.locked, { locked: !output.locked })}
+        </div>
+      </td>
+    </tr>
+  );
+}
+
+export function Outputs({ live, subject }: { live: Live; subject?: string }) {
+  const changes = useChanges();
+  const [search, setSearch] = useState<string | null>(null);
+  const [asking, setAsking] = useState<"Mute" | "Unmute" | null>(null);
+  const words = search?.trim();
+  const receiver = search === null ? subject ?? "*" : !words ? "*" : /[*?[]/.test(words) ? words : `*${words}*`;
+  const path = `/outputs?limit=${mostRows}&receiver=${encodeURIComponent(receiver)}`;
+  const listed = usePoll<{ outputs: Output[]; total: number }>(path, 500, changes.news).value;
+  const these = receiver === "*" ? "every output of the show" : `every output of ${receiver}`;
+  return (
+    <section class="card stack">
+      <div class="bar">
+        <input
+          type="search"
+          placeholder="Receiver or pattern"
+          aria-label="Find receivers"
+          value={search ?? subject ?? ""}
+          onInput={(event) => (setSearch(event.currentTarget.value), setAsking(null))}
+        />
+        {(["Mute", "Unmute"] as const).map((verb) => (
+          <button disabled={!!live.forbidden} onClick={() => setAsking(verb)}>
+            {verb} {receiver === "*" ? "all" : "these"}
+          </button>
+        ))}
+        <p id="news" role="status">
+          {changes.news ? <State tone={changes.news.tone}>{changes.news.text}</State> : <span class="dim">{live.forbidden}</span>}
+        </p>
+      </div>
+      {asking && (
+        <Confirmation
+          question={`${asking} ${these}?`}
+          verb={asking}
+          onConfirm={() => set(changes, `${asking} ${these}`, { receiver, muted: asking === "Mute" })}
+          onClose={() => setAsking(null)}
+        />
+      )}
+      <fieldset disabled={!!live.forbidden}>
+        <table class="list wide" id="outputs">
+          {listed?.outputs.map((output) => (
+            <Row key={`${output.receiver}:${output.output}`} output={output} changes={changes} />
+          ))}
+        </table>
+      </fieldset>
+      <small>
+        {listed && listed.total > mostRows && `Search to find ${counted(listed.total - mostRows, "more output")}. `}
+        {listed?.total === 0 && "No receiver matches. "}
+        Tone is {tone.hz} Hz at {tone.level_dbfs} dBFS, for {tone.seconds} s. Watch raises an alarm for clipping, or {silenceS} s of
+        silence.
+      </small>
+    </section>
+  );
+}

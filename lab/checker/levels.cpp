@@ -1,0 +1,267 @@
+#include "checker/levels.hpp"
+
+#include <algorithm>
+
+#include "checker/ack.hpp"
+#include "checker/limits.hpp"
+#include "checker/outages.hpp"
+#include "checker/passage.hpp"
+#include "checker/places.hpp"
+#include "checker/turns.hpp"
+
+namespace corvane::checker {
+namespace {
+
+using control::Outcome;
+using control::Setting;
+using evidence::Adjusted;
+
+constexpr Setting kAudible[] = {Setting::mute, Setting::gain, Setting::polarity};
+
+/// From a controller's taking a mute until its outputs are silent.
+constexpr Duration kMuteLimit = 100ms;
+/// A mute that its leader has forgotten may last this long after its receiver has met the next.
+constexpr Duration kLostMute = 4s;
+/// A change is heard within this of its record.
+constexpr Duration kLatestChange = 50ms;
+
+std::int32_t value_of(media::OutputLevel level, Setting setting) {
+  return setting == Setting::mute ? level.muted : setting == Setting::polarity ? level.inverted : level.gain;
+}
+
+std::string in_words(Setting setting, std::int32_t value) {
+  if (setting == Setting::gain) return fmt::format("at {:g} dB", value / 100.0);
+  return fmt::format("{}{}", value == 0 ? "not " : "", setting == Setting::mute ? "muted" : "inverted");
+}
+
+bool sets(const Adjusted& edit, Setting setting, std::int64_t output) {
+  return edit.setting == setting && contains(outputs_of(edit), output);
+}
+
+/// The last word of a request on each setting of each output of that receiver.
+std::map<std::pair<std::int64_t, Setting>, const Adjusted*> settings_in(const Request& request, NodeId place) {
+  std::map<std::pair<std::int64_t, Setting>, const Adjusted*> settings;
+  for (const Adjusted& edit : request.settings.at(place)) {
+    for (int output = edit.output; output < edit.output + edit.channels; ++output)
+      settings[{output, edit.setting}] = &edit;
+  }
+  return settings;
+}
+
+Spans when_routed(const CheckContext& context, const Rack& rack, std::int64_t output) {
+  const NodeHistory& history = context.history.node(rack.node);
+  Spans times;
+  for (const Rack::Spell& spell : rack.spells) {
+    if (spell.feed.feeds(output)) times += between(spell.started, spell.stopped) & history.lives[spell.life];
+  }
+  return (times & between({}, context.history.end())) - rack.serves_another_show - history.unwitnessed;
+}
+
+/// Calls `visit` with each edit of that setting that may have reached that output of the box on `cables`.
+void for_each_edit(const CheckContext& context, NodeId cables, std::int64_t output, Setting setting, auto visit) {
+  std::set<NodeId> places{cables};
+  for (const Stay& stay : context.stays) {
+    if (stay.cables == cables) places.insert(stay.place);
+  }
+  for (const Request& request : context.requests.all()) {
+    for (const NodeId place : places) {
+      if (!request.settings.contains(place)) continue;
+      for (const Adjusted& edit : request.settings.at(place)) {
+        if (sets(edit, setting, output)) visit(request, edit);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+// ---- Hearing
+
+TrueTime LevelJudge::when(const ReportedStatus& testimony, media::SampleTime sample) const {
+  const auto offset = context_.sample_clocks[testimony.node].count.offset_near(testimony.at, testimony.life);
+  const bool can_be = sample.n >= 0 && sample < media::sample_at(context_.show.start + 24h * 365);
+  if (!can_be) return TrueTime::never();
+  return offset ? std::max(testimony.at, TrueTime{media::time_of(sample).ns} - *offset) : testimony.at;
+}
+
+void LevelJudge::hear(const ReportedStatus& testimony) {
+  const auto rest_of_life = [&] {
+    return between(testimony.at, end_of(context_.history.node(testimony.node).lives[testimony.life]));
+  };
+  if (const auto* table = testimony.as<control::TableStatus>()) {
+    Box& box = boxes_[testimony.node];
+    box.with_table += rest_of_life();
+    table->confirmed ? box.unconfirmed -= rest_of_life() : box.unconfirmed += rest_of_life();
+  } else if (const auto* level = testimony.as<evidence::LevelSet>()) {
+    const TrueTime reached = when(testimony, level->from) + Duration{1s} * level->ramp / media::kSampleRate;
+    boxes_[testimony.node].outputs[level->output].changes.emplace(testimony.at, Change{level->level, reached});
+    if (reached > testimony.at + kLatestChange && !can_stall(context_.report.manifest))
+      complain(Promise::play, testimony.node, level->output, testimony.at, "put off a change of its level");
+  } else if (const auto* tone = testimony.as<evidence::ToneSet>(); tone && tone->tone.length > 0s) {
+    const TrueTime end = when(testimony, tone->from) + std::min<Duration>(tone->tone.length, 24h);
+    boxes_[testimony.node].outputs[tone->output].tones.push_back({tone->tone, between(testimony.at, end)});
+  }
+}
+
+LevelJudge::Values LevelJudge::values_of(NodeId cables, std::int64_t output, Setting setting, Ramps ramps) {
+  const auto& changes = boxes_[cables].outputs[output].changes;
+  Values values;
+  for (const Span life : context_.history.node(cables).lives) {
+    std::int32_t value = 0;
+    TrueTime since = start_of(life);
+    for (auto each = changes.lower_bound(since); each != changes.end() && each->first < end_of(life); ++each) {
+      const auto& [at, change] = *each;
+      if (value_of(change.level, setting) == value) continue;
+      values[std::exchange(value, value_of(change.level, setting))] += between(std::min(since, at), at);
+      since = ramps == Ramps::counted ? at : change.reached;
+    }
+    values[value] += between(std::min(since, end_of(life)), end_of(life));
+  }
+  return values;
+}
+
+// ---- Judging
+
+void LevelJudge::judge(const std::map<NodeId, Rack>& racks, const Rack& rack) {
+  std::set<std::int64_t> outputs;
+  for (const auto& [output, heard] : boxes_[rack.node].outputs) outputs.insert(output);
+  Spans with_a_place;
+  for (const auto& [time, settings] : rack.settings) {
+    with_a_place += time;
+    for (const auto& [output, own] : settings) outputs.insert(output);
+  }
+  for (const std::int64_t output : outputs) {
+    judge_output(rack, output, when_routed(context_, rack, output) & with_a_place);
+    judge_tones(rack.node, output);
+  }
+  for (const Request& request : context_.requests.all()) {
+    if (!request.settings.contains(rack.node)) continue;
+    judge_acknowledgement(request, rack.node);
+    judge_haste(request, rack.node, racks.at(cables_of(context_, rack.node, request.accepted)));
+  }
+}
+
+/// A mute need not wait for its table.
+Spans LevelJudge::early_mutes(NodeId cables, std::int64_t output) const {
+  Spans times;
+  for_each_edit(context_, cables, output, Setting::mute, [&](const Request& request, const Adjusted& edit) {
+    if (edit.value == 0) return;
+    TrueTime end = TrueTime::never();
+    if (const auto words = context_.requests.last_words().find(request.head.request);
+        words != context_.requests.last_words().end()) {
+      const auto word =
+          std::ranges::lower_bound(words->second, request.accepted, {}, [](auto& it) { return it.first; });
+      const bool took_effect = word != words->second.end() && word->second.outcome != Outcome::refused;
+      const TrueTime said = word == words->second.end() ? request.accepted : word->first;
+      end = took_effect ? said : first_clear(out_of_touch(context_, cables), said, kCatchingUp + kLostMute);
+    }
+    times += between(request.accepted, end);
+  });
+  return times;
+}
+
+void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans& sounding) {
+  const Spans stale = boxes_[rack.node].unconfirmed & rack.expected.behind();
+  const auto kept = context_.kept_tables.find(rack.node);
+  const bool may_have_any = kept != context_.kept_tables.end() && kept->second.from_store;
+  for (const Setting setting : kAudible) {
+    Values allowed;
+    for (const auto& [time, settings] : rack.settings)
+      allowed[settings.contains(output) ? settings.at(output)[setting] : 0] += time;
+    if (setting == Setting::mute) allowed[1] += early_mutes(rack.node, output);
+    for (auto& [value, times] : allowed) {
+      if (!times.empty()) times += stale & Span{first(times), kForever};
+    }
+    allowed[0] += stale;
+    for (const auto& [value, times] : values_of(rack.node, output, setting, Ramps::counted)) {
+      const Spans wrong = (times & sounding) - allowed[value] - (may_have_any ? stale : Spans());
+      if (!wrong.empty()) blame(rack.node, output, setting, value, TrueTime{first(wrong)});
+    }
+  }
+}
+
+void LevelJudge::judge_tones(NodeId cables, std::int64_t output) {
+  for (const Tone& heard : boxes_[cables].outputs[output].tones) {
+    bool is_asked_for = false;
+    for_each_edit(context_, cables, output, Setting::tone, [&](const Request& request, const Adjusted& edit) {
+      const TrueTime end =
+          can_stall(context_.report.manifest) ? start_of(heard.time) + heard.tone.length : end_of(heard.time);
+      is_asked_for |= edit.tone.level == heard.tone.level && edit.tone.hertz == heard.tone.hertz &&
+                      request.accepted <= start_of(heard.time) &&
+                      end <= request.accepted + edit.tone.length + kCueDoubt;
+    });
+    if (!is_asked_for)
+      complain(Promise::play, cables, output, start_of(heard.time), "sounded a tone that was not asked for then");
+  }
+}
+
+void LevelJudge::judge_acknowledgement(const Request& request, NodeId place) {
+  const Outcome outcome = request.outcome_at(place);
+  if (outcome != Outcome::acknowledged && outcome != Outcome::unprotected) return;
+  const Span wait = between(request.first_asked, request.closed + 1ns);
+  const std::set<NodeId> boxes{cables_of(context_, place, request.first_asked),
+                               cables_of(context_, place, request.closed)};
+  if (intersects(context_.history.node(*boxes.begin()).unwitnessed, wait)) return;
+  context_.report[Promise::ack].exercised = true;
+  context_.report[Promise::keep].exercised |= had_to_be_kept(context_, place, request.closed, context_.history.end());
+  for (const auto& each : settings_in(request, place)) {
+    const std::int64_t output = each.first.first;
+    const Adjusted& edit = *each.second;
+    const auto was_in_force = [&](NodeId cables) {
+      if (edit.setting != Setting::tone)
+        return intersects(values_of(cables, output, edit.setting, Ramps::left_out)[edit.value], wait);
+      return std::ranges::any_of(boxes_[cables].outputs[output].tones,
+                                 [&](const Tone& it) { return contains(wait, it.time.lower()); });
+    };
+    const bool is_audible = std::ranges::count(kAudible, edit.setting) > 0 || edit.tone.length > 0s;
+    if (!is_audible || std::ranges::any_of(boxes, was_in_force)) continue;
+    return complain(Promise::ack, place, output, request.closed,
+                    fmt::format("request {} was acknowledged, but it had not been {}", request.reply.order,
+                                edit.setting == Setting::tone ? "sounded" : in_words(edit.setting, edit.value)));
+  }
+}
+
+/// A mute owes nothing to the store, to the second network, or to the requests before it.
+void LevelJudge::judge_haste(const Request& request, NodeId place, const Rack& box) {
+  const auto is_a_mute = [](const Adjusted& it) { return it.setting == Setting::mute && it.value != 0; };
+  if (!request.edits.empty() || request.is_retry() || request.was_refused() || can_stall(context_.report.manifest) ||
+      !std::ranges::all_of(request.settings.at(place), is_a_mute))
+    return;
+  const NodeId cables = box.node;
+  const Span limit = between(request.accepted, request.accepted + kMuteLimit);
+  const Span around = between(request.accepted - kSettled, end_of(limit));
+  if (end_of(limit) > context_.history.end() ||
+      !contains(boxes_[cables].with_table - boxes_[cables].unconfirmed, around) ||
+      intersects(out_of_reach(context_, cables) + context_.history.node(place).not_in_show, around))
+    return;
+  for (const auto& each : settings_in(request, place)) {
+    const std::int64_t output = each.first.first;
+    bool is_excused = intersects(values_of(cables, output, Setting::mute, Ramps::left_out)[1], limit);
+    for_each_edit(context_, cables, output, Setting::mute, [&](const Request& other, const Adjusted& edit) {
+      is_excused |= edit.value == 0 && contains(limit, other.accepted.ns);
+    });
+    if (is_excused || !contains(when_routed(context_, box, output), limit.upper())) continue;
+    return complain(
+        Promise::play, cables, output, end_of(limit),
+        fmt::format("was not silent {} ms after request {} muted it", kMuteLimit / 1ms, request.reply.order));
+  }
+}
+
+// ---- Complaints
+
+void LevelJudge::blame(NodeId cables, std::int64_t output, Setting setting, std::int32_t value, TrueTime at) {
+  const std::string what = fmt::format("was {}, unlike its table", in_words(setting, value));
+  complain(Promise::play, cables, output, at, what);
+  std::optional<TrueTime> promised;
+  for_each_edit(context_, cables, output, setting, [&](const Request& request, const Adjusted& /*edit*/) {
+    if (request.is_acknowledged() && request.closed <= at) promised = std::max(promised, std::optional(request.closed));
+  });
+  if (promised)
+    complain(had_to_be_kept(context_, cables, *promised, at) ? Promise::keep : Promise::ack, cables, output, at, what);
+}
+
+void LevelJudge::complain(Promise promise, NodeId cables, std::int64_t output, TrueTime at, std::string what) {
+  context_.report[promise].add({at, fmt::format("{} output {}", context_.name(cables), output + 1), std::move(what)});
+}
+
+}  // namespace corvane::checker

@@ -1,0 +1,116 @@
+// The lists of a line check: every output with its settings, and every box with its build.
+#include "api/service.hpp"
+#include "show/names.hpp"
+#include "wire/address_text.hpp"
+
+namespace corvane::api {
+namespace {
+
+using control::Setting;
+
+Json view_of(const show::Node& node, const control::ListedDevice& device, int index) {
+  const control::ListedOutput& output = device.outputs[index];
+  const bool is_heard = device.reachable.red || device.reachable.blue;
+  const auto is_in = [&](auto list) {
+    return is_heard && device.health && std::ranges::binary_search(device.health->line_check.*list, index);
+  };
+  const auto route = std::ranges::upper_bound(
+      device.routes, index, {}, [](const control::ListedRoute& it) { return it.route.output + it.route.channels; });
+  const bool is_fed = route != device.routes.end() && route->route.output <= index;
+  return {{"receiver", device.name},
+          {"output", index + 1},
+          {"kind", node.is_display(index) ? "video" : "audio"},
+          {"stream", is_fed ? Json(route->stream) : Json()},
+          {"channel", is_fed ? Json(route->route.first_channel + index - route->route.output + 1) : Json()},
+          {"delay_samples", output.delay_samples},
+          {"muted", output.settings[Setting::mute] != 0},
+          {"gain_db", output.settings[Setting::gain] / 100.0},
+          {"polarity", output.settings[Setting::polarity] != 0 ? "inverted" : "normal"},
+          {"locked", output.settings[Setting::lock] != 0},
+          {"silence_alarm_s", output.settings[Setting::silence_alarm]},
+          {"clipping_alarm", output.settings[Setting::clipping_alarm] != 0},
+          {"tone", is_in(&control::LineCheck::tones)},
+          {"silent", is_in(&control::LineCheck::silent)},
+          {"clipping", is_in(&control::LineCheck::clipping)},
+          {"standing", !is_heard || !device.reconciled ? "unconfirmed"
+                       : output.is_pending             ? "pending"
+                                                       : "confirmed"}};
+}
+
+void get_outputs(Service& service, const Call& call) {
+  constexpr std::uint64_t kMost = control::kAllOutputs.count;
+  const auto first = static_cast<int>(std::max<std::uint64_t>(call.number("output", 1, kMost), 1) - 1);
+  const auto end = first + static_cast<int>(call.number("channels", call.text("output").empty() ? kMost : 1, kMost));
+  const std::string pattern = call.text("receiver").empty() ? "*" : call.text("receiver");
+  const std::uint64_t limit = call.number("limit", kMost * kMost, kMost * kMost);
+  const auto answer = [=, &service](const std::vector<control::ListedDevice>& devices) {
+    Json views = Json::array();
+    std::uint64_t total = 0;
+    for (const control::ListedDevice& device : devices) {
+      if (!matches(pattern, device.name)) continue;
+      for (int index = first; index < end && index < std::ssize(device.outputs); ++index) {
+        if (++total <= limit) views.push_back(view_of(service.show.nodes[device.node], device, index));
+      }
+    }
+    if (total > 0 || is_pattern(pattern)) return call.answer({{"outputs", std::move(views)}, {"total", total}});
+    const std::vector<std::string_view> names = show::names_of(service.listed.nodes);
+    if (std::ranges::count(names, pattern) > 0) return call.refuse(404, pattern + " has no such output");
+    const std::string name = pattern.substr(0, control::kLongestName);
+    call.refuse(404, fmt::format("the show has no receiver named \"{}\"; {}", name, show::suggestion(name, names)));
+  };
+  service.ask_about_show(
+      call, [](control::ControllerApi& desk) { return desk.devices(); }, answer, pattern == "*");
+}
+
+/// `notice` is null if the box has never been heard.
+Json view_of(const show::Node& node, const control::Notice* notice) {
+  const auto text = [](const std::string& it) { return it.empty() ? Json() : Json(it); };
+  const auto address = [&](Leg leg) {
+    return notice && notice->addresses[leg] != wire::Ipv4{} ? Json(wire::dotted(notice->addresses[leg])) : Json();
+  };
+  return {{"name", node.name},
+          {"box", node.box.empty() ? node.name : node.box},
+          {"build", notice ? text(notice->bulletin.build) : Json()},
+          {"red", address(Leg::red)},
+          {"blue", address(Leg::blue)},
+          {"card", notice ? text(notice->bulletin.card) : Json()},
+          {"heard_ms_ago", notice ? Json(std::min(notice->age.red, notice->age.blue) / 1ms) : Json()}};
+}
+
+void get_inventory(Service& service, const Call& call) {
+  const auto gather = [home = service.home()](control::ControllerApi& desk) {
+    std::map<NodeId, control::Notice> notices;
+    for (const auto& list : {desk.notices(std::nullopt), desk.colleagues(), desk.notices(home)}) {
+      for (const control::Notice& notice : list) notices[notice.node] = notice;
+    }
+    return notices;
+  };
+  service.ask_leader(call, gather, [&service, call](const std::map<NodeId, control::Notice>& notices) {
+    Json views = Json::array();
+    for (NodeId each = 0; each < service.show.nodes.size(); ++each) {
+      const show::Node& node = service.show.nodes[each];
+      if (node.removed || node.role == show::Role::network_switch || node.role == show::Role::wall_socket) continue;
+      views.push_back(view_of(node, notices.contains(each) ? &notices.at(each) : nullptr));
+    }
+    call.answer({{"boxes", std::move(views)}});
+  });
+}
+
+}  // namespace
+
+void serve_outputs(Service& service) {
+  const auto add = [&](const char* path, void (*get)(Service&, const Call&)) {
+    service.router.add({"GET", path, Role::viewer, [&service, get](const Call& call, auto) { get(service, call); }});
+  };
+  add("/api/v1/outputs", get_outputs);
+  add("/api/v1/inventory", get_inventory);
+  service.health_additions.emplace_back([&service](Json& health) {
+    const auto is_muted = [](const control::ListedOutput& it) { return it.settings[Setting::mute] != 0; };
+    std::int64_t muted = 0;
+    for (const control::ListedDevice& device : service.lookout.survey().devices)
+      muted += std::ranges::count_if(device.outputs, is_muted);
+    health["muted_outputs"] = muted;
+  });
+}
+
+}  // namespace corvane::api

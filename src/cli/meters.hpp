@@ -1,0 +1,10 @@
+// `corvane meters`: the levels at one device's inputs and outputs.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_meters(CLI::App& options);
+
+}  // namespace corvane::cli

@@ -1,0 +1,163 @@
+#include "control/table/output_driver.hpp"
+
+#include <algorithm>
+
+#include "control/table/settings.hpp"
+
+namespace corvane::control {
+namespace {
+
+/// A leader goes on sending mutes to a device that it no longer hears, and names the last status that it has.
+constexpr std::uint64_t kOldestStatus = 1000;
+
+/// How far the leader's idea of show time may be ahead of a receiver's. A tone from further ahead is of another night.
+constexpr Duration kClockDoubt = 1s;
+
+std::vector<bool> outputs_in(const proto::EarlyMutes::Mute& mute) {
+  std::vector<bool> outputs;
+  for (const proto::OutputRange& range : mute.outputs()) {
+    const std::size_t end = std::min<std::size_t>(std::size_t{range.first()} + range.count(), kAllOutputs.end());
+    outputs.resize(std::max(outputs.size(), end));
+    for (std::size_t index = range.first(); index < end; ++index) outputs[index] = true;
+  }
+  return outputs;
+}
+
+}  // namespace
+
+// ---- Early mutes
+
+void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status) {
+  if (early.device() != status.device || early.status() <= granted_after_ ||
+      status.sequence - early.status() > kOldestStatus)
+    return;
+  for (const proto::EarlyMutes::Mute& mute : early.mutes()) {
+    const std::vector<bool> outputs = outputs_in(mute);
+    EarlyMute& known = early_mutes_.try_emplace({mute.request(), mute.digest()}, EarlyMute{outputs}).first->second;
+    known.lapses = LocalTime::never();
+    // A later unmute only ever takes outputs away, so the messages may come in any order.
+    known.outputs.resize(std::min(known.outputs.size(), outputs.size()));
+    for (std::size_t index = 0; index < known.outputs.size(); ++index) {
+      if (!outputs[index]) known.outputs[index] = false;
+    }
+  }
+  is_stale_ = true;
+}
+
+void OutputDriver::note_grant(const Status& status) {
+  granted_after_ = status.sequence;
+  doubts_early_mutes_ = !early_mutes_.empty();
+}
+
+LocalTime OutputDriver::drop_early_mutes(const Table& table, LocalTime now) {
+  const bool doubts = std::exchange(doubts_early_mutes_, false);
+  LocalTime next = LocalTime::never();
+  for (auto each = early_mutes_.begin(); each != early_mutes_.end();) {
+    const auto [request, digest] = each->first;
+    LocalTime& lapses = each->second.lapses;
+    if (doubts) lapses = std::min(lapses, now + kEarlyMuteLapses);
+    const proto::Receipt* receipt = table.receipt(request, digest);
+    const bool is_over = now >= lapses || (receipt && is_for(*receipt, digest));
+    if (!is_over) next = std::min(next, lapses);
+    is_stale_ |= is_over;
+    each = is_over ? early_mutes_.erase(each) : std::next(each);
+  }
+  return next;
+}
+
+// ---- Tones
+
+bool OutputDriver::shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample) const {
+  for (int each = 0; each < op.patch().edits_size(); ++each) {
+    const Duration length{op.patch().edits(each).tone().length()};
+    if (length == 0s) continue;
+    const proto::Route& span = op.patch().edits(each).route();
+    if (!sample || !op.has_accepted() || std::size_t{span.output()} + span.count() > outputs_.size()) return false;
+    const Duration waited = media::time_of(*sample) - media::time_of({op.accepted()});
+    if (waited >= length || waited < -kClockDoubt) return false;
+    op.mutable_patch()->mutable_edits(each)->mutable_tone()->set_length(std::min(length, length - waited).count());
+  }
+  return true;
+}
+
+void OutputDriver::note_done(const proto::Op& op) {
+  for (const proto::Edit& edit : op.patch().edits()) {
+    doubts_early_mutes_ |= sets(edit, Setting::mute) && edit.value() == 0;
+    if (!sets(edit, Setting::tone)) continue;
+    const std::size_t end = std::min<std::size_t>(edit.route().output() + edit.route().count(), outputs_.size());
+    for (std::size_t index = edit.route().output(); index < end; ++index)
+      new_tones_[static_cast<media::OutputId>(index)] = tone_of(edit);
+  }
+}
+
+/// The converter ends a tone by itself. It is told to as well, since a sound card that has stopped counts no time.
+LocalTime OutputDriver::run_tones(LocalTime now) {
+  for (const auto& [output, end] : tones_end_) {
+    if (now >= end || output >= outputs_.size()) new_tones_.try_emplace(output);
+  }
+  for (const auto& [output, tone] : std::exchange(new_tones_, {})) {
+    playout_.set_tone(output, tone);
+    if (output < outputs_.size()) note_ramp(output, now);
+    tones_end_.erase(output);
+    if (tone.length > 0s) tones_end_[output] = now + tone.length;
+    has_other_tones_ = true;
+  }
+  LocalTime next = LocalTime::never();
+  for (const auto& [output, end] : tones_end_) next = std::min(next, end);
+  return next;
+}
+
+std::optional<std::vector<media::OutputId>> OutputDriver::take_tones() {
+  if (!std::exchange(has_other_tones_, false)) return std::nullopt;
+  std::vector<media::OutputId> outputs;
+  outputs.reserve(tones_end_.size());
+  for (const auto& [output, end] : tones_end_) outputs.push_back(output);
+  return outputs;
+}
+
+// ---- Settings
+
+LocalTime OutputDriver::run(const Table& table, LocalTime now) {
+  LocalTime next = drop_early_mutes(table, now);
+  if (std::exchange(is_stale_, false)) set_outputs(table, now);
+  next = std::min(next, run_tones(now));
+  for (; !ramps_end_.empty() && *ramps_end_.begin() <= now; has_news_ = true) ramps_end_.erase(ramps_end_.begin());
+  return ramps_end_.empty() ? next : std::min(next, *ramps_end_.begin());
+}
+
+void OutputDriver::set_outputs(const Table& table, LocalTime now) {
+  const Outputs wanted = table.outputs();
+  const std::size_t known = std::min(settings_.size(), wanted.size());
+  settings_.resize(wanted.size());
+  outputs_.resize(wanted.size());
+  for (std::size_t index = 0; index < wanted.size(); ++index) {
+    OutputSettings settings = settings_of(wanted[index]);
+    const bool is_muted_early = settings[Setting::mute] == 0 && std::ranges::any_of(early_mutes_, [&](const auto& it) {
+                                  return index < it.second.outputs.size() && it.second.outputs[index];
+                                });
+    has_news_ |= std::exchange(outputs_[index].is_muted_early, is_muted_early) != is_muted_early;
+    if (is_muted_early) settings[Setting::mute] = 1;
+    if (index < known && settings == settings_[index]) continue;
+    playout_.set_output(static_cast<media::OutputId>(index), settings, index < known);
+    if (std::exchange(settings_[index], settings).level() != settings.level()) note_ramp(index, now);
+  }
+}
+
+void OutputDriver::note_ramp(std::size_t output, LocalTime now) {
+  constexpr Duration kUntilItBegins = 2ms;
+  outputs_[output].settled = now + kUntilItBegins + playout_.output_lead() + media::kLevelRamp;
+  ramps_end_.insert(outputs_[output].settled);
+}
+
+bool OutputDriver::has_reached(const proto::Receipt& receipt, LocalTime now) const {
+  const bool set_mutes = has_set(receipt, Setting::mute);
+  for (const proto::OutputRange& range : receipt.adjusted()) {
+    const std::size_t end = std::min(std::size_t{range.first()} + range.count(), outputs_.size());
+    for (std::size_t index = range.first(); index < end; ++index) {
+      if (now < outputs_[index].settled || (set_mutes && outputs_[index].is_muted_early)) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,76 @@
+// Gives a device's outputs the settings of its table, the mutes that have come ahead of their turn, and tones.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "control/messages.hpp"
+#include "control/table/playout.hpp"
+#include "control/table/table.hpp"
+
+namespace corvane::control {
+
+class OutputDriver {
+ public:
+  /// An early mute that no leader repeats lasts this much longer, in which its client can send it again.
+  static constexpr Duration kEarlyMuteLapses = 3s;
+
+  explicit OutputDriver(Playout& playout) : playout_(playout) {}
+
+  /// `status` is the device's own.
+  void hear(const proto::EarlyMutes& early, const Status& status);
+  /// The leader that has just attached the device may know nothing of the early mutes.
+  void note_grant(const Status& status);
+  /// The table's settings may have changed.
+  void note_change() { is_stale_ = true; }
+
+  /// Shortens the tones of `op` by the time that it has waited. False if that leaves nothing of one, or if the outputs
+  /// are not playing yet.
+  bool shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample) const;
+  /// The table has carried `op` out.
+  void note_done(const proto::Op& op);
+
+  /// Before the outputs are given the routes of `table`.
+  LocalTime run(const Table& table, LocalTime now);
+
+  /// Whether the outputs have reached the settings that the receipt's request gave them.
+  bool has_reached(const proto::Receipt& receipt, LocalTime now) const;
+  /// Whether the answer to that may have changed since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
+
+  /// The outputs that have a tone, if those have changed since the last call.
+  std::optional<std::vector<media::OutputId>> take_tones();
+
+ private:
+  struct EarlyMute {
+    std::vector<bool> outputs;
+    LocalTime lapses = LocalTime::never();
+  };
+
+  struct Output {
+    bool is_muted_early = false;  ///< and not by the table
+    LocalTime settled{};
+  };
+
+  LocalTime drop_early_mutes(const Table& table, LocalTime now);
+  void set_outputs(const Table& table, LocalTime now);
+  LocalTime run_tones(LocalTime now);
+  void note_ramp(std::size_t output, LocalTime now);
+
+  Playout& playout_;
+  bool is_stale_ = true;
+  bool has_news_ = false;
+  std::vector<OutputSettings> settings_;  ///< as the playout was last told
+  std::vector<Output> outputs_;
+  std::set<LocalTime> ramps_end_;
+
+  std::map<std::pair<RequestKey, std::uint64_t>, EarlyMute> early_mutes_;  ///< by request and digest
+  bool doubts_early_mutes_ = false;
+  std::uint64_t granted_after_ = 0;  ///< the sequence of the last status before this session
+
+  std::map<media::OutputId, media::Tone> new_tones_;
+  std::map<media::OutputId, LocalTime> tones_end_;
+  bool has_other_tones_ = false;
+};
+
+}  // namespace corvane::control

@@ -1,0 +1,47 @@
+// Outputs' settings as a table holds them, and the edits that set them.
+#pragma once
+
+#include <vector>
+
+#include "control/table/table.hpp"
+
+namespace corvane::control {
+
+std::int32_t setting_of(const proto::Output& output, Setting setting);
+OutputSettings settings_of(const proto::Output& output);
+void put_setting(proto::Output& output, Setting setting, std::int32_t value);
+inline bool is_locked(const proto::Output& output) { return setting_of(output, Setting::lock) != 0; }
+
+/// The errors are for people.
+Result<> check_setting(Setting setting, std::int32_t value);
+Result<> check_tone(const media::Tone& tone);
+
+inline bool sets(const proto::Edit& edit, Setting setting) {
+  return edit.verb() == proto::Edit::SET && edit.setting() == static_cast<std::uint32_t>(setting);
+}
+media::Tone tone_of(const proto::Edit& edit);
+
+/// Whether it only mutes and unmutes, which no table refuses.
+bool is_of_mutes(const proto::Op& op);
+bool is_of_mutes(const Request& request);
+
+/// A lock guards what an output plays, and how. It stops neither a mute, nor a move between a route's two sources.
+bool is_stopped_by_a_lock(const proto::Edit& edit);
+
+inline bool has_set(const proto::Receipt& receipt, Setting setting) {
+  return (receipt.settings() >> static_cast<int>(setting) & 1) != 0;
+}
+
+/// Whether both requests began or ended a tone on one output.
+bool share_a_tone(const proto::Receipt& one, const proto::Receipt& other);
+
+/// Whether any setting that the receipt's request set differs between the two, or has gone with its output.
+bool has_changed_settings(const proto::Receipt& receipt, const Outputs& before, const Outputs& after);
+
+/// The outputs that `edit` sets, at a receiver that has so many.
+std::vector<Span> spans_set_by(const OutputEdit& edit, std::uint16_t outputs, Span displays);
+
+/// For the log.
+std::string describe(const OutputEdit& edit);
+
+}  // namespace corvane::control

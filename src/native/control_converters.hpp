@@ -1,0 +1,49 @@
+// The converters as a native node's control side has them. It carries no media, and sets the outputs' levels and tones.
+#pragma once
+
+#include "native/software_clock.hpp"
+#include "native/sound_card.hpp"
+
+namespace corvane::native {
+
+class ControlConverters final : public platform::Converters, private recording::WordClock {
+ public:
+  /// `lane` and `card` are null in a node that has none.
+  ControlConverters(const platform::Converters* lane, SoundCard* card, const SoftwareClock& clock,
+                    const evidence::StreamNumbers& numbers, recording::Witness& witness)
+      : lane_(lane), card_(card), clock_(clock), witness_(witness), recorded_(numbers, nullptr, *this, witness) {}
+
+  bool capture(const media::Stream& /*stream*/, media::PacketNumber /*packet*/, MutableBytes /*content*/) override {
+    return false;
+  }
+  bool play(const media::Block& /*block*/) override { return false; }
+
+  std::string_view source_trouble() const override { return lane_ ? lane_->source_trouble() : ""; }
+  control::SoundSystem sound_system() const override { return card_ ? card_->sound_system() : control::SoundSystem{}; }
+  std::string card() const override { return card_ ? card_->description() : ""; }
+
+  void set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) override {
+    if (card_) card_->levels().set_level(output, level, is_ramped);
+    recorded_.set_level(output, level, is_ramped);
+  }
+
+  void set_tone(media::OutputId output, const media::Tone& tone) override {
+    if (card_) card_->levels().set_tone(output, tone);
+    recorded_.set_tone(output, tone);
+  }
+
+ private:
+  /// A card has taken its samples this far ahead, so that is when a change is heard.
+  Tick tick() override {
+    const std::optional<Timeline>& count = clock_.samples();
+    return {witness_.now(), count ? count->show_time(clock_.now()) + sound_system().output : ShowTime{}};
+  }
+
+  const platform::Converters* lane_;
+  SoundCard* card_;
+  const SoftwareClock& clock_;
+  recording::Witness& witness_;
+  recording::Converters recorded_;
+};
+
+}  // namespace corvane::native

@@ -1,0 +1,144 @@
+// Outputs' settings: mutes that wait for nothing, locks, tones and patterns.
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+Patch set(std::string receiver, Setting setting, int value, std::optional<std::uint16_t> channels = {}) {
+  return {.settings = {{std::move(receiver), 0, channels, setting, value}}};
+}
+
+Patch tone(Duration length) { return {.settings = {{rack(0), 0, 1, Setting::tone, 0, {-2000, 1000, length}}}}; }
+
+class Settings : public AtTheDesk {
+ protected:
+  bool is_muted(NodeId node) { return model.node(node).settings[0][Setting::mute] != 0; }
+  Outcome mute_all() { return ask(set("*", Setting::mute, 1), 20ms).outcome; }
+};
+
+TEST_F(Settings, AMuteWaitsNeitherForASlowStoreNorForAnAbsentReceiver) {
+  model.store().slowness = 2s;
+  model.node(2).power_off();
+  EXPECT_EQ(mute_all(), Outcome::pending);
+  EXPECT_TRUE(is_muted(0) && is_muted(1));
+  model.store().slowness = 0s;
+  model.node(2).power_on();
+  model.on_tick = [&] { ASSERT_TRUE(is_muted(0) && (is_muted(2) || playing(2).empty())); };
+  model.run_for(5s);
+  EXPECT_EQ(desk().reply("request-1")->outcome, Outcome::acknowledged);
+  EXPECT_FALSE(playing(2).empty());
+}
+
+TEST_F(Settings, AMuteThatAFullStoreCannotSaveTakesEffectAndCanBeTakenBack) {
+  model.store().full = true;
+  ask(add(0, 2, 1));
+  EXPECT_EQ(mute_all(), Outcome::pending);
+  EXPECT_TRUE(is_muted(0));
+  const Reply unmute = ask(set(rack(0), Setting::mute, 0), 20ms);
+  model.store().full = false;
+  model.on_tick = [&] { ASSERT_TRUE(!is_muted(0) && is_muted(1)); };
+  EXPECT_EQ(outcome_after(5s, unmute), Outcome::acknowledged);
+}
+
+TEST_F(Settings, AMuteOvertakesARecallAndAnUnmuteDoesNot) {
+  ask(SaveScene{"other", {}, {{add(0, 0, 1)}}});
+  desk().submit(request(RecallScene{"other"}));
+  mute_all();
+  EXPECT_TRUE(is_muted(0));
+  ask(swap(0, 0, 2), 1s);
+  desk().submit(request(RecallScene{"other"}));
+  model.on_tick = [&] { ASSERT_TRUE(is_muted(0) || playing(0) == Feeds{stereo(0, 1)}); };
+  EXPECT_EQ(ask(set("*", Setting::mute, 0), 1s).outcome, Outcome::acknowledged);
+}
+
+TEST_F(Settings, AMuteThatDiesWithItsLeaderLastsUntilItsClientCouldHaveSentItAgain) {
+  model.store().full = true;
+  model.wiretap.clear();
+  mute_all();
+  const std::vector<Model::Datagram> recording = model.wiretap;
+  model.controller().power_off();
+  model.run_for(10s);
+  model.store().full = false;
+  model.controller().power_on();
+  model.run_for(2s);
+  EXPECT_TRUE(is_muted(0));
+  model.run_for(4s);
+  for (const Model::Datagram& datagram : recording) model.inject(datagram);
+  model.run_for(100ms);
+  EXPECT_FALSE(is_muted(0));
+}
+
+TEST_F(Settings, OnOneNetworkAMuteIsPendingAndOnlyAnUnmuteSupersedesIt) {
+  model.node(0).cut.blue = true;
+  const Reply mute = ask(set(rack(0), Setting::mute, 1));
+  const Reply route = ask(swap(0, 0, 1));
+  const Reply gain = ask(set(rack(0), Setting::gain, -300));
+  EXPECT_EQ(outcome_after(0s, mute), Outcome::pending);
+  ask(set(rack(0), Setting::mute, 0));
+  model.node(0).cut.blue = false;
+  EXPECT_EQ(outcome_after(3s, mute), Outcome::superseded);
+  EXPECT_EQ(outcome_after(0s, route), Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(0s, gain), Outcome::acknowledged);
+}
+
+TEST_F(Settings, ARetryOfAMuteDoesNotMuteAgainEvenOnAnEmptyStore) {
+  const Request mute = request(set("*", Setting::mute, 1));
+  ask(mute);
+  ask(set("*", Setting::mute, 0));
+  reboot_with(model.controller(), {});
+  model.run_for(3s);
+  model.on_tick = [&] { ASSERT_FALSE(is_muted(0)); };
+  EXPECT_EQ(ask(mute).outcome, Outcome::acknowledged);
+}
+
+TEST_F(Settings, ALockedOutputRefusesEveryEditButAMute) {
+  ask(set(rack(0), Setting::lock, 1, 1));
+  for (const Patch& patch : {Patch{{swap(0, 1, 1)}}, Patch{{add(1, 0, 1), remove(0, 0)}}, set("*", Setting::gain, 100),
+                             set(rack(0), Setting::polarity, 1), tone(1s)})
+    EXPECT_EQ(ask(patch).refusal, Refusal::locked);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+  EXPECT_EQ(model.node(1).settings[0], OutputSettings{});
+  for (const int value : {1, 0}) EXPECT_EQ(ask(set("*", Setting::mute, value)).outcome, Outcome::acknowledged);
+  ask(set(rack(0), Setting::lock, 0));
+  EXPECT_EQ(ask(swap(0, 1, 1)).outcome, Outcome::acknowledged);
+}
+
+TEST_F(Settings, ARecallLeavesOutAnOutputThatWasLockedAfterItWasArmed) {
+  ask(SaveScene{"other", {}, {{add(0, 0, 1)}}});
+  Request recall = request(RecallScene{"other"});
+  recall.at = model.show_time() + 2s;
+  const Reply armed = ask(recall);
+  ask(set(rack(0), Setting::lock, 1, 1));
+  EXPECT_EQ(desk().scenes().at(0).routes.at(0).channels, 2);
+  EXPECT_EQ(outcome_after(2s, armed), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 0}, {{1, 1}, 1, 1}}));
+}
+
+TEST_F(Settings, AnUnlockWaitsForTheRecallBeforeIt) {
+  ask(SaveScene{"other", {}, {{add(0, 0, 1)}}});
+  ask(set(rack(0), Setting::lock, 1));
+  desk().submit(request(RecallScene{"other"}));
+  EXPECT_EQ(ask(set(rack(0), Setting::lock, 0), 1s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Settings, AToneEndsWithNoControllerAndNeverBeginsAfterItsTime) {
+  EXPECT_EQ(ask(tone(2s)).outcome, Outcome::acknowledged);
+  EXPECT_GT(model.node(0).tones.at(0).length, 1900ms);
+  model.node(0).cut = {true, true};
+  const Reply second = ask(tone(2s), 3s);
+  model.node(0).cut = {};
+  model.on_tick = [&] { ASSERT_EQ(model.node(0).tones.at(0).length, 0s); };
+  EXPECT_EQ(outcome_after(3s, second), Outcome::superseded);
+}
+
+TEST_F(Settings, AnEditOfRoutesTakesAPattern) {
+  EXPECT_EQ(ask(Edit{Verb::swap, "rack-[12]", 0, "mix-3"}).receivers.size(), 2);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+  EXPECT_EQ(playing(2), Feeds{stereo(0, 3)});
+  EXPECT_EQ(ask(Edit{Verb::swap, "amp-*", 0, "mix-3"}).refusal, Refusal::unknown_name);
+  EXPECT_EQ(ask(Patch{std::vector(101, Edit{Verb::remove, "*"})}).refusal, Refusal::invalid);
+}
+
+}  // namespace
+}  // namespace corvane::control::test
