@@ -34,6 +34,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [media-engine](media-engine.md) | Control compiles each patch into small steps, and the engine chooses its stamp. |
 | [two-lanes](two-lanes.md) | The second lane keeps no history, and claims a block only after writing it. |
 | [backup-source](backup-source.md) | Both sources go to the converter as they come, and the selected one overwrites the other. |
+| [small-gig](small-gig.md) | A device leads with its own clock, and a controller shares its process and its port. |
 | [multicast](multicast.md) | A stream stops only when a fresh challenge is answered "no". |
 | [hostile-input](hostile-input.md) | Sources are checked at the edge, and PTP is signed. What an intruder and the fuzzers found. |
 | [keys](keys.md) | A key for each box, derived from the show's. Nodes sign with the old and the new until all have the new. |

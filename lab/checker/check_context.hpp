@@ -70,7 +70,7 @@ struct CheckContext {
 
   const std::string& name(NodeId node) const { return show.nodes[node].name; }
   bool is_device(NodeId node) const { return show.nodes[node].role == show::Role::device; }
-  bool is_grandmaster(NodeId node) const { return show.nodes[node].role == show::Role::grandmaster; }
+  bool is_grandmaster(NodeId node) const { return show.nodes[node].is_grandmaster(); }
   bool knows(StreamId stream) const { return stream < show.streams.size() || foreign.contains(stream); }
 
   /// A foreign stream that has never begun to play has no packets to count, so any format will do.

@@ -69,7 +69,7 @@ std::vector<bool> Declarations::parts_with_a_forgetful_start(const Reach& reach,
     const std::optional<std::size_t> life = history.life_at(now);
     if (!life || start_of(history.lives[*life]) != now) continue;
     const show::Node& it = show_.nodes[node];
-    const bool goes_by_disk = it.role == show::Role::grandmaster || it.votes();
+    const bool goes_by_disk = it.is_grandmaster() || it.votes();
     if (goes_by_disk ? !saved_[node] : it.role == show::Role::network_switch && !it.forwards_ptp())
       forgetful[reach.sound()[node]] = true;
   }

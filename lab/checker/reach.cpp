@@ -138,7 +138,7 @@ void Reach::spread_from_grandmasters() {
   hears_.assign(nodes_.size(), false);
   std::vector<NodeId> speakers;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
-    if (show_.nodes[node].role == show::Role::grandmaster && is_awake(node)) speakers.push_back(node);
+    if (show_.nodes[node].is_grandmaster() && is_awake(node)) speakers.push_back(node);
   }
   while (!speakers.empty()) {
     const NodeId speaker = speakers.back();

@@ -17,7 +17,7 @@ constexpr Duration kPowerUpScatter = 200ms;
 
 /// A grandmaster's battery clock is a good one, and still thousands of times worse than show time must be.
 Duration own_calendar_error(const show::Node& node, Random random) {
-  return from_seconds(random.uniform(-1, 1) * (node.role == show::Role::grandmaster ? 0.005 : 2));
+  return from_seconds(random.uniform(-1, 1) * (node.is_grandmaster() ? 0.005 : 2));
 }
 
 }  // namespace
@@ -92,7 +92,7 @@ Progress Conductor::progress(TrueTime now) const {
 std::vector<Following> Conductor::followings() const {
   std::vector<Following> all;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
-    if (show_.nodes[node].role != show::Role::grandmaster) continue;
+    if (!show_.nodes[node].is_grandmaster()) continue;
     const auto follows = [&](const NodeState& state) {
       return state.power && state.freezes.empty() && state.status.grandmaster == evidence::clock_number(node);
     };

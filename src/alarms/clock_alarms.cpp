@@ -68,7 +68,7 @@ Phrases phrases_for(Reason reason, timing::ElectionKind election) {
 std::vector<NodeId> grandmasters_of(const show::Show& show) {
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (show.nodes[node].role == show::Role::grandmaster && !show.nodes[node].removed) nodes.push_back(node);
+    if (show.nodes[node].is_grandmaster() && !show.nodes[node].removed) nodes.push_back(node);
   }
   return nodes;
 }

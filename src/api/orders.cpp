@@ -148,9 +148,9 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
     return call.refuse(404, fmt::format("the show has no clock named \"{}\"; {}", shortened,
                                         show::suggestion(shortened, show::names_of(service.show.nodes))));
   }
-  if (request.button == platform::Button::take_over && service.show.nodes[*node].role != show::Role::grandmaster)
+  if (request.button == platform::Button::take_over && !service.show.nodes[*node].is_grandmaster())
     return call.refuse(422, fmt::format("{} is no grandmaster, so it cannot take over", request.node));
-  if (request.button == platform::Button::found && service.show.nodes[*node].role != show::Role::grandmaster)
+  if (request.button == platform::Button::found && !service.show.nodes[*node].is_grandmaster())
     return call.refuse(
         422, fmt::format("{} is no grandmaster, so it cannot found show time; switch a grandmaster on", request.node));
   if (!service.launcher && service.show.nodes[*node].role == show::Role::network_switch)

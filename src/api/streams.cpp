@@ -97,7 +97,7 @@ void get_sdp(Service& service, const Call& call) {
 std::string sdp_of(Service& service, const std::vector<control::ListedDevice>& devices, StreamId stream) {
   const show::Show& show = service.show;
   const show::Stream& own = show.streams[stream];
-  const auto first = std::ranges::find(show.nodes, show::Role::grandmaster, &show::Node::role);
+  const auto first = std::ranges::find_if(show.nodes, &show::Node::is_grandmaster);
   timing::ClockIdentity grandmaster = first == show.nodes.end() ? 0 : show::identity_of(*first);
   const auto sender = std::ranges::find(devices, own.sender, &control::ListedDevice::node);
   if (sender != devices.end() && sender->health && sender->health->clock.grandmaster != 0)

@@ -129,7 +129,7 @@ class SettingsSource {
                                    .latency = show_.latency,
                                    .mute_when_unlocked = node.mute_when_unlocked,
                                    .outputs = node.removed ? std::uint16_t{0} : node.outputs,
-                                   .retired = node.removed && node.role == show::Role::grandmaster};
+                                   .retired = node.removed && node.is_grandmaster()};
     for (const StreamId sent : sent_[id]) {
       const show::Stream& stream = show_.streams[sent];
       settings.inputs.push_back(

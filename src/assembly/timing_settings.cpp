@@ -24,9 +24,9 @@ constexpr double kKernelWanderPpb = 12;
 /// measured. Half of what a host leaves unused could hide a delay one way.
 constexpr Duration kKernelRoundTrip = 700ns;
 
-timing::ClockRole clock_role(show::Role role) {
-  if (role == show::Role::grandmaster) return timing::ClockRole::candidate;
-  return role == show::Role::network_switch ? timing::ClockRole::boundary : timing::ClockRole::device;
+timing::ClockRole clock_role(const show::Node& node) {
+  if (node.is_grandmaster()) return timing::ClockRole::candidate;
+  return node.role == show::Role::network_switch ? timing::ClockRole::boundary : timing::ClockRole::device;
 }
 
 NodeId far_end(const show::Link& link, NodeId node) {
@@ -74,8 +74,7 @@ void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, tim
   const bool undescribed = show.nodes[node].undescribed;
   for (const LinkId link : show.nodes[node].ports) {
     const NodeId next = far_end(show.links[link], node);
-    if (link != came_by && carries_time(show, link) &&
-        (!undescribed || show.nodes[next].role == show::Role::grandmaster))
+    if (link != came_by && carries_time(show, link) && (!undescribed || show.nodes[next].is_grandmaster()))
       explore(show, next, link, depth + 1, path, port);
   }
   if (undescribed) port.cabling.push_back(path);
@@ -139,7 +138,7 @@ void count_grandmasters(const show::Show& show, NodeId node, timing::Settings& s
   bool is_complete = true;
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const show::Node& other = show.nodes[id];
-    if (other.role != show::Role::grandmaster) continue;
+    if (!other.is_grandmaster()) continue;
     if (id == node) settings.grandmaster = settings.grandmasters;
     ++settings.grandmasters;
     is_complete &= other.votes() || other.box.empty();
@@ -163,7 +162,7 @@ std::pair<std::uint32_t, std::uint32_t> system_frame_rate(const show::Show& show
 timing::Settings timing_settings(const show::Show& show, NodeId node) {
   const show::Node& self = show.nodes[node];
   timing::Settings settings{.identity = show::identity_of(show.nodes[node]),
-                            .role = clock_role(self.role),
+                            .role = clock_role(self),
                             .priority1 = self.priority1,
                             .priority2 = self.priority2,
                             .has_reference = self.reference,
@@ -172,7 +171,7 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
   // Stamps of another kind give other round trips too.
   settings.profile.venue =
       XXH3_64bits_withSeed(show.venue.data(), show.venue.size(), static_cast<int>(show.timing.filter));
-  if (show.timing.standard == timing::Standard::st2059_2 && self.role == show::Role::grandmaster)
+  if (show.timing.standard == timing::Standard::st2059_2 && self.is_grandmaster())
     std::tie(settings.profile.frame_rate_numerator, settings.profile.frame_rate_denominator) = system_frame_rate(show);
   for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
   if (self.votes()) settings.voter = self.seat;
@@ -186,7 +185,7 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
     ++settings.voters;
     settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
   }
-  if (self.votes() || self.role == show::Role::grandmaster) count_grandmasters(show, node, settings);
+  if (self.votes() || self.is_grandmaster()) count_grandmasters(show, node, settings);
   settings.pledgers = pledgers_of(show, self, settings.voters);
   return settings;
 }

@@ -31,6 +31,7 @@ corvane deploy shows/club.toml --machines machines.toml --out plant   a folder f
 corvane network-test --red eth0 --blue eth1 --respond   on one machine, at the far end of the venue
 corvane network-test --red eth0 --blue eth1             on another
 corvane network-test --red eth0 --blue eth1 --show shows/venue.toml --load 300   priority too; never in a show
+corvane run desk gig.toml eth0 eth1 --card hw:0   red is eth0, and blue is eth1
 corvane up shows/club.toml
 corvane up shows/club.toml --disks club --out out/friday        keep the patch, and get a report at the end
 corvane up shows/club.toml --api 0.0.0.0:8480 --tokens tokens   for a tablet on the crew's network

@@ -30,6 +30,8 @@ namespace {
 
 struct Arguments {
   std::string command;
+  bool is_whole_box = false;  ///< `corvane run`: a device, any controller that is on it, and files that need no naming
+  std::filesystem::path state;
   std::filesystem::path show;
   native::Options options;
   double evidence_mib = 64;
@@ -69,12 +71,14 @@ Result<> load_keys(const std::string& name, const Arguments& arguments, native::
   } else {
     return fail("--key: {}", read.error().message);
   }
-  if (is_controller && !options.keys.box.empty()) {
+  if ((is_controller || options.controller) && !options.keys.box.empty()) {
     return fail("--key: {} has the keys of {}; a controller needs the show's", options.key_file.string(),
                 options.keys.box);
   }
   if (is_controller || !options.keys.box.empty()) return {};
-  if (options.keys.is_secret()) {
+  if (options.controller) {
+    options.controller->keys = options.keys;
+  } else if (options.keys.is_secret()) {
     spdlog::warn("{} can command every device; give this box its own, from `corvane key box`",
                  options.key_file.string());
   }
@@ -116,8 +120,36 @@ std::optional<show::Show> show_in_store(const std::string& store, const std::fil
   return std::move(*show);
 }
 
-Result<Exit> run_native(const std::string& name, const ControllerArguments& office, const Arguments& arguments) {
+/// In --state, a service's own folder, or else beside the show file.
+Result<> place_state(const std::string& name, const Arguments& arguments, ControllerArguments& office,
+                     native::Options& options) {
+  std::filesystem::path folder = arguments.state;
+  if (const char* state = std::getenv("STATE_DIRECTORY"); state && folder.empty()) folder = state;
+  if (folder.empty()) folder = std::filesystem::path(arguments.show).replace_extension("state") / name;
+  std::error_code error;
+  create_directories(folder, error);
+  if (error) return fail("cannot make {}: {}; give --state DIR", folder.string(), error.message());
+  if (!options.disk) options.disk = folder / "disk";
+  office.keep_files_in(folder);
+  return {};
+}
+
+/// Finds the controller that the file puts on this device, if any.
+Result<> add_controller(const assembly::Boot& boot, const ControllerArguments& office, native::Options& options) {
+  const show::Show& file = *boot.file;
+  const std::string& device = file.nodes[show::find_box(file, boot.name).value()].name;
+  const auto controller = std::ranges::find(file.nodes, device, &show::Node::runs_on);
+  if (controller == file.nodes.end()) return {};
+  options.controller = {controller->name, control::Keyring::none()};
+  return office.check(file, static_cast<NodeId>(controller - file.nodes.begin())).map([](const http::Address& address) {
+    spdlog::info("the console is at {}", address_for_others(address));
+  });
+}
+
+Result<Exit> run_native(const std::string& name, ControllerArguments& office, const Arguments& arguments) {
   const PerLeg<std::string>& interfaces = arguments.options.interfaces;
+  if (arguments.is_whole_box && (arguments.show.empty() || interfaces.blue.empty()))
+    return fail("name the show file and both interfaces: `corvane run {} SHOW RED BLUE`", name);
   if (interfaces.red.empty() || interfaces.blue.empty()) {
     return fail("say where {} is to run: --red INTERFACE --blue INTERFACE, or else `corvane up SHOW`", name);
   }
@@ -128,6 +160,8 @@ Result<Exit> run_native(const std::string& name, const ControllerArguments& offi
   if (arguments.command == "grandmaster") boot.role = show::Role::grandmaster;
 
   native::Options options = arguments.options;
+  const Result<> placed = arguments.is_whole_box ? place_state(name, arguments, office, options) : Result<>();
+  if (!placed) return tl::unexpected(placed.error());
   const char* state = std::getenv("STATE_DIRECTORY");
   if (state && !controls && !options.disk) options.disk = std::filesystem::path(state) / "disk";
 
@@ -166,7 +200,11 @@ Result<Exit> run_native(const std::string& name, const ControllerArguments& offi
   if (!mistake.empty())
     spdlog::warn("it goes by its {}, as its file cannot be read: {}", controls ? "store" : "disk", mistake);
   if (is_unnamed) spdlog::warn("it goes by its disk, as {} has no such box", arguments.show.string());
-  const Result<> keyed = load_keys(name, arguments, options);
+  if (arguments.is_whole_box && !boot.file) spdlog::warn("without its file, it starts no controller");
+  const Result<> keyed =
+      (arguments.is_whole_box && boot.file ? add_controller(boot, office, options) : Result<>()).and_then([&] {
+        return load_keys(name, arguments, options);
+      });
   if (!keyed) return tl::unexpected(keyed.error());
   place_evidence(arguments, office.state_file(name), options);
   return run_until_stopped(boot, options, arguments);
@@ -193,13 +231,20 @@ void declare_sound(CLI::App& options, Arguments& arguments) {
 NativeAction declare_native(CLI::App& options, assembly::OpenServices open_services, RunNative run) {
   auto arguments = std::make_shared<Arguments>();
   arguments->run = std::move(run);
-  arguments->command = options.get_name();
+  const bool is_whole_box = arguments->is_whole_box = options.get_name() == "run";
+  arguments->command = is_whole_box ? "device" : options.get_name();
   native::Options& world = arguments->options;
   world.open_services = std::move(open_services);
-  auto* red = options.add_option("--red", world.interfaces.red, "The interface on the red network");
-  auto* blue = options.add_option("--blue", world.interfaces.blue, "The interface on the blue network");
-  options.add_option("--show", arguments->show, "The show file. What a controller has stored outranks it")
-      ->needs(red, blue);
+  auto* file = options.add_option(is_whole_box ? "SHOW,--show" : "--show", arguments->show,
+                                  "The show file. What a controller has stored outranks it");
+  auto* red = options.add_option(is_whole_box ? "RED,--red" : "--red", world.interfaces.red,
+                                 "The interface on the red network");
+  auto* blue = options.add_option(is_whole_box ? "BLUE,--blue" : "--blue", world.interfaces.blue,
+                                  "The interface on the blue network");
+  file->needs(red, blue);
+  if (is_whole_box)
+    options.add_option("--state", arguments->state, "A folder for all that it keeps; else SHOW.state/NAME")
+        ->type_name("DIR");
   options.add_option("--key", world.key_file, "Its key file, from `corvane key`")->type_name("FILE");
   if (arguments->command != "controller") options.add_option("--keys", arguments->keys)->group("");
   if (arguments->command == "grandmaster") {
@@ -237,7 +282,7 @@ NativeAction declare_native(CLI::App& options, assembly::OpenServices open_servi
   // This shows how a lock or a stream was lost; its cost was not measured. Off, because it fills the log. Turn it on
   // while tracing a fault at one node. The journal has no entry on it; the nearest is journal/native-world.md.
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
-  return [arguments](const std::string& name, const ControllerArguments& office, const std::filesystem::path& config) {
+  return [arguments](const std::string& name, ControllerArguments& office, const std::filesystem::path& config) {
     arguments->config = config;
     return run_native(name, office, *arguments);
   };

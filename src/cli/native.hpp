@@ -13,7 +13,7 @@ namespace corvane::cli {
 
 /// Runs the node of that name until Ctrl-C. A controller keeps its evidence beside its office's state. `config` is the
 /// file that its options came from, if any.
-using NativeAction = std::function<Result<Exit>(const std::string& name, const ControllerArguments& office,
+using NativeAction = std::function<Result<Exit>(const std::string& name, ControllerArguments& office,
                                                 const std::filesystem::path& config)>;
 
 using RunNative = std::function<decltype(native::run_node)>;

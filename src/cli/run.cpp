@@ -59,6 +59,7 @@ const std::vector<Command> kCommands = {
     {"box", "List new boxes, adopt one, or replace a dead one with a spare", declare_box},
     {"key", "Make and change keys", declare_key},
     {"fault", "Break something in a running plant", nullptr},
+    {"run", "Run one box of a small show: a device, and any controller that is on it", declare_node},
     {"device", "Run one device, on real interfaces", declare_node},
     {"switch", "Run one switch of a rig", nullptr},
     {"grandmaster", "Run one grandmaster, on real interfaces", declare_node},

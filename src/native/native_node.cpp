@@ -16,6 +16,7 @@
 #include "native/software_clock.hpp"
 #include "native/sound_card.hpp"
 #include "native/stream_inputs.hpp"
+#include "nodes/combined_host.hpp"
 #include "os/build_name.hpp"
 #include "os/file_disk.hpp"
 #include "os/key_file.hpp"
@@ -24,6 +25,7 @@
 #include "recording/listener.hpp"
 #include "recording/status_recorder.hpp"
 #include "show/latency.hpp"
+#include "show/tree.hpp"
 
 namespace corvane::native {
 namespace {
@@ -55,13 +57,17 @@ std::unique_ptr<platform::Disk> mount_link_disk(const Options& options) {
   return options.disk ? std::make_unique<os::FileDisk>(options.disk->string() + ".links") : nullptr;
 }
 
+std::unique_ptr<control::KeyStore> mount_show_keys(const Options& options, const control::Keyring& keys) {
+  if (options.key_file.empty()) return std::make_unique<control::KeyStore>();
+  return os::watch_key_file(options.key_file, keys);
+}
+
 std::unique_ptr<control::KeyStore> mount_keys(const Options& options) {
   if (!options.keys.box.empty()) {
     return os::keep_box_keys(options.disk ? std::optional(options.disk->string() + ".keys") : std::nullopt,
                              options.keys);
   }
-  if (options.key_file.empty()) return std::make_unique<control::KeyStore>();
-  return os::watch_key_file(options.key_file, options.keys);
+  return mount_show_keys(options, options.keys);
 }
 
 Result<std::optional<ReferenceClock>> open_reference(const Options& options) {
@@ -123,7 +129,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         link_disk_(mount_link_disk(options)),
         keys_(mount_keys(options)),
         converters_(lanes_.empty() ? nullptr : &lanes_.front()->converters(), sound_card, clock_, numbers_, witness_),
-        platform_{clock_, converters_, status_recorder_, office ? office->store() : *disk_,
+        platform_{clock_, converters_, status_recorder_, office && !options.controller ? office->store() : *disk_,
                   *keys_, entropy(),   &panel_,          link_disk_.get()} {
     platform_.serial = box_serial(control::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
@@ -149,8 +155,8 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       }
       if (tell) tell(settings);
     };
-    host_ = assembly::assemble_host(boot, platform_, *this, assembly::Guests::possible, &desk_);
-    if (desk_ && !options.evidence.folder.empty()) requests_.emplace(*desk_, logbook.input(0));
+    host_ = options.controller ? combine(boot, options) : assemble(boot, platform_, *this);
+    if (desk_ && !options.controller && !options.evidence.folder.empty()) requests_.emplace(*desk_, logbook.input(0));
     if (desk_ && options.probe) desk_ = &options.probe->watch(*desk_, witness_);
   }
 
@@ -169,6 +175,23 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   }
 
  private:
+  std::unique_ptr<platform::Host> assemble(const assembly::Boot& boot, const platform::Platform& platform,
+                                           platform::Network& network) {
+    return assembly::assemble_host(boot, platform, network, assembly::Guests::possible, &desk_);
+  }
+
+  std::unique_ptr<platform::Host> combine(const assembly::Boot& device, const Options& options) {
+    assembly::Boot controller{options.controller->name, show::Role::controller};
+    controller.file = device.file;
+    show_keys_ = mount_show_keys(options, options.controller->keys);
+    platform::Platform controllers{clock_, converters_, status_recorder_, office_->store(), *show_keys_, entropy()};
+    controllers.build = platform_.build;
+    return std::make_unique<nodes::CombinedHost>(
+        static_cast<platform::Network&>(*this), clock_,
+        [&](platform::Network& network) { return assemble(device, platform_, network); },
+        [&](platform::Network& network) { return assemble(controller, controllers, network); });
+  }
+
   std::vector<std::unique_ptr<MediaLane>> make_lanes(std::size_t count, const MediaLane::Parts& parts, NodeLog& log) {
     std::vector<std::unique_ptr<MediaLane>> lanes;
     while (lanes.size() < count)
@@ -347,6 +370,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   std::unique_ptr<platform::Disk> disk_;
   std::unique_ptr<platform::Disk> link_disk_;
   std::unique_ptr<control::KeyStore> keys_;
+  std::unique_ptr<control::KeyStore> show_keys_;  ///< of a controller beside the device
   platform::Panel panel_;
   ControlConverters converters_;
   platform::Platform platform_;
@@ -420,6 +444,14 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
   }
   Result<std::unique_ptr<assembly::ControllerServices>> office = nullptr;
   if (show.nodes[node].role == show::Role::controller) office = options.open_services(show, node, {});
+  // The store's and the server's threads must not inherit the priority of the media.
+  if (options.controller) {
+    std::jthread([&] {
+      const sched_param ordinary{};
+      pthread_setschedparam(pthread_self(), SCHED_OTHER, &ordinary);
+      office = options.open_services(*boot.file, show::find_box(*boot.file, options.controller->name).value(), {});
+    }).join();
+  }
   if (!office) return tl::unexpected(office.error());
   Result<std::unique_ptr<SoundCard>> sound_card = nullptr;
   if (options.card.has_sound()) sound_card = SoundCard::open(show, node, options.card, own.is_told());
@@ -457,7 +489,7 @@ Result<std::optional<control::NodeSettings>> ask_for_settings(assembly::Boot boo
 
 Result<> run_node(const assembly::Boot& boot, const Options& options, const std::function<bool()>& stop) {
   if (boot.role == show::Role::controller) return run_as(boot, own_show(boot, {}), options, stop);
-  use_small_stacks();
+  if (!options.controller) use_small_stacks();
   Result<std::optional<control::NodeSettings>> settings = starting_settings(boot, options.disk);
   if (!*settings) settings = ask_for_settings(boot, options, stop);
   if (!settings) return tl::unexpected(settings.error());

@@ -34,7 +34,13 @@ struct Options {
   double error_seconds = 0;          ///< added to the calendar
   EvidenceOptions evidence;
   assembly::OpenServices open_services;  ///< for a controller
-  Probe* probe = nullptr;                ///< only in a rehearsal
+  /// A controller of the boot's file that runs beside this device. It has the show's keys, from `key_file`.
+  struct Controller {
+    std::string name;
+    control::Keyring keys;
+  };
+  std::optional<Controller> controller;
+  Probe* probe = nullptr;  ///< only in a rehearsal
   /// Set by the laboratory, to attach its test signal. It takes out of the show any WAV files that it does not supply.
   std::function<std::unique_ptr<const recording::KnownContent>(show::Show&)> load_known_content;
 };

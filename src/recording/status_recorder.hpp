@@ -30,7 +30,7 @@ class StatusRecorder final : public platform::Reporter {
                  DiscardCounter& ports)
       : latency_(show.latency), streams_(streams), witness_(witness), ports_(ports) {
     for (NodeId node = 0; node < show.nodes.size(); ++node) {
-      if (show.nodes[node].role == show::Role::grandmaster) grandmasters_[identity_of(show.nodes[node])] = node;
+      if (show.nodes[node].is_grandmaster()) grandmasters_[identity_of(show.nodes[node])] = node;
     }
   }
 

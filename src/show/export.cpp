@@ -108,11 +108,13 @@ void list_node(Listing& out, const Show& show, NodeId id, bool is_export) {
     out.put("timing_priority", node.timing_priority);
   }
   if (node.role == Role::wall_socket) out.put("refuse_clock", node.refuse_clock);
-  if (node.role == Role::grandmaster) {
+  if (!node.runs_on.empty()) out.put("on", node.runs_on);
+  if (node.may_lead) out.put("grandmaster", true);
+  if (node.is_grandmaster()) {
     out.put("priority1", node.priority1);
     out.put("priority2", node.priority2);
-    out.put("reference", node.reference);
   }
+  if (node.role == Role::grandmaster) out.put("reference", node.reference);
   if (node.role == Role::device) {
     for (const Leg leg : kLegs) {
       if (node.addresses[leg] != wire::Ipv4{})

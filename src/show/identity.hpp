@@ -41,9 +41,11 @@ bool has_natural_group(const Stream& stream);
 /// The BMCA breaks a tie between neighbours by identity. A switch's is the lower, so it serves a host and not the
 /// reverse.
 constexpr timing::ClockIdentity identity_of(const Node& node) {
-  const std::uint64_t rank = node.role == Role::network_switch ? 1 : node.role == Role::grandmaster ? 2 : 3;
+  const std::uint64_t rank = node.role == Role::network_switch ? 1 : node.is_grandmaster() ? 2 : 3;
   return 0x02'00'00'ff'fe'00'00'00 | rank << 48 | std::uint64_t{node.uid >> 24} << 40 | (node.uid & 0xff'ffff);
 }
+
+constexpr bool is_grandmaster_identity(timing::ClockIdentity clock) { return (clock >> 48 & 0xff) == 2; }
 
 /// True if identity_of() could have given it to a grandmaster or a device, of any show.
 constexpr bool is_host_identity(timing::ClockIdentity clock) {

@@ -134,7 +134,7 @@ std::string lock_table(const Plan& plan) {
   text += plan.voters.size() > kMostNames ? "\n" : fmt::format(": {}\n", fmt::join(plan.voters, ", "));
   if (plan.show.timing.election == timing::ElectionKind::stock)
     text += "  other makers' grandmasters and boundary clocks count no votes: behind them two islands may both lock\n";
-  if (std::ranges::count(plan.show.nodes, Role::grandmaster, &Node::role) == 0)
+  if (std::ranges::none_of(plan.show.nodes, &Node::is_grandmaster))
     return text + "  needs another maker's grandmaster, as the show has none\n";
   text += fmt::format("  {:<56} {}\n", "a failure that costs it", "devices that lose it, of those still on");
   const std::size_t rows = std::min(plan.lock_losses.size(), kMostRows);

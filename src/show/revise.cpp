@@ -26,7 +26,9 @@ namespace {
 using Positions = std::vector<std::uint32_t>;
 constexpr std::uint32_t kUnmatched = ~std::uint32_t{};
 
-bool can_become(const Node& old, const Node& next) { return old.role == next.role && old.network == next.network; }
+bool can_become(const Node& old, const Node& next) {
+  return old.role == next.role && old.may_lead == next.may_lead && old.network == next.network;
+}
 bool can_become(const Stream& /*old*/, const Stream& /*next*/) { return true; }
 
 std::pair<Uid, std::uint32_t> id_of(const Node& node) { return {node.uid, node.birth}; }
@@ -269,7 +271,7 @@ Result<> add_voters(const Show& current, const Show& file, const Positions& posi
   bool adds_grandmaster = false;
   const Node* asking = nullptr;
   for (std::size_t each = 0; each < file.nodes.size(); ++each) {
-    adds_grandmaster |= positions[each] >= current.nodes.size() && file.nodes[each].role == Role::grandmaster;
+    adds_grandmaster |= positions[each] >= current.nodes.size() && file.nodes[each].is_grandmaster();
     if (file.nodes[each].voter_in_file == true && !next.nodes[positions[each]].voter) asking = &file.nodes[each];
   }
   if (!adds_grandmaster || !asking) return {};

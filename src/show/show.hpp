@@ -92,8 +92,11 @@ struct Node {
   std::uint64_t placed = 0;              ///< the version of the show that last gave its place to another box
   std::optional<bool> keeper_in_file{};  ///< overrules choose_keepers()
   bool keeper = false;
-  Labels labels{};  ///< of its outputs
+  bool may_lead = false;  ///< of a device: it is a grandmaster too
+  std::string runs_on{};  ///< of a controller: the device on whose box `corvane run` starts it
+  Labels labels{};        ///< of its outputs
 
+  bool is_grandmaster() const { return role == Role::grandmaster || may_lead; }
   bool is_display(int output) const { return output >= first_display && output < first_display + displays; }
   bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }
   bool votes() const { return voter; }

@@ -20,9 +20,9 @@ bool plays(const Show& show, NodeId id, Part part, const Situation& now) {
     case Part::grandmaster:
       return id == now.grandmaster;
     case Part::backup:
-      return node.role == Role::grandmaster && id != now.grandmaster;
+      return node.is_grandmaster() && id != now.grandmaster;
     case Part::candidate:
-      return node.role == Role::grandmaster;
+      return node.is_grandmaster();
     case Part::controller:
       return node.role == Role::controller;
     case Part::device:

@@ -24,6 +24,10 @@ std::vector<NodeId> nodes_of(const Show& show, Role role) {
   return nodes_where(show, [role](const Node& node) { return node.role == role && !node.removed; });
 }
 
+std::vector<NodeId> grandmasters_of(const Show& show) {
+  return nodes_where(show, [](const Node& node) { return node.is_grandmaster() && !node.removed; });
+}
+
 /// Calls `visit` with each switch above `node`, from the nearest to the root.
 void climb(const Show& show, NodeId node, Leg network, auto visit) {
   while (const auto link = uplink_of(show, node, network)) visit(node = show.links[*link].upper.node);
@@ -59,8 +63,8 @@ std::optional<NodeId> best_witness(const Show& show, bool Node::*is_chosen, std:
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const Node& node = show.nodes[id];
     if (node.removed) continue;
-    if (node.role == Role::grandmaster) grandmaster_areas.insert(area_of(show, id));
-    if (node.role != Role::grandmaster && !(node.role == Role::device && node.*is_chosen)) continue;
+    if (node.is_grandmaster()) grandmaster_areas.insert(area_of(show, id));
+    if (!node.is_grandmaster() && !(node.role == Role::device && node.*is_chosen)) continue;
     for (const Leg leg : kLegs) taken_switches.insert(switch_of(show, id, leg));
   }
   std::vector<NodeId> devices = nodes_of(show, Role::device);
@@ -85,8 +89,9 @@ std::optional<NodeId> best_witness(const Show& show, bool Node::*is_chosen, std:
 /// With one fewer than the grandmasters, any one grandmaster and the witnesses are a quorum.
 void add_witnesses(Show& show) {
   const auto count = [&](bool devices) {
-    return std::ranges::count_if(
-        show.nodes, [&](const Node& node) { return node.voter && (node.role == Role::device) == devices; });
+    return std::ranges::count_if(show.nodes, [&](const Node& node) {
+      return node.voter && (node.role == Role::device && !node.may_lead) == devices;
+    });
   };
   const std::int64_t others = count(false);
   const bool has_voting_switch =
@@ -113,9 +118,9 @@ std::map<std::string, std::vector<NodeId>> switch_pairs(const Show& show) {
 }
 
 void list_voter_failures(const Show& show, std::vector<Failure>& failures) {
-  const auto is_witness = [](const Node& node) { return node.role == Role::device && node.voter; };
+  const auto is_witness = [](const Node& node) { return node.role == Role::device && !node.may_lead && node.voter; };
   const std::vector<NodeId> witnesses = nodes_where(show, is_witness);
-  const std::vector<NodeId> grandmasters = nodes_of(show, Role::grandmaster);
+  const std::vector<NodeId> grandmasters = grandmasters_of(show);
   const auto add = [&](std::string name, std::vector<NodeId> nodes, NodeId also) {
     nodes.push_back(also);
     failures.push_back({std::move(name), std::move(nodes), {}});
@@ -156,8 +161,8 @@ void list_plant_failures(const Show& show, std::vector<Failure>& failures) {
 }  // namespace
 
 void choose_voters(Show& show, Voters rule) {
-  const Role voting = rule == Voters::few ? Role::grandmaster : Role::device;
-  for (Node& node : show.nodes) node.voter = node.voter_in_file.value_or(node.role == voting);
+  for (Node& node : show.nodes)
+    node.voter = node.voter_in_file.value_or(rule == Voters::few ? node.is_grandmaster() : node.role == Role::device);
   if (rule == Voters::few) add_witnesses(show);
 
   std::vector<NodeId> voters = nodes_where(show, [](const Node& node) { return node.voter; });
@@ -178,15 +183,15 @@ void choose_keepers(Show& show) {
 
   std::vector<NodeId> first = nodes_where(show, [](const Node& node) {
     return !node.removed && !node.keeper_in_file &&
-           (node.role == Role::grandmaster || (node.role == Role::device && node.voter));
+           (node.is_grandmaster() || (node.role == Role::device && node.voter));
   });
   std::ranges::sort(first, {},
                     [&](NodeId id) { return std::pair(show.nodes[id].role == Role::device, show.nodes[id].name); });
-  const std::ptrdiff_t wanted = nodes_of(show, Role::grandmaster).size() < 3 ? 3 : 5;
+  const std::ptrdiff_t wanted = grandmasters_of(show).size() < 3 ? 3 : 5;
   const auto lacks = [&] { return std::ranges::count_if(show.nodes, &Node::keeper) < wanted; };
   // Where every device votes, a vote does not mark a witness.
   for (const NodeId id : first)
-    show.nodes[id].keeper |= lacks() && (show.nodes[id].role == Role::grandmaster || std::ssize(first) <= wanted);
+    show.nodes[id].keeper |= lacks() && (show.nodes[id].is_grandmaster() || std::ssize(first) <= wanted);
   while (lacks()) {
     const std::optional<NodeId> witness = best_witness(show, &Node::keeper, &Node::keeper_in_file);
     if (!witness) return;
@@ -220,7 +225,7 @@ std::vector<TimeReach> time_reach(const Show& show, const Failure& failure) {
   std::vector<bool> has_grandmaster(show.nodes.size());
   for (NodeId id = 0; id < parts.size(); ++id) {
     voters[part_of(id)] += show.nodes[id].voter;
-    if (show.nodes[id].role == Role::grandmaster) has_grandmaster[part_of(id)] = true;
+    if (show.nodes[id].is_grandmaster()) has_grandmaster[part_of(id)] = true;
   }
   std::vector<TimeReach> reach(show.nodes.size());
   for (NodeId id = 0; id < reach.size(); ++id)

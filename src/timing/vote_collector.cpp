@@ -13,6 +13,9 @@ constexpr Duration kStraggler = 2 * kInterval + 30ms;
 /// is running.
 constexpr Duration kSecondThoughts = 3 * kInterval;
 
+/// A grandmaster that is a device too founds a time for itself alone, once no running time has shown in this long.
+constexpr Duration kAlone = 3s;
+
 /// After power-up, a controller that is running confirms the show sooner than this.
 constexpr Duration kControllersTurn = 1500ms;
 
@@ -150,11 +153,12 @@ void VoteCollector::note_sent() {
 VoteCollector::Result VoteCollector::count(const AnnounceData& claim, const Electorate& electorate,
                                            std::span<const Port> ports, LocalTime now) {
   abstaining_ = false;
-  if (std::exchange(last_led_, claim.reign.id) != claim.reign.id) lacked_a_switch_at_ = now;
+  if (std::exchange(last_led_, claim.reign.id) != claim.reign.id) led_since_ = lacked_a_switch_at_ = now;
   const bool has_no_vote = settings_.profile.election == ElectionKind::stock && serves_only_stock_clocks(ports, now);
   if (has_no_vote || (settings_.voters == 0 && !settings_.has_devices))
     return {.confirmed = now, .unanimous = now, .has_device = true};
   Result result;
+  result.has_device = settings_.pledgers.own && !claim.reign.has_time() && now - led_since_ >= kAlone;
   bool has_every_switch = false;
   for (Duration age = kLease + settings_.profile.grace - 1ms; age > Duration{}; age -= kInterval) {
     collect(claim, ports, Pulse{now.ns} - age, now);

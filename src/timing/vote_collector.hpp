@@ -81,6 +81,7 @@ class VoteCollector {
   LocalTime lacked_a_switch_at_;
   bool may_vote_ = true;
   std::uint32_t declaration_ = 0;
+  LocalTime led_since_;
   bool has_only_a_file_ = false;
   bool has_listened_ = false;
   bool abstaining_ = false;

@@ -5,6 +5,7 @@
 
 #include "checker/field/judges.hpp"
 #include "checker/words.hpp"
+#include "show/identity.hpp"
 
 namespace corvane::checker::field {
 namespace {
@@ -51,11 +52,15 @@ void judge_rivals(const Inquiry& inquiry, const Account& one, const Account& oth
   }
 }
 
+bool may_lead(const Account& account) {
+  return account.role() == show::Role::grandmaster || show::is_grandmaster_identity(account.header.node.clock);
+}
+
 void judge_election(const Inquiry& inquiry) {
   std::vector<const Account*> leaders;
   Spans shared;
   for (const Account& account : inquiry.accounts) {
-    if (account.role() != show::Role::grandmaster || account.leading.empty()) continue;
+    if (!may_lead(account) || account.leading.empty()) continue;
     for (const Account* other : leaders) {
       judge_rivals(inquiry, *other, account);
       shared += other->leading & account.leading;
@@ -88,7 +93,7 @@ void judge_status(const Inquiry& inquiry) {
   Duration locked{};
   Duration awake{};
   for (const Account& account : inquiry.accounts) {
-    if (account.role() == show::Role::grandmaster) judge_followers_of(inquiry, account);
+    if (may_lead(account)) judge_followers_of(inquiry, account);
     if (account.role() != show::Role::device) continue;
     awake += length_of(account.covered);
     for (const auto& [leader, times] : account.locked_to) locked += length_of(times);

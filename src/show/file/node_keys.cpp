@@ -43,11 +43,13 @@ void read_node_keys(Table& table, Node& node) {
     table.read("box_names", node.box_names);
   }
   if (node.role == Role::wall_socket) table.read("refuse_clock", node.refuse_clock);
-  if (node.role == Role::grandmaster) {
+  if (node.role == Role::controller) table.read("on", node.runs_on);
+  if (node.role == Role::device) table.read("grandmaster", node.may_lead);
+  if (node.is_grandmaster()) {
     table.read("priority1", node.priority1, 0, 255);
     table.read("priority2", node.priority2, 0, 255);
-    table.read("reference", node.reference);
   }
+  if (node.role == Role::grandmaster) table.read("reference", node.reference);
   if (node.role == Role::device) {
     table.read("outputs", node.outputs, 0, kMostOutputs);
     read_display_keys(table, node);

@@ -8,6 +8,7 @@
 #include "show/latency.hpp"
 #include "show/narrow.hpp"
 #include "show/traffic.hpp"
+#include "show/tree.hpp"
 #include "show/units.hpp"
 #include "show/words.hpp"
 #include "timing/limits.hpp"
@@ -58,10 +59,22 @@ void check_voters(Table& top, const Show& show) {
   }
   const auto voters = std::ranges::count_if(show.nodes, &Node::votes);
   const auto has = [&](Role role) { return std::ranges::count(show.nodes, role, &Node::role) > 0; };
-  if (voters == 0 && has(Role::grandmaster) && has(Role::device))
+  if (voters == 0 && std::ranges::any_of(show.nodes, &Node::is_grandmaster) && has(Role::device))
     top.reject("no node votes, so no device could lock; take away a `voter = false`");
   if (voters <= timing::kMostVoters) return;
   top.reject("{} nodes vote, and a ballot holds {}; set `voter = false` on the rest", voters, timing::kMostVoters);
+}
+
+void check_shared_boxes(Table& top, const Show& show) {
+  for (const Node& node : show.nodes) {
+    if (node.runs_on.empty()) continue;
+    const std::optional<NodeId> device = find_node(show, node.runs_on);
+    if (!device || show.nodes[*device].role != Role::device)
+      top.reject("\"{}\" is to run on \"{:.64}\", which is no device of this show; change its `on`", node.name,
+                 node.runs_on);
+    if (std::ranges::count(show.nodes, node.runs_on, &Node::runs_on) > 1)
+      top.reject("two controllers are to run on \"{}\"; change the `on` of one", node.runs_on);
+  }
 }
 
 void check_loads(const Draft& draft) {
@@ -197,12 +210,14 @@ Show read_show(Table& top, const LoadOptions& options) {
   if (options.narrow) narrow(draft.show);
 
   const bool follows_others = draft.show.timing.election == timing::ElectionKind::stock;
-  const auto grandmasters = std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role);
+  const auto grandmasters = std::ranges::count_if(draft.show.nodes, &Node::is_grandmaster);
   if (const std::size_t most = kMostGrandmastersTimesNodes / draft.show.nodes.size();
       std::cmp_greater(grandmasters, most))
     top.reject("a show of this size can have {} grandmasters at most; take some away", most);
   if (!follows_others && grandmasters == 0) {
-    top.reject("the show has no clock; add a [[grandmaster]], or follow another maker's with `ptp_profile`");
+    top.reject(
+        "the show has no clock; add a [[grandmaster]], write `grandmaster = true` on a device, or follow another "
+        "maker's with `ptp_profile`");
   }
   choose_voters(draft.show, options.voters.value_or(voters));
   check_voters(top, draft.show);
@@ -212,6 +227,7 @@ Show read_show(Table& top, const LoadOptions& options) {
     top.reject("the show has no keeper; leave `keeper = false` out of a grandmaster or a device");
   assign_first_births(draft.show);
   check_boxes(top, draft.show);
+  check_shared_boxes(top, draft.show);
   if (const Result<> apart = check_card_inputs(draft.show); !apart) top.reject("{}", apart.error().message);
   check_latency(top, draft.show, options.latency.has_value());
   check_own_latencies(top, draft.show);

@@ -1,0 +1,136 @@
+"""Two boxes alone, by the very commands of docs/manual/first-sound.md."""
+
+import json
+import re
+import shutil
+
+import pytest
+from model_card import plug_in
+from namespaces import Machine, open_hall
+from pace import at_paces
+from product import CORVANE, REPOSITORY, as_file, corvane, key_file, rehearse
+from sound import RATE, assert_unbroken, from_first_sound, read_so_far, write_noise
+
+GIG = REPOSITORY / "shows" / "gig.toml"
+PAGE = (REPOSITORY / "docs" / "manual" / "first-sound.md").read_text()
+PORTS = ("eth0", "eth1")
+
+
+def commands_of_step(number):
+    """Each with the box that it is typed on."""
+    block = re.search(rf"\*\*{number}\. .*?```\n(.*?)```", PAGE, re.S)[1]
+    for heading, lines in re.findall(r"# (\w+)\n([^#]*)", block):
+        for line in lines.splitlines():
+            for box in ("desk", "amp") if heading == "both" else (heading,):
+                yield box, line.removeprefix("sudo ").replace("/usr/share/corvane", str(REPOSITORY))
+
+
+class Gig:
+    def __init__(self, hall, has_switches):
+        self.hall, self.programs = hall, {}
+        self.boxes = {name: Machine(hall, name, (*hall.enter, "unshare", "--net")) for name in ("desk", "amp")}
+        for name in self.boxes:
+            (hall.folder / name).mkdir()
+        for port in PORTS:
+            self.add_switch(port) if has_switches else self.add_cable(port)
+
+    def add_cable(self, port):
+        self.boxes["desk"].ip(f"link add name {port} type veth peer name {port} netns {self.boxes['amp'].id}")
+
+    def add_switch(self, port):
+        self.hall.ip(f"link add name {port} type bridge mcast_snooping 0", f"link set dev {port} up")
+        for name, box in self.boxes.items():
+            self.hall.ip(f"link add name {name}-{port} type veth peer name {port} netns {box.id}")
+            self.hall.ip(f"link set dev {name}-{port} master {port} up")
+
+    def words(self, box, line):
+        words = [CORVANE if word == "corvane" else word for word in line.replace("hw:0", box).split()]
+        return "env", "--chdir", self.hall.folder / box, *words
+
+    def type(self, box, line):
+        done = self.boxes[box].run(*self.words(box, line))
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    def start(self, box, *options):
+        self.programs[box] = self.boxes[box].start(*self.words(box, dict(commands_of_step(4))[box]), *options)
+        return self.programs[box]
+
+    def health(self):
+        return json.loads(self.boxes["desk"].run(CORVANE, "status", "--json").stdout or "{}")
+
+    def heard(self):
+        return from_first_sound(read_so_far(self.hall.folder / "amp.wav"))
+
+
+@at_paces("deadlines")
+@pytest.mark.parametrize("has_switches", [False, True], ids=["direct-cables", "plain-switches-and-keys"])
+def test_a_desk_and_an_amplifier_alone_play_and_serve_the_console(tmp_path, pace, monkeypatch, has_switches):
+    plug_in(tmp_path, monkeypatch, desk="only capture", amp="only playback")
+    with open_hall(tmp_path, pace) as hall:
+        gig = Gig(hall, has_switches)
+        for box, line in (*commands_of_step(2), *commands_of_step(3)):
+            gig.type(box, line)
+        music = write_noise(tmp_path / "music.wav")
+        for box in gig.boxes:
+            shutil.copy(tmp_path / "music.wav", tmp_path / box)
+            as_file(GIG.read_text().replace("[[stream]]", '[[stream]]\nwav = "music.wav"'), tmp_path / box / "gig.toml")
+        keys = ("--key", key_file(tmp_path)) if has_switches else ()
+        amp = gig.start("amp", "--listen", tmp_path, "--error-ppm", 15, *keys)
+        desk = gig.start("desk", *keys)
+        desk.await_that(lambda: len(gig.heard()) > 0, 10)
+
+        desk.await_that(lambda: gig.health().get("verdict") == "protected")
+        said = "".join(gig.type(box, line) for box, line in commands_of_step(5))
+        assert "1 acknowledged" in said
+        assert {alarm["title"] for alarm in gig.health()["alarms"]} <= {"No backup grandmaster"}
+        console = gig.boxes["desk"].run("curl", "--noproxy", "*", "-sf", re.search("<(http.*?)>", PAGE)[1])
+        assert "<title>" in console.stdout
+
+        gig.type("amp", "ip link set eth0 down")
+        pace.sleep(3)
+        gig.type("amp", "ip link set eth0 up")
+        assert_unbroken(gig.heard()[RATE // 2 :], music, 2)
+        assert "acknowledged" in gig.type("desk", "corvane route delay amp 10ms")
+
+        desk.process.kill()
+        desk.wait()
+        gig.start("desk", *keys).await_that(lambda: gig.health().get("verdict") == "protected")
+        assert "10.00 ms" in gig.type("desk", "corvane route list")
+        assert_unbroken(gig.heard()[-RATE:], music, 1)
+        assert "clock locked" not in amp.log.read_text()
+
+
+# A switch that keeps time lets them lock, so that the checker can hold each to its word.
+DESCRIBED = """
+switch = [{ name = "core" }]
+controller = [{ name = "controller", on = "desk", switch = "core" }]
+device = [
+  { name = "desk", kind = "console", switch = "core", grandmaster = true, priority1 = 1 },
+  { name = "amp-{1,2}", kind = "amplifier", switch = "core", grandmaster = [true, false] },
+]
+stream = [{ name = "mix", from = "desk" }]
+route = [{ stream = "mix", to = ["desk", "amp-*"] }]
+"""
+
+
+def test_devices_that_are_grandmasters_take_over_from_each_other_with_no_false_lock(tmp_path):
+    night = """
+    duration = "50s"
+    event = [
+      { at = "5s", for = "12s", do = "cut", node = "desk" },
+      { at = "6s", for = "10s", do = "heat", node = "desk", ppm = 5 },
+      { at = "30s", for = "4s", do = "power-off", role = "grandmaster" },
+    ]
+    """
+    rehearse(tmp_path, DESCRIBED, night, "--sim").assert_holds("play", "time", "election", "status")
+
+
+def test_a_desk_that_is_the_only_box_with_power_plays_its_own_routes(tmp_path):
+    night = 'duration = "15s"\nevent = [{ at = "0s", do = "power-off", node = "amp-*" }]'
+    rehearse(tmp_path, DESCRIBED.replace("[true, false]", "false"), night, "--sim").assert_holds("play")
+
+
+def test_a_controller_can_run_only_on_a_device(tmp_path):
+    done = corvane("plan", as_file(GIG.read_text().replace('on = "desk"', 'on = "dusk"'), tmp_path / "gig.toml"))
+    assert done.returncode == 2 and '"dusk", which is no device' in done.stderr
