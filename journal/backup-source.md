@@ -33,3 +33,12 @@ An outage of both sources counts for nothing. A first source that has never come
 
 The receiver writes a failover into its own table, so it outlasts a restart and reaches the store without a request.
 A recall or a delay is acknowledged on the selected source alone. Demanding both would leave every change `pending` just when one desk is dead.
+
+## Stenholt
+
+The plant had a second system desk that mirrors the main one's six streams, as the backup of every route from it. The run was 8 s at 4 ms. The controller lost its power at 5 s, and the main desk at 6.0004 s.
+
+| World | Routes | Packets played | Missed | Failed over |
+|---|---|---|---|---|
+| sim | 1,740 | 13,018,084 | 0 | 421 routes on 333 devices, on one sample |
+| lockstep | 1,740 | 13,037,361 | 0 | the same |

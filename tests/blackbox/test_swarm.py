@@ -79,6 +79,15 @@ def test_nor_does_one_whose_routes_have_backup_sources(options, first, seeds):
     assert_all_hold(first, seeds, *options.split(), voters=())
 
 
+@pytest.mark.parametrize("seed", [33, 83])
+def test_an_apply_that_takes_a_backup_away_waits_for_the_first_source(seed):
+    assert_all_hold(seed, 1, "--backups", "--edits", voters=())
+
+
+def test_a_new_backup_does_not_overtake_an_earlier_recall():
+    assert_all_hold(56, 1, "--backups", "--edits", voters=())
+
+
 def test_an_apply_waits_for_its_routes_stream_though_an_edit_has_widened_the_route():
     assert_all_hold(1_910_000_271, 1, "--edits", "--copies", "--ranges", voters=())
 

@@ -254,7 +254,7 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
     if (old == before.end() || old->feed.backup == use.feed.backup) continue;
     part.set_proof(proto::ApplyPart::ALTERED);
     for (const Use& playing : live) {
-      if (!use.feed.backup || !playing.agrees_with(use)) continue;
+      if (!playing.agrees_with(use)) continue;
       for (const Feed& feed : within({playing.feed}, use.feed.outputs)) note_added({feed, use.source}, part);
     }
   }

@@ -3,6 +3,7 @@
 #include "control/table/step.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "control/stored.hpp"
 #include "control/table/backup_edit.hpp"
@@ -483,6 +484,11 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   Edits edits = op.has_show() ? edits_between(table, table.show(), op, table.outputs()) : edits_of(table, op);
   // The table may not have their streams yet, and an edit that is cut needs none.
   for (proto::Edit& edit : edits) edit.set_cut_to(0);
+  // An edit of backups claims its whole span, as a removal does, whatever sources it finds there.
+  for (proto::Edit& edit : std::ranges::stable_partition(edits, std::not_fn(is_backup_edit))) {
+    edit.set_verb(edit.route().count() == kAllOutputs.count ? proto::Edit::CLEAR : proto::Edit::REMOVE);
+    edit.set_overrides_lock(true);
+  }
   EditResult result = run_edits(edits, table, outputs);
   for (std::size_t index = 0; index < outputs.size(); ++index) {
     if (result.adjusted[index]) result.set[index] = true;
