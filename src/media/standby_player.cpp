@@ -78,6 +78,7 @@ bool StandbyPlayer::play(Subscription& subscription, const Packet& packet) {
   bool has_played = false;
   for (const StandbyPlan::Entry& entry : plan_.get().streams.at(&subscription).routes) {
     PatchedRoute& route = *entry.route;
+    if (entry.begins_whole && route.claims[0].of(packet.number) != Claims::Fate::open) continue;
     const SampleSpan span = span_of(entry, cadence);
     const SampleTime stamp = cadence.stamp(packet.number);
     if (span.from >= span.until || stamp >= span.until || packet.number < cadence.first_heard(span.from)) continue;

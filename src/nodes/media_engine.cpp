@@ -45,7 +45,7 @@ void MediaEngine::publish() {
 }
 
 StandbyEngine& MediaEngine::add_standby(platform::MediaPlatform& platform) {
-  standby_ = std::make_unique<StandbyEngine>(platform, player_.patches_posted(), mutes_when_unlocked_);
+  standby_ = std::make_unique<StandbyEngine>(platform, player_.patches_posted(), batch_, mutes_when_unlocked_);
   standby_->set_latency(receiver_.latency());
   receiver_.add_standby(standby_->player());
   return *standby_;

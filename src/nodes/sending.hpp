@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/relaxed.hpp"
 #include "base/shared.hpp"
 #include "media/meter.hpp"
 #include "media/sender.hpp"
@@ -49,10 +50,15 @@ class SendBatch {
  public:
   explicit SendBatch(platform::MediaPlatform& platform) : platform_(platform) {}
 
+  /// When a full batch last left. A lane that is this busy has not stalled, though its other streams are overdue.
+  const Relaxed<ShowTime>& last_full() const { return last_full_; }
+
   /// `packet` has been sent or left out. `progress` may be null, and must last until flush().
   void add(const SendProgress& progress, media::PacketNumber packet) {
     waiting_.emplace_back(progress.get(), packet + 1);
-    if (waiting_.size() == kMostPackets) flush();
+    if (waiting_.size() < kMostPackets) return;
+    flush();
+    if (progress) last_full_.set(platform_.converters().read_clock().value_or(ShowTime{}));
   }
 
   void flush() {
@@ -68,6 +74,7 @@ class SendBatch {
   static constexpr std::size_t kMostPackets = 16;
 
   platform::MediaPlatform& platform_;
+  Relaxed<ShowTime> last_full_;
   boost::container::static_vector<std::pair<Shared<media::PacketNumber>*, media::PacketNumber>, kMostPackets> waiting_;
 };
 

@@ -30,12 +30,18 @@ LocalTime StandbyEngine::run() {
   const media::MediaClock& clock = player_.clock();
   streams_.update();
   if (!clock.is_set() || (streams_.get().empty() && !player_.has_streams())) return LocalTime::never();
-  for (const Stream& stream : streams_.get()) send_overdue(stream, clock.now());
+  // To send beside a first lane that is only busy would put the same packets on the cable twice.
+  bool is_first_lane_busy = false;
+  for (const Stream& stream : streams_.get()) {
+    is_first_lane_busy = abs(clock.now() - first_lane_sent_.get()) < kOverdue;
+    if (is_first_lane_busy) break;
+    send_overdue(stream, clock.now());
+  }
   batch_.flush();
   if (std::exchange(has_covered_, false) &&
       std::exchange(takeover_ends_, clock.local_now() + kSameTakeover) < clock.local_now())
     takeovers_.add(1);
-  return clock.local_now() + interval();
+  return clock.local_now() + (is_first_lane_busy ? std::max(interval() / 2, kOverdue) : interval());
 }
 
 // A backlog goes at twice its own speed at most, so that a long stall of both lanes ends in no burst.

@@ -16,8 +16,11 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   };
 
   StandbyEngine(platform::MediaPlatform& platform, const Shared<std::uint64_t>& patches_posted,
-                const Relaxed<bool>& mutes_when_unlocked)
-      : platform_(platform), mutes_when_unlocked_(mutes_when_unlocked), player_(patches_posted, *this) {}
+                const SendBatch& first_lanes_batch, const Relaxed<bool>& mutes_when_unlocked)
+      : platform_(platform),
+        first_lane_sent_(first_lanes_batch.last_full()),
+        mutes_when_unlocked_(mutes_when_unlocked),
+        player_(patches_posted, *this) {}
 
   void begin_turn(LocalTime now) override { player_.move_to(now); }
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
@@ -39,6 +42,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
 
   platform::MediaPlatform& platform_;
   SendBatch batch_{platform_};
+  const Relaxed<ShowTime>& first_lane_sent_;
   const Relaxed<bool>& mutes_when_unlocked_;
   Relaxed<Duration> latency_;
   Relaxed<std::uint64_t> takeovers_;

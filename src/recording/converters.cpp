@@ -114,11 +114,15 @@ void Converters::set_tone(media::OutputId output, const media::Tone& tone) {
   evidence_.write({now.at, evidence::ToneSet{output, tone, control::whole_millisecond_after(now.reading)}});
 }
 
-bool Converters::is_intact(const media::Block& block, StreamId stream) const {
-  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
+bool Converters::is_intact(const media::Block& block, StreamId stream) {
+  // A simulated plant has hundreds of converters, and the stack stays in the cache where their own buffers would not.
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> on_stack;
+  const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format);
+  const bool is_shared = audio && block.route.channels < audio->channels;
+  const MutableBytes buffer = is_shared ? expected_ : on_stack;
   CORVANE_ASSERT(block.content.size() <= buffer.size());
   for (std::size_t at = 0; at < block.content.size(); at += 64) __builtin_prefetch(&block.content[at]);
-  const MutableBytes expected = MutableBytes(buffer).first(block.content.size());
+  const MutableBytes expected = buffer.first(block.content.size());
   media::PacketNumber sent = block.packet;
   media::SampleTime captured = block.stamp;
   if (block.displacement.packets != 0) [[unlikely]] {
@@ -126,7 +130,9 @@ bool Converters::is_intact(const media::Block& block, StreamId stream) const {
     sent -= block.displacement.packets;
     captured = cadence.stamp(sent) + (block.stamp - cadence.stamp(block.packet));
   }
-  known_->render(meant_by(stream), block.route.stream.format, sent, captured, expected);
+  const Rendered wanted{meant_by(stream), sent, captured, expected.size()};
+  if (!is_shared || std::exchange(rendered_, wanted) != wanted)
+    known_->render(wanted.stream, block.route.stream.format, sent, captured, expected);
   return std::equal(expected.begin(), expected.end(), block.content.begin());
 }
 

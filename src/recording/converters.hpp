@@ -44,7 +44,7 @@ class Converters final : public platform::Converters {
 
  private:
   StreamId meant_by(StreamId stream) const;
-  bool is_intact(const media::Block& block, StreamId stream) const;
+  bool is_intact(const media::Block& block, StreamId stream);
   void tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at);
   void tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at);
 
@@ -56,6 +56,18 @@ class Converters final : public platform::Converters {
   bool muted_ = false;
   std::vector<media::OutputLevel> levels_;
   std::vector<show::Meaning> meanings_;
+
+  /// Which content `expected_` holds. A desk has a route for each channel of a packet.
+  struct Rendered {
+    StreamId stream = 0;
+    media::PacketNumber packet = 0;
+    media::SampleTime captured;
+    std::size_t bytes = 0;
+
+    bool operator==(const Rendered&) const = default;
+  };
+  Rendered rendered_;
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> expected_{};
 };
 
 }  // namespace corvane::recording

@@ -92,6 +92,41 @@ TEST(AStandby, SendsThePacketsThatFollowOneWhoseCaptureWasLost) {
   EXPECT_EQ(card.newest, 11);
 }
 
+TEST(AStandby, SendsWhatAStalledLaneHasNotFlushedAndNothingBesideABusyOne) {
+  struct Lane final : QuietPlatform, media::ReceiverActions {
+    void send(Leg leg, const wire::Datagram& /*datagram*/) override { sent += leg == Leg::red ? 1 : 0; }
+    void flush() override { before_flush(); }
+    std::optional<ShowTime> read_clock() override { return ShowTime{now.ns}; }
+    bool play(const media::Block& /*block*/) override { return true; }
+    void join(const media::Stream& /*stream*/) override {}
+    void leave(const media::Stream& /*stream*/) override {}
+    std::function<void()> before_flush = [] {};
+    LocalTime now;
+    int sent = 0;
+  };
+  for (const auto& [pause, covered] : {std::pair{50us, 0}, {300us, 40 - 16}}) {
+    Lane first;
+    Lane second;
+    MediaEngine engine(4ms, first, first, media::Threads::two);
+    StandbyEngine& standby = engine.add_standby(second);
+    std::vector<Sending> streams;
+    for (StreamId stream = 0; stream < 40; ++stream) streams.push_back({{eight_channels(stream), 4ms}});
+    engine.set_senders(streams);
+    engine.receiver().set_clock({}, kNoon);
+    // In its second round of packets, the first lane pauses with one batch gone and the next in hand.
+    first.before_flush = [&, wait = pause] {
+      if (first.sent != 40 + 32) return;
+      standby.begin_turn(first.now + wait);
+      standby.run();
+    };
+    for (first.now = kNoon + 300us; first.now < kNoon + 4ms; first.now += 1ms) {
+      engine.begin_turn(first.now);
+      engine.run();
+    }
+    EXPECT_EQ(second.sent, covered);
+  }
+}
+
 // For ThreadSanitizer. The host decides the stalls, and any that it chooses must give a right answer.
 TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
   TwoLaneDevice device(1);
