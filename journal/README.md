@@ -31,6 +31,8 @@ Each bug has a page in [bugs/](bugs/README.md).
 |---|---|
 | [merge](merge.md) | Copies are placed by timestamp and the receiver's clock, and never by sequence number. |
 | [catching-up](catching-up.md) | A sender that wakes has two speeds, since it does not know its links. |
+| [own-latency](own-latency.md) | Senders tell only the show's latency, and fill in skipped packets beside new ones. A loosened rehearsal is a floor. |
+| [sending](sending.md) | Batches through a packet socket, and GSO for large pictures. Why not AF_XDP, and why a small device stays dear. |
 | [media-engine](media-engine.md) | Control compiles each patch into small steps, and the engine chooses its stamp. |
 | [two-lanes](two-lanes.md) | The second lane keeps no history, and claims a block only after writing it. |
 | [backup-source](backup-source.md) | Both sources go to the converter as they come, and the selected one overwrites the other. |

@@ -124,6 +124,9 @@ add_test(NAME TheSwarmFound.AVoterThatWasAQuorumByItselfDoesNotDeposeAGrandmaste
          COMMAND swarm --voters --first 99310049 --seeds 1)
 add_test(NAME TheSwarmFound.AStockElectionsHandBackIsJudgedAsAHandover
          COMMAND swarm --stock --voters --sick-leaders --first 31420369 --seeds 1)
+add_test(NAME TheSwarmFound.ABackupMayBeSelectedBeforeSkippedPacketsAreFilledIn
+         COMMAND swarm --backups --own-latencies --keys --first 4420022 --seeds 1)
+add_test(NAME TheSwarm.ChangesTheLatenciesOfDevices COMMAND swarm --own-latencies --edits --latency --first 4410000 --seeds 4)
 add_test(NAME TheSwarmFound.ALegThatComesInTheOthersBurstIsPlayed COMMAND swarm --edits --first 88600047 --seeds 1)
 add_test(NAME TheSwarmFound.NodesWhoseEstimatesTurnPoorTogetherStayTogether
          COMMAND swarm --harsh --first 66100028 --seeds 1)

@@ -158,6 +158,7 @@ class OutputAccount {
   std::uint64_t deliveries_ = 0;
   bool is_sequel_ = false;
   media::PacketNumber unbroken_from_ = 0;  ///< after the last gap that has been judged
+  Spans long_awaited_;                     ///< the units that came over 20 ms after their capture
   Spans near_deadline_;                    ///< the units that were played with hardly any time in hand
 
   /// Of the last spell in which it was a route's first source, and selected.
