@@ -41,6 +41,12 @@ bool set_the_same(const Request& one, const Request& other, NodeId receiver) {
   });
 }
 
+bool locks_any(const Request& request, NodeId receiver, const Spans& outputs) {
+  return request.settings.contains(receiver) && std::ranges::any_of(request.settings.at(receiver), [&](const auto& it) {
+           return it.setting == control::Setting::lock && it.value != 0 && intersects(outputs, checker::outputs_of(it));
+         });
+}
+
 /// A tone is dropped when its time has run out, or if its receiver cannot tell.
 bool may_have_run_out(const CheckContext& context, const Rack& rack, const Request& request) {
   if (!request.settings.contains(rack.node)) return false;
@@ -84,6 +90,7 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
   return std::ranges::any_of(context.requests.all(), [&](const Request& other) {
     if (&other == &request || other.accepted > request.closed || other.closed < request.accepted) return false;
     if (other.reply.order == 0) return false;
+    if (request.head.ahead && request.head.deed == Deed::patch && locks_any(other, rack.node, outputs)) return true;
     if (other.is_apply()) return true;
     if (other.head.deed == Deed::withdraw) return other.head.scene == request.head.request;
     if (!changes_outputs(other)) return other.head.scene == request.head.scene;
