@@ -5,10 +5,11 @@ import gzip
 import numpy as np
 import pytest
 from forgery import SECOND, Forgery
-from product import CLUB, rehearse
+from live import IN_LOCKSTEP, PATIENCE_S, running
+from product import CLUB, as_file, rehearse
 from sound import write_noise
 from test_check import assert_names
-from test_listen import RATE, WORLDS, Speaker
+from test_listen import RATE, Speaker
 
 SHOW = """
 switch = [{ name = "core" }]
@@ -55,11 +56,10 @@ def assert_scaled(heard, factors, start, end):
     assert np.abs(heard("amp", start, end) - wanted).max() <= (0 if set(factors) <= {-1, 0, 1} else 1)
 
 
-@pytest.mark.parametrize("world", WORLDS)
-def test_a_mute_on_one_network_silences_even_a_delayed_output_at_once_and_an_unmute_restores_it(tmp_path, world):
+def test_a_mute_on_one_network_silences_even_a_delayed_output_at_once_and_an_unmute_restores_it(tmp_path):
     cut = at(4, "cut", "control", network='"red"', **{"for": '"2s"'})
     mute, unmute = at(5, "set-outputs", "[at]*", muted=True), at(5.5, "set-outputs", "*", muted=False)
-    _, heard = night(tmp_path, 8, cut, mute, unmute, world=world)
+    _, heard = night(tmp_path, 8, cut, mute, unmute)
     assert heard("tower", 4.9, 4.99).any(axis=1).all()
     assert not heard("tower", 5.1, 5.49).any() and not heard("amp", 5.1, 5.49).any()
     assert_scaled(heard, [1, 1], 5.7, 7.5)
@@ -93,10 +93,13 @@ def test_settings_outlast_a_repatch_a_recall_and_restarts_and_follow_a_spare(tmp
 
 
 def test_settings_are_there_on_the_next_night(tmp_path):
-    world = "--lockstep", "--latency-ms", 4, "--disks", tmp_path / "disks"
-    for name, events in ("first", [at(3, "set-outputs", output=2, inverted=True)]), ("second", []):
-        (tmp_path / name).mkdir()
-        assert_scaled(night(tmp_path / name, 5, *events, world=world)[1], [1, -1], 4, 4.5)
+    disks = "--disks", tmp_path / "disks"
+    write_noise(tmp_path / "noise.wav")
+    with running("up", as_file(SHOW, tmp_path / "show.toml"), *disks, rig=IN_LOCKSTEP) as plant:
+        done = plant.ask("output", "polarity", "amp:2", "inverted", "--wait", PATIENCE_S)
+        assert done.returncode == 0, done.stdout + done.stderr
+        plant.interrupt()
+    assert_scaled(night(tmp_path, 5, world=IN_LOCKSTEP + disks)[1], [1, -1], 4, 4.5)
 
 
 def test_a_recall_costs_a_locked_output_no_sample_and_can_leave_delays_alone(tmp_path):

@@ -44,6 +44,8 @@ def house(tmp_path_factory):
 def api(house):
     yield house[1]
     assert house[1].send("POST", "/outputs?wait_ms=10000", {"edits": [{"receiver": "*", **PLAIN}]}).status == 200
+    assert house[1].send("POST", "/outputs/tone?wait_ms=10000", {"receiver": "*", "seconds": 0}).status == 200
+    eventually(lambda: not having(house[1], tone=True))
 
 
 @pytest.fixture
@@ -142,7 +144,11 @@ def test_the_console_does_the_same(page, api, size):
     page.go("outputs")
     page.type("[aria-label='Gain of wedge-1:1']", "-4.5", Keys.ENTER)
     page.shows("#news", "Gain of wedge-1:1: acknowledged")
-    for word, pressed in ("Tone", "true"), ("Tone", "false"), ("Invert", "true"), ("Mute", "true"), ("Watch", "true"), ("Lock", "true"):
+    page.press("Tone wedge-1:2")
+    page.shows("#news", "Tone on wedge-1:2: acknowledged")
+    assert api.send("POST", "/outputs/tone?wait_ms=10000", {"receiver": "wedge-1", "output": 1, "seconds": 600}).status == 200
+    page.find("[aria-label='Tone wedge-1:1'][aria-pressed=true]")
+    for word, pressed in ("Tone", "false"), ("Invert", "true"), ("Mute", "true"), ("Watch", "true"), ("Lock", "true"):
         page.press(f"{word} wedge-1:1")
         page.find(f"[aria-label='{word} wedge-1:1'][aria-pressed={pressed}]")
     assert having(api, gain_db=-4.5, polarity="inverted", muted=True, clipping_alarm=True, locked=True) == ["wedge-1:1"]

@@ -33,6 +33,11 @@ def test_nor_does_one_whose_crew_arms_and_withdraws_changes(first, seeds):
     assert_all_hold(first, seeds, "--armed", voters=())
 
 
+@pytest.mark.parametrize("first, seeds", [(1, 40), pytest.param(452_001, 2_000, marks=pytest.mark.soak)])
+def test_nor_does_one_whose_crew_mutes_trims_and_locks_outputs(first, seeds):
+    assert_all_hold(first, seeds, "--outputs", "--armed", voters=())
+
+
 @pytest.mark.parametrize("first, seeds", [(1, 100), pytest.param(300_001, 10_000, marks=pytest.mark.soak)])
 def test_nor_does_one_with_show_edits_spares_and_other_files_and_disks(first, seeds):
     assert_all_hold(first, seeds, "--edits", voters=())
