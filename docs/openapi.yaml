@@ -1028,6 +1028,7 @@ components:
         grandmaster: { type: [string, "null"], description: A node's name; or the identity of another maker's clock }
         notes: { type: array, items: *text, description: Limits of the plant as it is built. They are no faults }
         alarms: &alarms { type: array, items: { $ref: "#/components/schemas/Alarm" } }
+        scene: { type: [string, "null"], description: The last that was recalled }
         patch_digest: { type: string, description: Changes when the answer of /routes does }
         controller: { $ref: "#/components/schemas/Controller" }
         peers: { type: array, items: *text, description: The APIs of all the show's controllers if it has several }

@@ -14,6 +14,8 @@ export interface Live {
   grandmaster: string | null;
   telemetry: Telemetry;
   routes: Route[];
+  /** Changes with any route. */
+  patchDigest: string;
   /** Why nothing may be changed just now. */
   forbidden: string | null;
   caller: Caller;
@@ -36,7 +38,7 @@ function useNow() {
 }
 
 export function useLive(caller: Caller) {
-  const { value: health, heardAt, error } = usePoll<Health>("/health", 150);
+  const { value: health, heardAt, error } = usePoll<Health>("/health", 75);
   const ageMs = useNow() - (heardAt ?? 0) + (health?.age_ms ?? 0);
   const staleMs = ageMs > staleAfterMs && (health || error) ? ageMs : null;
   useLeader(health?.peers ?? [], staleMs !== null || !health?.controller.leading);
@@ -72,10 +74,11 @@ export function useLive(caller: Caller) {
         grandmaster: telemetry.grandmaster,
         telemetry,
         routes: routes ?? [],
+        patchDigest: health.patch_digest,
         forbidden,
         caller,
       },
-    [plant, telemetry, routes, forbidden, JSON.stringify(health?.alarms)],
+    [plant, telemetry, routes, forbidden, health?.patch_digest, JSON.stringify(health?.alarms)],
   );
   return { live, health, staleMs, error };
 }

@@ -86,6 +86,11 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
             </a>
           ))}
         </nav>
+        {staleMs === null && health?.scene && (
+          <span id="active-scene" title="The last scene that was recalled">
+            {health.scene}
+          </span>
+        )}
         {health && health.peers.length > 0 && (
           <span id="controller" class="dim">
             from {health.controller.name}

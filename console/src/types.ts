@@ -97,6 +97,7 @@ export interface Health {
   routes: { protected: number; unprotected: number; failing: number; pending: number };
   controller: { name: string; leading: boolean; leader: string | null; trouble: string | null };
   peers: string[];
+  scene?: string | null;
   patch_digest: string;
   show_version: number;
   rehearsal: boolean;

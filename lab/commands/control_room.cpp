@@ -97,6 +97,10 @@ Result<> ControlRoom::seat_controllers(ControllerArguments office, const show::S
     office.api = address.url();
     office.show_log = disks / (show.nodes[node].name + ".jsonl");
     settings.controllers[node] = {office.api, office.store, office.words()};
+    if (Result<http::Address> osc = http::Address::parse(office.osc); osc && osc->port != 0) {
+      ++osc->port;
+      office.osc = osc->authority();
+    }
   }
   return {};
 }

@@ -56,6 +56,7 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
   serve_health(*this);
   serve_what_if(*this);
   serve_shelf(*this);
+  serve_active_scene(*this);
   serve_metrics(*this);
   serve_show_log(*this, std::move(log));
   serve_rehearsal(*this);

@@ -122,6 +122,9 @@ class Service {
   /// Adds the time to `entry`.
   std::function<void(const Json& entry)> add_to_show_log;
 
+  /// The last that was recalled. Empty if there is none.
+  std::function<std::string()> active_scene;
+
   /// Before the server starts. Each adds what it knows to the answer of /api/v1/health.
   std::vector<std::function<void(Json& health)>> health_additions;
 
@@ -170,6 +173,7 @@ void serve_backups(Service& service);
 void serve_health(Service& service);
 void serve_what_if(Service& service);
 void serve_shelf(Service& service);
+void serve_active_scene(Service& service);
 void serve_metrics(Service& service);
 void serve_show_log(Service& service, ShowLog log);
 void serve_rehearsal(Service& service);

@@ -53,6 +53,9 @@ StatusPoller::StatusPoller(const show::Show& show, NodeId home, http::Server& se
       history_(show),
       gaps_(show.nodes.size()) {
   hatch.subscribe([this](const control::Event& event) {
+    // The next survey may be 200 ms away, and a console is to show a patch sooner than that.
+    if (std::holds_alternative<control::TableChanged>(event) || std::holds_alternative<control::Reply>(event))
+      ++changes_;
     const auto* news = std::get_if<control::DeviceIncident>(&event);
     if (news && std::holds_alternative<media::Gap>(news->incident.what))
       remember_gap(gaps_[news->node], news->incident);

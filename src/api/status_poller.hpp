@@ -34,7 +34,7 @@ class StatusPoller {
   std::optional<NodeId> vanished_grandmaster() const { return vanished_; }
 
   /// Changes when any route, or how it stands, does.
-  std::uint64_t patch_digest() const { return patch_digest_; }
+  std::uint64_t patch_digest() const { return patch_digest_ + changes_; }
 
   /// The latest few of each, newest first, since this controller started.
   const std::deque<std::pair<Duration, alarms::Alarm>>& cleared() const { return cleared_; }
@@ -53,6 +53,7 @@ class StatusPoller {
   alarms::History history_;
   std::optional<ShowTime> origin_;  ///< of now()
   std::uint64_t patch_digest_ = 0;
+  std::uint64_t changes_ = 0;
   std::optional<NodeId> vanished_;
   Duration vanished_age_{};  ///< of its last report, at the last survey
   std::deque<std::pair<Duration, alarms::Alarm>> cleared_;

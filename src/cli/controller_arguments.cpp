@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "api/nmos/node.hpp"
+#include "api/osc/gateway.hpp"
 #include "api/service.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
@@ -45,6 +46,10 @@ class StoreAndServer final : public assembly::ControllerServices {
 
   void fold_at_the_end(const std::filesystem::path& file) { folded_.file = file; }
 
+  Result<> take_osc(std::string_view at, std::string_view senders) {
+    return api::osc::Gateway::open(service_, at, senders).map([this](auto gateway) { osc_ = std::move(gateway); });
+  }
+
   void start() { service_.start(); }
   void start_with_nmos(const http::Address& address, api::nmos::Discovery discovery) {
     nmos_.emplace(service_, address, std::move(discovery));
@@ -67,6 +72,7 @@ class StoreAndServer final : public assembly::ControllerServices {
   std::unique_ptr<store::Store> store_;
   api::Service service_;
   std::optional<api::nmos::Node> nmos_;
+  std::unique_ptr<api::osc::Gateway> osc_;
 };
 
 bool is_etcd(std::string_view store) { return store.starts_with(store::EtcdSettings::kScheme); }
@@ -166,6 +172,9 @@ void ControllerArguments::declare(CLI::App& options, bool one_controller) {
       "Every controller's API, so that an open console follows the lead from one to the next");
   add("--nmos", nmos, "HOW",
       "Present the devices through NMOS too: serve, or also register, at a URL or by mdns:INTERFACE or dns:DOMAIN");
+  CLI::Option* listens = add("--osc", osc, "ADDRESS:PORT", "Take OSC here, to recall scenes and to mute");
+  add("--osc-senders", osc_senders, "NAME=ADDRESS[:PORT],...", "Who may send OSC, and the port on which each listens")
+      ->needs(listens);
   add("--tokens", tokens, "FILE",
       "Lines of `viewer|operator NAME TOKEN [zone=ZONE,...]`. Needed to listen beyond loopback");
   CLI::Option* certificate = add("--tls-cert", tls_certificate, "FILE", "Serve HTTPS with this PEM certificate");
@@ -180,6 +189,8 @@ Result<http::Address> ControllerArguments::check(const show::Show& show, std::op
     return fail("--api {}: anyone on that network could patch the show; add --tokens FILE", api);
   }
   if (const auto how = api::nmos::Discovery::parse(nmos); !how) return fail("--nmos: {}", how.error().message);
+  if (const Result<> sound = osc.empty() ? Result<>() : api::osc::Gateway::check(osc, osc_senders); !sound)
+    return tl::unexpected(sound.error());
   if (const auto access = access_of(*this); !access) return tl::unexpected(access.error());
   const std::optional<http::Certificate> certificate = certificate_of(*this);
   if (address->tls && !certificate) return fail("--api {}: add --tls-cert and --tls-key", api);
@@ -198,6 +209,8 @@ std::vector<std::string> ControllerArguments::words() const {
                                     {"--peers", peers},
                                     {"--show-log", show_log},
                                     {"--nmos", nmos},
+                                    {"--osc", osc},
+                                    {"--osc-senders", osc_senders},
                                     {"--tokens", tokens},
                                     {"--tls-cert", tls_certificate},
                                     {"--tls-key", tls_key}}) {
@@ -230,6 +243,8 @@ Result<std::unique_ptr<assembly::ControllerServices>> ControllerArguments::open(
   auto office = std::make_unique<StoreAndServer>(show, node, std::move(kept), std::move(*server), *access,
                                                  std::move(*log), launcher);
   if (!is_etcd(store)) office->fold_at_the_end(store);
+  if (const Result<> taken = osc.empty() ? Result<>() : office->take_osc(osc, osc_senders); !taken)
+    return tl::unexpected(taken.error());
   if (nmos.empty()) {
     office->start();
     return office;

@@ -22,6 +22,11 @@ struct ControllerArguments {
   /// second way to change routes, whose answer is not an acknowledgement. Turn it on where the venue uses NMOS. See
   /// journal/nmos.md.
   std::string nmos;
+  /// Lets a show-control desk recall scenes and mute; that gain has no figure. Off, because OSC has no password, and a
+  /// sender is known only by its address. Turn it on for a network that only the crew can reach. See
+  /// journal/show-control.md.
+  std::string osc;
+  std::string osc_senders;
   /// Tokens say who may look and who may patch, and TLS hides them on the wire; neither's cost was measured. Both are
   /// off, because by default the API listens only on loopback. Turn both on to listen beyond it, which is refused
   /// without tokens. See journal/hostile-input.md.

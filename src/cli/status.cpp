@@ -116,6 +116,8 @@ void print_health(const Json& health) {
   if (const int muted = health.value("muted_outputs", 0); muted > 0)
     fmt::print("  {:<11}  {} output{} muted. `corvane output list` shows which.\n", "note", muted,
                muted == 1 ? " is" : "s are");
+  if (const Json scene = health.value("scene", Json()); !scene.is_null())
+    fmt::print("  {:<11}  {}\n", "scene", text(scene));
   for (const Json& note : health.value("notes", Json::array())) fmt::print("  {:<11}  {}\n", "note", text(note));
 }
 

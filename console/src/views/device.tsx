@@ -142,7 +142,7 @@ function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
 export function DevicePage({ live, device }: { live: Live; device: Device }) {
   const { name, kind, zone, outputs } = device;
   const path = `/devices/${encodeURIComponent(name)}`;
-  const detail = usePoll<DeviceDetail>(path, 500).value;
+  const detail = usePoll<DeviceDetail>(path, 500, live.patchDigest).value;
   const history = usePoll<History>(`/history?node=${encodeURIComponent(name)}`, 2000).value;
   const clock = live.telemetry.clocks[name];
   const sends = live.plant.show.streams.filter((stream) => stream.sender === name).map((stream) => stream.name);

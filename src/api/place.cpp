@@ -1,8 +1,8 @@
-#include "cli/place.hpp"
+#include "api/place.hpp"
 
 #include "base/text.hpp"
 
-namespace corvane::cli {
+namespace corvane::api {
 
 Result<Place> Place::parse(const std::string& text) {
   const std::size_t colon = text.rfind(':');
@@ -16,4 +16,4 @@ Result<Place> Place::parse(const std::string& text) {
   return Place{text.substr(0, colon), *first, *last - *first + 1, dash != span.npos};
 }
 
-}  // namespace corvane::cli
+}  // namespace corvane::api

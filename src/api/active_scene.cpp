@@ -1,0 +1,112 @@
+#include "api/active_scene.hpp"
+
+#include "api/service.hpp"
+
+namespace corvane::api {
+namespace {
+
+constexpr std::size_t kMostRecalls = 256;
+/// The controller has show time only from the devices' reports.
+constexpr Duration kTimeWavers = 1s;
+constexpr std::size_t kEntriesAtOnce = 100;
+
+/// The log keeps only the words that describe a request.
+std::optional<std::string> scene_recalled_in(std::string_view what) {
+  for (const bool keeps_delays : {true, false}) {
+    for (const bool emergency : {true, false}) {
+      const std::string form =
+          describe(control::Request{.action = control::RecallScene{"\n", keeps_delays}, .emergency = emergency});
+      const std::size_t name = form.find('\n');
+      if (what.size() >= form.size() && what.starts_with(form.substr(0, name)) && what.ends_with(form.substr(name + 1)))
+        return std::string(what.substr(name, what.size() - form.size() + 1));
+    }
+  }
+  return std::nullopt;
+}
+
+class LogFollower {
+ public:
+  explicit LogFollower(Service& service) : service_(service) { read_on(); }
+
+  void hear(const control::Event& event) {
+    const auto* reply = std::get_if<control::Reply>(&event);
+    if (reply) history_.update(*reply);
+    if ((reply && reply->order > read_to_) || std::holds_alternative<control::Leadership>(event)) read_on();
+  }
+
+  std::string active_scene() const {
+    const std::optional<ShowTime> now = service_.lookout.show_time_at(StatusPoller::now());
+    return now ? history_.active_at(*now) : "";
+  }
+
+ private:
+  /// Answers and events come in order, so an answer that is awaited covers every event that comes before it.
+  void read_on() {
+    if (std::exchange(is_reading_, true)) return;
+    service_.hatch.ask(
+        [after = read_to_](control::ControllerApi& desk) {
+          const control::Leadership leadership = desk.leadership();
+          return std::pair(leadership.leading ? leadership.epoch : 0, desk.log(after, kEntriesAtOnce));
+        },
+        [this](const std::pair<std::uint64_t, std::vector<control::LogEntry>>& read) {
+          is_reading_ = false;
+          if (std::exchange(epoch_, read.first) != read.first) {
+            history_ = {};
+            read_to_ = 0;
+            return read_on();
+          }
+          for (const control::LogEntry& entry : read.second) history_.add(entry);
+          if (!read.second.empty()) read_to_ = read.second.back().order;
+          if (read.second.size() == kEntriesAtOnce) read_on();
+        });
+  }
+
+  Service& service_;
+  RecallHistory history_;
+  std::uint64_t epoch_ = 0;
+  std::uint64_t read_to_ = 0;
+  bool is_reading_ = false;
+};
+
+}  // namespace
+
+void RecallHistory::add(const control::LogEntry& entry) {
+  for (Recall& recall : recalls_) recall.has_withdrawal |= entry.what == recall.withdrawal;
+  const std::optional<std::string> scene = scene_recalled_in(entry.what);
+  if (!scene) return;
+  // Show time may have begun again, and then no earlier time can be compared with this one.
+  std::erase_if(recalls_,
+                [&](const Recall& earlier) { return entry.time && earlier.accepted > *entry.time + kTimeWavers; });
+  if (recalls_.size() == kMostRecalls) recalls_.erase(std::ranges::min_element(recalls_, {}, &Recall::at));
+  recalls_.push_back({entry.order, *scene, describe(control::Request{.action = control::Withdraw{entry.id}}),
+                      entry.time, entry.patched_at, entry.outcome});
+}
+
+void RecallHistory::update(const control::Reply& reply) {
+  const auto recall = std::ranges::find(recalls_, reply.order, &Recall::order);
+  if (recall != recalls_.end()) recall->outcome = reply.outcome;
+}
+
+std::string RecallHistory::active_at(ShowTime now) const {
+  using enum control::Outcome;
+  const Recall* latest = nullptr;
+  for (const Recall& recall : recalls_) {
+    const bool was_withdrawn = recall.has_withdrawal && (recall.outcome == pending || recall.outcome == superseded);
+    const bool is_waiting = recall.at != recall.accepted && recall.at > now;
+    if (recall.outcome == refused || recall.outcome == unavailable || was_withdrawn || is_waiting) continue;
+    if (!latest || latest->at == latest->accepted || recall.at >= latest->at) latest = &recall;
+  }
+  return latest ? latest->scene : "";
+}
+
+void serve_active_scene(Service& service) {
+  const auto follower = std::make_shared<LogFollower>(service);
+  service.hatch.subscribe([follower](const control::Event& event) { follower->hear(event); });
+  service.active_scene = [follower] { return follower->active_scene(); };
+  service.health_additions.emplace_back([follower](Json& health) {
+    const std::string scene = follower->active_scene();
+    health["scene"] = scene.empty() ? Json() : Json(scene);
+  });
+}
+
+}  // namespace corvane::api

@@ -1,0 +1,78 @@
+"""Show control by OSC. Commands come from liblo's own `oscsend`, and the reports are read as plain datagrams."""
+
+import socket
+import subprocess
+
+import pytest
+from live import eventually
+from patching import add, patchable, playing, remove, show_file
+from product import corvane
+
+
+@pytest.mark.parametrize(
+    "options, words",
+    [
+        (["--osc", "127.0.0.1:0"], "say who may send"),
+        (["--osc-senders", "desk=127.0.0.1"], "requires --osc"),
+        (["--osc", "9000", "--osc-senders", "desk=127.0.0.1"], "write ADDRESS:PORT"),
+        (["--osc", "127.0.0.1:0", "--osc-senders", "127.0.0.1"], "write NAME=ADDRESS"),
+    ],
+)
+def test_osc_needs_an_address_and_named_senders(tmp_path, options, words):
+    done = corvane("up", show_file(tmp_path), *options)
+    assert done.returncode == 2 and words in done.stderr, done.stderr
+
+
+class Desk(socket.socket):
+    def __init__(self, address):
+        super().__init__(type=socket.SOCK_DGRAM)
+        self.bind((address, 0))
+        self.setblocking(False)
+        self.latest, self.controller = {}, None
+
+    def told(self, address):
+        """The strings of the latest message to that address."""
+        try:
+            while True:
+                packet, self.controller = self.recvfrom(65536)
+                path, _, *strings = [part for part in packet.decode().split("\0") if part]
+                self.latest[path] = strings
+        except BlockingIOError:
+            return self.latest.get("/corvane/" + address)
+
+    def command(self, address, *arguments):
+        subprocess.run(["oscsend", *map(str, self.controller), "/corvane/" + address, *arguments], check=True)
+
+
+@pytest.mark.rig
+def test_a_named_desk_recalls_and_mutes_and_is_told_the_scene_and_the_verdict(tmp_path):
+    with Desk("127.0.0.1") as desk, Desk("127.0.0.2") as unnamed:
+        senders = "lights=127.0.0.1:%d" % desk.getsockname()[1]
+        with patchable(tmp_path, "--osc", "127.0.0.1:0", "--osc-senders", senders) as (plant, api):
+            eventually(lambda: (desk.told("verdict"), desk.told("scene")) == (["protected"], []))
+            api.acknowledged(add("vocal", "wedge-1"))
+            assert plant.ask("scene", "save", "акт 2").returncode == 0
+            api.acknowledged(remove("wedge-1"))
+
+            unnamed.sendto(b"/corvane/mute\0\0\0,s\0\0*\0\0\0", desk.controller)
+            desk.command("scene/recall", "s", "акт 2")
+            eventually(lambda: playing(plant, "wedge-1") == {("wedge-1", 1, "vocal")})
+            eventually(lambda: desk.told("scene") == ["акт 2"])
+
+            def muted():
+                return [(each["receiver"], each["output"]) for each in api.get("/outputs")["outputs"] if each["muted"]]
+
+            desk.command("mute", "s", "wedge-[12]:2")
+            eventually(lambda: muted() == [("wedge-1", 2), ("wedge-2", 2)])
+            desk.command("mute", "sf", "wedge-1", "0")
+            eventually(lambda: muted() == [("wedge-2", 2)])
+            eventually(lambda: {each["outcome"] for each in api.get("/log")["entries"]} <= {"acknowledged", "superseded"})
+            assert [each["who"] for each in api.get("/log")["entries"][3:]] == ["lights"] * 3
+            assert unnamed.told("reply") is None
+            desk.command("scene/recall", "s", "encore")
+            eventually(lambda: (desk.told("reply") or [])[:2] == ["/corvane/scene/recall", "refused"])
+
+            plant.fault("power-off", "role=controller", "for=1s")
+            plant.fault("cut", "link=array.red")
+            eventually(lambda: (desk.told("verdict"), desk.told("scene")) == (["unprotected"], ["акт 2"]))
+            eventually(lambda: "scene        акт 2" in plant.ask("status").stdout)
