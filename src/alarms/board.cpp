@@ -81,7 +81,7 @@ std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::v
   }
   for (const std::string& key : ended) entries_.erase(key);
   std::ranges::stable_sort(standing, {}, [](const Alarm& alarm) {
-    return std::tuple(-static_cast<int>(alarm.severity), alarm.cause, alarm.raised);
+    return std::tuple(-static_cast<int>(alarm.severity), alarm.cause != Cause::zone_down, alarm.cause, alarm.raised);
   });
   return standing;
 }

@@ -195,6 +195,8 @@ class RandomPlant {
   void add_route(int device, int output) {
     const int feed = dice_.between(1, 3);
     text_ += fmt::format("[[route]]\nstream = 'feed-{}'\nto = 'amp-{}'\noutput = {}\n", feed, device, output);
+    if (Random backups = dice_.fork(2 * device + output); backups.chance(0.3))
+      text_ += fmt::format("backup = 'feed-{}'\n", 1 + feed % 3);
   }
 
   swarm::Dice dice_;
@@ -243,6 +245,9 @@ int plants_to_try() {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, WhatIfOnARandomPlant, testing::Range(0, plants_to_try()));
 
+// A grandmaster that is only out of the controller's sight, and a lock that rests on links which nobody reports on.
+INSTANTIATE_TEST_SUITE_P(OnceWrong, WhatIfOnARandomPlant, testing::Values(86, 401));
+
 const std::string kShow = R"(
   switch = [{ name = "core" }, { name = "field", uplink = "core" }]
   grandmaster = [{ name = "gm", switch = "core" }]
@@ -272,6 +277,22 @@ TEST(WhatIf, ADelayBeyondTheLatencyIsAsBadAsACut) {
   const Trial trial(kShow, {"cut link=array.blue"}, {"delay link=field-red.up by=10ms traffic=media"});
   EXPECT_THAT(trial.named(RouteOutcome::silent), ElementsAre("array:1"));
   EXPECT_THAT(trial.went_silent(), ElementsAre("array:1"));
+}
+
+TEST(WhatIf, ARouteWithABackupOutlivesItsSenderUnlessTheBackupIsDownAlready) {
+  const std::string show = R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    device = [{ name = ["desk-{a,b}", "array"], kind = "amplifier", switch = "core" }]
+    stream = [{ name = "main-{a,b}", from = "desk-{a,b}", channels = 1 }]
+    route = [{ stream = "main-a", backup = "main-b", to = "array" }])";
+  const Trial mirrored(show, {}, {"power-off node=desk-a"});
+  EXPECT_THAT(mirrored.named(RouteOutcome::on_backup), ElementsAre("array:1"));
+  EXPECT_THAT(mirrored.went_silent(), IsEmpty());
+  const Trial alone(show, {"cut node=desk-b traffic=media"}, {"power-off node=desk-a"});
+  EXPECT_THAT(alone.named(RouteOutcome::silent), ElementsAre("array:1"));
+  EXPECT_THAT(alone.went_silent(), ElementsAre("array:1"));
 }
 
 TEST(WhatIf, TheLastGrandmasterTakesEveryLockAndAReceiverThatMutes) {
