@@ -7,10 +7,10 @@ import { BoundPlot } from "../parts/plot";
 import { Latency } from "../parts/latency";
 import { RoutePlots } from "../parts/route_plots";
 import { toneOfStanding, withAilments, worstFirst } from "../tones";
-import { Counters, Device, DeviceDetail, History, Network, networks, Reading, Route } from "../types";
+import { Counters, Device, DeviceDetail, History, Network, networks, Route } from "../types";
 import { gapCauses, number, pageOf, range, samplesIn, someOf, spaced, timeOfDay } from "../words";
 import { audioSentBy, Inputs } from "./inputs";
-import { Levels, Thumbnail } from "./meters";
+import { Metered, Signal } from "./route_signals";
 
 function Cable({ live, device, network }: { live: Live; device: string; network: Network }) {
   const link = live.plant.uplink(device, network);
@@ -42,7 +42,7 @@ const Skew = ({ mean_skew_ms, skew_ms }: Counters) => (
   </>
 );
 
-function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?: Reading }) {
+function RouteRow({ live, route }: { live: Live; route: Route }) {
   const stream = live.plant.streams.get(route.stream);
   const counters = live.telemetry.clocks[route.receiver] ? route.counters ?? undefined : undefined;
   const arrives = counters && route.standing !== "silent";
@@ -62,11 +62,7 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
         <small>{route.reason}</small>
       </td>
       <td>
-        {stream?.kind === "video" || (!stream && reading?.picture) ? (
-          <Thumbnail reading={reading} />
-        ) : (
-          <Levels channels={route.channels} reading={reading} />
-        )}
+        <Signal route={route} kind={stream?.kind} />
       </td>
       {networks.map((network) => (
         <>
@@ -83,9 +79,7 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
   );
 }
 
-function Routes({ live, path, routes }: { live: Live; path: string; routes: Route[] }) {
-  const { value, error } = usePoll<{ readings: Reading[] }>(`${path}/meters`, 80);
-  const readings = new Map((error ? [] : value?.readings ?? []).map((reading) => [reading.output, reading]));
+function Routes({ live, routes }: { live: Live; routes: Route[] }) {
   const ailingFirst = [...routes].sort((one, other) =>
     worstFirst(toneOfStanding[one.standing], toneOfStanding[other.standing]),
   );
@@ -109,7 +103,7 @@ function Routes({ live, path, routes }: { live: Live; path: string; routes: Rout
         <th class="figure">Gaps</th>
       </tr>
       {ailingFirst.map((route) => (
-        <RouteRow key={route.output} live={live} route={route} reading={readings.get(route.output)} />
+        <RouteRow key={route.output} live={live} route={route} />
       ))}
     </table>
   );
@@ -200,7 +194,9 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
             Routes
             <span class="dim">Counts are of packets, since each route began.</span>
           </h2>
-          <Routes live={live} path={path} routes={withAilments(detail.device.routes, live.telemetry)} />
+          <Metered path={`${path}/meters`}>
+            <Routes live={live} routes={withAilments(detail.device.routes, live.telemetry)} />
+          </Metered>
         </section>
       )}
       <section class="card">
