@@ -206,14 +206,14 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Mute, trim, invert, lock or watch outputs. A request that only mutes takes effect before it is saved
-      x-needs: operator
+      x-needs: guest
       parameters: *wait
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/OutputSettings" } } } }
       responses: *outcomes
   /api/v1/outputs/tone:
     post:
       summary: Sound a tone in place of what outputs play. The receiver ends it
-      x-needs: operator
+      x-needs: guest
       parameters: *wait
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Tone" } } } }
       responses: *outcomes

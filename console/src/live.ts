@@ -14,8 +14,6 @@ export interface Live {
   grandmaster: string | null;
   telemetry: Telemetry;
   routes: Route[];
-  /** Changes with any route. */
-  patchDigest: string;
   /** Why nothing may be changed just now. */
   forbidden: string | null;
   caller: Caller;
@@ -74,11 +72,10 @@ export function useLive(caller: Caller) {
         grandmaster: telemetry.grandmaster,
         telemetry,
         routes: routes ?? [],
-        patchDigest: health.patch_digest,
         forbidden,
         caller,
       },
-    [plant, telemetry, routes, forbidden, health?.patch_digest, JSON.stringify(health?.alarms)],
+    [plant, telemetry, routes, forbidden, JSON.stringify(health?.alarms)],
   );
   return { live, health, staleMs, error };
 }

@@ -146,8 +146,8 @@ void serve_changes(Service& service) {
   add("DELETE", "/api/v1/scenes/{name}", read_deletion);
   add("POST", "/api/v1/scenes/{name}/recall", read_recall);
   add("DELETE", "/api/v1/armed/{request}", read_withdrawal);
-  add("POST", "/api/v1/outputs", read_settings);
-  add("POST", "/api/v1/outputs/tone", read_tone);
+  add("POST", "/api/v1/outputs", read_settings, Role::guest);
+  add("POST", "/api/v1/outputs/tone", read_tone, Role::guest);
   add("POST", "/api/v1/boxes/{name}/adopt", read_adoption);
   add("POST", "/api/v1/boxes/{name}/replace", read_replacement);
   add("POST", "/api/v1/show/keep", read_keep);

@@ -1,4 +1,4 @@
-"""A token that is limited to a zone changes that zone's routes, and nothing else by any path."""
+"""A token that is limited to a zone changes that zone's routes and outputs, and nothing else by any path."""
 
 import contextlib
 
@@ -44,9 +44,17 @@ def test_a_guest_patches_its_own_zone_and_is_refused_every_other_change(tmp_path
         assert refused.returncode == 2 and "gina has a token for zone lake, side stage" in refused.stderr
         assert guest.patch(remove("wedge"), remove("array")).status == 403
         assert guest.patch(remove("wedge"), at="2027-07-11T21:30:00Z").status == 403
+        assert guest.patch(remove("*")).status == 403
+
+        def output(*words):
+            return plant.ask("output", *words, "--token", GUEST, "--wait", 120).returncode
+
+        assert output("mute", "w*") == 0
+        assert [output("mute", "*"), output("tone", "array:1"), output("lock", "wedge")] == [2, 2, 2]
 
         changes = [each for each in operator.get("")["endpoints"] if each["method"] != "GET"]
-        assert {each["path"] for each in changes if each["needs"] != "operator"} == {"/api/v1/routes"}
+        open_to_guests = {each["path"] for each in changes if each["needs"] != "operator"}
+        assert open_to_guests == {"/api/v1/routes", "/api/v1/outputs", "/api/v1/outputs/tone"}
         for each in changes:
             if each["needs"] == "operator":
                 assert guest.send(each["method"], each["path"].removeprefix("/api/v1")).status == 403
@@ -54,7 +62,7 @@ def test_a_guest_patches_its_own_zone_and_is_refused_every_other_change(tmp_path
             with contextlib.closing(guest.connect()) as connection:
                 connection.request(method, "/x-nmos/connection/v1.1/" + path, headers=guest.headers)
                 assert connection.getresponse().status == 403
-        assert [entry["who"] for entry in operator.get("/log")["entries"]] == ["gina"]
+        assert [entry["who"] for entry in operator.get("/log")["entries"]] == ["gina", "gina"]
 
         moved = as_file(SHOW.replace("side stage", "foh"), show)
         assert plant.ask("show", "apply", moved, "--token", OPERATOR, "--wait", 120).returncode == 0

@@ -1,4 +1,5 @@
 // One device: its cables and clock, each route leg by leg, its history and its gaps.
+import { useMemo } from "preact/hooks";
 import { usePoll } from "../api";
 import { Live } from "../live";
 import { CableState, ClockState } from "../parts/host_states";
@@ -6,7 +7,7 @@ import { Net, State } from "../parts/marks";
 import { BoundPlot } from "../parts/plot";
 import { Latency } from "../parts/latency";
 import { RoutePlots } from "../parts/route_plots";
-import { toneOfStanding, withAilments, worstFirst } from "../tones";
+import { toneOfStanding, worstFirst } from "../tones";
 import { Counters, Device, DeviceDetail, History, Network, networks, Route } from "../types";
 import { gapCauses, number, pageOf, range, samplesIn, someOf, spaced, timeOfDay } from "../words";
 import { audioSentBy, Inputs } from "./inputs";
@@ -42,7 +43,7 @@ const Skew = ({ mean_skew_ms, skew_ms }: Counters) => (
   </>
 );
 
-function RouteRow({ live, route }: { live: Live; route: Route }) {
+function rowOf(live: Live, route: Route) {
   const stream = live.plant.streams.get(route.stream);
   const counters = live.telemetry.clocks[route.receiver] ? route.counters ?? undefined : undefined;
   const arrives = counters && route.standing !== "silent";
@@ -78,6 +79,10 @@ function RouteRow({ live, route }: { live: Live; route: Route }) {
     </tr>
   );
 }
+
+/** A desk has hundreds, and few change at once. */
+const RouteRow = ({ live, route }: { live: Live; route: Route }) =>
+  useMemo(() => rowOf(live, route), [live.plant, !live.telemetry.clocks[route.receiver], JSON.stringify(route)]);
 
 function Routes({ live, routes }: { live: Live; routes: Route[] }) {
   const ailingFirst = [...routes].sort((one, other) =>
@@ -136,7 +141,12 @@ function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
 export function DevicePage({ live, device }: { live: Live; device: Device }) {
   const { name, kind, zone, outputs } = device;
   const path = `/devices/${encodeURIComponent(name)}`;
-  const detail = usePoll<DeviceDetail>(path, 500, live.patchDigest).value;
+  const detail = usePoll<DeviceDetail>(path, 500).value;
+  // The patch comes sooner than the counters do.
+  const counters = new Map(detail?.device.routes.map((route) => [`${route.output} ${route.stream}`, route.counters]));
+  const routes = live.routes
+    .filter((route) => route.receiver === name)
+    .map((route) => ({ ...route, counters: counters.get(`${route.output} ${route.stream}`) }));
   const history = usePoll<History>(`/history?node=${encodeURIComponent(name)}`, 2000).value;
   const clock = live.telemetry.clocks[name];
   const sends = live.plant.show.streams.filter((stream) => stream.sender === name).map((stream) => stream.name);
@@ -188,14 +198,14 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
         ))}
       </section>
       {audioSentBy(live, name).length > 0 && <Inputs live={live} device={name} />}
-      {detail && detail.device.routes.length > 0 && (
+      {routes.length > 0 && (
         <section class="card scrolls">
           <h2>
             Routes
             <span class="dim">Counts are of packets, since each route began.</span>
           </h2>
           <Metered path={`${path}/meters`}>
-            <Routes live={live} routes={withAilments(detail.device.routes, live.telemetry)} />
+            <Routes live={live} routes={routes} />
           </Metered>
         </section>
       )}
