@@ -57,6 +57,23 @@ Spans when_routed(const CheckContext& context, const Rack& rack, std::int64_t ou
   return (times & between({}, context.history.end())) - rack.serves_another_show - history.unwitnessed;
 }
 
+bool had_taken(const CheckContext& context, NodeId cables, const Request& request, TrueTime by) {
+  return context.table_steps.contains(cables) &&
+         std::ranges::any_of(context.table_steps.at(cables), [&](const auto& it) {
+           return it.first <= by && it.second.cause == control::TableCause::took &&
+                  it.second.key == request.head.request;
+         });
+}
+
+/// A receiver may have taken an earlier try, when it had fewer outputs.
+bool is_in_every_try(const CheckContext& context, const Request& request, NodeId place, std::int64_t output,
+                     Setting setting) {
+  return !request.is_retry() || std::ranges::all_of(context.requests.all(), [&](const Request& it) {
+    return it.head.request != request.head.request || it.accepted > request.accepted || !it.settings.contains(place) ||
+           settings_in(it, place).contains({output, setting});
+  });
+}
+
 /// Calls `visit` with each edit of that setting that may have reached that output of the box on `cables`.
 void for_each_edit(const CheckContext& context, NodeId cables, std::int64_t output, Setting setting, auto visit) {
   std::set<NodeId> places{cables};
@@ -151,9 +168,10 @@ Spans LevelJudge::early_mutes(NodeId cables, std::int64_t output) const {
         words != context_.requests.last_words().end()) {
       const auto word =
           std::ranges::lower_bound(words->second, request.accepted, {}, [](auto& it) { return it.first; });
-      const bool took_effect = word != words->second.end() && word->second.outcome != Outcome::refused;
       const TrueTime said = word == words->second.end() ? request.accepted : word->first;
-      end = took_effect ? said : first_clear(out_of_touch(context_, cables), said, kCatchingUp + kLostMute);
+      end = had_taken(context_, cables, request, said)
+                ? said
+                : first_clear(out_of_touch(context_, cables), said, kCatchingUp + kLostMute);
     }
     times += between(request.accepted, end);
   });
@@ -215,6 +233,7 @@ void LevelJudge::judge_acknowledgement(const Request& request, NodeId place) {
     };
     const bool is_audible = std::ranges::count(kAudible, edit.setting) > 0 || edit.tone.length > 0s;
     if (!is_audible || std::ranges::any_of(boxes, was_in_force)) continue;
+    if (!is_in_every_try(context_, request, place, output, edit.setting)) continue;
     return complain(Promise::ack, place, output, request.closed,
                     fmt::format("request {} was acknowledged, but it had not been {}", request.reply.order,
                                 edit.setting == Setting::tone ? "sounded" : in_words(edit.setting, edit.value)));
