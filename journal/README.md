@@ -61,6 +61,8 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [api](api.md) | The server has its own thread, and a standby redirects. |
 | [crew-mistakes](crew-mistakes.md) | A double click is told by its place. Also times of day, takes, a strict `rp_filter`, and the limits of a show. |
 | [console](console.md) | Alarms name causes, from bulletins that use PTP as the probe. The page polls. |
+| [what-if](what-if.md) | A forecast trusts the routes' counters over the alarms, and says what it cannot see. A zone is one alarm. |
+| [show-control](show-control.md) | A guest ranks below an operator, so new paths are closed. OSC goes through the API. |
 
 ## Other people's gear
 

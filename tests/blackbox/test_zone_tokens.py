@@ -3,6 +3,7 @@
 import contextlib
 
 import pytest
+from browser import chromium
 from live import eventually, running
 from patching import Api, add, playing, remove
 from product import as_file, corvane
@@ -63,6 +64,16 @@ def test_a_guest_patches_its_own_zone_and_is_refused_every_other_change(tmp_path
                 connection.request(method, "/x-nmos/connection/v1.1/" + path, headers=guest.headers)
                 assert connection.getresponse().status == 403
         assert [entry["who"] for entry in operator.get("/log")["entries"]] == ["gina", "gina"]
+
+        for deed in ("save", "recall"):
+            assert plant.ask("scene", deed, "<b>doors", "--token", OPERATOR).returncode == 0
+        with chromium() as page:
+            page.open(url, GUEST)
+            page.shows("#caller", "gina, guest in lake, side stage")
+            page.shows("#active-scene", "<b>doors")
+            page.choose_crosspoint("main", "array")
+            page.press("Unpatch output 1")
+            page.shows("#news", "array is not within that")
 
         moved = as_file(SHOW.replace("side stage", "foh"), show)
         assert plant.ask("show", "apply", moved, "--token", OPERATOR, "--wait", 120).returncode == 0
