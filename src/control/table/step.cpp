@@ -485,9 +485,10 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   // The table may not have their streams yet, and an edit that is cut needs none.
   for (proto::Edit& edit : edits) edit.set_cut_to(0);
   // An edit of backups claims its whole span, as a removal does, whatever sources it finds there.
-  for (proto::Edit& edit : std::ranges::stable_partition(edits, std::not_fn(is_backup_edit))) {
-    edit.set_verb(edit.route().count() == kAllOutputs.count ? proto::Edit::CLEAR : proto::Edit::REMOVE);
-    edit.set_overrides_lock(true);
+  const auto backups = std::stable_partition(edits.begin(), edits.end(), std::not_fn(is_backup_edit));
+  for (auto edit = backups; edit != edits.end(); ++edit) {
+    edit->set_verb(edit->route().count() == kAllOutputs.count ? proto::Edit::CLEAR : proto::Edit::REMOVE);
+    edit->set_overrides_lock(true);
   }
   EditResult result = run_edits(edits, table, outputs);
   for (std::size_t index = 0; index < outputs.size(); ++index) {
