@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 
 #include "native/system.hpp"
+#include "os/bridge_port.hpp"
 #include "show/addresses.hpp"
 #include "wire/address_text.hpp"
 
@@ -14,6 +15,9 @@ namespace {
 /// Above any index of a node's own. The kernel holds back a veth's change of carrier for up to a second if its two ends
 /// have the same.
 constexpr int kFirstJack = 100'000;
+
+/// So few can all hear one another's IGMP reports, and then need no BPF classifier in the kernel.
+constexpr std::size_t kFewNodes = 100;
 
 constexpr char kEverything[] = "protocol all u32 match u32 0 0";
 
@@ -135,6 +139,9 @@ Result<> BridgedNetwork::set_up_switch(NodeId node) const {
     const std::string interface = port_name(self, port);
     links += fmt::format("link set dev {} master switch up\n", interface);
     if (port == 0 && !is_root) links += fmt::format("link set dev {} type bridge_slave mcast_router 2\n", interface);
+    const bool leads_down = is_root || port > 0;
+    filters += leads_down && show_.nodes.size() > kFewNodes ? os::drop_igmp_reports(interface)
+                                                            : fmt::format("qdisc add dev {} clsact\n", interface);
     if (self.ptp == timing::SwitchKind::unaware) continue;
 
     // As in a real switch, PTP is taken out ahead of the bridge, and each port's goes to the clock by itself.
@@ -144,7 +151,7 @@ Result<> BridgedNetwork::set_up_switch(NodeId node) const {
     links +=
         fmt::format("link add name {0} up type veth peer name {1}\naddress add {2}/32 dev {1}\nlink set dev {1} up\n",
                     trap, ptp_interfaces.emplace_back(ptp_interface(port)), dotted(address));
-    filters += fmt::format("qdisc add dev {} ingress\nqdisc add dev {} ingress\n", interface, trap);
+    filters += fmt::format("qdisc add dev {} ingress\n", trap);
     filters += redirect(interface, 1, to_udp_port(319), trap) + redirect(interface, 2, to_udp_port(320), trap);
     filters += redirect(trap, 1, to_udp_port(319), interface) + redirect(trap, 2, to_udp_port(320), interface);
   }

@@ -1,5 +1,6 @@
 #include "deploy/overlay.hpp"
 
+#include "os/bridge_port.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::deploy {
@@ -61,6 +62,10 @@ address add $address/16 dev $interface
 link set dev $interface up
 END
   plug "$leg" "$port"
+  tc -n $switches -batch - <<END
+)sh";
+
+constexpr std::string_view kStart = R"sh(END
 }
 
 down
@@ -110,7 +115,7 @@ std::string interface_of(const show::Node& node, Leg leg) {
 
 std::string network_script(const show::Show& show, const show::Machines& machines, show::MachineId machine,
                            std::span<const NodeId> nodes) {
-  std::string script(kFunctions);
+  std::string script = fmt::format("{}{}{}", kFunctions, os::drop_igmp_reports("$port"), kStart);
   for (const Leg leg : kLegs) {
     script += fmt::format("switch {} {}\n{}", name(leg), address_of(machine, leg), trunks_of(machines, machine, leg));
   }

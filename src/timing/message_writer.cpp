@@ -61,15 +61,16 @@ void MessageWriter::follow_up(PortId port, std::uint16_t sequence, LocalTime dep
 }
 
 void MessageWriter::delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo,
-                              RoundTrip round_trip) {
-  const ptp::Message request = message(ptp::Type::delay_req, port, sequence);
+                              RoundTrip round_trip, wire::Ipv4 to) {
+  ptp::Message request = message(ptp::Type::delay_req, port, sequence);
+  if (to != ptp::kGroup) request.flags |= ptp::kUnicast;
   ByteWriter out = begin(request);
   write_stance(out, port, now, round_trip);
   write_ballot(out, layout(port, now));
   if (echo) write(out, *echo);
   write_straying(out);
   write_seats(out, false, now);
-  send(out, request);
+  send(out, request, to);
 }
 
 void MessageWriter::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, LocalTime arrived,

@@ -18,6 +18,9 @@ constexpr Duration kLongestCorrection = 1s;
 /// With more clocks than this behind one port, a message from each at once would hold up the sound on a slow link.
 constexpr std::size_t kCrowd = 8;
 
+/// A multicast Delay_Req and its answer reach every clock on the segment, which grows as the square of their number.
+constexpr std::size_t kMostOverhearing = 64;
+
 /// Relays do not take turns, so on a large segment only the first few devices offer to be one.
 constexpr std::ptrdiff_t kMostRelays = 32;
 
@@ -143,7 +146,10 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
   // The Announce that makes a new master may have come in this same turn.
   if (neighbour != master_.neighbour && message.type == ptp::Type::sync) decide_state(arrived);
   Upstream& upstream = neighbour == relay_.neighbour ? relay_ : master_;
-  return neighbour == upstream.neighbour ? measure(upstream, message, said, arrived) : News{};
+  if (neighbour != upstream.neighbour) return {};
+  const News news = measure(upstream, message, said, arrived);
+  if (news.sync && said.reading) upstream.address = from;
+  return news;
 }
 
 bool Port::hears_rival_of(const LeaderTerm& own, LocalTime now) const {
@@ -244,6 +250,7 @@ void Port::Upstream::follow(Neighbour* other, LocalTime now) {
   neighbour = other;
   life = other ? other->life() : 0;
   since = now;
+  address = {};
   requester.reset();
   echo.reset();
 }
@@ -408,8 +415,16 @@ void Port::request_delay(LocalTime now) {
     if (!upstream->requester.request(requests_, now)) continue;
     spoke_at_ = requested_at_ = now;
     upstream->neighbour->note_request();
-    writer_.delay_req(id_, requests_++, now, upstream->echo, round_trip_to(upstream->neighbour));
+    writer_.delay_req(id_, requests_++, now, upstream->echo, round_trip_to(upstream->neighbour),
+                      request_address(*upstream, now));
   }
+}
+
+/// Transparent clocks and stock masters may take only multicast, and every clock must hear a vote.
+wire::Ipv4 Port::request_address(const Upstream& upstream, LocalTime now) const {
+  const PortSettings& port = settings_.ports[id_];
+  const bool is_private = port.unaware_between && port.cabling.size() > kMostOverhearing && !may_signal(now);
+  return is_private && upstream.address != wire::Ipv4{} ? upstream.address : ptp::kGroup;
 }
 
 void Port::list_round_trips(std::vector<RememberedLink>& into) const {

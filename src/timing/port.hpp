@@ -90,6 +90,7 @@ class Port {
   /// A neighbour that this port measures, if any.
   struct Upstream {
     Requester requester;
+    wire::Ipv4 address{};  ///< from which its last Follow_Up came
     Neighbour* neighbour = nullptr;
     Life life = 0;
     LocalTime since;
@@ -118,6 +119,7 @@ class Port {
   bool may_accept(const Neighbour& neighbour, LocalTime now) const;
   bool may_sync(LocalTime now) const;
   bool may_signal(LocalTime now) const;
+  wire::Ipv4 request_address(const Upstream& upstream, LocalTime now) const;
 
   const Settings& settings_;
   PortId id_;

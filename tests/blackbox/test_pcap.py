@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from live import RIG, rig_module
-from product import CLUB, rehearse
+from product import CLUB, as_file, rehearse
 
 # A sender that also receives, and a trunk, on each network.
 LINKS = ("foh-desk.red", "foh-desk.blue", "field-red.up", "field-blue.up")
@@ -52,3 +52,22 @@ def test_red_and_blue_carry_the_same_rtp_bytes(captures, red, blue):
     on_either = {payload for leg in legs for time, payload in leg if first < float(time) < last}
     assert len(on_either) > 5_000
     assert len(on_either - (on_red & on_blue)) == 0
+
+
+CROWD = """
+name = "A crowd behind plain switches"
+switch = [{ name = "core", ptp = "unaware" }, { name = "edge-{1..2}", uplink = "core", ptp = "unaware" }]
+grandmaster = [{ name = "gm-{1..3}", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = "box", kind = "stage-box", switch = "core" }, { name = "amp-{01..80}", kind = "amplifier", switch = "edge-*" }]
+stream = [{ name = "feed", from = "box" }]
+route = [{ stream = "feed", to = "amp-?0" }]
+"""
+
+
+def test_in_a_crowd_behind_plain_switches_no_device_gets_anothers_delay_requests_and_a_grandmaster_is_still_replaced(tmp_path):
+    night = 'duration = "16s"\nevent = [{ at = "8s", do = "power-off", role = "grandmaster" }]'
+    run = rehearse(tmp_path, as_file(CROWD, tmp_path / "crowd.toml"), night, "--sim", "--seed", 1, "--pcap", "amp-41.red")
+    run.assert_holds("play", "election", "status")
+    requests = tshark(run.out / "pcap" / "amp-41.red.pcap", "ptp.v2.messagetype == 1 && frame.time_relative > 12", "ip.src")
+    assert 1 <= len(set(requests)) <= 3, "its own, and those of the voters"
