@@ -15,7 +15,7 @@ In each group of 8, 64 or 512 machines, the first forwards red and the second bl
 
 ## What failed
 
-- **Dropping others' reports at each node's port**, with tc. It needs the `gact` action, which some kernels lack. So every node gets every report, and discards it.
+- **Dropping others' reports at each node's port with tc's `action drop`.** Some kernels lack that action. A classic BPF program that gives the verdict itself needs none.
 - **A unit called `corvane-network`** would get the nodes' drop-in, which systemd adds to every name with that prefix and a dash.
 
 `tests/blackbox/test_deploy.py` runs the scripts and settings on four namespaces. systemd loads the units there, but has not started them.

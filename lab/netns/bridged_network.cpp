@@ -57,7 +57,10 @@ BridgedNetwork::BridgedNetwork(const show::Show& show, Namespace cables, std::ve
       cables_(std::move(cables)),
       nodes_(std::move(nodes)),
       actual_(2 * show.links.size()),
-      wanted_(actual_.size(), {.diverted = Diverted::none}) {}
+      wanted_(actual_.size(), {.diverted = Diverted::none}) {
+  // The kernel takes seconds to raise a large plant's carriers, so that is done before the night begins.
+  for (Jack& jack : wanted_) jack.carrier = show.nodes.size() > kFewNodes;
+}
 
 Result<BridgedNetwork> BridgedNetwork::build(const show::Show& show) {
   Result<Namespace> cables = Namespace::create();

@@ -26,6 +26,7 @@
 #include "recording/status_recorder.hpp"
 #include "show/latency.hpp"
 #include "show/tree.hpp"
+#include "timing/segment.hpp"
 
 namespace corvane::native {
 namespace {
@@ -33,6 +34,9 @@ namespace {
 constexpr Duration kLinkCheckInterval = 50ms;
 constexpr Duration kDeadLinkCheckInterval = 5ms;
 constexpr Duration kCountersInterval = 1s;
+
+/// On a large segment and at a long latency, a device looks for timing and control this often, and no message wakes it.
+constexpr Duration kControlRest = 25ms;
 
 std::uint64_t entropy() {
   std::random_device source;
@@ -153,6 +157,8 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       for (const control::Input& input : settings.inputs) {
         for (const Leg leg : kLegs) addresses_.set_fixed(leg, input.source.stream.flows[leg].source);
       }
+      rests_ = !lanes_.empty() && settings.own_latency.value.value_or(settings.latency) >= Pacer::kLongLatency &&
+               std::ranges::any_of(settings.timing.ports, timing::is_large);
       if (tell) tell(settings);
     };
     host_ = options.controller ? combine(boot, options) : assemble(boot, platform_, *this);
@@ -253,6 +259,11 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
 
   void wait() {
     watched_.assign(1, woken_.to_watch());
+    if (rests_) {
+      wait_for(watched_, std::min<Duration>(kControlRest, std::min(wake_, links_due_) - clock_.now()));
+      for (const Leg leg : kLegs) legs_[leg].watch(watched_);
+      return wait_for(watched_, 0ns);
+    }
     for (const Leg leg : kLegs) legs_[leg].watch(watched_);
     wait_for(watched_, std::min(wake_, links_due_) - clock_.now() - (machine_now() - witness_.now()));
   }
@@ -377,6 +388,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
   std::vector<pollfd> watched_;
   bool in_turn_ = false;
+  bool rests_ = false;
   LocalTime wake_;
   LocalTime links_due_;
   LocalTime joins_due_;

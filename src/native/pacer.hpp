@@ -8,12 +8,18 @@
 
 namespace corvane::native {
 
-/// A device with few streams is woken by each packet. One that has many sleeps to the end of the tick.
+/// A device with few streams is woken by each packet. One that has many, or a long latency, sleeps to the end of the
+/// tick.
 class Pacer {
  public:
+  static constexpr Duration kLongLatency = 80ms;
+
   explicit Pacer(Duration latency) { set_latency(latency); }
 
-  void set_latency(Duration latency) { tick_ = std::min<Duration>(latency / 16, 2ms); }
+  void set_latency(Duration latency) {
+    is_leisurely_ = latency >= kLongLatency;
+    tick_ = std::min<Duration>(latency / 16, is_leisurely_ ? 8ms : 2ms);
+  }
 
   /// Sound cards send a period's packets at once. After a rest that gathered some, the next then begins with the first
   /// packet, so that a burst costs two wake-ups.
@@ -32,7 +38,7 @@ class Pacer {
       packets_ = 0;
     }
     packets_ += packets;
-    resting_ = drained && (packets_ >= kBusy || has_gathered_);
+    resting_ = drained && (packets_ >= (is_leisurely_ ? 1 : kBusy) || has_gathered_);
   }
 
   /// Until when media is to be left where it is. Never, if it is to be watched for now.
@@ -41,6 +47,7 @@ class Pacer {
  private:
   static constexpr std::size_t kBusy = 16;
 
+  bool is_leisurely_ = false;
   Duration tick_{};
   LocalTime tick_ends_;
   std::size_t packets_ = 0;

@@ -11,10 +11,12 @@ class RingSizer {
  public:
   explicit RingSizer(PerLeg<KernelLeg>& legs) : legs_(legs) {}
 
-  /// Opens rings with room for a stream of the shortest packets on every output.
+  /// Opens rings with room for a stream of the shortest packets on every output, through a short stall.
   void open(std::size_t outputs, Duration latency) {
     longest_ = std::max<std::size_t>(8192, 50 * outputs);
-    resize(std::clamp(platform::packets_to_hold(8000.0 * static_cast<double>(outputs), latency), kShortest, longest_));
+    resize(
+        std::clamp(platform::packets_to_hold(8000.0 * static_cast<double>(outputs), std::min<Duration>(latency, 4ms)),
+                   kShortest, longest_));
   }
 
   /// Does nothing unless it has been opened.

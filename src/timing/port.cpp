@@ -1,9 +1,11 @@
 #include "timing/port.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/assert.hpp"
+#include "timing/segment.hpp"
 
 namespace corvane::timing {
 namespace {
@@ -18,9 +20,6 @@ constexpr Duration kLongestCorrection = 1s;
 /// With more clocks than this behind one port, a message from each at once would hold up the sound on a slow link.
 constexpr std::size_t kCrowd = 8;
 
-/// A multicast Delay_Req and its answer reach every clock on the segment, which grows as the square of their number.
-constexpr std::size_t kMostOverhearing = 64;
-
 /// Relays do not take turns, so on a large segment only the first few devices offer to be one.
 constexpr std::ptrdiff_t kMostRelays = 32;
 
@@ -33,7 +32,9 @@ std::ptrdiff_t clocks_ahead(const Settings& settings, const PortSettings& port) 
 Duration qualification_of(const Settings& settings, const PortSettings& port) {
   if (settings.role != ClockRole::device || port.switches_between == 0) return {};
   const std::ptrdiff_t ahead = clocks_ahead(settings, port);
-  return 2ms + ahead * std::min<Duration>(500us, 2 * kInterval / std::max<std::int64_t>(std::ssize(port.cabling), 1));
+  const Duration rounds = is_large(port) ? 50ms * std::bit_width(static_cast<unsigned>(ahead + 1)) : 0ms;
+  return 2ms + rounds +
+         ahead * std::min<Duration>(500us, 2 * kInterval / std::max<std::int64_t>(std::ssize(port.cabling), 1));
 }
 
 /// Far longer than any round trip that is of use, and far shorter than sequence numbers take to come round.
@@ -276,7 +277,10 @@ bool Port::decide_state(LocalTime now) {
   if (best != master_.neighbour) master_.follow(best, now);
   const PortEvent following = decide_relay(now) ? PortEvent::recommend_relay : PortEvent::recommend_slave;
   dispatch(best ? following : PortEvent::recommend_master);
-  if (state_ == PortState::pre_master) qualifies_at_ = std::min(qualifies_at_, now + qualification_);
+  const bool has_nothing_to_serve =
+      settings_.role == ClockRole::device && is_large(settings_.ports[id_]) && !writer_.claim().reign.has_time();
+  if (state_ == PortState::pre_master && !has_nothing_to_serve)
+    qualifies_at_ = std::min(qualifies_at_, now + qualification_);
   if (now >= qualifies_at_) dispatch(PortEvent::qualified);
   return before != std::pair(state_, master_.neighbour);
 }
@@ -422,8 +426,7 @@ void Port::request_delay(LocalTime now) {
 
 /// Transparent clocks and stock masters may take only multicast, and every clock must hear a vote.
 wire::Ipv4 Port::request_address(const Upstream& upstream, LocalTime now) const {
-  const PortSettings& port = settings_.ports[id_];
-  const bool is_private = port.unaware_between && port.cabling.size() > kMostOverhearing && !may_signal(now);
+  const bool is_private = is_large(settings_.ports[id_]) && !may_signal(now);
   return is_private && upstream.address != wire::Ipv4{} ? upstream.address : ptp::kGroup;
 }
 

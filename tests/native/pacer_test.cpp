@@ -8,6 +8,12 @@ namespace {
 
 constexpr LocalTime kNow{1'000'000'000};
 
+TEST(Pacer, AtALongLatencyOnePacketBeginsARest) {
+  Pacer pacer(96ms);
+  pacer.note(LocalTime{} + 1s, 1, true);
+  EXPECT_EQ(pacer.rest_ends(LocalTime{} + 1s), LocalTime{} + 1006ms);
+}
+
 TEST(APacer, NeverHoldsUpADeviceWithFewStreams) {
   Pacer pacer(4ms);
   for (LocalTime now = kNow; now < kNow + 20ms; now += 1ms) {
