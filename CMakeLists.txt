@@ -92,6 +92,11 @@ target_link_libraries(corvane-rack PRIVATE corvane_cli)
 set_target_properties(corvane-rack PROPERTIES OUTPUT_NAME corvane)
 add_custom_target(programs DEPENDS corvane-rack)
 
+# Sanitizers link their own parts only into programs.
+if(NOT CORVANE_SANITIZER)
+  include(cmake/library.cmake)
+endif()
+
 if(EXISTS ${PROJECT_SOURCE_DIR}/lab)
   include(lab/targets.cmake)
   set_target_properties(corvane-rack PROPERTIES RUNTIME_OUTPUT_DIRECTORY rack)

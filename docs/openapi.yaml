@@ -130,6 +130,47 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Diff" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/transport:
+    get:
+      summary: Where the show's WAV files are, and the last few takes
+      x-needs: viewer
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [playback, from_sample, now_sample, position_ms, takes]
+                properties:
+                  playback: { enum: [looping, playing, stopped] }
+                  from_sample: { type: integer }
+                  now_sample: { type: integer }
+                  position_ms: { type: integer }
+                  takes:
+                    type: array
+                    items:
+                      type: object
+                      required: [number, name, from_sample]
+                      properties: { number: { type: integer }, name: { type: string }, from_sample: { type: integer }, until_sample: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Play, stop or seek the files, or start or stop a take, on one sample everywhere
+      x-needs: operator
+      parameters: *wait
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [do]
+              properties:
+                id: { type: string }
+                do: { enum: [play, stop, seek, loop, start-take, stop-take] }
+                position_ms: { type: integer, minimum: 0, description: For play and seek }
+                name: { type: string, maxLength: 32, description: For start-take }
+      responses: *outcomes
   /api/v1/boxes:
     get:
       summary: The boxes that can be heard, have this show's key, and fill no place in it

@@ -4,7 +4,7 @@
 
 #include "physics/test_picture.hpp"
 #include "physics/test_signal.hpp"
-#include "recording/wav_loop.hpp"
+#include "physics/wav_loop.hpp"
 
 namespace corvane::physics {
 namespace {
@@ -17,9 +17,9 @@ Result<std::shared_ptr<const recording::Source>> source_of(const show::Stream& s
   const std::uint16_t channels = std::get<media::AudioFormat>(stream.media.format).channels;
   if (stream.wav.empty()) return std::make_shared<TestSignal>(channels);
 
-  auto loop = recording::WavLoop::load(stream.wav, channels, start);
+  auto loop = WavLoop::load(stream.wav, channels, start);
   if (!loop) return fail("stream \"{}\": {}", stream.name, loop.error().message);
-  return std::make_shared<recording::WavLoop>(std::move(*loop));
+  return std::make_shared<WavLoop>(std::move(*loop));
 }
 
 }  // namespace

@@ -54,6 +54,10 @@ Wording wording_of(Kind kind) {
       return {"store", Cause::duplicate, "A second controller is running, with a store of its own",
               "It stands by, and would take over without this controller's log or its pending requests.",
               "Stop one of the two, or give both the same etcd."};
+    case Kind::recording:
+      return {"recording", Cause::disk, "The take has ended early at {}",
+              "Its outputs play on, and what was recorded is kept.",
+              "Make room in its --record folder, and run `corvane record start`."};
     case Kind::input:
       return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
               "Put a missing file beside that machine's show file, or apply a show without it. After a sound server "

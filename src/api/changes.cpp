@@ -4,6 +4,7 @@
 
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
+#include "api/transport.hpp"
 #include "api/views.hpp"
 #include "api/zone_limit.hpp"
 #include "show/names.hpp"
@@ -58,7 +59,8 @@ class Changes {
     submit_with(call, [request = std::move(request)](control::ControllerApi& desk) { return desk.submit(request); });
   }
 
-  void submit(const Call& call, BoxRequest request) {
+  template <class Edit>
+  void submit(const Call& call, Edit request) {
     submit_with(call,
                 [request = std::move(request)](control::ControllerApi& desk) { return api::submit(desk, request); });
   }
@@ -148,6 +150,7 @@ void serve_changes(Service& service) {
   add("DELETE", "/api/v1/armed/{request}", read_withdrawal);
   add("POST", "/api/v1/outputs", read_settings, Role::guest);
   add("POST", "/api/v1/outputs/tone", read_tone, Role::guest);
+  add("POST", "/api/v1/transport", read_transport);
   add("POST", "/api/v1/boxes/{name}/adopt", read_adoption);
   add("POST", "/api/v1/boxes/{name}/replace", read_replacement);
   add("POST", "/api/v1/show/keep", read_keep);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/embedded.hpp"
+#include "api/transport.hpp"
 #include "show/document.hpp"
 #include "show/revise.hpp"
 
@@ -60,6 +61,7 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
   serve_metrics(*this);
   serve_show_log(*this, std::move(log));
   serve_rehearsal(*this);
+  serve_transport(*this);
   serve_orders(*this);
   for (const EmbeddedFile& each : embedded_files()) router.add_file(each.path, each.name, each.content);
 }

@@ -139,6 +139,7 @@ class SettingsSource {
       settings.start = show_.start;
     settings.output_labels = node.labels.texts;
     settings.file_routes = routes_[id];
+    if (node.role == show::Role::device) settings.transport = show_.transport;
     settings.latency_change = show_.latency_change;
     settings.own_latency = {show::own_latency_of(show_, node), node.own_latency.change};
     if (!settings.inputs.empty()) settings.own_latencies = own_latencies_;

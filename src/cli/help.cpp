@@ -82,6 +82,14 @@ corvane scene list
 corvane scene delete 'act one'
 corvane armed list
 corvane armed withdraw 5f0c2a9d41e7b386      by the id in the list
+corvane playback play 90s                    from there in every file
+corvane playback stop
+corvane playback seek 0s
+corvane playback loop
+corvane playback status
+corvane record start soundcheck              at every device that has --record
+corvane record stop
+corvane record status
 corvane order declare-off                    the missing voters have no power: lock without them
 corvane order take-over gm-backup
 corvane order set-clock                      set every far-off clock again; no output moves

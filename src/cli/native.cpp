@@ -40,6 +40,7 @@ struct Arguments {
   bool verbose = false;
   bool log_json = false;
   RunNative run;
+  bool owns_process = true;
 };
 
 std::atomic<int> interrupted = 0;  // the signal may come on any thread
@@ -87,6 +88,7 @@ Result<> load_keys(const std::string& name, const Arguments& arguments, native::
 }
 
 Result<Exit> run_until_stopped(const assembly::Boot& boot, const native::Options& options, const Arguments& arguments) {
+  if (!arguments.owns_process) return arguments.run(boot, options, {}).map([] { return Exit::ok; });
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
   ServiceNotifier notifier;
   const auto stop = [&] {
@@ -228,11 +230,12 @@ void declare_sound(CLI::App& options, Arguments& arguments) {
 
 }  // namespace
 
-NativeAction declare_native(CLI::App& options, assembly::OpenServices open_services, RunNative run) {
+NativeAction declare_native(CLI::App& options, assembly::OpenServices open_services, RunNative run, bool owns_process) {
   auto arguments = std::make_shared<Arguments>();
   arguments->run = std::move(run);
   const bool is_whole_box = arguments->is_whole_box = options.get_name() == "run";
   arguments->command = is_whole_box ? "device" : options.get_name();
+  arguments->owns_process = owns_process;
   native::Options& world = arguments->options;
   world.open_services = std::move(open_services);
   auto* file = options.add_option(is_whole_box ? "SHOW,--show" : "--show", arguments->show,
@@ -255,6 +258,7 @@ NativeAction declare_native(CLI::App& options, assembly::OpenServices open_servi
   }
   if (arguments->command == "device") {
     options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");
+    options.add_option("--record", world.record, "A folder for takes of its outputs, which `corvane record` starts");
     declare_sound(options, *arguments);
     options.add_flag("--sockets", world.sockets,
                      "Send and take media through UDP sockets, behind the firewall, and not through packet sockets");

@@ -18,6 +18,6 @@ using NativeAction = std::function<Result<Exit>(const std::string& name, Control
 
 using RunNative = std::function<decltype(native::run_node)>;
 
-NativeAction declare_native(CLI::App& options, assembly::OpenServices open_services, RunNative run);
+NativeAction declare_native(CLI::App& options, assembly::OpenServices open_services, RunNative run, bool owns_process);
 
 }  // namespace corvane::cli

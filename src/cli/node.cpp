@@ -23,7 +23,8 @@ Action declare_node_with(CLI::App& options, const NodeHooks& hooks) {
   auto controller = std::make_shared<ControllerArguments>();
   if (options.get_name() == "controller" || options.get_name() == "run") controller->declare(options, true);
   const assembly::OpenServices open_services = std::bind_front(&ControllerArguments::open, controller);
-  const NativeAction native = hooks.run_native ? declare_native(options, open_services, hooks.run_native) : nullptr;
+  const NativeAction native =
+      hooks.run_native ? declare_native(options, open_services, hooks.run_native, hooks.owns_process) : nullptr;
   auto config = std::make_shared<std::filesystem::path>();
   if (native) {
     options.add_option("--config", *config, "A TOML file of these options, such as red = \"eth0\", and of its name")
@@ -32,8 +33,8 @@ Action declare_node_with(CLI::App& options, const NodeHooks& hooks) {
   }
   return [name, hooks, native, controller, config, &options]() -> Result<Exit> {
     // Libraries write their own complaints to the standard error, whose reader may have gone.
-    std::signal(SIGPIPE, SIG_IGN);
-    LogSink::install();
+    if (hooks.owns_process) std::signal(SIGPIPE, SIG_IGN);
+    LogSink::install(hooks.owns_process ? STDOUT_FILENO : STDERR_FILENO);
     if (const Result<> read = config->empty() ? Result<>() : read_config_file(*config, options); !read) {
       return tl::unexpected(read.error());
     }

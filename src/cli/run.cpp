@@ -30,6 +30,7 @@
 #include "cli/show.hpp"
 #include "cli/status.hpp"
 #include "cli/stream.hpp"
+#include "cli/transport.hpp"
 #include "cli/what_if.hpp"
 
 namespace corvane::cli {
@@ -53,6 +54,8 @@ const std::vector<Command> kCommands = {
     {"scene", "Save, recall, list and delete scenes", declare_scene},
     {"label", "Label a channel or an output, or find labels", declare_label},
     {"armed", "List and withdraw the changes that wait for their time", declare_armed},
+    {"playback", "Play, stop and seek the show's WAV files, on one sample at every sender", declare_playback},
+    {"record", "Start and stop takes, on one sample at every recorder", declare_record},
     {"order", "Give a clock an order, such as to count the missing voters as off", declare_order},
     {"show", "Compare an edited show file with the running show, and apply it", declare_show},
     {"log", "Show who changed what", declare_log},

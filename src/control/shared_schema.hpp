@@ -4,6 +4,7 @@
 #include "control/proto_mapping.hpp"
 #include "media/latency.hpp"
 #include "media/stream.hpp"
+#include "media/transport.hpp"
 #include "timing/settings.hpp"
 
 namespace corvane::control {
@@ -18,6 +19,9 @@ CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender, birth, ss
 CORVANE_FIELDS(media::Backup, stream, first_channel, is_selected);
 CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samples, backup);
 CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset, second_payload_type);
+CORVANE_FIELDS(media::Playback, from, mode, position);
+CORVANE_FIELDS(media::Take, number, name, from, until);
+CORVANE_FIELDS(media::Transport, changes, playback, takes);
 CORVANE_FIELDS(media::LatencyChange, version, from, before);
 CORVANE_FIELDS(media::OwnLatency, value, change);
 CORVANE_FIELDS(media::LatencyRange, shortest, longest);

@@ -3,6 +3,7 @@
 
 #include "native/software_clock.hpp"
 #include "native/sound_card.hpp"
+#include "native/take_recorder.hpp"
 
 namespace corvane::native {
 
@@ -13,6 +14,12 @@ class ControlConverters final : public platform::Converters, private recording::
                     const evidence::StreamNumbers& numbers, recording::Witness& witness)
       : lane_(lane), card_(card), clock_(clock), witness_(witness), recorded_(numbers, nullptr, *this, witness) {}
 
+  /// Before the node runs. Either may be null.
+  void attach(ProgramPorts* ports, const TakeRecorder* recorder) {
+    ports_ = ports;
+    recorder_ = recorder;
+  }
+
   bool capture(const media::Stream& /*stream*/, media::PacketNumber /*packet*/, MutableBytes /*content*/) override {
     return false;
   }
@@ -20,15 +27,18 @@ class ControlConverters final : public platform::Converters, private recording::
 
   std::string_view source_trouble() const override { return lane_ ? lane_->source_trouble() : ""; }
   control::SoundSystem sound_system() const override { return card_ ? card_->sound_system() : control::SoundSystem{}; }
+  std::string recording_trouble() const override { return recorder_ ? recorder_->trouble() : ""; }
   std::string card() const override { return card_ ? card_->description() : ""; }
 
   void set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) override {
     if (card_) card_->levels().set_level(output, level, is_ramped);
+    if (ports_) ports_->outputs.levels().set_level(output, level, is_ramped);
     recorded_.set_level(output, level, is_ramped);
   }
 
   void set_tone(media::OutputId output, const media::Tone& tone) override {
     if (card_) card_->levels().set_tone(output, tone);
+    if (ports_) ports_->outputs.levels().set_tone(output, tone);
     recorded_.set_tone(output, tone);
   }
 
@@ -41,6 +51,8 @@ class ControlConverters final : public platform::Converters, private recording::
 
   const platform::Converters* lane_;
   SoundCard* card_;
+  ProgramPorts* ports_ = nullptr;
+  const TakeRecorder* recorder_ = nullptr;
   const SoftwareClock& clock_;
   recording::Witness& witness_;
   recording::Converters recorded_;

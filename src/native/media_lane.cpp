@@ -16,9 +16,11 @@ constexpr Duration kBeforePeriod = 300us;
 /// A socket on each leg for each output, should every stream have a port of its own.
 constexpr std::size_t kMostWatched = 2100;
 
-WakeEvent& wake_event_of(SoundCard* card, WakeEvent& own) {
-  WakeEvent* of_card = card ? card->take_wake_event() : nullptr;
-  return of_card ? *of_card : own;
+WakeEvent& wake_event_of(const MediaLane::Parts& parts, WakeEvent& own) {
+  WakeEvent* of_inputs = parts.sound_card ? parts.sound_card->take_wake_event()
+                         : parts.ports    ? parts.ports->take_wake_event()
+                                          : nullptr;
+  return of_inputs ? *of_inputs : own;
 }
 
 }  // namespace
@@ -26,7 +28,7 @@ WakeEvent& wake_event_of(SoundCard* card, WakeEvent& own) {
 MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
     : kernel_legs_(parts.legs),
       rings_(parts.rings),
-      wake_(wake_event_of(parts.sound_card, own_wake_)),
+      wake_(wake_event_of(parts, own_wake_)),
       legs_{&parts.legs.red.add_lane(wake_), &parts.legs.blue.add_lane(wake_)},
       sound_card_(parts.sound_card),
       crystal_(parts.crystal),
@@ -35,7 +37,9 @@ MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
       witness_(records_, machine_now()),
       converters_(parts.numbers, parts.known, *this, witness_, parts.is_tapped),
       through_card_(converters_, parts.sound_card),
-      inputs_(through_card_, parts.files),
+      ports_(parts.ports),
+      through_ports_(through_card_, parts.ports),
+      inputs_(through_ports_.if_needed(), parts.files),
       status_recorder_(parts.show, parts.numbers, witness_, *this),
       pacer_(parts.show.latency) {
   watched_.reserve(kMostWatched);
@@ -148,6 +152,7 @@ void MediaLane::take_turn(bool has_rested) {
   if (is_standby_ && all.full) due_ = now();
   records_.mark_progress(witness_.now());
   if (sound_card_) sound_card_->set_time(tick());
+  if (ports_ && !is_standby_) ports_->set_time(tick());
 }
 
 void MediaLane::run_task() {

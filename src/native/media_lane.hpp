@@ -2,6 +2,7 @@
 #pragma once
 
 #include "native/pacer.hpp"
+#include "native/program_ports.hpp"
 #include "native/ring_sizer.hpp"
 #include "native/sound_card.hpp"
 #include "native/stream_inputs.hpp"
@@ -29,6 +30,7 @@ class MediaLane final : public platform::MediaThread,
     HostClock crystal;
     WakeEvent& control;
     bool is_tapped;  ///< see recording::Converters
+    ProgramPorts* ports = nullptr;
   };
 
   MediaLane(const Parts& parts, const ThreadRecords& records);
@@ -92,6 +94,8 @@ class MediaLane final : public platform::MediaThread,
   recording::Witness witness_;
   recording::Converters converters_;
   CardConverters through_card_;
+  ProgramPorts* ports_;
+  ProgramConverters through_ports_;
   StreamInputs inputs_;
   recording::StatusRecorder status_recorder_;
   Pacer pacer_;

@@ -117,17 +117,20 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
                    node.addresses),
         exit_probe_(options.interfaces),
         probe_(options.probe),
+        options_(options),
         records_(0, logbook, options.probe),
         witness_(records_, machine_now()),
         crystal_(options.error_ppm),
         clock_(crystal_, from_seconds(options.error_seconds), witness_),
         numbers_(show),
         rings_(legs),
-        files_(show, boot.folder, {.card = sound_card != nullptr, .known_content = known != nullptr}),
-        lanes_(make_lanes(logbook.threads() - 1,
-                          {show, numbers_, known, legs, rings_, files_, sound_card, crystal_, woken_,
-                           options.probe ? options.probe->wants_samples() : options.listen.has_value()},
-                          logbook)),
+        files_(show, boot.folder,
+               {.card = sound_card != nullptr, .program = !options.owns_process(), .known_content = known != nullptr}),
+        lanes_(
+            make_lanes(logbook.threads() - 1,
+                       {show, numbers_, known, legs, rings_, files_, sound_card, crystal_, woken_,
+                        options.probe ? options.probe->wants_samples() : options.listen.has_value(), options.program},
+                       logbook)),
         status_recorder_(show, numbers_, witness_, *this),
         disk_(mount_disk(options)),
         link_disk_(mount_link_disk(options)),
@@ -137,6 +140,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
                   *keys_, entropy(),   &panel_,          link_disk_.get()} {
     platform_.serial = box_serial(control::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
+    converters_.attach(options.program, options.recorder);
     platform_.build = os::build_name();
     if (lanes_.size() > 1) {
       spdlog::info("it has two media lanes");
@@ -153,6 +157,8 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
     boot.on_settings = [this, tell = boot.on_settings](const control::NodeSettings& settings) {
       files_.follow(settings);
+      if (options_.program) options_.program->follow(settings);
+      if (options_.recorder) options_.recorder->follow(settings);
       if (sound_card_) sound_card_->follow(settings);
       for (const control::Input& input : settings.inputs) {
         for (const Leg leg : kLegs) addresses_.set_fixed(leg, input.source.stream.flows[leg].source);
@@ -225,7 +231,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
           std::bind_front(&NodeRuntime::run_standby, this, os::real_time_priority(), cores_of_lane(1, cores)));
       os::keep_to(cores_of_lane(0, cores));
     }
-    os::touch_all_memory(os::Stacks::own);
+    if (options_.owns_process()) os::touch_all_memory(os::Stacks::own);
     os::prefer_short_time_slices();
     os::wake_promptly();
     // `stop` feeds the service's watchdog, so it is asked only while both threads are running.
@@ -283,6 +289,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     if (probe_) probe_->before_turn(panel_);
     if (office_) office_->attend(*desk_);
     wake_ = host_->run();
+    if (options_.program) options_.program->set_clock_status(status_recorder_.last_status());
     if (requests_) requests_->record(witness_.now());
     for (const Leg leg : kLegs) legs_[leg].attend_lanes();
     for (const auto& lane : lanes_) lane->mark_progress_if_stopped();
@@ -367,6 +374,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   AddressWatch addresses_;
   PeerExitProbe exit_probe_;
   Probe* probe_;
+  const Options& options_;
   control::ControllerApi* desk_ = nullptr;
   ThreadRecords records_;
   recording::Witness witness_;
@@ -413,6 +421,7 @@ using Sinks = std::vector<std::unique_ptr<evidence::Sink>>;
 
 Result<Sinks> open_sinks(const OwnShow& own, evidence::SegmentHeader header, const Options& options) {
   Sinks sinks;
+  if (options.program) sinks.push_back(options.program->open_sink());
   if (options.listen && own.is_told() && own.show.nodes[own.node].outputs == 0) {
     spdlog::warn("--listen: the show gives it no outputs, so nothing is recorded");
   } else if (options.listen) {
@@ -490,6 +499,8 @@ Result<std::optional<control::NodeSettings>> ask_for_settings(assembly::Boot boo
     ends = machine_now() + kTimeToSave;
   };
   options.listen.reset();
+  ProgramPorts unseen(ProgramPorts::User::recorder);
+  if (options.program) options.program = &unseen;
   options.evidence.folder.clear();
   options.card = {.connect = options.card.has_fixed_inputs()};
   return run_as(boot, own_show(boot, {}), options, [&] { return stop() || machine_now() >= ends.load(); }).map([&] {
@@ -501,7 +512,14 @@ Result<std::optional<control::NodeSettings>> ask_for_settings(assembly::Boot boo
 
 Result<> run_node(const assembly::Boot& boot, const Options& options, const std::function<bool()>& stop) {
   if (boot.role == show::Role::controller) return run_as(boot, own_show(boot, {}), options, stop);
-  if (!options.controller) use_small_stacks();
+  if (options.record && !options.recorder) {
+    TakeRecorder recorder(*options.record);
+    Options with_recorder = options;
+    with_recorder.recorder = &recorder;
+    with_recorder.program = &recorder.ports();
+    return run_node(boot, with_recorder, stop);
+  }
+  if (options.owns_process() && !options.controller) use_small_stacks();
   Result<std::optional<control::NodeSettings>> settings = starting_settings(boot, options.disk);
   if (!*settings) settings = ask_for_settings(boot, options, stop);
   if (!settings) return tl::unexpected(settings.error());

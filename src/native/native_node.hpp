@@ -17,6 +17,9 @@
 
 namespace corvane::native {
 
+class ProgramPorts;
+class TakeRecorder;
+
 struct Options {
   PerLeg<std::string> interfaces;
   std::optional<std::filesystem::path> listen;       ///< the folder for what the outputs play
@@ -40,9 +43,14 @@ struct Options {
     control::Keyring keys;
   };
   std::optional<Controller> controller;
-  Probe* probe = nullptr;  ///< only in a rehearsal
+  Probe* probe = nullptr;                       ///< only in a rehearsal
+  std::optional<std::filesystem::path> record;  ///< the folder for takes
+  ProgramPorts* program = nullptr;              ///< of the program that runs it through libcorvane, or of its recorder
+  TakeRecorder* recorder = nullptr;             ///< set by run_node()
   /// Set by the laboratory, to attach its test signal. It takes out of the show any WAV files that it does not supply.
   std::function<std::unique_ptr<const recording::KnownContent>(show::Show&)> load_known_content;
+
+  bool owns_process() const { return program == nullptr || recorder != nullptr; }
 };
 
 /// Runs until `stop` says so, which it is asked at least ten times a second.

@@ -217,15 +217,8 @@ bool SoundCard::play(const media::Block& block) {
     return false;
   };
   if (is_late()) return false;
-  for (std::size_t channel = 0; channel < channels; ++channel) {
-    SoundRing& ring = bridge_.output(route.output + channel);
-    media::SampleTime sample = block.fire;
-    for (std::size_t at = (route.first_channel + channel) * kSampleBytes; at < block.content.size(); ++sample.n) {
-      const auto level = load_be<std::uint32_t, 3>(&block.content[at]);
-      block.precedence == media::Precedence::fallback ? ring.put_if_absent(sample, level) : ring.put(sample, level);
-      at += format->channels * kSampleBytes;
-    }
-  }
+  for (std::size_t channel = 0; channel < channels; ++channel)
+    bridge_.output(route.output + channel).put(block, channel);
   bridge_.publish_outputs();
   if (is_late()) return false;
   // The route's other channels still sound.

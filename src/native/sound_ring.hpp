@@ -5,7 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "media/sample_time.hpp"
+#include "media/block.hpp"
+#include "media/packetiser.hpp"
 
 namespace corvane::native {
 
@@ -26,6 +27,17 @@ class SoundRing {
     std::uint32_t held = slot(sample).load(std::memory_order_relaxed);
     if (!level_in(held, sample))
       slot(sample).compare_exchange_strong(held, level << 8 | lap(sample), std::memory_order_relaxed);
+  }
+
+  /// Puts what a block of sound has for its route's output `channel`.
+  void put(const media::Block& block, std::size_t channel) {
+    const std::size_t stride = std::get<media::AudioFormat>(block.route.stream.format).channels * media::kSampleBytes;
+    media::SampleTime sample = block.fire;
+    for (std::size_t at = (block.route.first_channel + channel) * media::kSampleBytes; at < block.content.size();
+         at += stride, ++sample.n) {
+      const auto level = load_be<std::uint32_t, 3>(&block.content[at]);
+      block.precedence == media::Precedence::fallback ? put_if_absent(sample, level) : put(sample, level);
+    }
   }
 
   /// For one reader. What is put in the same slot meanwhile is too late, and may be dropped.

@@ -33,41 +33,47 @@ InputFiles::InputFiles(const show::Show& show, std::filesystem::path folder, Sup
 }
 
 void InputFiles::read_files(const std::stop_token& stop) {
-  std::vector<std::shared_ptr<File>> failed;
   for (std::uint64_t round = 0; !stop.stop_requested(); ++round, std::this_thread::sleep_for(10ms)) {
-    if (round % kRoundsBetweenTries == 0)
-      std::erase_if(failed, [](const auto& file) { return file.use_count() == 1 || read(*file); });
-    unread_.consume_all([&](const std::shared_ptr<File>& file) {
-      if (!read(*file)) failed.push_back(file);
-    });
+    to_read_.update();
+    for (const auto& [ssrc, file] : to_read_.get().by_ssrc) {
+      if (file->places.empty() || (file->has_failed && !file->is_read && round % kRoundsBetweenTries != 0)) continue;
+      const Result<> done = read(*file, to_read_.get().schedule);
+      if (done || file->has_failed) continue;
+      spdlog::error("{}; its stream is not sent", done.error().message);
+      file->trouble = done.error().message;
+      file->has_failed = true;
+    }
   }
 }
 
-bool InputFiles::read(File& file) {
-  Result<recording::WavLoop> loop = recording::WavLoop::load(first_found(file.places), file.channels, file.start);
-  if (loop) {
-    file.loop = std::move(*loop);
-    file.is_read = true;
-  } else if (!file.has_failed) {
-    spdlog::error("{}; its stream is not sent", loop.error().message);
-    file.trouble = loop.error().message;
-    file.has_failed = true;
+Result<> InputFiles::read(File& file, const FileSchedule& schedule) const {
+  if (!file.player || (file.has_failed && !file.is_read)) {
+    Result<FilePlayer> player = FilePlayer::open(first_found(file.places), file.channels);
+    if (!player) return tl::unexpected(player.error());
+    file.player = std::move(*player);
   }
-  return loop.has_value();
+  const ShowTime now = now_;
+  if (file.player->is_streamed() && now == ShowTime{}) return {};
+  return (file.player->is_streamed() ? file.player->read_ahead(schedule, media::sample_at(now)) : Result<>()).map([&] {
+    file.is_read = true;
+  });
 }
 
 void InputFiles::follow(const control::NodeSettings& settings) {
   const media::SampleTime start = settings.start == ShowTime{} ? start_ : media::sample_at(settings.start);
-  Files before = std::exchange(files_, {});
+  auto before = std::exchange(files_, {{}, {start, settings.transport.value_or(media::Transport{})}}).by_ssrc;
+  const bool loops_as_at_start = start == start_ && files_.schedule.transport.playback.empty();
   for (const control::Input& input : settings.inputs) {
     const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
     const std::uint32_t ssrc = media::ssrc_of(input.source.stream);
     std::vector<std::filesystem::path> places = places_of(input, folder_);
     const bool is_as_at_start =
-        places.empty() ? at_start_[ssrc].empty() : start == start_ && std::ranges::count(places, at_start_[ssrc]) > 0;
-    if ((supplied_.card && audio && places.empty()) || (supplied_.known_content && is_as_at_start)) continue;
-    std::shared_ptr<File>& file = files_[ssrc] = before[ssrc];
-    if (file && !places.empty() && file->places == places && file->start == start) continue;
+        places.empty() ? at_start_[ssrc].empty() : loops_as_at_start && std::ranges::count(places, at_start_[ssrc]) > 0;
+    if ((((supplied_.card && audio) || supplied_.program) && places.empty()) ||
+        (supplied_.known_content && is_as_at_start))
+      continue;
+    std::shared_ptr<File>& file = files_.by_ssrc[ssrc] = before[ssrc];
+    if (file && !places.empty() && file->places == places && file->channels == audio->channels) continue;
     file = std::make_shared<File>();
     file->places = std::move(places);
     if (file->places.empty()) {
@@ -77,22 +83,26 @@ void InputFiles::follow(const control::NodeSettings& settings) {
       continue;
     }
     file->channels = audio->channels;
-    file->start = start;
-    unread_.push(file);
     if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&InputFiles::read_files, this));
   }
   for (Published<Files>& reader : readers_) reader.publish(files_);
 }
 
 std::string_view InputFiles::trouble() const {
-  for (const auto& [ssrc, file] : files_) {
-    if (file->has_failed && !file->is_read) return file->trouble;
+  for (const auto& [ssrc, file] : files_.by_ssrc) {
+    if (file->has_failed && (!file->is_read || file->is_behind)) return file->trouble;
+    if (file->is_behind) return "the disk is too slow for its WAV files";
   }
   return {};
 }
 
-const InputFiles::File* StreamInputs::file_of(const media::Stream& stream) const {
-  const InputFiles::Files& files = files_.get();
+void StreamInputs::update() {
+  files_.update();
+  if (!files_.get().by_ssrc.empty()) owner_.note_time(rest_.read_clock().value_or(ShowTime{}));
+}
+
+InputFiles::File* StreamInputs::file_of(const media::Stream& stream) const {
+  const auto& files = files_.get().by_ssrc;
   const auto found = files.empty() ? files.end() : files.find(media::ssrc_of(stream));
   return found == files.end() ? nullptr : found->second.get();
 }
@@ -107,16 +117,19 @@ std::string_view StreamInputs::source_trouble() const {
   return trouble.empty() ? rest_.source_trouble() : trouble;
 }
 
+// The rest record the capture and clear the content, so they are given none.
 bool StreamInputs::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
-  if (!rest_.capture(stream, packet, content)) return false;
-  const InputFiles::File* file = file_of(stream);
-  if (!file) return true;
-  if (!file->is_read) {
+  has_lost_capture_ = false;
+  InputFiles::File* file = file_of(stream);
+  if (!file) return rest_.capture(stream, packet, content);
+  if (file->is_read) {
+    const media::SampleTime stamp{packet * std::get<media::AudioFormat>(stream.format).samples_per_packet};
+    has_lost_capture_ = !file->player->render(files_.get().schedule, stamp, content);
+    file->is_behind.store(has_lost_capture_, std::memory_order_relaxed);
+  } else {
     std::ranges::fill(content, 0);
-    return true;
   }
-  file->loop->render(0, packet, {packet * std::get<media::AudioFormat>(stream.format).samples_per_packet}, content);
-  return true;
+  return !has_lost_capture_ && rest_.capture(stream, packet, {});
 }
 
 }  // namespace corvane::native

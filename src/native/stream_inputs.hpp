@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <boost/lockfree/spsc_queue.hpp>
 #include <filesystem>
 #include <list>
 #include <map>
@@ -12,8 +11,8 @@
 
 #include "base/published.hpp"
 #include "control/show/show_messages.hpp"
+#include "native/file_player.hpp"
 #include "platform/converters.hpp"
-#include "recording/wav_loop.hpp"
 #include "show/show.hpp"
 
 namespace corvane::native {
@@ -32,20 +31,24 @@ class InputFiles {
   /// What the other converters supply.
   struct Supplied {
     bool card = false;           ///< the sound of every stream that has no file
+    bool program = false;        ///< every stream that has no file
     bool known_content = false;  ///< the files of `show`, and the laboratory's test signal for its other streams
   };
 
   struct File {
     std::vector<std::filesystem::path> places;  ///< none if the stream has no input
     std::uint16_t channels = 0;
-    media::SampleTime start;
-    std::optional<recording::WavLoop> loop;
+    std::optional<FilePlayer> player;
     std::atomic<bool> is_read = false;
     std::string trouble;  ///< of the first try. It is not written again once `has_failed` is set
     std::atomic<bool> has_failed = false;
+    std::atomic<bool> is_behind = false;  ///< its last packet had not been read in time
   };
 
-  using Files = std::map<std::uint32_t, std::shared_ptr<File>>;  ///< by SSRC
+  struct Files {
+    std::map<std::uint32_t, std::shared_ptr<File>> by_ssrc;
+    FileSchedule schedule;
+  };
 
   InputFiles(const show::Show& show, std::filesystem::path folder, Supplied supplied);
 
@@ -57,9 +60,12 @@ class InputFiles {
   /// Before the first follow().
   Published<Files>& add_reader() { return readers_.emplace_back(); }
 
+  /// For the lanes, so that long files are read where they are playing.
+  void note_time(ShowTime now) { now_.store(now, std::memory_order_relaxed); }
+
  private:
   void read_files(const std::stop_token& stop);
-  static bool read(File& file);
+  Result<> read(File& file, const FileSchedule& schedule) const;
 
   std::filesystem::path folder_;
   Supplied supplied_;
@@ -67,7 +73,8 @@ class InputFiles {
   std::map<std::uint32_t, std::filesystem::path> at_start_;  ///< by SSRC
   Files files_;
   std::list<Published<Files>> readers_;
-  boost::lockfree::spsc_queue<std::shared_ptr<File>> unread_{1024};
+  Published<Files>& to_read_ = add_reader();
+  std::atomic<ShowTime> now_{};
   std::jthread thread_;  ///< once there is a file to read
 };
 
@@ -78,10 +85,10 @@ class StreamInputs final : public platform::Converters {
       : rest_(rest), owner_(files), files_(files.add_reader()) {}
 
   /// Takes up what control has published.
-  void update() { files_.update(); }
+  void update();
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
-  bool has_lost_capture() const override { return rest_.has_lost_capture(); }
+  bool has_lost_capture() const override { return has_lost_capture_ || rest_.has_lost_capture(); }
   bool has_source(const media::Stream& stream) const override;
   std::string_view source_trouble() const override;
   control::SoundSystem sound_system() const override { return rest_.sound_system(); }
@@ -92,11 +99,12 @@ class StreamInputs final : public platform::Converters {
   std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return rest_.take_outage(now); }
 
  private:
-  const InputFiles::File* file_of(const media::Stream& stream) const;
+  InputFiles::File* file_of(const media::Stream& stream) const;
 
   platform::Converters& rest_;
-  const InputFiles& owner_;
+  InputFiles& owner_;
   Published<InputFiles::Files>& files_;
+  bool has_lost_capture_ = false;
 };
 
 }  // namespace corvane::native

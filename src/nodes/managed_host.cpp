@@ -107,6 +107,7 @@ LocalTime ManagedHost::run() {
   if (link_disk_) link_disk_->poll(now);
   outlet_.poll_disk(client_);
   if (auto trouble = disk_.take_trouble()) client_.note_disk_trouble(std::move(*trouble));
+  client_.note_recording_trouble(platform_.converters.recording_trouble());
   client_.note_input_trouble(platform_.converters.source_trouble());
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
   const std::pair runs = running_ ? std::pair(running_->show.digest, running_->uid) : std::pair(std::uint64_t{}, Uid{});

@@ -30,6 +30,9 @@ class Converters {
   /// For people: why some stream has no source. Empty if none is known to be at fault.
   virtual std::string_view source_trouble() const { return {}; }
 
+  /// For people: why the last take ended early, if it did. For control.
+  virtual std::string recording_trouble() const { return {}; }
+
   /// How long after their time this stream's samples can be captured. A sound card delivers them late.
   virtual Duration capture_delay(const media::Stream& /*stream*/) const { return {}; }
 

@@ -64,7 +64,7 @@ bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, 
   const Duration age = now.reading - cadence.send_time(packet);
   if (age < 0ns || age > cadence.deadline(0, kCaptureBuffer) - ShowTime{}) return false;
 
-  if (known_) {
+  if (known_ && !content.empty()) {
     known_->render(meant_by(stream), sent.format, packet, cadence.stamp(packet), content);
   } else {
     std::ranges::fill(content, 0);

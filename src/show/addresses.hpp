@@ -12,17 +12,16 @@ constexpr wire::Ipv4 address_of(NodeId node, Leg leg) {
   return {wire::Ipv4::of(10, leg == Leg::red ? 1 : 2, 0, 1).bits + node};
 }
 
-/// Numbers a stream's two groups, from 239.1.0.1 on red and from 239.2.0.1 on blue.
+/// Numbers a stream's two groups, from the first address of each leg's /16.
 using GroupNumber = std::uint32_t;
 inline constexpr GroupNumber kGroups = 0xfffe;
+inline constexpr PerLeg<wire::Ipv4> kUsualGroups{wire::Ipv4::of(239, 1, 0, 0), wire::Ipv4::of(239, 2, 0, 0)};
 
-constexpr media::Flow flow_of(GroupNumber group, NodeId sender, Leg leg) {
-  return {address_of(sender, leg), {{wire::Ipv4::of(239, leg == Leg::red ? 1 : 2, 0, 1).bits + group}, 5004}};
+constexpr media::Flow flow_of(GroupNumber group, NodeId sender, Leg leg, PerLeg<wire::Ipv4> ranges = kUsualGroups) {
+  return {address_of(sender, leg), {{ranges[leg].bits + 1 + group}, 5004}};
 }
 
-/// kGroups or more, if `group` is not one that a show uses on that leg.
-constexpr GroupNumber number_of(wire::Ipv4 group, Leg leg) {
-  return group.bits - flow_of(0, 0, leg).group.address.bits;
-}
+/// Within its /16. kGroups or more for the first and the last address, which no show uses.
+constexpr GroupNumber number_of(wire::Ipv4 group) { return (group.bits & 0xffff) - 1; }
 
 }  // namespace corvane::show

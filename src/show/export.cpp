@@ -61,6 +61,11 @@ class Listing {
     if (!texts.empty()) text_ << fmt::format("labels = [{}]\n", fmt::join(texts, ", "));
   }
 
+  void put_groups(PerLeg<wire::Ipv4> ranges) {
+    text_ << fmt::format("groups = {{ red = \"{}/16\", blue = \"{}/16\" }}\n", wire::dotted(ranges.red),
+                         wire::dotted(ranges.blue));
+  }
+
   void put_marks(const wire::Marks& marks) {
     text_ << fmt::format("dscp = {{ timing = {}, control = {}, audio = {}, video = {} }}\n", marks.timing,
                          marks.control, marks.audio, marks.video);
@@ -206,6 +211,7 @@ std::string listing_of(const Show& revised, bool is_export) {
   if (show.surveyed) out.put("surveyed", show.surveyed);
   if (show.timing.grace > 0s) out.put("grace", show.timing.grace);
   out.put("drift_ppb", show.timing.drift_ppb);
+  if (show.groups) out.put_groups(*show.groups);
   if (show.dscp) out.put_marks(*show.dscp);
   if (const auto network = std::ranges::find(show.nodes, true, &Node::undescribed); network != show.nodes.end()) {
     out.put("defaults.switch.ptp", word_for(network->ptp, kPtpWords));

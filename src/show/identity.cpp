@@ -43,12 +43,12 @@ void assign_uids(std::vector<Thing>& things, Uid show) {
   }
 }
 
-GroupNumber group_of(const Stream& stream) { return number_of(stream.media.flows.red.group.address, Leg::red); }
+GroupNumber group_of(const Stream& stream) { return number_of(stream.media.flows.red.group.address); }
 
 void set_flows(Stream& stream, GroupNumber group, const Show& show) {
   stream.media.sender = show.nodes[stream.sender].uid;
   for (const Leg leg : kLegs) {
-    stream.media.flows[leg] = flow_of(group, stream.sender, leg);
+    stream.media.flows[leg] = flow_of(group, stream.sender, leg, show.groups.value_or(kUsualGroups));
     stream.media.flows[leg].source = address_in(show, stream.sender, leg);
   }
 }

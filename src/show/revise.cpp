@@ -395,7 +395,7 @@ Result<> check_groups(const Show& file, const Positions& positions, const Show& 
     const wire::Ipv4 given = group_of(next.streams[positions[each]]);
     if (given == group_of(stream) || has_natural_group(stream)) continue;
     const auto has_its_natural_group = [&](const Stream& other) {
-      return number_of(group_of(other), Leg::red) == stream.media.uid % kGroups;
+      return number_of(group_of(other)) == stream.media.uid % kGroups;
     };
     if (std::ranges::any_of(file.streams, has_its_natural_group)) continue;
     return fail(
@@ -410,6 +410,8 @@ Result<> check_groups(const Show& file, const Positions& positions, const Show& 
 Result<> check_lasting_keys(const Show& current, const Show& file, const Positions& nodes, const Positions& streams) {
   if (file.start != current.start)
     return fail("`start` cannot change in a show that has begun; put back the one that `corvane route export` gives");
+  if (file.groups != current.groups)
+    return fail("other `groups` would move every stream; put them back, or use `corvane show reset` between shows");
   if (file.uid != current.uid && is_written(file.uid, file.name, file.was, 0))
     return fail("the `id` of a show cannot change; write id = {:#010x}", current.uid);
   // An empty store that started from such a file would found another show.
@@ -424,6 +426,8 @@ Result<> check_lasting_keys(const Show& current, const Show& file, const Positio
 
 void keep_kind_of_run(const Show& current, Show& next) {
   next.latency_change = current.latency_change;
+  if (current.transport && (!next.transport || next.transport->changes <= current.transport->changes))
+    next.transport = current.transport;
   next.any_address = current.any_address;
   next.is_wall_clock_rehearsal = current.is_wall_clock_rehearsal;
   next.has_kernel_stamps = current.has_kernel_stamps;

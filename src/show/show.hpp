@@ -12,6 +12,7 @@
 #include "media/latency.hpp"
 #include "media/route.hpp"
 #include "media/stream.hpp"
+#include "media/transport.hpp"
 #include "timing/profile.hpp"
 
 namespace corvane::show {
@@ -193,6 +194,9 @@ struct Show {
   std::optional<Voters> voters_in_file{};  ///< if the file has `voters`, and no option overruled that
 
   std::optional<Duration> written_latency{};  ///< the file's `latency`, while `latency` is the `rehearsal_latency`
+
+  std::optional<media::Transport> transport{};  ///< once the crew has used it. No file has it
+  std::optional<PerLeg<wire::Ipv4>> groups{};   ///< the /16 of each leg's groups, if they are not the defaults
 
   wire::Marks marks() const { return dscp.value_or(wire::kDefaultMarks); }
 

@@ -407,9 +407,10 @@ bool Port::is_answered(LocalTime now) const {
 
 /// In a crowd, news waits for the next Delay_Req, unless it is a vote or other clocks may still be following this one.
 bool Port::may_signal(LocalTime now) const {
-  return !crowded_ || writer_.ballot().voters.size_before(pledges_at(settings_.voters)) > 0 ||
-         (announced_at_ && now - *announced_at_ < kLeaderTimeout);
+  return !crowded_ || writer_.ballot().voters.size_before(pledges_at(settings_.voters)) > 0 || may_be_followed(now);
 }
+
+bool Port::may_be_followed(LocalTime now) const { return announced_at_ && now - *announced_at_ < kLeaderTimeout; }
 
 void Port::request_delay(LocalTime now) {
   // ST 2059-2 allows 128 Syncs a second, and each exchange would become a pulse through the whole plant.
@@ -424,9 +425,11 @@ void Port::request_delay(LocalTime now) {
   }
 }
 
-/// Transparent clocks and stock masters may take only multicast, and every clock must hear a vote.
+/// Transparent clocks and stock masters may take only multicast, and a clock's former followers must hear that it
+/// follows.
 wire::Ipv4 Port::request_address(const Upstream& upstream, LocalTime now) const {
-  const bool is_private = is_large(settings_.ports[id_]) && !may_signal(now);
+  const bool is_private =
+      is_large(settings_.ports[id_]) && settings_.role == ClockRole::device && !may_be_followed(now);
   return is_private && upstream.address != wire::Ipv4{} ? upstream.address : ptp::kGroup;
 }
 

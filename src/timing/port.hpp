@@ -118,6 +118,7 @@ class Port {
   void announce(LocalTime now);
   bool may_accept(const Neighbour& neighbour, LocalTime now) const;
   bool may_sync(LocalTime now) const;
+  bool may_be_followed(LocalTime now) const;
   bool may_signal(LocalTime now) const;
   wire::Ipv4 request_address(const Upstream& upstream, LocalTime now) const;
 

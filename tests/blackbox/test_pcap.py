@@ -70,4 +70,4 @@ def test_in_a_crowd_behind_plain_switches_no_device_gets_anothers_delay_requests
     run = rehearse(tmp_path, as_file(CROWD, tmp_path / "crowd.toml"), night, "--sim", "--seed", 1, "--pcap", "amp-41.red")
     run.assert_holds("play", "election")
     requests = tshark(run.out / "pcap" / "amp-41.red.pcap", "ptp.v2.messagetype == 1 && frame.time_relative > 12", "ip.src")
-    assert 1 <= len(set(requests)) <= 3, "its own, and those of the voters"
+    assert 1 <= len(set(requests)) <= 2, "its own, and the other backup's"

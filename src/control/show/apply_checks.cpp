@@ -72,7 +72,10 @@ Verdict check_rehearsal(const ApplyFacts& facts, const ApplyCase& asked) {
     for (Input& input : facts.show.settings_of(device.node).inputs) before[input.source.stream.uid] = std::move(input);
   }
   for (const Plant::Device& device : asked.next.plant.devices) {
-    for (const Input& input : asked.next.settings_of(device.node).inputs) {
+    const NodeSettings settings = asked.next.settings_of(device.node);
+    if (settings.transport)
+      return must_refuse(Refusal::invalid, "playback and takes need installed nodes, and this is a rehearsal");
+    for (const Input& input : settings.inputs) {
       const auto old = before.find(input.source.stream.uid);
       if (old == before.end() || old->second.source.stream.format != input.source.stream.format ||
           old->second.source.stream.sender != input.source.stream.sender)

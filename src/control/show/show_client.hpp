@@ -70,6 +70,9 @@ class ShowClient {
   void note_input_trouble(std::string_view trouble) {
     if (report().input_trouble() != trouble) report().set_input_trouble(std::string(trouble));
   }
+  void note_recording_trouble(const std::string& trouble) {
+    if (report().recording_trouble() != trouble) report().set_recording_trouble(trouble);
+  }
   void on_failed(const std::string& why);
   void on_fenced() { on_failed({}); }
 

@@ -10,6 +10,7 @@
 #include "control/table/feed.hpp"
 #include "media/catch_up_limits.hpp"
 #include "media/latency.hpp"
+#include "media/transport.hpp"
 #include "timing/settings.hpp"
 
 namespace corvane::control {
@@ -82,6 +83,7 @@ struct NodeSettings {
 
   ShowTime start{};  ///< of the show. WAV files loop from here. Zero if the node has none
   media::CatchUpLimits catch_up{};
+  std::optional<media::Transport> transport{};
   std::vector<std::string> output_labels{};  ///< of its first outputs
 };
 

@@ -1,4 +1,5 @@
 // Reads a show's own settings, has its parts read, and checks what only the whole can tell.
+#include "show/addresses.hpp"
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
 #include "show/file/draft.hpp"
@@ -13,6 +14,7 @@
 #include "show/words.hpp"
 #include "timing/limits.hpp"
 #include "timing/settings.hpp"
+#include "wire/address_text.hpp"
 
 namespace corvane::show::file {
 namespace {
@@ -122,6 +124,24 @@ void read_marks(Table& top, Show& show) {
   if (marks != wire::kDefaultMarks) show.dscp = marks;
 }
 
+/// 239.0 and 239.128 share their MAC addresses with groups that every switch floods, and 239.255 is for announcements.
+void read_groups(Table& top, Show& show) {
+  PerLeg<wire::Ipv4> ranges = kUsualGroups;
+  top.within("groups", [&](Table& table) {
+    for (const Leg leg : kLegs) {
+      const auto given = table.find(name(leg));
+      if (!given) continue;
+      const std::string text(given->text());
+      ranges[leg] = wire::parse_ipv4(text.substr(0, text.find('/'))).value_or(wire::Ipv4{});
+      const std::uint32_t second = ranges[leg].bits >> 16 & 0xff;
+      if (text != fmt::format("239.{}.0.0/16", second) || second % 128 == 0 || second == 255)
+        given->expected("a range like \"239.69.0.0/16\", other than 239.0, 239.128 and 239.255");
+    }
+    if (ranges.red == ranges.blue) table.reject("red and blue have the same `groups`; give each a range of its own");
+  });
+  if (ranges != kUsualGroups) show.groups = ranges;
+}
+
 }  // namespace
 
 /// A key added here also needs a line in export.cpp and in docs/shows.md.
@@ -144,6 +164,7 @@ void read_settings(Table& top, Show& show) {
   top.read("skew_window", show.skew_window, 0s, 500ms);
   top.read("stamp_noise", show.stamp_noise, 0s, 100us);
   read_marks(top, show);
+  read_groups(top, show);
   read_ptp_profile(top, show.timing);
   top.read("election", show.timing.election, kElectionWords);
   top.read("servo", show.timing.servo, kServoWords);

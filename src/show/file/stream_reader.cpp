@@ -140,11 +140,13 @@ media::VideoFormat read_video(Table& block, const Value& picture) {
 }
 
 /// The red one, from which the blue one follows. A group that is taken gives way to another, as one from a uid does.
-void read_group(Table& block, Stream& stream) {
+void read_group(Table& block, const Show& show, Stream& stream) {
   const auto given = block.find("group");
   if (!given) return;
   const std::optional<wire::Ipv4> group = wire::parse_ipv4(given->text());
-  if (!group || number_of(*group, Leg::red) >= kGroups) given->expected("a group from 239.1.0.1 to 239.1.255.254");
+  const std::uint32_t range = show.groups.value_or(kUsualGroups).red.bits;
+  if (!group || group->bits - range - 1 >= kGroups)
+    given->expected(fmt::format("a group from {} to {}", wire::dotted({range + 1}), wire::dotted({range + kGroups})));
   stream.media.flows.red.group.address = *group;
 }
 
@@ -168,7 +170,7 @@ void read_streams(std::span<Table> blocks, Draft& draft) {
       stream.has_written_id = read_id(block, draft.stream_uids, stream.media.uid, stream.media.birth);
       block.read("ssrc_offset", stream.ssrc_offset, 0, UINT32_MAX);
       read_labels(block, control::channels_of(stream.media), "channel", stream.labels, names.size() > 1);
-      read_group(block, stream);
+      read_group(block, draft.show, stream);
       draft.streams.add(stream.name, stream.media.id, block);
       draft.show.streams.push_back(std::move(stream));
     }

@@ -1,0 +1,126 @@
+#include "api/transport.hpp"
+
+#include "api/service.hpp"
+#include "api/show_edit.hpp"
+#include "show/words.hpp"
+
+namespace corvane::api {
+namespace {
+
+using Verb = TransportRequest::Verb;
+using Mode = media::Playback::Mode;
+
+constexpr show::Word<Verb> kVerbs[] = {{"play", Verb::play},
+                                       {"stop", Verb::stop},
+                                       {"seek", Verb::seek},
+                                       {"loop", Verb::loop},
+                                       {"start-take", Verb::start_take},
+                                       {"stop-take", Verb::stop_take}};
+constexpr show::Word<Mode> kModes[] = {{"looping", Mode::loop}, {"playing", Mode::play}, {"stopped", Mode::stop}};
+
+/// For every box to be told, and for the senders to read their files.
+constexpr Duration kLead = 700ms;
+
+/// A box that is told late still needs the changes that came shortly before the last.
+constexpr std::size_t kChangesKept = 8;
+
+constexpr std::size_t kLongestTakeName = 32;
+
+template <class Change>
+void add(std::vector<Change>& changes, Change change) {
+  if (changes.size() == kChangesKept) changes.erase(changes.begin());
+  changes.push_back(std::move(change));
+}
+
+Result<> change_takes(std::vector<media::Take>& takes, const TransportRequest& asked, media::SampleTime at) {
+  const bool is_open = !takes.empty() && takes.back().until == media::SampleTime{};
+  if (!is_open && asked.verb == Verb::stop_take) return fail("no take is being recorded");
+  if (!takes.empty()) at = std::max({at, takes.back().from + 1, takes.back().until});
+  if (is_open) takes.back().until = at;
+  if (asked.verb == Verb::start_take) add(takes, {takes.empty() ? 1 : takes.back().number + 1, asked.take, at, {}});
+  return {};
+}
+
+Result<> change_playback(const show::Show& show, media::Transport& transport, const TransportRequest& asked,
+                         media::SampleTime at) {
+  if (std::ranges::all_of(show.streams, [](const show::Stream& it) { return it.removed || it.wav.empty(); })) {
+    return fail("no stream of the show has a `wav`");
+  }
+  const media::Playback before = transport.playback.empty() ? media::Playback{} : transport.playback.back();
+  const bool plays = asked.verb == Verb::play || (asked.verb == Verb::seek && before.mode != Mode::stop);
+  media::Playback after{
+      at, plays ? Mode::play : Mode::stop,
+      asked.position ? media::samples_in(*asked.position) : std::max<std::int64_t>(before.position_at(at), 0)};
+  add(transport.playback, asked.verb == Verb::loop ? media::Playback{at} : after);
+  return {};
+}
+
+Json describe(const media::Transport& transport, std::optional<ShowTime> time) {
+  const media::Playback last = transport.playback.empty() ? media::Playback{} : transport.playback.back();
+  const std::int64_t position = last.position_at(std::max(last.from, media::sample_at(time.value_or(ShowTime{}))));
+  Json takes = Json::array();
+  for (const media::Take& take : transport.takes) {
+    takes.push_back({{"number", take.number}, {"name", take.name}, {"from_sample", take.from.n}});
+    if (take.until != media::SampleTime{}) takes.back()["until_sample"] = take.until.n;
+  }
+  return {{"playback", show::word_for(last.mode, kModes)},
+          {"from_sample", last.from.n},
+          {"now_sample", media::sample_at(time.value_or(ShowTime{})).n},
+          {"position_ms", position / media::samples_in(1ms)},
+          {"takes", std::move(takes)}};
+}
+
+}  // namespace
+
+TransportRequest read_transport(const Call& call, std::string_view body) {
+  TransportRequest asked;
+  asked.request = read_request(call, body, [&](Object& object, control::Request&) {
+    const std::string word = object.need("do", object.text("do"));
+    const auto* verb = std::ranges::find(kVerbs, word, &show::Word<Verb>::name);
+    if (verb == std::end(kVerbs))
+      object.reject("do", "is unknown; " + show::suggestion(word.substr(0, 64), show::names_of(kVerbs)));
+    asked.verb = verb->meaning;
+    if (asked.verb == Verb::play || asked.verb == Verb::seek) {
+      const std::optional<int> position = object.number("position_ms", 0, static_cast<int>(48h / 1ms));
+      if (position || asked.verb == Verb::seek) asked.position = object.need("position_ms", position) * 1ms;
+    }
+    if (asked.verb == Verb::start_take) asked.take = object.text("name").value_or("");
+    const bool is_plain = asked.take.empty() || (control::is_name(asked.take) &&
+                                                 asked.take.find_first_of("/\\:*?\"<>|") == std::string::npos);
+    if (!is_plain || asked.take.size() > kLongestTakeName)
+      object.reject("name", "must suit a file's name, in 32 bytes at most");
+  });
+  return asked;
+}
+
+control::Reply submit(control::ControllerApi& desk, TransportRequest asked) {
+  auto& apply = asked.request.action.emplace<control::ApplyShow>();
+  apply.purpose =
+      fmt::format("transport {}{}{}", show::word_for(asked.verb, kVerbs), asked.take.empty() ? "" : " " + asked.take,
+                  asked.position ? fmt::format(" at {:g} s", seconds(*asked.position)) : "");
+  const auto make_file = [&](show::Show show) -> Result<show::Show> {
+    const std::optional<ShowTime> now = desk.show_time();
+    if (!now) return fail("no device has show time yet");
+    const media::SampleTime at = media::sample_at(*now + kLead);
+    media::Transport& transport = show.transport ? *show.transport : show.transport.emplace();
+    ++transport.changes;
+    const bool is_take = asked.verb == Verb::start_take || asked.verb == Verb::stop_take;
+    return (is_take ? change_takes(transport.takes, asked, at) : change_playback(show, transport, asked, at)).map([&] {
+      return std::move(show);
+    });
+  };
+  return submit(desk, ShowEdit{asked.request, make_file});
+}
+
+void serve_transport(Service& service) {
+  const auto get = [&service](const Call& call, std::string_view /*body*/) {
+    service.ask_about_show(
+        call, [](control::ControllerApi& desk) { return desk.show_time(); },
+        [&service, call](std::optional<ShowTime> time) {
+          call.answer(describe(service.show.transport.value_or(media::Transport{}), time));
+        });
+  };
+  service.router.add({"GET", "/api/v1/transport", Role::viewer, get});
+}
+
+}  // namespace corvane::api

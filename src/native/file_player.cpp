@@ -1,0 +1,62 @@
+#include "native/file_player.hpp"
+
+#include <algorithm>
+
+namespace corvane::native {
+namespace {
+
+using recording::SoundFile;
+using Mode = media::Playback::Mode;
+
+constexpr std::int64_t kAhead = media::samples_in(3s);
+constexpr std::int64_t kBehind = media::samples_in(2s);  // a sender catches up for as long as the longest latency
+
+}  // namespace
+
+Result<FilePlayer> FilePlayer::open(const std::filesystem::path& file, std::uint16_t channels) {
+  return SoundFile::open(file, channels).and_then([](std::unique_ptr<SoundFile> sound) {
+    FilePlayer player;
+    player.is_streamed_ = sound->frames() > 2 * (kAhead + kBehind);
+    player.sound_ = std::move(sound);
+    return (player.is_streamed_ ? Result<>() : player.sound_->load_all()).map([&] { return std::move(player); });
+  });
+}
+
+FilePlayer::Run FilePlayer::run_at(const FileSchedule& schedule, media::SampleTime stamp, std::int64_t most) const {
+  for (const media::Playback& change : schedule.transport.playback) {
+    if (change.from > stamp) most = std::min(most, change.from - stamp);
+  }
+  const media::Playback playback = schedule.transport.playback_at(stamp);
+  const std::int64_t length = sound_->frames();
+  const std::int64_t position =
+      playback.mode == Mode::loop ? ((stamp - schedule.start) % length + length) % length : playback.position_at(stamp);
+  if (playback.mode == Mode::stop || position < 0 || position >= length) return {std::nullopt, most};
+  return {position, std::min({most, length - position, SoundFile::kBlockFrames - position % SoundFile::kBlockFrames})};
+}
+
+Result<> FilePlayer::read_ahead(const FileSchedule& schedule, media::SampleTime now) {
+  std::vector<std::int64_t> frames;
+  for (const media::SampleSpan span : {media::SampleSpan{now, now + kAhead}, {now - kBehind, now}}) {
+    for (media::SampleTime stamp = span.from; stamp < span.until;) {
+      const Run run = run_at(schedule, stamp, span.until - stamp);
+      if (run.position) frames.push_back(*run.position);
+      stamp = stamp + run.frames;
+    }
+  }
+  return sound_->keep_only(frames);
+}
+
+bool FilePlayer::render(const FileSchedule& schedule, media::SampleTime stamp, MutableBytes content) const {
+  while (!content.empty()) {
+    const Run run = run_at(schedule, stamp, static_cast<std::int64_t>(content.size() / sound_->frame_bytes()));
+    if (run.frames == 0) return false;
+    const MutableBytes piece = content.first(run.frames * sound_->frame_bytes());
+    if (!run.position) std::ranges::fill(piece, 0);
+    if (run.position && !sound_->read(*run.position, piece)) return false;
+    content = content.subspan(piece.size());
+    stamp = stamp + run.frames;
+  }
+  return true;
+}
+
+}  // namespace corvane::native

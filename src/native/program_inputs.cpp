@@ -1,0 +1,135 @@
+#include "native/program_inputs.hpp"
+
+#include <algorithm>
+
+#include "media/packetiser.hpp"
+
+namespace corvane::native {
+namespace {
+
+using media::kSampleRate;
+
+constexpr int kRingBits = 17;  // the longest latency, and what may be written ahead
+constexpr std::int64_t kRingSamples = 1 << kRingBits;
+constexpr std::int64_t kPicturesAhead = 3;
+
+bool is_same(const media::Stream& one, const media::Stream& other) {
+  return one.uid == other.uid && one.birth == other.birth && one.format == other.format;
+}
+
+}  // namespace
+
+ProgramInput::ProgramInput(control::Source source) : source_(std::move(source)) {
+  if (const auto* audio = std::get_if<media::AudioFormat>(&source_.stream.format)) {
+    while (channels_.size() < audio->channels) channels_.emplace_back(kRingBits);
+  } else {
+    pictures_ = std::make_unique<PictureRing>();
+  }
+}
+
+ProgramInput::Written ProgramInput::begin(media::SampleSpan span, std::int64_t most_ahead, media::SampleTime now) {
+  if (span.until > now + most_ahead) return Written::too_early;
+  const bool has_clock_gone_back = written_until_ > now.n + most_ahead;
+  if (span.from < now - kSampleRate || (span.from.n < written_until_ && !has_clock_gone_back)) return Written::too_late;
+  // What the program has left out must not sound as what the ring held before.
+  const std::int64_t left_out =
+      has_clock_gone_back ? kRingSamples : std::min(span.from.n - written_until_, kRingSamples);
+  for (SoundRing& channel : channels_) {
+    for (media::SampleTime sample = span.from - left_out; sample < span.from; ++sample.n) channel.take(sample);
+  }
+  return Written::done;
+}
+
+ProgramInput::Written ProgramInput::write_audio(media::SampleTime first, std::span<const std::int32_t> samples,
+                                                media::SampleTime now) {
+  if (channels_.empty()) return Written::invalid;
+  const media::SampleTime end = first + static_cast<std::int64_t>(samples.size() / channels_.size());
+  if (const Written refusal = begin({first, end}, kSampleRate / 2, now); refusal != Written::done) return refusal;
+  for (std::size_t channel = 0; channel < channels_.size(); ++channel) {
+    SoundRing& ring = channels_[channel];
+    media::SampleTime sample = first;
+    for (std::size_t at = channel; sample < end; at += channels_.size(), ++sample.n) {
+      ring.put(sample, static_cast<std::uint32_t>(samples[at]) >> 8);
+    }
+  }
+  written_until_ = end.n;
+  return Written::done;
+}
+
+ProgramInput::Written ProgramInput::write_picture(media::SampleTime stamp, Bytes pixels, media::SampleTime now) {
+  if (!pictures_) return Written::invalid;
+  const auto& format = std::get<media::VideoFormat>(source_.stream.format);
+  const media::Cadence cadence(format);
+  const std::int64_t most_ahead = kPicturesAhead * cadence.playout_offset({}) + 1;
+  if (const Written refusal = begin({stamp, stamp + 1}, most_ahead, now); refusal != Written::done) return refusal;
+  const auto picture = PictureRing::picture_of(format, cadence.first_from(stamp), stamp);
+  if (!picture || picture->captured != stamp || picture->bytes() != pixels.size()) return Written::invalid;
+  for (int position = 0; position < cadence.packets_per_frame(); ++position) {
+    const auto [offset, size] = PictureRing::offset_and_size(format, position);
+    pictures_->put(*picture, position, pixels.subspan(offset, size));
+  }
+  written_until_ = stamp.n + 1;
+  return Written::done;
+}
+
+ProgramInput::Captured ProgramInput::capture(media::PacketNumber packet, MutableBytes content) {
+  const media::Cadence cadence(source_.stream.format);
+  media::SampleTime stamp = cadence.stamp(packet);
+  const std::int64_t written_until = written_until_;
+  if (written_until < (pictures_ ? stamp + 1 : cadence.stamp(packet + 1)).n) return Captured::awaited;
+  if (pictures_) {
+    const auto picture = PictureRing::picture_of(std::get<media::VideoFormat>(source_.stream.format), packet, stamp);
+    const auto position = static_cast<int>(packet % cadence.packets_per_frame());
+    return picture && pictures_->get(*picture, position, content) ? Captured::done : Captured::lost;
+  }
+  if (stamp.n < written_until - kRingSamples) return Captured::lost;
+  for (std::size_t at = 0; at < content.size(); ++stamp.n) {
+    for (SoundRing& channel : channels_) {
+      const std::optional<std::int32_t> level = channel.peek(stamp);
+      if (!level) return Captured::lost;
+      store_be<std::int32_t, media::kSampleBytes>(&content[at], *level);
+      at += media::kSampleBytes;
+    }
+  }
+  return Captured::done;
+}
+
+bool ProgramInput::is_fed(media::SampleTime now) const { return written_until_ > now.n - 2 * kSampleRate; }
+
+void ProgramInputs::follow(const std::vector<control::Input>& inputs) {
+  std::vector<const control::Source*> missing;
+  for (const control::Input& input : inputs) {
+    if (input.wav.empty()) missing.push_back(&input.source);
+  }
+  for (const auto& known : inputs_.all()) {
+    known->is_current = std::erase_if(missing, [&](const control::Source* it) {
+                          return it->name == known->source().name && is_same(it->stream, known->source().stream);
+                        }) > 0;
+  }
+  for (const control::Source* source : missing) inputs_.add(std::make_unique<ProgramInput>(*source));
+}
+
+std::optional<std::size_t> ProgramInputs::number_of(std::string_view name) const {
+  const auto all = inputs_.all();
+  const auto found =
+      std::ranges::find_if(all, [&](const auto& it) { return it->is_current && it->source().name == name; });
+  return found == all.end() ? std::nullopt : std::optional<std::size_t>(found - all.begin());
+}
+
+ProgramInput* ProgramInputs::at(std::size_t number) const {
+  const auto all = inputs_.all();
+  return number < all.size() && all[number]->is_current ? all[number].get() : nullptr;
+}
+
+ProgramInput* ProgramInputs::find(const media::Stream& stream) const {
+  for (const auto& input : inputs_.all()) {
+    if (is_same(input->source().stream, stream) && input->is_current) return input.get();
+  }
+  return nullptr;
+}
+
+bool ProgramInputs::are_all_fed(media::SampleTime now) const {
+  return std::ranges::all_of(inputs_.all(), [&](const auto& it) { return !it->is_current || it->is_fed(now); });
+}
+
+}  // namespace corvane::native

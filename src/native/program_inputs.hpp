@@ -1,0 +1,59 @@
+// The streams that a program gives its device to send, by show time.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "base/growing_list.hpp"
+#include "control/show/show_messages.hpp"
+#include "native/picture_ring.hpp"
+#include "native/sound_ring.hpp"
+
+namespace corvane::native {
+
+/// One thread writes, and the lanes capture. All but the constructor is safe in real time.
+class ProgramInput {
+ public:
+  enum class Written : std::uint8_t { done, too_early, too_late, invalid };
+  enum class Captured : std::uint8_t { done, awaited, lost };
+
+  explicit ProgramInput(control::Source source);
+
+  const control::Source& source() const { return source_; }
+
+  /// `samples` are interleaved, in the top 24 bits.
+  Written write_audio(media::SampleTime first, std::span<const std::int32_t> samples, media::SampleTime now);
+  Written write_picture(media::SampleTime stamp, Bytes pixels, media::SampleTime now);
+
+  Captured capture(media::PacketNumber packet, MutableBytes content);
+
+  /// Whether the program has written anything that could still be sent.
+  bool is_fed(media::SampleTime now) const;
+
+  std::atomic<bool> is_current = true;  ///< until an apply changes the stream or takes it away
+
+ private:
+  Written begin(media::SampleSpan span, std::int64_t most_ahead, media::SampleTime now);
+
+  control::Source source_;
+  std::deque<SoundRing> channels_;
+  std::unique_ptr<PictureRing> pictures_;
+  std::atomic<std::int64_t> written_until_ = 0;
+};
+
+class ProgramInputs {
+ public:
+  /// For control. Streams that have a `wav` are left out.
+  void follow(const std::vector<control::Input>& inputs);
+
+  // Safe in real time. An input stays valid for as long as this does.
+  std::optional<std::size_t> number_of(std::string_view name) const;
+  ProgramInput* at(std::size_t number) const;
+  ProgramInput* find(const media::Stream& stream) const;
+  bool are_all_fed(media::SampleTime now) const;
+
+ private:
+  GrowingList<ProgramInput, 16'384> inputs_;
+};
+
+}  // namespace corvane::native

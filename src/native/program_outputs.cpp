@@ -1,0 +1,94 @@
+#include "native/program_outputs.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "media/cadence.hpp"
+
+namespace corvane::native {
+
+void ProgramOutputs::grow_to(std::size_t outputs, bool pictures) {
+  while (size() < std::min(outputs, kMostOutputs)) outputs_.add(std::make_unique<Output>());
+  // Both lanes may take a ring for the same display, and one is then wasted.
+  while (pictures && rings_.all().size() < std::min(2 * outputs, kMostDisplays))
+    rings_.add(std::make_unique<PictureRing>());
+}
+
+void ProgramOutputs::drop_untaken(media::SampleTime now) {
+  const media::SampleTime until = now - media::samples_in(1min);
+  const media::SampleTime last = std::exchange(dropped_until_, until);
+  if (last == media::SampleTime{}) return;
+  for (const auto& output : outputs_.all()) {
+    for (media::SampleTime sample = std::max(last, until - media::samples_in(11s)); sample < until; ++sample.n) {
+      if (output->sound.peek(sample)) output->sound.take(sample);
+    }
+  }
+}
+
+bool ProgramOutputs::play(const media::Block& block) {
+  const media::Route& route = block.route;
+  if (route.output + route.channels > size()) return false;
+  if (const auto* video = std::get_if<media::VideoFormat>(&route.stream.format)) return show(block, *video);
+  const auto outputs = outputs_.all().subspan(route.output, route.channels);
+  const auto is_late = [&] {
+    // Further ahead than this, the clock has gone back since the program last looked.
+    const std::int64_t furthest = block.fire.n + media::samples_in(10s);
+    return std::ranges::any_of(
+        outputs, [&](const auto& it) { return block.fire.n < it->taken_until && it->taken_until < furthest; });
+  };
+  if (is_late()) return false;
+  for (std::size_t channel = 0; channel < outputs.size(); ++channel) outputs[channel]->sound.put(block, channel);
+  for (const auto& output : outputs) output->taken_until.fetch_add(0);
+  return !is_late();
+}
+
+bool ProgramOutputs::show(const media::Block& block, const media::VideoFormat& format) {
+  if (rings_.all().empty()) return true;
+  std::atomic<PictureRing*>& ring = outputs_.all()[block.route.output]->pictures;
+  if (PictureRing* none = nullptr; ring == none && rings_used_ < rings_.all().size()) {
+    if (const std::size_t next = rings_used_++; next < rings_.all().size())
+      ring.compare_exchange_strong(none, rings_.all()[next].get());
+  }
+  const auto picture = PictureRing::picture_of(format, block.packet, media::sample_at(block.fire_time()));
+  const auto position = static_cast<int>(block.packet % media::Cadence(format).packets_per_frame());
+  return picture && ring != nullptr && ring.load()->put(*picture, position, block.content);
+}
+
+void ProgramOutputs::set_muted(bool muted, media::SampleTime from) {
+  constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
+  if (muted == (muted_until_ == kNever)) return;
+  if (muted) muted_from_ = from.n;
+  muted_until_ = muted ? kNever : from.n;
+}
+
+std::size_t ProgramOutputs::take_audio(std::size_t output, media::SampleTime first, std::size_t frames,
+                                       std::int32_t* samples, std::size_t stride, std::uint8_t* is_missing) {
+  constexpr float kFullScale = 1 << 23;
+  Output& own = *outputs_.all()[output];
+  own.taken_until.exchange(first.n + static_cast<std::int64_t>(frames));
+  levels_.update(output, own.level);
+  const media::SampleSpan muted{{muted_from_}, {muted_until_}};
+  std::size_t missing = 0;
+  std::array<float, 256> buffer;
+  for (std::size_t done = 0; done < frames;) {
+    const std::span<float> piece = std::span(buffer).first(std::min(buffer.size(), frames - done));
+    for (float& level : piece) {
+      const std::optional<std::int32_t> held = own.sound.take(first);
+      const bool sounds = held && (first < muted.from || first >= muted.until);
+      missing += sounds ? 0 : 1;
+      if (is_missing != nullptr) *is_missing++ = sounds ? 0 : 1;
+      level = sounds ? static_cast<float>(*held) / kFullScale : 0;
+      ++first.n;
+    }
+    own.level.stage.process(piece);
+    for (const float level : piece) {
+      samples[done++ * stride] =
+          static_cast<std::int32_t>(std::lrint(std::min(level * kFullScale, kFullScale - 1))) * 256;
+    }
+  }
+  return missing;
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,93 @@
+#include "native/program_ports.hpp"
+
+#include "native/host_clock.hpp"
+#include "recording/status_recorder.hpp"
+
+namespace corvane::native {
+namespace {
+
+class PortsSink final : public evidence::Sink {
+ public:
+  explicit PortsSink(ProgramPorts& ports) : ports_(ports) {}
+
+  void write(const evidence::Record& record) override {
+    if (const auto* gap = std::get_if<media::Gap>(&record.fact)) ports_.gap_packets += gap->packets;
+    if (const auto* port = std::get_if<evidence::PortCounters>(&record.fact))
+      ports_.has_carrier.at(port->port) = port->carrier;
+    if (const auto* change = std::get_if<evidence::LatencyChanged>(&record.fact)) ports_.latency = change->latency;
+  }
+
+ private:
+  ProgramPorts& ports_;
+};
+
+}  // namespace
+
+void ProgramPorts::follow(const control::NodeSettings& settings) {
+  latency = settings.own_latency.value.value_or(settings.latency);
+  if (supplies_inputs()) inputs.follow(settings.inputs);
+  outputs.grow_to(settings.outputs, user_ == User::program);
+}
+
+void ProgramPorts::set_time(recording::WordClock::Tick tick) {
+  if (tick.reading != ShowTime{}) show_ahead_ = Duration{tick.reading.ns - tick.at.ns};
+}
+
+void ProgramPorts::set_clock_status(const timing::ClockStatus& status) {
+  state_ = status.state;
+  bound = status.bound;
+  state_told_at_ = machine_now();
+  if (const std::optional<ShowTime> time = now()) outputs.drop_untaken(media::sample_at(*time));
+}
+
+std::unique_ptr<evidence::Sink> ProgramPorts::open_sink() { return std::make_unique<PortsSink>(*this); }
+
+std::optional<ShowTime> ProgramPorts::now() const {
+  const Duration ahead = show_ahead_;
+  return ahead == 0ns ? std::nullopt : std::optional(ShowTime{machine_now().ns} + ahead);
+}
+
+timing::LockState ProgramPorts::lock_state() const {
+  return machine_now() - state_told_at_.load() < recording::kLockLapse ? state_.load() : timing::LockState::unlocked;
+}
+
+// The rest record the capture and clear the content, so they are given none.
+bool ProgramConverters::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
+  has_lost_capture_ = false;
+  ProgramInput* input = ports_->inputs.find(stream);
+  if (input == nullptr) return rest_.capture(stream, packet, content);
+  ProgramInput::Captured captured = input->capture(packet, content);
+  if (captured == ProgramInput::Captured::awaited) {
+    ports_->is_awaited = true;
+    captured = input->capture(packet, content);
+  }
+  has_lost_capture_ = captured == ProgramInput::Captured::lost;
+  return captured == ProgramInput::Captured::done && rest_.capture(stream, packet, {});
+}
+
+bool ProgramConverters::has_source(const media::Stream& stream) const {
+  const ProgramInput* input = ports_->inputs.find(stream);
+  return input != nullptr ? ports_->now() && input->is_fed(now()) : rest_.has_source(stream);
+}
+
+std::string_view ProgramConverters::source_trouble() const {
+  return ports_->inputs.are_all_fed(now()) ? rest_.source_trouble() : "its program gives it nothing to send";
+}
+
+// Any delay at all makes the engine wait to be woken for a packet that is not there yet.
+Duration ProgramConverters::capture_delay(const media::Stream& stream) const {
+  return ports_->inputs.find(stream) != nullptr ? 1ns : rest_.capture_delay(stream);
+}
+
+bool ProgramConverters::play(const media::Block& block) {
+  const bool is_late = rest_.read_clock() >= block.fire_time();
+  return (is_late || ports_->outputs.play(block)) && rest_.play(block);
+}
+
+media::SampleTime ProgramConverters::set_muted(bool muted, media::SampleTime from) {
+  from = rest_.set_muted(muted, from);
+  ports_->outputs.set_muted(muted, from);
+  return from;
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,105 @@
+#include "recording/sound_file.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "media/packetiser.hpp"
+
+namespace corvane::recording {
+namespace {
+
+/// Exact for files of up to 24 bits. Floating-point files may exceed full scale, and are clipped.
+std::int32_t to_l24(double sample) {
+  constexpr double kFullScale = 1 << 23;
+  return static_cast<std::int32_t>(std::lround(std::clamp(sample * kFullScale, -kFullScale, kFullScale - 1)));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SoundFile>> SoundFile::open(const std::filesystem::path& file, std::uint16_t channels) {
+  // Opening a pipe could wait for ever.
+  if (std::error_code unreadable; !std::filesystem::is_regular_file(file, unreadable))
+    return fail("cannot read {} as sound: there is no such file", file.string());
+  auto opened = std::make_unique<SoundFile>();
+  const SndfileHandle& sound = opened->sound_ = SndfileHandle(file.string());
+  if (sound.error()) return fail("cannot read {} as sound: {}", file.string(), sound.strError());
+  if (sound.samplerate() != media::kSampleRate) {
+    return fail("{} is at {} Hz; resample it to {} Hz", file.string(), sound.samplerate(), media::kSampleRate);
+  }
+  if (sound.frames() <= 0) return fail("{} holds no samples; give a file with some sound in it", file.string());
+  if (sound.frames() > media::samples_in(48h))
+    return fail("{} does not say that it is under 48 hours long", file.string());
+  opened->path_ = file;
+  opened->frames_ = sound.frames();
+  opened->frame_bytes_ = channels * media::kSampleBytes;
+  opened->blocks_ = std::vector<Block>((sound.frames() + kBlockFrames - 1) / kBlockFrames);
+  return opened;
+}
+
+Result<> SoundFile::load(std::size_t block) {
+  Block& own = blocks_[block];
+  if (own.bytes.empty()) {
+    const std::int64_t first = static_cast<std::int64_t>(block) * kBlockFrames;
+    const std::int64_t frames = std::min(kBlockFrames, frames_ - first);
+    const auto file_channels = static_cast<std::size_t>(sound_.channels());
+    std::vector<double> chunk(file_channels * frames);
+    if (sound_.seek(first, SEEK_SET) != first || sound_.readf(chunk.data(), frames) != frames)
+      return fail("cannot read {} beyond {} s", path_.string(), first / media::kSampleRate);
+    own.bytes.resize(frames * frame_bytes_);
+    std::uint8_t* out = own.bytes.data();
+    for (std::size_t frame = 0; frame < chunk.size(); frame += file_channels) {
+      for (std::size_t channel = 0; channel * media::kSampleBytes < frame_bytes_;
+           ++channel, out += media::kSampleBytes) {
+        const std::size_t source = channel < file_channels ? channel : channel % file_channels;
+        store_be<std::int32_t, media::kSampleBytes>(out, to_l24(chunk[frame + source]));
+      }
+    }
+    held_.push_back(block);
+  }
+  own.is_loaded = true;
+  return {};
+}
+
+Result<> SoundFile::load_all() {
+  Result<> loaded;
+  for (std::size_t block = 0; loaded && block < blocks_.size(); ++block) loaded = load(block);
+  is_whole_ = loaded.has_value();
+  if (is_whole_) sound_ = SndfileHandle();
+  return loaded;
+}
+
+Result<> SoundFile::keep_only(const std::vector<std::int64_t>& frames) {
+  const auto block_of = [](std::int64_t frame) { return static_cast<std::size_t>(frame / kBlockFrames); };
+  std::erase_if(held_, [&](std::size_t block) {
+    if (std::ranges::count(frames, block, block_of) > 0) return false;
+    blocks_[block].is_loaded = false;
+    if (blocks_[block].readers > 0) return false;
+    blocks_[block].bytes = std::vector<std::uint8_t>();
+    return true;
+  });
+  // So that many files all get their first blocks before any gets its last.
+  const std::size_t most_held = held_.size() + 4;
+  Result<> loaded;
+  for (auto frame = frames.begin(); loaded && frame != frames.end() && held_.size() < most_held; ++frame)
+    loaded = load(block_of(*frame));
+  return loaded;
+}
+
+bool SoundFile::read(std::int64_t position, MutableBytes content) const {
+  position = (position % frames_ + frames_) % frames_;
+  while (!content.empty()) {
+    const Block& block = blocks_[position / kBlockFrames];
+    const std::int64_t frames = std::min(kBlockFrames - position % kBlockFrames, frames_ - position);
+    const std::size_t size = std::min(content.size(), frames * frame_bytes_);
+    if (!is_whole_) ++block.readers;
+    const bool is_loaded = block.is_loaded;
+    if (is_loaded) std::copy_n(&block.bytes[position % kBlockFrames * frame_bytes_], size, content.begin());
+    if (!is_whole_) --block.readers;
+    if (!is_loaded) return false;
+    content = content.subspan(size);
+    position = (position + frames) % frames_;
+  }
+  return true;
+}
+
+}  // namespace corvane::recording

@@ -1,0 +1,54 @@
+// A sound file whose blocks are kept in memory as they go on the wire: all of them, or those that are needed soon.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <sndfile.hh>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace corvane::recording {
+
+class SoundFile {
+ public:
+  static constexpr std::int64_t kBlockFrames = 4096;
+
+  /// Loads nothing. A file with fewer channels than the stream is repeated across them.
+  static Result<std::unique_ptr<SoundFile>> open(const std::filesystem::path& file, std::uint16_t channels);
+
+  std::int64_t frames() const { return frames_; }
+  std::size_t frame_bytes() const { return frame_bytes_; }
+
+  // For one thread, which may wait for the disk.
+
+  Result<> load_all();
+
+  /// Drops the blocks that have none of these frames, and loads the first few of the others that are missing.
+  Result<> keep_only(const std::vector<std::int64_t>& frames);
+
+  /// Fills `content` from frame `position` on, going round at the end. False if some of that is not loaded.
+  /// For any threads. Safe in real time.
+  bool read(std::int64_t position, MutableBytes content) const;
+
+ private:
+  struct Block {
+    std::vector<std::uint8_t> bytes;
+    std::atomic<bool> is_loaded = false;
+    mutable std::atomic<int> readers = 0;
+  };
+
+  Result<> load(std::size_t block);
+
+  std::filesystem::path path_;
+  SndfileHandle sound_;
+  std::int64_t frames_ = 0;
+  std::size_t frame_bytes_ = 0;
+  std::vector<Block> blocks_;
+  std::vector<std::size_t> held_;  ///< the blocks that have memory
+  bool is_whole_ = false;
+};
+
+}  // namespace corvane::recording

@@ -1,0 +1,154 @@
+"""Programs on libcorvane, and GStreamer pipelines on its plug-in, are devices like any other."""
+
+import json
+import shlex
+import shutil
+import struct
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from guests import API, HOSTS
+from namespaces import open_hall
+from pace import CONTENT, at_paces
+from product import CORVANE, REPOSITORY, as_file
+from sound import RATE, assert_played
+
+BUILD = Path(CORVANE).parent
+pytestmark = pytest.mark.skipif(not (BUILD / "libcorvane.so").exists(), reason="a sanitizer's build has no library")
+
+SHOW = """
+name = "Makers"
+latency = "100ms"
+switch = [{ name = "core", ptp = "unaware" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [
+  { name = "box", kind = "camera", switch = "core" },
+  { name = "amp", kind = "amplifier", switch = "core", outputs = 3, first_display = 3, displays = 1 },
+]
+stream = [{ name = "music", from = "box" }, { name = "view", from = "box", picture = "64x36", rate = 50 }]
+"""
+PICTURE_BYTES = 64 * 36 * 5 // 2
+
+
+def run(*command, **options):
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, **options)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def as_24_bits(data):
+    """Stereo samples of 32 bits, in the form that sound.py has them."""
+    return np.frombuffer(data, np.uint8, len(data) // 8 * 8).reshape(-1, 2, 4)[:, :, 1:]
+
+
+def start_plant(hall, show):
+    hall.add_bridges()
+    machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
+    grandmaster = machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "db", "--api", API)
+    return machines, grandmaster
+
+
+def arguments(name, show):
+    return shlex.join(map(str, (name, "--show", show, "--red", "red", "--blue", "blue", "--disk", show.with_name(name))))
+
+
+def build_examples(folder):
+    """From an installed copy: the sender by pkg-config, and the player by CMake."""
+    prefix = folder / "prefix"
+    run("cmake", "--install", BUILD, "--prefix", prefix, "--component", "rack", "--strip")
+    examples = shutil.copytree(prefix / "share" / "doc" / "corvane" / "examples", folder / "examples")
+    found = next(prefix.rglob("corvane.pc"))
+    flags = run("pkg-config", "--cflags", "--libs", found).split()
+    run("cc", "-std=c99", "-Wall", "-Wextra", "-Werror", "sender.c", *flags, f"-Wl,-rpath,{found.parents[1]}", "-o", "sender", cwd=examples)
+    project = "cmake_minimum_required(VERSION 3.25)\nproject(player C)\nfind_package(corvane REQUIRED)\n"
+    as_file(project + "add_executable(player player.c)\ntarget_link_libraries(player corvane::corvane)\n", examples / "CMakeLists.txt")
+    run("cmake", "-G", "Ninja", ".", f"-DCMAKE_PREFIX_PATH={prefix}", cwd=examples)
+    run("ninja", cwd=examples)
+    return examples
+
+
+@at_paces("content", "realtime")
+def test_the_examples_build_against_an_install_and_play_bit_exact_through_a_cut_leg_and_a_dead_grandmaster(tmp_path, pace):
+    assert all(len(file.read_text().splitlines()) < 80 for file in (REPOSITORY / "examples").glob("*.c"))
+    examples = build_examples(tmp_path)
+    refused = subprocess.run([examples / "player", "2", "amp", "--rde", "red"], capture_output=True, text=True)
+    assert refused.returncode == 2 and "--rde" in refused.stderr
+
+    noise, heard = np.random.default_rng().integers(1, 256, 48_013 * 8, dtype=np.uint8).tobytes(), tmp_path / "heard"
+    (tmp_path / "noise").write_bytes(noise)
+    heard.touch()
+    show = Path(as_file(pace.show(SHOW), tmp_path / "show.toml"))
+    with open_hall(tmp_path, pace) as hall:
+        machines, grandmaster = start_plant(hall, show)
+        feed = f"<(while cat {tmp_path}/noise; do :; done)"
+        machines["box"].start("bash", "-c", f"exec {examples}/sender music {arguments('box', show)} < {feed}")
+        player = machines["amp"].start("sh", "-c", f"exec {examples}/player 2 {arguments('amp', show)} > {heard}")
+        patch = (CORVANE, "route", "add", "music", "amp:1", "--controller", API)
+        player.await_that(lambda: machines["control"].run(*patch).returncode == 0)
+
+        def hear_what_is_sent_from_now():
+            first = len(as_24_bits(heard.read_bytes())) + (pace.latency_ms + 500) * RATE // 1000
+            player.await_that(lambda: as_24_bits(heard.read_bytes())[first:].any(axis=(1, 2)).sum() > RATE // 2)
+
+        for fault in (lambda: None, lambda: hall.ip("link set dev amp-red down"), grandmaster.process.kill):
+            fault()
+            hear_what_is_sent_from_now()
+        assert_played(pace, as_24_bits(heard.read_bytes()), as_24_bits(noise), 1.5)
+
+        told = player.log.read_text().count("packets missed")
+        hall.ip("link set dev amp-blue down")
+        player.await_line("packets missed", told + 1)
+
+
+def read_buffers(file):
+    """The first sample and the bytes of each buffer that gdppay has written so far."""
+    data, at = memoryview(file.read_bytes()), 0
+    while at + 62 <= len(data):
+        kind, size, nanoseconds = struct.unpack_from(">HIQ", data, at + 4)
+        at += 62 + size
+        if kind == 1 and at <= len(data):
+            yield round(nanoseconds * RATE / 1e9), data[at - size:at]
+
+
+def test_pictures_and_sound_go_from_one_pipeline_to_another_unchanged_and_in_step(tmp_path):
+    """Picture N and the samples of its time are all made from the number N, modulo 50."""
+    pictures = np.random.default_rng().integers(0, 256, (50, PICTURE_BYTES), dtype=np.uint8)
+    for number, picture in enumerate(pictures):
+        (tmp_path / f"picture{number}").write_bytes(picture.tobytes())
+    (tmp_path / "count").write_bytes(np.repeat(np.arange(1, RATE + 1, dtype="<i4") << 8, 2).tobytes())
+    routes = 'route = [{ stream = "music", to = "amp", output = 1 }, { stream = "view", to = "amp", output = 3 }]'
+    show = Path(as_file(CONTENT.show(SHOW) + routes, tmp_path / "show.toml"))
+    launch = ("env", "-C", tmp_path, f"GST_PLUGIN_PATH={BUILD}/gstreamer-1.0", f"GST_REGISTRY={tmp_path}/registry", "stdbuf", "-oL", "gst-launch-1.0")
+    box, amp = (f"device={json.dumps(arguments(name, show))}" for name in ("box", "amp"))
+    sends = f"""multifilesrc location=picture%d loop=true ! rawvideoparse format=uyvp width=64 height=36 framerate=50/1 colorimetry=bt709
+        ! corvanevideosink stream=view {box}
+        multifilesrc location=count loop=true ! rawaudioparse pcm-format=s32le sample-rate=48000 ! corvaneaudiosink stream=music {box}"""
+    takes = f"""corvanevideosrc output=3 {amp} ! gdppay ! filesink location=seen buffer-mode=unbuffered async=false
+        corvaneaudiosrc {amp} ! gdppay ! filesink location=heard buffer-mode=unbuffered async=false"""
+
+    def errors_of_lip_sync():
+        heard = {first: np.frombuffer(data, "<i4")[::2] >> 8 for first, data in read_buffers(tmp_path / "heard")}
+        errors = []
+        for sample, data in read_buffers(tmp_path / "seen"):
+            rows = (pictures == np.frombuffer(data, np.uint8)).reshape(50, 36, -1).all(axis=2)
+            is_whole = rows.all(axis=1)
+            assert rows.any(axis=0).all() or not errors, "what a stall takes from a picture is as in an earlier one"
+            counts = [heard[sample - n][n] for n in range(240) if sample - n in heard]
+            if is_whole.any() and any(counts):
+                errors.append(counts[0] - 1 - 960 * is_whole.argmax())
+        return errors
+
+    with open_hall(tmp_path) as hall:
+        machines, _ = start_plant(hall, show)
+        taker = machines["amp"].start(*launch, *shlex.split(takes))
+        taker.await_line("New clock")
+        sender = machines["box"].start(*launch, *shlex.split(sends))
+        sender.await_that(lambda: len(errors_of_lip_sync()) > 10)
+        hall.ip("link set dev box-blue down")
+        enough = len(errors_of_lip_sync()) + 150
+        sender.await_that(lambda: len(errors_of_lip_sync()) > enough)
+        assert set(errors_of_lip_sync()) == {0}

@@ -1,0 +1,120 @@
+"""Installed nodes play files and record takes, each from one sample on, as `corvane playback` and `record` say."""
+
+import csv
+import json
+import re
+import subprocess
+
+import numpy as np
+from guests import API
+from namespaces import open_hall
+from product import CORVANE, as_file
+from sound import RATE, write_noise
+
+SHOW = """
+name = "Virtual soundcheck"
+latency = "2s"
+groups = { red = "239.69.0.0/16", blue = "239.70.0.0/16" }
+switch = [{ name = "core", ptp = "unaware" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = "deck-{1..2}", kind = "stage-box", switch = "core" }, { name = "rec", kind = "console", switch = "core", outputs = 10 }]
+stream = [{ name = "band", from = "deck-1", wav = "long.wav" }, { name = "click", from = "deck-2", wav = "short.wav" }]
+route = [{ stream = "band", to = "rec", output = 1 }, { stream = "click", to = "rec", output = 9 }]
+"""
+LATENCY = 2 * RATE
+
+
+class Studio:
+    def __init__(self, hall):
+        self.folder, self.pace = hall.folder, hall.pace
+        self.long = write_noise(hall.folder / "long.wav", 8, frames=60 * RATE)
+        self.short = write_noise(hall.folder / "short.wav", 2, frames=10 * RATE)
+        self.show = as_file(SHOW, hall.folder / "show.toml")
+        hall.add_bridges()
+        self.machines = {name: hall.add_machine(name, 3 + n) for n, name in enumerate(("gm", "control", "deck-1", "deck-2", "rec"))}
+        self.machines["control"].start_node("controller", self.show, "--store", hall.folder / "db", "--api", API)
+        for name, role in (("gm", "grandmaster"), ("deck-1", "device"), ("deck-2", "device")):
+            self.machines[name].start_node(role, self.show, "--disk", hall.folder / name)
+        self.start_recorder()
+
+    def start_recorder(self):
+        self.recorder = self.machines["rec"].start_node("device", self.show, "--disk", self.folder / "rec", "--record", self.folder / "takes")
+        self.recorder.await_line("output 9 plays")
+
+    def ask(self, *words):
+        return self.machines["control"].run(CORVANE, *words, "--controller", API, "--json")
+
+    def change(self, *words):
+        """Returns the transport's state once it is acknowledged."""
+        self.pace.wait_for(lambda: self.ask(*words, "--wait", 50).returncode == 0, 30, lambda: self.ask(*words))
+        return json.loads(self.pace.wait_for(lambda: (it := self.ask("playback", "status")).returncode == 0 and it.stdout, 30))
+
+
+def read_take(file):
+    """Its first sample, its frames as sound.py has them, and which of them are marked as gaps."""
+    first = int(re.search(rb"show_sample=(\d+)", file.read_bytes()[:2000])[1])
+    raw = subprocess.run(["ffmpeg", "-v", "error", "-i", file, "-f", "s24le", "-c", "copy", "-"], capture_output=True).stdout
+    frames = np.frombuffer(raw, np.uint8, len(raw) // 30 * 30).reshape(-1, 10, 3)
+    is_gap = np.zeros(frames.shape[:2], bool)
+    for row in csv.DictReader(file.with_suffix(".gaps.csv").read_text().splitlines()):
+        is_gap[int(row["frame"]):, int(row["output"]) - 1] = row["becomes"] == "gap"
+    return first, frames, is_gap
+
+
+def test_two_senders_start_seek_and_stop_on_one_sample_and_a_take_of_that_outlives_a_kill(tmp_path):
+    changes = []
+
+    def proved_samples(name):
+        """For each change: how many samples after it the take has. All that are not marked as gaps must be right."""
+        file = tmp_path / "takes" / name
+        if not file.exists() or file.stat().st_size < 100_000:
+            return [0] * len(changes)
+        first, frames, is_gap = read_take(file)
+        assert not frames[is_gap].any()
+        stamps, counts = first - LATENCY + np.arange(len(frames)), []
+        for (told, state), until in zip(changes, [later["from_sample"] for _, later in changes[1:]] + [2**62]):
+            # A starved sender may be told after the sample. From then on it must be in the same place as the rest.
+            inside = (stamps >= max(state["from_sample"], told)) & (stamps < until)
+            places = stamps[inside] - state["from_sample"] + state["position"]
+            wanted = [np.where((places < len(it))[:, None, None], it[places % len(it)], 0) for it in (studio.long, studio.short)]
+            wanted = np.concatenate(wanted, axis=1) * (state["playback"] == "playing")
+            assert (frames[inside] == wanted)[~is_gap[inside]].all()
+            counts.append((~is_gap[inside]).all(axis=1).sum())
+        return counts
+
+    def change(name, position, *words):
+        state = studio.change("playback", *words)
+        changes.append((state["now_sample"] + RATE // 4, {**state, "position": position * RATE}))
+        studio.recorder.await_that(lambda: proved_samples(name)[-1] > RATE // 4)
+
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        assert "239.69." in studio.machines["rec"].run("ip", "maddress", "show", "dev", "red").stdout
+        studio.change("record", "start", "first song")
+        change("rec-take-001-first song.wav", 1, "play", "1s")
+        studio.recorder.process.kill()
+        studio.recorder.process.wait()
+        before = (tmp_path / "takes" / "rec-take-001-first song.wav").read_bytes()
+        assert proved_samples("rec-take-001-first song.wav")[0] > RATE // 4
+
+        studio.start_recorder()
+        change("rec-take-001-first song-part-2.wav", 30, "seek", "30s")
+        change("rec-take-001-first song-part-2.wav", 0, "stop")
+        take = studio.change("record", "stop")["takes"][-1]
+        studio.recorder.await_line("take 1 is complete")
+        first, frames, _ = read_take(tmp_path / "takes" / "rec-take-001-first song-part-2.wav")
+        assert first + len(frames) >= take["until_sample"] > first
+        assert (tmp_path / "takes" / "rec-take-001-first song.wav").read_bytes() == before
+        assert studio.ask("record", "stop").returncode == studio.ask("record", "start", "../up").returncode == 2
+
+
+def test_a_full_disk_ends_the_take_with_an_alarm_and_the_device_plays_on(tmp_path):
+    with open_hall(tmp_path, own_mounts=True) as hall:
+        (tmp_path / "takes").mkdir()
+        assert hall.run("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", tmp_path / "takes").returncode == 0
+        studio = Studio(hall)
+        studio.change("record", "start")
+        studio.recorder.await_that(lambda: "The take has ended early at rec" in studio.ask("status").stdout)
+        assert hall.run("ffprobe", tmp_path / "takes" / "rec-take-001.wav").returncode == 0
+        studio.change("route", "add", "click", "rec:1")
