@@ -238,6 +238,7 @@ paths:
       summary: Each output, with what it plays and its settings
       x-needs: viewer
       parameters:
+        - { name: find, in: query, schema: { type: string }, description: "Part of a name or a label, among the first `limit`" }
         - { name: receiver, in: query, schema: { type: string }, description: A name or a pattern }
         - { name: output, in: query, schema: { type: integer } }
         - { name: channels, in: query, schema: { type: integer } }
@@ -347,6 +348,48 @@ paths:
       parameters: *wait
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Labels" } } } }
       responses: *outcomes
+  /api/v1/sheet:
+    get:
+      summary: The live patch as a CSV sheet
+      x-needs: viewer
+      parameters:
+        - { name: all, in: query, schema: { type: boolean }, description: With rows for silent outputs }
+        - { name: separator, in: query, schema: { enum: [comma, semicolon, tab] } }
+        - &stored { name: unconfirmed, in: query, schema: { type: boolean }, description: "What the store has, instead of 503 while a receiver may have more" }
+      responses:
+        "200": { description: OK, content: { "text/csv; charset=utf-8": {} } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Patch and label from a sheet, as one change. Send it again while it answers 503
+      x-needs: operator
+      parameters: *wait
+      requestBody: &sent { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/SentFile" } } } }
+      responses: *outcomes
+  /api/v1/sheet/preview:
+    post: &preview
+      summary: What that file would change. It changes nothing
+      x-needs: operator
+      requestBody: *sent
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Preview" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/backup:
+    get:
+      summary: The show, the patch, outputs, labels and scenes, as one file. Keep its bytes as they are
+      x-needs: viewer
+      parameters: [*stored]
+      responses:
+        "200": { description: OK, content: { application/json: {} } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/restore:
+    post:
+      summary: Go back to a backup. Send it again while it answers 503
+      x-needs: operator
+      parameters: *wait
+      requestBody: *sent
+      responses: *outcomes
+  /api/v1/restore/preview:
+    post: *preview
   /api/v1/export:
     get:
       summary: The show with its live patch, as a show file
@@ -620,6 +663,8 @@ components:
               kind: { enum: [audio, video] }
               stream: { type: [string, "null"] }
               channel: { type: [integer, "null"] }
+              label: { type: string }
+              channel_label: { type: string }
               delay_samples: { type: integer }
               muted: { type: boolean }
               gain_db: *gain
@@ -686,6 +731,24 @@ components:
         card_inputs: *text
         labels: &labels { type: array, items: *text, description: "In order, with an empty text for each that has none. The last may be left out" }
         switched_off: { type: array, items: *text }
+    SentFile:
+      type: object
+      properties:
+        id: *id
+        ticket: *ticket
+        who: *who
+        emergency: *emergency
+        file: *file
+        base64: { type: string, description: "The file's bytes" }
+        text: { type: string, description: Or else its text }
+        replace: { type: boolean, description: "Of a sheet: silence the outputs that have no row" }
+        switched_off: { type: array, items: *text, description: "Of a backup: as for an apply" }
+    Preview:
+      type: object
+      required: [changes, notes]
+      properties:
+        changes: { $ref: "#/components/schemas/Diff/properties/changes" }
+        notes: { type: array, items: *text }
     StreamRemoval:
       type: object
       properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency, may_remove: { type: array, items: *text }, switched_off: { type: array, items: *text } }
@@ -973,6 +1036,7 @@ components:
       type: object
       required: [version, changes, removals]
       properties:
+        live_differences: { $ref: "#/components/schemas/Diff/properties/changes", description: "From the live patch to the file, where an apply would leave the live patch alone" }
         removals_digest: { type: string, description: "For an apply's if_removals" }
         version: { type: integer, description: Of the running show }
         changes:

@@ -40,7 +40,7 @@ function parse(text: string) {
 }
 
 /** Throws a Refusal if the controller says no, and something else if it says nothing. */
-async function fetchText(path: string, { method, body, of = controller, patienceMs = 4000 }: Question) {
+export async function fetchText(path: string, { method, body, of = controller, patienceMs = 4000 }: Question) {
   const abort = new AbortController();
   const timer = setTimeout(() => abort.abort(), patienceMs);
   unanswered.add(abort);

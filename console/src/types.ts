@@ -23,11 +23,13 @@ export interface Device {
   first_display: number;
   latency_ms: number;
   skew_window_ms: number;
+  labels?: string[];
 }
 export interface Stream {
   name: string;
   /** Empty for another maker's stream. */
   sender: string;
+  labels?: string[];
   kind: "audio" | "video";
   channels: number;
 }
@@ -143,6 +145,8 @@ export interface Feed extends Outputs {
 export interface Route extends Feed {
   standing: Standing;
   reason: string;
+  channel_labels?: string[];
+  output_labels?: string[];
   counters?: Counters | null;
   on_backup?: boolean;
   /** Of the source that is not playing. */

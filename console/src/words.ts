@@ -44,11 +44,13 @@ export const spaced = (word: string) => word.replace(/[-_]/g, " ");
 
 export const samplesIn = { ms: 48, samples: 1, metres: 48000 / 343, feet: (0.3048 * 48000) / 343 };
 
+/** Without case or accents. In upper case, ß is SS. */
+const folded = (text: string) => text.normalize("NFKD").replace(/\p{M}/gu, "").toUpperCase();
+
 /** Every word of the search must be somewhere in the texts. */
 export function matches(search: string, ...texts: string[]) {
-  const all = texts.join(" ").toLowerCase();
-  return search
-    .toLowerCase()
+  const all = folded(texts.join(" "));
+  return folded(search)
     .split(/\s+/)
     .every((word) => all.includes(word));
 }

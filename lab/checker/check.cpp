@@ -4,6 +4,7 @@
 
 #include "checker/absences.hpp"
 #include "checker/judge_set.hpp"
+#include "checker/labels.hpp"
 #include "checker/machine_attendance.hpp"
 #include "checker/names.hpp"
 #include "checker/outside_faults.hpp"
@@ -187,6 +188,7 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
   read_steps(dossier, context);
   work_out_absences(context);
   reread_names(context);
+  judge_labels(context);
   hear_nodes(dossier, context);
   // Turns take no time in lockstep, so these would flatter.
   if (report.manifest.world == "lockstep") report.media.latency_needed = report.route_ack = std::nullopt;

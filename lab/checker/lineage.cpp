@@ -8,7 +8,8 @@ using evidence::VersionId;
 
 bool Lineage::concerns(const evidence::Record& record) {
   return holds_alternative<evidence::Leads>(record.fact) || holds_alternative<evidence::Descends>(record.fact) ||
-         holds_alternative<evidence::Born>(record.fact) || holds_alternative<evidence::FedFrom>(record.fact);
+         holds_alternative<evidence::Born>(record.fact) || holds_alternative<evidence::FedFrom>(record.fact) ||
+         holds_alternative<evidence::Labelled>(record.fact);
 }
 
 void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& record, const History& history) {
@@ -18,6 +19,8 @@ void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& rec
     versions_[it->version].other_births[{it->is_stream, it->number}] = it->birth;
   if (const auto* it = std::get_if<evidence::FedFrom>(&record.fact))
     versions_[it->version].card_inputs[it->stream] = it->inputs;
+  if (const auto* it = std::get_if<evidence::Labelled>(&record.fact); it && it->version != 0)
+    versions_[it->version].labels[{it->owner, it->is_output, it->index}] = it->text;
   const auto* leads = std::get_if<evidence::Leads>(&record.fact);
   if (!leads) return;
 

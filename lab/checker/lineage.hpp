@@ -20,6 +20,8 @@ class Lineage {
     auto operator<=>(const Thing&) const = default;
   };
 
+  using LabelPlace = std::tuple<Uid, bool, std::uint16_t>;  ///< as in evidence::Labelled
+
   struct Version {
     evidence::VersionId id = 0;
     evidence::NameKey show = evidence::kFirstShow;
@@ -30,6 +32,7 @@ class Lineage {
     std::uint64_t birth = 0;
     std::map<Thing, std::uint64_t> other_births;
     std::map<StreamId, evidence::NameKey> card_inputs;
+    std::map<LabelPlace, evidence::NameKey> labels;
 
     std::uint64_t birth_of(Thing thing) const { return other_births.contains(thing) ? other_births.at(thing) : birth; }
   };

@@ -30,10 +30,19 @@ void give_retries_their_settings(std::deque<Request>& requests) {
 }  // namespace
 
 void Requests::hear(const evidence::Record& record) {
-  std::visit(Overloaded{[&](const evidence::Requested& head) { asked_ = {.head = head, .accepted = record.at}; },
+  auto& edits = scene_ ? asked_.scenes[*scene_] : asked_.edits;
+  std::visit(Overloaded{[&](const evidence::Requested& head) {
+                          asked_ = {.head = head, .accepted = record.at};
+                          scene_.reset();
+                        },
+                        [&](const evidence::Restores&) { asked_.restores = true; },
+                        [&](const evidence::RestoredScene& restored) { scene_ = restored.scene; },
+                        [&](const evidence::Labelled& label) {
+                          if (label.version == 0) asked_.labels.push_back(label);
+                        },
                         [&](const evidence::Edited& edit) {
                           unnamed_ = is_sound(edit) ? std::optional(edit) : std::nullopt;
-                          if (unnamed_) return asked_.edits[edit.receiver].push_back(edit);
+                          if (unnamed_) return edits[edit.receiver].push_back(edit);
                           report_.evidence.add({record.at, "a controller", "took an edit that there cannot be"});
                         },
                         [&](const evidence::Adjusted& edit) {
@@ -45,13 +54,16 @@ void Requests::hear(const evidence::Record& record) {
                         [&](const evidence::KeepsDelays&) { asked_.keeps_delays = true; },
                         [&](const evidence::Asked& asked) { asked_.asked = asked; },
                         [&](const evidence::KeepsDelay&) {
-                          if (unnamed_ && asked_.edits.contains(unnamed_->receiver))
-                            unnamed_->delay_samples = asked_.edits[unnamed_->receiver].back().delay_samples = kOwnDelay;
+                          if (unnamed_ && edits.contains(unnamed_->receiver))
+                            unnamed_->delay_samples = edits[unnamed_->receiver].back().delay_samples = kOwnDelay;
                         },
                         [&](const evidence::Named& named) {
                           if (unnamed_) asked_.named.emplace_back(*std::exchange(unnamed_, {}), named);
                         },
-                        [&](const evidence::Included& included) { asked_.included.insert(included.receiver); },
+                        [&](const evidence::Included& included) {
+                          if (scene_) return void(edits.try_emplace(included.receiver));
+                          asked_.included.insert(included.receiver);
+                        },
                         [&](const evidence::Replied& reply) { hear(record.at, reply); },
                         [&](const evidence::Settled& settled) {
                           if (settling_) settling_->settled[settled.receiver] = settled;
@@ -68,6 +80,7 @@ bool Requests::is_sound(const evidence::Edited& edit) const {
 
 void Requests::hear(TrueTime at, const evidence::Replied& reply) {
   settling_ = nullptr;
+  scene_.reset();
   Request*& request = by_order_[{reply.request, reply.order}];
   if (asked_.head.request == reply.request) {
     request = &all_.emplace_back(std::exchange(asked_, {}));
@@ -97,8 +110,8 @@ bool Requests::is_pending(const Request& request) const {
 
 bool Requests::concerns(const evidence::Record& record) {
   using namespace evidence;
-  return is_one_of<Requested, Adjusted, KeepsDelays, Asked, KeepsDelay, Edited, Named, Included, Replied, Settled,
-                   KeysRetired, Told>(record.fact);
+  return is_one_of<Requested, Adjusted, KeepsDelays, Asked, KeepsDelay, Edited, Named, Included, Restores,
+                   RestoredScene, Labelled, Replied, Settled, KeysRetired, Told>(record.fact);
 }
 
 void Requests::hear_all(std::vector<evidence::Record> records) {

@@ -29,8 +29,11 @@ struct Request {
   bool keeps_delays = false;
   std::vector<std::pair<evidence::Edited, evidence::Named>> named;  ///< each edit as the controller read it
   std::set<NodeId> included;
-  std::optional<std::int64_t> first_stamp;  ///< in its first reply
-  TrueTime first_asked;                     ///< under this id
+  std::vector<evidence::Labelled> labels;
+  bool restores = false;
+  std::map<evidence::NameKey, std::map<NodeId, std::vector<evidence::Edited>>> scenes;  ///< of a restore
+  std::optional<std::int64_t> first_stamp;                                              ///< in its first reply
+  TrueTime first_asked;                                                                 ///< under this id
   TrueTime accepted;
   TrueTime closed = TrueTime::never();  ///< by its first acknowledgement, or else its first last word
   evidence::Replied reply;              ///< that one, or else its first
@@ -43,6 +46,9 @@ struct Request {
   }
   control::Outcome outcome_at(NodeId receiver) const {
     return settled.contains(receiver) ? settled.at(receiver).outcome : reply.outcome;
+  }
+  bool restores_without(evidence::NameKey scene, NodeId receiver) const {
+    return restores && !(scenes.contains(scene) && scenes.at(scene).contains(receiver));
   }
   bool was_refused() const { return reply.order == 0 || reply.outcome == control::Outcome::refused; }
   bool is_retry() const { return first_asked < accepted; }
@@ -94,6 +100,7 @@ class Requests {
   std::map<evidence::NameKey, TrueTime> refused_again_;
   std::map<evidence::NameKey, LastWords> last_words_;
   std::optional<evidence::Edited> unnamed_;  ///< the edit that was heard last
+  std::optional<evidence::NameKey> scene_;   ///< of a restore, whose records are being heard
   TrueTime keys_retired_ = TrueTime::never();
   Request asked_;                ///< at the door, and not answered yet
   Request* settling_ = nullptr;  ///< whose last word has just been heard

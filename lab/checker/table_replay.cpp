@@ -310,8 +310,10 @@ class Replay {
     if (recall.head.deed != Deed::recall || recall.settled.contains(tenure.device)) return false;
     return std::ranges::any_of(context_.requests.all(), [&](const Request& it) {
       const bool is_save = it.head.deed == Deed::save_live || it.head.deed == Deed::save_routes;
-      return it.head.scene == recall.head.scene && it.accepted <= recall.accepted && it.closed > recall.accepted &&
-             (it.head.deed == Deed::forget || (is_save && !names_receiver(context_, it, tenure.device))) &&
+      const bool erases = it.head.deed == Deed::forget || (is_save && !names_receiver(context_, it, tenure.device));
+      return ((it.head.scene == recall.head.scene && erases) ||
+              it.restores_without(recall.head.scene, tenure.device)) &&
+             it.accepted <= recall.accepted && it.closed > recall.accepted &&
              !devices_.at(tenure.device).steps.has(*tenure.owed, TableCause::took, it.head.request);
     });
   }
@@ -392,10 +394,11 @@ class Replay {
 
   /// A recall has been refused because no receiver is in its scene.
   void judge_unknown_scene(const Request& recall) {
-    const auto may_have_erased = [&](const Request* save) {
+    const auto may_have_erased = [&](const Request* save, NodeId node) {
       return std::ranges::any_of(context_.requests.all(), [&](const Request& it) {
-        return it.head.scene == recall.head.scene && it.head.deed == Deed::forget && it.accepted <= now_ &&
-               !it.was_refused() && (!save || it.closed > save->accepted);
+        const bool deletes = it.head.scene == recall.head.scene && it.head.deed == Deed::forget;
+        return (deletes || it.restores_without(recall.head.scene, node)) && it.accepted <= now_ && !it.was_refused() &&
+               (!save || it.closed > save->accepted);
       });
     };
     for (auto& [node, device] : devices_) {
@@ -409,7 +412,7 @@ class Replay {
       const std::int64_t step =
           save ? device.steps.number_of(TableCause::took, save->head.request) : TableSteps::kEarlierRuns;
       const auto meanwhile = [&](TrueTime at) { return now_ <= at && at <= recall.closed; };
-      if (!contains(device.promised, step) || may_have_erased(save) ||
+      if (!contains(device.promised, step) || may_have_erased(save, node) ||
           std::ranges::any_of(racks_.at(node).expected.double_losses(), meanwhile))
         continue;
       context_.report[Promise::keep].add({now_, context_.name(node), "is in a saved scene, whose recall found none"});

@@ -86,9 +86,13 @@ std::vector<Edit> TableSteps::edits_of(const TableState& state, const Request& r
   for (Edit& edit : edits) {
     if (request.keeps_delays) edit.delay_samples = kOwnDelay;
   }
-  if (!request.edits.contains(device_)) return edits;
+  return request.edits.contains(device_) ? edits_of(state, request.edits.at(device_)) : edits;
+}
+
+std::vector<Edit> TableSteps::edits_of(const TableState& state, const std::vector<evidence::Edited>& asked) const {
+  std::vector<Edit> edits;
   const std::map<StreamId, StreamId>& forms = context_.versions.at(state.show).streams;
-  for (const evidence::Edited& it : request.edits.at(device_)) {
+  for (const evidence::Edited& it : asked) {
     const StreamId stream = context_.versions.original_of(it.stream);
     const std::optional<int> width =
         context_.versions.channels_of(forms.contains(stream) ? forms.at(stream) : it.stream);
@@ -122,6 +126,12 @@ TableStatePtr TableSteps::take(const TableStatePtr& state, const Request& reques
   } else if (head.deed == Deed::patch || head.deed == Deed::recall) {
     TableModel::Change change{head.request, &request, with_settings(edits_of(next, request), request, device_),
                               said.cue, head.ahead.has_value()};
+    for (Edit& edit : change.edits) edit.overrides_lock = request.restores;
+    while (request.restores && !model.scenes().empty()) model.forget(model.scenes().begin()->first);
+    for (const auto& [scene, shares] : request.scenes) {
+      if (shares.contains(device_))
+        model.save(scene, {TableModel::given_patch(edits_of(next, shares.at(device_))), &request});
+    }
     said.cue || head.ahead ? model.arm(change) : model.make(change, position());
   } else if (head.deed == Deed::forget || !names_receiver(context_, request, device_)) {
     model.forget(head.scene);

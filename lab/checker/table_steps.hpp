@@ -63,6 +63,7 @@ class TableSteps {
 
  private:
   std::vector<TableModel::Edit> edits_of(const TableState& state, const Request& request) const;
+  std::vector<TableModel::Edit> edits_of(const TableState& state, const std::vector<evidence::Edited>& asked) const;
   std::size_t position_of(const TableState& state, const Request* request, std::optional<std::int64_t> sample) const;
   TableModel::IsLater later_than(const TableState& state, const control::TableChange& said) const;
   void note_removals(const TableState& state, const ShowChange& change, Effect& effect);

@@ -67,7 +67,8 @@ Json json_of(const control::OutputEdit& edit) {
   return view;
 }
 
-http::Request http_of(const control::Request& request, const char* query) {
+http::Request http_of(const control::Request& request, const char* query, const std::string& backup) {
+  if (worlds::is_backup(request)) return {"GET", "/api/v1/backup"};
   Json body{{"id", request.id}, {"who", request.who}, {"emergency", request.emergency}};
   body["ticket"] = request.ticket.value_or(0) == 0 ? "none" : std::to_string(*request.ticket);
   if (request.at) body["at"] = api::format_time(*request.at);
@@ -77,6 +78,10 @@ http::Request http_of(const control::Request& request, const char* query) {
   const auto scene = [](const auto& action) { return "scenes/" + http::percent_encoded(action.name); };
   return std::visit(
       Overloaded{[&](const control::Patch& patch) {
+                   if (patch.restores) {
+                     body["text"] = backup;
+                     return to("POST", "restore");
+                   }
                    if (!patch.settings.empty() && patch.settings.front().setting == control::Setting::tone) {
                      body.update(json_of(patch.settings.front()));
                      return to("POST", "outputs/tone");
@@ -101,6 +106,13 @@ http::Request http_of(const control::Request& request, const char* query) {
                  [&](const control::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
                  [&](const control::ApplyShow& apply) {
                    using Kind = control::ApplyShow::Kind;
+                   for (const control::Label& it : apply.labels) {
+                     body["labels"].push_back({{"name", it.name},
+                                               {"number", it.index + 1},
+                                               {"text", it.text},
+                                               {"kind", it.of == control::Label::Of::output ? "output" : "channel"}});
+                   }
+                   if (!apply.labels.empty()) return to("POST", "labels");
                    body["may_remove"] = apply.may_remove;
                    if (!apply.switched_off.empty()) body["switched_off"] = apply.switched_off;
                    if (!apply.side.empty()) body["side"] = apply.side;
@@ -156,9 +168,11 @@ ApiIntercom::ApiIntercom(const rig::Settings& settings, const ControllerArgument
 }
 
 void ApiIntercom::send(control::Request request, std::optional<Duration> ahead, TrueTime) {
-  ++unanswered_;
   const std::scoped_lock lock(mutex_);
-  calls_.emplace(Clock::time_point{}, Call{std::move(request), Clock::now(), ahead});
+  const bool restores = worlds::is_restore(request);
+  if (restores && backup_.empty()) return;
+  if (!worlds::is_backup(request)) ++unanswered_;
+  calls_.emplace(Clock::time_point{}, Call{std::move(request), Clock::now(), ahead, restores ? backup_ : ""});
   stirred_.notify_one();
 }
 
@@ -185,7 +199,9 @@ void ApiIntercom::work(const std::stop_token& stop) {
     const Clock::time_point now = Clock::now();
     lock.lock();
     call.tried = true;
-    if (worlds::is_last_word(outcome)) {
+    if (worlds::is_last_word(outcome) && worlds::is_backup(call.request)) {
+      backup_ = std::move(call.backup);
+    } else if (worlds::is_last_word(outcome)) {
       answers_.push_back({call.request.id, outcome, now - call.sent});
     } else {
       const Duration pause = std::clamp<Duration>((now - call.sent) / 20, 10ms, 500ms);
@@ -197,10 +213,11 @@ void ApiIntercom::work(const std::stop_token& stop) {
 Outcome ApiIntercom::try_each_controller(Call& call, Lines& lines) {
   call.request.ticket = ticket_;
   http::Request request = call.ahead ? http::Request{"GET", "/api/v1/armed?unconfirmed=true"}
-                                     : http_of(call.request, call.tried ? kNoWait : kFirstWait);
+                                     : http_of(call.request, call.tried ? kNoWait : kFirstWait, call.backup);
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
   for (std::size_t line = 0; line < lines.size(); ++line) {
     const Result<http::Response> response = lines[line].send(request, kPatience);
+    if (response && response->status == 200 && worlds::is_backup(call.request)) call.backup = response->body;
     if (const auto time = call.ahead ? show_time_in(response) : std::nullopt) {
       call.request.at = *time + *std::exchange(call.ahead, {});
       return Outcome::pending;

@@ -32,6 +32,7 @@ class ApiIntercom final : public worlds::Intercom {
     control::Request request;
     Clock::time_point sent;
     std::optional<Duration> ahead;
+    std::string backup;  ///< that it has fetched, or restores
     bool tried = false;
   };
 
@@ -49,6 +50,7 @@ class ApiIntercom final : public worlds::Intercom {
   std::condition_variable_any stirred_;
   std::multimap<Clock::time_point, Call> calls_;  ///< by when each is next to be tried
   std::vector<worlds::Answer> answers_;
+  std::string backup_;
   std::vector<std::jthread> workers_;
 };
 

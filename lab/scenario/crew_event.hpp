@@ -62,10 +62,18 @@ struct ReplaceWithSpare {
   bool insist = false;  ///< the crew allows every removal, and asks again unless it is acknowledged
 };
 
+/// Labels an output of one target, or a channel that it plays.
+struct SetLabel {};
+
+struct BackUp {};
+
+/// Of the crew's last backup, if it has one.
+struct Restore {};
+
 struct CrewEvent {
   Target target;  ///< receivers, or the devices to be replaced
-  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare, DeleteScene, Withdraw, KeepShow,
-               SetOutputs>
+  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare, DeleteScene, SetLabel, BackUp, Restore,
+               Withdraw, KeepShow, SetOutputs>
       job;
   bool emergency = false;
   std::optional<Duration> ahead{};  ///< it is armed, to switch this long after a controller is first asked

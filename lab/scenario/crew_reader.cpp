@@ -69,6 +69,12 @@ Action read_delete_scene(Table& table, const Show&) { return event_of(table, Del
 
 Action read_withdraw(Table& table, const Show&) { return event_of(table, Withdraw{}); }
 
+Action read_label(Table& table, const Show&) { return event_of(table, SetLabel{}); }
+
+Action read_back_up(Table& table, const Show&) { return event_of(table, BackUp{}); }
+
+Action read_restore(Table& table, const Show&) { return event_of(table, Restore{}); }
+
 Action read_recall_scene(Table& table, const Show&) {
   RecallScene job{read_scene_name(table)};
   table.read("keep_delays", job.keeps_delays);

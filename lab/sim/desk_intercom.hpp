@@ -5,7 +5,9 @@
 
 #include "base/random.hpp"
 #include "show/document.hpp"
+#include "show/labels.hpp"
 #include "show/revise.hpp"
+#include "sim/crew_backup.hpp"
 #include "sim/virtual_plant.hpp"
 #include "worlds/intercom.hpp"
 
@@ -23,7 +25,8 @@ class DeskIntercom final : public Intercom {
 
   void send(control::Request request, std::optional<Duration> ahead, TrueTime now) override {
     request.ticket = ticket_;
-    calls_.push_back({std::move(request), now, now, ahead});
+    if (is_restore(request) && !backup_) return;
+    calls_.push_back({std::move(request), now, now, ahead, backup_});
   }
 
   TrueTime collect(TrueTime now, std::vector<Answer>& answers) override {
@@ -41,6 +44,7 @@ class DeskIntercom final : public Intercom {
         earlier_waits |= call.is_apply() && outcome == control::Outcome::unavailable && !call.is_copy;
         call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, longest_wait_);
         if (is_last_word(outcome) || std::exchange(call.is_stale, false)) {
+          if (is_backup(call.request)) return true;
           if (!call.is_copy) answers.push_back({call.request.id, outcome, now - call.sent});
           if (!becomes_late_copy(call, now)) return true;
         }
@@ -74,6 +78,7 @@ class DeskIntercom final : public Intercom {
     TrueTime sent;
     TrueTime due;
     std::optional<Duration> ahead;
+    std::shared_ptr<const patch_files::Backup> backup;  ///< the last, when it was first sent
     bool was_taken = false;
     bool is_copy = false;
     bool is_stale = false;  ///< a leader has turned a copy away for its ticket
@@ -82,7 +87,7 @@ class DeskIntercom final : public Intercom {
     bool is_apply() const { return std::holds_alternative<control::ApplyShow>(request.action); }
     bool is_insisted_on() const {
       const auto* apply = std::get_if<control::ApplyShow>(&request.action);
-      return apply && !apply->purpose.empty() && apply->switched_off.empty();
+      return apply && !apply->purpose.empty() && apply->switched_off.empty() && apply->labels.empty();
     }
   };
 
@@ -90,6 +95,12 @@ class DeskIntercom final : public Intercom {
   static control::Request rebased(control::Request request, const control::ControllerApi& desk) {
     auto* apply = std::get_if<control::ApplyShow>(&request.action);
     if (!apply || apply->purpose.empty() || desk.reply(request.id)) return request;
+    if (!apply->labels.empty()) {
+      const Result<show::Show> file = with_labels(show::from_document(desk.show()->document).value(), apply->labels);
+      if (file) apply->file = to_document(*file);
+      if (!file) apply->mistake = file.error().message;
+      return request;
+    }
     const show::Show asked = show::from_document(apply->file).value();
     show::Show file = without_removed(show::from_document(desk.show()->document).value());
     if (file.uid != asked.uid) return request;
@@ -108,16 +119,26 @@ class DeskIntercom final : public Intercom {
     return call.due < copies_until_ && random_.chance(0.6);
   }
 
+  static control::Reply send_once(const Call& call, control::ControllerApi& desk) {
+    return is_restore(call.request) ? restore(desk, call.request, *call.backup)
+                                    : desk.submit(rebased(call.request, desk));
+  }
+
   /// A client that is still waiting sends its request again under a new ticket. A late copy cannot.
   control::Outcome submit(Call& call, control::ControllerApi& desk) {
-    const control::Reply reply = desk.submit(rebased(call.request, desk));
+    if (is_backup(call.request)) {
+      const auto made = back_up(desk);
+      if (made) backup_ = made;
+      return made ? control::Outcome::acknowledged : control::Outcome::unavailable;
+    }
+    const control::Reply reply = send_once(call, desk);
     if (reply.ticket != 0 || call.reason.empty()) call.reason = reply.reason;
     if (reply.outcome != control::Outcome::unavailable || reply.ticket == 0 || reply.ticket == call.request.ticket)
       return reply.outcome;
     call.is_stale = call.is_copy;
     if (call.is_stale) return reply.outcome;
     call.request.ticket = ticket_ = reply.ticket;
-    return desk.submit(rebased(call.request, desk)).outcome;
+    return send_once(call, desk).outcome;
   }
 
   control::Outcome try_each_controller(Call& call) {
@@ -135,6 +156,7 @@ class DeskIntercom final : public Intercom {
 
   VirtualPlant& plant_;
   std::list<Call> calls_;
+  std::shared_ptr<const patch_files::Backup> backup_;
   control::Ticket ticket_ = 1;  ///< the latest that a leader has given. None gives the first
   Duration longest_wait_ = 1s;  ///< between the tries of a request
   TrueTime copies_until_;

@@ -44,6 +44,9 @@ class Crew {
   Actions act(const show::RecallScene& job, const std::vector<NodeId>& receivers);
   Actions act(const show::DeleteScene& job, const std::vector<NodeId>& receivers);
   Actions act(const show::Withdraw& job, const std::vector<NodeId>& receivers);
+  Actions act(const show::SetLabel& job, const std::vector<NodeId>& receivers);
+  Actions act(const show::BackUp& job, const std::vector<NodeId>& receivers);
+  Actions act(const show::Restore& job, const std::vector<NodeId>& receivers);
   Actions act(const show::ApplyFile& job, const std::vector<NodeId>& receivers);
   static Actions act(const show::KeepShow& job, const std::vector<NodeId>& receivers);
   Actions act(const show::ReplaceWithSpare& job, const std::vector<NodeId>& devices);
@@ -74,6 +77,7 @@ class Crew {
   Patches written_;  ///< in the show's file
   Patches live_;
   std::map<std::string, Patches> scenes_;
+  std::optional<std::tuple<show::Show, Patches, Patches, std::map<std::string, Patches>>> backup_;
   std::vector<std::string> armed_;  ///< ids
   std::set<std::string> insisted_;  ///< ids
   std::uint64_t requests_ = 0;

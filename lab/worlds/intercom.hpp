@@ -31,6 +31,19 @@ class Intercom {
   virtual TrueTime collect(TrueTime now, std::vector<Answer>& answers) = 0;
 };
 
+/// The purpose of an empty patch that stands for a backup. An empty one that `restores` is of the last such backup.
+inline constexpr char kBackUp[] = "back up";
+
+inline bool is_backup(const control::Request& request) {
+  const auto* patch = std::get_if<control::Patch>(&request.action);
+  return patch && patch->purpose == kBackUp;
+}
+
+inline bool is_restore(const control::Request& request) {
+  const auto* patch = std::get_if<control::Patch>(&request.action);
+  return patch && patch->restores;
+}
+
 constexpr bool is_last_word(control::Outcome outcome) {
   return outcome != control::Outcome::pending && outcome != control::Outcome::unavailable;
 }

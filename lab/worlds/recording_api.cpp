@@ -10,6 +10,7 @@
 #include "show/document.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
+#include "worlds/label_records.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -137,19 +138,27 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
       if (accepted) record(edit);
     }
   };
+  const auto write_scene = [&](const control::SaveScene& save) {
+    if (save.routes) write_edits(*save.routes);
+    for (const std::string& name : save.receivers) {
+      if (nodes_.contains(name)) write(evidence::Included{nodes_.at(name)});
+    }
+  };
   std::visit(Overloaded{[&](const control::Patch& patch) {
                           write_head(Deed::patch, {});
                           write_edits(patch.edits);
                           for (const control::OutputEdit& edit : patch.settings) {
                             if (accepted) record(edit);
                           }
+                          if (patch.restores) write(evidence::Restores{});
+                          for (const control::SaveScene& scene : patch.scenes) {
+                            write(evidence::RestoredScene{key_of(scene.name)});
+                            write_scene(scene);
+                          }
                         },
                         [&](const control::SaveScene& save) {
                           write_head(save.routes ? Deed::save_routes : Deed::save_live, save.name);
-                          if (save.routes) write_edits(*save.routes);
-                          for (const std::string& name : save.receivers) {
-                            if (nodes_.contains(name)) write(evidence::Included{nodes_.at(name)});
-                          }
+                          write_scene(save);
                         },
                         [&](const control::Withdraw& withdraw) { write_head(Deed::withdraw, withdraw.request); },
                         [&](const control::RecallScene& recall) {
@@ -160,6 +169,7 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
                         [&](const control::ApplyShow& apply) {
                           head.scene = accepted ? record_show_of(apply) : 0;
                           write_head(deed_of(apply), {});
+                          for (const evidence::Labelled& label : labels_asked(apply, show_)) write(label);
                         }},
              request.action);
 }

@@ -5,6 +5,7 @@
 #include "evidence/line.hpp"
 #include "show/card_inputs.hpp"
 #include "show/latency.hpp"
+#include "worlds/label_records.hpp"
 
 namespace corvane::worlds {
 
@@ -34,6 +35,7 @@ void ShowRecords::write_version(const control::StoredShow& stored, const show::S
   }
   last_version_ = stored.digest;
   last_ancestors_ = std::move(ancestors);
+  for (const evidence::Labelled& label : labels_in(contents, stored.digest)) evidence_.write({now, label});
   for (const show::Node& node : contents.nodes) {
     const std::optional<NodeId> number = node.removed || node.birth == usual ? std::nullopt : box_of(node, contents);
     if (number) evidence_.write({now, evidence::Born{stored.digest, false, *number, node.birth}});

@@ -21,7 +21,7 @@ constexpr std::uint64_t kLongestWaitMs = 60'000;
 /// A client that does not wait for outcomes is still to be told of its mistake, which takes three commits to save.
 constexpr Duration kLeastWaitForRefusal = 300ms;
 
-/// The refusal of a reused id is told only to a retry.
+/// The refusal of a reused id is told only to a retry, and only a retry starts a patch that was held.
 constexpr Duration kBetweenRetries = 20ms;
 
 /// A client that looks only at the status cannot take anything else for an acknowledgement.
@@ -69,7 +69,8 @@ class Changes {
                    Duration waited = {}) {
     service_.ask_leader(call, submission, [=, this, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
       const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
-      if (reply.outcome != Outcome::unavailable || reply.refusal != control::Refusal::id_reused || waited >= patience)
+      const bool needs_retry = reply.refusal == control::Refusal::id_reused || reply.reason.starts_with(control::kHeld);
+      if (reply.outcome != Outcome::unavailable || !needs_retry || waited >= patience)
         return answer_or_hold(call, reply, patience);
       service_.server->after(kBetweenRetries, [=, this] { submit_with(call, submission, waited + kBetweenRetries); });
     });

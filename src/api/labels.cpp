@@ -90,8 +90,8 @@ void keep_those_with(const std::string& sought, Json& views) {
   const auto has_it = [part = show::folded(sought)](const Json& text) {
     return text.is_string() && show::mentions(text.get_ref<const std::string&>(), part);
   };
-  constexpr std::array kKeys = {"name",  "receiver", "stream",         "text",
-                                "label", "labels",   "channel_labels", "output_labels"};
+  constexpr std::array kKeys = {"channel_label", "name",   "receiver",       "stream",       "text",
+                                "label",         "labels", "channel_labels", "output_labels"};
   std::erase_if(views.get_ref<Json::array_t&>(), [&](const Json& view) {
     // A string iterates as a list of itself.
     return std::ranges::none_of(kKeys, [&](const char* key) {

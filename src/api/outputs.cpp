@@ -1,5 +1,7 @@
 // The lists of a line check: every output with its settings, and every box with its build.
+#include "api/labels.hpp"
 #include "api/service.hpp"
+#include "show/labels.hpp"
 #include "show/names.hpp"
 #include "wire/address_text.hpp"
 
@@ -8,7 +10,8 @@ namespace {
 
 using control::Setting;
 
-Json view_of(const show::Node& node, const control::ListedDevice& device, int index) {
+Json view_of(const show::Show& show, const control::ListedDevice& device, int index) {
+  const show::Node& node = show.nodes[device.node];
   const control::ListedOutput& output = device.outputs[index];
   const bool is_heard = device.reachable.red || device.reachable.blue;
   const auto is_in = [&](auto list) {
@@ -17,11 +20,15 @@ Json view_of(const show::Node& node, const control::ListedDevice& device, int in
   const auto route = std::ranges::upper_bound(
       device.routes, index, {}, [](const control::ListedRoute& it) { return it.route.output + it.route.channels; });
   const bool is_fed = route != device.routes.end() && route->route.output <= index;
+  const int channel = is_fed ? route->route.first_channel + index - route->route.output : 0;
+  const bool is_own = is_fed && route->route.stream.id < show.streams.size();
   return {{"receiver", device.name},
           {"output", index + 1},
           {"kind", node.is_display(index) ? "video" : "audio"},
           {"stream", is_fed ? Json(route->stream) : Json()},
-          {"channel", is_fed ? Json(route->route.first_channel + index - route->route.output + 1) : Json()},
+          {"channel", is_fed ? Json(channel + 1) : Json()},
+          {"label", label_at(node.labels, index)},
+          {"channel_label", is_own ? label_at(show.streams[route->route.stream.id].labels, channel) : ""},
           {"delay_samples", output.delay_samples},
           {"muted", output.settings[Setting::mute] != 0},
           {"gain_db", output.settings[Setting::gain] / 100.0},
@@ -49,9 +56,10 @@ void get_outputs(Service& service, const Call& call) {
     for (const control::ListedDevice& device : devices) {
       if (!matches(pattern, device.name)) continue;
       for (int index = first; index < end && index < std::ssize(device.outputs); ++index) {
-        if (++total <= limit) views.push_back(view_of(service.show.nodes[device.node], device, index));
+        if (++total <= limit) views.push_back(view_of(service.show, device, index));
       }
     }
+    keep_those_with(call.text("find"), views);
     if (total > 0 || is_pattern(pattern)) return call.answer({{"outputs", std::move(views)}, {"total", total}});
     const std::vector<std::string_view> names = show::names_of(service.listed.nodes);
     if (std::ranges::count(names, pattern) > 0) return call.refuse(404, pattern + " has no such output");

@@ -1,6 +1,6 @@
 #include "api/plant_views.hpp"
 
-#include <sodium.h>
+#include "api/base64.hpp"
 
 #include "assembly/status_json.hpp"
 #include "show/words.hpp"
@@ -58,13 +58,6 @@ Json ailing_routes(const show::Show& show, const alarms::Monitor& monitor) {
                       {"network", network_at_fault(trace)}});
   }
   return routes;
-}
-
-std::string base64_of(Bytes bytes) {
-  std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
-  sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(), sodium_base64_VARIANT_ORIGINAL);
-  text.pop_back();
-  return text;
 }
 
 }  // namespace
@@ -178,10 +171,11 @@ Json view_of(const media::Reading& reading) {
   const media::Thumbnail& picture = reading.picture;
   return {{"output", reading.output + 1},
           {"peaks_dbfs", std::move(peaks)},
-          {"picture",
-           picture.pixels.empty()
-               ? Json()
-               : Json{{"width", picture.width}, {"height", picture.height}, {"ycbcr", base64_of(picture.pixels)}}}};
+          {"picture", picture.pixels.empty()
+                          ? Json()
+                          : Json{{"width", picture.width},
+                                 {"height", picture.height},
+                                 {"ycbcr", base64(std::string(picture.pixels.begin(), picture.pixels.end()))}}}};
 }
 
 }  // namespace corvane::api

@@ -54,6 +54,8 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
   serve_events(*this);
   serve_labels(*this);
   serve_stream_edits(*this);
+  serve_sheets(*this);
+  serve_backups(*this);
   serve_health(*this);
   serve_what_if(*this);
   serve_shelf(*this);

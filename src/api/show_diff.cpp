@@ -3,7 +3,7 @@
 #include "api/service.hpp"
 #include "api/views.hpp"
 #include "control/show/losses.hpp"
-#include "show/diff.hpp"
+#include "patch_files/snapshot.hpp"
 #include "show/document.hpp"
 #include "show/export.hpp"
 #include "show/revise.hpp"
@@ -16,34 +16,36 @@ struct File {
   Blob document;
 };
 
-Result<Json> changes_to(const show::Show& running, const show::Show& file) {
+using Devices = std::vector<control::ListedDevice>;
+
+Result<Json> changes_to(const show::Show& running, const show::Show& file, const Devices& devices) {
   return revise(running, file).map([&](const show::Show& next) {
-    Json changes = Json::array();
-    for (const auto& [change, kind, its_name, detail] : differences(running, next)) {
-      changes.push_back({{"change", name(change)}, {"kind", kind}, {"name", its_name}, {"detail", detail}});
-    }
-    return changes;
+    return Json{{"changes", view_of(differences(running, next))},
+                {"live_differences", view_of(patch_files::differences_left_by_apply(running, next, devices))}};
   });
 }
 
-void answer(Service& service, const Call& call, const File& file, const std::vector<control::Loss>& losses) {
+void answer(Service& service, const Call& call, const File& file, const std::vector<control::Loss>& losses,
+            const Devices& devices) {
   service.in_background(
-      call, [file](const show::Show& running) { return changes_to(running, *file.show); },
+      call, [file, devices](const show::Show& running) { return changes_to(running, *file.show, devices); },
       [call, losses, version = service.version](Result<Json> changes) {
         if (!changes) return call.refuse(422, changes.error().message);
-        call.answer({{"version", version},
-                     {"changes", std::move(*changes)},
-                     {"removals", view_of(losses)},
-                     {"removals_digest", control::digest_of(losses)}});
+        changes->update(
+            {{"version", version}, {"removals", view_of(losses)}, {"removals_digest", control::digest_of(losses)}});
+        call.answer(*changes);
       });
 }
 
 void compare(Service& service, const Call& call, const File& file) {
   service.ask_about_show(
       call,
-      [apply = control::ApplyShow{.file = file.document}](control::ControllerApi& desk) { return desk.losses(apply); },
-      [&service, call, file](const Result<std::vector<control::Loss>>& losses) {
-        losses ? answer(service, call, file, *losses) : call.refuse(422, losses.error().message);
+      [apply = control::ApplyShow{.file = file.document}](control::ControllerApi& desk) {
+        return std::pair(desk.losses(apply), desk.devices());
+      },
+      [&service, call, file](const auto& known) {
+        const auto& [losses, devices] = known;
+        losses ? answer(service, call, file, *losses, devices) : call.refuse(422, losses.error().message);
       },
       call.text("unconfirmed") == "true");
 }

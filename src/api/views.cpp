@@ -77,6 +77,13 @@ Json view_of(const std::vector<control::Loss>& losses) {
   return views;
 }
 
+Json view_of(const std::vector<show::Difference>& differences) {
+  Json views = Json::array();
+  for (const auto& [change, kind, its_name, detail] : differences)
+    views.push_back({{"change", name(change)}, {"kind", kind}, {"name", its_name}, {"detail", detail}});
+  return views;
+}
+
 Json view_of(const control::LogEntry& entry) {
   return {{"order", entry.order}, {"time", json_of(entry.time)},    {"id", entry.id},        {"who", entry.who},
           {"what", entry.what},   {"outcome", name(entry.outcome)}, {"reason", entry.reason}};

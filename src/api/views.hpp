@@ -3,10 +3,12 @@
 
 #include "api/json.hpp"
 #include "control/controller_api.hpp"
+#include "show/diff.hpp"
 #include "show/show.hpp"
 
 namespace corvane::api {
 
+Json view_of(const std::vector<show::Difference>& differences);
 Json view_of(const control::Reply& reply);
 Json view_of(const std::vector<control::Loss>& losses);
 Json view_of(const control::LogEntry& entry);

@@ -21,6 +21,8 @@ class ControllerClient {
 
   bool wants_json() const { return remote_.json; }
 
+  bool may_be_retry() const { return !id_.empty(); }
+
   const Remote& remote() const { return remote_; }
 
   /// Those that --controller names.

@@ -66,6 +66,11 @@ corvane output watch stage-array --silence 30s
 corvane output unwatch stage-array
 corvane output list 'wedge-*'
 corvane meters bar-amp
+corvane route export patch.csv
+corvane route import patch.csv --preview
+corvane backup tonight.backup
+corvane restore tonight.backup --preview
+corvane restore tonight.backup --extract-show show.toml   start a blank controller from that, and then restore
 corvane stream list
 corvane stream sdp drums > drums.sdp
 corvane stream sdp drums --leg red

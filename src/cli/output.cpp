@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "cli/controller_client.hpp"
+#include "cli/label.hpp"
 #include "cli/place.hpp"
 #include "cli/table.hpp"
 #include "media/output_level.hpp"
@@ -148,21 +149,25 @@ void print_outputs(const Json& answer) {
     const bool is_fed = output["stream"].is_string();
     rows.push_back({text(output["receiver"]), text(output["output"]), is_fed ? text(output["stream"]) : "",
                     is_fed ? text(output["channel"]) : "", delay_ms == 0 ? "" : fmt::format("{:.2f} ms", delay_ms),
-                    gain == 0 ? "" : fmt::format("{:+g} dB", gain), state_of(output)});
+                    gain == 0 ? "" : fmt::format("{:+g} dB", gain), state_of(output), output.value("label", ""),
+                    output.value("channel_label", "")});
     muted += output["muted"] == true;
   }
   fmt::print("{} output{}{}\n", rows.size(), rows.size() == 1 ? "" : "s",
              muted == 0 ? "" : fmt::format(", {} muted", muted));
-  print_table({"RECEIVER", "OUT", "STREAM", "CH", "DELAY", "GAIN", ""}, "<<<<>><", rows);
+  print_table({"RECEIVER", "OUT", "STREAM", "CH", "DELAY", "GAIN", "", "", ""}, "<<<<>><<<", rows);
 }
 
 Action declare_list(CLI::App& options) {
   auto arguments = std::make_shared<Arguments>();
   options.add_option("OUTPUTS", arguments->outputs, kOutputsHelp);
+  auto sought = std::make_shared<std::string>();
+  options.add_option("--find", *sought, kFindHelp);
   arguments->client.declare(options);
-  return [arguments] {
+  return [arguments, sought] {
     return Place::parse(arguments->outputs).and_then([&](const Place& place) {
-      std::string target = fmt::format("{}?receiver={}", kPath, http::percent_encoded(place.name));
+      std::string target = fmt::format("{}?receiver={}&find={}", kPath, http::percent_encoded(place.name),
+                                       http::percent_encoded(*sought));
       if (place.count) target += fmt::format("&output={}&channels={}", place.first, *place.count);
       return arguments->client.list(target, print_outputs);
     });

@@ -6,11 +6,13 @@
 
 #include "cli/controller_client.hpp"
 #include "cli/label.hpp"
+#include "cli/patch_files.hpp"
 #include "cli/place.hpp"
 #include "cli/stream.hpp"
 #include "cli/table.hpp"
 #include "media/route.hpp"
 #include "show/delay_text.hpp"
+#include "show/labels.hpp"
 #include "wire/sdp.hpp"
 
 namespace corvane::cli {
@@ -185,21 +187,31 @@ Action declare_export(CLI::App& options) {
     ControllerClient client;
     std::string file;
     bool unconfirmed = false;
+    bool every_output = false;
+    std::string separator;
   };
   auto arguments = std::make_shared<Arguments>();
-  options.add_option("FILE", arguments->file, "The show file to write; else it is printed");
+  options.add_option("FILE", arguments->file,
+                     "A sheet if it ends in .csv, or else a show file. With none, that is printed");
+  options.add_flag("--all", arguments->every_output, "A sheet has rows for silent outputs too");
+  options.add_option("--separator", arguments->separator, "Of a sheet")
+      ->check(CLI::IsMember({"comma", "semicolon", "tab"}));
   // This gives an export that would be refused; there is nothing to measure. Off, because the store's routes may be
   // older than an absent device's own. Use it while devices are off, if the store is known to be current. See
   // journal/bugs/bug-unheard-controller-lists-an-old-show.md.
   options.add_flag("--unconfirmed", arguments->unconfirmed, "Even with the stored routes of devices that are away");
   arguments->client.declare(options);
   return [arguments]() -> Result<Exit> {
-    const auto show = arguments->client.fetch(fmt::format("/api/v1/export?unconfirmed={}", arguments->unconfirmed));
+    const bool is_sheet =
+        show::folded(arguments->file).ends_with(".csv") || arguments->every_output || !arguments->separator.empty();
+    const std::string target =
+        is_sheet ? fmt::format("sheet?all={}&separator={}&", arguments->every_output, arguments->separator) : "export?";
+    const auto show = arguments->client.fetch(fmt::format("/api/v1/{}unconfirmed={}", target, arguments->unconfirmed));
     if (!show) return tl::unexpected(show.error());
     const std::string& file = arguments->file;
     if (!file.empty() && !(std::ofstream(file) << *show << std::flush)) return fail("cannot write {}", file);
     if (arguments->client.wants_json()) {
-      fmt::print("{}\n", (file.empty() ? Json{{"show", *show}} : Json{{"file", file}}).dump(2));
+      fmt::print("{}\n", (file.empty() ? Json{{is_sheet ? "sheet" : "show", *show}} : Json{{"file", file}}).dump(2));
     } else {
       fmt::print("{}", file.empty() ? *show : fmt::format("The live patch is in {}.\n", file));
     }
@@ -247,7 +259,8 @@ Action declare_route(CLI::App& options) {
        {"backup", "Give routes a second source, which plays whenever the first does not come", declare_backup_edit},
        {"revert", "Put routes back on their first source, all on one sample", declare_backup_edit},
        {"list", "Show the live patch, and how each route stands", declare_list},
-       {"export", "Write the show with its live patch as a show file", declare_export}});
+       {"import", "Patch from a CSV sheet, as one change", declare_import},
+       {"export", "Write the live patch as a CSV sheet, or in a show file", declare_export}});
 }
 
 }  // namespace corvane::cli

@@ -24,6 +24,7 @@
 #include "cli/node.hpp"
 #include "cli/order.hpp"
 #include "cli/output.hpp"
+#include "cli/patch_files.hpp"
 #include "cli/plan.hpp"
 #include "cli/route.hpp"
 #include "cli/scene.hpp"
@@ -58,6 +59,8 @@ const std::vector<Command> kCommands = {
     {"record", "Start and stop takes, on one sample at every recorder", declare_record},
     {"order", "Give a clock an order, such as to count the missing voters as off", declare_order},
     {"show", "Compare an edited show file with the running show, and apply it", declare_show},
+    {"backup", "Write the show, the patch, outputs, labels and scenes to one file", declare_backup},
+    {"restore", "Go back to a backup, while the show plays", declare_restore},
     {"log", "Show who changed what", declare_log},
     {"box", "List new boxes, adopt one, or replace a dead one with a spare", declare_box},
     {"key", "Make and change keys", declare_key},

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/controller_client.hpp"
+#include "cli/patch_files.hpp"
 #include "cli/show_options.hpp"
 #include "cli/table.hpp"
 #include "show/export.hpp"
@@ -46,13 +47,22 @@ struct Arguments {
 };
 
 void print_changes(const Arguments& arguments, const Json& diff) {
-  std::vector<Row> rows;
-  for (const Json& each : diff["changes"]) {
-    rows.push_back({text(each["change"]), text(each["kind"]), text(each["name"]), text(each["detail"])});
+  const Json& changes = diff["changes"];
+  const Json left = diff.value("live_differences", Json::array());
+  const bool plays_as_written = std::ranges::all_of(left, [](const Json& it) { return it["change"] == "remove"; });
+  if (changes.empty() && !plays_as_written) {
+    fmt::print("{} is the file of the running show\n", arguments.file);
+  } else {
+    fmt::print("{} makes {} to the running show\n", arguments.file,
+               changes.empty() ? "no change" : counted(changes.size(), "change"));
   }
-  fmt::print("{} makes {} to the running show\n", arguments.file,
-             rows.empty() ? "no change" : counted(rows.size(), "change"));
-  print_table({"CHANGE", "WHAT", "NAME", "DETAIL"}, "<<<<", rows);
+  print_differences(changes);
+  if (left.empty()) return;
+  fmt::print(
+      "\nThe live patch differs from the file at {}, which an apply leaves alone.\n"
+      "To patch {}, use `corvane restore` or `corvane route import`:\n",
+      counted(left.size(), "output"), left.size() == 1 ? "it" : "them");
+  print_differences(left);
 }
 
 void print_removals(const Arguments& arguments, const Json& removals) {
@@ -102,7 +112,7 @@ Result<Exit> apply(Arguments& arguments) {
         arguments.client.post(fmt::format("/api/v1/show/diff?unconfirmed={}", arguments.remove_routes), *body);
     if (!answer) return arguments.client.give_up(answer.error());
     print_changes(arguments, *answer);
-    if (!(*answer)["changes"].empty()) fmt::print("\n");
+    if (!(*answer)["changes"].empty() || !answer->value("live_differences", Json()).empty()) fmt::print("\n");
   }
   return change(arguments, "PUT", "/api/v1/show", std::move(*body));
 }

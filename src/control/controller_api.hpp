@@ -85,6 +85,7 @@ struct ListedScene {
   std::vector<std::string> receivers;
   std::vector<Edit> routes;  ///< as additions
   std::string unheard{};     ///< a receiver that may hold a share of it which the store has lost, if there is one
+  std::vector<std::size_t> without_delay{};  ///< those of `routes` that name none, and list the one their outputs have
 };
 
 /// A patch or a recall that waits for the time that the crew gave.

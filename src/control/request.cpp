@@ -94,6 +94,8 @@ std::uint64_t digest_of_request(Request request) {
 }
 
 std::string describe(const Request& request) {
+  if (const auto* patch = std::get_if<Patch>(&request.action); patch && !patch->purpose.empty())
+    return (request.emergency ? "emergency: " : "") + patch->purpose;
   const auto action = std::visit(
       Overloaded{
           [](const Patch& patch) { return patch.edits.empty() ? describe(patch.settings) : describe(patch.edits); },

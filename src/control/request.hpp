@@ -51,7 +51,7 @@ struct Edit {
   std::uint16_t first_channel = 0;  ///< add, swap
   std::optional<std::uint16_t>
       channels;  ///< else the rest of the stream for an add, and the whole route for the others
-  std::optional<std::int32_t> delay_samples;  ///< add (else each output keeps its own), delay
+  std::optional<std::int32_t> delay_samples;  ///< add and remove (else each output keeps its own), delay
   std::optional<media::Stream> foreign{};     ///< add, swap: somebody else's stream, which `stream` then only labels
 
   /// `stream` is a name that is announced by SAP. A retry is known by that, since `foreign` may differ or be missing.

@@ -138,10 +138,7 @@ class Comparison {
     for (std::size_t index = 0; index < std::max(before.texts.size(), after.texts.size()); ++index) {
       const std::string& old = label_at(before, index);
       const std::string& text = label_at(after, index);
-      if (old == text) continue;
-      const Change change = old.empty() ? Change::add : text.empty() ? Change::remove : Change::change;
-      found_.push_back({change, "label", fmt::format("{}:{}", name, index + 1),
-                        change == Change::change ? fmt::format("from {} to {}", old, text) : old + text});
+      if (old != text) found_.push_back(change_of_label(name, index, old, text));
     }
   }
 
@@ -226,6 +223,13 @@ class Comparison {
 };
 
 }  // namespace
+
+Difference change_of_label(const std::string& name, std::size_t index, const std::string& old,
+                           const std::string& text) {
+  const Change change = old.empty() ? Change::add : text.empty() ? Change::remove : Change::change;
+  return {change, "label", fmt::format("{}:{}", name, index + 1),
+          change == Change::change ? fmt::format("from {} to {}", old, text) : old + text};
+}
 
 std::vector<Difference> differences(const Show& current, const Show& next) { return Comparison(current, next).run(); }
 

@@ -25,6 +25,8 @@ struct Difference {
   bool operator==(const Difference&) const = default;
 };
 
+Difference change_of_label(const std::string& name, std::size_t index, const std::string& old, const std::string& text);
+
 /// `next` is what revise() made of `current`. Removals come first, then renames, changes and additions.
 std::vector<Difference> differences(const Show& current, const Show& next);
 

@@ -1,7 +1,5 @@
 #include "store/etcd_gateway.hpp"
 
-#include <sodium.h>
-
 #include <algorithm>
 
 #include "base/text.hpp"
@@ -12,8 +10,6 @@ namespace {
 /// A paused member must not use up the lease, but a slow cluster must get through in the end.
 constexpr Duration kFirstPatience = 400ms;
 constexpr Duration kLongestPatience = 800ms;
-
-constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
 
 /// gRPC's codes for an invalid argument, a denied permission, an exhausted resource and a missing log-in.
 bool is_refusal(std::int64_t code) { return code == 3 || code == 7 || code == 8 || code == 16; }
@@ -91,22 +87,8 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(std::size_t position, 
       Failure{fmt::format("etcd at {}: {}", member.address().authority(), why), is_refusal(number_in(reply, "code"))});
 }
 
-std::string base64(std::string_view bytes) {
-  std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
-  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
-                    kBase64);
-  text.pop_back();
-  return text;
-}
-
 std::string bytes_in(const Json& object, const char* name) {
-  const std::string text = text_in(object, name);
-  std::string bytes(text.size(), '\0');
-  std::size_t size = 0;
-  const int failed = sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(),
-                                       text.size(), nullptr, &size, nullptr, kBase64);
-  bytes.resize(failed ? 0 : size);
-  return bytes;
+  return api::from_base64(text_in(object, name)).value_or("");
 }
 
 std::int64_t number_in(const Json& object, const char* name) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "api/base64.hpp"
 #include "api/http/client.hpp"
 #include "base/key_value.hpp"
 
@@ -40,7 +41,7 @@ class EtcdGateway {
 };
 
 // The gateway writes bytes in base 64, and 64-bit numbers as strings, and leaves out whatever is empty or zero.
-std::string base64(std::string_view bytes);
+using api::base64;
 std::string bytes_in(const Json& object, const char* name);
 std::int64_t number_in(const Json& object, const char* name);
 

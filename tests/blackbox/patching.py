@@ -129,6 +129,17 @@ def apis_of(plant, **options):
     return {each["name"]: Api(each["api"], **options) for each in plant.status()["controllers"]}
 
 
+def ask(plant, *words, code=0):
+    done = plant.ask(*words, "--wait", PATIENCE_S)
+    assert done.returncode == code, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+def labels(api):
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        return {f"{each['name']}:{each['number']}": each["text"] for each in api.send("GET", "/labels").json.get("labels", [])}
+
+
 def playing(plant, receiver=None):
     """By the receivers' own evidence, which does not pass through the controller."""
     routes = plant.status()["routes"]

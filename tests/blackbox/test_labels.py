@@ -1,26 +1,12 @@
 """Labels and guests' streams, on a plant that is playing."""
 
-import contextlib
-import http.client
-
 import pytest
-from live import PATIENCE_S, eventually
+from live import eventually
 from nmos import Client
-from patching import add, patchable, playing, show_file
+from patching import add, ask, labels, patchable, playing, show_file
 from product import as_file
 
 pytestmark = pytest.mark.rig
-
-
-def ask(plant, *words, code=0):
-    done = plant.ask(*words, "--wait", PATIENCE_S)
-    assert done.returncode == code, done.stdout + done.stderr
-    return done.stdout + done.stderr
-
-
-def labels(api):
-    with contextlib.suppress(OSError, http.client.HTTPException):
-        return {f"{each['name']}:{each['number']}": each["text"] for each in api.send("GET", "/labels").json.get("labels", [])}
 
 
 def test_a_label_is_listed_found_and_given_to_other_gear(tmp_path):

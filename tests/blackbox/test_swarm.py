@@ -53,6 +53,11 @@ def test_nor_does_one_with_missed_declarations_and_files_with_other_voters(first
     assert_all_hold(first, seeds, "--voters", voters=())
 
 
+@pytest.mark.parametrize("first, seeds", [(1, 20), pytest.param(700_001, 2_000, marks=pytest.mark.soak)])
+def test_nor_does_one_whose_crew_labels_backs_up_and_restores(first, seeds):
+    assert_all_hold(first, seeds, "--restores", voters=())
+
+
 def test_an_old_store_does_not_supersede_an_apply_that_was_acknowledged_and_has_since_been_overwritten():
     assert_all_hold(61_600_068, 2, "--edits", "--keys", "--stores", voters=())
 

@@ -71,6 +71,16 @@ std::string random_armed_changes(Duration until, Dice dice) {
   return text;
 }
 
+std::string random_restores(Duration until, Dice dice) {
+  std::string text = event(3s, "do = \"back-up\"");
+  for (Duration at = 3s + dice.span(1ms, 2s); at + 2s < until; at += dice.span(20ms, 5s)) {
+    const auto verb = dice.one_of<std::string>({"label", "label", "label", "back-up", "restore", "restore"});
+    text += event(at, fmt::format("do = \"{}\"", verb));
+    if (dice.chance(0.2)) text += event(at + dice.span(500us, 300ms), power_cut(dice.span(10ms, 1s), dice));
+  }
+  return text;
+}
+
 std::string random_ranges(Duration until, Dice dice) {
   std::string text;
   for (Duration at = 2s + dice.span(1ms, 3s); at < until; at += dice.span(5ms, 2s)) {

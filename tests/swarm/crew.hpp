@@ -23,6 +23,9 @@ std::string random_ranges(Duration until, Dice dice);
 /// Mutes, gains, polarities, locks and tones, some met by a power cut, and recalls that keep the delays.
 std::string random_output_settings(Duration until, Dice dice);
 
+/// Labels, backups and restores, some with a power cut in their midst.
+std::string random_restores(Duration until, Dice dice);
+
 /// Armed swaps, delays and removals, each with another edit before its time.
 std::string random_armed_edits(Duration until, Dice dice);
 

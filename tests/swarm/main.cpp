@@ -91,7 +91,7 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
       (draws.asymmetry ? " --asymmetry" : "") + (draws.venues ? " --venues" : "") + (draws.voters ? " --voters" : "") +
       (draws.sick_leaders ? " --sick-leaders" : "") + (draws.stock_election ? " --stock" : "") +
       (draws.outputs ? " --outputs" : "") + (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
-      (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
+      (draws.restores ? " --restores" : "") + (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
   while (workers.size() < jobs) {
@@ -156,6 +156,7 @@ int main(int count, char** arguments) {
   options.add_option("--replay", replay, "Run this seed alone, and keep its files");
   options.add_option("--out", out, "Where to keep them");
   options.add_flag("--harsh", harsh, "Deeper and odder plants, under more faults at once");
+  options.add_flag("--restores", draws.restores, "The crew also labels, backs up and restores");
   options.add_flag("--armed", draws.armed, "The crew also arms changes for a given time, and withdraws some");
   options.add_flag("--all-devices-vote", draws.all_devices_vote, "Draw no plant with few voters, and none partly off");
   std::string meet;

@@ -72,6 +72,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (has_crew && draws.outputs) schedule.text += random_output_settings(schedule.healed, Dice(random.fork(452)));
   if (has_crew && draws.ranges) schedule.text += random_ranges(schedule.healed, Dice(random.fork(52)));
   if (draws.backups) schedule.text += random_backup_events(schedule.healed, has_crew, Dice(random.fork(111)));
+  if (has_crew && draws.restores) schedule.text += random_restores(schedule.healed, Dice(random.fork(450)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));
   if (has_crew && draws.copies) schedule.text += random_armed_edits(schedule.healed, Dice(random.fork(51)));
   // Parts that start apart may each found a time, and need as long to slew as after a blackout.

@@ -30,6 +30,7 @@ struct Draws {
   bool ranges = false;      ///< the crew also swaps, delays and removes parts of routes
   bool outputs = false;     ///< the crew also sets outputs' settings, and sounds tones
   bool venues = false;      ///< with `edits`: files name other venues
+  bool restores = false;    ///< the crew also labels, backs up and restores
   bool armed = false;       ///< the crew also arms changes for a given time
   bool backups = false;     ///< some routes have a backup source, and their desks fail
 

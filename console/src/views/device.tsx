@@ -11,6 +11,7 @@ import { toneOfStanding, worstFirst } from "../tones";
 import { Counters, Device, DeviceDetail, History, Network, networks, Route } from "../types";
 import { gapCauses, number, pageOf, range, samplesIn, someOf, spaced, timeOfDay } from "../words";
 import { audioSentBy, Inputs } from "./inputs";
+import { Labelled, Labels } from "./labels";
 import { Metered, Signal } from "./route_signals";
 
 function Cable({ live, device, network }: { live: Live; device: string; network: Network }) {
@@ -49,10 +50,14 @@ function rowOf(live: Live, route: Route) {
   const arrives = counters && route.standing !== "silent";
   return (
     <tr>
-      <td>{range(route.output, route.channels)}</td>
+      <td>
+        {range(route.output, route.channels)}
+        <Labelled labels={live.plant.devices.get(route.receiver)?.labels} first={route.output} count={route.channels} />
+      </td>
       <td>
         <b>{route.stream}</b> <span class="dim">{range(route.first_channel, route.channels)}</span>
         {route.on_backup && <b> · playing its backup, {route.backup}</b>}
+        <Labelled labels={stream?.labels} first={route.first_channel} count={route.channels} />
         <small>
           from {stream ? <a href={pageOf(stream.sender)}>{stream.sender}</a> : "other gear"}
           {route.delay_samples > 0 && `, delayed ${(route.delay_samples / samplesIn.ms).toFixed(2)} ms`}
@@ -219,6 +224,7 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
           <Gaps gaps={detail.gaps} />
         </section>
       )}
+      <Labels live={live} device={live.plant.devices.get(name)!} />
     </div>
   );
 }

@@ -94,14 +94,16 @@ function List({ listed, toneOf, chosen }: Omit<Listing, "live"> & { chosen: stri
 export function Devices({ live, subject }: { live: Live; subject?: string }) {
   const [search, setSearch] = useState("");
   const toneOf = tonesOfHosts(live);
+  const sent = groupBy(live.plant.show.streams, (stream) => stream.sender);
+  const labelsOf = (device: Device) => [device, ...(sent.get(device.name) ?? [])].flatMap((it) => it.labels ?? []);
   const listed = live.plant.show.devices
-    .filter(({ name, zone, kind }) => matches(search, name, zone, kind))
+    .filter((device) => !search || matches(search, device.name, device.zone, device.kind, ...labelsOf(device)))
     .sort((one, other) => worstFirst(toneOf(one.name), toneOf(other.name)));
   const chosen = live.plant.devices.get(subject ?? "");
   const finder = (
     <input
       type="search"
-      placeholder="Name, zone or kind"
+      placeholder="Name, zone, kind or label"
       aria-label="Find a device"
       value={search}
       onInput={(event) => setSearch(event.currentTarget.value)}

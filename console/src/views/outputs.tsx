@@ -15,6 +15,8 @@ interface Output {
   kind: "audio" | "video";
   stream: string | null;
   channel: number | null;
+  label: string;
+  channel_label: string;
   delay_samples: number;
   muted: boolean;
   gain_db: number;
@@ -86,9 +88,11 @@ function Row({ output, changes }: { output: Output; changes: Changes }) {
     <tr>
       <td class="strong">
         <a href={pageOf(output.receiver)}>{name}</a>
+        {output.label && <small class="wraps" dir="auto"> {output.label}</small>}
       </td>
       <td>
         {output.stream ?? <span class="dim">no route</span>} <span class="dim">{output.channel}</span>
+        {output.channel_label && <small class="wraps" dir="auto"> {output.channel_label}</small>}
         {output.delay_samples > 0 && <span class="dim">, {(output.delay_samples / samplesIn.ms).toFixed(2)} ms</span>}
       </td>
       <td class="states">

@@ -2,16 +2,11 @@
 import { useState } from "preact/hooks";
 import { ask, Refusal } from "../api";
 import { Live } from "../live";
+import { Difference, Differences } from "../parts/differences";
 import { State } from "../parts/marks";
 import { counted, range } from "../words";
-import { useChanges } from "./patch/changes";
-
-interface Difference {
-  change: "add" | "remove" | "rename" | "change";
-  kind: string;
-  name: string;
-  detail: string;
-}
+import { Changes, useChanges } from "./patch/changes";
+import { PatchFile } from "./patch_files";
 
 interface Removal {
   scene: string | null;
@@ -26,6 +21,7 @@ interface Removal {
 interface Diff {
   version: number;
   changes: Difference[];
+  live_differences: Difference[];
   removals: Removal[];
   removals_digest: string;
 }
@@ -36,19 +32,6 @@ interface Chosen {
   diff?: Diff;
   mistake?: string;
 }
-
-const Differences = ({ changes }: Diff) => (
-  <table class="list wide" id="differences">
-    {changes.map(({ change, kind, name, detail }) => (
-      <tr>
-        <td class={change === "remove" ? "strong" : ""}>{change}</td>
-        <td class="dim">{kind}</td>
-        <td class="strong">{name}</td>
-        <td class="wraps">{detail}</td>
-      </tr>
-    ))}
-  </table>
-);
 
 const Removals = ({ removals }: Diff) => (
   <table class="list wide" id="removals">
@@ -89,8 +72,7 @@ async function compare(file: File): Promise<Chosen> {
   }
 }
 
-export function ShowFile({ live }: { live: Live }) {
-  const changes = useChanges();
+function Comparison({ live, changes }: { live: Live; changes: Changes }) {
   const [chosen, setChosen] = useState<Chosen | null>(null);
   const [agreed, setAgreed] = useState(false);
   const { show } = live.plant;
@@ -147,7 +129,11 @@ export function ShowFile({ live }: { live: Live }) {
               : `${chosen.name} makes ${counted(diff.changes.length, "change")}`}
             {diff.changes.length > 0 && <span class="dim">Everything else plays on without a gap.</span>}
           </h2>
-          <Differences {...diff} />
+          <Differences id="differences" changes={diff.changes} />
+          {diff.live_differences.length > 0 && (
+            <State tone="warning">The live patch differs from the file here, and an apply leaves that alone.</State>
+          )}
+          <Differences id="live-differences" changes={diff.live_differences} />
         </section>
       )}
       {diff && removals > 0 && (
@@ -174,5 +160,16 @@ export function ShowFile({ live }: { live: Live }) {
         </div>
       )}
     </fieldset>
+  );
+}
+
+export function ShowFile({ live }: { live: Live }) {
+  const changes = useChanges();
+  return (
+    <div class="stack">
+      <Comparison live={live} changes={changes} />
+      <PatchFile kind="sheet" live={live} changes={changes} />
+      <PatchFile kind="backup" live={live} changes={changes} />
+    </div>
   );
 }

@@ -20,7 +20,7 @@ tl::unexpected<Rejection> reject(Refusal refusal, fmt::format_string<Args...> fo
 }
 
 bool needs_a_route(const proto::Op& op) {
-  return std::ranges::any_of(op.patch().edits(), [](const proto::Edit& it) {
+  return !op.patch().restores() && std::ranges::any_of(op.patch().edits(), [](const proto::Edit& it) {
     return it.verb() == proto::Edit::SWAP || it.verb() == proto::Edit::DELAY || it.verb() == proto::Edit::BACKUP;
   });
 }
@@ -162,7 +162,7 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto:
   }
   if (edit.verb == Verb::delay && !edit.delay_samples) return reject(Refusal::invalid, "give the new delay");
   proto::Route route = make_route({edit.output, edit.channels.value_or(0)});
-  if (edit.delay_samples && (edit.verb == Verb::add || edit.verb == Verb::delay)) {
+  if (edit.delay_samples && (edit.verb == Verb::add || edit.verb == Verb::remove || edit.verb == Verb::delay)) {
     if (*edit.delay_samples < 0 || *edit.delay_samples > media::kMaxDelaySamples) {
       return reject(Refusal::invalid, "a delay of {} samples is out of range: give 0 to {}", *edit.delay_samples,
                     media::kMaxDelaySamples);
@@ -255,6 +255,25 @@ Checked<Parts> Intake::split(const SaveScene& save) const {
   return parts;
 }
 
+/// Makes a restore of the `parts` of a patch.
+Checked<Parts> Intake::with_scenes(const std::vector<SaveScene>& scenes, Parts parts) const {
+  for (auto& [uid, op] : parts) op.mutable_patch()->set_restores(true);
+  for (const SaveScene& scene : scenes) {
+    Checked<Parts> saves = split(scene);
+    if (!saves) return saves;
+    for (auto& [uid, save] : *saves) {
+      if (!save.has_save()) continue;
+      const auto part = parts.find(uid);
+      if (part == parts.end() || !scene.routes)
+        return reject(Refusal::invalid, "a restore must give the routes of each scene, and patch its receivers");
+      for (const mapped::Source& source : save.sources())
+        name_source(part->second, show_.plant.stream(source.stream().id()).source);
+      *part->second.mutable_patch()->add_scenes() = std::move(*save.mutable_save());
+    }
+  }
+  return parts;
+}
+
 /// A receiver that has not been live may hold a share that the store has lost, so it counts too.
 Parts Intake::holders_of(const std::string& scene, const proto::Op& op) const {
   Parts parts;
@@ -318,6 +337,8 @@ Checked<Parts> Intake::split(const Request& request, LocalTime now) const {
                      [](const ApplyShow&) { return Checked<Parts>(); },
                  },
                  request.action);
+  if (const auto* patch = std::get_if<Patch>(&request.action); parts && patch && patch->restores)
+    parts = with_scenes(patch->scenes, std::move(*parts));
   if (parts && parts->empty()) return reject(Refusal::invalid, "the request names no receiver");
   return parts;
 }

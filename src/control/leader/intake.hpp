@@ -64,6 +64,7 @@ class Intake {
   Checked<Parts> split(const SaveScene& save) const;
   Checked<Parts> split(const std::string& scene, const proto::Op& op) const;
   Checked<Parts> split(const Withdraw& withdraw, LocalTime now) const;
+  Checked<Parts> with_scenes(const std::vector<SaveScene>& scenes, Parts parts) const;
   Parts holders_of(const std::string& scene, const proto::Op& op) const;
 
   const CompiledShow& show_;

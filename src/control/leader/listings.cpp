@@ -201,7 +201,8 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
 /// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
 bool may_have_other_share(const Mirror& mirror, const std::string& scene) {
   return mirror.may_have_more() && !has_entry(mirror, [&](const Mailbox::Entry& it) {
-           return (it.op.save().scene() == scene || it.op.erase() == scene) && !(it.inherited && mirror.is_in_doubt());
+           return (it.op.save().scene() == scene || it.op.erase() == scene || it.op.patch().restores()) &&
+                  !(it.inherited && mirror.is_in_doubt());
          });
 }
 
@@ -243,6 +244,8 @@ std::vector<ListedScene> list_scenes(const Receivers& receivers) {
         scene.routes.push_back({Verb::add, receiver, route.output, table.source(stream_key(route.stream))->name,
                                 route.first_channel, route.channels, route.delay_samples});
         if (route.stream.dialect) scene.routes.back().foreign = route.stream;
+        const auto is_its_own = [&](const proto::Route& it) { return it.output() == route.output && it.has_delay(); };
+        if (std::ranges::none_of(share->routes(), is_its_own)) scene.without_delay.push_back(scene.routes.size() - 1);
         const Source* backup = backup_of(table, route);
         if (!backup) continue;
         scene.routes.push_back(

@@ -203,7 +203,7 @@ bool Mirror::forget_oldest() {
   for (auto each = mailbox_.entries().rbegin(); each != mailbox_.entries().rend() && each->first >= cleared_end_;
        ++each) {
     const proto::Op& op = each->second.op;
-    if (op.has_save() || op.has_erase()) recalled.clear();
+    if (op.has_save() || op.has_erase() || op.patch().restores()) recalled.clear();
     if (op.has_end() || (op.has_recall() && !op.scheduled() && !recalled.insert(op.recall()).second))
       oldest = &each->second;
     if (is_of_mutes(op) && !muted.insert(op.patch().SerializeAsString()).second) oldest = &each->second;

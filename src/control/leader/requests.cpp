@@ -133,6 +133,8 @@ Reply Requests::apply(const Try& asked) {
 }
 
 Reply Requests::begin(const Try& asked) {
+  const auto* patch = std::get_if<Patch>(&asked.request.action);
+  if (patch && patch->hold == Hold::before_checks) return unavailable(kHeld);
   Checked<Parts> parts = intake_.split(asked.request, asked.now);
   const bool has_names =
       std::holds_alternative<Patch>(asked.request.action) || std::holds_alternative<SaveScene>(asked.request.action);
@@ -153,6 +155,7 @@ Reply Requests::begin(const Try& asked) {
   if (!sound)
     return reject(asked, sound.error(),
                   sound.error().refusal == Refusal::overload && !std::as_const(show_).applies().leaving().empty());
+  if (patch && patch->hold == Hold::after_checks) return unavailable(kHeld);
   const std::vector<Uid> listed = receivers_in(*parts);
   return queue(asked, listed, std::move(*parts), true);
 }

@@ -266,6 +266,32 @@ Result<> erase(Table& table, const std::string& scene, Receipt& receipt) {
   });
 }
 
+/// Replaces every share and makes the change, or else does neither. A scene may be armed if it stays as it is.
+Result<> restore(Table& table, const proto::Op& op, Receipt& receipt) {
+  Table saved = table.draft();
+  for (const Kind kind : {Kind::kCue, Kind::kShare}) {
+    for (const proto::Row* row : table.rows(kind)) saved.erase(kind, row->id());
+  }
+  proto::Op saving;
+  for (Receipt unused; const proto::Op::Save& scene : op.patch().scenes()) {
+    *saving.mutable_save() = scene;
+    if (Result<> done = save(saved, saving, unused); !done) return done;
+  }
+  std::vector<std::uint64_t> outdated;
+  for (const proto::Share* old : table.shares()) {
+    const proto::Share* share = saved.share(old->scene());
+    if (share && share->SerializeAsString() == old->SerializeAsString()) continue;
+    if (Result<> unarmed = check_unarmed(table, old->scene()); !unarmed) return unarmed;
+    outdated.push_back(key_of(old->scene()));
+  }
+  return change(table, op, receipt).map([&] {
+    for (const std::uint64_t id : outdated) table.erase(Kind::kShare, id);
+    for (const proto::Row* row : saved.rows(Kind::kShare)) {
+      if (!table.share(row->share().scene())) table.put(*row);
+    }
+  });
+}
+
 /// The target's receipt stays open until the outputs are rid of its cue too.
 Result<> withdraw(Table& table, const proto::Op& op, Receipt& receipt) {
   const RequestKey request = op.withdraw().request();
@@ -330,6 +356,7 @@ Result<> run(Table& table, const proto::Op& op, Receipt& receipt) {
     return {};
   }
   put_sources(table, op);
+  if (op.patch().restores()) return restore(table, op, receipt);
   if (op.has_save()) return save(table, op, receipt);
   if (op.has_erase()) return erase(table, op.erase(), receipt);
   return op.has_withdraw() ? withdraw(table, op, receipt) : change(table, op, receipt);

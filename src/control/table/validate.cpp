@@ -52,6 +52,11 @@ bool is_sound(const google::protobuf::RepeatedPtrField<proto::Route>& routes) {
   return std::ranges::all_of(routes, Fields::are_known);
 }
 
+bool is_sound(const google::protobuf::RepeatedPtrField<proto::Op::Save>& scenes) {
+  return std::ranges::all_of(scenes,
+                             [](const auto& scene) { return are_known(scene) && is_sound(scene.routes().routes()); });
+}
+
 bool is_sound(const proto::ShowPart& show) {
   return are_known(show) && is_sound(show.routes()) && show.outputs() <= kAllOutputs.count &&
          show.delay() <= media::kMaxDelaySamples;
@@ -82,7 +87,7 @@ bool is_valid(const proto::Op& op) {
   return op.kind_case() != proto::Op::KIND_NOT_SET && (op.request() != 0 || op.has_show()) &&
          are_known(op, op.patch(), op.save(), op.withdraw()) && is_sound(op.patch().edits()) &&
          is_sound(op.save().routes().routes()) && is_sound(op.show()) && is_sample(op.at()) &&
-         is_sample(op.accepted()) && is_sample(op.withdraw().at()) &&
+         is_sample(op.accepted()) && is_sound(op.patch().scenes()) && is_sample(op.withdraw().at()) &&
          is_result(op.end().result(), op.end().refusal()) &&
          (!op.has_end() || op.end().result() != proto::Receipt::PENDING);
 }

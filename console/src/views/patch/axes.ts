@@ -6,6 +6,7 @@ export interface Member {
   name: string;
   group: string;
   channels: number;
+  labels?: string[];
   /** Of a receiver, so that each output can say what feeds it. */
   routes?: Route[];
 }
@@ -22,7 +23,7 @@ export interface Line {
 
 function feedOf(output: number, routes: Route[] = []) {
   const route = routes.find((each) => each.output <= output && output < each.output + each.channels);
-  return route && `${output} ← ${route.stream} ${route.first_channel + output - route.output}`;
+  return route && `← ${route.stream} ${route.first_channel + output - route.output}`;
 }
 
 export class Axis {
@@ -41,10 +42,11 @@ export class Axis {
     }
   }
 
-  private add({ name, channels, routes }: Member, open: boolean, noun: string) {
+  private add({ name, channels, routes, labels }: Member, open: boolean, noun: string) {
     this.lines.push({ key: name, label: name, depth: 1, name, open: channels > 1 ? open : undefined });
     for (let channel = 1; open && channels > 1 && channel <= channels; ++channel) {
-      const label = feedOf(channel, routes) ?? `${noun} ${channel}`;
+      const words = [labels?.[channel - 1], feedOf(channel, routes)].filter(Boolean);
+      const label = words.length > 0 ? [channel, ...words].join(" ") : `${noun} ${channel}`;
       this.lines.push({ key: `${name} ${channel}`, label, depth: 2, name, channel });
     }
   }

@@ -9,6 +9,7 @@ export interface Change {
   path: string;
   method?: string;
   body?: object;
+  patienceMs?: number;
   /** The outputs that it may alter. Without them it cannot be undone. */
   touches?: Outputs[];
   /** Changes of one queue keep their order. */
@@ -42,7 +43,8 @@ export const overlap = (one: Outputs, other: Outputs) =>
 
 /** Kept outside the view, so that looking at an alarm loses neither the undo list nor a change under way. */
 const desk = { emergency: false, done: [] as Done[], sending: 0, news: null as { tone: Tone; text: string } | null };
-let redraw = () => {};
+const drawers = new Set<() => void>();
+const redraw = () => drawers.forEach((draw) => draw());
 
 function tell(label: string, outcome: string, reason = "") {
   desk.news = { tone: toneOfOutcome(outcome), text: `${label}: ${outcome}${reason && `, ${reason}`}` };
@@ -53,7 +55,8 @@ async function feedsOn(touches: Outputs[]): Promise<Feed[]> {
   const { routes } = await ask<{ routes: Route[] }>("/routes");
   return routes
     .filter((route) => touches.some((outputs) => overlap(route, outputs)))
-    .map(({ standing: _, reason: __, on_backup: ___, unselected_arriving: ____, ...feed }) => feed);
+    .map(({ standing: _, reason: __, on_backup: ___, unselected_arriving: ____, ...feed }) => feed)
+    .map(({ channel_labels: _, output_labels: __, ...feed }) => feed);
 }
 
 const showVersion = async () => (await ask<Health>("/health")).show_version;
@@ -73,7 +76,7 @@ interface Open {
 /** In the order in which the operator made them. */
 const open: Open[] = [];
 
-const isApply = ({ path }: Change) => path === "/show";
+const isApply = ({ path }: Change) => /^\/(show|sheet|restore|labels|streams\/.*)$/.test(path);
 const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
 
 function orderMatters(one: Change, other: Change) {
@@ -108,7 +111,7 @@ async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
 
 /** A retry has the same id, so the change is made once however often it has to be sent. */
 async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>) {
-  const { label, path, method = "POST", body } = mine.change;
+  const { label, path, method = "POST", body, patienceMs } = mine.change;
   const request = { id: freshId(), who: "console", emergency: mine.emergency, ...body };
   ownIds.add(request.id);
   const turn = ++desk.sending;
@@ -117,7 +120,7 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
   for (report("pending"); ; ) {
     try {
       await awaitTurn(mine);
-      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: { ...request, ticket } });
+      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: { ...request, ticket }, patienceMs });
       await onAccepted?.(reply);
       onAccepted = undefined;
       mine.accepted = true;
@@ -238,9 +241,10 @@ async function undo() {
 export function useChanges() {
   const [, setDrawn] = useState(0);
   useEffect(() => {
-    redraw = () => setDrawn((drawn) => drawn + 1);
-    redraw(); // News may have come since the first drawing.
-    return () => ((redraw = () => {}), (desk.emergency = false));
+    const draw = () => setDrawn((drawn) => drawn + 1);
+    drawers.add(draw);
+    draw(); // News may have come since the first drawing.
+    return () => (drawers.delete(draw), (desk.emergency = false));
   }, []);
   return {
     ...desk,

@@ -42,14 +42,17 @@ function membersOf({ plant, routes }: Live, streams: Stream[], searches: string[
   const groupOf = (sender: string) => (sender ? plant.zoneOf(sender) : "other gear");
   const fed = groupBy(routes, (route) => route.receiver);
   const found = [
-    plant.show.devices.map(({ name, outputs }) => ({
+    plant.show.devices.map(({ name, outputs, labels }) => ({
       name,
+      labels,
       group: plant.zoneOf(name),
       channels: outputs,
       routes: fed.get(name),
     })),
-    streams.map(({ name, sender, channels }) => ({ name, group: groupOf(sender), channels })),
-  ].map((all, axis) => all.filter(({ name, group, channels }) => channels > 0 && matches(searches[axis], name, group)));
+    streams.map(({ name, sender, channels, labels }) => ({ name, group: groupOf(sender), channels, labels })),
+  ].map((all, axis) =>
+    all.filter(({ name, group, channels, labels = [] }) => channels > 0 && matches(searches[axis], name, group, ...labels)),
+  );
   if (!only) return found;
 
   const [receivers, sources] = found.map(namesOf);

@@ -1,0 +1,40 @@
+// What importing a sheet and restoring a backup share: a preview, and one request that may first edit the show.
+#pragma once
+
+#include "api/request_body.hpp"
+#include "api/service.hpp"
+#include "patch_files/snapshot.hpp"
+
+namespace corvane::api {
+
+/// The plant as the leader knew it at one moment.
+struct LivePlant {
+  const show::Show& show;
+  patch_files::Snapshot tables;
+  control::Discoveries announced;
+  std::optional<ShowTime> time;
+  std::vector<std::string> unheard;  ///< receivers that may hold more than the store has
+};
+
+/// Answers with what `write` makes of the plant, on another thread. It may throw BadRequest.
+void answer_with_file(Service& service, const Call& call, bool needs_scenes,
+                      const std::function<http::Response(const LivePlant&)>& write);
+
+struct FilePlan {
+  std::optional<control::ApplyShow> edit;  ///< of the show, which goes first
+  control::Patch patch;
+  std::vector<show::Difference> changes;
+  std::vector<std::string> notes{};
+};
+
+/// A file that has been read, and not yet compared with the plant.
+struct ReadFile {
+  std::string purpose;  ///< for the log. It tells this file's contents from any other's
+  std::function<Result<FilePlan>(const LivePlant&)> plan;
+};
+
+/// Adds `path`, and its preview. `read` is called on another thread, with the request's body and the file's bytes.
+void serve_file_change(Service& service, const std::string& path,
+                       Result<ReadFile> (*read)(Object& body, const std::string& bytes));
+
+}  // namespace corvane::api

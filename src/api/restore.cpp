@@ -1,0 +1,58 @@
+// The endpoints that back up the plant, and restore it.
+#include "patch_files/restore.hpp"
+
+#include "api/file_change.hpp"
+#include "api/time_of_day.hpp"
+#include "patch_files/backup_file.hpp"
+
+namespace corvane::api {
+namespace {
+
+using patch_files::Backup;
+
+http::Response backup_of(const LivePlant& plant) {
+  constexpr std::size_t kToTheSecond = 19;
+  const std::string made =
+      plant.time ? TimeZone{1min * plant.show.timing.time_zone_minutes}.format(*plant.time).substr(0, kToTheSecond)
+                 : "an unknown time";
+  std::string file = write_backup(Backup{made, patch_files::text_to_save(plant.show), plant.tables, plant.unheard});
+  if (file.size() > patch_files::kMostBackupBytes)
+    return error_response(
+        422, fmt::format("a backup holds {} MiB at most; delete some scenes", patch_files::kMostBackupBytes >> 20));
+  return {200, {{"content-type", "application/json"}}, std::move(file)};
+}
+
+Result<FilePlan> plan_restore(const Backup& backup, const std::vector<std::string>& switched_off,
+                              const LivePlant& plant) {
+  return restore_of(backup, plant.show).map([&](patch_files::Restore restore) {
+    FilePlan plan{std::move(restore.edit),
+                  std::move(restore.patch),
+                  std::move(restore.changes_of_show),
+                  {fmt::format("It was made at {:.40}.", backup.made)}};
+    if (plan.edit) plan.edit->switched_off = switched_off;
+    std::ranges::move(differences(plant.tables, backup.tables), std::back_inserter(plan.changes));
+    for (const std::string& name : backup.unheard)
+      plan.notes.push_back(name + " had not been heard then, so it may have held more.");
+    for (const std::string& name : plant.unheard)
+      plan.notes.push_back(name + " has not been heard, so more may change there.");
+    return plan;
+  });
+}
+
+Result<ReadFile> read_restore(Object& body, const std::string& bytes) {
+  return patch_files::read_backup(bytes).map([switched_off = body.names("switched_off")](Backup backup) {
+    std::string purpose = fmt::format("restore the backup of {:.40} ({:.16})", backup.made, backup.checksum);
+    return ReadFile{std::move(purpose), std::bind_front(plan_restore, std::move(backup), switched_off)};
+  });
+}
+
+}  // namespace
+
+void serve_backups(Service& service) {
+  service.router.add({"GET", "/api/v1/backup", Role::viewer, [&service](const Call& call, std::string_view) {
+                        answer_with_file(service, call, true, backup_of);
+                      }});
+  serve_file_change(service, "/api/v1/restore", read_restore);
+}
+
+}  // namespace corvane::api

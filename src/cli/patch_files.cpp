@@ -1,0 +1,170 @@
+#include "cli/patch_files.hpp"
+
+#include <unistd.h>
+
+#include <fstream>
+#include <iostream>
+#include <memory>
+
+#include "api/base64.hpp"
+#include "api/json.hpp"
+#include "cli/controller_client.hpp"
+#include "cli/table.hpp"
+#include "os/key_file.hpp"
+#include "patch_files/backup_file.hpp"
+#include "patch_files/sheet.hpp"
+
+namespace corvane::cli {
+namespace {
+
+struct Arguments {
+  ControllerClient client;
+  std::string file;
+  bool only_preview = false;
+  bool is_agreed = false;
+  bool replaces = false;
+  bool unconfirmed = false;
+  std::vector<std::string> switched_off;
+  std::string show_file;
+};
+
+/// Up to a byte more than `most`, so that its reader refuses a longer one.
+Result<std::string> read_file(const std::string& path, std::size_t most) {
+  const std::unique_ptr<std::FILE, decltype(&std::fclose)> file(std::fopen(path.c_str(), "rb"), std::fclose);
+  std::string bytes;
+  for (std::array<char, 64 << 10> block{}; file && bytes.size() <= most;) {
+    const std::size_t size = std::fread(block.data(), 1, block.size(), file.get());
+    if (size == 0) break;
+    bytes.append(block.data(), size);
+  }
+  if (!file || std::ferror(file.get()) != 0) return fail("{}; check the path", std::strerror(errno));
+  return bytes;
+}
+
+/// A file that is there already stays whole until the new one is on the disk.
+Result<> write_file(const std::string& path, const std::string& contents) {
+  std::error_code unknown;
+  if (!std::filesystem::is_other(path, unknown)) return os::write_secret_file(path, contents);
+  // A pipe or a device is written to, and never replaced.
+  if (!(std::ofstream(path) << contents).flush()) return fail("cannot write {}", path);
+  return {};
+}
+
+void print_preview(const Arguments& arguments, const Json& preview) {
+  if (arguments.client.wants_json()) return fmt::print("{}\n", preview.dump(2));
+  const Json& changes = preview["changes"];
+  fmt::print("{} makes {}\n", arguments.file, changes.empty() ? "no change" : counted(changes.size(), "change"));
+  for (const Json& note : preview["notes"]) fmt::print("{}\n", text(note));
+  print_differences(changes);
+  if (!changes.empty() && !arguments.only_preview) fmt::print("\n");
+}
+
+bool is_told_to_go_on() {
+  fmt::print("Go on? [y/N] ");
+  std::fflush(stdout);
+  std::string answer;
+  std::getline(std::cin, answer);
+  return answer == "y" || answer == "Y" || answer == "yes";
+}
+
+Result<Exit> send(Arguments& arguments, const std::string& path, const std::string& bytes, Json body) {
+  ControllerClient& client = arguments.client;
+  body.update({{"file", std::filesystem::path(arguments.file).filename().string()}, {"base64", api::base64(bytes)}});
+  if (arguments.only_preview || !client.wants_json()) {
+    const bool asks = !arguments.is_agreed && isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
+    const Result<Json> preview = client.post(path + "/preview", body);
+    // A file that does not fit the plant may be a retry, which only the request itself can find out.
+    if (!preview && (arguments.only_preview || asks || !client.may_be_retry())) return client.give_up(preview.error());
+    if (preview) print_preview(arguments, *preview);
+    if (arguments.only_preview) return Exit::ok;
+    if (asks && !is_told_to_go_on()) return fail("nothing has been changed");
+  }
+  return client.change("POST", path, std::move(body));
+}
+
+/// The controller would find the same mistakes, but it may not be there to ask.
+template <class Read>
+auto read_with(const std::string& path, std::size_t most, std::string& bytes, Read read) {
+  return read_file(path, most)
+      .and_then([&](std::string contents) { return read(bytes = std::move(contents)); })
+      .map_error([&](const Error& error) { return Error{path + ": " + error.message}; });
+}
+
+Result<Exit> tell_of(const Arguments& arguments, const char* what, const std::string& file,
+                     const std::string& contents) {
+  return write_file(file, contents).map([&] {
+    fmt::print("{}\n", arguments.client.wants_json() ? api::text_of({{"file", file}})
+                                                     : fmt::format("{} is in {}.", what, file));
+    return Exit::ok;
+  });
+}
+
+Result<Exit> restore(Arguments& arguments) {
+  std::string bytes;
+  return read_with(arguments.file, patch_files::kMostBackupBytes, bytes, patch_files::read_backup)
+      .and_then([&](const patch_files::Backup& backup) {
+        if (!arguments.show_file.empty()) return tell_of(arguments, "The show", arguments.show_file, backup.show);
+        return send(arguments, "/api/v1/restore", bytes, {{"switched_off", arguments.switched_off}});
+      });
+}
+
+Result<Exit> import_sheet(Arguments& arguments) {
+  std::string bytes;
+  return read_with(arguments.file, patch_files::kMostSheetBytes, bytes, patch_files::read_sheet)
+      .and_then([&](const patch_files::Sheet&) {
+        return send(arguments, "/api/v1/sheet", bytes, {{"replace", arguments.replaces}});
+      });
+}
+
+std::shared_ptr<Arguments> declare_sending(CLI::App& options, const char* file) {
+  auto arguments = std::make_shared<Arguments>();
+  options.add_option("FILE", arguments->file, file)->required();
+  options.add_flag("--preview", arguments->only_preview, "Only list what it would change");
+  options.add_flag("-y,--yes", arguments->is_agreed, "Do not ask first, even at a terminal");
+  arguments->client.declare_change(options);
+  return arguments;
+}
+
+}  // namespace
+
+void print_differences(const Json& differences) {
+  std::vector<Row> rows;
+  for (const Json& each : differences)
+    rows.push_back({text(each["change"]), text(each["kind"]), text(each["name"]), text(each["detail"])});
+  print_table({"CHANGE", "WHAT", "NAME", "DETAIL"}, "<<<<", rows);
+}
+
+Action declare_backup(CLI::App& options) {
+  auto arguments = std::make_shared<Arguments>();
+  options.add_option("FILE", arguments->file, "The file to write")->required();
+  options.add_flag("--unconfirmed", arguments->unconfirmed,
+                   "Even if a receiver that is away may hold more than the store has");
+  arguments->client.declare(options);
+  return [arguments] {
+    const auto backup = arguments->client.fetch(fmt::format("/api/v1/backup?unconfirmed={}", arguments->unconfirmed));
+    return backup ? tell_of(*arguments, "The backup", arguments->file, *backup)
+                  : arguments->client.give_up(backup.error());
+  };
+}
+
+Action declare_restore(CLI::App& options) {
+  auto arguments = declare_sending(options, "One that `corvane backup` wrote");
+  options
+      .add_option("--switched-off", arguments->switched_off,
+                  "A change of the show need not wait for this node, which is off; or *")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  options
+      .add_option("--extract-show", arguments->show_file, "Only write its show file, to start a blank controller from")
+      ->type_name("FILE");
+  return [arguments] { return restore(*arguments); };
+}
+
+Action declare_import(CLI::App& options) {
+  auto arguments = declare_sending(
+      options, "A CSV file with the columns receiver, output, stream and channel; and if wanted, label and delay");
+  options.add_flag("--replace", arguments->replaces, "Silence the outputs that have no row");
+  return [arguments] { return import_sheet(*arguments); };
+}
+
+}  // namespace corvane::cli

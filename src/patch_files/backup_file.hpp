@@ -1,0 +1,28 @@
+// The file that `corvane backup` writes. docs/formats.md describes it.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.hpp"
+#include "patch_files/snapshot.hpp"
+
+namespace corvane::patch_files {
+
+inline constexpr int kBackupFormat = 1;
+inline constexpr std::size_t kMostBackupBytes = 28 << 20;
+
+struct Backup {
+  std::string made;  ///< for people: when
+  std::string show;  ///< as a show file, with its labels and the routes of its own file
+  Snapshot tables;
+  std::vector<std::string> unheard{};  ///< receivers that may have held more than the store knew
+  std::string checksum{};              ///< once it has been read
+};
+
+std::string write_backup(const Backup& backup);
+
+/// Safe on any bytes. It refuses a file that has been cut, damaged or edited, or is of a later format.
+Result<Backup> read_backup(std::string_view bytes);
+
+}  // namespace corvane::patch_files

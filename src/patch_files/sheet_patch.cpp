@@ -1,0 +1,204 @@
+#include "patch_files/sheet_patch.hpp"
+
+#include <set>
+
+#include "media/description.hpp"
+#include "show/labels.hpp"
+#include "show/names.hpp"
+
+namespace corvane::patch_files {
+namespace {
+
+using control::Edit;
+using control::Label;
+using control::Verb;
+
+template <class Thing>
+std::map<std::string_view, const Thing*> by_name(const std::vector<Thing>& things) {
+  std::map<std::string_view, const Thing*> named;
+  for (const Thing& thing : things) {
+    if (!thing.removed) named[thing.name] = &thing;
+  }
+  return named;
+}
+
+template <class Map>
+tl::unexpected<Error> unknown(std::string_view noun, const std::string& name, const Map& known) {
+  std::vector<std::string_view> names;
+  names.reserve(known.size());
+  for (const auto& each : known) names.emplace_back(each.first);
+  return fail("the show has no {} called \"{}\"; {}", noun, name, show::suggestion(name, names));
+}
+
+class Importer {
+ public:
+  Importer(const show::Show& show, const Snapshot& live, const control::Discoveries& announced)
+      : live_(live), feeds_(feeds_in(live)), nodes_(by_name(show.nodes)), streams_(by_name(show.streams)) {
+    for (const auto& [name, stream] : streams_) sources_.emplace(name, stream->media);
+    const auto learn = [&](const Edit& route) {
+      if (route.foreign) sources_.emplace(route.stream, *route.foreign);
+    };
+    std::ranges::for_each(live.routes, learn);
+    for (const control::SaveScene& scene : live.scenes) std::ranges::for_each(scene.routes.value(), learn);
+    // Anyone can announce any name, so a name that two streams claim gives neither.
+    std::map<std::string_view, int> claims;
+    for (const auto& stream : announced.streams) ++claims[stream.sdp.name];
+    for (const auto& stream : announced.streams) {
+      if (claims[stream.sdp.name] == 1) sources_.emplace(stream.sdp.name, media::foreign_stream(stream.sdp));
+    }
+    for (const Edit& route : live.routes) route_starts_.emplace(route.receiver, route.output);
+  }
+
+  Result<> take(SheetRow row, int number) {
+    const auto receiver = live_.outputs.find(row.receiver);
+    if (receiver == live_.outputs.end() || !nodes_.contains(row.receiver))
+      return unknown("receiver", row.receiver, live_.outputs);
+    if (row.output >= receiver->second.size())
+      return fail("{} has no output {}: it has {}", row.receiver, row.output + 1, receiver->second.size());
+    if (Result<> sound = check_source(row); !sound) return sound;
+    row.channel = row.channel.value_or(0);
+    const auto [first, is_new] = rows_.try_emplace({row.receiver, row.output}, row, number);
+    if (!is_new && first->second.first != row)
+      return fail("output {} of {} is in row {} too; keep one", row.output + 1, row.receiver, first->second.second);
+    return check_lock(row).and_then([&] { return take_labels(row, number); });
+  }
+
+  Result<> silence_the_rest() {
+    for (const auto& [output, feed] : feeds_) {
+      const SheetRow silence{output.first, output.second};
+      if (!rows_.try_emplace(output, silence, 0).second) continue;
+      if (Result<> allowed = check_lock(silence); !allowed) return allowed;
+    }
+    return {};
+  }
+
+  Import finish() && {
+    Import made{{.together = true}};
+    for (const auto& [output, numbered] : rows_) {
+      if (!is_locked(numbered.first)) add_edit(numbered.first, made.patch.edits);
+    }
+    // A request needs a receiver, so a sheet of locked outputs alone asks for what is so already.
+    if (const OutputName& first = rows_.begin()->first; made.patch.edits.empty())
+      made.patch.settings = {{first.first, first.second, 1, control::Setting::lock, 1}};
+    made.changes = differences(feeds_, feeds_after(made.patch.edits, feeds_));
+    for (auto& [key, numbered] : labels_) {
+      const Label& label = made.labels.emplace_back(std::move(numbered.first));
+      made.changes.push_back(
+          show::change_of_label(label.name, label.index, label_of(label.of, label.name, label.index), label.text));
+    }
+    return made;
+  }
+
+ private:
+  Result<> check_source(const SheetRow& row) const {
+    if (row.stream.empty()) return {};
+    const auto source = sources_.find(row.stream);
+    if (source == sources_.end()) return unknown("stream", row.stream, sources_);
+    if (const auto channels = control::channels_of(source->second); !row.channel && channels > 1)
+      return fail("{} has {} channels; say which", row.stream, channels);
+    const show::Node& node = *nodes_.at(row.receiver);
+    return control::check_fit({{row.output, 1}, 0, row.channel.value_or(0)}, {row.stream, source->second}, row.receiver,
+                              {node.first_display, node.displays});
+  }
+
+  bool is_locked(const SheetRow& row) const {
+    return live_.outputs.at(row.receiver)[row.output].settings[control::Setting::lock] != 0;
+  }
+
+  bool plays_already(const SheetRow& row) const {
+    return feeds_.at({row.receiver, row.output}).source == Channel{row.stream, row.channel.value_or(0)};
+  }
+
+  Result<> check_lock(const SheetRow& row) const {
+    const std::int32_t delay = feeds_.at({row.receiver, row.output}).delay_samples;
+    if (!is_locked(row) || (plays_already(row) && row.delay_samples.value_or(delay) == delay)) return {};
+    return fail("output {} of {} is locked: unlock it first", row.output + 1, row.receiver);
+  }
+
+  std::string label_of(Label::Of of, const std::string& name, int index) const {
+    if (of == Label::Of::output) return label_at(nodes_.at(name)->labels, index);
+    return streams_.contains(name) ? label_at(streams_.at(name)->labels, index) : "";
+  }
+
+  Result<> take_labels(const SheetRow& row, int number) {
+    std::vector<Label> asked;
+    if (row.label) asked.push_back({row.receiver, row.output, *row.label, Label::Of::output});
+    // A row that has been given another source may still have the label of the last.
+    const Channel& last = feeds_.at({row.receiver, row.output}).source;
+    if (!row.channel_label.empty() && streams_.contains(row.stream) &&
+        row.channel_label != label_of(Label::Of::channel, last.stream, last.index))
+      asked.push_back({row.stream, row.channel.value_or(0), row.channel_label, Label::Of::channel});
+    for (const Label& label : asked) {
+      if (label.text == label_of(label.of, label.name, label.index)) continue;
+      const auto& [first, its_row] =
+          labels_.try_emplace({label.of, label.name, label.index}, label, number).first->second;
+      if (first.text != label.text)
+        return fail("row {} gives channel {} of {} another label; keep one", its_row, label.index + 1, label.name);
+    }
+    return {};
+  }
+
+  /// Rows that follow on make one route, unless they are apart in the live patch.
+  void add_edit(const SheetRow& row, std::vector<Edit>& edits) const {
+    Edit edit{row.stream.empty() ? Verb::remove : Verb::add,
+              row.receiver,
+              row.output,
+              row.stream,
+              row.channel.value_or(0),
+              1,
+              row.delay_samples};
+    if (!row.stream.empty() && !streams_.contains(row.stream)) edit.foreign = sources_.at(row.stream);
+    if (!edits.empty() && !(plays_already(row) && route_starts_.contains({row.receiver, row.output}))) {
+      Edit next = edits.back();
+      const std::uint16_t width = std::exchange(next.channels, 1).value();
+      next.output += width;
+      if (next.verb == Verb::add) next.first_channel += width;
+      if (next == edit) {
+        edits.back().channels = width + 1;
+        return;
+      }
+    }
+    edits.push_back(std::move(edit));
+  }
+
+  const Snapshot& live_;
+  OutputFeeds feeds_;
+  std::map<std::string_view, const show::Node*> nodes_;
+  std::map<std::string_view, const show::Stream*> streams_;
+  std::map<std::string, media::Stream> sources_;  ///< the foreign ones too
+  std::set<OutputName> route_starts_;
+  // These two keep the number of each one's row.
+  std::map<OutputName, std::pair<SheetRow, int>> rows_;
+  std::map<std::tuple<Label::Of, std::string, int>, std::pair<Label, int>> labels_;
+};
+
+}  // namespace
+
+std::vector<SheetRow> rows_of(const show::Show& show, const Snapshot& live, bool every_output) {
+  OutputFeeds feeds = feeds_in(live);
+  const auto streams = by_name(show.streams);
+  std::vector<SheetRow> rows;
+  for (const show::Node& node : show.nodes) {
+    for (media::OutputId output = 0; output < node.outputs && !node.removed; ++output) {
+      const auto& [source, backup, delay] = feeds[{node.name, output}];
+      SheetRow row{node.name, output, source.stream, {}, label_at(node.labels, output), delay};
+      if (!source.stream.empty()) row.channel = source.index;
+      if (streams.contains(source.stream))
+        row.channel_label = label_at(streams.at(source.stream)->labels, source.index);
+      if (every_output || row.channel || row.label != "") rows.push_back(std::move(row));
+    }
+  }
+  return rows;
+}
+
+Result<Import> import_of(const Sheet& sheet, const show::Show& show, const Snapshot& live,
+                         const control::Discoveries& announced, bool replaces) {
+  Importer importer(show, live, announced);
+  for (std::size_t each = 0; each < sheet.rows.size(); ++each) {
+    if (const Result<> taken = importer.take(sheet.rows[each], sheet.numbers[each]); !taken)
+      return fail("row {}: {}", sheet.numbers[each], taken.error().message);
+  }
+  return (replaces ? importer.silence_the_rest() : Result<>()).map([&] { return std::move(importer).finish(); });
+}
+
+}  // namespace corvane::patch_files

@@ -1,0 +1,19 @@
+// A patch that needs an edit of the show first, as one request with one id.
+#pragma once
+
+#include "control/controller_api.hpp"
+
+namespace corvane::patch_files {
+
+struct ShowThenPatch {
+  control::Request request;                ///< a patch that has a purpose
+  std::optional<control::ApplyShow> edit;  ///< empty if the show is as the patch needs it
+  control::ShowVersion base = 0;           ///< the version from which both were worked out
+  std::string mistake{};                   ///< why neither could be. It is refused for that, unless it is a retry
+};
+
+/// On the controller's thread. Until the edit is in force the reply is `unavailable`, with a reason that begins with
+/// control::kHeld: call it again. A retry of a patch that has been taken never edits the show again.
+control::Reply submit(control::ControllerApi& desk, ShowThenPatch& steps);
+
+}  // namespace corvane::patch_files

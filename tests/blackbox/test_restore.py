@@ -1,0 +1,144 @@
+"""Backup and restore, on a plant that is playing."""
+
+import json
+import re
+
+import pytest
+from live import eventually, running
+from patching import add, apis_of, ask, labels, patchable, playing, remove, show_file
+from product import REPOSITORY, as_file, corvane, key_file
+
+pytestmark = pytest.mark.rig
+
+SAVED = {("array", 1, "main"), ("wedge-1", 1, "keys"), ("wedge-2", 3, "dj")}
+
+
+def prepare(plant, api, folder):
+    """Something of every kind that a backup holds."""
+    later = show_file(folder).read_text().replace("outputs = 16", 'outputs = 16, latency = "6ms"')
+    ask(plant, "show", "apply", as_file(later, folder / "later.toml"))
+    ask(plant, "stream", "add", "dj", "--from", "box", "--label", "DJ ♫")
+    api.acknowledged(add("keys", "wedge-1", delay_samples=96), add("dj", "wedge-2", 3), add("vocal", "wedge-3", delay_samples=7))
+    ask(plant, "route", "backup", "drums:3", "wedge-1:1-2")
+    ask(plant, "scene", "save", "act one")
+    given = {"routes": [{"receiver": "wedge-3", "output": 2, "stream": "vocal"}]}
+    assert api.send("PUT", "/scenes/given?wait_ms=10000", given).status == 200
+    api.acknowledged(remove("wedge-3"))
+    for words in (("gain", "wedge-1:2", "-6.5"), ("polarity", "wedge-2:3", "inverted"), ("mute", "wedge-3"), ("lock", "array:1")):
+        ask(plant, "output", *words)
+    ask(plant, "label", "wedge-1:1", "Åsa")
+
+
+def spoil(plant, api, folder):
+    api.acknowledged(add("vocal", "wedge-1", 2, delay_samples=0), add("drums", "wedge-3", delay_samples=9))
+    ask(plant, "scene", "delete", "act one")
+    ask(plant, "scene", "save", "stray")
+    ask(plant, "output", "unmute", "wedge-3")
+    ask(plant, "output", "lock", "wedge-3")
+    ask(plant, "label", "wedge-1:1", "")
+    ask(plant, "label", "keys:1", "stray")
+    ask(plant, "show", "apply", show_file(folder), "--remove-routes")
+
+
+def state(api):
+    """As the ordinary lists give it, and so without the code that makes backups."""
+    eventually(api.is_settled)
+    scenes = [api.get("/scenes/" + each["name"].replace(" ", "%20")) for each in api.get("/scenes")["scenes"]]
+    show = api.get("/show")
+    return api.get("/routes"), api.get("/outputs"), scenes, labels(api), show["devices"], show["streams"]
+
+
+def test_a_restore_brings_everything_back_here_and_on_blank_boxes(tmp_path):
+    backup, blank = tmp_path / "friday.backup", tmp_path / "blank"
+    with patchable(tmp_path, "--out", tmp_path / "night") as (plant, api):
+        prepare(plant, api, tmp_path)
+        wanted = state(api)
+        ask(plant, "backup", backup)
+        assert "makes no change" in ask(plant, "restore", backup, "--preview")
+        secrets = re.findall(r"\w{32,}", key_file(tmp_path).read_text())
+        assert secrets and not any(secret in backup.read_text() for secret in secrets)
+
+        spoil(plant, api, tmp_path)
+        spoilt = state(api)
+        (tmp_path / "cut").write_bytes(backup.read_bytes()[:-20])
+        assert "cut short" in ask(plant, "restore", tmp_path / "cut", code=2)
+        preview = " ".join(ask(plant, "restore", backup, "--preview").split())
+        for words in ("add stream dj", "add scene act one", "remove scene stray", "mute from off to on", "latency from none to 6ms"):
+            assert words in preview
+        assert state(api) == spoilt
+
+        ask(plant, "restore", backup)
+        assert state(api) == wanted and not plant.harmed("array")
+        eventually(lambda: playing(plant) >= SAVED and not playing(plant, "wedge-3"))
+        plant.interrupt()
+    judged = corvane("check", tmp_path / "night")
+    assert judged.returncode == 0, judged.stdout
+
+    blank.mkdir()
+    with patchable(blank) as (plant, api):
+        ask(plant, "restore", backup)
+        assert state(api) == wanted and not plant.harmed("array")
+        eventually(lambda: playing(plant) >= SAVED)
+
+
+def test_the_sample_backup_alone_is_enough_for_a_blank_plant(tmp_path):
+    sample, show = REPOSITORY / "tests/samples/backup-1/room.backup", tmp_path / "show.toml"
+    assert corvane("restore", sample, "--extract-show", show).returncode == 0
+    with running("up", show, "--disks", tmp_path / "disks") as plant:
+        ask(plant, "restore", sample)
+        eventually(lambda: playing(plant) >= SAVED)
+        again, first = apis_of(plant)["control"].get("/backup"), json.loads(sample.read_text())
+        assert all(again[part] == first[part] for part in ("routes", "outputs", "scenes"))
+        assert labels(apis_of(plant)["control"]) == {"dj:1": "DJ ♫", "wedge-1:1": "Åsa"}
+
+
+@pytest.mark.parametrize("store", ["kept", "empty"])
+def test_a_restore_outlasts_a_dead_controller_and_a_receiver_that_is_off_and_runs_once(tmp_path, store):
+    backup = tmp_path / "backup"
+    with patchable(tmp_path) as (plant, api):
+        api.acknowledged(add("keys", "wedge-1"), add("vocal", "wedge-3"))
+        ask(plant, "scene", "save", "one")
+        ask(plant, "label", "keys:1", "saved")
+        wanted = state(api)
+        ask(plant, "backup", backup)
+        api.acknowledged(remove("wedge-1"), add("keys", "wedge-3"))
+        ask(plant, "scene", "delete", "one")
+        ask(plant, "label", "keys:1", "spoilt")
+        plant.fault("power-off", "node=wedge-3")
+
+        def kill_controller():
+            plant.fault("power-off", "node=control")
+            plant.fault("power-on", "node=control", f"disk={store}")
+
+        def outcome():
+            return json.loads(plant.ask("restore", backup, "--id", "back", "--json", "--wait", 0).stdout).get("outcome")
+
+        # A client that does not wait has only the show restored, and is told to send it again.
+        def sends_until_the_show_is_back():
+            if labels(api) == {"keys:1": "saved"}:
+                return True
+            if not any("restore" in entry["what"] for entry in api.get("/log")["entries"]):
+                assert api.send("POST", "/restore?wait_ms=0", {"id": "back", "text": backup.read_text()}).status in (202, 503)
+
+        eventually(sends_until_the_show_is_back)
+        kill_controller()
+        eventually(lambda: outcome() == "pending" and playing(plant, "wedge-1"))
+        kill_controller()
+        plant.fault("power-on", "node=wedge-3")
+        ask(plant, "restore", backup, "--id", "back")
+        assert state(api) == wanted
+
+        ask(plant, "label", "keys:1", "later")
+        api.acknowledged(remove("wedge-1"))
+        kill_controller()
+        ask(plant, "restore", backup, "--id", "back")
+        assert eventually(lambda: labels(api)) == {"keys:1": "later"} and not api.routes("wedge-1")
+        assert not plant.harmed("array")
+
+
+def test_show_diff_tells_of_a_live_patch_that_an_apply_would_leave_wrong(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        assert "makes no change" in ask(plant, "show", "diff", show_file(tmp_path))
+        api.acknowledged(add("vocal", "array", 2))
+        told = ask(plant, "show", "diff", show_file(tmp_path))
+        assert "no change" not in told and "live patch differs" in told and "from vocal:1 to main:2" in told
