@@ -177,3 +177,11 @@ add_test(NAME TheSwarmFound.NoTableTakesATryFromAStoreThatHasNotLed
 add_test(NAME TheSwarmFound.AKeepOvertakesAnApplyThatTheForkKeepsFromCommitting
          COMMAND swarm --edits --stores --forks --first 8600099 --seeds 1)
 add_test(NAME TheSwarmFound.AnArmedDelayMayFindItsOutputsSilent COMMAND swarm --ranges --armed --first 102 --seeds 2)
+add_test(NAME TheSwarmFound.NoRestoredTableBringsBackARouteThatAnApplyReplaced
+         COMMAND swarm --edits --stores --names --copies --splits --first 8400476 --seeds 1)
+add_test(NAME TheSwarmFound.ABoxTakesATryFromBeforeItsLeaderRestarted
+         COMMAND swarm --edits --stores --names --copies --splits --first 8400493 --seeds 1)
+add_test(NAME TheSwarmFound.ARouteOfAnotherShowEndsAsItsBoxLeavesThatShow
+         COMMAND swarm --edits --stores --names --copies --splits --first 8400576 --seeds 1)
+add_test(NAME TheSwarmFound.AVersionWaitsBehindAnInheritedScene
+         COMMAND swarm --edits --stores --forks --first 8600164 --seeds 1)

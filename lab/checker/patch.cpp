@@ -144,7 +144,9 @@ bool PatchJudge::judge_running(const Piece& piece) {
   for (const Spell* spell : spells_) {
     if (!intersects(Span{spell->from, spell->until}, piece.stamps)) continue;
     if (contains(piece.allowed.allowing(spell->feed), spell->feed.outputs())) continue;
-    if (contains(rack_.serves_another_show, piece.time) &&
+    const Span time =
+        between(start_of(piece.time), std::clamp(spell->stopped, start_of(piece.time) + 1ns, end_of(piece.time)));
+    if (contains(rack_.serves_another_show, time) &&
         is_asked_of_another_show(context_, rack_.node, spell->feed, end_of(piece.time)))
       continue;
     complain(spell->feed, std::max(start_of(piece.time), std::min(spell->started, end_of(piece.time))),

@@ -174,7 +174,7 @@ class Replay {
     TableHistory& device = devices_.at(tenure->device);
     const std::vector<TableModel::Change>& armed = tenure->held->model.armed();
     const auto cue = std::ranges::find(armed, said.key, &TableModel::Change::key);
-    const Request* request = cue == armed.end() ? try_taken(*tenure, said.key) : cue->request;
+    const Request* request = cue == armed.end() ? try_taken(*tenure, said.key, said.accepted) : cue->request;
     if (said.cause == TableCause::loaded || said.cause == TableCause::restored) {
       tenure->held = table_named(*tenure, said);
     } else if (said.cause != TableCause::other) {
@@ -220,12 +220,18 @@ class Replay {
   /// The latest try of a request that a controller has accepted by now, unless that is refused at this device.
   /// A store that finds itself behind forgets its tries.
   /// A version reaches a table ahead of any try that is read by it, so a try under a later one is not the one taken.
-  const Request* try_taken(const Tenure& tenure, evidence::NameKey id) const {
+  const Request* try_taken(const Tenure& tenure, evidence::NameKey id, std::optional<std::int64_t> date = {}) const {
     const Lineage& lineage = context_.lineage;
+    // A box may hold an operation through a restart of its leader. The operation's date tells which try it is.
+    const auto is_after_date = [&](const Request& it) {
+      const TrueTime before = it.accepted - kCueDoubt / 5;
+      return date && context_.show_times.reached(tenure.cables, media::time_of({*date}), before - kCueDoubt) <= before;
+    };
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
       const Request& it = *each->second;
       if (it.accepted > now_ || !may_take_effect(it, tenure.device)) continue;
+      if (latest && is_after_date(it) && !is_after_date(*latest)) continue;
       const evidence::VersionId read_by = lineage.latest_at(it.accepted);
       const bool is_ahead = tenure.held->version != 0 && !lineage.includes(tenure.held->version, read_by) &&
                             contains(lineage.times_with(read_by), it.accepted.ns);
@@ -374,7 +380,11 @@ class Replay {
   /// An apply does not wait for a table that it will leave as it is, once the requests before it have been taken.
   bool waits_in_the_mailbox(const Tenure& tenure, const Request& apply) {
     if (devices_.at(tenure.device).steps.has(*tenure.owed, TableCause::took_show, apply.version)) return false;
-    if (tenure.owed->model.armed().empty() && tenure.stepped_at + kCatchingUp < now_) return false;
+    // A new leader holds the scenes that it has inherited until it has had time to hear every receiver.
+    const auto is_new = [&](TrueTime led) { return led <= now_ && now_ < led + kFounding; };
+    if (tenure.owed->model.armed().empty() && tenure.stepped_at + kCatchingUp < now_ &&
+        std::ranges::none_of(context_.lineage.takeovers(), is_new))
+      return false;
     return std::ranges::any_of(racks_.at(tenure.device).expected.steps(), [&](const Step& it) {
       return !it.request->is_apply() && it.request->accepted <= apply.closed && it.request->closed > apply.accepted;
     });

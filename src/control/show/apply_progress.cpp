@@ -141,6 +141,11 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
                               has_one_leg ? "" : missing_legs(seen.arriving)));
     }
   }
+  // A spare would be given the old route with the mirror, and play it until the new stream came.
+  const Outputs outgoing = table.outgoing();
+  for (std::size_t output = 0; output < outgoing.size(); ++output) {
+    if (is_added[output] && outgoing[output].stream() != 0) return wait("it has not saved the switch yet");
+  }
   // A removal has no stream to show that a network is alive, so the news of the switch must have come on both.
   for (const Leg leg : kLegs) {
     const bool is_alive = mirror.link().reachable(leg, facts.now) && mirror.link().sequence_on(leg) >= switched->second;
