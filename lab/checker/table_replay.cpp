@@ -224,8 +224,8 @@ class Replay {
     const Lineage& lineage = context_.lineage;
     // A box may hold an operation through a restart of its leader. The operation's date tells which try it is.
     const auto is_after_date = [&](const Request& it) {
-      const TrueTime before = it.accepted - kCueDoubt / 5;
-      return date && context_.show_times.reached(tenure.cables, media::time_of({*date}), before - kCueDoubt) <= before;
+      const Duration age = now_ - it.accepted + kCueDoubt / 5;
+      return date && context_.show_times.reached(tenure.cables, media::time_of({*date}) + age, now_) <= now_;
     };
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
