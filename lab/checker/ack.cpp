@@ -85,14 +85,15 @@ class Claim {
            !contains(version.patch_of(rack_.node).allowing(form), feed.outputs());
   }
 
-  /// Nor for the removal of such a route, from outputs that no file has ever routed.
+  /// Nor for the removal of such a route, from outputs on which its file changes nothing.
   bool may_remove_unknown() const {
-    const auto routes_them = [&](const ShowVersion* it) {
-      return !contains(it->patch_of(rack_.node).silent, step_.touched);
-    };
-    return request_.is_apply() && !request_.settled.contains(rack_.node) &&
-           contains(rack_.expected.store_behind(), step_.may.ns) &&
-           std::ranges::none_of(context_.versions.all(), routes_them);
+    if (!request_.is_apply() || request_.settled.contains(rack_.node) ||
+        !contains(rack_.expected.store_behind(), step_.may.ns))
+      return false;
+    const ShowChange change(context_.versions, show_before(context_, request_.version), request_.head.scene,
+                            rack_.node);
+    return std::ranges::none_of(change.dropped(),
+                                [&](const Feed& it) { return intersects(step_.touched, it.outputs()); });
   }
 
   /// What may stand for `feed`. None if it need not have played.
