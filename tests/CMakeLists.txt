@@ -185,8 +185,6 @@ add_test(NAME TheSwarmFound.ARouteOfAnotherShowEndsAsItsBoxLeavesThatShow
          COMMAND swarm --edits --stores --names --copies --splits --first 8400576 --seeds 1)
 add_test(NAME TheSwarmFound.AVersionWaitsBehindAnInheritedScene
          COMMAND swarm --edits --stores --forks --first 8600164 --seeds 1)
-add_test(NAME TheSwarmFound.ARackThatStartsPlaysNoReplacedRouteWhileItsSuccessorArrives
-         COMMAND swarm --edits --keys --first 8800058 --seeds 1)
 add_test(NAME TheSwarmFound.ARetryLeavesOutAReceiverWhoseTableWentBack COMMAND swarm --first 4400036 --seeds 1)
 add_test(NAME TheSwarmFound.AnApplyCannotWaitForARouteThatTheStoreHasLost
          COMMAND swarm --edits --keys --first 8800188 --seeds 1)

@@ -224,8 +224,9 @@ class Replay {
     const Lineage& lineage = context_.lineage;
     // A box may hold an operation through a restart of its leader. The operation's date tells which try it is.
     const auto is_after_date = [&](const Request& it) {
-      const Duration age = now_ - it.accepted + kCueDoubt / 5;
-      return date && context_.show_times.reached(tenure.cables, media::time_of({*date}) + age, now_) <= now_;
+      const TrueTime later = now_ + kCueDoubt;  // by when a box that has just started has show time
+      const Duration age = later - it.accepted + kCueDoubt / 5;
+      return date && context_.show_times.reached(tenure.cables, media::time_of({*date}) + age, later) <= later;
     };
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {

@@ -341,6 +341,9 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
   const bool is_current = inbox_.sequence && std::ranges::none_of(inbox_.ops, &proto::Op::has_show) &&
                           (!is_blank(table_) || !has_outputs_) && has_settings_of(table_.show());
   if (is_current && !std::exchange(status().confirmed, true)) health_.hurry();
+  // The operations ahead of the version that would confirm the table may wait for a cue that is past.
+  if (sample && !status().confirmed && !inbox_.ops.empty() && inbox_.ops.front().batch() <= inbox_.released)
+    fire_cues_until(*sample);
   if (sample && !patience_ends_) patience_ends_ = now + kPatience;
   if (!status().confirmed && !(patience_ends_ && now >= *patience_ends_))
     return patience_ends_.value_or(LocalTime::never());

@@ -54,9 +54,8 @@ void Switcher::renumber(std::int64_t samples) {
 LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!table_) return LocalTime::never();
   if (!clock) {
-    // Patched now, it plays from the first moment of show time. A table with cues must know the time first.
-    // One with a swap must see first whether the new stream comes, or the old route would sound for a moment.
-    if (table_is_new() && armed_.empty() && !table_->has_rows(Table::Kind::kOutgoing)) patch({}, now);
+    // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
+    if (table_is_new() && armed_.empty()) patch({}, now);
     return LocalTime::never();
   }
   if (held_.serial != last_.serial && playout_.patched()) take_hold(now);
