@@ -2096,6 +2096,17 @@ TEST_F(AnApplyThatOutlivesTwoStores, PatchesTheOutputsThatALaterEditLeftAndIsSup
   EXPECT_EQ(std::tuple(last.output, last.channels, last.first_channel), std::tuple(3, 1, 1));
 }
 
+TEST_F(ShowEdits, AnApplyAddsARouteThatPlaysAlreadyOnlyAfterTheRecallThatRemovesIt) {
+  write("more.toml", kMore);
+  const Rehearsal run = play(R"({ at = "2s", do = "save-scene", node = "wedge", scene = "bare" },
+    { at = "3s", do = "add-route", node = "wedge", stream = "talkback", output = 3 },
+    { at = "4s", do = "recall-scene", scene = "bare" },
+    { at = "4.02s", do = "apply-show", file = "more.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(outcomes(run).back(), kAcknowledged);
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
 TEST_F(ShowEdits, AnApplyDropsARouteOnlyAfterTheRecallThatCouldPlayIt) {
   write("bare.toml", {{R"({ stream = "mix", to = "amp" })", ""}});
   const Rehearsal run = play(R"({ at = "3s", do = "save-scene", node = "amp", scene = "one" },

@@ -508,7 +508,8 @@ Outputs outputs_of(const Table& table, const proto::Share& share) {
 
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   Outputs outputs = outputs_for(table, op);
-  Edits edits = op.has_show() ? edits_between(table, table.show(), op, table.outputs()) : edits_of(table, op);
+  if (op.has_show()) return outputs_between(table.show(), op.show(), outputs);
+  Edits edits = edits_of(table, op);
   // The table may not have their streams yet, and an edit that is cut needs none.
   for (proto::Edit& edit : edits) edit.set_cut_to(0);
   // An edit of backups claims its whole span, as a removal does, whatever sources it finds there.

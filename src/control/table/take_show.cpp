@@ -239,26 +239,32 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding
   return old;
 }
 
+std::vector<bool> outputs_between(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs) {
+  std::vector<bool> changed(outputs.size());
+  for (const auto& routes : {only_in(old, next), only_in(next, old)}) {
+    for (const proto::Route& route : routes) {
+      for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) changed[index] = true;
+    }
+  }
+  return changed;
+}
+
 LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const proto::Op& op,
                            const Outputs& outputs) {
   // A table lacks an apply that has ended only if both its copies went back. What it has taken since that apply stays.
   proto::Precedence ended;
   ended.set_earlier_until(op.accepted() > 0 ? version_at({op.accepted()}) : ~Version{});
-  std::vector<const proto::Precedence*> last_applies(outputs.size());
-  for (const auto& routes : {only_in(old, op.show()), only_in(op.show(), old)}) {
-    for (const proto::Route& route : routes) {
-      for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) last_applies[index] = &ended;
-    }
-  }
+  const std::vector<bool> changed = outputs_between(old, op.show(), outputs);
+  std::vector<const proto::Precedence*> last_applies(outputs.size(), &ended);
   for (const proto::Precedence& apply : op.precedences()) {
     for (const std::uint32_t index : apply.outputs()) {
-      if (index < outputs.size() && last_applies[index]) last_applies[index] = &apply;
+      if (index < outputs.size()) last_applies[index] = &apply;
     }
   }
   LaterChanges later;
   for (std::uint32_t index = 0; index < outputs.size(); ++index) {
     const proto::Precedence* apply = last_applies[index];
-    if (!apply) continue;
+    if (!changed[index]) continue;
     if (came_after(table, outputs[index].patched_by(), *apply)) later.patched.insert(index);
     if (came_after(table, outputs[index].delayed_by(), *apply)) later.delayed.insert(index);
   }

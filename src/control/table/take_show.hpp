@@ -13,6 +13,9 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding
 /// crew's other edits stay.
 Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs);
 
+/// The outputs whose routes differ between the two files, whatever they play now.
+std::vector<bool> outputs_between(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs);
+
 /// The outputs that those edits leave out: the crew set them after the apply, through a store that lacked it.
 struct LaterChanges {
   std::set<std::uint32_t> patched;
