@@ -119,15 +119,17 @@ void read_requests(const Dossier& dossier, CheckContext& context) {
 /// What each box said of its table and its show, and the show times by which cues fall due.
 void read_steps(const Dossier& dossier, CheckContext& context) {
   if (context.requests.all().empty() && context.kept_tables.empty() && context.versions.empty()) return;
-  const bool has_cues =
+  // An apply can give the tries of one request different meanings, and only their dates tell them apart.
+  const bool needs_times =
+      (!context.versions.empty() && std::ranges::any_of(context.requests.all(), &Request::is_retry)) ||
       std::ranges::any_of(context.requests.all(), [](const Request& it) { return it.head.ahead.has_value(); }) ||
       std::ranges::any_of(context.kept_tables, [](const auto& it) { return !it.second.armed.empty(); });
   for (NodeId node = 0; node < context.node_count(); ++node) {
     if (!context.is_device(node) && !context.is_grandmaster(node)) continue;
     for (evidence::FileReader& file : dossier.files_of(context.show.nodes[node], node)) {
-      if (!has_cues) file.read_only({"table-step", "runs"});
+      if (!needs_times) file.read_only({"table-step", "runs"});
       while (const auto record = file.next_before(TrueTime::never())) {
-        if (has_cues && context.is_device(node)) context.show_times.hear(node, *record);
+        if (needs_times && context.is_device(node)) context.show_times.hear(node, *record);
         if (const auto* runs = std::get_if<evidence::Runs>(&record->fact)) context.said_runs[node][record->at] = *runs;
         if (const auto* step = std::get_if<control::TableChange>(&record->fact))
           context.table_steps[node].emplace_back(record->at, *step);

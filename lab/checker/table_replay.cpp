@@ -352,7 +352,8 @@ class Replay {
     }
     // The answer may be about a table of which both copies have since been lost.
     if (!request.is_apply() && device.both_lost > std::min(tenure.stepped_at, request.first_asked) &&
-        (device.both_lost > request.accepted || !request.settled.contains(tenure.device)) &&
+        (device.both_lost > request.accepted || !request.settled.contains(tenure.device) ||
+         device.steps.effect_of(request.head.request)) &&
         !device.steps.has(*tenure.owed, TableCause::took, request.head.request))
       return;
     make(tenure, step, true);
