@@ -15,6 +15,12 @@ constexpr Duration kJoinTime = 5ms;
 /// The first lane learns from the claims what was played while it was stalled: this is 4 s of the usual packets.
 constexpr std::size_t kFewestClaims = 4096;
 
+/// After a freeze, the packets before this must be settled first, or the claims would forget what a backup had covered.
+std::optional<PacketNumber> about_to_be_forgotten(const Claims& claims, PacketNumber unsettled, PacketNumber end) {
+  const PacketNumber kept = end - claims.oldest_beside(end);
+  return end - kept * 3 / 4 > unsettled ? std::optional(unsettled + kept / 2) : std::nullopt;
+}
+
 }  // namespace
 
 PatchedRoute::PatchedRoute(const Route& asked, Duration in_force, MergedStream& source, PlayerActions& actions)
@@ -283,6 +289,8 @@ void Playout::for_each_gap(const Merge::Run& run, const Visit& visit) {
 
 void Playout::notice_gaps_before(PacketNumber end) {
   end = std::min(end, end_);
+  if (const auto old = whole_->pair ? about_to_be_forgotten(*claims_, unsettled_, end) : std::nullopt)
+    settle_before(*old);
   for (PacketNumber first = std::max(noticed_until_, unsettled_); first < end;) {
     const Merge::Run run = merge_->run_from(first, end);
     for_each_gap(run, [this](const Gap& gap) {
@@ -295,6 +303,8 @@ void Playout::notice_gaps_before(PacketNumber end) {
 
 void Playout::settle_before(PacketNumber end) {
   end = std::min(end, end_);
+  if (const auto old = whole_->pair ? about_to_be_forgotten(*claims_, unsettled_, end) : std::nullopt)
+    settle_before(*old);
   while (unsettled_ < end) {
     const Merge::Run run = merge_->run_from(unsettled_, end);
     for (const Leg leg : kLegs) {

@@ -232,8 +232,7 @@ def test_the_crew_gives_a_backup_is_told_of_a_failover_and_reverts_it(tmp_path):
         ask("route", "delay", "array-1", "1ms")
         plant.fault("power-on", "node=desk-a")
         eventually(lambda: "arriving again" in alarm("backup-source")["advice"])
-        for array in ARRAYS:
-            ask("route", "revert", array)
+        ask("route", "revert", "array-*")
         ask("route", "backup", "--remove", "array-2")
         assert on_backup() == [False, None]
         Run(tmp_path / "out", *plant.interrupt(), "").assert_holds("play", "ack")

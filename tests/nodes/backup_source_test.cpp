@@ -215,6 +215,15 @@ TEST(ABackupSource, IsNotSelectedWhenBothSourcesWereLost) {
   EXPECT_EQ(amplifier.play(200ms), "a10 b2 -63 b5 a120");
 }
 
+TEST(ABackupSource, IsNotReportedAsAGapAfterALongFreeze) {
+  Amplifier amplifier;
+  amplifier.networks = {lacking(90ms, 20s), lacking(100ms, 20s)};
+  amplifier.run_until(102ms);
+  amplifier.now += 10s;
+  amplifier.run_until(10500ms);
+  EXPECT_EQ(amplifier.heard(200ms), "a90 b10 -100");
+}
+
 TEST(ABackupSource, IsItselfCoveredByTheFirstAndReportsTheGapsOnceSelected) {
   Amplifier amplifier({48, 12});
   amplifier.networks = {lacking(10ms, 60ms), lacking(50ms, 120ms)};
