@@ -9,9 +9,14 @@ import sys
 import traceback
 
 from outside.plant import ROOT, corvane
+from outside.run import MS
 
 from .answers import Answers
 from .clock_night import ClockNight
+from .day import Day, NativeDay
+from .day_answers import DayAnswers
+from .day_registers import DayRegisters
+from .day_sound import DaySound
 from .faults import MIXES
 from .monitoring import Monitoring
 from .native import NativeNight
@@ -25,17 +30,23 @@ from .venue_judge import VenueJudge
 
 WORST = ("clock_spread_ns", "echo_ms")
 NIGHTS = {"sqlite": Night, "etcd": Night, "native": NativeNight, "clocks": ClockNight, "clocks-sim": ClockNight,
-          "venue": VenueNight}
+          "venue": VenueNight, "day-sqlite": Day, "day-etcd": Day, "day-native": NativeDay}
 
 
 def judge_rig(folder):
     truth = Truth(folder)
-    registers = Registers(truth)
-    Sound(truth, registers).judge()
-    if truth.requests:
-        answers = Answers(truth, registers)
-        answers.judge()
-        Monitoring(truth, answers).judge()
+    if "own_latencies" in truth.record:
+        truth.run.latency = max(ms for own in truth.record["own_latencies"] for ms in own.values()) * MS
+        registers = DayRegisters(truth)
+        DaySound(truth, registers).judge()
+        DayAnswers(truth, registers).judge()
+    else:
+        registers = Registers(truth)
+        Sound(truth, registers).judge()
+        if truth.requests:
+            answers = Answers(truth, registers)
+            answers.judge()
+            Monitoring(truth, answers).judge()
     judge_timing(truth)
     if events := truth.etcd_faults():
         (folder / "etcd-faults.toml").write_text(events)
@@ -63,7 +74,7 @@ def play(store, mix, seed, asked):
     try:
         if not asked.judge_only:
             shutil.rmtree(folder, ignore_errors=True)
-            NIGHTS[store](store, mix, seed, folder).drive()
+            NIGHTS[store](store.removeprefix("day-"), mix, seed, folder).drive()
         verdict = judge(folder)
         if not asked.keep and not verdict["check"] and all(limit for _, limit, _ in verdict["findings"]):
             for bulky in ("listen", "disks", "etcd", "show", *folder.glob("life-*")):

@@ -17,6 +17,7 @@ MIXES = {
     "waits": ["waiting_swaps", "waiting_swaps", "waiting_and_store", "waiting_and_blackout", "flapping_controller", "crash_loop"],
     "keepers": ["keepers_off", "keepers_off_and_store", "keepers_off_and_store", "blank_keeper", "draft_and_store", "draft_and_store",
                 "store_in_a_row"],
+    "desks": ["sender_away", "sender_away", "waiting_swaps", "waiting_and_store", "devices", "store", "network"],
     "calm": ["network"],
 }
 

@@ -36,6 +36,7 @@ def launched(words, log, program=CORVANE):
 
 class Night:
     """`now` is rig time, a little late. `ticks` has (before, after, rig time), by which the judge dates the rest."""
+    clients = Crew
 
     def __init__(self, store, mix, seed, folder):
         self.store, self.mix, self.seed, self.folder, self.now, self.over = store, mix, seed, folder, 0, False
@@ -46,7 +47,7 @@ class Night:
         self.record |= {name: getattr(self.shows, name)
                         for name in ("marks", "senders", "names", "guests", "latencies")}
         self.record |= {"scenes": {}, "store": store, "muting": self.shows.muting, "probes": [], "leaks": []}
-        self.crew = Crew(self)
+        self.crew = self.clients(self)
 
     def write_shows(self):
         controllers = ["control-1", "control-2"] if self.store == "etcd" else ["control"]
