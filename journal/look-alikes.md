@@ -34,3 +34,27 @@ Their tests here run only A, and show that nothing else breaks. The pages that a
 | A power cut just after a device has saved its gaps | A cut 250 ms later, which leaves the same disk (`Telemetry.ALongOutageUntilAPowerCut*`) | The log has the gaps that are certain |
 
 [The first three were checked](promise-check-7.md#three-answers-that-must-be-safe-in-two-situations). The last could shrink from 310 to 80 ms with 100 commits a second, but those would wear out a disk whenever a sender is off.
+
+## Checked
+
+Model-labelled, by a reader who wrote none of that work. Two of the six arguments do not hold, and those are [open bugs](../docs/known-issues.md) again.
+
+| Pair | Verdict |
+|---|---|
+| `heat-hides-a-turning-delay` | **A bug.** The runs do look alike, but `holdover` is safe in both, as its own page says. It is the answer behind transparent switches, and in the deep plant above. Run A would lose only 25 s of lock, since it needs `accept-cable` then anyway. |
+| `island-from-another-file` | **Holds.** With an older disk, run A is any night at all. `holdover` in both would mean that no plant ever locked after a power-up without an order. |
+| `stock-election-is-slow` | **Holds.** The safe answer is given. In the six kept nights only `election` breaks, with times of 2.2 to 4.8 s. |
+| `even-delay-costs-the-lock-early` | **Holds.** Run B had been made only on another plant, so we made it on the towers. Far clocks were up to 936 ns out when they left the lock, so there is no room to keep it longer. Nothing shows that a better estimate is impossible. |
+| `new-key-file-shares-no-key` | **Holds,** by reading. Silence is given, and the other answer revives a stolen key. Where a controller is in reach, `key box` could narrow it by asking. |
+| `last-gaps-miss-the-show-log` | **Holds for 80 ms, and the rest is a bug.** Eight amplifiers lost power while the controller heard them, and the log lacked 130 to 250 ms of gaps that they had already recorded. That is a chosen interval between reports. A shorter one costs no commit. |
+
+**Run B found a new false lock,** `delay-turns-after-a-ramp`. So the turning alone does not always give `holdover`. In the sim, with a passage of about 30 ns a second:
+
+| Before the passage | Nights that broke `time` | Worst |
+|---|---|---|
+| The towers: a step of 1 µs on the trunks | 0 of 40 | 755 ns |
+| The towers: a ramp to 2 ms on every link | 1 of 40 | 1.10 µs |
+| Two chains of nine: that ramp on the trunks | 0 of 60; and 2 of 60 at 19 ns a second | 1.01 µs |
+| The same, and on the amplifiers' cables | 23 of 60 | 1.43 µs |
+
+The cause is not traced. Probably the ramp's error and the passage each fit in the bound, and their sum does not.

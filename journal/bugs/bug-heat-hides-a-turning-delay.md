@@ -1,4 +1,4 @@
-# Heat can hide a delay that changes direction ([a limit](../look-alikes.md))
+# Heat can hide a delay that changes direction ([open](../look-alikes.md#checked))
 
 **Seen.** Two locked clocks were 1.03 µs apart in one night of twelve, with heat and a turning delay in a plant's first 6 s.
 
