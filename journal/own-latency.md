@@ -24,6 +24,7 @@ until a controller reaches it. It misses one case: a device that was to gain its
 The first two rows are worked out from the sender's pacing. The third is tested: a freeze of 30 ms cost the recorder nothing, and the in-ears at most 30 ms.
 The swarm found its price in 2 nights of 200. A recorder with a backup source sees a hole and then new packets, and selects the backup before the hole is filled.
 No sample is lost, so the checker allows it. A sender with under its own rate to spare cannot fill in everything in time.
+On a starved host the spare rate was never enough, since every turn skipped again. A second skip in a row now sends the whole backlog.
 
 ## `--latency-ms`
 

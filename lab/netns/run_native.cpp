@@ -7,6 +7,7 @@
 #include "netns/collector.hpp"
 #include "rig/stall_watch.hpp"
 #include "rig/usage.hpp"
+#include "show/latency.hpp"
 #include "sim/foreign_disks.hpp"
 
 namespace corvane::netns {
@@ -53,6 +54,8 @@ void describe_network(show::Show& show, timing::SwitchKind switches, std::option
   }
   for (show::Node& node : show.nodes) {
     if (node.role == show::Role::network_switch) node.ptp = switches;
+    // Installed nodes know of no rehearsal, so their files must have the loosened latencies.
+    node.own_latency.value = show::own_latency_of(show, node);
   }
   for (show::Stream& stream : show.streams) {
     if (!stream.wav.empty()) stream.wav = std::filesystem::absolute(stream.wav);

@@ -142,7 +142,7 @@ class Sender {
     skipped_from_ = std::max(skipped_from_, oldest);
     const auto fresh = static_cast<double>(*next_ - std::exchange(credited_until_, *next_));
     const auto most = static_cast<double>(cadence.is_video() ? kMostVideoCredit : cadence.packets_in(kLeastHeadStart));
-    credit_ = std::min(credit_ + fresh * (speed_after_skip_ - 1), most);
+    if (credit_ < most) credit_ = std::min(credit_ + fresh * (speed_after_skip_ - 1), most);
     if (credit_ < 1 || skipped_from_ >= skipped_until_) return std::nullopt;
     credit_ -= 1;
     return skipped_from_++;
@@ -208,7 +208,15 @@ class Sender {
 
   void note_skipped(PacketNumber until) {
     if (latencies_.longest <= latency_ || info_.is_first) return;
-    if (skipped_from_ >= skipped_until_) skipped_from_ = *next_;
+    const Cadence& cadence = packetiser_.cadence();
+    if (skipped_from_ >= skipped_until_) {
+      skipped_from_ = *next_;
+      credit_ = 0;
+    } else if (*next_ - skipped_until_ <= cadence.packets_in(kLongestBurst) && !cadence.is_video() &&
+               until - skipped_from_ <= cadence.packets_in(kLongestStarvedGap)) {
+      // A starved host skips in every turn, and would never fill in at the spare rate.
+      credit_ = static_cast<double>(until - skipped_from_);
+    }
     skipped_until_ = credited_until_ = until;
   }
 

@@ -232,3 +232,12 @@ def test_the_club_is_edited_given_a_spare_and_given_new_keys(tmp_path):
     run = rehearse(tmp_path, CLUB, scenario, "--native")
     assert_right_however_late(run, "ack", "keep")
     assert run.report["requests_acknowledged"] == run.report["requests"]
+
+
+def test_a_loosened_latency_is_a_floor_for_installed_devices_too(tmp_path):
+    show = SHOW.replace('outputs = 2 }', 'outputs = 2, latency = "5ms" }')
+    rehearse(tmp_path, show, 'duration = "1s"', "--native", "--latency-ms", "200")
+    [manifest] = tmp_path.rglob("manifest.json")
+    assert {node.get("latency") for node in json.loads(manifest.read_text())["show"]["nodes"]} == {None, 200_000_000}
+    for file in manifest.parent.glob("nodes/*"):
+        assert b" latency " not in subprocess.run(["zcat", "-f", file], capture_output=True, check=True).stdout
