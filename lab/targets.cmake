@@ -2,11 +2,11 @@
 add_layer(lab/fabric USES nodes)
 add_layer(lab/scenario USES show)
 add_layer(lab/physics USES fabric recording)
-add_layer(lab/worlds USES assembly physics scenario)
+add_layer(lab/worlds USES patch_files physics scenario)
 add_layer(lab/checker USES worlds)
 # GCC 12 sees a dangling pointer in its own std::set::swap, wherever an intersection of two Spans is inlined.
 target_compile_options(corvane_checker PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-dangling-pointer>)
-add_layer(lab/sim USES patch_files worlds)
+add_layer(lab/sim USES worlds)
 add_layer(lab/rig USES native sim store)
 add_layer(lab/netns USES rig)
 add_layer(lab/commands USES checker cli netns)

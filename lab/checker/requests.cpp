@@ -102,6 +102,8 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
 bool Requests::is_pending(const Request& request) const {
   const auto refused = refused_again_.find(request.head.request);
   if (request.closed != TrueTime::never()) return false;
+  // Its client waits for the restore, and drops a lost edit of the show that is no longer needed.
+  if (request.restores && request.is_apply()) return false;
   // A late copy with a ticket is dropped if the leader forgets it.
   if (request.asked.ticket && last_words_.contains(request.head.request)) return false;
   // One with no order was only being refused again, by a controller that then lost the lead.

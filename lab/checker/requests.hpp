@@ -48,7 +48,7 @@ struct Request {
     return settled.contains(receiver) ? settled.at(receiver).outcome : reply.outcome;
   }
   bool restores_without(evidence::NameKey scene, NodeId receiver) const {
-    return restores && !(scenes.contains(scene) && scenes.at(scene).contains(receiver));
+    return restores && !is_apply() && !(scenes.contains(scene) && scenes.at(scene).contains(receiver));
   }
   bool was_refused() const { return reply.order == 0 || reply.outcome == control::Outcome::refused; }
   bool is_retry() const { return first_asked < accepted; }

@@ -7,6 +7,7 @@
 #include "control/plant.hpp"
 #include "control/table/settings.hpp"
 #include "media/description.hpp"
+#include "patch_files/show_then_patch.hpp"
 #include "show/document.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
@@ -169,6 +170,7 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
                         [&](const control::ApplyShow& apply) {
                           head.scene = accepted ? record_show_of(apply) : 0;
                           write_head(deed_of(apply), {});
+                          if (request.id.starts_with(patch_files::kEditIdPrefix)) write(evidence::Restores{});
                           for (const evidence::Labelled& label : labels_asked(apply, show_)) write(label);
                         }},
              request.action);

@@ -25,12 +25,13 @@ http::Response backup_of(const LivePlant& plant) {
 Result<FilePlan> plan_restore(const Backup& backup, const std::vector<std::string>& switched_off,
                               const LivePlant& plant) {
   return restore_of(backup, plant.show).map([&](patch_files::Restore restore) {
+    auto of_tables = differences(renamed(plant.tables, restore), backup.tables);
     FilePlan plan{std::move(restore.edit),
                   std::move(restore.patch),
                   std::move(restore.changes_of_show),
                   {fmt::format("It was made at {:.40}.", backup.made)}};
     if (plan.edit) plan.edit->switched_off = switched_off;
-    std::ranges::move(differences(plant.tables, backup.tables), std::back_inserter(plan.changes));
+    std::ranges::move(of_tables, std::back_inserter(plan.changes));
     for (const std::string& name : backup.unheard)
       plan.notes.push_back(name + " had not been heard then, so it may have held more.");
     for (const std::string& name : plant.unheard)

@@ -140,4 +140,28 @@ Result<Restore> restore_of(const Backup& backup, const show::Show& running) {
       });
 }
 
+Snapshot renamed(Snapshot live, const Restore& restore) {
+  std::map<std::pair<std::string_view, std::string>, std::string> names;
+  for (const show::Difference& it : restore.changes_of_show) {
+    if (it.change == show::Change::rename) names[{it.kind, it.detail}] = it.name;
+  }
+  if (names.empty()) return live;
+  const auto name_of = [&](std::string_view kind, const std::string& name) {
+    const auto found = names.find({kind, "was " + name});
+    return found == names.end() ? name : found->second;
+  };
+  const auto rename = [&](control::Edit& route) {
+    route.receiver = name_of("device", route.receiver);
+    route.stream = name_of("stream", route.stream);
+  };
+  for (auto& [receiver, outputs] : std::exchange(live.outputs, {}))
+    live.outputs[name_of("device", receiver)] = std::move(outputs);
+  std::ranges::for_each(live.routes, rename);
+  for (control::SaveScene& scene : live.scenes) {
+    for (std::string& receiver : scene.receivers) receiver = name_of("device", receiver);
+    std::ranges::for_each(scene.routes.value(), rename);
+  }
+  return live;
+}
+
 }  // namespace corvane::patch_files

@@ -18,4 +18,7 @@ struct Restore {
 
 Result<Restore> restore_of(const Backup& backup, const show::Show& running);
 
+/// The live tables under the names that `restore` gives their receivers and streams back.
+Snapshot renamed(Snapshot live, const Restore& restore);
+
 }  // namespace corvane::patch_files

@@ -14,45 +14,62 @@ bool is_in_force(const Reply& edit) {
   return edit.outcome != Outcome::refused && edit.outcome != Outcome::unavailable;
 }
 
+/// Every final answer follows from what the keepers or the receivers have saved, so no retry gets another.
 class Steps {
  public:
   Steps(control::ControllerApi& desk, ShowThenPatch& asked)
       : desk_(desk),
         asked_(asked),
         patch_(std::get<control::Patch>(asked.request.action)),
-        edit_id_(fmt::format("show-{:016x}", control::key_of(asked.request.id + "\n" + patch_.purpose))) {}
+        edit_id_(fmt::format("{}{:016x}", kEditIdPrefix, control::key_of(asked.request.id + "\n" + patch_.purpose))),
+        is_current_(desk.show()->version == asked.base && !desk.may_have_old_show()),
+        edit_(look_up(edit_id_)) {}
 
   Reply run() {
-    std::optional<Reply> edit = desk_.reply(edit_id_);
-    // The keepers outlive the log. Under a stale ticket, a request gets their answer and starts nothing.
-    if (!edit) edit = send_edit({}, 0);
-    if (edit->outcome == Outcome::unavailable) edit.reset();
-    const bool is_current = desk_.show()->version == asked_.base && !desk_.may_have_old_show();
-    if (!edit && !asked_.edit && asked_.mistake.empty() && is_current) return send(Hold::none);
-
-    if (!edit || !is_in_force(*edit) || !asked_.mistake.empty()) {
-      // Labels change nothing that a patch is checked against.
-      const bool can_check = !edit && !patch_.restores && asked_.mistake.empty() && is_current;
-      if (Reply known = send(can_check ? Hold::after_checks : Hold::before_checks); known.reason != control::kHeld)
-        return known;
-      if (!is_current && (!edit || !asked_.mistake.empty()))
-        return reply(Outcome::unavailable, "the show is changing; send it again");
-      if (!asked_.mistake.empty())
-        return reply(edit && is_in_force(*edit) ? Outcome::superseded : Outcome::refused, asked_.mistake);
-      if (!edit) edit = send_edit(asked_.edit.value(), asked_.request.ticket);
-      if (edit->outcome == Outcome::refused) return reply(Outcome::refused, edit->reason, edit->refusal);
-      if (!is_in_force(*edit)) return reply(Outcome::unavailable, fmt::format("{}: {}", control::kHeld, edit->reason));
-    }
-    return after_edit(send(Hold::none));
+    Reply reply = next_step();
+    if (!edit_ || edit_->outcome == Outcome::refused || edit_->outcome == Outcome::unavailable) return reply;
+    // A refusal would say that nothing has changed.
+    if (reply.outcome == Outcome::refused)
+      return told(Outcome::superseded, "the show has been changed, but the patch was refused: " + reply.reason);
+    const bool is_being_refused =
+        reply.outcome == Outcome::pending && (reply.order == 0 || reply.refusal != control::Refusal::none);
+    return is_being_refused ? told(Outcome::unavailable, control::kHeld) : std::move(reply);
   }
 
  private:
-  Reply reply(Outcome outcome, std::string reason, control::Refusal refusal = control::Refusal::invalid) const {
-    return {.id = asked_.request.id,
-            .outcome = outcome,
-            .refusal = outcome == Outcome::refused ? refusal : control::Refusal::none,
-            .reason = std::move(reason),
-            .ticket = desk_.ticket()};
+  Reply next_step() {
+    if (std::optional<Reply> refusal = look_up(asked_.request.id)) return std::move(*refusal);
+    const bool is_ready = edit_ ? is_in_force(*edit_) : !asked_.edit && is_current_;
+    if (is_ready && asked_.mistake.empty()) return send(Hold::none);
+
+    // Labels change nothing that a patch is checked against.
+    const bool can_check = !edit_ && !patch_.restores && asked_.mistake.empty() && is_current_;
+    if (Reply known = send(can_check ? Hold::after_checks : Hold::before_checks); known.reason != control::kHeld)
+      return known;
+    if (!is_current_ && (!edit_ || !asked_.mistake.empty()))
+      return told(Outcome::unavailable, "the show is changing; send it again");
+    if (!edit_ && asked_.edit) edit_ = send(edit_id_, *asked_.edit, asked_.request.ticket);
+    if (edit_ && edit_->outcome == Outcome::refused) return told(Outcome::refused, edit_->reason, edit_->refusal);
+    if (edit_ && !is_in_force(*edit_))
+      return told(Outcome::unavailable, fmt::format("{}: {}", control::kHeld, edit_->reason));
+    return asked_.mistake.empty() ? send(Hold::none) : refuse();
+  }
+
+  /// As an apply with a mistake, whose refusal the keepers save.
+  Reply refuse() {
+    for (const control::ListedDevice& device : desk_.devices()) {
+      if (device.may_have_more)
+        return told(Outcome::unavailable,
+                    fmt::format("{}, unless {} took an earlier try, and it has not been heard yet", asked_.mistake,
+                                device.name));
+    }
+    return send(asked_.request.id, {.mistake = asked_.mistake}, asked_.request.ticket);
+  }
+
+  /// Under a stale ticket, a request gets the answer of the log or of the keepers, and starts nothing.
+  std::optional<Reply> look_up(const std::string& id) {
+    Reply reply = send(id, {}, 0);
+    return reply.outcome == Outcome::unavailable ? std::nullopt : std::optional(std::move(reply));
   }
 
   Reply send(Hold hold) {
@@ -60,28 +77,30 @@ class Steps {
     return desk_.submit(asked_.request);
   }
 
-  Reply send_edit(control::ApplyShow apply, std::optional<control::Ticket> ticket) {
+  Reply send(const std::string& id, control::ApplyShow apply, std::optional<control::Ticket> ticket) {
     apply.base = asked_.base;
-    apply.purpose = patch_.purpose + (patch_.restores ? ": the show" : ": the labels");
-    return desk_.submit({.id = edit_id_,
+    apply.purpose = patch_.purpose + (id == edit_id_ ? ": the show and its labels" : "");
+    return desk_.submit({.id = id,
                          .who = asked_.request.who,
                          .action = std::move(apply),
                          .emergency = asked_.request.emergency,
                          .ticket = ticket});
   }
 
-  /// A refusal would say that nothing has changed.
-  Reply after_edit(Reply patched) const {
-    if (patched.outcome == Outcome::refused)
-      return reply(Outcome::superseded, "the show has been changed, but the patch was refused: " + patched.reason);
-    const bool is_being_refused = patched.outcome == Outcome::pending && patched.order == 0;
-    return is_being_refused ? reply(Outcome::unavailable, control::kHeld) : std::move(patched);
+  Reply told(Outcome outcome, std::string reason, control::Refusal refusal = {}) const {
+    return {.id = asked_.request.id,
+            .outcome = outcome,
+            .refusal = refusal,
+            .reason = std::move(reason),
+            .ticket = desk_.ticket()};
   }
 
   control::ControllerApi& desk_;
   ShowThenPatch& asked_;
   control::Patch& patch_;
   std::string edit_id_;
+  bool is_current_;
+  std::optional<Reply> edit_;
 };
 
 }  // namespace

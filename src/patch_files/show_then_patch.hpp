@@ -5,6 +5,9 @@
 
 namespace corvane::patch_files {
 
+/// Begins the id of the edit. No client is told of that request, and none sends it again once it is not needed.
+inline constexpr std::string_view kEditIdPrefix = "show-before-";
+
 struct ShowThenPatch {
   control::Request request;                ///< a patch that has a purpose
   std::optional<control::ApplyShow> edit;  ///< empty if the show is as the patch needs it

@@ -136,6 +136,27 @@ def test_a_restore_outlasts_a_dead_controller_and_a_receiver_that_is_off_and_run
         assert not plant.harmed("array")
 
 
+def test_a_restore_across_a_rename_previews_only_that_and_one_that_is_stopped_halfway_stays_so(tmp_path):
+    backup = tmp_path / "backup"
+    with patchable(tmp_path) as (plant, api):
+        renamed = show_file(tmp_path).read_text().replace('name = "thin"', 'name = "slim", was = "thin"')
+        api.acknowledged(add("vocal", "thin"))
+        ask(plant, "backup", backup)
+        ask(plant, "show", "apply", as_file(renamed, tmp_path / "renamed.toml"))
+        assert "makes 1 change" in ask(plant, "restore", backup, "--preview")
+
+        ask(plant, "scene", "save", "later")
+        plant.ask("scene", "recall", "later", "--id", "armed", "--at", "+3600s", "--wait", 0)
+        eventually(lambda: [change["unconfirmed"] for change in api.get("/armed")["changes"]] == [[]])
+        told = ask(plant, "restore", backup, "--id", "back", code=1)
+        assert "superseded" in told and "is armed" in told
+        ask(plant, "armed", "withdraw", "armed")
+        plant.fault("power-off", "node=control")
+        plant.fault("power-on", "node=control", "disk=empty")
+        assert "superseded" in ask(plant, "restore", backup, "--id", "back", code=1)
+        assert "later" in ask(plant, "scene", "list")
+
+
 def test_show_diff_tells_of_a_live_patch_that_an_apply_would_leave_wrong(tmp_path):
     with patchable(tmp_path) as (plant, api):
         assert "makes no change" in ask(plant, "show", "diff", show_file(tmp_path))

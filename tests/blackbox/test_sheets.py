@@ -75,3 +75,17 @@ def test_a_sheet_that_is_refused_or_declined_changes_no_route_and_no_label(tmp_p
             assert subprocess.run(command, stdin=terminal, stdout=terminal).returncode == code
             os.close(keyboard), os.close(terminal)
         assert labels(api) == {"wedge-1:1": "new"}
+
+
+def test_a_refused_sheet_stays_refused_under_its_id_when_the_cause_and_the_store_have_gone(tmp_path):
+    sheet = tmp_path / "sheet.csv"
+    sheet.write_text("receiver,output,stream,channel,label\narray,1,vocal,1,new\n")
+    with patchable(tmp_path) as (plant, api):
+        ask(plant, "output", "lock", "array")
+        assert "is locked" in ask(plant, "route", "import", sheet, "--id", "once", code=2)
+        ask(plant, "output", "unlock", "array")
+        plant.fault("power-off", "node=control")
+        plant.fault("power-on", "node=control", "disk=empty")
+        assert "refused" in ask(plant, "route", "import", sheet, "--id", "once", code=2)
+        eventually(api.is_settled)
+        assert api.routes() == {ARRAY} and labels(api) == {}

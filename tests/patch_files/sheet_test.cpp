@@ -31,14 +31,14 @@ std::string in_utf16(std::u16string_view text, bool is_big_endian) {
 TEST(Sheet, GivesTheSameRowHoweverItWasSaved) {
   constexpr std::u16string_view kWide =
       u"\ufeffreceiver\toutput\tstream\tchannel\tlabel\tdelay\r\namp\t2\tmain\t3\tÅsa, 声\t2.5ms\r\n";
-  for (const std::string& text : std::vector<std::string>{
-           kHeader + "amp,2,main,3,\"Åsa, 声\",120",
-           "\xef\xbb\xbf" + kHeader + " amp , 2.0 ,main,3,\"Åsa,\r\n声\u00a0\",2.5 MS,,\r\n\r\n,,,,,\r\n" + kHeader,
-           "sep=;\rFriday, main stage;;\r\rLABEL;Delay (ms);Channel;Notes;Stream;Output;Receiver\rÅsa, "
-           "声;2,5;3;x;main;2;amp\r;;;a note\r",
-           in_utf16(kWide, false),
-           in_utf16(kWide, true),
-       }) {
+  const std::string untidy =
+      fmt::format("\xef\xbb\xbf{0} amp , 2.0 ,main,3,\"Åsa,\r\n声\u00a0\",2.5 MS,,\r\n\r\n,,,,,\r\n{0}", kHeader);
+  const std::string german =
+      "sep=;\rFriday, main stage;;\r\rLABEL;Delay (ms);Channel;Notes;Stream;Output;Receiver\r"
+      "Åsa, 声;2,5;3;x;main;2;amp\r;;;a note\r";
+  const std::array texts{kHeader + "amp,2,main,3,\"Åsa, 声\",120", untidy, german, in_utf16(kWide, false),
+                         in_utf16(kWide, true)};
+  for (const std::string& text : texts) {
     const Result<Sheet> sheet = read_sheet(text);
     ASSERT_TRUE(sheet) << text << mistake_of(sheet);
     EXPECT_THAT(sheet->rows, testing::ElementsAre(SheetRow{"amp", 1, "main", 2, "Åsa, 声", 120})) << text;
