@@ -24,8 +24,9 @@ const show::Show& room() {
 }
 
 void feed_sheet(Bytes input) {
-  const Result<Sheet> sheet = read_sheet(text_of(input));
+  Result<Sheet> sheet = read_sheet(text_of(input));
   if (!sheet) return;
+  for (SheetRow& row : sheet->rows) row.label = row.label.value_or("");  // a written sheet always has that column
   for (const char separator : {',', ';', '\t'}) {
     const Result<Sheet> again = read_sheet(write_sheet(sheet->rows, separator));
     CORVANE_ASSERT(again && again->rows == sheet->rows);
