@@ -8,6 +8,7 @@
 
 #include "control/request.hpp"
 #include "control/telemetry.hpp"
+#include "evidence/fault_records.hpp"
 #include "evidence/true_time.hpp"
 #include "media/block.hpp"
 #include "media/route.hpp"
@@ -539,26 +540,6 @@ struct Told {
   NameKey request = 0;
   control::Outcome outcome{};
   Duration took{};  ///< since it was first sent
-};
-
-/// Pairs a fault's beginning with its end.
-using FaultId = std::uint32_t;
-
-struct LinkFaultBegan {
-  FaultId id = 0;
-  LinkId link = 0;
-  show::LinkFault fault;
-};
-
-/// Also each node's first power-up. Power off and power on have no end.
-struct NodeFaultBegan {
-  FaultId id = 0;
-  NodeId node = 0;
-  show::NodeFault fault;
-};
-
-struct FaultEnded {
-  FaultId id = 0;
 };
 
 // ---- Added by the writer
