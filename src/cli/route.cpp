@@ -72,8 +72,7 @@ Result<Json> backup_edit_of(const EditArguments& arguments) {
   const Result<Place> output = Place::parse(arguments.output);
   if (!output) return tl::unexpected(output.error());
   Json edit{{"action", arguments.removes ? "remove-backup" : arguments.action}, {"receiver", output->name}};
-  if (output->count) edit["output"] = output->first;
-  if (output->is_range) edit["channels"] = *output->count;
+  if (output->count) edit.update({{"output", output->first}, {"channels", *output->count}});
   if (arguments.source.empty()) return edit;
   const Result<Place> source = source_of(arguments);
   if (!source) return tl::unexpected(source.error());

@@ -235,6 +235,8 @@ def test_the_crew_gives_a_backup_is_told_of_a_failover_and_reverts_it(tmp_path):
         ask("route", "revert", "array-*")
         ask("route", "backup", "--remove", "array-2")
         assert on_backup() == [False, None]
+        ask("route", "backup", "mix-b:1", "array-2:2")
+        assert on_backup() == [False, None, False]
         Run(tmp_path / "out", *plant.interrupt(), "").assert_holds("play", "ack")
 
 
