@@ -327,7 +327,8 @@ std::int64_t OutputAccount::shift_before(std::int64_t unit) const {
 bool OutputAccount::sounded_until(media::PacketNumber packet, const Spans& gaps) const {
   const Span before{packet - cadence_.packets_in(kThroughout), packet};
   const Span units{before.lower() * units_per_packet_, packet * units_per_packet_};
-  const bool routed = spell_of(units) != nullptr || (is_sequel_ && spells_.size() == 1);
+  const Spell* spell = spell_of(units);
+  const bool routed = spell != nullptr ? spell->is_selected() : is_sequel_ && spells_.size() == 1;
   return routed && before.lower() >= unbroken_from_ && !intersects(gaps, before) &&
          !contains(near_deadline_, units.upper() - 1);
 }

@@ -94,6 +94,10 @@ def test_an_apply_that_takes_a_backup_away_waits_for_the_first_source(seed):
     assert_all_hold(seed, 1, "--backups", "--edits", voters=())
 
 
+def test_a_backup_that_stood_by_is_not_taken_to_have_sounded_when_two_times_meet():
+    assert_all_hold(29, 1, "--backups", voters=())
+
+
 def test_a_new_backup_does_not_overtake_an_earlier_recall():
     assert_all_hold(56, 1, "--backups", "--edits", voters=())
 
