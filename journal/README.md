@@ -95,7 +95,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [live-patch-room](live-patch-room.md) | Rings have an untouched reserve for streams that are patched live. |
 | [rig-stalls](rig-stalls.md) | A stall costs time and not frames. Which stalls are the host's, and which ours. |
 | [rig-tail](rig-tail.md) | A host slows single cores, so an usher moves the nodes that are kept waiting. |
-| [wake-chain](wake-chain.md) | Waking nodes as frames arrive halves the median latency. It is off until it holds a whole night. |
+| [wake-chain](wake-chain.md) | Waking nodes as frames arrive halves the median latency. With two lanes for each node, it is the rig's way under 20 ms. |
 | [earlier-benchmarks](earlier-benchmarks.md) | The baseline's runs, and others that later work overtook. |
 | [runs-before-0.1](runs-before-0.1.md) | Each run of the benchmarks, the swarm and the fuzzers before the first release. |
 | [lockstep](lockstep.md) | Rig time waits for the slowest process, so that tests give one answer on any machine. |

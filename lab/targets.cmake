@@ -20,4 +20,4 @@ add_dependencies(programs corvane corvane-lab)
 include(cmake/whole_program.cmake)
 optimise_as_one(corvane LAYERS wire timing media fabric nodes recording physics
   SOURCES lab/rig/node_process.cpp lab/rig/*_cables.cpp lab/rig/ring.cpp lab/rig/bundle.cpp lab/rig/freight.cpp
-          lab/rig/frame_store.cpp)
+          lab/rig/frame_store.cpp lab/rig/lanes.cpp lab/rig/wake_table.cpp)

@@ -32,13 +32,11 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
   options
       .add_option_function<std::string>(
           "--schedule", [&](const std::string& kind) { settings.schedule = kSchedules.at(kind); },
-          "Nodes wake at every tick, in a timed relay (under 50 ms of latency), or as frames arrive (under 12)")
+          "Nodes wake at every tick, in a timed relay (under 50 ms of latency), or as frames arrive (under 20)")
       ->check(CLI::IsMember(kSchedules))
       ->group(kRigGroup);
-  static const std::map<std::string, rig::Cover> kCovers{{"none", rig::Cover::none},
-                                                         {"roaming", rig::Cover::roaming},
-                                                         {"understudies", rig::Cover::understudies},
-                                                         {"usher", rig::Cover::usher}};
+  static const std::map<std::string, rig::Cover> kCovers{
+      {"none", rig::Cover::none}, {"roaming", rig::Cover::roaming}, {"usher", rig::Cover::usher}};
   options
       .add_option_function<std::string>(
           "--cover", [&](const std::string& kind) { settings.cover = kCovers.at(kind); },
@@ -48,8 +46,6 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
   options.add_option("--upgrade-to", settings.upgrade, "Another build, which each node runs once it is restarted")
       ->type_name("PROGRAM")
       ->check(CLI::ExistingFile)
-      ->group(kRigGroup);
-  options.add_flag("--vigil", settings.vigil, "While a virtual machine's host makes timers dear, wait for turns awake")
       ->group(kRigGroup);
   options.add_flag("!--no-dockets", settings.dockets, "Over rings, copy the whole of every frame at every switch")
       ->group(kRigGroup);
@@ -91,7 +87,7 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
   CLI::Option* lockstep =
       options.add_flag("--lockstep", rig.lockstep,
                        "Time waits for the slowest process: the same verdict on any machine, and no speed figures");
-  for (const char* other : {"--machines", "--schedule", "--cover", "--vigil", "--switch-tick-us", "--host-tick-us"}) {
+  for (const char* other : {"--machines", "--schedule", "--cover", "--switch-tick-us", "--host-tick-us"}) {
     lockstep->excludes(other);
   }
   return folder;

@@ -125,8 +125,7 @@ Result<worlds::RunOutcome> play(const NativePlant::Parts& parts, worlds::Recorde
   Collector collector(parts, plant, recorder, board, std::move(*tap));
   worlds::Conductor conductor(parts.show, parts.scenario, parts.options.seed, plant, recorder.conductor(), intercom);
   rig::MemoryGauge memory(parts.show.nodes.size() + 1);
-  rig::Vigil unused;
-  const rig::StallWatch stalls(os::allowed_cores(), rig::RigClock(rig::host_now()), unused);
+  const rig::StallWatch stalls(os::allowed_cores(), rig::RigClock(rig::host_now()));
 
   while (parts.clock.now() < TrueTime{}) std::this_thread::sleep_for(TrueTime{} - parts.clock.now());
   conduct(parts, plant, conductor, board, memory);

@@ -25,11 +25,14 @@ struct Briefing {
   std::vector<RingPair> rings;  ///< used instead, if there are any
   std::optional<FreightPlan> freight;
   Seat seat;
+  std::vector<os::Core> backstage;  ///< for the threads that write its disks
   bool roams = false;
   Timetable timetable;
-  std::optional<Duration> lockstep;  ///< the length of a step. The timetable is then unused
-  std::size_t frames = 0;            ///< to make room for
-  bool witnessed = false;            ///< its store waits for its evidence, on a machine that may lose its power
+  std::optional<Timetable> timing_slots;  ///< when it is given its PTP frames, if not in every turn
+  std::optional<Duration> lockstep;       ///< the length of a step. The timetable is then unused
+  std::size_t frames = 0;                 ///< to make room for
+  std::size_t heap_bytes = 0;             ///< likewise, for what it will allocate after it has booted
+  bool witnessed = false;                 ///< its store waits for its evidence, on a machine that may lose its power
 };
 
 }  // namespace corvane::rig

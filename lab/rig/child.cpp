@@ -11,6 +11,7 @@
 
 #include "os/descriptor.hpp"
 #include "os/scheduling.hpp"
+#include "rig/threads.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -73,8 +74,10 @@ void Child::kill() const {
   if (id_ == 0) return;
   ::kill(id_, SIGKILL);
   // Giving its memory back takes milliseconds, which its neighbours would spend waiting. So it does that on our cores.
-  os::set_priority(os::Priority::ordinary, id_);
-  os::keep_to(os::allowed_cores(), id_);
+  for (const int thread : threads_of(id_)) {
+    os::set_priority(os::Priority::ordinary, thread);
+    os::keep_to(os::allowed_cores(), thread);
+  }
 }
 
 void Child::freeze() const { signal_if_alive(id_, SIGSTOP); }

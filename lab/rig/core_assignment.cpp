@@ -10,7 +10,7 @@
 namespace corvane::rig {
 namespace {
 
-constexpr std::size_t kCoresForEachBackstageCore = 10;
+constexpr std::size_t kCoresForEachBackstageCore = 8;
 constexpr std::size_t kFewestCoresToDivide = 4;
 
 /// Enough to catch up quickly after a stall. Every core beyond that is one more that the host can take away.
@@ -28,6 +28,8 @@ constexpr Costs kSwitchCostsWithDockets{45e-6, 0.22e-6};
 
 /// A stall leaves a backlog of packets but not of turns, so a core must have room for its packets twice over.
 constexpr double kCatchUpSpeed = 2;
+
+constexpr std::size_t kNodesOfABigPlant = 200;
 
 /// Nodes that share a set of cores.
 struct Section {
@@ -117,7 +119,8 @@ CoreAssignment seat_nodes(const show::Show& show, std::span<const os::Core> core
   const double busy = show::census_of(show).busy_cores();
   if (busy > static_cast<double>(cores.size())) return seating;
 
-  if (const std::size_t kept = backstage_cores(cores.size(), busy); kept > 0) {
+  const std::size_t kept = backstage_cores(cores.size(), busy);
+  if (kept > 0) {
     seating.backstage.resize(kept);
     cores = cores.subspan(kept);
   }
@@ -130,6 +133,10 @@ CoreAssignment seat_nodes(const show::Show& show, std::span<const os::Core> core
     cores = cores.subspan(section.cores);
   }
   give_priorities(show, apart || mixed ? os::Priority::host : os::Priority::network_switch, seating);
+  // At the start every route waits for a controller, which in a big plant has half a second of work to do.
+  for (NodeId node = 0; node < show.nodes.size() && kept > 1 && show.nodes.size() >= kNodesOfABigPlant; ++node) {
+    seating.seats[node].is_first_backstage = show.nodes[node].role == show::Role::controller;
+  }
   return seating;
 }
 

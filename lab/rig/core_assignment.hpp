@@ -13,9 +13,10 @@ namespace corvane::rig {
 struct Seat {
   std::vector<os::Core> cores;
   os::Priority priority =
-      os::Priority::ordinary;    ///< real time only on one core: unpinned, it costs five times the CPU
-  std::vector<os::Core> refuge;  ///< where it may go while it is behind
-  double load = 0;               ///< in cores, as planned
+      os::Priority::ordinary;       ///< real time only on one core: unpinned, it costs five times the CPU
+  std::vector<os::Core> refuge;     ///< where it may go while it is behind
+  double load = 0;                  ///< in cores, as planned
+  bool is_first_backstage = false;  ///< before nodes that boot, and threads that write disks and evidence
 };
 
 struct CoreAssignment {

@@ -18,7 +18,7 @@ constexpr Duration kSilence = 1ms;
 
 CoreBalancer::CoreBalancer(const ProcessPlant& plant, const CoreAssignment& seating, const StallWatch& stalls,
                            Duration latency)
-    : stalls_(stalls), vigil_(plant.commons().vigil), patience_(patience_at(latency)) {
+    : stalls_(stalls), patience_(patience_at(latency)) {
   const std::vector<os::Core> stage = seating.stage();
   std::vector<Seat> seats;
   for (const NodeId node : plant.nodes()) {
@@ -40,9 +40,8 @@ void CoreBalancer::attend(const std::stop_token& stop, Reseating reseating, RigC
   TrueTime now;
   const std::function answers = [&](os::Core core) { return now - kSilence < stalls_.next_wake_on(core); };
   while (!stop.stop_requested()) {
-    clock.sleep_until(clock.now() + (vigil_.is_kept(now) ? Vigil::kRest : patience_ / kReviewsInPatience));
+    clock.sleep_until(clock.now() + patience_ / kReviewsInPatience);
     now = clock.now();
-    if (vigil_.is_kept(now)) continue;  // no core is better than another, and a move calls on the host too
     std::ranges::transform(nodes_, sightings.begin(), [](const Vitals* node) {
       return Sighting{node->process, node->due, node->ran, node->waiting};
     });

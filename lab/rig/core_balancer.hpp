@@ -19,7 +19,6 @@ class CoreBalancer {
   void attend(const std::stop_token& stop, Reseating reseating, RigClock clock) const;
 
   const StallWatch& stalls_;
-  const Vigil& vigil_;
   Duration patience_;
   std::vector<const Vitals*> nodes_;
   std::jthread thread_;

@@ -26,6 +26,7 @@ constexpr std::size_t kSpareFrames = 128;
 constexpr std::size_t kSpareFramesForASwitch = 1024;
 
 constexpr double kRecordBytes = 64;
+constexpr std::size_t kHeapBytesForARoute = 32 << 10;
 
 /// Faults and control traffic are not in the show's loads.
 constexpr std::size_t kSpareBacklogBytes = 2 << 20;
@@ -101,6 +102,12 @@ std::vector<Demand> demands_of(const show::Show& show) {
     demands.push_back(demand_of(show.nodes[node].role, traffic[node], added));
   }
   return demands;
+}
+
+std::size_t heap_bytes_of(const show::Show& show, NodeId node) {
+  const bool has_all = show.nodes[node].role == show::Role::controller;
+  const auto has = [&](const show::Route& route) { return has_all || route.receiver == node; };
+  return kHeapBytesForARoute * static_cast<std::size_t>(std::ranges::count_if(show.routes, has));
 }
 
 RingSize ring_size(const show::Show& show, show::Hop hop, const show::Load& load) {

@@ -24,4 +24,7 @@ std::vector<Demand> demands_of(const show::Show& show);
 /// For one direction of a cable in shared memory, which carries `load` under the show file's routes.
 RingSize ring_size(const show::Show& show, show::Hop hop, const show::Load& load);
 
+/// About what a node allocates as the show file's routes start.
+std::size_t heap_bytes_of(const show::Show& show, NodeId node);
+
 }  // namespace corvane::rig

@@ -5,68 +5,71 @@
 namespace corvane::rig {
 namespace {
 
-/// For a node that is due, before another core takes it. A move costs it its cache, and so does the move back.
-constexpr Duration kPatience = 500us;
+/// For a node that is due, before its second lane is woken. A turn on another core finds nothing in the cache.
+constexpr Duration kPatience = 300us;
 
-/// Between looks at the other cores, each of which takes a cache line from them.
-constexpr Duration kBetweenLooks = 25us;
+/// The kernel counts about 25 µs of each nap as real time, so much shorter ones get a core throttled.
+constexpr Duration kShortestNap = 70us;
+constexpr Duration kLongestNap = 130us;
 
-/// Nodes boot at ordinary priority, on every core, so meanwhile a dispatcher naps instead of spinning.
-constexpr Duration kBoot = 1200ms;
-constexpr Duration kNapDuringBoot = 250us;
+bool wake_second_lane(Sleeper& sleeper, os::Core core, const RigClock& clock) {
+  const int thread = sleeper.second_thread;
+  const TrueTime now = clock.now();
+  const bool is_here = sleeper.second_core == core;
+  // If the lane's core stalled just as it woke, the move waits for that core. No other dispatcher must join that wait.
+  if (thread == 0 || !sleeper.claim(Lane::second, now, is_here ? now + Sleeper::kClaimLasts : TrueTime::never())) {
+    return false;
+  }
+  if (!is_here) {
+    os::keep_to({&core, 1}, thread);
+    sleeper.second_core = core;
+    sleeper.shorten_claim(Lane::second, clock.now() + Sleeper::kClaimLasts);
+  }
+  return sleeper.wake(Lane::second);
+}
 
 }  // namespace
 
-Dispatchers::Dispatchers(const ProcessPlant& plant, std::span<const os::Core> cores) : posts_(cores.size()) {
-  const WakeTable table = plant.wake_table();
-  for (const NodeId node : plant.nodes()) vitals_[table.find(node)] = &plant.umbilical(node).vitals();
+Dispatchers::Dispatchers(const WakeTable& table, std::span<const os::Core> cores, RigClock clock)
+    : table_(table), posts_(cores.size()) {
   for (std::size_t i = 0; i < cores.size(); ++i) {
     posts_[i].core = cores[i];
     posts_[i].sleepers = table.at_home_on(cores[i]);
   }
   for (Post& post : posts_) {
-    threads_.emplace_back(
-        [this, &post, clock = plant.clock()](const std::stop_token& stop) { dispatch(stop, post, clock); });
+    threads_.emplace_back([this, &post, clock](const std::stop_token& stop) { dispatch(stop, post, clock); });
   }
 }
 
 void Dispatchers::dispatch(const std::stop_token& stop, Post& post, RigClock clock) {
+  os::set_priority(os::Priority::conductor);
   os::keep_to({&post.core, 1});
   os::wake_promptly();
-  os::set_priority(os::Priority::conductor);
-  bool spins = false;
-  for (TrueTime next_look; !stop.stop_requested();) {
+  while (!stop.stop_requested()) {
     const TrueTime now = clock.now();
-    if (wake_one(post.sleepers, now, post.core, clock) || now < next_look) continue;
-    post.idle_at.store(now, std::memory_order_relaxed);
-    const TrueTime overdue = now - kPatience;
-    const bool helped = std::ranges::any_of(posts_, [&](const Post& other) {
-      return other.idle_at.load(std::memory_order_relaxed) < overdue &&
-             wake_one(other.sleepers, overdue, post.core, clock);
-    });
-    if (helped) continue;
-    // Most kernels stop a core's real-time threads for 50 ms once they have run for 950.
-    if (!spins && now > TrueTime{} + kBoot) spins = os::set_priority(os::Priority::ordinary);
-    if (spins) {
-      next_look = now + kBetweenLooks;
-    } else {
-      clock.sleep_until(next_tick(now, kNapDuringBoot));
+    if (table_.wake_next(post.core, now)) continue;
+    post.idle_until.store(now, std::memory_order_relaxed);
+    if (help(post.core, clock)) continue;
+    TrueTime next = TrueTime::never();
+    for (const Sleeper& sleeper : post.sleepers) {
+      if (!sleeper.is_claimed(Lane::first, now)) next = std::min(next, sleeper.wanted());
     }
+    const TrueTime until = std::clamp(next, now + kShortestNap, now + kLongestNap);
+    post.idle_until.store(until, std::memory_order_relaxed);
+    clock.sleep_until(until);
   }
 }
 
-bool Dispatchers::wake_one(std::span<Sleeper> sleepers, TrueTime wanted_by, os::Core core,
-                           const RigClock& clock) const {
-  return std::ranges::any_of(sleepers, [&](Sleeper& sleeper) {
-    if (sleeper.wanted() > wanted_by) return false;
-    const TrueTime now = clock.now();
-    if (sleeper.core() == core) return sleeper.claim(now, now + Sleeper::kClaimLasts) && sleeper.wake();
-    // If its core stalled just as it woke, moving it waits for that core. No second dispatcher must join in that wait.
-    const int process = vitals_.at(&sleeper)->process;
-    if (process == 0 || !sleeper.claim(now, TrueTime::never())) return false;
-    os::keep_to({&core, 1}, process);
-    sleeper.shorten_claim(clock.now() + Sleeper::kClaimLasts);
-    return sleeper.wake();
+// The core that a second lane is on has the first chance, since it need not move the lane.
+bool Dispatchers::help(os::Core core, const RigClock& clock) const {
+  const TrueTime overdue = clock.now() - kPatience;
+  const auto wake = [&](Sleeper& sleeper) {
+    return sleeper.wanted() <= (sleeper.second_core == core ? overdue : overdue - kPatience / 2) &&
+           wake_second_lane(sleeper, core, clock);
+  };
+  return std::ranges::any_of(posts_, [&](const Post& other) {
+    return other.core != core && other.idle_until.load(std::memory_order_relaxed) < overdue &&
+           std::ranges::any_of(other.sleepers, wake);
   });
 }
 

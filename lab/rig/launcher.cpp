@@ -23,7 +23,10 @@ constexpr Duration kOldestUncopiedEvidence = 100ms;
 constexpr Duration kTimeToWeigh = 100ms;
 
 /// A round of a big plant takes a second of processor time, and memory is level once every node has booted.
-Duration start_of_weighing(std::int64_t round) { return round * std::min<Duration>(round * 5s, 20s); }
+/// A process cannot grow its heap while it is weighed, so the first round waits until the routes have started.
+Duration start_of_weighing(std::int64_t round, std::int64_t processes) {
+  return processes * 4ms + round * std::min<Duration>(round * 5s, 20s);
+}
 
 /// A host's stalls make a few turns late. This many means that the cores cannot keep up.
 constexpr double kOverloadedShare = 0.05;
@@ -114,7 +117,7 @@ Launcher::Launcher(const show::Show& show, const show::Scenario& scenario, const
       clock_(plant.clock()),
       board_(show.nodes.size()),
       evidence_writers_(show, options, plant, recorder, board_, fleet != nullptr),
-      stalls_(plant.lockstep() ? cores.first(0) : cores, clock_, plant.commons().vigil),
+      stalls_(plant.lockstep() ? cores.first(0) : cores, clock_),
       memory_(show.nodes.size() + 1),
       evidence_(recorder != nullptr ? recorder->conductor() : unrecorded_),
       share_(fleet ? std::make_unique<fleet::Share>(show, fleet->berth(), plant, evidence_, intercom) : nullptr),
@@ -132,7 +135,6 @@ Result<evidence::Measurements> Launcher::run(bool rehearsal) {
 
   if (!stepper_) os::set_priority(os::Priority::conductor);
   conduct();
-  understudies_.reset();
   core_balancer_.reset();
   errands_.close();
   const TrueTime ended = clock_.now();
@@ -184,7 +186,9 @@ bool Launcher::show_progress(TrueTime now) {
 
 void Launcher::weigh_next_process() {
   const std::size_t processes = plant_.nodes().size() + 1;
-  if (clock_.now() < TrueTime{} + start_of_weighing(static_cast<std::int64_t>(weighed_ / processes))) return;
+  if (clock_.now() < TrueTime{} + start_of_weighing(static_cast<std::int64_t>(weighed_ / processes),
+                                                    static_cast<std::int64_t>(processes)))
+    return;
   const auto slot = static_cast<NodeId>(weighed_++ % processes);
   memory_.read(slot, slot < plant_.nodes().size() ? plant_.process_of(plant_.nodes()[slot]) : getpid());
 }

@@ -15,7 +15,6 @@
 #include "rig/process_plant.hpp"
 #include "rig/stall_watch.hpp"
 #include "rig/stepper.hpp"
-#include "rig/understudies.hpp"
 #include "rig/usage.hpp"
 #include "show/latency.hpp"
 #include "worlds/conductor.hpp"
@@ -33,8 +32,9 @@ class Launcher {
   void call_usher(const CoreAssignment& seating) {
     core_balancer_.emplace(plant_, seating, stalls_, show::latencies(show_).shortest);
   }
-  void start_dispatchers(const CoreAssignment& seating) { dispatchers_.emplace(plant_, seating.stage()); }
-  void call_understudies(const CoreAssignment& seating) { understudies_.emplace(plant_, seating, stalls_); }
+  void start_dispatchers(const CoreAssignment& seating) {
+    dispatchers_.emplace(plant_.wake_table(), seating.stage(), clock_);
+  }
 
   /// Until the scenario ends or on_progress says so. No node's process is left afterwards.
   Result<evidence::Measurements> run(bool rehearsal);
@@ -64,7 +64,6 @@ class Launcher {
   EvidenceWriters evidence_writers_;
   std::optional<Stepper> stepper_;
   StallWatch stalls_;
-  std::optional<Understudies> understudies_;
   std::optional<CoreBalancer> core_balancer_;
   std::optional<Dispatchers> dispatchers_;
   MemoryGauge memory_;

@@ -7,8 +7,8 @@
 namespace corvane::rig {
 namespace {
 
-/// "corvane2". Builds with the first mark check nothing else, and would misread the rest.
-constexpr std::uint64_t kMark = 0x3265'6e61'7672'6f63;
+/// "corvane3". The digit changes with the layout of any memory that the launcher shares with a node.
+constexpr std::uint64_t kMark = 0x3365'6e61'7672'6f63;
 constexpr std::size_t kCueBytes = 32 * 1024;
 
 }  // namespace

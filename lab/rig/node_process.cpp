@@ -1,6 +1,8 @@
 #include "rig/node_process.hpp"
 
+#include <malloc.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <fstream>
 #include <iterator>
@@ -23,6 +25,8 @@
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
 #include "rig/forget.hpp"
+#include "rig/lanes.hpp"
+#include "rig/listener_rest.hpp"
 #include "rig/node_channel.hpp"
 #include "rig/record_ring.hpp"
 #include "rig/roaming.hpp"
@@ -31,6 +35,8 @@
 #include "rig/snapshot.hpp"
 #include "rig/split_cables.hpp"
 #include "rig/stream_names.hpp"
+#include "rig/threads.hpp"
+#include "rig/timing_batch.hpp"
 #include "rig/wake_chain.hpp"
 #include "rig/wall_socket.hpp"
 #include "rig/witnessed_store.hpp"
@@ -55,19 +61,34 @@ constexpr Duration kLongestCatchUp = 100ms;
 /// With less, a busy node's share of a slow core is smaller than its load, and it never catches up.
 constexpr Duration kSlice = 3ms;
 
-/// In a chain, the least time from one turn to the next that a frame asks for. Frames come a few microseconds apart.
-constexpr Duration kSwitchRest = 50us;
-constexpr Duration kHostRest = 400us;
+/// As the whole plant starts. It is below every turn, and above the machine's other work, which would otherwise share
+/// with the last nodes to boot the little time that the first leave over.
+constexpr int kBootPriority = 1;
 
 assembly::DiskFate fate_of_disk(const Briefing& briefing, const physics::PowerUp& power_up) {
   return {power_up.disk, physics::draws(briefing.options.seed, physics::Draw::disk, briefing.node, power_up.life)};
 }
 
+bool is_box(const show::Node& node) { return node.role == show::Role::device || node.role == show::Role::grandmaster; }
+bool has_link_disk(const show::Node& node) { return show::keeps_time(node.role) && !node.forwards_ptp(); }
+
+/// A box has its blank disks before it has power. Files in one folder are created one at a time, so hundreds of nodes
+/// that made theirs as they booted would wait for one another, for seconds (journal/wake-chain.md).
+void make_blank_disks(const show::Node& node, const worlds::RunOptions& options) {
+  std::error_code reported_at_boot;
+  std::filesystem::create_directories(options.disks, reported_at_boot);
+  const auto make = [&](const char* suffix) {
+    std::ofstream(options.disks / (node.name + suffix), std::ios::app).close();
+  };
+  if (is_box(node)) make(".disk");
+  if (node.role != show::Role::controller && options.keys.is_secret()) make(".keys");
+  if (has_link_disk(node)) make(".links");
+}
+
 std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefing& briefing,
                                            const physics::PowerUp& power_up) {
   const show::Node& node = show.nodes[briefing.node];
-  if (node.role != show::Role::device && node.role != show::Role::grandmaster)
-    return std::make_unique<platform::AbsentDisk>();
+  if (!is_box(node)) return std::make_unique<platform::AbsentDisk>();
   const assembly::DiskFate fate = fate_of_disk(briefing, power_up);
   return std::make_unique<os::FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
@@ -91,7 +112,7 @@ std::string box_on_cables(const show::Show& show, const show::Node& node, const 
 
 assembly::Boot with_own_box(assembly::Boot boot, const show::Show& show, const show::Node& node,
                             const std::filesystem::path& disks) {
-  if (!boot.file || (node.role != show::Role::device && node.role != show::Role::grandmaster)) return boot;
+  if (!boot.file || !is_box(node)) return boot;
   if (const std::string box = box_on_cables(show, node, disks); !box.empty())
     boot.place = std::exchange(boot.name, box);
   return boot;
@@ -99,7 +120,7 @@ assembly::Boot with_own_box(assembly::Boot boot, const show::Show& show, const s
 
 std::unique_ptr<platform::Disk> mount_link_disk(const show::Node& node, const Briefing& briefing,
                                                 const physics::PowerUp& power_up) {
-  if (!show::keeps_time(node.role) || node.forwards_ptp()) return nullptr;
+  if (!has_link_disk(node)) return nullptr;
   const assembly::DiskFate fate = fate_of_disk(briefing, power_up);
   return std::make_unique<os::FileDisk>(briefing.options.disks / (node.name + ".links"), fate.state, fate.random);
 }
@@ -135,11 +156,22 @@ physics::ChassisSpec measured_spec(const show::Show& show, const Briefing& brief
   return spec;
 }
 
+/// A block of its own pages would go back to the kernel when it is freed.
+Blob touched_heap(std::size_t bytes) {
+  constexpr int kUsualMostMappings = 65536;
+  mallopt(M_MMAP_MAX, 0);
+  Blob block(bytes);
+  mallopt(M_MMAP_MAX, kUsualMostMappings);
+  return block;
+}
+
 /// The bulk of a node's memory, touched while it stands by. When a whole machine powers up at once, that takes half a
 /// second.
 struct Kit {
   Kit(const show::Show& show, const Briefing& briefing, MutableBytes commons)
-      : frames(briefing.frames), chain(wake_table_in(commons, show.nodes.size()), briefing.node, briefing.wiring) {
+      : frames(briefing.frames),
+        chain(wake_table_in(commons, show.nodes.size()), briefing.node, briefing.wiring),
+        spare_heap(touched_heap(briefing.heap_bytes)) {
     if (briefing.lockstep) lockstep = lockstep_in(commons);
     if (briefing.options.stamps != physics::Stamps::kernel) cables = plug_in(briefing, std::nullopt, lockstep);
     if (briefing.freight) freight.emplace(*briefing.freight, show::latencies(show).longest + kStaleMedia);
@@ -150,6 +182,7 @@ struct Kit {
   std::optional<Freight> freight;
   physics::FramePool frames;
   WakeChain chain;
+  Blob spare_heap;  ///< freed before the first turn, so that starting its routes takes no page faults
 };
 
 class Life final : physics::Surroundings, FrameSink {
@@ -161,11 +194,9 @@ class Life final : physics::Surroundings, FrameSink {
         office_(office),
         is_device_(show.nodes[briefing.node].role == show::Role::device),
         only_listens_(Settings::only_listens(show, briefing.node)),
-        rest_(show.nodes[briefing.node].role == show::Role::network_switch ? kSwitchRest : kHostRest),
         chain_(std::move(kit.chain)),
         lockstep_(kit.lockstep),
         clock_(lockstep_ ? RigClock(*lockstep_) : RigClock(start.epoch, &commons.correction)),
-        vigil_(commons.vigil),
         due_(start.power_up.at),
         sieve_(*this, start.power_up.at, show::latencies(show).longest + kStaleMedia),
         vitals_(umbilical.vitals()),
@@ -180,8 +211,10 @@ class Life final : physics::Surroundings, FrameSink {
         disk_(mount_disk(show, briefing, start.power_up)),
         link_disk_(mount_link_disk(show.nodes[briefing.node], briefing, start.power_up)),
         keys_(mount_keys(show.nodes[briefing.node], boot, briefing.options, start.power_up)),
+        spare_heap_(kit.spare_heap),
         chassis_(show, sources, measured_spec(show, briefing, start.power_up), *this, evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
+    if (briefing.timing_slots) timing_ = std::make_unique<TimingBatch>(*briefing.timing_slots);
     const show::Node& node = show.nodes[briefing.node];
     control::ControllerApi* desk = nullptr;
     chassis_.seat(node.role == show::Role::wall_socket
@@ -195,13 +228,25 @@ class Life final : physics::Surroundings, FrameSink {
     const Forecast forecast = foresee_turns();
     take_seat();
     if (lockstep_) lockstep_->await_turn(briefing_.node, due_);
-    while (obey_cues()) take_turn(forecast);
+    if (lanes_) {
+      lanes_->run([this](TrueTime wanted) { return take_turn_in_lane(wanted); }, forecast);
+    } else {
+      while (const std::optional<Next> next = catch_up())
+        lockstep_ ? await_step(next->wanted) : await_call(next->call, forecast);
+    }
     read_time();
     if (is_device_ && !lockstep_) take_last_turn();
     chassis_.finish(now_);
+    // Giving its memory back takes milliseconds, and its neighbours are still playing.
+    if (vitals_.real_time) os::set_priority(os::Priority::ordinary);
   }
 
  private:
+  struct Next {
+    TrueTime call;    ///< by the timetable
+    TrueTime wanted;  ///< by the chassis
+  };
+
   /// A receiver reports a gap only some time after its deadline, and the host may have kept it waiting besides.
   void take_last_turn() {
     clock_.sleep_until(now_ + media::kSettleAfter);
@@ -224,15 +269,25 @@ class Life final : physics::Surroundings, FrameSink {
     return forecast;
   }
 
-  /// Until now the process has had ordinary priority, so that a node which boots in mid-show holds nobody up.
+  /// Until now the process has had a low priority, so that a node which boots in mid-show holds nobody up.
   void take_seat() {
     if (!office_) os::touch_all_memory();
+    spare_heap_ = Blob();
     os::wake_promptly();
     os::sleep_lightly();
     const Seat& seat = briefing_.seat;
-    vitals_.real_time =
-        os::keep_to(seat.cores) && seat.priority != os::Priority::ordinary && os::set_priority(seat.priority);
-    if (chain_) chain_.own().begin_turn();
+    if (seat.priority != os::Priority::ordinary) {
+      for (const int thread : threads_of(getpid())) {
+        if (thread != getpid()) os::keep_to(briefing_.backstage, thread);
+      }
+    }
+    if (seat.is_first_backstage) {
+      for (const int thread : threads_of(getpid())) setpriority(PRIO_PROCESS, thread, PRIO_MIN);
+    }
+    if (chain_) lanes_.emplace(chain_.table(), chain_.own(), seat, clock_);
+    // The priority comes first, or the node would wait behind all that are already running on its core.
+    vitals_.real_time = seat.priority != os::Priority::ordinary && os::set_priority(seat.priority);
+    os::keep_to(seat.cores);
     vitals_.due = clock_.now();
     vitals_.waiting = false;
     vitals_.process = getpid();
@@ -255,13 +310,23 @@ class Life final : physics::Surroundings, FrameSink {
     return now_;
   }
 
-  void take_turn(const Forecast& forecast) {
+  /// Takes turns until the cables are empty. Nothing when the run is over.
+  std::optional<Next> catch_up() {
+    for (; obey_cues(); share_core()) {
+      if (const std::optional<Next> next = take_turn()) return next;
+    }
+    return std::nullopt;
+  }
+
+  /// Nothing if it left frames in the cables.
+  std::optional<Next> take_turn() {
     read_time();
     vitals_.ran.store(now_, std::memory_order_relaxed);
     if (now_ - due_ > kLateTurn) allow_for_stall(std::min(now_ - due_, kLongestCatchUp));
     if (briefing_.roams) roaming_.note_turn(due_, now_);
     const bool more = sieve_.receive(*cables_, clock_);
     read_time();
+    if (timing_) timing_->release_if_due(now_, chassis_);
     const TrueTime next = next_call();
     TrueTime wanted = chassis_.turn(now_, next);
     if (is_device_ && !lockstep_) lock_lapses_at_ = now_ + recording::kLockLapse;
@@ -273,13 +338,14 @@ class Life final : physics::Surroundings, FrameSink {
     if (witnessed_) witnessed_->ask_for_sync();
     cables_->flush(next);
     if (chain_) chain_.tell_neighbours();
-    if (more) return share_core();
+    if (more) return std::nullopt;
     note_vitals();
-    if (lockstep_) return await_step(wanted);
-    if (chain_) return await_frame(next, forecast);
+    return Next{next, wanted};
+  }
+
+  void await_call(TrueTime next, const Forecast& forecast) {
     due_ = next;
     vitals_.due.store(next, std::memory_order_relaxed);
-    if (vigil_.is_kept(now_) && vitals_.real_time) return leave_core([&] { wait_awake(next); });
     leave_core([&] {
       clock_.sleep_until(next);
       forecast.fetch();
@@ -292,31 +358,22 @@ class Life final : physics::Surroundings, FrameSink {
     names_.write(pack_stream_names(door_->hardware(), show::from_document(named_->document).value()));
   }
 
-  void await_frame(TrueTime at_latest, const Forecast& forecast) {
+  std::optional<Lanes::Pause> take_turn_in_lane(TrueTime wanted) {
+    due_ = wanted;
+    const TrueTime began = clock_.now();
+    running_since_.reset();
+    const std::optional<Next> next = catch_up();
+    if (!next) return std::nullopt;
+    chain_.own().expect_frame(chassis_.ports().next_delivery());
     const TrueTime ended = clock_.now();
-    Sleeper& own = chain_.own();
-    own.expect_frame(chassis_.ports().next_delivery());
-    chain_.wake_next(ended);
-    leave_core([&] {
-      own.sleep(sched_getcpu(), at_latest, ended + rest_);
-      forecast.fetch();
-    });
-    due_ = own.begin_turn();
+    if (!only_listens_ || has_sent_media_) return Lanes::Pause{next->call, ended + briefing_.timetable.rest};
+    const TrueTime rested = ended + listener_rest_.after(began - wanted);
+    return Lanes::Pause{std::max(next->call, rested), rested};
   }
 
   void await_step(TrueTime wanted) {
     lockstep_->await_turn(briefing_.node, wanted);
     due_ = std::min(wanted, clock_.now());
-  }
-
-  /// It yields only to its equals, so meanwhile a switch is the equal of the hosts on its core.
-  void wait_awake(TrueTime until) const {
-    const bool outranks = briefing_.seat.priority != os::Priority::host;
-    if (outranks) os::set_priority(os::Priority::host);
-    do {
-      std::this_thread::yield();
-    } while (clock_.now() < until);
-    if (outranks) os::set_priority(briefing_.seat.priority);
   }
 
   void allow_for_stall(Duration spell) {
@@ -330,13 +387,14 @@ class Life final : physics::Surroundings, FrameSink {
     if (lockstep_) return now_ + *briefing_.lockstep;
     const Timetable& timetable = briefing_.timetable;
     // Its next packets will usually wake it sooner.
-    if (chain_ && only_listens_ && !has_sent_media_) return now_ + timetable.period + rest_;
+    if (chain_ && only_listens_ && !has_sent_media_) return now_ + timetable.period * 3 / 2;
     return timetable.next_call(now_, timetable.keeps_show_time ? chassis_.next_beat(timetable.period) : TrueTime{});
   }
 
   /// At real-time priority, nothing else would let its neighbours run while it clears a backlog.
   void share_core() {
     if (lockstep_) return std::this_thread::yield();
+    if (office_) return;
     if (!running_since_) running_since_ = now_;
     if (clock_.now() - *running_since_ < kSlice) return;
     if (chain_) chain_.wake_next(now_);
@@ -360,6 +418,8 @@ class Life final : physics::Surroundings, FrameSink {
 
   void arrive(PortId port, Bytes bytes, TrueTime arrival) override {
     if (is_device_ && chassis_.deliver_in_place(port, bytes, arrival, now_)) return;
+    if (timing_ && wire::classify(bytes) == wire::Traffic::timing)
+      return timing_->add(port, frames_.copy(bytes), arrival, chassis_);
     chassis_.receive(port, freight_ ? freight_->receive(frames_, port, bytes, now_) : frames_.copy(bytes), arrival);
   }
   void arrive_by_docket(PortId port, Bytes outline, physics::FrameRef docket, TrueTime arrival) override {
@@ -400,12 +460,12 @@ class Life final : physics::Surroundings, FrameSink {
   bool is_device_;
   bool only_listens_;
   bool has_sent_media_ = false;
-  Duration rest_;
   WakeChain chain_;
+  std::optional<Lanes> lanes_;
+  ListenerRest listener_rest_{briefing_.timetable.rest};
   std::optional<worlds::RecordingApi> door_;
   std::optional<Lockstep> lockstep_;
   RigClock clock_;
-  const Vigil& vigil_;
   TrueTime due_;
   TrueTime lenient_until_;
   TrueTime now_;
@@ -426,8 +486,16 @@ class Life final : physics::Surroundings, FrameSink {
   std::unique_ptr<platform::Disk> disk_;
   std::unique_ptr<platform::Disk> link_disk_;
   std::unique_ptr<control::KeyStore> keys_;
+  std::unique_ptr<TimingBatch> timing_;
+  Blob& spare_heap_;
   physics::Chassis chassis_;
 };
+
+void take_boot_priority(const Seat& seat, const Vitals& vitals) {
+  if (seat.is_first_backstage) os::set_real_time_priority(kBootPriority + 1);
+  const bool is_first_life = vitals.turns == 0;
+  if (is_first_life && seat.priority != os::Priority::ordinary) os::set_real_time_priority(kBootPriority);
+}
 
 /// Nothing, if the run ends before this node has had power.
 std::optional<Start> stand_by(const NodeChannel& umbilical) {
@@ -460,10 +528,12 @@ Result<> run_node(Descriptor inherited, const assembly::OpenServices& open_servi
   const Result<SharedMemory> commons = SharedMemory::map(Descriptor(briefing.commons));
   if (!commons) return tl::unexpected(commons.error());
 
+  make_blank_disks(show->nodes[briefing.node], briefing.options);
   umbilical->touch();
   commons->touch(0, commons->bytes().size());
   Kit kit(*show, briefing, commons->bytes());
   if (kit.lockstep) assembly::take_office_time_from(kit.lockstep->time());
+  take_boot_priority(briefing.seat, umbilical->vitals());
   const std::optional<Start> start = stand_by(*umbilical);
   if (!start) return {};
   Result<std::unique_ptr<assembly::ControllerServices>> office = nullptr;

@@ -44,7 +44,9 @@ Child::Layout layout_of(show::Role role) {
                                                                            : Child::Layout::same;
 }
 
-/// On each core, in the order of a packet's way.
+/// Nothing waits for a device that only listens, so the senders and switches of its core go first.
+constexpr auto kListenersGiveWay = 400us;
+
 void enrol_nodes(const show::Show& show, const CoreAssignment& seating, const WakeTable& table) {
   std::map<os::Core, std::vector<NodeId>> homes;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
@@ -52,11 +54,17 @@ void enrol_nodes(const show::Show& show, const CoreAssignment& seating, const Wa
       homes[seat.cores.front()].push_back(node);
     }
   }
+  std::size_t spread = 0;
   for (auto& [core, nodes] : homes) {
-    std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-      return std::pair(Settings::only_listens(show, node), show.nodes[node].role == show::Role::network_switch);
-    });
     table.enrol(core, nodes);
+    // One core's second lanes are spread over all the others.
+    std::vector<os::Core> others = seating.stage();
+    if (others.size() > 1) std::erase(others, core);
+    for (const NodeId node : nodes) {
+      Sleeper& sleeper = *table.find(node);
+      sleeper.second_core = others[spread++ % others.size()];
+      if (Settings::only_listens(show, node)) sleeper.gives_way_for = kListenersGiveWay;
+    }
   }
 }
 
@@ -82,7 +90,6 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
 
   std::unique_ptr<ProcessPlant> plant(
       new ProcessPlant(show, std::move(*snapshot), std::move(*commons), std::move(*panel)));
-  if (settings.vigil) plant->commons().vigil.allow();
   if (settings.lockstep) plant->lockstep_ = lockstep_in(plant->commons_.bytes());
   if (settings.schedule == Schedule::chain) enrol_nodes(show, seating, plant->wake_table());
   plant->controllers_ = settings.controllers;
@@ -102,10 +109,13 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
         .rings = plant->panel_.rings_of(id),
         .freight = plant->panel_.freight_of(id),
         .seat = seating.seats[id],
+        .backstage = seating.backstage,
         .roams = settings.cover == Cover::roaming && demands[id].packets_per_second >= Roaming::kFewestPackets,
         .timetable = timetables[id],
+        .timing_slots = timing_slots_of(show, settings, id),
         .lockstep = settings.lockstep ? std::optional(lockstep_step(show)) : std::nullopt,
         .frames = demands[id].frames,
+        .heap_bytes = heap_bytes_of(show, id),
         .witnessed = settings.berth && !options.out.empty()};
     Result<NodeChannel> umbilical = umbilical_for(show, briefing, demands[id]);
     if (!umbilical) return tl::unexpected(umbilical.error());
@@ -211,7 +221,7 @@ void ProcessPlant::power_off(NodeId id) {
   Node& node = nodes_.at(id);
   if (std::exchange(node.dark, true)) return;
   reap(id);  // A crash must not pass for this kill.
-  node.umbilical.vitals().process = 0;
+  forget_threads(id);
   if (node.child) node.child->kill();
   node.dismissed = true;
   count_losses(id);
@@ -270,10 +280,16 @@ void ProcessPlant::reap(NodeId id) {
   Node& node = nodes_.at(id);
   const std::optional<std::string> how = node.child ? node.child->reap() : std::nullopt;
   if (!how) return;
-  node.umbilical.vitals().process = 0;
+  forget_threads(id);
   node.child.reset();
   node.listening_from.reset();
   if (!node.dismissed) report(id, fmt::format("its process ended unbidden ({})", *how));
+}
+
+// The kernel will give their ids to strangers, which nobody must move.
+void ProcessPlant::forget_threads(NodeId id) const {
+  umbilical(id).vitals().process = 0;
+  if (Sleeper* sleeper = wake_table().find(id)) sleeper->second_thread = 0;
 }
 
 void ProcessPlant::count_losses(NodeId id) {

@@ -102,6 +102,7 @@ class ProcessPlant final : public worlds::Plant {
   void cue(NodeId node, const Cue& cue);
   void pass_cues(NodeId node);
   void reap(NodeId node);
+  void forget_threads(NodeId node) const;
   void count_losses(NodeId node);
   void report(NodeId node, std::string_view what);
 

@@ -25,10 +25,27 @@ constexpr Duration kShortRelayStep = 125us;
 /// Most of a big plant's turns are its amplifiers', and half as many save a fifth of its cores (journal/rig-tail.md).
 constexpr Duration kSlowListenerTick = 2ms;
 constexpr Duration kLeastLatencyForSlowListeners = 12ms;
+constexpr Duration kLeastLatencyForSlowestListeners = 30ms;
+
+/// From this latency on, turns are few and cores are saved. Under it, nodes are woken in a chain if they can be.
+constexpr Duration kLeastLatencyToSaveCores = 20ms;
+constexpr Duration kThriftySenderTick = 2ms;
+
+/// A chain takes more turns than Census::busy_cores() counts.
+constexpr double kCoresToChainEachBusyCore = 1.25;
+
+/// In a chain. A big plant has no cores to spare for more turns (journal/wake-chain.md).
+constexpr Duration kHostRest = 100us;
+constexpr Duration kHostRestInABigPlant = 400us;
+
+bool has_cores_to_chain(const show::Show& show) {
+  const auto cores = static_cast<double>(os::allowed_cores().size());
+  return cores >= 1 + kCoresToChainEachBusyCore * show::census_of(show).busy_cores();
+}
 
 bool can_chain(const rig::Settings& settings, const show::Show& show, physics::Stamps stamps) {
   return !settings.berth && settings.cables == rig::CableKind::memory && stamps == physics::Stamps::phy &&
-         settings.cover.value_or(rig::Cover::none) == rig::Cover::none && !settings.vigil && !settings.switch_tick &&
+         settings.cover.value_or(rig::Cover::none) == rig::Cover::none && !settings.switch_tick &&
          show::census_of(show).busy_cores() <= static_cast<double>(os::allowed_cores().size()) &&
          os::may_run_in_real_time();
 }
@@ -38,13 +55,20 @@ rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, 
   const bool hurried = !settings.berth && !settings.lockstep && !rig::Settings::is_relaxed(show);
   const bool rings = big || (hurried && stamps == physics::Stamps::phy);
   if (!settings.cables) settings.cables = rings ? rig::CableKind::memory : rig::CableKind::sockets;
+  const Duration latency = show::latencies(show).shortest;
+  const bool thrifty = latency >= kLeastLatencyToSaveCores;
+  if (!settings.schedule && hurried && !thrifty && has_cores_to_chain(show) && can_chain(settings, show, stamps)) {
+    settings.schedule = rig::Schedule::chain;
+  }
   if (!settings.schedule) settings.schedule = hurried ? rig::Schedule::relay : rig::Schedule::ticks;
   if (settings.lockstep || settings.schedule == rig::Schedule::chain) settings.cover = rig::Cover::none;
   if (!settings.cover) settings.cover = settings.berth ? rig::Cover::roaming : rig::Cover::usher;
   const bool quick = !big && settings.cables == rig::CableKind::memory && settings.schedule == rig::Schedule::relay;
   if (!settings.switch_tick && quick) settings.switch_tick = kShortRelayStep;
-  if (big && show::latencies(show).shortest >= kLeastLatencyForSlowListeners)
-    settings.listener_tick = kSlowListenerTick;
+  if (big && latency >= kLeastLatencyForSlowListeners) settings.listener_tick = kSlowListenerTick;
+  if (big && latency >= kLeastLatencyForSlowestListeners && hurried) settings.listener_tick = 2 * kSlowListenerTick;
+  if (big && thrifty && hurried) settings.sender_tick = kThriftySenderTick;
+  settings.host_rest = big ? kHostRestInABigPlant : kHostRest;
   const bool long_bundles = big && settings.cables == rig::CableKind::sockets;
   if (!settings.bundle_bytes) settings.bundle_bytes = long_bundles ? kLongBundleBytes : kBundleBytes;
   return settings;
@@ -66,7 +90,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_writ
   if (chosen.schedule == rig::Schedule::chain && !can_chain(chosen, show, options.stamps)) {
     return fail(
         "--schedule chain needs real-time priority, enough cores, rings and phy stamps, and none of --machines, "
-        "--cover, --vigil and --switch-tick-us");
+        "--cover and --switch-tick-us");
   }
   const rig::HostTime began = rig::host_now();
   const std::vector<os::Core> cores = os::allowed_cores();
@@ -95,7 +119,6 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_writ
   rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, others->get(),
                          seating.stage());
   if (chosen.schedule == rig::Schedule::chain) launcher.start_dispatchers(seating);
-  if (chosen.cover == rig::Cover::understudies) launcher.call_understudies(seating);
   if (chosen.cover == rig::Cover::usher) launcher.call_usher(seating);
   Result<evidence::Measurements> measured = launcher.run(settings.rehearsal);
   os::keep_to(cores);

@@ -24,17 +24,11 @@ enum class CableKind { sockets, memory };
 
 /// Every node wakes at each tick of its own, or when a packet should have reached it (timetable.hpp),
 /// or when one has (dispatchers.hpp).
-/// `chain` takes Stenholt's ordinary packet from 3.0 ms to 1.5. Off, because it spins on every core that carries media,
-/// loses packets as a big plant starts, and has not been shown to shorten a night's worst packet. Turn it on to try
-/// under 10 ms on a machine that runs nothing else. See journal/wake-chain.md.
 enum class Schedule { ticks, relay, chain };
 
 /// What is done for the nodes of a core that the host has slowed or stopped (journal/rig-tail.md).
 /// The usher is the default on one machine, and roaming across several, where the usher has not been tried.
-/// `understudies` moves the sleeping nodes off a core that has stopped. No gain stood out from the noise. Off, because
-/// it costs up to a core, and on a busy host it did harm: runs needed 92, 184 and 102 ms of latency against 80, 45 and
-/// 27. Turn it on only to compare it on a new kind of host that has cores to spare. See journal/latency.md.
-enum class Cover { none, roaming, understudies, usher };
+enum class Cover { none, roaming, usher };
 
 struct Settings {
   /// Rig time waits for the slowest node (lockstep.hpp), so a run gives the same verdict on any machine: the club held
@@ -46,16 +40,13 @@ struct Settings {
   std::optional<Cover> cover;        ///< likewise
   std::optional<Duration> switch_tick;
   std::optional<Duration> host_tick;
+  std::optional<Duration> sender_tick;      ///< in a relay, for switches and for hosts that send
   std::optional<Duration> listener_tick;    ///< in a relay, for devices that only listen
+  Duration host_rest{};                     ///< in a chain: see Timetable::rest
   bool dockets = true;                      ///< over rings, for media between switches
   std::optional<std::size_t> bundle_bytes;  ///< the longest datagram on a cable, else run_rig() chooses
-  /// Nodes wait for their turns awake while a virtual machine's host makes timers slow (vigil.hpp). The measured gain
-  /// is next to none: the club needed 71 to 109 ms of latency in the worst spell, against 100 to 118. Off, because it
-  /// also hides stalls from `host_stall_ms`, and would starve the tunnels between machines. Turn it on only to compare
-  /// it on one virtual machine whose timers are slow in spells. See journal/rig-stalls.md, "Staying awake".
-  bool vigil = false;
-  bool rehearsal = true;  ///< `status` and `fault` prefer a plant that is not one
-  std::string upgrade;    ///< if given, the program that a node runs once it has been restarted
+  bool rehearsal = true;                    ///< `status` and `fault` prefer a plant that is not one
+  std::string upgrade;                      ///< if given, the program that a node runs once it has been restarted
   std::map<NodeId, ControllerPost> controllers;
   worlds::Intercom* intercom = nullptr;     ///< to them, for the crew's events
   std::optional<fleet::MachineSlot> berth;  ///< where several machines share the show

@@ -3,13 +3,11 @@
 
 #include "rig/lockstep.hpp"
 #include "rig/rig_clock.hpp"
-#include "rig/vigil.hpp"
 #include "rig/wake_table.hpp"
 
 namespace corvane::rig {
 
 struct alignas(64) SharedRunState {
-  Vigil vigil;
   Correction correction;
 };
 

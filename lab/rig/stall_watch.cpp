@@ -2,7 +2,7 @@
 
 namespace corvane::rig {
 
-StallWatch::StallWatch(std::span<const os::Core> cores, RigClock clock, Vigil& vigil) : vigil_(vigil) {
+StallWatch::StallWatch(std::span<const os::Core> cores, RigClock clock) {
   for (const os::Core core : cores) posts_.try_emplace(core);
   for (const os::Core core : cores) {
     watchers_.emplace_back([this, core, clock](const std::stop_token& stop) { watch(stop, core, clock); });
@@ -13,9 +13,8 @@ void StallWatch::watch(const std::stop_token& stop, os::Core core, RigClock cloc
   if (os::keep_to({&core, 1})) os::set_priority(os::Priority::watcher);
   os::wake_promptly();
   Post& post = posts_.at(core);
-  for (TrueTime now = clock.now(), due = now; !stop.stop_requested();) {
-    if (vigil_.is_allowed() && timers_are_dear(now - due)) vigil_.note_dear_timers(now = clock.now());
-    due = next_tick(vigil_.is_kept(now) ? now + Vigil::kRest : now, 1ms);
+  for (TrueTime now = clock.now(); !stop.stop_requested();) {
+    const TrueTime due = next_tick(now, 1ms);
     post.due.store(due, std::memory_order_relaxed);
     clock.sleep_until(due);
     now = clock.now();

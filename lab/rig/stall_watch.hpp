@@ -10,13 +10,12 @@
 #include "base/time.hpp"
 #include "os/scheduling.hpp"
 #include "rig/rig_clock.hpp"
-#include "rig/vigil.hpp"
 
 namespace corvane::rig {
 
 class StallWatch {
  public:
-  StallWatch(std::span<const os::Core> cores, RigClock clock, Vigil& vigil);
+  StallWatch(std::span<const os::Core> cores, RigClock clock);
 
   Duration worst() const { return worst_.load(); }
 
@@ -33,7 +32,6 @@ class StallWatch {
 
   void watch(const std::stop_token& stop, os::Core core, RigClock clock);
 
-  Vigil& vigil_;
   std::atomic<Duration> worst_{};
   std::map<os::Core, Post> posts_;
   std::vector<std::jthread> watchers_;

@@ -17,6 +17,13 @@ constexpr Duration kGrain = 20us;
 /// A sender that woke a nanosecond before its packet was whole would keep it for a period.
 constexpr Duration kWhole = 2us;
 
+/// A pulse of PTP reaches every device within a millisecond, and costs each several ordinary turns.
+constexpr std::size_t kNodesInATimingSlot = 40;
+constexpr std::size_t kMostTimingSlots = 16;
+
+/// Frames come to a switch a few microseconds apart.
+constexpr Duration kSwitchRest = 50us;
+
 /// The steps of a packet's way at which `node` has it: 0 at its sender, `tiers` at the root, twice that at the end.
 std::vector<int> steps_of(const show::Show& show, NodeId node, int tiers) {
   if (show.nodes[node].role == show::Role::network_switch) {
@@ -42,7 +49,10 @@ std::vector<Timetable> timetables_of(const show::Show& show, const Settings& set
   std::vector<Timetable> timetables;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (settings.schedule == Schedule::chain) {
-      timetables.push_back({.period = settings.host_tick.value_or(kPacketTime), .keeps_show_time = true});
+      const bool is_switch = show.nodes[node].role == show::Role::network_switch;
+      timetables.push_back({.period = settings.host_tick.value_or(kPacketTime),
+                            .keeps_show_time = true,
+                            .rest = is_switch ? kSwitchRest : settings.host_rest});
       continue;
     }
     if (settings.schedule != Schedule::relay) {
@@ -50,12 +60,20 @@ std::vector<Timetable> timetables_of(const show::Show& show, const Settings& set
       continue;
     }
     const bool listens = settings.listener_tick && Settings::only_listens(show, node);
-    const Duration period = settings.host_tick.value_or(listens ? *settings.listener_tick : kPacketTime);
+    const Duration period =
+        settings.host_tick.value_or(listens ? *settings.listener_tick : settings.sender_tick.value_or(kPacketTime));
     std::set<Duration> calls;
     for (const int step : steps_of(show, node, tiers)) calls.insert(step * settings.switch_tick_of(show) % period);
     timetables.push_back({period, {calls.begin(), calls.end()}, true});
   }
   return timetables;
+}
+
+std::optional<Timetable> timing_slots_of(const show::Show& show, const Settings& settings, NodeId node) {
+  const auto slots = static_cast<int>(std::min(show.nodes.size() / kNodesInATimingSlot, kMostTimingSlots));
+  const bool hurried = settings.schedule == Schedule::relay || settings.schedule == Schedule::chain;
+  if (!hurried || slots < 2 || show.nodes[node].role != show::Role::device) return std::nullopt;
+  return Timetable{slots * kPacketTime, {static_cast<int>(node) % slots * kPacketTime}};
 }
 
 }  // namespace corvane::rig

@@ -34,6 +34,7 @@ class WakeChain {
   }
 
   void wake_next(TrueTime now) const { table_.wake_next(sched_getcpu(), now); }
+  const WakeTable& table() const { return table_; }
   Sleeper& own() const { return *own_; }
 
  private:

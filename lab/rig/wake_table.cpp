@@ -3,6 +3,11 @@
 #include "rig/futex.hpp"
 
 namespace corvane::rig {
+namespace {
+
+std::size_t index_of(Lane lane) { return static_cast<std::size_t>(lane); }
+
+}  // namespace
 
 // It writes even what is there already. Then either begin_turn() comes later and sees the frame, or this stands.
 void Sleeper::expect_frame(TrueTime arrives) {
@@ -10,31 +15,48 @@ void Sleeper::expect_frame(TrueTime arrives) {
   }
 }
 
-bool Sleeper::claim(TrueTime now, TrueTime lapses) {
-  TrueTime held = claimed_until_.load();
-  return held <= now && claimed_until_.compare_exchange_strong(held, lapses);
+bool Sleeper::claim(Lane lane, TrueTime now, TrueTime lapses) {
+  std::atomic<TrueTime>& until = claimed_until_[index_of(lane)];
+  TrueTime held = until.load();
+  return held <= now && until.compare_exchange_strong(held, lapses);
 }
 
-void Sleeper::shorten_claim(TrueTime lapses) {
-  if (TrueTime held = claimed_until_.load(); held > lapses) claimed_until_.compare_exchange_strong(held, lapses);
+void Sleeper::shorten_claim(Lane lane, TrueTime lapses) {
+  std::atomic<TrueTime>& until = claimed_until_[index_of(lane)];
+  if (TrueTime held = until.load(); held > lapses) until.compare_exchange_strong(held, lapses);
 }
 
-bool Sleeper::wake() const { return futex_wake(&futex_); }
+bool Sleeper::is_claimed(Lane lane, TrueTime now) const { return claimed_until_[index_of(lane)].load() > now; }
 
-void Sleeper::sleep(os::Core core, TrueTime timer, TrueTime rests_until) {
-  core_.store(core, std::memory_order_relaxed);
-  claimed_until_.store({}, std::memory_order_relaxed);
-  rests_until_.store(rests_until, std::memory_order_release);
-  timer_.store(timer, std::memory_order_release);
-  futex_wait(&futex_, 0);
+bool Sleeper::wake(Lane lane) {
+  woken_[index_of(lane)] = 1;
+  return futex_wake(&woken_[index_of(lane)]);
 }
 
-TrueTime Sleeper::begin_turn() {
-  const TrueTime was_wanted = wanted();
-  timer_.store(TrueTime::never(), std::memory_order_relaxed);
+void Sleeper::begin_life() {
+  in_turn_ = true;
+  timer_ = rests_until_ = TrueTime::never();
+}
+
+void Sleeper::sleep(Lane lane, TrueTime undisturbed_until) {
+  claimed_until_[index_of(lane)].store(undisturbed_until, std::memory_order_release);
+  futex_wait(&woken_[index_of(lane)], 0);
+  claimed_until_[index_of(lane)].store(TrueTime::never(), std::memory_order_relaxed);
+  woken_[index_of(lane)] = 0;
+}
+
+bool Sleeper::begin_turn(TrueTime now) {
+  if (in_turn_.exchange(true)) return false;
+  timer_.store(now + kLongTurn, std::memory_order_relaxed);
   rests_until_.store(TrueTime::never(), std::memory_order_relaxed);
   arrival_.exchange(TrueTime::never());
-  return was_wanted;
+  return true;
+}
+
+void Sleeper::end_turn(TrueTime timer, TrueTime rests_until) {
+  rests_until_.store(rests_until, std::memory_order_relaxed);
+  timer_.store(timer, std::memory_order_relaxed);
+  in_turn_.store(false, std::memory_order_release);
 }
 
 std::size_t WakeTable::footprint(std::size_t nodes) {
@@ -55,11 +77,18 @@ void WakeTable::enrol(os::Core core, std::span<const NodeId> nodes) const {
   }
 }
 
-void WakeTable::wake_next(os::Core core, TrueTime now) const {
-  for (Sleeper& next : at_home_on(core)) {
-    if (next.wanted() > now) continue;
-    if (next.core() != core) return;  // only the dispatcher can bring it home
-    if (next.claim(now, now + Sleeper::kClaimLasts) && next.wake()) return;
+bool WakeTable::wake_next(os::Core core, TrueTime now) const {
+  for (;;) {
+    Sleeper* next = nullptr;
+    TrueTime earliest = TrueTime::never();
+    for (Sleeper& each : at_home_on(core)) {
+      const TrueTime wanted = each.wanted();
+      if (wanted > now || wanted + each.gives_way_for >= earliest || each.is_claimed(Lane::first, now)) continue;
+      earliest = wanted + each.gives_way_for;
+      next = &each;
+    }
+    if (!next) return false;
+    if (next->claim(Lane::first, now, now + Sleeper::kClaimLasts) && next->wake(Lane::first)) return true;
   }
 }
 

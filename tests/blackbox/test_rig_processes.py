@@ -5,6 +5,7 @@ import random
 import re
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
@@ -43,6 +44,27 @@ def test_the_launchers_death_leaves_no_process_behind(tmp_path):
         plant.launcher.kill()
         eventually(lambda: not any(map(process_state, processes)), seconds=5)
     assert corvane("check", tmp_path / "out").returncode != 0
+
+
+def test_a_box_has_its_disks_before_it_has_power(tmp_path):
+    night = as_file('duration = "1ms"', tmp_path / "night.toml")
+    done = corvane("rehearse", CLUB, night, "--lockstep", "--out", tmp_path / "out", "--disks", tmp_path / "disks")
+    assert " boot" not in "".join(path.read_text() for path in (tmp_path / "out").glob("evidence/nodes/bar-amp.txt"))
+    assert {"bar-amp.disk", "bar-amp.links"} <= set(os.listdir(tmp_path / "disks")), done.stderr
+
+
+def test_a_chain_plays_again_after_kills_and_freezes_and_ends_in_good_order():
+    if len(os.sched_getaffinity(0)) < 2 or subprocess.run(["chrt", "--fifo", "20", "true"]).returncode != 0:
+        pytest.skip("a chain needs two cores and real-time priority")
+    with running("up", CLUB, "--schedule", "chain", "--cables", "memory", rig=ON_THE_WALL_CLOCK) as plant:
+        eventually(plant.is_playing, seconds=120)
+        first_life = plant.node("wedge-1")["process"]
+        plant.fault("freeze", "node=bar-amp", "for=200ms")
+        plant.fault("power-off", "node=wedge-*", "for=200ms")
+        eventually(lambda: plant.node("wedge-1")["process"] not in (first_life, 0, None) and plant.is_playing(), seconds=120)
+        processes = plant.processes()
+        code, output = plant.interrupt()
+    assert code == 0 and not any(map(process_state, processes)), output
 
 
 def test_a_node_that_crashes_is_named_and_fails_the_run(tmp_path):

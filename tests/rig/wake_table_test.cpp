@@ -3,8 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include <thread>
-
+#include "rig/listener_rest.hpp"
 #include "rig/shared_memory.hpp"
 #include "rig/wake_chain.hpp"
 
@@ -14,26 +13,6 @@ namespace {
 constexpr os::Core kHome = 3;
 
 TrueTime at(Duration time) { return TrueTime{} + time; }
-
-/// A node that is asleep for as long as this lasts.
-class Asleep {
- public:
-  Asleep(Sleeper& sleeper, os::Core core, TrueTime timer, TrueTime rests_until)
-      : sleeper_(sleeper), thread_([=, this] {
-          sleeper_.sleep(core, timer, rests_until);
-          woke_ = true;
-        }) {
-    while (sleeper.wanted() > timer) std::this_thread::yield();
-  }
-  ~Asleep() {
-    for (; !woke_; std::this_thread::yield()) sleeper_.wake();
-  }
-
- private:
-  Sleeper& sleeper_;
-  std::atomic<bool> woke_ = false;
-  std::jthread thread_;
-};
 
 struct AWakeTable : testing::Test {
   AWakeTable() { table.enrol(kHome, std::array<NodeId, 2>{2, 0}); }
@@ -52,7 +31,7 @@ TEST_F(AWakeTable, KeepsEachCoresNodesInTheOrderGiven) {
 
 TEST_F(AWakeTable, WantsANodeAtItsFirstFrameButNotDuringItsRest) {
   Sleeper& node = *table.find(0);
-  const Asleep asleep(node, kHome, at(9ms), at(2ms));
+  node.end_turn(at(9ms), at(2ms));
   EXPECT_EQ(node.wanted(), at(9ms));
   node.expect_frame(at(4ms));
   node.expect_frame(at(5ms));
@@ -67,38 +46,54 @@ TEST_F(AWakeTable, RemembersAFrameThatCameDuringATurn) {
   wiring.far_ends = {{.node = 1}, {.node = 0}};
   WakeChain neighbour(table, 2, wiring);
   node.expect_frame(at(1ms));
-  node.begin_turn();
+  ASSERT_TRUE(node.begin_turn(at(5ms)));
   neighbour.note_sent(0, at(2ms));
   neighbour.note_sent(1, at(3ms));
   neighbour.note_sent(1, at(4ms));
   neighbour.tell_neighbours();
-  EXPECT_EQ(node.wanted(), TrueTime::never());
-  const Asleep asleep(node, kHome, at(9ms), at(0ms));
+  EXPECT_EQ(node.wanted(), at(5ms) + Sleeper::kLongTurn);
+  node.end_turn(at(9ms), at(0ms));
   EXPECT_EQ(node.wanted(), at(3ms));
 }
 
 TEST_F(AWakeTable, LetsTheClaimOfAKilledWakerLapse) {
   Sleeper& node = *table.find(0);
-  EXPECT_TRUE(node.claim(at(1ms), at(2ms)));
-  EXPECT_FALSE(node.claim(at(1999us), at(3ms)));
-  EXPECT_TRUE(node.claim(at(2ms), TrueTime::never()));
-  EXPECT_FALSE(node.claim(at(1s), at(2s)));
-  node.shorten_claim(at(1s));
-  EXPECT_TRUE(node.claim(at(1s), at(2s)));
+  EXPECT_TRUE(node.claim(Lane::first, at(1ms), at(2ms)));
+  EXPECT_FALSE(node.claim(Lane::first, at(1999us), at(3ms)));
+  EXPECT_TRUE(node.claim(Lane::first, at(2ms), TrueTime::never()));
+  EXPECT_FALSE(node.claim(Lane::first, at(1s), at(2s)));
+  node.shorten_claim(Lane::first, at(1s));
+  EXPECT_TRUE(node.claim(Lane::first, at(1s), at(2s)));
 }
 
 TEST_F(AWakeTable, PassesOverANodeThatIsNotDue) {
-  const Asleep first(*table.find(2), kHome, at(9ms), at(0ms));
-  const Asleep second(*table.find(0), kHome, at(1ms), at(0ms));
+  table.find(2)->end_turn(at(9ms), at(0ms));
+  table.find(0)->end_turn(at(1ms), at(0ms));
   table.wake_next(kHome, at(5ms));
-  EXPECT_TRUE(table.find(2)->claim(at(5ms), at(6ms)));
-  EXPECT_FALSE(table.find(0)->claim(at(5ms), at(6ms)));
+  EXPECT_TRUE(table.find(2)->claim(Lane::first, at(5ms), at(6ms)));
+  EXPECT_FALSE(table.find(0)->claim(Lane::first, at(5ms), at(6ms)));
 }
 
-TEST_F(AWakeTable, LeavesANodeThatIsAwayToTheDispatcher) {
-  const Asleep away(*table.find(2), kHome + 1, at(1ms), at(0ms));
+TEST_F(AWakeTable, LeavesTheTurnToTheSecondLaneOfANodeThatWasWokenAndHasNotRun) {
+  Sleeper& node = *table.find(2);
+  node.end_turn(at(1ms), at(0ms));
   table.wake_next(kHome, at(5ms));
-  EXPECT_TRUE(table.find(2)->claim(at(5ms), at(6ms)));
+  EXPECT_TRUE(node.claim(Lane::second, at(5ms), at(6ms)));
+  EXPECT_TRUE(node.begin_turn(at(5ms)));
+  EXPECT_FALSE(node.begin_turn(at(30ms)));
+}
+
+TEST(AListener, RestsLongerOnlyWhileItIsAlwaysKeptWaiting) {
+  ListenerRest rest(400us);
+  const auto after_many = [&](Duration wait) {
+    for (int turn = 0; turn < 500; ++turn) rest.after(wait);
+    return rest.after(wait);
+  };
+  EXPECT_EQ(after_many(150us), 400us);
+  EXPECT_EQ(rest.after(25ms), 400us);
+  EXPECT_GT(after_many(500us), 1ms);
+  EXPECT_LT(after_many(1s), 2ms);
+  EXPECT_EQ(after_many(150us), 400us);
 }
 
 }  // namespace
