@@ -188,3 +188,5 @@ add_test(NAME TheSwarmFound.AVersionWaitsBehindAnInheritedScene
 add_test(NAME TheSwarmFound.ARetryLeavesOutAReceiverWhoseTableWentBack COMMAND swarm --first 4400036 --seeds 1)
 add_test(NAME TheSwarmFound.AnApplyCannotWaitForARouteThatTheStoreHasLost
          COMMAND swarm --edits --keys --first 8800188 --seeds 1)
+add_test(NAME TheSwarmFound.AVersionCutsNoStreamOutOfASceneThatIsSavedJustBeforeIt
+         COMMAND swarm --edits --stores --names --copies --splits --first 8700748 --seeds 1)

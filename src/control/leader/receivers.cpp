@@ -28,9 +28,18 @@ void end(proto::Op& op, const proto::Op::End& end) {
   op.clear_sources();
 }
 
-/// A table may have streams that the store did not know of when it queued a version.
-void name_sources(proto::Op& version, const Table& table, const Plant& plant) {
-  for (const auto& [key, source] : table.sources()) {
+/// A version cuts out every stream that it does not name. The outlook may be wrong about which those will be, so this
+/// names all that the table has, and all that any queued entry can bring it.
+void name_sources(proto::Op& version, const Mirror& mirror, const Plant& plant) {
+  Streams streams;
+  for (const auto& [key, source] : mirror.table().sources()) streams.insert(key);
+  for (const auto& [number, entry] : mirror.mailbox().entries()) {
+    if (&entry.op == &version) break;
+    for (const mapped::Source& each : entry.op.sources()) {
+      if (const std::optional<Source> source = from_mapped<Source>(each)) streams.insert(stream_key(source->stream));
+    }
+  }
+  for (const StreamKey key : streams) {
     const Plant::Stream* stream = is_foreign_key(key) ? nullptr : plant.find(key);
     if (stream) name_source(version, stream->source);
   }
@@ -236,8 +245,7 @@ void Receivers::queue_version(Mirror& mirror, LocalTime now) {
     return;
   Streams streams;
   for (const auto& [key, source] : outlook.sources()) streams.insert(key);
-  // The version may be taken in before a cue fires which, in the outlook, has replaced these already.
-  for (const auto& [number, entry] : mirror.mailbox().entries()) streams.merge(mirror.streams_of(entry.op));
+
   proto::Op op;
   set_show(op, show_.digest, show_.version, plant_, mirror.device(), streams);
   op.set_file(file_);
@@ -307,7 +315,7 @@ void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
       if (const auto time = entry.undated ? time_.show_time(*entry.undated) : std::nullopt)
         entry.op.set_accepted(media::sample_at(std::max(*time, ShowTime{})).n);
       if (!*room) end(entry.op, refusal_of(Refusal::overload, room->error().message));
-      if (entry.op.has_show()) name_sources(entry.op, mirror.table(), plant_);
+      if (entry.op.has_show()) name_sources(entry.op, mirror, plant_);
     };
     mirror.clear_next(complete, now);
     if (!was_admitted) claim(mirror);
@@ -395,7 +403,7 @@ void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, 
   const auto& rows = report.delta().rows();
   if (std::ranges::any_of(rows, &proto::Row::has_source)) learn_sources(mirror);
   if (reported == Mirror::Reported::first) {
-    mirror.edit_versions([&](proto::Op& version) { name_sources(version, mirror.table(), plant_); });
+    mirror.edit_versions([&](proto::Op& version) { name_sources(version, mirror, plant_); });
     queue_version(mirror, now);
     listener_.on_live(mirror);
     if (mirror.mailbox().has_changes()) early_mutes_.review(mirror.device().uid);
