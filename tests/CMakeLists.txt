@@ -190,3 +190,5 @@ add_test(NAME TheSwarmFound.AnApplyCannotWaitForARouteThatTheStoreHasLost
          COMMAND swarm --edits --keys --first 8800188 --seeds 1)
 add_test(NAME TheSwarmFound.AVersionCutsNoStreamOutOfASceneThatIsSavedJustBeforeIt
          COMMAND swarm --edits --stores --names --copies --splits --first 8700748 --seeds 1)
+add_test(NAME TheSwarmFound.AnApplyReplacesTheEarlierPatchesOfATableThatWentBack
+         COMMAND swarm --edits --stores --names --copies --splits --first 9300115 --seeds 1)

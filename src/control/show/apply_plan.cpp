@@ -187,6 +187,8 @@ void note_earlier(const ApplyFacts& facts, const Mirror& mirror, const Table& ou
     if (cue->fired() == 0) tags.erase(tag_of(cue->request()));
   }
   precedence.mutable_earlier()->Add(tags.begin(), tags.end());
+  // If both copies of the table go back, its outputs have older tags than these.
+  precedence.set_earlier_until(mirror.table().head().version());
   // An unheard receiver may have earlier requests that the store has lost. Only show time tells them from later ones.
   if (mirror.has_been_live()) return;
   if (facts.time) {

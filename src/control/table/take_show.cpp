@@ -144,10 +144,10 @@ std::vector<bool> dropped_outputs(const proto::ShowPart& old, const proto::ShowP
 
 bool came_after(const Table& table, std::uint32_t tag, const proto::Precedence& apply) {
   if (tag == 0 || std::ranges::count(apply.earlier(), tag) > 0) return false;
-  if (apply.earlier_until() == 0) return true;
-  return std::ranges::any_of(table.rows(Kind::kReceipt), [&](const proto::Row* row) {
+  if (apply.earlier_until() == ~Version{}) return false;
+  return std::ranges::none_of(table.rows(Kind::kReceipt), [&](const proto::Row* row) {
     const proto::Receipt& it = row->receipt();
-    return tag_of(it.request()) == tag && std::max(it.version(), version_at({it.at()})) > apply.earlier_until();
+    return tag_of(it.request()) == tag && std::max(it.version(), version_at({it.at()})) <= apply.earlier_until();
   });
 }
 
