@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""trace.py FOLDER RUN [boot] [kinds] [N]: sums up the trace of knobs-and-trace.patch, with its N worst moments."""
+"""trace.py FOLDER RUN [boot] [kinds] [N]: sums up the trace of lanes-knobs-and-trace.patch, with its N worst moments."""
 import re
 import sys
 from pathlib import Path
