@@ -53,6 +53,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
 | [retries](retries.md) | Both disks remember a receiver's last 4,096 requests, in pages that are sent once. |
 | [migration](migration.md) | Format 3 is converted once, where a disk or a store is opened. |
+| [control-plane-nights](control-plane-nights.md) | What the swarm found in the rebuilt control plane, and how an apply tells later changes from earlier ones. |
 | [show-register](show-register.md) | A version of the show is committed before it acts. What cannot be ordered is a fork, which the crew ends. |
 | [ids-fixed-at-birth](ids-fixed-at-birth.md) | An SSRC follows from the version that added its stream, and a name stays with the box that had it first. |
 | [controller-store](controller-store.md) | SQLite's write-ahead log for one controller, and a fenced log in etcd for several. |

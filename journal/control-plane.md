@@ -79,7 +79,4 @@ The reproducer of [S12](bugs/bug-S12-one-box-wraps-the-epoch.md) speaks the old 
 
 ## Open nights
 
-Two seeds of `swarm --edits --copies --ranges` still fail. This is what their evidence shows; neither cause is proved.
-
-- 1910000046: an armed swap fires on a route that was widened meanwhile, after an apply changed its stream. The checker expects another result.
-- 1910000271: an apply is acknowledged after a later edit replaced a route whose stream had yet to arrive. It may owe a `superseded`.
+See [what the swarm found](control-plane-nights.md).

@@ -40,7 +40,7 @@ A receiver misses an apply. A store that lacks it patches the same output, or cl
 
 The mark is in the apply's pending receipt, so it comes back with the version. The leader passes it on in the mailbox, and the receiver patches around such outputs.
 The checker takes a box's word that it gave way, but only to requests that had not ended when the version was first led.
-A route that had consent still replaces whatever it finds, and a later removal leaves nothing to give way to.
+A route that had consent still replaces whatever it finds, and a later removal leaves nothing to give way to. [Tags on the outputs](control-plane-nights.md) have since replaced this mark.
 
 ## What it costs
 

@@ -20,6 +20,31 @@ std::filesystem::path saved(const std::filesystem::path& file, const std::string
   return file;
 }
 
+Result<checker::Report> play(const show::Show& show, const Schedule& schedule, std::uint64_t seed, Draws draws,
+                             const std::filesystem::path& folder) {
+  const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);
+  std::vector<std::string> unanswered;
+  return show::load_scenario(saved(folder / "scenario.toml", night), show)
+      .and_then([&](const show::Scenario& scenario) {
+        return worlds::simulate(scenario.hardware.value_or(show), scenario,
+                                {.out = folder,
+                                 .seed = seed,
+                                 .threads = 1,
+                                 .late_copies_until = draws.copies ? schedule.healed : 0s,
+                                 .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s},
+                                 .has_separate_stores = draws.two_stores},
+                                &unanswered);
+      })
+      .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); })
+      .map([&](checker::Report report) {
+        // The evidence has no record of a request that was always `unavailable`.
+        for (const std::string& each : unanswered)
+          report[checker::Promise::ack].add(
+              {TrueTime{} + schedule.healed, "all was healed, but", "a request was still pending: " + each});
+        return report;
+      });
+}
+
 }  // namespace
 
 Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder) {
@@ -79,27 +104,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (partial && !meeting && voters == show::Voters::devices) schedule.length += 25s;
   if (meeting) schedule = with_meeting(*show, schedule, *meeting, Dice(random.fork(42), temper));
   if (meeting && has_crew) schedule.text += random_crew(schedule.met - 4s, schedule.met + 2s, Dice(random.fork(43)));
-  const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);
-  std::vector<std::string> unanswered;
-  return show::load_scenario(saved(folder / "scenario.toml", night), *show)
-      .and_then([&](const show::Scenario& scenario) {
-        return worlds::simulate(scenario.hardware.value_or(*show), scenario,
-                                {.out = folder,
-                                 .seed = seed,
-                                 .threads = 1,
-                                 .late_copies_until = draws.copies ? schedule.healed : 0s,
-                                 .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s},
-                                 .has_separate_stores = draws.two_stores},
-                                &unanswered);
-      })
-      .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); })
-      .map([&](checker::Report report) {
-        // The evidence has no record of a request that was always `unavailable`.
-        for (const std::string& each : unanswered)
-          report[checker::Promise::ack].add(
-              {TrueTime{} + schedule.healed, "all was healed, but", "a request was still pending: " + each});
-        return report;
-      });
+  return play(*show, schedule, seed, draws, folder);
 }
 
 bool passed(const checker::Report& report) {
