@@ -759,6 +759,7 @@ components:
         id: *id
         ticket: *ticket
         who: *who
+        confirmed: { type: boolean, description: "In an answer, as for the show" }
         labels:
           type: array
           items:

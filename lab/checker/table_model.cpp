@@ -201,7 +201,7 @@ void TableModel::cut_to_fit(const ShowChange& change) {
     for (Change& each : *changes) {
       for (Edit& edit : each.edits) {
         const bool has_its_output = edit.output < most_outputs_;
-        if (has_its_output && edit.count != length(kEveryOutput))
+        if (has_its_output && edit.count != length(kEveryOutput) && edit.count != control::kAllOutputs.count)
           edit.count = std::min(edit.count, most_outputs_ - edit.output);
         if (edit.verb == Verb::remove || edit.verb == Verb::delay) continue;
         const std::int64_t left = has_its_output ? change.channels_left(edit.stream) : 0;

@@ -25,6 +25,11 @@ Crew::Actions Crew::act(const show::BackUp&, const std::vector<NodeId>&) {
 
 Crew::Actions Crew::act(const show::Restore&, const std::vector<NodeId>&) {
   if (!backup_) return {};
+  // Spares keep their places.
+  for (show::Node& saved : std::get<show::Show>(*backup_).nodes) {
+    const auto now = std::ranges::find(show_.nodes, saved.uid, &show::Node::uid);
+    if (now != show_.nodes.end()) saved.box = now->box;
+  }
   std::tie(show_, written_, live_, scenes_) = *backup_;
   return {control::Patch{.restores = true, .purpose = "restore"}};
 }

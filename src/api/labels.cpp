@@ -9,6 +9,7 @@ namespace corvane::api {
 namespace {
 
 using control::Label;
+using Backing = control::ControllerApi::Backing;
 
 Label read_label(Object object) {
   Label label{object.need("name", object.text("name")),
@@ -63,11 +64,12 @@ Json view_of_labels(const show::Show& show) {
 
 void get_labels(Service& service, const Call& call) {
   service.ask_about_show(
-      call, [](control::ControllerApi&) { return true; },
-      [&service, call](bool) {
+      call, [](control::ControllerApi& desk) { return desk.show_backing(); },
+      [&service, call](Backing backing) {
+        if (backing == Backing::unheard && call.text("unconfirmed") != "true") return Service::refuse_old_show(call);
         Json labels = view_of_labels(service.listed);
         keep_those_with(call.text("find"), labels);
-        call.answer({{"labels", std::move(labels)}});
+        call.answer({{"labels", std::move(labels)}, {"confirmed", backing == Backing::confirmed}});
       },
       call.text("unconfirmed") == "true");
 }

@@ -25,6 +25,7 @@ void print_labels(const Json& answer) {
     rows.push_back({text(label["kind"]), text(label["name"]) + ":" + text(label["number"]), text(label["text"])});
   fmt::print("{}\n", counted(rows.size(), "label"));
   print_table({"KIND", "OF", "LABEL"}, "<<<", rows);
+  if (!answer.value("confirmed", true)) fmt::print("These may be old: most keepers of the show have not been heard.\n");
 }
 
 Result<Exit> run(Arguments& arguments) {

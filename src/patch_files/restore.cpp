@@ -135,7 +135,7 @@ Result<Restore> restore_of(const Backup& backup, const show::Show& running) {
       .and_then(std::bind_front(restored_show, std::cref(running)))
       .map([&](RestoredShow show) {
         Restore restore{{}, restoring_patch(backup.tables), std::move(show.changes)};
-        if (!restore.changes_of_show.empty()) restore.edit = {.file = to_document(show.file), .may_remove = {"*"}};
+        if (!restore.changes_of_show.empty()) restore.edit = {.file = to_document(show.file)};
         return restore;
       });
 }

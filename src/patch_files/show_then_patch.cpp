@@ -79,6 +79,7 @@ class Steps {
 
   Reply send(const std::string& id, control::ApplyShow apply, std::optional<control::Ticket> ticket) {
     apply.base = asked_.base;
+    if (patch_.restores) apply.may_remove = {std::string(control::ApplyShow::kEverything)};
     apply.purpose = patch_.purpose + (id == edit_id_ ? ": the show and its labels" : "");
     return desk_.submit({.id = id,
                          .who = asked_.request.who,

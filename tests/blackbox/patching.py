@@ -137,7 +137,9 @@ def ask(plant, *words, code=0):
 
 def labels(api):
     with contextlib.suppress(OSError, http.client.HTTPException):
-        return {f"{each['name']}:{each['number']}": each["text"] for each in api.send("GET", "/labels").json.get("labels", [])}
+        answer = api.send("GET", "/labels").json
+        if answer.get("confirmed"):
+            return {f"{each['name']}:{each['number']}": each["text"] for each in answer["labels"]}
 
 
 def playing(plant, receiver=None):

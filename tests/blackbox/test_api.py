@@ -78,7 +78,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
     assert plant.ask("route", "add", "vocal", "wedge-2", "--id", "later", "--at", "+600s", "--wait", 0).returncode == 1
     eventually(lambda: b"later" in api.send("GET", "/armed").body)
     assert api.send("DELETE", "/armed/later?wait_ms=10000").status == 200
-    assert api.get("/labels") == {"labels": []}
+    assert api.get("/labels") == {"labels": [], "confirmed": True}
     assert api.send("POST", "/labels?wait_ms=10000", {"labels": [{"name": "absent", "number": 1, "text": "a"}]}).status == 422
     assert api.send("PUT", "/streams/keys?wait_ms=10000", {"from": "box"}).status == 422
     assert api.send("DELETE", "/streams/absent?wait_ms=10000").status == 422

@@ -406,6 +406,8 @@ Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
     // A receiver that has switched already must not keep the others armed.
     if (receipt->result() == proto::Receipt::REFUSED && !op.has_withdraw())
       return reject(static_cast<Refusal>(receipt->refusal()), "{}", receipt->reason());
+    if (const Result<> stay = op.patch().restores() ? check_armed_scenes_stay(outlook, draft) : Result<>(); !stay)
+      return reject(Refusal::invalid, "{}", stay.error().message);
     const auto& edits = op.patch().edits();
     without_backups += receipt->outputs().empty() && !edits.empty() && !op.scheduled() &&
                        std::ranges::count(edits, proto::Edit::REVERT, &proto::Edit::verb) == edits.size();

@@ -266,7 +266,11 @@ Result<> erase(Table& table, const std::string& scene, Receipt& receipt) {
   });
 }
 
-/// Replaces every share and makes the change, or else does neither. A scene may be armed if it stays as it is.
+bool is_same(const proto::Share* one, const proto::Share* other) {
+  return one && other ? one->SerializeAsString() == other->SerializeAsString() : one == other;
+}
+
+/// Replaces every share and makes the change, or else does neither.
 Result<> restore(Table& table, const proto::Op& op, Receipt& receipt) {
   Table saved = table.draft();
   for (const Kind kind : {Kind::kCue, Kind::kShare}) {
@@ -277,15 +281,10 @@ Result<> restore(Table& table, const proto::Op& op, Receipt& receipt) {
     *saving.mutable_save() = scene;
     if (Result<> done = save(saved, saving, unused); !done) return done;
   }
-  std::vector<std::uint64_t> outdated;
-  for (const proto::Share* old : table.shares()) {
-    const proto::Share* share = saved.share(old->scene());
-    if (share && share->SerializeAsString() == old->SerializeAsString()) continue;
-    if (Result<> unarmed = check_unarmed(table, old->scene()); !unarmed) return unarmed;
-    outdated.push_back(key_of(old->scene()));
-  }
   return change(table, op, receipt).map([&] {
-    for (const std::uint64_t id : outdated) table.erase(Kind::kShare, id);
+    for (const proto::Row* old : table.rows(Kind::kShare)) {
+      if (!is_same(&old->share(), saved.share(old->share().scene()))) table.erase(Kind::kShare, old->id());
+    }
     for (const proto::Row* row : saved.rows(Kind::kShare)) {
       if (!table.share(row->share().scene())) table.put(*row);
     }
@@ -363,6 +362,14 @@ Result<> run(Table& table, const proto::Op& op, Receipt& receipt) {
 }
 
 }  // namespace
+
+Result<> check_armed_scenes_stay(const Table& before, const Table& after) {
+  for (const proto::Cue* cue : after.cues()) {
+    if (cue->fired() == 0 && !is_same(before.share(cue->scene()), after.share(cue->scene())))
+      return check_unarmed(after, cue->scene());
+  }
+  return {};
+}
 
 bool has_run(const Table& table, const proto::Op& op) {
   if (op.request() == 0)

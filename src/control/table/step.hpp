@@ -19,6 +19,9 @@ bool has_run(const Table& table, const proto::Op& op);
 /// Runs `op` unless it has run, and leaves its receipt: a refusal if it cannot be carried out. Fire the cues first.
 void step(Table& table, const proto::Op& op);
 
+/// For the leader, of a restore. A receiver does not ask, since the others would have restored their shares by then.
+Result<> check_armed_scenes_stay(const Table& before, const Table& after);
+
 /// Fires the cues whose sample is not after `until`. True if there were any.
 bool fire_cues(Table& table, media::SampleTime until);
 std::optional<RequestKey> fire_next_cue(Table& table, media::SampleTime until);
