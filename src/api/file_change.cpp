@@ -52,11 +52,12 @@ struct Planned {
   control::Request request;
   std::string purpose;
   Result<FilePlan> plan;
+  bool has_own_id = false;
 };
 
 using Reader = Result<ReadFile> (*)(Object&, const std::string&);
 
-Planned plan(Reader read, const Caller& caller, std::string_view body, const LivePlant& plant) {
+Planned plan(Reader read, const Caller& caller, std::string_view body, const LivePlant& plant, bool is_preview) {
   Planned planned;
   planned.request = read_request({.caller = caller}, body, [&](Object& object, control::Request&) {
     const std::string name = object.text("file").value_or("the file").substr(0, control::kLongestName);
@@ -64,24 +65,67 @@ Planned plan(Reader read, const Caller& caller, std::string_view body, const Liv
     const Result<ReadFile> file = read(object, bytes_in(object)).map_error(in_file);
     if (!file) throw BadRequest{file.error().message};
     planned.purpose = file->purpose;
-    planned.plan = file->plan(plant).map_error(in_file);
+    planned.has_own_id = object.text("id").has_value();
+    planned.plan = file->plan(plant, is_preview).map_error(in_file);
   });
   return planned;
 }
 
-void preview(const Call& call, const Result<FilePlan>& plan) {
-  if (!plan) return call.refuse(422, plan.error().message);
-  call.answer({{"changes", view_of(plan->changes)}, {"notes", plan->notes}});
-}
+/// A client sends its whole file again for as long as the request is open, so the last plan is kept for a while.
+class FileChange {
+ public:
+  FileChange(Service& service, Reader read, bool previews_scenes)
+      : service_(service), read_(read), previews_scenes_(previews_scenes) {}
 
-void carry_out(Service& service, const Call& call, Planned planned, control::ShowVersion version) {
-  FilePlan plan = planned.plan ? std::move(*planned.plan) : FilePlan{};
-  plan.patch.purpose = planned.purpose;
-  planned.request.action = std::move(plan.patch);
-  const auto steps = std::make_shared<ShowThenPatch>(ShowThenPatch{
-      std::move(planned.request), std::move(plan.edit), version, planned.plan ? "" : planned.plan.error().message});
-  service.submit(call, [steps](control::ControllerApi& desk) { return submit(desk, *steps); });
-}
+  void preview(const Call& call, std::string_view body) {
+    with_plant(service_, call, previews_scenes_, planner(call, body, true), [call](const Planned& planned, auto) {
+      if (!planned.plan) return call.refuse(422, planned.plan.error().message);
+      call.answer({{"changes", view_of(planned.plan->changes)}, {"notes", planned.plan->notes}});
+    });
+  }
+
+  void carry_out(const Call& call, std::string_view body) {
+    const std::pair sent{call.caller.name, control::key_of(body)};
+    if (last_ && last_sent_ == sent && last_->base == service_.version) return send(call, last_);
+    with_plant(service_, call, false, planner(call, body, false),
+               [this, call, sent](Planned planned, control::ShowVersion version) {
+                 FilePlan plan = planned.plan ? std::move(*planned.plan) : FilePlan{};
+                 plan.patch.purpose = planned.purpose;
+                 planned.request.action = std::move(plan.patch);
+                 const auto steps = std::make_shared<ShowThenPatch>(
+                     ShowThenPatch{std::move(planned.request), std::move(plan.edit), version,
+                                   planned.plan ? "" : planned.plan.error().message});
+                 if (planned.has_own_id && planned.plan) keep(sent, steps);
+                 send(call, steps);
+               });
+  }
+
+ private:
+  using Sent = std::pair<std::string, std::uint64_t>;  ///< the caller, and a digest of the body
+
+  std::function<Planned(const LivePlant&)> planner(const Call& call, std::string_view body, bool is_preview) const {
+    return [read = read_, caller = call.caller, text = std::make_shared<std::string>(body),
+            is_preview](const LivePlant& plant) { return plan(read, caller, *text, plant, is_preview); };
+  }
+
+  void send(const Call& call, const std::shared_ptr<ShowThenPatch>& steps) const {
+    service_.submit(call, [steps](control::ControllerApi& desk) { return submit(desk, *steps); });
+  }
+
+  void keep(const Sent& sent, const std::shared_ptr<ShowThenPatch>& steps) {
+    last_sent_ = sent;
+    last_ = steps;
+    service_.server->after(30s, [this, sent] {
+      if (last_sent_ == sent) last_.reset();
+    });
+  }
+
+  Service& service_;
+  Reader read_;
+  bool previews_scenes_;
+  Sent last_sent_;
+  std::shared_ptr<ShowThenPatch> last_;
+};
 
 }  // namespace
 
@@ -98,20 +142,12 @@ void answer_with_file(Service& service, const Call& call, bool needs_scenes,
              [call](http::Response response, auto) { call.responder->respond(std::move(response)); });
 }
 
-void serve_file_change(Service& service, const std::string& path, Reader read) {
-  for (const bool is_preview : {false, true}) {
-    const auto serve = [&service, read, is_preview](const Call& call, std::string_view body) {
-      with_plant(
-          service, call, true,
-          [read, caller = call.caller, text = std::make_shared<std::string>(body)](const LivePlant& plant) {
-            return plan(read, caller, *text, plant);
-          },
-          [&service, call, is_preview](Planned planned, control::ShowVersion version) {
-            is_preview ? preview(call, planned.plan) : carry_out(service, call, std::move(planned), version);
-          });
-    };
-    service.router.add({"POST", path + (is_preview ? "/preview" : ""), Role::operator_, serve, kLongestShowBody});
-  }
+void serve_file_change(Service& service, const std::string& path, Reader read, bool previews_scenes) {
+  const auto change = std::make_shared<FileChange>(service, read, previews_scenes);
+  service.router.add(
+      {"POST", path, Role::operator_, std::bind_front(&FileChange::carry_out, change), kLongestShowBody});
+  service.router.add(
+      {"POST", path + "/preview", Role::operator_, std::bind_front(&FileChange::preview, change), kLongestShowBody});
 }
 
 }  // namespace corvane::api

@@ -23,18 +23,18 @@ void answer_with_file(Service& service, const Call& call, bool needs_scenes,
 struct FilePlan {
   std::optional<control::ApplyShow> edit;  ///< of the show, which goes first
   control::Patch patch;
-  std::vector<show::Difference> changes;
+  std::vector<show::Difference> changes;  ///< complete only for a preview
   std::vector<std::string> notes{};
 };
 
 /// A file that has been read, and not yet compared with the plant.
 struct ReadFile {
   std::string purpose;  ///< for the log. It tells this file's contents from any other's
-  std::function<Result<FilePlan>(const LivePlant&)> plan;
+  std::function<Result<FilePlan>(const LivePlant&, bool is_preview)> plan;
 };
 
 /// Adds `path`, and its preview. `read` is called on another thread, with the request's body and the file's bytes.
 void serve_file_change(Service& service, const std::string& path,
-                       Result<ReadFile> (*read)(Object& body, const std::string& bytes));
+                       Result<ReadFile> (*read)(Object& body, const std::string& bytes), bool previews_scenes);
 
 }  // namespace corvane::api

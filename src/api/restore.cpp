@@ -23,9 +23,10 @@ http::Response backup_of(const LivePlant& plant) {
 }
 
 Result<FilePlan> plan_restore(const Backup& backup, const std::vector<std::string>& switched_off,
-                              const LivePlant& plant) {
+                              const LivePlant& plant, bool is_preview) {
   return restore_of(backup, plant.show).map([&](patch_files::Restore restore) {
-    auto of_tables = differences(renamed(plant.tables, restore), backup.tables);
+    std::vector<show::Difference> of_tables;
+    if (is_preview) of_tables = differences(renamed(plant.tables, restore), backup.tables);
     FilePlan plan{std::move(restore.edit),
                   std::move(restore.patch),
                   std::move(restore.changes_of_show),
@@ -53,7 +54,7 @@ void serve_backups(Service& service) {
   service.router.add({"GET", "/api/v1/backup", Role::viewer, [&service](const Call& call, std::string_view) {
                         answer_with_file(service, call, true, backup_of);
                       }});
-  serve_file_change(service, "/api/v1/restore", read_restore);
+  serve_file_change(service, "/api/v1/restore", read_restore, /*previews_scenes=*/true);
 }
 
 }  // namespace corvane::api

@@ -7,7 +7,8 @@
 namespace corvane::api {
 namespace {
 
-Result<FilePlan> plan_import(const patch_files::Sheet& sheet, bool replaces, const LivePlant& plant) {
+Result<FilePlan> plan_import(const patch_files::Sheet& sheet, bool replaces, const LivePlant& plant,
+                             bool /*is_preview*/) {
   Result<patch_files::Import> made = import_of(sheet, plant.show, plant.tables, plant.announced, replaces);
   if (!made) return tl::unexpected(made.error());
   FilePlan plan{{}, std::move(made->patch), std::move(made->changes)};
@@ -46,7 +47,7 @@ void get_sheet(Service& service, const Call& call) {
 void serve_sheets(Service& service) {
   service.router.add({"GET", "/api/v1/sheet", Role::viewer,
                       [&service](const Call& call, std::string_view) { get_sheet(service, call); }});
-  serve_file_change(service, "/api/v1/sheet", read_import);
+  serve_file_change(service, "/api/v1/sheet", read_import, /*previews_scenes=*/false);
 }
 
 }  // namespace corvane::api

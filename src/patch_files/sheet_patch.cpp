@@ -35,11 +35,9 @@ class Importer {
   Importer(const show::Show& show, const Snapshot& live, const control::Discoveries& announced)
       : live_(live), feeds_(feeds_in(live)), nodes_(by_name(show.nodes)), streams_(by_name(show.streams)) {
     for (const auto& [name, stream] : streams_) sources_.emplace(name, stream->media);
-    const auto learn = [&](const Edit& route) {
+    for (const Edit& route : live.routes) {
       if (route.foreign) sources_.emplace(route.stream, *route.foreign);
-    };
-    std::ranges::for_each(live.routes, learn);
-    for (const control::SaveScene& scene : live.scenes) std::ranges::for_each(scene.routes.value(), learn);
+    }
     // Anyone can announce any name, so a name that two streams claim gives neither.
     std::map<std::string_view, int> claims;
     for (const auto& stream : announced.streams) ++claims[stream.sdp.name];

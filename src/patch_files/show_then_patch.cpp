@@ -41,6 +41,7 @@ class Steps {
     if (std::optional<Reply> refusal = look_up(asked_.request.id)) return std::move(*refusal);
     const bool is_ready = edit_ ? is_in_force(*edit_) : !asked_.edit && is_current_;
     if (is_ready && asked_.mistake.empty()) return send(Hold::none);
+    if (!is_ready && edit_ && edit_->outcome == Outcome::pending) return held();
 
     // Labels change nothing that a patch is checked against.
     const bool can_check = !edit_ && !patch_.restores && asked_.mistake.empty() && is_current_;
@@ -50,8 +51,7 @@ class Steps {
       return told(Outcome::unavailable, "the show is changing; send it again");
     if (!edit_ && asked_.edit) edit_ = send(edit_id_, *asked_.edit, asked_.request.ticket);
     if (edit_ && edit_->outcome == Outcome::refused) return told(Outcome::refused, edit_->reason, edit_->refusal);
-    if (edit_ && !is_in_force(*edit_))
-      return told(Outcome::unavailable, fmt::format("{}: {}", control::kHeld, edit_->reason));
+    if (edit_ && !is_in_force(*edit_)) return held();
     return asked_.mistake.empty() ? send(Hold::none) : refuse();
   }
 
@@ -87,6 +87,8 @@ class Steps {
                          .emergency = asked_.request.emergency,
                          .ticket = ticket});
   }
+
+  Reply held() const { return told(Outcome::unavailable, fmt::format("{}: {}", control::kHeld, edit_.value().reason)); }
 
   Reply told(Outcome outcome, std::string reason, control::Refusal refusal = {}) const {
     return {.id = asked_.request.id,
