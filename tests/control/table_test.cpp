@@ -170,6 +170,19 @@ TEST_F(OneTable, AnEditFromBeforeACuesTimeComesBeforeItHoweverLateItArrives) {
   EXPECT_THAT(feeds(), ElementsAre(Feed{{0, 4}, 1}));
 }
 
+TEST_F(OneTable, AFailoverDoesNotPutSuchAnEditAfterTheCue) {
+  run(add({6, 1}, 2));
+  run(edit(proto::Edit::BACKUP, {6, 1}, 3));
+  run(armed(swap({0, 0}, 1), 1000));
+  fire_cues(table, {5000});
+  fail_over(table, std::vector{table.routes(table.outputs()).back()});
+  proto::Op earlier = add({0, 4}, 2);
+  earlier.set_accepted(999);
+  run(earlier);
+  EXPECT_EQ(feeds().front(), (Feed{{0, 4}, 1}));
+  EXPECT_TRUE(table.outputs()[6].on_backup());
+}
+
 TEST_F(OneTable, ARemovedStreamIsCutOutOfRoutesCuesAndShares) {
   run(add({2, 2}, 1));
   run(save("one"));

@@ -24,8 +24,12 @@ bool is_imminent(const proto::Cue& cue) { return cue.fired() == 0 && !cue.schedu
 /// The rank of a change that belongs at that sample: above all that have fired, but for scheduled cues of later ones.
 std::uint64_t rank_at(const Table& table, std::optional<std::int64_t> sample) {
   std::uint64_t rank = 1;
+  bool is_later = false;
   for (const proto::Cue* cue : table.cues()) {
-    if (cue->fired() > 0 && !(sample && cue->scheduled() && cue->at() > *sample)) rank = cue->fired() + 1;
+    // A failover is not in the log of requests, so it goes with the cue before it.
+    const bool is_failover = !cue->edits().empty() && cue->edits(0).verb() == proto::Edit::FAIL_OVER;
+    if (!is_failover) is_later = sample && cue->scheduled() && cue->at() > *sample;
+    if (cue->fired() > 0 && !is_later) rank = cue->fired() + 1;
   }
   return rank;
 }
