@@ -58,6 +58,7 @@ void OutputAccount::continue_from(OutputAccount& former, const evidence::RouteRe
       std::min(former.last_stamp_,
                former.time_of(former.packets_of(former.spells_.back().units).upper(), former.judged_until_) + 1s);
   is_sequel_ = true;
+  if (route.to < route.from) counted_twice_ += packets_of(Span{unit_from(route.to), unit_from(route.from)});
   shifts_[-kForever] = former.shift_before(kForever);
   deliveries_ = former.deliveries_;
   unbroken_from_ = -kForever;
@@ -262,7 +263,7 @@ Spans OutputAccount::firing_in(const Spans& samples, const Spell& spell) const {
 void OutputAccount::judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& muted) {
   Spans excused = books_.excuses.excused(delivery) + muted;
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
-  excused -= (gaps & owed_by_other_sources(delivery)) - muted;
+  excused -= (gaps & owed_by_other_sources(delivery)) - muted - counted_twice_;
   const Spans avoidable = gaps - excused;
   MediaFigures& figures = books_.context.report.media;
   figures.gaps_true += count(gaps);

@@ -98,6 +98,10 @@ def test_a_backup_that_stood_by_is_not_taken_to_have_sounded_when_two_times_meet
     assert_all_hold(29, 1, "--backups", voters=())
 
 
+def test_the_other_source_does_not_owe_what_a_late_output_skips():
+    assert_all_hold(71, 1, "--backups", "--armed", voters=())
+
+
 def test_a_new_backup_does_not_overtake_an_earlier_recall():
     assert_all_hold(56, 1, "--backups", "--edits", voters=())
 
