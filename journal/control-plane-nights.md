@@ -56,8 +56,9 @@ Each run once, on successive builds. A cell is failed nights of all, and the fir
 | First fixes of forks | | | 0 of 300, 8500000 | 4 of 600, 8400000 | 5 of 400, 8600000 |
 | `970401d2` | | 2 of 600, 8800000 | | 4 of 800, 8700000 | 1 of 400, 8900000 |
 | Just before `005486bf` | 2 of 1,000, 9000000 | 1 of 400, 9100000 | 0 of 150, 9200000 | 1 of 400, 9300000 | |
+| With the last two fixes | | 0 of 200, 9600000 | | 0 of 400, 9400000 | 0 of 200, 9500000 |
 
-**The goal is not shown.** It asks for 29,000 nights with under one failure in 2,000. The last row has 4 in 1,950, and two bugs that lost a route were mended after it began.
+**The goal is not shown.** It asks for 29,000 nights with under one failure in 2,000. The last full row has 4 in 1,950, and two bugs that lost a route were mended after it.
 `tests/bugs/rare-nights-lose-sound-or-lock/run` lists the seeds that still fail.
 
 Before the plane was rebuilt, at `a1fd616`, 28 of 35,000 nights failed, and about one in a hundred with `--stores`. With `--stock --voters --sick-leaders`, 26 of 1,500 did.
