@@ -59,6 +59,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [controller-store](controller-store.md) | SQLite's write-ahead log for one controller, and a fenced log in etcd for several. |
 | [armed-changes](armed-changes.md) | An armed change can be withdrawn, and is `superseded` only once no receiver can switch. |
 | [outputs](outputs.md) | Levels apply as samples fire, and a mute goes ahead of the store. No lock stops one. |
+| [labels-sheets-and-restore](labels-sheets-and-restore.md) | Labels are part of the show. A restore is an apply and then one patch, under one id. |
 | [api](api.md) | The server has its own thread, and a standby redirects. |
 | [crew-mistakes](crew-mistakes.md) | A double click is told by its place. Also times of day, takes, a strict `rp_filter`, and the limits of a show. |
 | [console](console.md) | Alarms name causes, from bulletins that use PTP as the probe. The page polls. |

@@ -25,7 +25,11 @@ void judge_labels(CheckContext& context) {
         apply->head.deed == evidence::Deed::reset || context.lineage.latest_at(apply->accepted) != parent->id)
       continue;
     std::map<Lineage::LabelPlace, evidence::NameKey> owed = parent->labels;
-    for (const evidence::Labelled& it : apply->labels) owed[{it.owner, it.is_output, it.index}] = it.text;
+    for (const Request& sent : context.requests.all()) {
+      // A later try of a restore's edit only looks it up, and has no file.
+      if (&sent != apply && !(apply->restores && sent.head.request == apply->head.request)) continue;
+      for (const evidence::Labelled& it : sent.labels) owed[{it.owner, it.is_output, it.index}] = it.text;
+    }
     const auto is_there = [&](const auto& it) {
       return it.second == (made->labels.contains(it.first) ? made->labels.at(it.first) : 0);
     };

@@ -58,6 +58,11 @@ def test_nor_does_one_whose_crew_labels_backs_up_and_restores(first, seeds):
     assert_all_hold(first, seeds, "--restores", voters=())
 
 
+@pytest.mark.parametrize("more", [(), ("--outputs",)], ids=["lost", "taken up again"])
+def test_a_restores_edit_of_the_show_that_a_power_cut_interrupts_is_no_false_alarm(more):
+    assert_all_hold(23, 1, "--restores", *more, voters=())
+
+
 def test_an_old_store_does_not_supersede_an_apply_that_was_acknowledged_and_has_since_been_overwritten():
     assert_all_hold(61_600_068, 2, "--edits", "--keys", "--stores", voters=())
 
