@@ -29,10 +29,13 @@ A retry must not edit the show again after somebody has changed a label. So the 
 - Each receiver refused a restore that changed an armed scene. The leader's draft had fired the cue and some receivers had not, so a scene was left with one share of three. Only the leader asks now.
 - The checker counted a lost first step as pending for ever (`swarm --restores --replay 23`), though another restore had made it needless and its client had an answer.
 - The checker cut "every output" down to a number when a version of the show came before the cue, and then ignored that edit.
+- A retry whose edit of the show was refused was told so before every receiver had been heard, though one might have taken the patch. It now goes the way of a bad row.
 - Undo in the console sent a route's labels back as part of an edit.
 
 Labels make versions common, and so make one known fault likelier: a receiver that boots is silent for up to 1 s while a version waits behind recalls
 (`swarm --backups --armed --outputs --restores --replay 3042`).
+With `--restores --edits --names --latency --own-latencies --keys`, seeds 4009, 4063 and 4067 of the 80 from 4000 fail, and are not traced. No restore makes a version in the first or the last.
+In 4063 a receiver's version waits behind a queue of cues. Seed 3070 of the other set loses 2 packets as a route on its backup source is realigned, with no restore near.
 
 ## Sheets
 

@@ -50,20 +50,19 @@ class Steps {
     if (!is_current_ && (!edit_ || !asked_.mistake.empty()))
       return told(Outcome::unavailable, "the show is changing; send it again");
     if (!edit_ && asked_.edit) edit_ = send(edit_id_, *asked_.edit, asked_.request.ticket);
-    if (edit_ && edit_->outcome == Outcome::refused) return told(Outcome::refused, edit_->reason, edit_->refusal);
+    if (edit_ && edit_->outcome == Outcome::refused) return refuse(edit_->reason);
     if (edit_ && !is_in_force(*edit_)) return held();
-    return asked_.mistake.empty() ? send(Hold::none) : refuse();
+    return asked_.mistake.empty() ? send(Hold::none) : refuse(asked_.mistake);
   }
 
   /// As an apply with a mistake, whose refusal the keepers save.
-  Reply refuse() {
+  Reply refuse(const std::string& why) {
     for (const control::ListedDevice& device : desk_.devices()) {
-      if (device.may_have_more)
+      if (!device.reconciled && !device.outputs.empty())
         return told(Outcome::unavailable,
-                    fmt::format("{}, unless {} took an earlier try, and it has not been heard yet", asked_.mistake,
-                                device.name));
+                    fmt::format("{}, unless {} took an earlier try, and it has not been heard yet", why, device.name));
     }
-    return send(asked_.request.id, {.mistake = asked_.mistake}, asked_.request.ticket);
+    return send(asked_.request.id, {.mistake = why}, asked_.request.ticket);
   }
 
   /// Under a stale ticket, a request gets the answer of the log or of the keepers, and starts nothing.
@@ -90,12 +89,8 @@ class Steps {
 
   Reply held() const { return told(Outcome::unavailable, fmt::format("{}: {}", control::kHeld, edit_.value().reason)); }
 
-  Reply told(Outcome outcome, std::string reason, control::Refusal refusal = {}) const {
-    return {.id = asked_.request.id,
-            .outcome = outcome,
-            .refusal = refusal,
-            .reason = std::move(reason),
-            .ticket = desk_.ticket()};
+  Reply told(Outcome outcome, std::string reason) const {
+    return {.id = asked_.request.id, .outcome = outcome, .reason = std::move(reason), .ticket = desk_.ticket()};
   }
 
   control::ControllerApi& desk_;

@@ -63,6 +63,10 @@ def test_a_restores_edit_of_the_show_that_a_power_cut_interrupts_is_no_false_ala
     assert_all_hold(23, 1, "--restores", *more, voters=())
 
 
+def test_a_restore_whose_edit_of_the_show_is_refused_has_that_saved_as_its_own_outcome():
+    assert_all_hold(4020, 1, "--restores", "--edits", "--names", "--latency", "--own-latencies", "--keys", voters=())
+
+
 def test_an_old_store_does_not_supersede_an_apply_that_was_acknowledged_and_has_since_been_overwritten():
     assert_all_hold(61_600_068, 2, "--edits", "--keys", "--stores", voters=())
 
