@@ -26,18 +26,31 @@ constexpr std::size_t kChangesKept = 8;
 
 constexpr std::size_t kLongestTakeName = 32;
 
-template <class Change>
-void add(std::vector<Change>& changes, Change change) {
-  if (changes.size() == kChangesKept) changes.erase(changes.begin());
-  changes.push_back(std::move(change));
+/// A sender catches up for as long as the longest latency.
+constexpr std::int64_t kCatchUp = media::samples_in(2s);
+
+bool has_time_gone_back(media::SampleTime last, media::SampleTime next) { return last > next + media::samples_in(10s); }
+
+/// Files loop before the first change, so none goes that a sender may still need. In a burst, one that has not begun
+/// does.
+void add(std::vector<media::Playback>& changes, const media::Playback& change) {
+  const media::SampleTime now = change.from - media::samples_in(kLead);
+  if (!changes.empty() && has_time_gone_back(changes.back().from, change.from)) changes = {{{}, Mode::stop}};
+  while (changes.size() >= kChangesKept && changes[1].from < now - kCatchUp) changes.erase(changes.begin());
+  if (changes.size() >= kChangesKept && changes.back().from > now) changes.pop_back();
+  changes.push_back(change);
 }
 
 Result<> change_takes(std::vector<media::Take>& takes, const TransportRequest& asked, media::SampleTime at) {
   const bool is_open = !takes.empty() && takes.back().until == media::SampleTime{};
   if (!is_open && asked.verb == Verb::stop_take) return fail("no take is being recorded");
-  if (!takes.empty()) at = std::max({at, takes.back().from + 1, takes.back().until});
-  if (is_open) takes.back().until = at;
-  if (asked.verb == Verb::start_take) add(takes, {takes.empty() ? 1 : takes.back().number + 1, asked.take, at, {}});
+  const media::Take last = takes.empty() ? media::Take{} : takes.back();
+  const media::SampleTime after_last = std::max({at, last.from + 1, last.until});
+  if (is_open) takes.back().until = after_last;
+  if (asked.verb == Verb::stop_take) return {};
+  if (has_time_gone_back(after_last, at)) takes.clear();
+  if (takes.size() == kChangesKept) takes.erase(takes.begin());
+  takes.push_back({last.number + 1, asked.take, takes.empty() ? at : after_last, {}});
   return {};
 }
 

@@ -7,7 +7,9 @@
 
 #include "deploy/overlay.hpp"
 #include "os/key_file.hpp"
+#include "show/export.hpp"
 #include "show/file/document.hpp"
+#include "show/wav_place.hpp"
 #include "show/words.hpp"
 
 namespace corvane::deploy {
@@ -44,21 +46,43 @@ Result<Json> earlier_index(const fs::path& out) {
   return Json{{"machines", Json::array()}};
 }
 
-Homes homes_in(const Json& index) {
+/// What the nodes of a show have from the last deployment.
+struct Earlier {
   Homes homes;
+  show::Show installed;  ///< see Deployment::show
+};
+
+/// A service, its keys and its disk go by its name, so they keep that when the show renames the node.
+Earlier read_earlier(const Json& index, const show::Show& show) {
+  std::map<std::string, std::pair<std::string, std::string>> services;  // each with its machine, by name in the show
   for (const Json& machine : index.at("machines")) {
-    for (const Json& node : machine.at("nodes")) homes[node.at("name")] = machine.at("name");
+    for (const Json& node : machine.at("nodes")) {
+      const std::string name = node.at("name");
+      services[node.value("renamed_to", name)] = {name, machine.at("name")};
+    }
   }
-  return homes;
+  const auto is_in_show = [&](const std::string& it) {
+    return std::ranges::count(show.nodes, it, &show::Node::name) > 0;
+  };
+  Earlier earlier{{}, show};
+  for (show::Node& node : earlier.installed.nodes) {
+    const auto found = services.find(services.contains(node.name) || is_in_show(node.was) ? node.name : node.was);
+    if (found == services.end()) continue;
+    const auto& [service, machine] = found->second;
+    earlier.homes[node.name] = machine;
+    if (service != node.name && !is_in_show(service)) node.name = service;
+  }
+  return earlier;
 }
 
-Json index_of(const Deployment& deployment) {
+Json index_of(const show::Show& original, const Deployment& deployment) {
   Json machines = Json::array();
   for (const show::Machine& machine : deployment.machines.list) {
     Json nodes = Json::array();
     for (const NodeId id : deployment.placement[machines.size()]) {
       const show::Node& node = deployment.show.nodes[id];
       nodes.push_back({{"name", node.name}, {"role", show::word_for(node.role, show::kRoleWords)}});
+      if (original.nodes[id].name != node.name) nodes.back()["renamed_to"] = original.nodes[id].name;
       const std::optional<std::string> space = namespace_of(node);
       if (space && needs_overlays(deployment.machines)) nodes.back()["namespace"] = *space;
     }
@@ -99,36 +123,37 @@ Result<> write_file(const fs::path& path, const File& file) {
 }
 
 /// A sender needs its own WAV files, and a controller checks them all.
-void copy_wavs(const show::Show& original, const Deployment& deployment, show::MachineId machine,
-               const fs::path& root) {
-  for (std::size_t id = 0; id < original.streams.size(); ++id) {
-    const show::Stream& stream = original.streams[id];
+void copy_wavs(const Deployment& deployment, show::MachineId machine, const fs::path& root) {
+  for (const show::Stream& stream : deployment.show.streams) {
     const auto needs_it = [&](NodeId it) {
-      return it == stream.sender || original.nodes[it].role == show::Role::controller;
+      return it == stream.sender || deployment.show.nodes[it].role == show::Role::controller;
     };
     if (stream.wav.empty() || std::ranges::none_of(deployment.placement[machine], needs_it)) continue;
-    const fs::path copy = "etc/corvane" / deployment.show.streams[id].wav;
+    const fs::path copy = "etc/corvane" / show::deployed_name(stream.wav_name);
     make_folders(root, copy);
     fs::copy_file(stream.wav, root / copy, fs::copy_options::skip_existing);
     fs::permissions(root / copy, fs::perms(0644));
   }
 }
 
-show::Show with_wavs_beside_it(show::Show show) {
-  std::map<fs::path, fs::path> copies;
+Result<std::string> text_with_wavs_beside_it(show::Show show, const fs::path& out) {
+  std::map<fs::path, fs::path> originals;
   for (show::Stream& stream : show.streams) {
     if (stream.wav.empty()) continue;
-    const fs::path copy = fmt::format("wavs/{}-{}", copies.size() + 1, stream.wav.filename().string());
-    stream.wav = copies.try_emplace(stream.wav, copy).first->second;
+    const fs::path original = fs::weakly_canonical(std::exchange(stream.wav, show::deployed_name(stream.wav_name)));
+    if (*original.lexically_relative(fs::weakly_canonical(fs::absolute(out))).begin() != "..")
+      return fail("{} is in the folder that is written afresh; keep the show and its files elsewhere",
+                  original.string());
+    if (const fs::path& other = originals.try_emplace(stream.wav, original).first->second; other != original)
+      return fail("{} and {} would be the same file on a machine; rename one", other.string(), original.string());
   }
-  return show;
+  return show::to_toml(show);
 }
 
-Result<> write_machine(const show::Show& original, const Deployment& deployment, show::MachineId machine,
-                       const fs::path& out) {
+Result<> write_machine(const Deployment& deployment, show::MachineId machine, const fs::path& out) {
   const fs::path root = out / deployment.machines.list[machine].name;
   fs::remove_all(root / "etc/corvane");
-  copy_wavs(original, deployment, machine, root);
+  copy_wavs(deployment, machine, root);
   for (const auto& [path, file] : files_of(deployment, machine)) {
     make_folders(root, path);
     if (Result<> written = write_file(root / path, file); !written) return written;
@@ -137,12 +162,14 @@ Result<> write_machine(const show::Show& original, const Deployment& deployment,
 }
 
 Result<Deployment> write_all(const show::Show& show, const show::Machines& machines, const fs::path& out) {
-  const Result<Placement> placement =
-      check_names(show, machines).and_then([&] { return earlier_index(out); }).and_then([&](const Json& it) {
-        return place(show, machines, homes_in(it));
-      });
+  const Result<Json> index = check_names(show, machines).and_then([&] { return earlier_index(out); });
+  if (!index) return tl::unexpected(index.error());
+  const Result<std::string> show_file = text_with_wavs_beside_it(show, out);
+  if (!show_file) return tl::unexpected(show_file.error());
+  Earlier earlier = read_earlier(*index, show);
+  const Result<Placement> placement = place(show, machines, earlier.homes);
   if (!placement) return tl::unexpected(placement.error());
-  Deployment deployment{with_wavs_beside_it(show), machines, *placement};
+  Deployment deployment{std::move(earlier.installed), *show_file, machines, *placement};
   if (deployment.controller_urls().empty())
     return fail("{} has no controller to give its nodes their settings", show.name);
   if (deployment.etcd_members() > machines.list.size()) {
@@ -150,10 +177,10 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
   }
   fs::create_directories(out);
   Result<> written = keep_secrets(out, deployment).and_then([&] {
-    return write_file(out / kIndex, {index_of(deployment).dump(2) + "\n"});
+    return write_file(out / kIndex, {index_of(show, deployment).dump(2) + "\n"});
   });
   for (std::size_t machine = 0; written && machine < machines.list.size(); ++machine) {
-    written = write_machine(show, deployment, static_cast<show::MachineId>(machine), out);
+    written = write_machine(deployment, static_cast<show::MachineId>(machine), out);
   }
   return written.map([&] { return std::move(deployment); });
 }

@@ -4,7 +4,6 @@
 
 #include "deploy/overlay.hpp"
 #include "os/key_file.hpp"
-#include "show/export.hpp"
 #include "show/words.hpp"
 
 namespace corvane::deploy {
@@ -84,7 +83,7 @@ std::string etcd_script(const Deployment& deployment, const show::Machine& machi
 
 /// Adds the files that only a controller gets, and gives its settings.
 Settings add_controller(const Deployment& deployment, const show::Machine& machine, Files& files) {
-  files[setting("show.toml")] = {show::to_toml(deployment.show)};
+  files[setting("show.toml")] = {deployment.show_file};
   files[setting("show.key")] = {os::text_of(deployment.keys), File::Kind::secret};
   files[setting("tokens")] = {deployment.tokens, File::Kind::secret};
   Settings settings = {

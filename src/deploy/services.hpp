@@ -11,7 +11,8 @@
 namespace corvane::deploy {
 
 struct Deployment {
-  show::Show show;
+  show::Show show;        ///< with each node under the name with which it was first deployed
+  std::string show_file;  ///< the text for the controllers
   show::Machines machines;
   Placement placement;
   control::Keyring keys;

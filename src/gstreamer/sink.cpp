@@ -35,6 +35,14 @@ struct Sink {
     return stream >= 0;
   }
 
+  /// What was handed over ahead of its time is sent first, or the end of every file would be cut off.
+  void stop() {
+    for (int tries = 0; next > 0 && tries < 6; ++tries) corvane_wait(connection.get(), next + kLead);
+    next = 0;
+    stream = CORVANE_INVALID;
+    connection.close();
+  }
+
   /// The sample of running time zero. With pictures it is on their grid, and sound waits for the picture's time that
   /// they take to send, so that both reach the outputs together.
   std::int64_t origin() const {
@@ -50,6 +58,7 @@ struct Sink {
     if (format.channels == 0) {
       const std::int64_t half = std::int64_t{CORVANE_SAMPLE_RATE} / 2 * format.rate_denominator / format.rate_numerator;
       const std::int64_t nearest = corvane_next_picture(connection.get(), stream, sample - half);
+      next = nearest + 2 * half;
       return corvane_send_picture(connection.get(), stream, nearest, content.data, content.size);
     }
     if (std::abs(sample - next) < kMostJitter) sample = next;
@@ -102,8 +111,7 @@ struct Sink {
         g_param_spec_string("stream", "Stream", "Its name in the show", "", G_PARAM_READWRITE));
     type->start = [](GstBaseSink* self) { return static_cast<gboolean>(SinkElement::of(self).start()); };
     type->stop = [](GstBaseSink* self) -> gboolean {
-      SinkElement::of(self).stream = CORVANE_INVALID;
-      SinkElement::of(self).connection.close();
+      SinkElement::of(self).stop();
       return TRUE;
     };
     type->get_caps = [](GstBaseSink* self, GstCaps* filter) { return SinkElement::of(self).caps(filter); };
@@ -117,7 +125,7 @@ struct Sink {
   std::string name;
   std::atomic<int> stream = CORVANE_INVALID;
   corvane_format format{};
-  std::int64_t next = 0;  ///< where the last buffer of sound ended
+  std::int64_t next = 0;  ///< where the last buffer ended
 };
 
 constexpr SinkElement::Facts kAudio{"corvaneaudiosink", "Sink/Audio", "Sends a stream of sound", kAudioCaps,

@@ -11,6 +11,9 @@ using Mode = media::Playback::Mode;
 constexpr std::int64_t kAhead = media::samples_in(3s);
 constexpr std::int64_t kBehind = media::samples_in(2s);  // a sender catches up for as long as the longest latency
 
+/// No change is made so long before its sample, so show time has gone back since, and the files have no place.
+constexpr std::int64_t kLongestNotice = kBehind + media::samples_in(2s);
+
 }  // namespace
 
 Result<FilePlayer> FilePlayer::open(const std::filesystem::path& file, std::uint16_t channels) {
@@ -23,7 +26,10 @@ Result<FilePlayer> FilePlayer::open(const std::filesystem::path& file, std::uint
 }
 
 FilePlayer::Run FilePlayer::run_at(const FileSchedule& schedule, media::SampleTime stamp, std::int64_t most) const {
-  for (const media::Playback& change : schedule.transport.playback) {
+  const std::vector<media::Playback>& changes = schedule.transport.playback;
+  if (!changes.empty() && changes.back().mode != Mode::loop && changes.back().from > stamp + kLongestNotice)
+    return {std::nullopt, most};
+  for (const media::Playback& change : changes) {
     if (change.from > stamp) most = std::min(most, change.from - stamp);
   }
   const media::Playback playback = schedule.transport.playback_at(stamp);

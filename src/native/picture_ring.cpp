@@ -58,10 +58,13 @@ std::size_t PictureRing::Picture::bytes() const {
 }
 
 PictureRing::PictureRing()
-    : packets_(static_cast<PacketSlot*>(mmap(nullptr, kPacketSlots * sizeof(PacketSlot), PROT_READ | PROT_WRITE,
+    : packets_(static_cast<PacketSlot*>(mmap(nullptr, kPacketSlots * sizeof(PacketSlot), PROT_NONE,
                                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
   static_assert(sizeof(PacketSlot::words) >= std::size_t{media::Raster::kMostGroupsInPacket} * media::kGroupBytes);
   if (packets_ == MAP_FAILED) throw std::bad_alloc();
+  // In a program that has called mlockall(), Linux would fill it all as soon as it could be written.
+  munlock(packets_, kPacketSlots * sizeof(PacketSlot));
+  if (mprotect(packets_, kPacketSlots * sizeof(PacketSlot), PROT_READ | PROT_WRITE) != 0) throw std::bad_alloc();
 }
 
 PictureRing::~PictureRing() { munmap(packets_, kPacketSlots * sizeof(PacketSlot)); }

@@ -1,6 +1,7 @@
 #include "native/program_inputs.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "media/packetiser.hpp"
 
@@ -97,23 +98,28 @@ ProgramInput::Captured ProgramInput::capture(media::PacketNumber packet, Mutable
 bool ProgramInput::is_fed(media::SampleTime now) const { return written_until_ > now.n - 2 * kSampleRate; }
 
 void ProgramInputs::follow(const std::vector<control::Input>& inputs) {
-  std::vector<const control::Source*> missing;
+  std::map<std::size_t, std::string> wanted;  // names, by the number of their input
   for (const control::Input& input : inputs) {
-    if (input.wav.empty()) missing.push_back(&input.source);
+    if (!input.wav.empty()) continue;
+    const auto all = inputs_.all();
+    const auto known =
+        std::ranges::find_if(all, [&](const auto& it) { return is_same(it->source().stream, input.source.stream); });
+    if (known != all.end() || inputs_.add(std::make_unique<ProgramInput>(input.source)))
+      wanted[known - all.begin()] = input.source.name;
   }
-  for (const auto& known : inputs_.all()) {
-    known->is_current = std::erase_if(missing, [&](const control::Source* it) {
-                          return it->name == known->source().name && is_same(it->stream, known->source().stream);
-                        }) > 0;
+  for (std::size_t number = 0; const auto& input : inputs_.all()) input->is_current = wanted.contains(number++);
+  for (const auto& name : names_.all()) {
+    name->is_current = wanted.contains(name->number) && wanted[name->number] == name->text;
+    if (name->is_current) wanted.erase(name->number);
   }
-  for (const control::Source* source : missing) inputs_.add(std::make_unique<ProgramInput>(*source));
+  for (const auto& [number, name] : wanted) names_.add(std::make_unique<Name>(name, number));
 }
 
 std::optional<std::size_t> ProgramInputs::number_of(std::string_view name) const {
-  const auto all = inputs_.all();
-  const auto found =
-      std::ranges::find_if(all, [&](const auto& it) { return it->is_current && it->source().name == name; });
-  return found == all.end() ? std::nullopt : std::optional<std::size_t>(found - all.begin());
+  for (const auto& each : names_.all()) {
+    if (each->is_current && each->text == name) return each->number;
+  }
+  return std::nullopt;
 }
 
 ProgramInput* ProgramInputs::at(std::size_t number) const {

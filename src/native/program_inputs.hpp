@@ -53,7 +53,17 @@ class ProgramInputs {
   bool are_all_fed(media::SampleTime now) const;
 
  private:
+  /// Apart from the inputs, so that a program goes on sending a stream that is renamed.
+  struct Name {
+    Name(std::string name, std::size_t input) : text(std::move(name)), number(input) {}
+
+    std::string text;
+    std::size_t number;
+    std::atomic<bool> is_current = true;
+  };
+
   GrowingList<ProgramInput, 16'384> inputs_;
+  GrowingList<Name, 16'384> names_;
 };
 
 }  // namespace corvane::native

@@ -67,15 +67,20 @@ std::size_t ProgramOutputs::take_audio(std::size_t output, media::SampleTime fir
                                        std::int32_t* samples, std::size_t stride, std::uint8_t* is_missing) {
   constexpr float kFullScale = 1 << 23;
   Output& own = *outputs_.all()[output];
-  own.taken_until.exchange(first.n + static_cast<std::int64_t>(frames));
+  const std::int64_t skipped = first.n - own.taken_until.exchange(first.n + static_cast<std::int64_t>(frames));
   levels_.update(output, own.level);
+  // Ramps and tones run only as samples are taken. Those from while nobody took any are not for now.
+  if (skipped > media::kSampleRate) {
+    own.level.stage = {};
+    own.level.stage.set_level(own.level.level.level, false);
+  }
   const media::SampleSpan muted{{muted_from_}, {muted_until_}};
   std::size_t missing = 0;
   std::array<float, 256> buffer;
   for (std::size_t done = 0; done < frames;) {
     const std::span<float> piece = std::span(buffer).first(std::min(buffer.size(), frames - done));
     for (float& level : piece) {
-      const std::optional<std::int32_t> held = own.sound.take(first);
+      const std::optional<std::int32_t> held = own.sound.take_late(first);
       const bool sounds = held && (first < muted.from || first >= muted.until);
       missing += sounds ? 0 : 1;
       if (is_missing != nullptr) *is_missing++ = sounds ? 0 : 1;

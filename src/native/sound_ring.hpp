@@ -48,6 +48,14 @@ class SoundRing {
     return level;
   }
 
+  /// The same, for a reader that may be some laps late. It leaves a later sample in its slot.
+  std::optional<std::int32_t> take_late(media::SampleTime sample) {
+    constexpr std::uint32_t kMostLaps = 8;
+    const std::uint32_t held = slot(sample).load(std::memory_order_relaxed);
+    const std::uint32_t laps_ahead = (held - lap(sample)) & 0x7f;
+    return held == 0 || (laps_ahead > 0 && laps_ahead <= kMostLaps) ? std::nullopt : take(sample);
+  }
+
   /// Leaves the sample for another reader. It is then found again 128 laps later, unless it has been overwritten.
   std::optional<std::int32_t> peek(media::SampleTime sample) {
     return level_in(slot(sample).load(std::memory_order_relaxed), sample);

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "media/packetiser.hpp"
+#include "show/wav_place.hpp"
 
 namespace corvane::native {
 namespace {
@@ -16,7 +17,8 @@ constexpr int kRoundsBetweenTries = 100;
 
 std::vector<std::filesystem::path> places_of(const control::Input& input, const std::filesystem::path& folder) {
   if (input.wav.empty()) return {};
-  if (folder.empty() || input.wav_name.empty()) return {input.wav};
+  if (input.wav_name.empty()) return {input.wav};
+  if (folder.empty()) return {input.wav, show::kDeployedFolder / show::deployed_name(input.wav_name)};
   return {(folder / input.wav_name).lexically_normal(), input.wav};
 }
 

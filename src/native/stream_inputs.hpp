@@ -18,7 +18,7 @@
 namespace corvane::native {
 
 /// Where an input's file may be on this machine, in order: from `folder`, which holds the node's show file if it has
-/// one, and then where the show's author had it.
+/// one, and then where the show's author had it. A node with no show file then looks where `corvane deploy` puts it.
 std::vector<std::filesystem::path> places_of(const control::Input& input, const std::filesystem::path& folder);
 
 /// The first that is a file, or else the first. Empty if there are none.

@@ -11,9 +11,12 @@ namespace {
 constexpr Duration kInterval = 100ms;
 constexpr std::int64_t kMostFrames = media::samples_in(2 * kInterval);
 
-/// The outputs keep no sample for this long, so a take that is further behind, or whose clock has jumped, gets a new
-/// part.
-constexpr std::int64_t kFurthestBehind = media::samples_in(10s);
+/// A shorter stall is a gap in the take, so that what follows keeps its place. After a longer one it gets a new part.
+constexpr std::int64_t kLongestStall = media::samples_in(1min);
+constexpr std::int64_t kLongestStepBack = media::samples_in(10s);
+
+/// A take of which it is told late still begins on time, if it is by no more than this.
+constexpr std::int64_t kLatestStart = media::samples_in(5s);
 
 }  // namespace
 
@@ -38,9 +41,11 @@ void TakeRecorder::run(const std::stop_token& stop) {
     const std::optional<ShowTime> time = ports_.now();
     if (!time) continue;
     const media::SampleTime now = media::sample_at(*time);
-    if (std::abs(now - next_) > kFurthestBehind) {
+    if (now > next_ + kLongestStall || now < next_ - kLongestStepBack) {
+      if (file_) spdlog::warn("the take is cut off, as time has jumped by {} s", (now - next_) / media::kSampleRate);
       file_.reset();
       next_ = now;
+      done_from_ = std::min(done_from_, now);
     }
     std::unique_lock lock(mutex_);
     const auto found = std::ranges::find_if(takes_, [&](const auto& it) { return it.from > done_from_; });
@@ -49,8 +54,8 @@ void TakeRecorder::run(const std::stop_token& stop) {
     if (take) trouble_.clear();
     lock.unlock();
 
-    if (!take || take->from != file_from_) file_.reset();
-    if (!file_) next_ = std::max(next_, now - kFurthestBehind / 2);
+    if (!take || take->from != file_from_ || facts.channels != is_in_gap_.size()) file_.reset();
+    if (!file_) next_ = std::max(next_, now - kLatestStart);
     const Result<> recorded = take ? record(*take, facts, now) : Result<>();
     if (take && (!recorded || take->is_over_at(next_))) done_from_ = take->from;
     if (recorded) continue;
@@ -63,8 +68,8 @@ void TakeRecorder::run(const std::stop_token& stop) {
 Result<> TakeRecorder::record(const media::Take& take, const recording::TakeFile::Facts& facts, media::SampleTime now) {
   if (now <= take.from) return {};
   next_ = std::max(next_, take.from);
-  if (take.is_over_at(next_)) return {};
   if (!file_) {
+    if (take.is_over_at(next_)) return {};
     Result<recording::TakeFile> created = recording::TakeFile::create(facts, take, next_);
     if (!created) return tl::unexpected(created.error());
     file_ = std::move(*created);

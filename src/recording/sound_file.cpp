@@ -1,7 +1,11 @@
 #include "recording/sound_file.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 
 #include "media/packetiser.hpp"
 
@@ -16,20 +20,38 @@ std::int32_t to_l24(double sample) {
 
 }  // namespace
 
-Result<std::unique_ptr<SoundFile>> SoundFile::open(const std::filesystem::path& file, std::uint16_t channels) {
+SoundFile::Stamp SoundFile::read_stamp() const {
+  struct stat facts {};
+  fstat(descriptor_, &facts);
+  return {facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec};
+}
+
+Result<> SoundFile::read_header() {
+  stamp_.reset();
   // Opening a pipe could wait for ever.
-  if (std::error_code unreadable; !std::filesystem::is_regular_file(file, unreadable))
-    return fail("cannot read {} as sound: there is no such file", file.string());
-  auto opened = std::make_unique<SoundFile>();
-  const SndfileHandle& sound = opened->sound_ = SndfileHandle(file.string());
-  if (sound.error()) return fail("cannot read {} as sound: {}", file.string(), sound.strError());
-  if (sound.samplerate() != media::kSampleRate) {
-    return fail("{} is at {} Hz; resample it to {} Hz", file.string(), sound.samplerate(), media::kSampleRate);
+  if (std::error_code unreadable; !std::filesystem::is_regular_file(path_, unreadable))
+    return fail("cannot read {} as sound: there is no such file", path_.string());
+  descriptor_ = ::open(path_.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor_ < 0) return fail("cannot read {} as sound: {}", path_.string(), std::strerror(errno));
+  const Stamp stamp = read_stamp();
+  sound_ = SndfileHandle(descriptor_, true);
+  if (sound_.error()) return fail("cannot read {} as sound: {}", path_.string(), sound_.strError());
+  if (sound_.samplerate() != media::kSampleRate) {
+    return fail("{} is at {} Hz; resample it to {} Hz", path_.string(), sound_.samplerate(), media::kSampleRate);
   }
+  stamp_ = stamp;
+  return {};
+}
+
+Result<std::unique_ptr<SoundFile>> SoundFile::open(const std::filesystem::path& file, std::uint16_t channels) {
+  auto opened = std::make_unique<SoundFile>();
+  opened->path_ = file;
+  if (const Result<> header = opened->read_header(); !header) return tl::unexpected(header.error());
+  const SndfileHandle& sound = opened->sound_;
   if (sound.frames() <= 0) return fail("{} holds no samples; give a file with some sound in it", file.string());
   if (sound.frames() > media::samples_in(48h))
     return fail("{} does not say that it is under 48 hours long", file.string());
-  opened->path_ = file;
+  opened->file_channels_ = sound.channels();
   opened->frames_ = sound.frames();
   opened->frame_bytes_ = channels * media::kSampleBytes;
   opened->blocks_ = std::vector<Block>((sound.frames() + kBlockFrames - 1) / kBlockFrames);
@@ -41,10 +63,16 @@ Result<> SoundFile::load(std::size_t block) {
   if (own.bytes.empty()) {
     const std::int64_t first = static_cast<std::int64_t>(block) * kBlockFrames;
     const std::int64_t frames = std::min(kBlockFrames, frames_ - first);
+    // By its old header, a file that has been written over could be loud noise.
+    if (Result<> header = stamp_ == read_stamp() ? Result<>() : read_header(); !header) return header;
     const auto file_channels = static_cast<std::size_t>(sound_.channels());
+    if (file_channels != file_channels_) return fail("{} no longer has {} channels", path_.string(), file_channels_);
     std::vector<double> chunk(file_channels * frames);
-    if (sound_.seek(first, SEEK_SET) != first || sound_.readf(chunk.data(), frames) != frames)
+    if (sound_.seek(first, SEEK_SET) != first || sound_.readf(chunk.data(), frames) != frames ||
+        stamp_ != read_stamp()) {
+      stamp_.reset();  // a decoder that has failed may not seek again
       return fail("cannot read {} beyond {} s", path_.string(), first / media::kSampleRate);
+    }
     own.bytes.resize(frames * frame_bytes_);
     std::uint8_t* out = own.bytes.data();
     for (std::size_t frame = 0; frame < chunk.size(); frame += file_channels) {

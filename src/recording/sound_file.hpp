@@ -1,9 +1,11 @@
 // A sound file whose blocks are kept in memory as they go on the wire: all of them, or those that are needed soon.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <sndfile.hh>
 #include <vector>
 
@@ -40,10 +42,18 @@ class SoundFile {
     mutable std::atomic<int> readers = 0;
   };
 
+  /// The file's size, and the time of its last change.
+  using Stamp = std::array<std::int64_t, 3>;
+
+  Stamp read_stamp() const;
+  Result<> read_header();
   Result<> load(std::size_t block);
 
   std::filesystem::path path_;
   SndfileHandle sound_;
+  int descriptor_ = -1;         ///< which `sound_` owns
+  std::optional<Stamp> stamp_;  ///< when the header was read. None if it must be read again
+  std::size_t file_channels_ = 0;
   std::int64_t frames_ = 0;
   std::size_t frame_bytes_ = 0;
   std::vector<Block> blocks_;

@@ -90,6 +90,9 @@ def test_a_deployed_plant_plays_and_takes_a_patch_over_its_overlays_after_losing
         a, b, c, d = (Server(hall, entry) for entry in index["machines"])
         await_sound(CONTENT, tmp_path / "heard" / "amp-1.wav")
         assert not c.trunks_that_get("239.1.", "239.2."), "nobody else wants the stream"
+        compare = (CORVANE, "show", "diff", tmp_path / "show.toml", "--json", "--controller", ",".join(index["controllers"]), "--token", token)
+        differences = CONTENT.wait_for(lambda: '"changes"' in (said := d.run(*compare).stdout) and said, 30, lambda: d.run(*compare))
+        assert json.loads(differences)["changes"] == [], "an apply of the same file must leave the senders their WAV files"
 
         hall.ip("link delete to-a")
         for service in a.services:
@@ -107,7 +110,7 @@ def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_pa
     deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
     out = tmp_path / "out"
     assert {file.parts[-4] for file in out.glob("*/etc/corvane/show.key")} == {"a", "b"}
-    assert {file.parts[-5] for file in out.glob("*/etc/corvane/wavs/*")} == {"a", "b", "c"}
+    assert {file.parts[-4] for file in out.glob("*/etc/corvane/music.wav")} == {"a", "b", "c"}
     assert {file.stat().st_mode & 0o777 for name in ("show.key", "tokens", "nodes/*") for file in out.rglob(name)} == {0o600}
     assert subprocess.run(["shellcheck", out / "c/etc/corvane/network", out / "c/etc/corvane/etcd"]).returncode == 0
 
@@ -133,6 +136,24 @@ def test_deploying_again_keeps_the_keys_and_leaves_each_node_with_its_disk(tmp_p
     secrets = [(tmp_path / "out" / name).read_text() for name in ("show.key", "tokens")]
     assert homes(4) == first and set(first.values()) == {"m1", "m2", "m3"}
     assert [(tmp_path / "out" / name).read_text() for name in ("show.key", "tokens")] == secrets
+
+
+def test_a_renamed_node_keeps_its_machine_its_service_and_its_keys(tmp_path):
+    def settings(name, was=""):
+        text = SHOW.replace('{ name = "box",', f'{{ name = "{name}", {was}').replace('from = "box"', f'from = "{name}"')
+        index = deployed(tmp_path, as_file(text, tmp_path / "show.toml"), 'machine = [{ name = "m{1..4}", cores = 4 }]')
+        assert ("renamed_to" in json.dumps(index)) == bool(was)
+        return {file: file.read_text() for name in ("nodes/*", "corvane.target") for file in (tmp_path / "out").rglob(name)}
+
+    write_noise(tmp_path / "music.wav")
+    assert settings("box") == settings("deck", 'was = "box",') == settings("player", 'was = "deck",')
+
+
+def test_a_wav_inside_the_deployment_is_not_deleted_by_the_next(tmp_path):
+    write_noise(tmp_path / "music.wav")
+    deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
+    assert "written afresh" in deploy(tmp_path, tmp_path / "out/a/etc/corvane/show.toml", MACHINES).stderr
+    assert list((tmp_path / "out" / "a").rglob("*.wav"))
 
 
 def test_racks_on_real_networks_get_their_own_interfaces_and_no_overlay(tmp_path):

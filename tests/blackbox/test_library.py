@@ -152,3 +152,15 @@ def test_pictures_and_sound_go_from_one_pipeline_to_another_unchanged_and_in_ste
         enough = len(errors_of_lip_sync()) + 150
         sender.await_that(lambda: len(errors_of_lip_sync()) > enough)
         assert set(errors_of_lip_sync()) == {0}
+
+        sender.process.kill()
+        sender.process.wait()
+        last_frame = b"\0end\0END"
+        (tmp_path / "clip").write_bytes(bytes(8 * RATE) + last_frame + bytes(8 * 48))
+        clip = f"filesrc location=clip ! rawaudioparse pcm-format=s32le sample-rate=48000 ! corvaneaudiosink sync=false stream=music {box}"
+
+        def hears_the_end_of_a_clip():
+            machines["box"].run(*launch, *shlex.split(clip))
+            return last_frame in (tmp_path / "heard").read_bytes()
+
+        taker.await_that(hears_the_end_of_a_clip)

@@ -3,13 +3,17 @@
 import csv
 import json
 import re
+import signal
 import subprocess
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from guests import API
 from namespaces import open_hall
 from product import CORVANE, as_file
-from sound import RATE, write_noise
+from sound import RATE, TAI_AHEAD_S, write_noise
 
 SHOW = """
 name = "Virtual soundcheck"
@@ -23,6 +27,13 @@ stream = [{ name = "band", from = "deck-1", wav = "long.wav" }, { name = "click"
 route = [{ stream = "band", to = "rec", output = 1 }, { stream = "click", to = "rec", output = 9 }]
 """
 LATENCY = 2 * RATE
+ACKNOWLEDGED, REFUSED = 0, 2
+HEADER_BYTES = 2000  # at most
+
+
+def present_sample():
+    """The controller's idea of it is only as fresh as the reports that it has had."""
+    return int((time.time() + TAI_AHEAD_S) * RATE)
 
 
 class Studio:
@@ -33,9 +44,12 @@ class Studio:
         self.show = as_file(SHOW, hall.folder / "show.toml")
         hall.add_bridges()
         self.machines = {name: hall.add_machine(name, 3 + n) for n, name in enumerate(("gm", "control", "deck-1", "deck-2", "rec"))}
-        self.machines["control"].start_node("controller", self.show, "--store", hall.folder / "db", "--api", API)
+        self.start()
+
+    def start(self, *options):
+        self.nodes = [self.machines["control"].start_node("controller", self.show, "--store", self.folder / "db", "--api", API)]
         for name, role in (("gm", "grandmaster"), ("deck-1", "device"), ("deck-2", "device")):
-            self.machines[name].start_node(role, self.show, "--disk", hall.folder / name)
+            self.nodes.append(self.machines[name].start_node(role, self.show, "--disk", self.folder / name, *options))
         self.start_recorder()
 
     def start_recorder(self):
@@ -45,21 +59,40 @@ class Studio:
     def ask(self, *words):
         return self.machines["control"].run(CORVANE, *words, "--controller", API, "--json")
 
+    def outcome(self, *words):
+        """Of one request, however often it must be sent."""
+        words = (*words, "--id", uuid.uuid4().hex)
+        return self.pace.wait_for(lambda: (it := self.ask(*words)).returncode in (ACKNOWLEDGED, REFUSED) and it, 30).returncode
+
     def change(self, *words):
         """Returns the transport's state once it is acknowledged."""
-        self.pace.wait_for(lambda: self.ask(*words, "--wait", 50).returncode == 0, 30, lambda: self.ask(*words))
+        self.pace.wait_for(lambda: self.outcome(*words) == ACKNOWLEDGED, 30, lambda: self.ask(*words))
+        return self.state()
+
+    def state(self):
         return json.loads(self.pace.wait_for(lambda: (it := self.ask("playback", "status")).returncode == 0 and it.stdout, 30))
+
+    def await_take(self, file, sample, channels=10):
+        def has_it():
+            frames = (file.stat().st_size - HEADER_BYTES) // (3 * channels)
+            return frames > 0 and first_sample(file) + frames > sample
+
+        self.recorder.await_that(has_it)
+
+
+def first_sample(file):
+    with file.open("rb") as opened:
+        return int(re.search(rb"show_sample=(\d+)", opened.read(HEADER_BYTES))[1])
 
 
 def read_take(file):
     """Its first sample, its frames as sound.py has them, and which of them are marked as gaps."""
-    first = int(re.search(rb"show_sample=(\d+)", file.read_bytes()[:2000])[1])
     raw = subprocess.run(["ffmpeg", "-v", "error", "-i", file, "-f", "s24le", "-c", "copy", "-"], capture_output=True).stdout
     frames = np.frombuffer(raw, np.uint8, len(raw) // 30 * 30).reshape(-1, 10, 3)
     is_gap = np.zeros(frames.shape[:2], bool)
-    for row in csv.DictReader(file.with_suffix(".gaps.csv").read_text().splitlines()):
+    for row in csv.DictReader(file.with_suffix(".gaps.csv").read_text().split("\n")[:-1]):
         is_gap[int(row["frame"]):, int(row["output"]) - 1] = row["becomes"] == "gap"
-    return first, frames, is_gap
+    return first_sample(file), frames, is_gap
 
 
 def test_two_senders_start_seek_and_stop_on_one_sample_and_a_take_of_that_outlives_a_kill(tmp_path):
@@ -85,7 +118,7 @@ def test_two_senders_start_seek_and_stop_on_one_sample_and_a_take_of_that_outliv
 
     def change(name, position, *words):
         state = studio.change("playback", *words)
-        changes.append((state["now_sample"] + RATE // 4, {**state, "position": position * RATE}))
+        changes.append((present_sample() + RATE // 4, {**state, "position": position * RATE}))
         studio.recorder.await_that(lambda: proved_samples(name)[-1] > RATE // 4)
 
     with open_hall(tmp_path) as hall:
@@ -101,12 +134,55 @@ def test_two_senders_start_seek_and_stop_on_one_sample_and_a_take_of_that_outliv
         studio.start_recorder()
         change("rec-take-001-first song-part-2.wav", 30, "seek", "30s")
         change("rec-take-001-first song-part-2.wav", 0, "stop")
+        part = tmp_path / "takes" / "rec-take-001-first song-part-2.wav"
+        with ThreadPoolExecutor(4) as crew:  # stopped files stay silent through more seeks than the show keeps
+            list(crew.map(lambda second: studio.ask("playback", "seek", f"{second}s"), range(12)))
+        studio.await_take(part, present_sample() + LATENCY)
+        proved_samples(part.name)
+
         take = studio.change("record", "stop")["takes"][-1]
         studio.recorder.await_line("take 1 is complete")
-        first, frames, _ = read_take(tmp_path / "takes" / "rec-take-001-first song-part-2.wav")
+        first, frames, _ = read_take(part)
         assert first + len(frames) >= take["until_sample"] > first
         assert (tmp_path / "takes" / "rec-take-001-first song.wav").read_bytes() == before
-        assert studio.ask("record", "stop").returncode == studio.ask("record", "start", "../up").returncode == 2
+        assert studio.outcome("record", "stop") == studio.outcome("record", "start", "../up") == REFUSED
+
+
+def test_a_take_keeps_its_place_through_a_long_stall_gains_new_outputs_and_ends_though_told_late(tmp_path):
+    first, second = (tmp_path / "takes" / f"rec-take-001{part}.wav" for part in ("", "-part-2"))
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        studio.change("record", "start")
+        studio.recorder.await_line("it records take 1")
+        studio.recorder.process.send_signal(signal.SIGSTOP)
+        time.sleep(10.5)
+        studio.recorder.process.send_signal(signal.SIGCONT)
+        studio.await_take(first, present_sample())
+
+        studio.change("show", "apply", as_file(SHOW.replace("outputs = 10", "outputs = 20"), tmp_path / "wider.toml"))
+        studio.recorder.await_line("it records take 1", 2)
+        hall.ip("link set dev rec-red down", "link set dev rec-blue down")
+        studio.recorder.await_that(lambda: studio.ask("record", "stop", "--wait", 1) and "until_sample" in studio.state()["takes"][0])
+        studio.await_take(second, studio.state()["takes"][0]["until_sample"], channels=20)
+        hall.ip("link set dev rec-red up", "link set dev rec-blue up")
+        studio.recorder.await_line("take 1 is complete")
+        assert "20 channels" in hall.run("ffprobe", second).stderr
+
+
+def test_after_a_cold_start_at_an_earlier_time_files_stay_stopped_and_a_take_begins_at_once(tmp_path):
+    take = tmp_path / "takes" / "rec-take-002.wav"
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        studio.change("playback", "stop")
+        studio.change("record", "start")
+        for node in (*studio.nodes, studio.recorder):
+            node.process.kill()
+            node.process.wait()
+        studio.start("--error-seconds=-3600")
+        studio.change("record", "start")
+        studio.recorder.await_line("it records take 2")
+        studio.recorder.await_that(lambda: take.stat().st_size > HEADER_BYTES and not read_take(take)[2].all())
+        assert not read_take(take)[1].any()
 
 
 def test_a_full_disk_ends_the_take_with_an_alarm_and_the_device_plays_on(tmp_path):

@@ -1,6 +1,9 @@
 #include "native/program_ports.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
+
+#include <fstream>
 
 #include "media/cadence.hpp"
 
@@ -47,6 +50,61 @@ TEST(ProgramOutputs, RefusesABlockThatTheProgramHasPassedAndAppliesAMute) {
   EXPECT_TRUE(outputs.play({route, kPacket, kNow, kNow + 96, content}));
   EXPECT_EQ(outputs.take_audio(0, kNow + 96, 48, taken.data(), 1), 0);
   EXPECT_THAT(taken, Each(0));
+}
+
+TEST(ProgramOutputs, ATakeBeginsWithNoToneOrRampThatIsLongOver) {
+  ProgramOutputs outputs;
+  outputs.grow_to(1, false);
+  const media::Route route{kMono};
+  const std::vector<std::uint8_t> content(144, 1);
+  const auto take_at = [&](media::SampleTime first) {
+    std::array<std::int32_t, 48> taken{};
+    EXPECT_TRUE(outputs.play({route, kPacket, kNow, first, content}));
+    EXPECT_EQ(outputs.take_audio(0, first, 48, taken.data(), 1), 0);
+    return taken;
+  };
+  outputs.levels().set_tone(0, {-2000, 1000, 5s});
+  EXPECT_THAT(take_at(kNow), Each(0x01010100));
+  outputs.levels().set_level(0, {.muted = true}, true);
+  EXPECT_THAT(take_at(kNow + media::samples_in(1h)), Each(0));
+}
+
+TEST(ProgramOutputs, AReaderThatIsALapLateTakesNothingFromLaterSound) {
+  ProgramOutputs outputs;
+  outputs.grow_to(1, false);
+  const media::Route route{kMono};
+  const std::vector<std::uint8_t> content(144, 1);
+  std::array<std::int32_t, 48> taken{};
+  EXPECT_TRUE(outputs.play({route, kPacket, kNow, kNow, content}));
+  EXPECT_EQ(outputs.take_audio(0, kNow - (1 << 19), 48, taken.data(), 1), 48);
+  EXPECT_EQ(outputs.take_audio(0, kNow, 48, taken.data(), 1), 0);
+}
+
+TEST(ProgramInputs, AStreamKeepsItsNumberWhenItIsRenamedButNotWhenItsFormatChanges) {
+  ProgramInputs inputs;
+  inputs.follow({control::Input{{"mic", kMono}}});
+  inputs.follow({control::Input{{"lead", kMono}}});
+  EXPECT_NE(inputs.at(0), nullptr);
+  EXPECT_EQ(inputs.number_of("lead"), 0);
+  EXPECT_FALSE(inputs.number_of("mic"));
+  inputs.follow({control::Input{{"lead", {.format = media::AudioFormat{2, 48}}}}});
+  EXPECT_EQ(inputs.at(0), nullptr);
+  EXPECT_EQ(inputs.number_of("lead"), 1);
+}
+
+TEST(PictureRing, IsNotLockedWithTheRestOfAProgramsMemory) {
+  constexpr std::size_t kBytes = std::size_t{5} << 30;
+  mlockall(MCL_FUTURE | MCL_ONFAULT);
+  const bool may_lock = munmap(mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), kBytes) == 0;
+  const auto ring = may_lock ? std::make_unique<PictureRing>() : nullptr;
+  std::ifstream status("/proc/self/status");
+  std::size_t locked_kib = 0;
+  for (std::string word; status >> word;) {
+    if (word == "VmLck:") status >> locked_kib;
+  }
+  munlockall();
+  if (!may_lock) GTEST_SKIP() << "this process may not lock so much";
+  EXPECT_LT(locked_kib, 1 << 20);
 }
 
 TEST(PictureRing, NeverGivesAPacketOfThePictureThatHadThePlaceBefore) {

@@ -10,6 +10,7 @@
 #include "show/file/draft.hpp"
 #include "show/file/labels_reader.hpp"
 #include "show/file/limits.hpp"
+#include "show/wav_place.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::show::file {
@@ -37,7 +38,8 @@ int check_wav(const Value& value, const std::filesystem::path& path) {
 /// Whether the running stream plays the file of that name. An export names a file by its whole path.
 bool plays(const Stream& running, const std::filesystem::path& name) {
   if (running.wav.empty()) return false;
-  if (running.wav == name || running.wav_name == name.string()) return true;
+  if (running.wav == name || running.wav_name == name.string() || running.wav_name == deployed_name(name).string())
+    return true;
   // A show that an earlier build stored has only whole paths.
   return running.wav_name.empty() && running.wav.string().ends_with("/" + name.string());
 }
