@@ -1,7 +1,7 @@
 # Sending near the roofline
 
 One `sendmsg` for each packet and leg was 90% of a sender's time. A core sent 80 stereo streams, and under half of 1080p50.
-The figures in the first three sections are from a 32-core virtual machine under a load of 60 to 150, on which everything cost about a third more. Each is one run.
+The figures in the first three sections are from a 32-core virtual machine under a load of 60 to 150. Each is one run.
 
 ## The roofline
 
@@ -45,6 +45,11 @@ By `bench/sending`, with keys.
 - A lane told the standby of each packet as it handed it over. With batches a stalled lane would then hold packets that the standby took for sent, so it tells only after they have left.
 
 ## What is left
+
+**Streams.** On [a machine of its own](../docs/benchmarks.md#sending) a core sent 140 to 174 streams' worth, against the packet socket's roofline of about 179.
+160 with time to spare therefore needs AF_XDP. We expected the calm machine to be a third faster than the busy one, and at the limit it was not.
+
+**Pictures.** The camera's lane took all of its 95%, and two runs of three had gaps. Its profile is the tag's SipHash, 18,000 wake-ups a second, and the interrupts that steer a veth's work to other cores.
 
 **Mono routes.** 512 of them at 125 µs are 4.1 million hand-overs a second, so a core has 240 ns for each, less the 40% that sending takes.
 Each reads the clock, makes a claim and writes a record. One hand-over for all of a packet's routes would be 64,000 a second, and needs another `Playout` and other evidence.
