@@ -306,6 +306,10 @@ paths:
       x-needs: viewer
       parameters:
         - { name: last, in: query, schema: { type: integer, default: 200, maximum: 5000 } }
+        - name: from_devices
+          in: query
+          description: At most so many are devices' entries, such as gaps. Earlier alarms and requests fill the rest
+          schema: { type: integer, default: 4000, maximum: 5000 }
       responses:
         "200":
           description: Each entry has a `time` and a `kind`. docs/monitoring.md gives the rest

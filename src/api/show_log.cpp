@@ -48,6 +48,9 @@ class ReopeningSink final : public spdlog::sinks::base_sink<spdlog::details::nul
   File file_;
 };
 
+/// A quotation mark within a text is escaped, so this can only be a key.
+bool is_from_a_device(std::string_view line) { return line.find(R"("device":)") != std::string_view::npos; }
+
 Json entry_of(std::string_view kind, const Json& details) {
   Json entry{{"kind", kind}};
   entry.update(details);
@@ -99,7 +102,8 @@ Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
   ShowLog log;
   std::ifstream earlier(file);
   for (std::string line; std::getline(earlier, line);) log.remember(std::move(line));
-  std::erase_if(log.recent_, [](const std::string& line) { return !Json::accept(line); });
+  for (auto* lines : {&log.earlier_, &log.recent_})
+    std::erase_if(*lines, [](const std::string& line) { return !Json::accept(line); });
   for (const std::string& line : log.recent_) log.note_if_new(Json::parse(line));
   try {
     log.writer_ = std::make_shared<spdlog::details::thread_pool>(kWaitingLines, 1);
@@ -135,7 +139,22 @@ void ShowLog::add(const Json& entry) {
 
 void ShowLog::remember(std::string line) {
   recent_.push_back(std::move(line));
-  if (recent_.size() > kMostRecent) recent_.pop_front();
+  if (recent_.size() <= kMostRecent) return;
+  if (!is_from_a_device(recent_.front())) earlier_.push_back(std::move(recent_.front()));
+  if (earlier_.size() > kKeptForController) earlier_.pop_front();
+  recent_.pop_front();
+}
+
+Json ShowLog::latest(std::size_t count, std::size_t from_devices) const {
+  Json entries = Json::array();
+  std::size_t devices_entries = 0;
+  for (const auto* lines : {&recent_, &earlier_}) {
+    for (auto line = lines->rbegin(); line != lines->rend() && entries.size() < count; ++line) {
+      if (!is_from_a_device(*line) || ++devices_entries <= from_devices) entries.push_back(Json::parse(*line));
+    }
+  }
+  std::reverse(entries.begin(), entries.end());
+  return entries;
 }
 
 void serve_show_log(Service& service, ShowLog opened) {
@@ -155,13 +174,11 @@ void serve_show_log(Service& service, ShowLog opened) {
   service.hatch.subscribe(write);
   service.lookout.subscribe(write);
   service.router.add({"GET", "/api/v1/show-log", Role::viewer, [log](const Call& call, std::string_view) {
-                        const std::size_t count =
-                            std::min(call.number("last", 200, ShowLog::kMostRecent), log->recent().size());
-                        Json entries = Json::array();
-                        for (auto line = log->recent().end() - count; line != log->recent().end(); ++line) {
-                          entries.push_back(Json::parse(*line));
-                        }
-                        call.answer({{"entries", std::move(entries)}});
+                        constexpr std::size_t kMost = ShowLog::kMostRecent;
+                        const std::size_t count = call.number("last", 200, kMost);
+                        const std::size_t from_devices =
+                            call.number("from_devices", kMost - ShowLog::kKeptForController, kMost);
+                        call.answer({{"entries", log->latest(count, from_devices)}});
                       }});
 }
 

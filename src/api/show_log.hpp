@@ -22,6 +22,8 @@ namespace corvane::api {
 class ShowLog {
  public:
   static constexpr std::size_t kMostRecent = 5000;
+  /// Of those, so many are kept for the controller's own entries, however many gaps the devices tell.
+  static constexpr std::size_t kKeptForController = 1000;
 
   /// Carries on from what `file` holds.
   static Result<ShowLog> open(const std::filesystem::path& file);
@@ -32,6 +34,9 @@ class ShowLog {
   /// Oldest first.
   const std::deque<std::string>& recent() const { return recent_; }
 
+  /// The last `count`, oldest first, leaving out the devices' entries before their last `from_devices`.
+  Json latest(std::size_t count, std::size_t from_devices) const;
+
  private:
   bool note_if_new(const Json& entry);
   void remember(std::string line);
@@ -40,6 +45,7 @@ class ShowLog {
   std::shared_ptr<spdlog::details::thread_pool>
       writer_;  ///< after the file, so that its thread has ended before that goes
   std::deque<std::string> recent_;
+  std::deque<std::string> earlier_;       ///< the controller's own entries before those
   std::unordered_set<std::string> gaps_;  ///< the device, time, output and first packet of each recent gap
   std::deque<std::string> gaps_by_age_;
 };

@@ -83,5 +83,19 @@ TEST(ShowLog, AGapThatADeviceTellsARestartedControllerAgainIsLoggedOnce) {
   EXPECT_EQ(log.recent(), (std::deque{text_of(gap(1, 50)), text_of(gap(2, 50))}));
 }
 
+TEST(ShowLog, AFloodOfGapsPushesNoAlarmOutEvenAfterARestart) {
+  const evidence::Scratch folder;
+  const Json alarm{{"kind", "alarm"}, {"title", R"(No power at "device":)"}};
+  const auto gap = [](int packet) { return Json{{"device", "amp"}, {"kind", "gap"}, {"first_packet", packet}}; };
+  std::optional<ShowLog> log = ShowLog::open(folder.path() / "log").value();
+  log->add(alarm);
+  for (int packet = 1; packet <= 6000; ++packet) log->add(gap(packet));
+  EXPECT_EQ(log->latest(2, 2), Json::array({gap(5999), gap(6000)}));
+  EXPECT_EQ(log->latest(3, 1), Json::array({alarm, gap(6000)}));
+
+  log.reset();
+  EXPECT_EQ(ShowLog::open(folder.path() / "log")->latest(3, 1), Json::array({alarm, gap(6000)}));
+}
+
 }  // namespace
 }  // namespace corvane::api

@@ -7,6 +7,7 @@ import { Entry, Request } from "../types";
 import { gapCauses, someOf, timeOfDay } from "../words";
 
 const mostEntries = 1000;
+const mostFromDevices = 800;
 const mostRequests = 100;
 
 interface Line {
@@ -96,7 +97,7 @@ function withoutRepeats(lines: Line[]): Line[] {
 }
 
 export function ShowLog() {
-  const log = usePoll<{ entries: Entry[] }>(`/show-log?last=${mostEntries}`, 2000);
+  const log = usePoll<{ entries: Entry[] }>(`/show-log?last=${mostEntries}&from_devices=${mostFromDevices}`, 2000);
   const runs = runsOf(log.value?.entries ?? []);
   const after = Math.max(0, latestOrder(runs) - mostRequests);
   const path = `/log?after=${after}&limit=${2 * mostRequests}`;
