@@ -40,6 +40,10 @@ class Claim {
     // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
     if (std::ranges::any_of(rack_.expected.double_losses(), [&](TrueTime at) { return contains(wait(), at.ns); }))
       return;
+    // A scene leaves out a device that has no outputs.
+    if (request_.head.deed == evidence::Deed::recall && !request_.settled.contains(rack_.node) &&
+        step_.before.feeds.empty() && step_.after.feeds.empty())
+      return;
     const bool witnessed = !intersects(context_.history.node(box_.node).unwitnessed, wait());
 
     bool adds = false;
