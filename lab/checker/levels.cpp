@@ -22,6 +22,8 @@ constexpr Setting kAudible[] = {Setting::mute, Setting::gain, Setting::polarity}
 constexpr Duration kMuteLimit = 100ms;
 /// A mute that its leader has forgotten may last this long after its receiver has met the next.
 constexpr Duration kLostMute = 4s;
+/// A source that a restore has replaced may sound for this long, with its delay, if the restore was not waited for.
+constexpr Duration kLongestTail = Duration{1s} * media::kMaxDelaySamples / media::kSampleRate + 3s;
 /// A change is heard within this of its record.
 constexpr Duration kLatestChange = 50ms;
 
@@ -88,6 +90,21 @@ void for_each_edit(const CheckContext& context, NodeId cables, std::int64_t outp
       }
     }
   }
+}
+
+/// While a restore changes an output's source, it has the quieter of its old level and its new.
+template <class Values>
+void allow_the_quieter_during_restores(const CheckContext& context, NodeId cables, std::int64_t output, Setting setting,
+                                       Values& allowed) {
+  for_each_edit(context, cables, output, setting, [&](const Request& request, const Adjusted& edit) {
+    if (!request.restores || request.was_refused()) return;
+    const bool was_awaited = request.is_acknowledged() || request.closed == TrueTime::never();
+    const Span during = between(request.accepted, was_awaited ? request.closed : request.closed + kLongestTail);
+    for (const auto& [value, times] : Values(allowed)) {
+      if (intersects(times, during))
+        allowed[setting == Setting::mute ? value | edit.value : std::min<std::int32_t>(value, edit.value)] += during;
+    }
+  });
 }
 
 }  // namespace
@@ -187,6 +204,7 @@ void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans
     for (const auto& [time, settings] : rack.settings)
       allowed[settings.contains(output) ? settings.at(output)[setting] : 0] += time;
     if (setting == Setting::mute) allowed[1] += early_mutes(rack.node, output);
+    if (setting != Setting::polarity) allow_the_quieter_during_restores(context_, rack.node, output, setting, allowed);
     for (auto& [value, times] : allowed) {
       if (!times.empty()) times += stale & Span{first(times), kForever};
     }

@@ -65,6 +65,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   }
   void set_tone(media::OutputId output, const media::Tone& tone) override { converters_.set_tone(output, tone); }
   Duration output_lead() const override { return converters_.sound_system().output; }
+  Duration latency() const override { return receiver_.latency(); }
   void table_changed(const control::TableChange& change) override { reporter_.table_changed(change); }
   void stream_named(const control::Source& source) override { reporter_.stream_named(source.stream, source.name); }
 

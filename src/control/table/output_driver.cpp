@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 
 namespace corvane::control {
@@ -21,6 +22,11 @@ std::vector<bool> outputs_in(const proto::EarlyMutes::Mute& mute) {
     for (std::size_t index = range.first(); index < end; ++index) outputs[index] = true;
   }
   return outputs;
+}
+
+/// The ceiling that keeps `loud` down to `quiet`, and no further.
+media::OutputLevel ceiling_between(media::OutputLevel quiet, media::OutputLevel loud) {
+  return {.muted = quiet.muted && !loud.muted, .gain = quiet.gain < loud.gain ? quiet.gain : media::kMostGain};
 }
 
 }  // namespace
@@ -65,6 +71,41 @@ LocalTime OutputDriver::drop_early_mutes(const Table& table, LocalTime now) {
   return next;
 }
 
+// ---- Ceilings
+
+void OutputDriver::add_ceilings(const Table& table, const proto::Cue& cue) {
+  if (std::ranges::count(cue.edits(), proto::Edit::SET, &proto::Edit::verb) == 0) return;
+  const Outputs before = table.outputs();
+  Outputs after = before;
+  run_edits(cue.edits(), table, after);
+  for (std::size_t index = 0; index < std::min(before.size(), settings_.size()); ++index) {
+    const media::OutputLevel old = settings_[index].level();
+    const media::OutputLevel next = settings_of(after[index]).level();
+    if (same_source(before[index], after[index]) || old == next) continue;
+    const Duration delay = Duration{1s} * before[index].delay() / media::kSampleRate;
+    ceilings_.emplace(index, Ceiling{.cue = cue.request(),
+                                     .while_armed = ceiling_between(next, old),
+                                     .once_fired = ceiling_between(old, next),
+                                     .tail = playout_.latency() + delay,
+                                     .was_silent = before[index].stream() == 0});
+  }
+}
+
+LocalTime OutputDriver::drop_ceilings(const Table& table, const Switcher& switcher, LocalTime now) {
+  LocalTime next = LocalTime::never();
+  for (auto& [index, ceiling] : ceilings_) {
+    if (const proto::Cue* cue = table.cue(ceiling.cue); cue && cue->fired() == 0) continue;
+    is_stale_ |= !ceiling.switch_serial;
+    if (!ceiling.switch_serial)
+      ceiling.switch_serial = switcher.last().serial + (switcher.last().revision == switcher.revision() ? 0 : 1);
+    const bool has_switched = switcher.held().serial >= *ceiling.switch_serial;
+    if (has_switched) ceiling.ends = std::min(ceiling.ends, now + ceiling.tail);
+    if (now < ceiling.ends) next = std::min(next, has_switched ? ceiling.ends : now + 1ms);
+  }
+  is_stale_ |= std::erase_if(ceilings_, [&](const auto& it) { return now >= it.second.ends; }) > 0;
+  return next;
+}
+
 // ---- Tones
 
 bool OutputDriver::shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample) const {
@@ -80,7 +121,8 @@ bool OutputDriver::shorten_tones(proto::Op& op, std::optional<media::SampleTime>
   return true;
 }
 
-void OutputDriver::note_done(const proto::Op& op) {
+void OutputDriver::note_done(const Table& table, const proto::Op& op) {
+  if (const proto::Cue* cue = table.cue(op.request()); cue && op.has_at()) add_ceilings(table, *cue);
   for (const proto::Edit& edit : op.patch().edits()) {
     doubts_early_mutes_ |= sets(edit, Setting::mute) && edit.value() == 0;
     if (!sets(edit, Setting::tone)) continue;
@@ -117,8 +159,8 @@ std::optional<std::vector<media::OutputId>> OutputDriver::take_tones() {
 
 // ---- Settings
 
-LocalTime OutputDriver::run(const Table& table, LocalTime now) {
-  LocalTime next = drop_early_mutes(table, now);
+LocalTime OutputDriver::run(const Table& table, const Switcher& switcher, LocalTime now) {
+  LocalTime next = std::min(drop_early_mutes(table, now), drop_ceilings(table, switcher, now));
   if (std::exchange(is_stale_, false)) set_outputs(table, now);
   next = std::min(next, run_tones(now));
   for (; !ramps_end_.empty() && *ramps_end_.begin() <= now; has_news_ = true) ramps_end_.erase(ramps_end_.begin());
@@ -137,8 +179,21 @@ void OutputDriver::set_outputs(const Table& table, LocalTime now) {
                                 });
     has_news_ |= std::exchange(outputs_[index].is_muted_early, is_muted_early) != is_muted_early;
     if (is_muted_early) settings[Setting::mute] = 1;
+
+    const OutputSettings asked = settings;
+    bool is_ramped = index < known;
+    for (auto [each, end] = ceilings_.equal_range(index); each != end; ++each) {
+      Ceiling& ceiling = each->second;
+      const media::OutputLevel most = ceiling.switch_serial ? ceiling.once_fired : ceiling.while_armed;
+      if (most.muted) settings[Setting::mute] = 1;
+      settings[Setting::gain] = std::min(settings[Setting::gain], most.gain);
+      // A cue that has come late leaves no time for a ramp.
+      if (std::exchange(ceiling.was_silent, false)) is_ramped = false;
+    }
+    has_news_ |= std::exchange(outputs_[index].is_held_down, settings != asked) && settings == asked;
+
     if (index < known && settings == settings_[index]) continue;
-    playout_.set_output(static_cast<media::OutputId>(index), settings, index < known);
+    playout_.set_output(static_cast<media::OutputId>(index), settings, is_ramped);
     if (std::exchange(settings_[index], settings).level() != settings.level()) note_ramp(index, now);
   }
 }
@@ -154,7 +209,8 @@ bool OutputDriver::has_reached(const proto::Receipt& receipt, LocalTime now) con
   for (const proto::OutputRange& range : receipt.adjusted()) {
     const std::size_t end = std::min(std::size_t{range.first()} + range.count(), outputs_.size());
     for (std::size_t index = range.first(); index < end; ++index) {
-      if (now < outputs_[index].settled || (set_mutes && outputs_[index].is_muted_early)) return false;
+      const Output& output = outputs_[index];
+      if (now < output.settled || output.is_held_down || (set_mutes && output.is_muted_early)) return false;
     }
   }
   return true;

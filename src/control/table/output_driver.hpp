@@ -6,6 +6,7 @@
 
 #include "control/messages.hpp"
 #include "control/table/playout.hpp"
+#include "control/table/switcher.hpp"
 #include "control/table/table.hpp"
 
 namespace corvane::control {
@@ -27,11 +28,11 @@ class OutputDriver {
   /// Shortens the tones of `op` by the time that it has waited. False if that leaves nothing of one, or if the outputs
   /// are not playing yet.
   bool shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample) const;
-  /// The table has carried `op` out.
-  void note_done(const proto::Op& op);
+  /// `table` has carried `op` out.
+  void note_done(const Table& table, const proto::Op& op);
 
   /// Before the outputs are given the routes of `table`.
-  LocalTime run(const Table& table, LocalTime now);
+  LocalTime run(const Table& table, const Switcher& switcher, LocalTime now);
 
   /// Whether the outputs have reached the settings that the receipt's request gave them.
   bool has_reached(const proto::Receipt& receipt, LocalTime now) const;
@@ -47,12 +48,27 @@ class OutputDriver {
     LocalTime lapses = LocalTime::never();
   };
 
+  /// A level is ramped as its samples fire, while a route is cut at a stamp, which fires later. So an output that one
+  /// cue gives both keeps the quieter of its two levels, from the cue's arming until its old source has played out.
+  struct Ceiling {
+    RequestKey cue = 0;
+    media::OutputLevel while_armed;
+    media::OutputLevel once_fired;
+    Duration tail{};  ///< of the old source, after the switch
+    bool was_silent = false;
+    std::optional<Serial> switch_serial{};  ///< once the cue has fired
+    LocalTime ends = LocalTime::never();
+  };
+
   struct Output {
     bool is_muted_early = false;  ///< and not by the table
+    bool is_held_down = false;    ///< by a ceiling
     LocalTime settled{};
   };
 
   LocalTime drop_early_mutes(const Table& table, LocalTime now);
+  void add_ceilings(const Table& table, const proto::Cue& cue);
+  LocalTime drop_ceilings(const Table& table, const Switcher& switcher, LocalTime now);
   void set_outputs(const Table& table, LocalTime now);
   LocalTime run_tones(LocalTime now);
   void note_ramp(std::size_t output, LocalTime now);
@@ -63,6 +79,7 @@ class OutputDriver {
   std::vector<OutputSettings> settings_;  ///< as the playout was last told
   std::vector<Output> outputs_;
   std::set<LocalTime> ramps_end_;
+  std::multimap<std::size_t, Ceiling> ceilings_;  ///< by output
 
   std::map<std::pair<RequestKey, std::uint64_t>, EarlyMute> early_mutes_;  ///< by request and digest
   bool doubts_early_mutes_ = false;

@@ -30,6 +30,7 @@ class Playout {
   virtual void set_tone(media::OutputId /*output*/, const media::Tone& /*tone*/) {}
   /// How long after such a call it is heard.
   virtual Duration output_lead() const { return {}; }
+  virtual Duration latency() const { return {}; }
 };
 
 }  // namespace corvane::control

@@ -263,7 +263,7 @@ void RouteClient::take(proto::Op op, std::optional<media::SampleTime> sample) {
   change.done = op.has_show() || (receipt && !op.has_end() && receipt->result() != proto::Receipt::REFUSED &&
                                   receipt->result() != proto::Receipt::NO_PART);
   if (change.done && op.has_at() && table_.cue(op.request())) change.cue = op.at();
-  if (change.done) driver_.note_done(op);
+  if (change.done) driver_.note_done(table_, op);
   if (op.has_accepted()) change.accepted = op.accepted();
   must_follow_ |= change.done && !op.has_save() && !op.has_erase() && !op.has_close();
   if (gave_way) change.done = false;
@@ -363,7 +363,7 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
 
 LocalTime RouteClient::drive_outputs(LocalTime now) {
   if (switcher_.revision() == 0) return LocalTime::never();
-  const LocalTime next = driver_.run(is_blank(table_) ? file_table_ : table_, now);
+  const LocalTime next = driver_.run(is_blank(table_) ? file_table_ : table_, switcher_, now);
   must_prove_ |= driver_.take_news();
   if (auto tones = driver_.take_tones()) {
     logbook().line_check().tones = std::move(*tones);
