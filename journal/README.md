@@ -132,6 +132,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [eased-limits](eased-limits.md) | Which limits of tests had been eased, which are restored, and the fault in handovers that this showed. |
 | [test-review](test-review.md) | An independent reader compared the old wall-clock tests with their replacements, and accepted most. |
 | [test-review-2](test-review-2.md) | The tests that changed with the new control plane, reviewed. One hid a bug that is mended, and two bugs are open. |
+| [test-review-3](test-review-3.md) | The swarm's new crew and the looser rules of the checker, reviewed. One failing night had been dropped, and is back. |
 | [changed-tests-review](changed-tests-review.md) | An independent reader checked the changed tests and checker rules. Its findings, and which are closed. |
 | [checker-review](checker-review.md) | A second reader checked the rules that changed after failing seeds. Sixteen were sent back and mended, and four are still too wide. |
 | [lasting-identity](lasting-identity.md) | Ids are digests of names until the store holds them. Each node gets its own settings, and sixteen keep the whole show. |
