@@ -60,7 +60,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
         assert api.send(method, "/shelf/no-backup?wait_ms=60000").status == 200
     [array] = api.send("GET", "/latency?node=array").json["receivers"]
     assert array["name"] == "array" and array["skew_window_ms"] < array["latency_ms"]
-    for path in ("/streams", "/streams/keys/sdp", "/keys", "/boxes"):
+    for path in ("/streams", "/streams/keys/sdp", "/keys", "/boxes", "/transport"):
         assert api.send("GET", path).status == 200
     assert api.send("POST", "/faults", {"event": ["heat", "node=thin", "ppm=0.001"]}).status == 200
     assert api.get("/outputs")["outputs"] and api.get("/inventory")["boxes"]
@@ -73,6 +73,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
     assert api.send("POST", "/show/reset", unchanged | {"if_version": 12345}).status == 422
     assert api.get("/show/forks") == {"forks": []}
     assert api.send("POST", "/show/keep", {}).status == 422
+    assert api.send("POST", "/transport", {"do": "start-take"}).status == 422, "a rehearsal has no recorder"
     assert api.send("POST", "/boxes/absent/replace", {"node": "thin"}).status == 404
     assert api.send("POST", "/boxes/absent/adopt", {"kind": "console", "switch": "core"}).status == 404
     assert plant.ask("route", "add", "vocal", "wedge-2", "--id", "later", "--at", "+600s", "--wait", 0).returncode == 1

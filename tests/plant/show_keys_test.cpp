@@ -312,6 +312,11 @@ std::vector<Change> changes() {
       at_top("log_announce_interval", "-2"),
       at_top("time_zone_minutes", "60"),
       at_top("dscp", "{ timing = 56, audio = 46 }", Outcome::refused),
+      at_top("groups", "{ red = '239.69.0.0/16' }", Outcome::refused),
+      beside(R"(to = "amp")", "route.backup", "'talk'"),
+      {"route.backup_first_channel", {{R"(to = "amp")", "to = 'amp', backup = 'talk', backup_first_channel = 2"}}},
+      beside(wedge, "node.grandmaster", "true", Outcome::refused),
+      beside(R"(name = "control")", "node.on", "'desk'"),
       at_top("ptp_domain", "5", Outcome::refused),
       at_top("election", "'stock'", Outcome::refused),
       at_top("servo", "'pi'"),
@@ -433,7 +438,7 @@ TEST(ShowFile, HasNoReaderOfAKeyThatAnApplyIsNotTestedWith) {
                               // These describe hardware: see `swarm --recabling`.
                               "network", "ptp", "uplink",
                               // These have tests of their own, or need another maker's gear.
-                              "box", "first_display", "key", "refuse_clock", "sdp", "wav"};
+                              "backup_sdp", "box", "first_display", "key", "refuse_clock", "sdp", "wav"};
   for (const Change& change : changes()) known.insert(change.key.substr(change.key.find('.') + 1));
   const std::regex asked(R"re((?:find|read|need|blocks|within|read_address)\((?:table, )?"(\w+)")re");
   for (const char* reader : {"show_reader", "plant_reader", "node_keys", "stream_reader", "route_reader", "sites"}) {
