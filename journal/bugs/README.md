@@ -205,6 +205,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-declaration-lapses-before-the-first-device](bug-declaration-lapses-before-the-first-device.md) | A `declare-off` lapsed while no device was on |
 | [bug-delay-acts-on-a-later-route](bug-delay-acts-on-a-later-route.md) | A delay was given to the route that a later apply put on its output |
 | [bug-delay-hides-under-kernel-stamps](bug-delay-hides-under-kernel-stamps.md) | A delay one way hid in what a quick kernel left of its allowance |
+| [bug-delay-turns-after-a-ramp](bug-delay-turns-after-a-ramp.md) | A delay that turns after a ramp gives a false lock (partly open) |
 | [bug-doubt-of-a-file-is-forgotten](bug-doubt-of-a-file-is-forgotten.md) | A receiver forgot that its file's stream was another, and played it |
 | [bug-draft-wins-by-reporting-first](bug-draft-wins-by-reporting-first.md) | A draft replaced the show because its nodes reported first |
 | [bug-dropped-apply-acknowledged-with-a-spare](bug-dropped-apply-acknowledged-with-a-spare.md) | An apply that had been dropped was acknowledged, because a spare's followed it |

@@ -24,6 +24,14 @@ constexpr double kHiddenStraying = 1.75;
 /// Less than this may be the noise of a long path's links together.
 constexpr double kLeastStraying = 300;
 
+/// A long ramp leaves an error in every link, which a path's variance counts at a discount. It adds to a passage.
+constexpr double kSkewWeight = 2;
+
+/// Whether the straying so far, were it a passage, would with three deviations of the path's error make a lock false.
+bool has_strayed_too_far(const Uncertainty& path, double skew) {
+  return path.unfollowed() != 0 && std::abs(path.strayed) + path.doubt + 3 * skew > kLockedNs;
+}
+
 }  // namespace
 
 /// Once the rate has changed by more than wander, the whole delay is doubted: that may be heat, and heat can cancel any
@@ -48,18 +56,21 @@ double AsymmetryWatch::further_shift(const Fit& now, bool is_current) {
 
 /// Delays that pass slowly on several links add up along the path, whereas the wander of each oscillator between them
 /// cancels. So the path's straying is taken for wander only while what a clock follows of it could not, as a passage,
-/// make a lock false.
+/// make a lock false. It is judged before this link's is added, too: of many clocks behind a passage, some will wander
+/// so as to cancel it, and would keep their locks and be chosen as paths for that very reason.
 void AsymmetryWatch::add_straying(Uncertainty& path, LocalTime fitted_at) const {
   if (!first_) return;
+  const double skew = kSkewWeight * std::sqrt(path.offset_variance);
+  const float upstream = has_strayed_too_far(path, skew) ? std::abs(path.strayed) : 0;
   path.strayed += static_cast<float>(uncounted_);
   const double deviation = std::sqrt(first_->coasting_variance(fitted_at, wander_ppb_));
-  const double hidden = kHiddenStraying * deviation;
+  const double hidden = kHiddenStraying * std::sqrt(square(deviation) + square(skew));
   const double wander = 5 * deviation;
   const double followed = std::abs(path.strayed - path.unfollowed());
   const bool is_risky =
       path.doubt < kLockedNs && (followed + path.doubt + hidden > kLockedNs || std::abs(path.unfollowed()) > kLockedNs);
-  if (is_risky || std::abs(path.strayed) > std::max(wander, kLeastStraying))
-    path.doubt += std::abs(std::exchange(path.strayed, 0.0F)) + wander;
+  if (upstream > 0 || is_risky || std::abs(path.strayed) > std::max(wander, kLeastStraying))
+    path.doubt += std::max(upstream, std::abs(std::exchange(path.strayed, 0.0F))) + wander;
 }
 
 }  // namespace corvane::timing

@@ -393,6 +393,35 @@ TEST(ADelayBothWays, ThatPassesToOppositeDirectionsAsSlowlyAsWanderGivesNoFalseL
   }
 }
 
+TEST(ADelayBothWays, ThatRampsInOnTwoLongChainsAndThenTurnsGivesNoFalseLock) {
+  const show::Show show = load_show(R"(
+    name = "Two chains"
+    switch = [{ name = "core" }, { name = ["a1", "b1"], uplink = "core" },
+              { name = "a{2..9}", uplink = "a{1..8}" }, { name = "b{2..9}", uplink = "b{1..8}" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    device = [{ name = "amp-a{1..12}", kind = "amplifier", switch = "a9" },
+              { name = "amp-b{1..12}", kind = "amplifier", switch = "b9" }])",
+                                    4ms, show::Voters::few);
+  for (const int ns : {300, 210}) {
+    const std::string night = fmt::format(
+        R"(
+      duration = "41s"
+      event = [
+        {{ at = "5s", do = "delay", traffic = "timing", node = "amp-*", by = "2ms", ramp = "10s" }},
+        {{ at = "5s", for = "10s", do = "delay", traffic = "timing", link = "{{a,b}}?-*.up", by = "2ms", ramp = "10s" }},
+        {{ {0}, link = "a?-*.up", direction = "up", by = "{1}ns" }},
+        {{ {0}, link = "a?-*.up", direction = "down", by = "{2}ns" }},
+        {{ {0}, link = "b?-*.up", direction = "up", by = "{2}ns" }},
+        {{ {0}, link = "b?-*.up", direction = "down", by = "{1}ns" }},
+      ])",
+        R"(at = "15s", do = "delay", traffic = "timing", from = "2ms", ramp = "100s")", 2'000'000 + ns, 2'000'000 - ns);
+    for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+      const Rehearsal run(show, night, {.seed = seed, .threads = 1});
+      EXPECT_TRUE(run.holds({time})) << ns << ", seed " << seed;
+    }
+  }
+}
+
 TEST(ADelayBothWays, OnEveryLinkKeepsTheLockFor25SecondsThoughOscillatorsWander) {
   const show::Show show = load_show(kTwoChains, 4ms, show::Voters::few);
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
