@@ -45,6 +45,9 @@ class DayAnswers(Answers):
                 for i in range(each["channels"]) for field, value in
                 [("delay", each["delay_samples"]), ("backup", marks[each["backup"]] + each["backup_first_channel"] - 1 + i if "backup" in each else 0)]]
 
+    def is_unconfirmed(self, read):
+        return read["reply"].get("confirmed") is False and self.truth.store_lost(read["sent"], read["got"])
+
     def judge_reads(self):
         super().judge_reads()
         record, end = self.truth.record, {"sent": self.truth.end, "got": self.truth.end}
@@ -55,4 +58,5 @@ class DayAnswers(Answers):
             for *key, value in self.listed(read["path"], read["reply"], whole):
                 if value not in self.registers.values(*key, read["sent"], read["got"]):
                     self.truth.breaks("D21" if whole else "D58", f"at {read['got']:.2f} {which} gives {key} as {value!r}, "
-                                      f"and it may be {self.registers.possible(*key, read['sent'], read['got'])}")
+                                      f"and it may be {self.registers.possible(*key, read['sent'], read['got'])}",
+                                      "L49" if not whole and self.is_unconfirmed(read) else None)
