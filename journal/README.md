@@ -166,6 +166,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [promise-check-5](promise-check-5.md) | Promise check 5 |
 | [promise-check-6](promise-check-6.md) | Promise check 6 |
 | [promise-check-7](promise-check-7.md) | Promise check 7 |
+| [promise-check-8](promise-check-8.md) | Promise check 8 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
 | [stalled-starts](stalled-starts.md) | Two tests failed while new processes could not start |
 | [test-changes-3](test-changes-3.md) | Changed tests and checker rules, read by somebody who did not write them |
