@@ -30,7 +30,12 @@ And an apply that has ended has no list, though a table on a lost disk may lack 
 | by reading | An apply whose route played already did not wait for the recall that was about to remove it | It waits on every output that its file changes |
 
 **Tried and removed.** For 41100015, a receiver played a draft with the waiting version's streams. It could not follow a stream that is born again, and mended one night of four.
-For 8800058, a starting rack with an open swap waited for show time before patching. `RouteSwarm` then found an output gone silent, so that night stays open.
+For 8800058, a starting rack with an open swap waited for show time before patching. `RouteSwarm` then found an output gone silent, so that was no cure.
+The cause: cues that had waited for show time made the table new in the rack's first turn with it, so the swap waited for one more packet of a stream that had long come. Now it does not.
+Ending the swap before show time mended the night too. But a fixed timing night, 1700200140, then came out differently, for a reason that was not traced, so that was dropped.
+
+**9000749 is a true lock.** The grandmaster's links flap, and are down from 19.884 s. `amp-2` gets its cables back at 20.109 s, and at 20.119 s locks to a switch that is still locked.
+Locked clocks agree within 42 ns all night. The checker counts from when the rack itself last had a path to a grandmaster, which is never. Its rule was left as it is, so the seed still fails.
 
 ## Requests left pending
 

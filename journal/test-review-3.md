@@ -12,6 +12,9 @@ No controller leads again, so no request is acknowledged, and two boxes never lo
 The generator did mean to avoid such nights, as no event can empty a shared store. But the system was not mended, and nothing as strict took the night's place.
 It is back, file for file, as `tests/bugs/another-show-takes-an-empty-store`. That case passes on the night without the three events. `corvane check` calls no promise broken in it, so the case counts acknowledgements.
 
+It has since been mended, and is `tests/cases/standby-of-another-show`. Only a box that a controller had answered could stop a founding. Now most boxes' files can too: 15 requests are acknowledged, and 4,776 packets missed.
+One box's file must not be enough, or one wrong box would stop a first night. Boxes with no file cannot tell, and count for the controller.
+
 **A limit had left the documents** with `request-stays-pending`: some requests end only when the crew acts. It is now in `docs/routes.md`, and in L27.
 
 ## The crew's round: justified

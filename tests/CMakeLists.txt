@@ -192,3 +192,5 @@ add_test(NAME TheSwarmFound.AVersionCutsNoStreamOutOfASceneThatIsSavedJustBefore
          COMMAND swarm --edits --stores --names --copies --splits --first 8700748 --seeds 1)
 add_test(NAME TheSwarmFound.AnApplyReplacesTheEarlierPatchesOfATableThatWentBack
          COMMAND swarm --edits --stores --names --copies --splits --first 9300115 --seeds 1)
+add_test(NAME TheSwarmFound.ARackThatStartsInTheMiddleOfASwapBeginsWithTheNewRoute
+         COMMAND swarm --edits --keys --first 8800058 --seeds 1)

@@ -152,6 +152,13 @@ def test_a_grandmaster_too_noisy_to_know_the_rate_is_slow_to_lead_and_breaks_not
     assert broken(rehearse(tmp_path, *files, "--sim", "--seed", seed)) <= {"election"}
 
 
+def test_a_standby_with_another_shows_file_founds_nothing_in_an_empty_shared_store(tmp_path):
+    case = REPOSITORY / "tests" / "cases" / "standby-of-another-show"
+    run = rehearse(tmp_path, case / "show.toml", case / "scenario.toml", "--sim", "--seed", 116)
+    assert not broken(run)
+    assert run.report["requests_acknowledged"] > 0 and run.report["requests_pending"] == 0
+
+
 def test_a_delay_both_ways_on_every_link_of_a_deep_plant_gives_holdover_at_worst(tmp_path):
     tables = (REPOSITORY / "shows" / "towers.toml").read_text().split("\n[")
     show = "\n[".join(table for table in tables if not table.startswith(("[stream", "[route", "[scene")))

@@ -61,6 +61,35 @@ TEST_F(ShowRegister, AShowThatWasFoundedWithOneBlankGrandmasterAndNeverUsedGives
   EXPECT_EQ(ends_running(run, "gm"), ends_running(run, "wedge"));
 }
 
+TEST_F(ShowRegister, AControllerWithAnotherShowsFileLeavesItsEmptyStoreForTheRightOne) {
+  write("other.toml", {{R"(name = "Gig")", R"(name = "Other")"}});
+  const Rehearsal run = play(R"({ at = "0s", for = "10ms", do = "power-off", node = "control", show = "other.toml" },
+    { at = "5s", for = "100ms", do = "power-off", node = "control" },
+    { at = "8s", do = "add-route", node = "wedge", stream = "talkback" })");
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
+  EXPECT_TRUE(played_throughout(run, "amp"));
+}
+
+TEST_F(ShowRegister, OneBoxWithAnotherShowsFileDoesNotPreventTheFounding) {
+  write("other.toml", {{R"(name = "Gig")", R"(name = "Other")"}});
+  const Rehearsal run = play(R"({ at = "0s", for = "10ms", do = "power-off", node = "wedge", show = "other.toml" },
+    { at = "8s", do = "add-route", node = "wedge", stream = "talkback" })");
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
+}
+
+TEST_F(ShowRegister, AKeepFoundsAShowAgainstTheBoxesFilesAndTheyCanStillReturnToTheirOwn) {
+  write("other.toml", {{R"(name = "Gig")", R"(name = "Other")"}});
+  const Rehearsal run = play(R"({ at = "0s", for = "10ms", do = "power-off", node = "control", show = "other.toml" },
+    { at = "2s", do = "keep-show" },
+    { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
+  const auto runs = run.facts<evidence::Runs>("amp");
+  EXPECT_TRUE(
+      std::ranges::any_of(runs, [](const auto& it) { return it.when > TrueTime{} + 2s && it.when < TrueTime{} + 6s; }));
+  EXPECT_GT(runs.back().when, TrueTime{} + 6s);
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
 /// The wedge alone is given a show without talkback, by a forced apply on a new store. The rest gain a guest.
 class Forked : public ShowEdits {
  protected:

@@ -37,6 +37,19 @@ StoredShow stored_show(const proto::ShowVersion& version) {
           version.has_accepted() ? std::optional(media::SampleTime{version.accepted()}) : std::nullopt};
 }
 
+/// Whether most boxes in reach were started with another show's file. Those that `show` does not name count only if
+/// no other is heard, since they may be a neighbour's.
+bool is_outvoted(Uid show, const BoxDirectory& boxes, LocalTime now) {
+  std::optional<int> members;
+  std::optional<int> strangers;
+  for (const auto& [holder, box] : boxes.all()) {
+    if (!box.is_in_reach(now)) continue;
+    std::optional<int>& lead = box.member ? members : strangers;
+    lead = lead.value_or(0) + (box.report.file_show() == 0 || box.report.file_show() == show ? 1 : -1);
+  }
+  return members.value_or(strangers.value_or(0)) < 0;
+}
+
 }  // namespace
 
 Result<CompiledShow> ShowLeader::open(const Contents& store, const ShowCompiler& compiler, const StoredShow& file,
@@ -150,7 +163,8 @@ void ShowLeader::find_a_show(LocalTime now) {
   const std::vector<Trouble> troubles = context_.troubles.list({}, now);
   const bool may_have_a_show =
       !others_.all().empty() || std::ranges::count(troubles, Trouble::Kind::other_protocol, &Trouble::kind) > 0;
-  if (applies_.insists() || (has_blank && has_listened && !may_have_a_show)) found();
+  if (applies_.insists() || (has_blank && has_listened && !may_have_a_show && !is_outvoted(first_.uid, boxes_, now)))
+    found();
 }
 
 /// Follows a descendant of the running version, if that is safe.

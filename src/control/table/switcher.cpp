@@ -100,9 +100,9 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock) {
 void Switcher::join(media::SampleTime at, LocalTime now) {
   const std::ptrdiff_t cues = std::ranges::upper_bound(armed_, at, {}, &Armed::at) - armed_.begin();
   if (std::exchange(joined_cues_, cues) == cues && joining_since_) return;
+  const bool is_change = !joining_since_ && table_is_new();
   if (!joining_since_) {
     joining_since_ = now;
-    if (table_is_new()) changed_at_ = now;
     one_leg_since_.reset();
   }
   const Forecast then = forecast(*table_, at);
@@ -115,6 +115,11 @@ void Switcher::join(media::SampleTime at, LocalTime now) {
     joined_.try_emplace(stream_key(route.selected()), first).first->second.replaces |=
         std::ranges::any_of(std::span(then.outgoing).subspan(route.output, route.channels), &proto::Output::stream);
   }
+  // If swaps that were patched before show time waited for one more packet, the first sound would be their old routes'.
+  const auto is_new_swap = [&](const auto& each) { return each.second.replaces && !awaited_.contains(each.first); };
+  const bool has_waited =
+      last_.from == media::SampleTime{} && !awaited_.empty() && std::ranges::none_of(joined_, is_new_swap);
+  if (is_change && !has_waited) changed_at_ = now;
   prepare(std::move(routes));
 }
 
