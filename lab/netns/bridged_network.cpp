@@ -16,9 +16,6 @@ namespace {
 /// have the same.
 constexpr int kFirstJack = 100'000;
 
-/// So few can all hear one another's IGMP reports, and then need no BPF classifier in the kernel.
-constexpr std::size_t kFewNodes = 100;
-
 constexpr char kEverything[] = "protocol all u32 match u32 0 0";
 
 std::string to_udp_port(int port) {

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include "native/host_clock.hpp"
+#include "netns/bridged_network.hpp"
 #include "netns/probe_channel.hpp"
 #include "rig/briefing.hpp"
 #include "rig/record_ring.hpp"
@@ -46,6 +47,14 @@ class ChannelProbe final : public native::Probe {
   std::optional<worlds::RecordingApi> door_;
 };
 
+/// A node's own thread carries what it sends through every bridge. So where nodes far outnumber cores, those that send
+/// to all the others go first, then the senders of streams, and then the rest.
+void yield_to_busier_nodes(const native::OwnShow& own) {
+  if (own.show.nodes.size() <= kFewNodes || own.show.nodes[own.node].role != show::Role::device) return;
+  const bool sends = std::ranges::count(own.show.streams, own.node, &show::Stream::sender) > 0;
+  std::ignore = nice(sends ? 10 : 17);
+}
+
 }  // namespace
 
 Result<> run_probed_node(Descriptor inherited, const assembly::Boot& boot, native::Options options,
@@ -60,6 +69,7 @@ Result<> run_probed_node(Descriptor inherited, const assembly::Boot& boot, nativ
   if (!shows) return tl::unexpected(shows.error());
   ChannelProbe probe(*channel, std::move(*shows));
   options.probe = &probe;
+  yield_to_busier_nodes(probe.hardware());
 
   // The API's and the store's threads start first, and so stay on the machine's loopback, as on a management network.
   Result<std::unique_ptr<assembly::ControllerServices>> office = nullptr;
