@@ -312,7 +312,7 @@ paths:
           schema: { type: integer, default: 4000, maximum: 5000 }
       responses:
         "200":
-          description: Each entry has a `time` and a `kind`. docs/monitoring.md gives the rest
+          description: Each entry has a `time` and a `kind`. docs/manual/monitoring.md gives the rest
           content:
             application/json:
               schema: { type: object, required: [entries], properties: { entries: { type: array } } }

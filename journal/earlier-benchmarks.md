@@ -135,7 +135,7 @@ Bad-night has held and broken. Clock-wars, which lasts through two or three paus
 One further run at 200 ms (seed 77), made only to see what else was wrong, broke nothing and needed 77 ms. It does not replace that test.
 Bad-night on two cores without privileges broke `play` once while nodes were pinned (108 ms), and held once since (80 ms).
 
-With `kernel` stamps, bad-night has held in all of its eight runs since the trains were mended ([timing.md](../docs/timing.md#figures)).
+With `kernel` stamps, bad-night has held in all of its eight runs since the trains were mended ([timing.md](../docs/design/timing.md#figures)).
 
 ## `make test` on the Xeon machine
 

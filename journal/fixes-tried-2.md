@@ -33,7 +33,7 @@ On real processes, in lockstep but for the two nights of the checker's changes. 
 **Changed tests** (read). The four in `last_words_test.cpp` that now ask again for 100 ms still demand the same refusal and the same sound, so they are as strict. The two that were disabled have the same bodies.
 
 **Other builds.** Each build opened the other's store and disks, with a pending apply, a cue and a refused name in them, and fetched the other's copy of the show into an empty store. The two could not share a rig:
-under `--upgrade-to`, in either direction, a restarted node aborts as it reads the rig's own shared memory, which `docs/formats.md` says that they must agree on. So no night had both.
+under `--upgrade-to`, in either direction, a restarted node aborts as it reads the rig's own shared memory, which `docs/design/formats.md` says that they must agree on. So no night had both.
 
 **Under load.** Four nights of the promise check, with 1,243 requests and 69 faults, broke nothing beyond the limits by the independent judge. In one, `corvane check` wrongly said `broken`: it takes a late copy of an apply at an old store for a return to that store's show. It did so before too.
 

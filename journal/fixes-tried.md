@@ -139,7 +139,7 @@ Real processes, in lockstep unless it says native. Of 16 earlier scripts, 15 now
 | 064c899, a cue before a blackout | **broken** two ways | `long-cue-list-replays-after-blackout` (over 16 cues), `withdrawal-forgets-a-restarted-receiver`. Held: 16 cues; a recall with one receiver off, with one heard late, and with a lost store; a cue that switched with the controller on. |
 | d5ba8f3, lists and the export | **broken** in one case, and costs in plain use | Empty lists are 200, with `unheard`, in `added-receiver-is-not-in-doubt`. With no fault: `new-amp-makes-unknown-scenes-unavailable`. 149 exports after requests had the right number of routes, and no list was in doubt after a plain restart with a receiver off. |
 | 6f641be, connectors | **held**, with a gap beside it | `nmos-denies-a-route-after-a-lost-store`. A pending scene save also makes `/active` 503. The console, foreign streams (native), JACK and salvos were read, and tried only with the earlier scripts. |
-| a500b94, a stock election | **held**, at its stated cost | Jitter at the leader for 1.3, 2, 3 and 6 s, then the leader switched off: all locked to one successor within 1.3 s. After the two short bursts the better grandmaster had not led again 23 s later; an earlier build's did at 9 s. docs/timing.md still says that it takes the lead back after 5 s. |
+| a500b94, a stock election | **held**, at its stated cost | Jitter at the leader for 1.3, 2, 3 and 6 s, then the leader switched off: all locked to one successor within 1.3 s. After the two short bursts the better grandmaster had not led again 23 s later; an earlier build's did at 9 s. docs/design/timing.md still says that it takes the lead back after 5 s. |
 | bc81386, an empty reply | **only read** | `any_of` is false for an empty list, so `front()` is not reached. No sanitizer was run. |
 
 ## The last fixes to routes, tested

@@ -1,7 +1,7 @@
 # One show on many machines
 
 **The problem.** The paths between our machines carry 30 to 250 MB/s a pair, lose datagrams, and are too asymmetric to
-align real clocks. Any machine may die. [docs/machines.md](../docs/machines.md) says what was built.
+align real clocks. Any machine may die. [docs/lab/machines.md](../docs/lab/machines.md) says what was built.
 
 ## Decisions
 

@@ -8,7 +8,7 @@ Each route also had a merge of its own, so a desk that is patched in mono merged
 
 ## What was chosen
 
-[docs/media.md](../docs/media.md#the-engine-and-control) has the design. These were the choices in it. The rivals were reasoned about, and not built.
+[docs/design/media.md](../docs/design/media.md#the-engine-and-control) has the design. These were the choices in it. The rivals were reasoned about, and not built.
 
 | Question | Chosen | Rival, and why not |
 |---|---|---|

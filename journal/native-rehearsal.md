@@ -2,7 +2,7 @@
 
 **The problem.** The native nodes are what a crew installs, and they had met only a few hand-made faults, with no verdict.
 They share their protocol code with the rig, but not their sockets, joins, clocks or start-up. We wanted the same scenarios
-and the same checker on them. [docs/native-rehearsal.md](../docs/native-rehearsal.md) says what was built.
+and the same checker on them. [docs/lab/native-rehearsal.md](../docs/lab/native-rehearsal.md) says what was built.
 
 ## Who makes a link's faults
 

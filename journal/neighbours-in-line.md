@@ -37,7 +37,7 @@ Behind a faulty path, neighbours choose different legs, remember different cours
 |---|---|
 | Follow the sample clock of one's source | Not built. A part with two faulty entries has two sources, and the choice changes with each pulse |
 | Ignore an estimate that does not prove the clock wrong | Not built. Behind an unaware switch the bound is many times the error, so this would make honest plants worse |
-| **One node sets the course for all that accurate links join** | [timing.md](../docs/timing.md#neighbours-behind-a-faulty-path). It passes on the sample clock itself, so a change of leader moves nothing |
+| **One node sets the course for all that accurate links join** | [timing.md](../docs/design/timing.md#neighbours-behind-a-faulty-path). It passes on the sample clock itself, so a change of leader moves nothing |
 
 Two outputs behind 1 ms of jitter, one on each network (`common_course_test.cpp`), on four seeds, both judged by the new checker:
 

@@ -1,6 +1,6 @@
 # The outside audit: its records, its findings, and the reviews of tests that changed
 
-This is history. [docs/audit.md](../docs/audit.md) says how the audit works today, and the README lists the bugs that are still open.
+This is history. [docs/lab/audit.md](../docs/lab/audit.md) says how the audit works today, and the README lists the bugs that are still open.
 F30 has [been mended](bugs/bug-check-false-alarms.md) in `corvane check` since.
 
 **In [the latest record](#the-latest-record), at `dfcd7dd`, 36 nights of 37 held. One of the two on real machines broke `election`**, on 14 devices
@@ -123,15 +123,15 @@ No acknowledged change has been lost or reordered while a copy survived, and no 
 | F16 | A commit that waited for etcd used up a scene's lead, and receivers missed its sample | `restore hall 2` | [mended](last-words.md) |
 | F17 | Behind transparent switches a clock slewed 271 µs onto a wrong time, and said locked. A reader of changed tests found it | `swarm --harsh --replay 179` | [mended](founding.md) |
 | F18 | A swap took effect, unanswered, and its store came back empty. The retry, 196 requests later at that receiver, was `refused`, though a refusal should mean that nothing changed | machines, seed 1 | [mended](retries.md): both disks now remember 4,096 requests at each receiver. Beyond those it is a [limit](../docs/routes.md#limits) |
-| F19 | `corvane check` cannot be told that a *machine* came back on old or empty disks, and then breaks `play`, `ack` and `keep` falsely | four machines on one host | mended: a machine's `power-off` takes [`disk`](../docs/machines.md#faults-made-from-outside), and [a test](../tests/blackbox/test_check_machines.py) guards it |
+| F19 | `corvane check` cannot be told that a *machine* came back on old or empty disks, and then breaks `play`, `ack` and `keep` falsely | four machines on one host | mended: a machine's `power-off` takes [`disk`](../docs/lab/machines.md#faults-made-from-outside), and [a test](../tests/blackbox/test_check_machines.py) guards it |
 | F20 | A route may be `started` twice with no stop between, which evidence.md did not say | machines, seed 1 | documented. The sound is right |
 | F21 | Blue carried again 0.61 s after its switches' machine came back, where 0.55 are allowed. Red was frozen, so 96 routes each lost up to about 60 owed packets | machines, seed 3 | [mended](crowded-hosts.md#half-a-second-to-power-up): a returning machine's nodes took 0.6 s to start, and now take 0.12 at most. That night now holds |
 | F22 | The checkers disagree on twelve routes, which lack 8 s each. The receiver that we traced came back empty, waited 13 s for switches and show time, and began its routes when both of the sender's uplinks were already cut. Its joins could not pass, so this checker excuses it. `corvane check` stops doing so 11 s after a power-up, and is probably the one at fault | machines, seed 1000 | mended: `check` was at fault, and now dates those joins by the wait for show time. The same evidence holds |
-| F23 | A network's switches all reboot under a delay of 50 µs one way, and the other network is then lost. **Clocks 25 µs apart both say locked**, for up to 6 s, and fire unmarked. Both checkers break `time` and `align`; in the club, `align` alone | `sim hall 100012 100125`, `sim club 100318` | mended: each link's round trip is [kept on disk](../docs/timing.md#asymmetry). Shown by `tests/plant/timing/round_trips_test.cpp`; these nights were not run again |
+| F23 | A network's switches all reboot under a delay of 50 µs one way, and the other network is then lost. **Clocks 25 µs apart both say locked**, for up to 6 s, and fire unmarked. Both checkers break `time` and `align`; in the club, `align` alone | `sim hall 100012 100125`, `sim club 100318` | mended: each link's round trip is [kept on disk](../docs/design/timing.md#asymmetry). Shown by `tests/plant/timing/round_trips_test.cpp`; these nights were not run again |
 | F24 | A scene put a frozen sender's stream on silent outputs, and 113 ms of silence went unreported, where routes.md promised a gap | `sim hall 100178` | mended: a scene's route begins on its sample, so any wait is a gap. That night now holds |
 | F25 | `corvane check` called one packet owed that two floods, of 0.8 of the line each, had held for 3 ms in a switch as it lost power | `sim club 100210` | mended: the [evidence was at fault](checker.md#three-last-alarms), since a flood's delay was recorded only as a frame left. No check changed, and that night now holds |
 | F26 | This checker alone broke `status` for a device that thaws and locks within 0.25 s of the grandmasters' freezing, since it counted the device's own freeze towards the 2 s. It broke `rejoin` for 7 ms of holdover under jitter on red and a flap on blue, 8.7 s after another device's return | `sim club 52023 100278 100319` | mended: [this checker was at fault](checker.md#three-last-alarms) in both. Those nights now hold |
-| F27 | A machine whose paths fall over a second behind costs sound, locks and elections, for as long as that lasts. Its clocks said that they were not locked, and every gap was reported | machines, seeds 1000 and 57 | **open**. [machines.md](../docs/machines.md) advises 2 s of latency and a `grace` on such hosts, which the audit did not try |
+| F27 | A machine whose paths fall over a second behind costs sound, locks and elections, for as long as that lasts. Its clocks said that they were not locked, and every gap was reported | machines, seeds 1000 and 57 | **open**. [machines.md](../docs/lab/machines.md) advises 2 s of latency and a `grace` on such hosts, which the audit did not try |
 | F28 | The report said that two dead machines took 11.2 and 11.4 s of evidence, where 3 are allowed, and passed. Each time matches a node's freeze before the death, in which it had nothing to record. This checker found 1.8 s at most | machines, seed 6011 | mended: the figure leaves out freezes, as the verdict always did. Shown on a night of the sim, cut into two machines; seed 6011 was not judged again |
 | F29 | Nodes that power up together on a machine that is already running were slow to start, by about 10 ms for each of them: the last of 33 made its first record after 0.38 s, of 42 after 0.49, and of 103 after 1.17. A path has 0.55 s to carry again. A machine that returns whole starts as many in 0.14 s (F21) | machines, seed 6337 | mended: a dead node's next process starts during the outage and stands by. That night now holds, and the 103 took 0.06 s at most. **A short outage can still come close**: in seed 5712, after 0.99 s with every device off, one machine's 149 took up to 0.51 s, and about a hundred on each of three others 0.08. It was not new: in seed 1000 at `e302db8`, about a hundred took 0.46 to 0.85 s on each of five machines, and up to 2.78 on a sixth |
 | F30 | A machine died 2.09 s after a grandmaster, and took the last 1.7 to 1.8 s of 14 devices' records. Both checkers break `election`, since none of the 14 had yet named the new leader where its records end | machines, seed 5712 | **open**. Both checkers are probably at fault, for judging a time of which there is no evidence. Neither has been changed |
@@ -157,7 +157,7 @@ A third reader, who wrote none of them and saw no source, held each change to th
 | The swap test's 2 ms delay was run to the end, failed, and went back to 2 s | **As strict.** Run to the end, its one hole is the last packet but one, which never fell due. |
 | The hindered join's loss is on all traffic; a jump of heat says `ramp = "0s"` | **As strict.** The first form did not parse, and the second is the same jump. |
 | A store that is damaged blindly need not say "corrupt" | **As strict.** It is an added case, and must still lose nothing. |
-| The alarm test unlocks a receiver's clock, where it had killed every grandmaster | **Right, but narrower.** The plant then stays in holdover and says Unprotected, as [console.md](../docs/console.md) has it. Cutting a receiver's timing in a whole plant says Failing within 0.5 s. Both were tried by hand, and no test holds either verdict. |
+| The alarm test unlocks a receiver's clock, where it had killed every grandmaster | **Right, but narrower.** The plant then stays in holdover and says Unprotected, as [console.md](../docs/manual/console.md) has it. Cutting a receiver's timing in a whole plant says Failing within 0.5 s. Both were tried by hand, and no test holds either verdict. |
 | promises.md: floods, joins, delays, the wait for a controller, `superseded` | **Stricter**, each of them. |
 | promises.md: 1.25 s to begin a route; a delay both ways is not sound | **Laxer than the promises** `gaps` and `status`, though no laxer than before. The 1.25 s is now 0.305 s. |
 | promises.md: a new leader's later course will do for the bounds | **Laxer** than before. It touches a figure, and no promise. |

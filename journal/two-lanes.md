@@ -12,7 +12,7 @@ A second network covers a cable, and nothing covered a core. Ordinary Linux, and
 | Two whole engines | covers foreign streams too | The two can choose different senders, or different places after two times meet, and then echo each other. Either must be able to report. |
 | **A standby with no history** | It cannot disagree, since it plays only what the first lane last accepted. It is 300 lines. | Reports and proofs wait for the first lane. Foreign streams are not covered. |
 
-Only the last was built. [docs/media.md](../docs/media.md#two-lanes) describes it.
+Only the last was built. [docs/design/media.md](../docs/design/media.md#two-lanes) describes it.
 
 A lane writes a block's samples first, and claims the block afterwards. The other order would lose the block of a lane that stalls in between.
 The standby is woken by a timer. To be woken by each packet, as the first lane is, would cost a wide desk far more.

@@ -6,7 +6,7 @@
 
 **Fix.** `SourceFilter` takes a new source on one leg only if its content agrees with the other leg's, and keeps
 comparing. A source that has sent beside the chosen one waits 2 s for it, and the last pair that agreed takes the stream
-back. docs/media.md has the rules.
+back. docs/design/media.md has the rules.
 
 **Test.** `Senders.*`, first `ARivalDoesNotGetALegWhoseCableIsPulled`.
 

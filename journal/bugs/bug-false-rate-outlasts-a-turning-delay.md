@@ -21,4 +21,4 @@ Doubting only a change that wander cannot explain left 9 of 20 at 1 µs.
 **Test.** `ADelayBothWays.ThatEndsWhileItPassesToOneDirectionLeavesNoFalseRate`.
 
 **Cost.** A lock may return a few exchanges later after heat under a delay, and may end sooner under a delay that came to a loose model. In 60 nights of the club and the towers with a delay on every link,
-one broke a promise with the second change, and one without. A passage of 100 ns a second or less can still exceed a bound, as [the limits](../../docs/timing.md#limits) say.
+one broke a promise with the second change, and one without. A passage of 100 ns a second or less can still exceed a bound, as [the limits](../../docs/design/timing.md#limits) say.

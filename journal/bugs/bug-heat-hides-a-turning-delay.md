@@ -70,4 +70,4 @@ The test is `ADelayBothWays.BehindTransparentSwitchesGivesHoldoverSinceHeatMayHi
 Advance a clock by x(t), shorten the way to it by x(t) and lengthen the way back alike, and every stamp at both ends stays the same. So the link's own recent rate shows nothing.
 The other network and the neighbours are reached only over the amplifier's two cables, and B does the same to both.
 
-**The assumption that B breaks** is in [timing.md](../../docs/timing.md#limits) and [even-delays](../even-delays.md#what-can-be-known): heat does not mirror a change of asymmetry, in rate and in its start, on every path of a clock at once.
+**The assumption that B breaks** is in [timing.md](../../docs/design/timing.md#limits) and [even-delays](../even-delays.md#what-can-be-known): heat does not mirror a change of asymmetry, in rate and in its start, on every path of a clock at once.

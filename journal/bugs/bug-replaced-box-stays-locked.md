@@ -4,7 +4,7 @@
 
 **Found by.** A reviewer of the checker's rules for seats.
 
-**Cause** Both were wrong. The box stopped, as [it should](../../docs/boxes.md#two-boxes-claim-one-node), but the last status in its evidence stayed `locked`. And the checker took a spare to be outside the show until it was named, but the first box to be inside for ever.
+**Cause** Both were wrong. The box stopped, as [it should](../../docs/manual/spares.md#two-boxes-claim-one-node), but the last status in its evidence stayed `locked`. And the checker took a spare to be outside the show until it was named, but the first box to be inside for ever.
 
 **Fix** A box that stops reports `unlocked` and `no-show-time`. The checker takes the first box to be outside the show while it may be running a version that names another.
 

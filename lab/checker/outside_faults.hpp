@@ -1,4 +1,4 @@
-// Reads a record of faults made from outside the product. docs/scenarios.md gives its form.
+// Reads a record of faults made from outside the product. docs/lab/scenarios.md gives its form.
 #pragma once
 
 #include <filesystem>

@@ -17,7 +17,7 @@ namespace corvane::worlds::sim {
 
 /// There is no queue of events. Each network is a tree, so all the frames of a window can be taken up it tier by tier
 /// and then down again, each with its exact times. The one thing given up is that a frame which a node *makes* leaves
-/// at the window's end; so windows are short, and end when the senders have audio. docs/worlds.md has the rest.
+/// at the window's end; so windows are short, and end when the senders have audio. docs/lab/worlds.md has the rest.
 class VirtualPlant final : public Plant {
  public:
   using StatusListener = std::function<void(NodeId, const timing::ClockStatus&)>;

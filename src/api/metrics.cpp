@@ -1,4 +1,4 @@
-// /metrics, for Prometheus: what the lookout last saw. docs/monitoring.md lists them.
+// /metrics, for Prometheus: what the lookout last saw. docs/manual/monitoring.md lists them.
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 

@@ -140,7 +140,7 @@ constexpr std::pair<std::string_view, std::string_view> kNotes[] = {
     {"corvane show ", "To rename a node or a stream, write was = \"old-name\" in its block."},
     {"corvane show apply ", kOutcomes},
     {"corvane what-if ", "Exit codes: 0 answered, whatever the answer; 1 no controller can say; 2 bad input."},
-    {"corvane fault ", "docs/scenarios.md lists every event and every way to choose its targets."}};
+    {"corvane fault ", "docs/lab/scenarios.md lists every event and every way to choose its targets."}};
 
 std::string words_of(const CLI::App& command) {
   return (command.get_parent() ? words_of(*command.get_parent()) : "") + command.get_name() + " ";

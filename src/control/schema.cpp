@@ -1,4 +1,5 @@
-// Pairs each struct that is sent or stored with its message in schema.proto. docs/formats.md says how to add a field.
+// Pairs each struct that is sent or stored with its message in schema.proto. docs/design/formats.md says how to add a
+// field.
 #include "control/leader/request_log.hpp"
 #include "control/messages.hpp"
 #include "control/messages.pb.h"

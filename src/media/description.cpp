@@ -10,8 +10,8 @@
 namespace corvane::media {
 namespace {
 
-/// The elements of our header extension, which docs/media.md describes. An SDP declares them all (RFC 8285, 5), since
-/// any may come into use while the stream plays.
+/// The elements of our header extension, which docs/design/media.md describes. An SDP declares them all (RFC 8285, 5),
+/// since any may come into use while the stream plays.
 constexpr std::pair<int, const char*> kExtensions[] = {{1, "shift"},   {2, "shift-age"}, {5, "latency"},
                                                        {6, "compact"}, {7, "adrift"},    {14, "first"}};
 

@@ -1,7 +1,7 @@
 // The tag by which a packet of the show's own streams proves that a holder of the plant's keys sent it.
 //
-// A tag is a pair of contributing sources, which any RTP receiver steps over. docs/media.md gives the layout, and
-// journal/packet-tags.md the reasons and the cost.
+// A tag is a pair of contributing sources, which any RTP receiver steps over. docs/design/media.md gives the layout,
+// and journal/packet-tags.md the reasons and the cost.
 #pragma once
 
 #include <array>

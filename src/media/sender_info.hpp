@@ -1,7 +1,7 @@
 // What a sender's packets say beside their content: the latency, any renumbering, and tags.
 //
 // In the usual case, a latency that has never changed, this takes no bytes.
-// docs/media.md gives the layout.
+// docs/design/media.md gives the layout.
 #pragma once
 
 #include <array>

@@ -18,7 +18,7 @@ std::uint16_t pairing_port(const PerLeg<wire::Ipv4>& addresses);
 
 /// Only their content, and the pairing port of our own senders, tie a sender's red address to its blue one.
 /// So a new source on one leg is played only once it agrees with the other leg, and only for as long as it does.
-/// docs/media.md gives the rules. Safe in real time.
+/// docs/design/media.md gives the rules. Safe in real time.
 class SourceFilter {
  public:
   SourceFilter(const Stream& stream, Duration latency);

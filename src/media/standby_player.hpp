@@ -35,7 +35,7 @@ struct StandbyPlan {
 };
 
 /// It plays only from the source, and in the place, that the first lane last accepted. So the lanes cannot disagree,
-/// and the first lane alone reports. Safe in real time. See docs/media.md.
+/// and the first lane alone reports. Safe in real time. See docs/design/media.md.
 class StandbyPlayer {
  public:
   class Outputs {

@@ -1,5 +1,5 @@
-// Converts what release 0.1.0 stored, in format 3, to the present format. docs/formats.md says what becomes of each
-// part.
+// Converts what release 0.1.0 stored, in format 3, to the present format. docs/design/formats.md says what becomes of
+// each part.
 #pragma once
 
 #include <filesystem>

@@ -13,7 +13,7 @@
 
 namespace corvane::nodes {
 
-/// It never allocates, frees, locks or waits, so it may have a thread to itself. See docs/media.md.
+/// It never allocates, frees, locks or waits, so it may have a thread to itself. See docs/design/media.md.
 class MediaEngine final : public platform::MediaTask, private media::PlayerActions {
  public:
   MediaEngine(Duration latency, platform::MediaPlatform& platform, media::ReceiverActions& control,

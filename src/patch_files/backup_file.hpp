@@ -1,4 +1,4 @@
-// The file that `corvane backup` writes. docs/formats.md describes it.
+// The file that `corvane backup` writes. docs/design/formats.md describes it.
 #pragma once
 
 #include <string>

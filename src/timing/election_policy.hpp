@@ -1,4 +1,4 @@
-// The rules in which the show's own election and a stock one differ. docs/timing.md describes both.
+// The rules in which the show's own election and a stock one differ. docs/design/timing.md describes both.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// The periods and thresholds that the protocol's promises rest on. docs/timing.md shows how they fit together.
+// The periods and thresholds that the protocol's promises rest on. docs/design/timing.md shows how they fit together.
 #pragma once
 
 #include <algorithm>

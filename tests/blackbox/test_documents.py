@@ -12,7 +12,7 @@ import pytest
 from live import WALL_CLOCK, Plant, eventually, plants
 from product import CORVANE, REPOSITORY, corvane
 
-DOCUMENTS = [REPOSITORY / "README.md", REPOSITORY / "CONTRIBUTING.md", *sorted((REPOSITORY / "docs").glob("*.md"))]
+DOCUMENTS = [REPOSITORY / "README.md", REPOSITORY / "CONTRIBUTING.md", *sorted((REPOSITORY / "docs").rglob("*.md"))]
 BLOCK = re.compile(r"^```(\w*)\n(.*?)^```", re.M | re.S)
 
 # These only look, so a reader would repeat them until the plant has caught up.

@@ -97,7 +97,7 @@ Duration add_clock_faults(const show::Show& show, Dice dice, Duration healed, st
 }
 
 /// An asymmetry shows only as a change of round trip. Where neither end of the link can remember the round trip from
-/// before, no measurement can see it (docs/timing.md, "Asymmetry"). The declared lengths stand in for that
+/// before, no measurement can see it (docs/design/timing.md, "Asymmetry"). The declared lengths stand in for that
 /// memory in a surveyed show, and on a transparent switch's links.
 bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<Event>& events, bool trusts_disks) {
   return !show.surveyed && std::ranges::any_of(delay.delayed, [&](LinkId link) {

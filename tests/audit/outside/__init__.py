@@ -1,1 +1,1 @@
-"""An audit from outside: its own driver and checker, written from the documents alone. See docs/audit.md."""
+"""An audit from outside: its own driver and checker, written from the documents alone. See docs/lab/audit.md."""

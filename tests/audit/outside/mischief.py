@@ -1,4 +1,4 @@
-"""Seeded schedules of faults and edits, in the words of docs/scenarios.md."""
+"""Seeded schedules of faults and edits, in the words of docs/lab/scenarios.md."""
 
 FIRST_ROUGH_SEED = 1000  # From here on, a night has disasters too.
 FIRST_STORMY_SEED = 100_000  # From here on, it has weather too.

@@ -1,4 +1,4 @@
-// The limits in docs/timing.md: how near to each a plant keeps its promises, and what it says beyond.
+// The limits in docs/design/timing.md: how near to each a plant keeps its promises, and what it says beyond.
 #include <fmt/core.h>
 
 #include "plant/timing/witness.hpp"
