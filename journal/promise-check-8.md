@@ -5,6 +5,7 @@ Every node was its own process, but for the nights in the sim. Results rest on w
 
 **It found eight bugs. One played the wrong sound, and one gave a false lock.** Six are mended, and the false lock is mended in part. Two [limits are bugs again](look-alikes.md#checked).
 Six builds from `bc9d266a` on were tried as fixes came. On the last two, 22 days gave no wrong sound, lost change or changed outcome beyond the limits. The host's load was 60 to 145 on 32 cores.
+**[The last pass](#after-the-last-fixes) found two more, which are open:** an out-of-date backup, and 2 ms of noise in a native rehearsal.
 
 | | Runs | Had |
 |---|---|---|
@@ -74,3 +75,19 @@ By reading only.
 | `test_deploy.py`, `test_library.py` (`2439ca36`) | Stricter, though the clip's end need be heard in only one try |
 | `test_takes.py` | Slightly looser: a change is due from the host's time after its acknowledgement, which is later. The rest is as strict |
 | `show_keys_test.cpp` (`15922470`) | Stricter by five keys. It exempts `backup_sdp`, which no test names |
+| Three expected failures became tests (`41ec0157`, `1082d213`) | As strict, though the turning delay now has 12 seeds at each of two rates, and had 40 at one |
+
+## After the last fixes
+
+At `b335d993`, with fresh seeds from 99301: ten days and seven earlier kinds of night, with 6,650 requests and 312 faults. Three were on the wall clock. Ten more were of clocks in the sim.
+All but `venue` had their disks in memory. That night could not start there, and was played on a disk.
+
+| Broken beyond the limits | Night | What happened |
+|---|---|---|
+| D58, D162 | `day-sqlite keepers 99301` | `backup` succeeded while the controller had an older store and was cut off. Restoring that file brought back old labels and an old latency. `backup-from-an-old-store` shows it |
+| B1, D5 | `native mixed 99319` | Two applies each removed a WAV stream, and its outputs sounded about 2 ms of noise, with peaks near -18 dBFS. No stall was over 41 ms. Probably the sender falls back to the test signal before it stops. It is not traced, and has no small case |
+
+`corvane check` passed both nights. In the others only these broke, within their limits: B4 (L3 to L5), B8 (L10), D14 (L17) and D59 (L7).
+The delay that ramps in and turns gave no false lock on 100 fresh seeds, and at worst 897 ns.
+
+The guide's test failed once during the check, on an earlier build and a busy disk. In lockstep its controller reached the devices only after 2 s, which broke `play`. That fits L39.
