@@ -27,6 +27,7 @@ class ControlConverters final : public platform::Converters, private recording::
 
   std::string_view source_trouble() const override { return lane_ ? lane_->source_trouble() : ""; }
   control::SoundSystem sound_system() const override { return card_ ? card_->sound_system() : control::SoundSystem{}; }
+  bool is_opening_sources() const override { return lane_ && lane_->is_opening_sources(); }
   std::string recording_trouble() const override { return recorder_ ? recorder_->trouble() : ""; }
   std::string card() const override { return card_ ? card_->description() : ""; }
 

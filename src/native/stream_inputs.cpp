@@ -40,10 +40,12 @@ void InputFiles::read_files(const std::stop_token& stop) {
     for (const auto& [ssrc, file] : to_read_.get().by_ssrc) {
       if (file->places.empty() || (file->has_failed && !file->is_read && round % kRoundsBetweenTries != 0)) continue;
       const Result<> done = read(*file, to_read_.get().schedule);
-      if (done || file->has_failed) continue;
-      spdlog::error("{}; its stream is not sent", done.error().message);
-      file->trouble = done.error().message;
-      file->has_failed = true;
+      if (!done && !file->has_failed) {
+        spdlog::error("{}; its stream is not sent", done.error().message);
+        file->trouble = done.error().message;
+        file->has_failed = true;
+      }
+      file->is_tried = true;
     }
   }
 }
@@ -96,6 +98,11 @@ std::string_view InputFiles::trouble() const {
     if (file->is_behind) return "the disk is too slow for its WAV files";
   }
   return {};
+}
+
+bool InputFiles::is_opening() const {
+  return std::ranges::any_of(files_.by_ssrc,
+                             [](const auto& it) { return !it.second->places.empty() && !it.second->is_tried; });
 }
 
 void StreamInputs::update() {

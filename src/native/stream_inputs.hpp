@@ -39,6 +39,7 @@ class InputFiles {
     std::vector<std::filesystem::path> places;  ///< none if the stream has no input
     std::uint16_t channels = 0;
     std::optional<FilePlayer> player;
+    std::atomic<bool> is_tried = false;
     std::atomic<bool> is_read = false;
     std::string trouble;  ///< of the first try. It is not written again once `has_failed` is set
     std::atomic<bool> has_failed = false;
@@ -56,6 +57,7 @@ class InputFiles {
 
   /// See platform::Converters::source_trouble().
   std::string_view trouble() const;
+  bool is_opening() const;
 
   /// Before the first follow().
   Published<Files>& add_reader() { return readers_.emplace_back(); }
@@ -91,6 +93,7 @@ class StreamInputs final : public platform::Converters {
   bool has_lost_capture() const override { return has_lost_capture_ || rest_.has_lost_capture(); }
   bool has_source(const media::Stream& stream) const override;
   std::string_view source_trouble() const override;
+  bool is_opening_sources() const override { return owner_.is_opening(); }
   control::SoundSystem sound_system() const override { return rest_.sound_system(); }
   Duration capture_delay(const media::Stream& stream) const override { return rest_.capture_delay(stream); }
   bool play(const media::Block& block) override { return rest_.play(block); }

@@ -30,6 +30,9 @@ class Converters {
   /// For people: why some stream has no source. Empty if none is known to be at fault.
   virtual std::string_view source_trouble() const { return {}; }
 
+  /// True until every file has been tried once. For control.
+  virtual bool is_opening_sources() const { return false; }
+
   /// For people: why the last take ended early, if it did. For control.
   virtual std::string recording_trouble() const { return {}; }
 

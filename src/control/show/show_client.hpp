@@ -67,7 +67,8 @@ class ShowClient {
   void note_disk_trouble(std::string trouble) {
     if (report().disk_works() || !trouble.empty()) report().set_disk_trouble(std::move(trouble));
   }
-  void note_input_trouble(std::string_view trouble) {
+  void note_input_trouble(std::string_view trouble, bool is_opening = false) {
+    report().set_is_opening_inputs(is_opening);
     if (report().input_trouble() != trouble) report().set_input_trouble(std::string(trouble));
   }
   void note_recording_trouble(const std::string& trouble) {
