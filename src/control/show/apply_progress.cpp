@@ -7,6 +7,12 @@
 namespace corvane::control {
 namespace {
 
+std::string input_hindrance(const Box* box) {
+  if (!box) return {};
+  const bool is_untried = box->report.input_trouble().empty() && box->report.is_opening_inputs();
+  return is_untried ? "it has not opened its WAV files yet" : box->report.input_trouble();
+}
+
 /// A foreign stream that has not come in this time is not being sent.
 constexpr Duration kLongestJoin = 3s;
 
@@ -151,10 +157,8 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
     const bool is_alive = mirror.link().reachable(leg, facts.now) && mirror.link().sequence_on(leg) >= switched->second;
     if (!apply.emergency() && !is_alive) return wait(fmt::format("it cannot be reached on {}", name(leg)));
   }
-  if (const Box* box = facts.boxes.box_of(part.receiver()); is_spare && box) {
-    if (!box->report.input_trouble().empty()) return wait(box->report.input_trouble());
-    if (box->report.is_opening_inputs()) return wait("it has not opened its WAV files yet");
-  }
+  if (const std::string why = input_hindrance(facts.boxes.box_of(part.receiver())); is_spare && !why.empty())
+    return wait(why);
   if (was_overtaken) progress = {progress.receiver, Outcome::superseded, "a later change overtook it"};
   progress.version = table.head().version();
   if (made.version == apply.version()) progress.from = made.from;
