@@ -26,6 +26,9 @@ two more for queueing: 143 µs for the club, and 111 µs for Stenholt.
 - **The controller's alarms and NMOS activations** read the host's clock. They now read rig time.
 - **Not the disks.** A sync takes real time while rig time goes on, so that the plant is still tested with a commit under way.
   That is why rig time never runs faster than the wall clock: a faster one would stretch every such wait.
+  This proved to be a hole. On a busy host a few slow syncs in a row held up the first routes, and three different tests each failed once with `play` broken at the start.
+  Now rig time runs a hundred times slower from 25 to 75 ms into a sync (`PacedDisk`). Blocking the turn instead would hang the plant beside a stuck disk, and hide a turn that waits for one.
+  With every sync made to take 0.25 s, the club broke `play` before and started in 1.84 s. It now starts in 1.06 s at 0.15, 0.25 and 0.5 s alike.
 
 The checker allowed a real process 50 ms to obey an order. In lockstep it allows 1 ms.
 

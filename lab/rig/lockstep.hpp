@@ -39,7 +39,13 @@ class Lockstep {
   /// Ends the node's turn, and blocks until its next one, which is no later than the first step at or after `due`.
   void await_turn(NodeId node, TrueTime due) const;
 
+  /// Has the next two milliseconds pass a hundred times more slowly than the wall clock.
+  void crawl() const { head_->crawl_until = head_->time.load() + 2ms; }
+
   // ---- For the launcher
+
+  /// How much more wall time a `step` from now on is to take than its own length.
+  Duration slowing_of(Duration step) const { return head_->time.load() < head_->crawl_until.load() ? 99 * step : 0ns; }
 
   /// The node is booting, which counts as a turn.
   void expect_boot(NodeId node) const;
@@ -61,6 +67,7 @@ class Lockstep {
 
   struct Head {
     alignas(64) std::atomic<TrueTime> time;
+    std::atomic<TrueTime> crawl_until;
     alignas(64) std::atomic<std::int32_t> unfinished;  ///< a futex. Only a hint: the slots' states are the truth
     alignas(64) std::atomic<std::int32_t> unwoken;     ///< how many entries of the queue are left
   };

@@ -28,6 +28,7 @@
 #include "rig/lanes.hpp"
 #include "rig/listener_rest.hpp"
 #include "rig/node_channel.hpp"
+#include "rig/paced_disk.hpp"
 #include "rig/record_ring.hpp"
 #include "rig/roaming.hpp"
 #include "rig/shared_run_state.hpp"
@@ -430,7 +431,10 @@ class Life final : physics::Surroundings, FrameSink {
   platform::Disk* link_disk() override { return link_disk_.get(); }
   platform::Disk& disk() override {
     if (witnessed_) return *witnessed_;
-    return office_ ? office_->store() : *disk_;
+    platform::Disk& real = office_ ? office_->store() : *disk_;
+    // etcd's leases keep the wall clock, and a standby's store does not open at all.
+    if (!lockstep_ || (office_ && briefing_.options.has_leased_store)) return real;
+    return paced_disk_ ? *paced_disk_ : paced_disk_.emplace(real, *lockstep_);
   }
 
   void carry(PortId port, physics::Departure&& departure) override {
@@ -484,6 +488,7 @@ class Life final : physics::Surroundings, FrameSink {
   std::optional<Freight>& freight_;
   physics::FramePool& frames_;
   std::unique_ptr<platform::Disk> disk_;
+  std::optional<PacedDisk> paced_disk_;
   std::unique_ptr<platform::Disk> link_disk_;
   std::unique_ptr<control::KeyStore> keys_;
   std::unique_ptr<TimingBatch> timing_;

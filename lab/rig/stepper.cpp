@@ -36,6 +36,7 @@ void Stepper::run_until(TrueTime time) {
   std::ranges::copy_if(plant_.nodes(), std::back_inserter(running_), [&](NodeId id) { return plant_.is_running(id); });
   await_turns(in_turn_ = running_);  // of those that have just been given power
   for (; next_step_ < time; next_step_ += step_) {
+    paced_from_ += lockstep_.slowing_of(step_);
     std::ranges::copy_if(running_, std::back_inserter(in_turn_),
                          [&](NodeId node) { return lockstep_.next_turn(node) <= next_step_; });
     if (in_turn_.empty()) continue;

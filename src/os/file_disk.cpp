@@ -163,7 +163,8 @@ Result<platform::DiskOpened> FileDisk::open(show::DiskState state, Random random
   return platform::DiskOpened{std::move(*contents), std::move(damage)};
 }
 
-void FileDisk::commit(Transaction transaction, LocalTime) {
+void FileDisk::commit(Transaction transaction, LocalTime now) {
+  commit_began_ = now;
   transaction_ = std::move(transaction);
   turn_ = Turn::writing;
   turn_.notify_all();
@@ -180,7 +181,10 @@ std::optional<platform::DiskEvent> FileDisk::poll(LocalTime now) {
   return std::exchange(answer_, std::nullopt);
 }
 
-LocalTime FileDisk::next_poll(LocalTime now) const { return turn_ == Turn::idle ? retry_at_ : now + 500us; }
+// A disk that is slow must not cost 2,000 turns a second as well.
+LocalTime FileDisk::next_poll(LocalTime now) const {
+  return turn_ == Turn::idle ? retry_at_ : now + std::clamp<Duration>((now - commit_began_) / 4, 500us, 25ms);
+}
 
 void FileDisk::serve() {
   for (Turn seen; (seen = turn_) != Turn::closing;) {

@@ -49,7 +49,8 @@ class FileDisk final : public platform::Disk {
   bool name_is_new_ = true;  ///< its folder has not been synced since
   Transaction transaction_;
   std::optional<platform::DiskEvent> answer_;  ///< empty after another try at opening has failed
-  LocalTime retry_at_ = LocalTime::never();    ///< only the node's thread uses this
+  LocalTime commit_began_;
+  LocalTime retry_at_ = LocalTime::never();  ///< only the node's thread uses this
   std::atomic<Turn> turn_ = Turn::answered;
   std::optional<pthread_t> thread_;
 };

@@ -5,7 +5,7 @@ import math
 import os
 import time
 
-from live import eventually
+from live import PATIENCE_S, eventually
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -114,6 +114,7 @@ def chromium(width=1440, height=900):
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
     driver = webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
     try:
+        driver.set_script_timeout(3 * PATIENCE_S)
         page = Page(driver)
         page.resize(width, height)
         yield page

@@ -93,7 +93,10 @@ class Plant:
         return done
 
     def status(self):
-        done = self.ask("status", "--json")
+        """In lockstep the launcher does not answer while it waits for stalled nodes, and a command waits only 10 s."""
+        ends, done = time.monotonic() + PATIENCE_S * (not WALL_CLOCK), self.ask("status", "--json")
+        while "did not answer" in done.stderr and time.monotonic() < ends:
+            done = self.ask("status", "--json")
         assert done.returncode == 0, done.stderr
         return json.loads(done.stdout)
 

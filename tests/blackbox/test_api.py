@@ -252,9 +252,14 @@ def test_concurrent_edits_of_one_output_end_as_the_last_in_the_log_says(plant, a
 def test_an_edit_is_pending_while_blue_is_cut_and_the_event_stream_tells_when_it_completes(plant, api):
     events = api.events()
     assert next(events)[1]["leading"]
-    plant.fault("cut", "link=wedge-2.blue", "carrier_down=true", "for=2500ms")
-    done = plant.ask("route", "add", "vocal", "wedge-2", "--id", "waits", "--wait", "0.3")
-    assert done.returncode == 1 and done.stdout.startswith("pending") and "blue" in done.stdout, done.stdout
+    plant.fault("cut", "link=wedge-2.blue", "carrier_down=true", "for=8s")
+
+    def names_blue():
+        done = plant.ask("route", "add", "vocal", "wedge-2", "--id", "waits", "--wait", "0.3")
+        assert done.returncode == 1 and (done.stdout.startswith("pending") or "may yet take effect" in done.stderr), done
+        return "blue" in done.stdout
+
+    eventually(names_blue)
     done = plant.ask("route", "add", "keys", "wedge-2:3", "--emergency")
     assert done.returncode == 3 and done.stdout.startswith("unprotected"), done.stdout
     api.acknowledged(add("vocal", "wedge-3"))

@@ -5,10 +5,11 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from live import IN_LOCKSTEP, eventually, running
-from product import BAD_NIGHT, CLUB, CLUB_TEXT, PLANT_PROMISES, REPOSITORY, Run, as_file, corvane, rehearse
+from product import BAD_NIGHT, CLUB, CLUB_TEXT, CORVANE, PLANT_PROMISES, REPOSITORY, Run, as_file, corvane, rehearse
 
 SCENARIOS = REPOSITORY / "scenarios"
 SHORT = """
@@ -41,6 +42,13 @@ def stop_every_few_seconds(plant):
             return
         except subprocess.TimeoutExpired:
             stop(-plant.launcher.pid, 0.3)
+
+
+def test_a_host_that_is_slow_to_sync_delays_no_route(tmp_path, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", str(Path(CORVANE).with_name("libslow_sync.so").resolve(strict=True)))
+    run = rehearse(tmp_path, CLUB, 'duration = "4s"', "--lockstep", "--latency-ms", 4)
+    run.assert_holds("play", "gaps")
+    assert run.report["cold_start_s"] < 1.5, "in rig time, no receiver gave up waiting for the controller"
 
 
 @pytest.mark.parametrize("cables", ["sockets", "memory"])

@@ -104,6 +104,15 @@ TEST_F(RealDisk, OpensByItselfOnceItCan) {
   EXPECT_EQ(std::get<DiskOpened>(*event).contents.at("value"), Blob{1});
 }
 
+TEST_F(RealDisk, IsLookedAtEverLessOftenWhileACommitLasts) {
+  FileDisk disk(path);
+  await(disk);
+  const LocalTime began = LocalTime{} + 1h;
+  disk.commit({{"value", Blob{1}}}, began);
+  EXPECT_EQ(disk.next_poll(began), began + 500us);
+  EXPECT_EQ(disk.next_poll(began + 40ms), began + 50ms);
+}
+
 TEST_F(RealDisk, ComesBackKeptOlderOrEmpty) {
   session({1, 2});
   EXPECT_EQ(session({}), 2);
