@@ -12,6 +12,7 @@ class IgmpReporter {
  public:
   /// Reports go out of the interface `index`, which is zero while there is none.
   void open(int index);
+  bool is_open() const { return static_cast<bool>(socket_); }
 
   /// Adds a membership to the next report.
   void add(wire::Membership membership);

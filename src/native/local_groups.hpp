@@ -28,4 +28,14 @@ inline std::vector<std::uint32_t> local_groups(int interface_index) {
   return groups;
 }
 
+/// False while a querier of an earlier version makes the kernel speak that instead. It reads the same file.
+inline bool speaks_igmp_v3(int interface_index) {
+  std::ifstream file("/proc/thread-self/net/igmp");
+  for (std::string line; std::getline(file, line);) {
+    if (!line.starts_with('\t') && std::strtol(line.c_str(), nullptr, 10) == interface_index)
+      return line.ends_with("V3");
+  }
+  return false;
+}
+
 }  // namespace corvane::native

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "native/local_groups.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::native {
@@ -54,6 +55,8 @@ void Memberships::wake_thread() {
 void Memberships::serve(const std::stop_token& stop) {
   for (std::uint32_t seen = wakes_; !stop.stop_requested(); seen = wakes_) {
     requests_.consume_all([this](const Request& request) { carry_out(request); });
+    reporter_.send();
+    reports_directly_.reset();
     wakes_.wait(seen);
   }
 }
@@ -62,6 +65,7 @@ void Memberships::carry_out(const Request& request) {
   const auto& [verb, membership, index] = request;
   if (verb == Verb::move) {
     index_ = index;
+    reporter_.open(index);
     for (const Holder& old : std::exchange(holders_, {})) {
       for (const wire::Membership each : old.held) add(each);
     }
@@ -70,11 +74,19 @@ void Memberships::carry_out(const Request& request) {
   Holder* holder = holder_of(membership);
   if (holder == nullptr) return verb == Verb::join ? add(membership) : void();
   if (verb == Verb::join) return;
+  if (verb == Verb::report_again && reports_directly()) return reporter_.add(membership);
   // IGMPv3 holds a leave back for some milliseconds, so a join that follows at once is all that it sends.
   set_membership(holder->socket, index_, membership, false);
   holder->held.erase(std::ranges::find(holder->held, membership));
   holder->is_full = false;
   if (verb == Verb::report_again) add(membership);
+}
+
+// The kernel repeats a report only if the group is left and joined. Each takes its one lock for all network settings,
+// which other programs may hold for seconds, and between the two the group is lost.
+bool Memberships::reports_directly() {
+  if (!reports_directly_) reports_directly_ = reporter_.is_open() && speaks_igmp_v3(index_);
+  return *reports_directly_;
 }
 
 Memberships::Holder* Memberships::holder_of(wire::Membership membership) {

@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "native/igmp_reporter.hpp"
 #include "native/system.hpp"
 #include "wire/igmp.hpp"
 
@@ -27,7 +28,7 @@ class Memberships {
   void join(wire::Membership membership) { ask({Verb::join, membership}); }
   void leave(wire::Membership membership) { ask({Verb::leave, membership}); }
 
-  /// Has the kernel report the membership again. By itself it does that only when a querier asks, every 125 s.
+  /// Reports the membership again. By itself the kernel does that only when a querier asks, every 125 s.
   void report_again(wire::Membership membership) { ask({Verb::report_again, membership}); }
 
   /// Joins everything afresh on the interface `index`, which is zero while there is none.
@@ -58,6 +59,7 @@ class Memberships {
   void serve(const std::stop_token& stop);
   void carry_out(const Request& request);
   void add(wire::Membership membership);
+  bool reports_directly();
   Holder* holder_of(wire::Membership membership);
 
   std::string interface_;
@@ -66,6 +68,8 @@ class Memberships {
   std::atomic<std::uint32_t> wakes_ = 0;
   int index_ = 0;
   std::vector<Holder> holders_;
+  IgmpReporter reporter_;
+  std::optional<bool> reports_directly_;  ///< found once for each batch of requests
   std::jthread thread_;
 };
 

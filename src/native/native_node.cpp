@@ -8,6 +8,7 @@
 #include "native/address_watch.hpp"
 #include "native/box_serial.hpp"
 #include "native/control_converters.hpp"
+#include "native/log_time.hpp"
 #include "native/media_lane.hpp"
 #include "native/node_log.hpp"
 #include "native/own_show.hpp"
@@ -156,6 +157,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     };
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
     boot.on_settings = [this, tell = boot.on_settings](const control::NodeSettings& settings) {
+      LogTime::set_time_zone(settings.timing.profile.time_zone_minutes);
       files_.follow(settings);
       if (options_.program) options_.program->follow(settings);
       if (options_.recorder) options_.recorder->follow(settings);

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 
 import pytest
 from live import RIG, Plant, eventually
@@ -65,3 +66,16 @@ def test_installed_nodes_take_a_route_whatever_becomes_of_their_logs(tmp_path):
             program = machine.start(sys.executable, "-c", WITH_LOG, kind, CORVANE, *words)
         program.await_that(lambda: "1 acknowledged" in machine.run(CORVANE, "route", "list", "--controller", "127.0.0.1:8480").stdout)
         program.interrupt()
+
+
+def test_a_box_with_no_show_file_logs_in_the_time_zone_that_the_controller_tells_it(tmp_path):
+    show = as_file("time_zone_minutes = 720\n" + SHOW, tmp_path / "show.toml")
+    with open_hall(tmp_path) as hall:
+        hall.add_bridges()
+        hall.add_machine("gm", 3).start_node("grandmaster", show)
+        hall.add_machine("control", 4).start_node("controller", show, "--store", tmp_path / "store")
+        hall.add_machine("box", 6).start_node("device", show)
+        amp = hall.add_machine("amp", 5).start(CORVANE, "device", "amp", "--red", "red", "--blue", "blue")
+        amp.await_line("plays tone")
+        hour = next(int(line[:2]) for line in amp.log.read_text().splitlines() if "plays tone" in line)
+        assert (hour - time.gmtime().tm_hour) % 24 in (11, 12)

@@ -284,6 +284,34 @@ def test_a_device_that_hears_nothing_at_all_reports_its_streams_in_any_10_ms(hal
             assert_amp_reports_during(plant, lambda: hall.pace.sleep(0.01))
 
 
+# Says when three more IGMPv3 reports of the stream's group have left by red, and whether the kernel ever left it.
+AWAIT_REPEATS = """
+import socket
+ear = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+ear.bind(("red", 3))
+own = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+own.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, bytes([239, 9, 9, 9, 0, 0, 0, 0]) + socket.if_nametoindex("red").to_bytes(4, "little"))
+for _ in range(3):
+    while not ((packet := ear.recv(2000))[16:20] == bytes([224, 0, 0, 22]) and bytes([239, 1, 0, 1]) in packet):
+        pass
+newest_first = open("/proc/net/igmp").read()
+print("kept" if 0 <= newest_first.find("090909EF") < newest_first.find("010001EF") else "left", flush=True)
+"""
+
+
+@at_paces("deadlines")
+def test_a_silent_streams_join_is_repeated_without_leaving_its_group(hall):
+    """The kernel may take seconds between a leave and a join, while another program changes its network."""
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    plant.patch("music", "amp", outcome="acknowledged")
+    CONTENT.wait_for(lambda: "010001EF" in plant.machines["amp"].run("cat", "/proc/net/igmp").stdout, 0)
+    hall.pace.send(signal.SIGSTOP, [plant.box.process.pid])
+    ear = plant.machines["amp"].start(sys.executable, "-c", AWAIT_REPEATS, keeps_time=False)
+    assert CONTENT.wait_for(lambda: ear.log.read_text().strip(), 0) == "kept"
+
+
 # Syncs and Announces of another domain. They are broadcast, to reach a port as those from its own switch would.
 OTHER_CLOCK = """
 import socket, struct, time
