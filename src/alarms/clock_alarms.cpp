@@ -6,6 +6,7 @@
 
 #include "alarms/findings.hpp"
 #include "show/identity.hpp"
+#include "timing/limits.hpp"
 
 namespace corvane::alarms {
 namespace {
@@ -91,14 +92,28 @@ bool is_behind_unaware_switches(const Scene& scene, NodeId node) {
   });
 }
 
+bool measures_coarsely(const Scene& scene, NodeId node) {
+  return has_software_stamps(scene, node) || has_software_stamps(scene, scene.grandmaster) ||
+         is_behind_unaware_switches(scene, node);
+}
+
 /// True for a clock that follows the leader as closely as its stamps and its switches allow, which is short of a lock.
 bool is_at_its_best(const Scene& scene, NodeId node) {
   const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
   const bool follows =
       clock.reason == Reason::bound_too_wide || (clock.reason == Reason::slewing && clock.slew_left == 0s);
   return clock.state != LockState::locked && follows && clock.bound <= kWidestBuiltInBound &&
-         (has_software_stamps(scene, node) || has_software_stamps(scene, scene.grandmaster) ||
-          is_behind_unaware_switches(scene, node));
+         measures_coarsely(scene, node);
+}
+
+/// On a busy host a coarse estimate wanders, and the clock after it. That is a wrong time only if the way to go is most
+/// of the bound.
+Reason reason_to_tell(const Scene& scene, NodeId node) {
+  const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
+  const bool may_be_noise =
+      2 * seconds(clock.slew_left) * timing::kFastestSlew <= seconds(clock.bound) && clock.bound < 1s;
+  return clock.reason == Reason::slewing && may_be_noise && measures_coarsely(scene, node) ? Reason::bound_too_wide
+                                                                                           : clock.reason;
 }
 
 bool is_heard_host(const Scene& scene, NodeId node) {
@@ -135,7 +150,8 @@ void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
   for (NodeId node = 0; node < scene.show.nodes.size(); ++node) {
     if (!is_heard_host(scene, node) || is_at_its_best(scene, node)) continue;
     const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
-    if (clock.state != LockState::locked) adrift[leaderless ? Reason::no_grandmaster : clock.reason].push_back(node);
+    if (clock.state != LockState::locked)
+      adrift[leaderless ? Reason::no_grandmaster : reason_to_tell(scene, node)].push_back(node);
   }
   for (const auto& [reason, nodes] : adrift) {
     const bool wrong = reason == Reason::slewing || reason == Reason::legs_disagree;
