@@ -46,6 +46,10 @@ Result<Json> earlier_index(const fs::path& out) {
   return Json{{"machines", Json::array()}};
 }
 
+auto damaged_index(const fs::path& out) {
+  return fail("{} is damaged; move show.key and tokens to a new folder, and use that", (out / kIndex).string());
+}
+
 /// What the nodes of a show have from the last deployment.
 struct Earlier {
   Homes homes;
@@ -167,6 +171,7 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
   const Result<std::string> show_file = text_with_wavs_beside_it(show, out);
   if (!show_file) return tl::unexpected(show_file.error());
   Earlier earlier = read_earlier(*index, show);
+  if (!check_names(earlier.installed, machines)) return damaged_index(out);
   const Result<Placement> placement = place(show, machines, earlier.homes);
   if (!placement) return tl::unexpected(placement.error());
   Deployment deployment{std::move(earlier.installed), *show_file, machines, *placement};
@@ -193,7 +198,7 @@ Result<Deployment> write_deployment(const show::Show& show, const show::Machines
   } catch (const fs::filesystem_error& error) {
     return fail("{}: {}", error.path1().string(), error.code().message());
   } catch (const Json::exception&) {
-    return fail("{} is damaged; move show.key and tokens to a new folder, and use that", (out / kIndex).string());
+    return damaged_index(out);
   }
 }
 
