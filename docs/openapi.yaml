@@ -359,7 +359,7 @@ paths:
       parameters:
         - { name: all, in: query, schema: { type: boolean }, description: With rows for silent outputs }
         - { name: separator, in: query, schema: { enum: [comma, semicolon, tab] } }
-        - &stored { name: unconfirmed, in: query, schema: { type: boolean }, description: "What the store has, instead of 503 while a receiver may have more" }
+        - &stored { name: unconfirmed, in: query, schema: { type: boolean }, description: "What the store has, instead of 503 until every receiver and most keepers have been heard" }
       responses:
         "200": { description: OK, content: { "text/csv; charset=utf-8": {} } }
         default: { $ref: "#/components/responses/Error" }
@@ -401,7 +401,7 @@ paths:
       parameters:
         - name: unconfirmed
           in: query
-          description: Take the stored routes of devices that have not confirmed them, instead of answering 409
+          description: Take the stored routes of devices that have not confirmed them, instead of answering 409; and the stored show without most keepers, instead of 503
           schema: { type: boolean, default: false }
       responses:
         "200": { description: OK, content: { application/toml: {} } }
@@ -1254,5 +1254,5 @@ components:
         stream: *maybe
         first_packet: { type: integer }
         packets: *count
-        cause: { enum: [lost, late, overrun, muted, wrong-stream, realigned] }
+        cause: { enum: [lost, late, overrun, muted, wrong-stream, realigned, waiting] }
         count: *count

@@ -58,6 +58,10 @@ add_executable(jack_stopwatch probe/jack_stopwatch.cpp)
 target_link_libraries(jack_stopwatch PRIVATE PkgConfig::jack)
 set_target_properties(jack_stopwatch PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+# Makes the host slow to sync. blackbox/test_lockstep.py preloads it.
+add_library(slow_sync MODULE probe/slow_sync.cpp)
+set_target_properties(slow_sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # An ALSA plug-in that models a sound card. blackbox/model_card.py names it to ALSA.
 add_library(model_card MODULE probe/model_card.cpp)
 target_compile_definitions(model_card PRIVATE PIC)
@@ -194,3 +198,23 @@ add_test(NAME TheSwarmFound.AnApplyReplacesTheEarlierPatchesOfATableThatWentBack
          COMMAND swarm --edits --stores --names --copies --splits --first 9300115 --seeds 1)
 add_test(NAME TheSwarmFound.ARackThatStartsInTheMiddleOfASwapBeginsWithTheNewRoute
          COMMAND swarm --edits --keys --first 8800058 --seeds 1)
+add_test(NAME TheSwarmFound.AnApplyThatChangesAStreamWaitsForTheScenesThatANewLeaderHasInherited
+         COMMAND swarm --edits --keys --first 9100233 --seeds 1)
+add_test(NAME TheSwarmFound.AnApplyThatReusesANameWaitsForAnEarlierOnesRemoval
+         COMMAND swarm --edits --stores --names --copies --splits --first 8700498 --seeds 1)
+add_test(NAME TheSwarmFound.TwoStreamsWithOneGroupAndSimilarSsrcsAreToldApart
+         COMMAND swarm --edits --stores --names --copies --splits --first 8200283 --seeds 1)
+add_test(NAME TheSwarmFound.AnArmedSwapMayFindItsRouteTooWide
+         COMMAND swarm --harsh --copies --outputs --first 5143 --seeds 1)
+add_test(NAME TheSwarmFound.ANodeThatIsAddedAgainUnderANewNameHasNoBox
+         COMMAND swarm --restores --edits --names --latency --own-latencies --keys --first 4009 --seeds 1)
+add_test(NAME TheSwarmFound.ALeaderWinsBackAReceiverFromARivalThatHasStoodBy
+         COMMAND swarm --edits --two-stores --first 41700020 --seeds 1)
+add_test(NAME TheSwarmFound.AnApplyThatReusesANameWaitsForATableThatIsBehind
+         COMMAND swarm --edits --keys --first 330000951 --seeds 1)
+add_test(NAME TheSwarmFound.ACueMaySoundThoughOnlyItsSpareRecordsThatItFired
+         COMMAND swarm --edits --keys --first 330000755 --seeds 1)
+add_test(NAME TheSwarmFound.ASwapMayWaitAgainOnceBothCopiesAreLost
+         COMMAND swarm --edits --ranges --backups --armed --outputs --first 41600082 --seeds 1)
+add_test(NAME TheSwarmFound.ARackThatStartsInTheMiddleOfASwapJoinsTheOldStreamToo
+         COMMAND swarm --harsh --edits --keys --armed --first 320001236 --seeds 1)

@@ -38,6 +38,9 @@ export const gapCauses: Record<string, string> = {
   late: "came too late",
   overrun: "the device was late",
   muted: "muted while unlocked",
+  "wrong-stream": "another stream came",
+  realigned: "the output moved to its place",
+  waiting: "the route had yet to begin",
 };
 
 export const spaced = (word: string) => word.replace(/[-_]/g, " ");

@@ -16,8 +16,11 @@ which would wear a disk out while a sender is off, so there is an allowance of 1
 An outage that had ended just before a power cut still lacked up to 250 ms. We had thought that only a save for every piece could mend that, but one at the outage's end is enough.
 After 15 ms with no piece, the rest is told at once, and saved 20 ms later if no controller takes it. That costs a status and a save at most once a second: `Telemetry.ALongOutageThatEndsJustBeforeAPowerCutIsLoggedWhole`.
 
-**Open** (`last-gaps-miss-the-show-log`). An outage or a steady loss that lasts until the power cut is in the log, but its last 310 ms are only in the evidence.
-A cut 10 ms after the last save and one 240 ms after it leave the same disk, and a device cannot know when its power went. The log gives the packets that are certain, and makes up no others.
+An outage that lasted until the power cut still lacked its last 310 ms (`last-gaps-miss-the-show-log`). To tell each piece every 20 ms would have made the log ten times as long.
+So between its reports a device only shows the controller the gaps that are still open, and the controller logs those if the device then falls silent: `test_last_gaps.py`.
+The controller shares 500 such statuses a second among the devices that have gaps. So the log lacks at most 80 ms with up to 10 of them, and 160 ms with 50.
+**Open** (`last-gaps-miss-the-show-log`). With more, on a crowded trunk, or at a device with over 16 routes, it still lacks as much as before. We took that for 310 ms, but [a review](../test-review-4.md) saw 850.
+The pace is shared because 600 devices would send 30,000 statuses a second, just when the crew needs the controller.
 No fix can keep the last 60 ms, in which a gap's cause is found, nor the commit itself.
 
 **Test.** `Telemetry.GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce` and `Telemetry.AGapReachesTheControllerAtOnce`.

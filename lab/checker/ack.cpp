@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
@@ -37,13 +38,6 @@ class Claim {
       : context_(context), rack_(rack), box_(box), step_(step), request_(*step.request) {}
 
   void judge() const {
-    // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
-    if (std::ranges::any_of(rack_.expected.double_losses(), [&](TrueTime at) { return contains(wait(), at.ns); }))
-      return;
-    // A scene leaves out a device that has no outputs.
-    if (request_.head.deed == evidence::Deed::recall && !request_.settled.contains(rack_.node) &&
-        step_.before.feeds.empty() && step_.after.feeds.empty())
-      return;
     const bool witnessed = !intersects(context_.history.node(box_.node).unwitnessed, wait());
 
     bool adds = false;
@@ -52,7 +46,7 @@ class Claim {
       if (touched.empty()) continue;
       std::tie(feed.first, feed.end) = std::pair(hull(touched).lower(), hull(touched).upper());
       adds = true;
-      if (!step_.after.is_certain(feed) || may_be_unknown(feed)) continue;
+      if (!step_.after.is_certain(feed) || excuse_if(context_.report, "unknown-route", may_be_unknown(feed))) continue;
       const std::string stream = context_.show.name_of(feed.stream);
       const std::vector<Feed> forms = forms_of(feed);
       if (forms.empty()) continue;
@@ -71,9 +65,10 @@ class Claim {
     // A late copy repeats the outcome, though show time may have gone back since.
     const bool is_repeated = context_.requests.was_carried_out_before(request_, request_.accepted);
     if (step_.came_early && !is_repeated) judge_early_switch();
-    if (!adds && !may_remove_unknown() && !could_leave()) complain("its removal could not reach both networks at once");
+    if (!adds && !could_leave() && !excuse_if(context_.report, "unknown-route", may_remove_unknown()))
+      complain("its removal could not reach both networks at once");
     if (witnessed && request_.reply.stamp && !request_.is_apply() && request_.settled.contains(rack_.node) &&
-        is_alone())
+        !excuse_if(context_.report, "crowded-switch", !is_alone()))
       judge_switch(*request_.reply.stamp);
   }
 
@@ -225,13 +220,14 @@ class Claim {
     const std::int64_t stamp = show_stamp - media::samples_in(clock.renumbering_at(request_.closed));
     const Span around = between(request_.accepted - kMeeting, request_.closed);
     const auto renumbered = [&](const SampleTrack& each) { return intersects(each.renumbered(), around); };
-    if (std::ranges::any_of(context_.sample_clocks, renumbered)) return;
+    if (excuse_if(context_.report, "crowded-switch", std::ranges::any_of(context_.sample_clocks, renumbered))) return;
     if (request_.settled.at(rack_.node).late) {
       const bool knew_no_time = contains(box_.without_time, (step_.may + kStartUp).ns);
       const bool store_failed = intersects(context_.history.store_outages(), wait());
       const bool on_another_time = context_.on_another_time.contains({&request_, rack_.node});
-      if (!knew_no_time && !store_failed && !on_another_time &&
-          !intersects(out_of_reach(context_, box_.node), between(request_.accepted - kSettled, request_.closed))) {
+      const bool was_away =
+          intersects(out_of_reach(context_, box_.node), between(request_.accepted - kSettled, request_.closed));
+      if (!excuse_if(context_.report, "late-for-scene", knew_no_time || store_failed || on_another_time || was_away)) {
         complain("it missed the scene's sample, though nothing kept the controller from it");
       }
       return;
@@ -249,7 +245,25 @@ class Claim {
     }
   }
 
+  bool is_left_out_of_scenes() const {
+    if (request_.head.deed != evidence::Deed::recall || request_.settled.contains(rack_.node) ||
+        !step_.before.feeds.empty() || !step_.after.feeds.empty())
+      return false;
+    if (context_.versions.empty()) return context_.show.nodes[rack_.node].outputs == 0;
+    // The scene may have been saved under any earlier version.
+    return std::ranges::any_of(versions_during(context_, rack_.node, between({}, request_.closed)),
+                               [&](const ShowVersion* it) {
+                                 return !it->nodes.contains(rack_.node) || it->nodes.at(rack_.node).outputs == 0;
+                               });
+  }
+
   void complain(const std::string& what) const {
+    // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
+    const auto meanwhile = [&](TrueTime at) { return contains(wait(), at.ns); };
+    if (excuse_if(context_.report, "both-copies-lost",
+                  std::ranges::any_of(rack_.expected.double_losses(), meanwhile)) ||
+        excuse_if(context_.report, "no-outputs", is_left_out_of_scenes()))
+      return;
     context_.report[Promise::ack].add({request_.closed, context_.name(rack_.node),
                                        fmt::format("request {} was acknowledged, but {}", request_.reply.order, what)});
   }
@@ -309,8 +323,8 @@ void judge_acknowledgements(CheckContext& context, const std::map<NodeId, Rack>&
   for (const Step& step : rack.expected.steps()) {
     if (step.touched.empty() || !step.request->is_acknowledged()) continue;
     context.report[Promise::ack].exercised = true;
-    // An apply does not wait for a device that it adds or removes.
-    if (!step.request->is_apply() || is_in_both_shows(context, *step.request, rack.node))
+    const bool comes_or_goes = step.request->is_apply() && !is_in_both_shows(context, *step.request, rack.node);
+    if (!excuse_if(context.report, "added-or-removed-device", comes_or_goes))
       Claim(context, rack, racks.at(cables_of(context, place, step.request->closed)), step).judge();
     const bool outlives = had_to_be_kept(context, rack.node, step.must, context.history.end());
     context.report[Promise::keep].exercised |= outlives;

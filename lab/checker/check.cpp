@@ -138,14 +138,22 @@ void read_steps(const Dossier& dossier, CheckContext& context) {
   }
 }
 
+/// A real process is frozen without notice, and so writes down its open runs only at the thaw.
+TrueTime after_any_freeze(const CheckContext& context, NodeId node, TrueTime time) {
+  const Spans& frozen = context.history.node(node).frozen;
+  if (context.report.manifest.world == "sim" || !context.is_device(node)) return time;
+  return intersects(frozen, between(time - 1s, time)) ? first_clear(frozen, time - 1s, 1s) : time;
+}
+
 void hear_nodes(const Dossier& dossier, CheckContext& context) {
   std::vector<std::vector<evidence::FileReader>> readers;
   for (NodeId id = 0; id < context.node_count(); ++id) readers.push_back(dossier.files_of(context.show.nodes[id], id));
   JudgeSet panel(context);
   const auto hear_until = [&](TrueTime limit) {
     for (NodeId node = 0; node < readers.size(); ++node) {
+      const TrueTime its_limit = after_any_freeze(context, node, limit);
       for (evidence::FileReader& file : readers[node]) {
-        while (const auto record = file.next_before(limit)) panel.hear(node, *record);
+        while (const auto record = file.next_before(its_limit)) panel.hear(node, *record);
       }
     }
   };

@@ -108,7 +108,7 @@ struct CheckContext {
   History history;
   Requests requests{report};
   ShowVersions versions{report};
-  std::vector<TrueTime> double_losses{};  ///< of any device: see ExpectedRoutes
+  std::map<NodeId, std::vector<TrueTime>> double_losses{};  ///< of each device: see ExpectedRoutes
   std::map<NodeId, KeptTable> kept_tables;
   bool has_leased_store = false;
   bool has_separate_stores = false;

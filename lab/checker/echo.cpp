@@ -1,5 +1,6 @@
 #include "checker/echo.hpp"
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/words.hpp"
 
@@ -70,7 +71,11 @@ void EchoJudge::judge(StreamId stream, std::vector<Entry>& entries, Span time, S
     }
     echo += between(at, at + kStep) & time;
     note_worst(context_.report.clocks.widest_echo, positions.back().ahead - positions.front().ahead);
-    if (!has_coarse_stamps(context_.report.manifest)) judge_pairs(positions, at, apart_[stream]);
+    if (has_coarse_stamps(context_.report.manifest)) {
+      excuse(context_.report, "coarse-stamps", kStep);
+    } else {
+      judge_pairs(positions, at, apart_[stream]);
+    }
   }
 }
 
@@ -80,7 +85,10 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
   std::vector<const Position*> hindmost;
   for (const Position& position : positions) {
     const NodeId node = position.output.first;
-    if (may_yet_move(position, at)) continue;
+    if (may_yet_move(position, at)) {
+      excuse(context_.report, "moving-output", kStep);
+      continue;
+    }
     const auto other = std::ranges::find_if(
         hindmost, [&](const Position* each) { return context_.meetings.agreed(node, each->output.first, at); });
     if (other == hindmost.end()) {

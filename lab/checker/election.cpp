@@ -1,5 +1,6 @@
 #include "checker/election.hpp"
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/words.hpp"
 #include "evidence/clock_number.hpp"
@@ -41,7 +42,10 @@ void ElectionJudge::judge(const Moment& moment) {
   TrueTime due = !dispute         ? TrueTime::never()
                  : after_failure_ ? since + kElectionLimit
                                   : std::max(since + kSettling, moment.settled_at(dispute->node));
-  if (moment.reach.is_fitful()) due = std::max(due, began_ + kElectionLimit);
+  if (const TrueTime later = began_ + kElectionLimit; moment.reach.is_fitful() && later > due) {
+    excuse(context_.report, "half-failing-link", std::min(later, moment.until) - std::max(due, moment.from));
+    due = later;
+  }
   if (overdue_(moment.until > due)) {
     const TrueTime at = std::max(due, moment.from);
     finding.add({at, context_.name(dispute->node),
@@ -56,7 +60,7 @@ void ElectionJudge::judge_hand_back(const Moment& moment, const std::optional<Di
   const bool two_lead = dispute && dispute->beside;
   if (heir_ && !two_lead) {
     const Heir heir = *std::exchange(heir_, std::nullopt);
-    if (moment.leads(heir.node)) return;
+    if (excuse_if(context_.report, "stock-hand-back", moment.leads(heir.node))) return;
     since_ = heir.since;
     const TrueTime since = std::max(since_, electorates_[heir.node].since);
     if (moment.reach.is_fitful() || moment.from <= since + kElectionLimit) return;

@@ -76,7 +76,7 @@ Spans Excuses::pruned(const Path& path, const Delivery& delivery) const {
   const wire::Traffic traffic = delivery.cadence.is_video() ? wire::Traffic::video : wire::Traffic::audio;
   for (const auto& [at, leaver] : leaves->second) {
     if (leaver != delivery.receiver)
-      times += outages_of(context_, path.hops, traffic, {{between(at, at + kLastQuery)}});
+      times += union_of(outages_of(context_, path.hops, traffic, {{between(at, at + kLastQuery)}}));
   }
   return times;
 }
@@ -94,14 +94,35 @@ Spans Excuses::excused(const Delivery& delivery) {
   if (media::is_foreign(delivery.stream)) return Spans(delivery.packets);
   // A packet is owed if any box that has been in its sender's place owes it.
   const NodeId place = context_.show.streams[delivery.stream].sender;
-  Spans packets = excused(delivery, place);
+  Spans packets = union_of(grounds(delivery, place));
   for (const Stay& stay : context_.stays) {
-    if (stay.place == place) packets &= excused(delivery, stay.cables);
+    if (stay.place == place) packets &= union_of(grounds(delivery, stay.cables));
   }
   return packets;
 }
 
-Spans Excuses::excused(const Delivery& delivery, NodeId sender) {
+void Excuses::count_excused(const Delivery& delivery, Spans gaps) {
+  if (gaps.empty()) return;
+  if (media::is_foreign(delivery.stream)) return excuse(context_.report, "foreign-stream", gaps);
+  const NodeId sender = context_.sender_at(delivery.stream, start_of(delivery.time) + 1s);
+  for (const auto& [exemption, packets] : grounds(delivery, sender)) {
+    excuse(context_.report, exemption, gaps & packets);
+    gaps -= packets;
+  }
+  excuse(context_.report, "two-times", gaps);
+}
+
+Grounds Excuses::taken_from(const Path& path, const Delivery& delivery, Duration crossing) const {
+  Grounds taken;
+  for (const auto& [exemption, times] : path.outages) {
+    if (intersects(times, delivery.time)) taken[exemption] = delivery.stamped_in(times, crossing);
+  }
+  taken["fault"] += harmed_on(path, delivery) + delivery.stamped_in(path.blocked);
+  if (!leaves_.empty()) taken["bridge-pruning"] = delivery.stamped_in(pruned(path, delivery));
+  return taken;
+}
+
+Grounds Excuses::grounds(const Delivery& delivery, NodeId sender) {
   const Paths& paths = paths_of(delivery, sender);
   const Duration in_flight =
       media::time_of({delivery.cadence.playout_offset(context_.versions.longest_latency_of(delivery.receiver)) + 1}) -
@@ -110,18 +131,24 @@ Spans Excuses::excused(const Delivery& delivery, NodeId sender) {
   const bool is_prompt = context_.report.manifest.world == "sim" && !delivery.cadence.is_video();
   const Duration crossing =
       is_prompt ? std::min(in_flight, media::time_of(delivery.cadence.stamp(1)) - ShowTime{} + kCrossing) : in_flight;
-  PerLeg<Spans> taken;
-  for (const Leg leg : kLegs) {
-    taken[leg] = delivery.stamped_in(paths.legs[leg].outages, crossing) + harmed_on(paths.legs[leg], delivery) +
-                 delivery.stamped_in(paths.legs[leg].blocked + pruned(paths.legs[leg], delivery));
+  Grounds all;
+  const Grounds blue = taken_from(paths.legs.blue, delivery, crossing);
+  for (const auto& [on_red, from_red] : taken_from(paths.legs.red, delivery, crossing)) {
+    for (const auto& [on_blue, from_blue] : blue) all[std::max(on_red, on_blue)] += from_red & from_blue;
   }
-  const Spans unsendable = delivery.stamped_in(context_.without_time[sender]) - captured(delivery);
-  const Spans muted = delivery.stamped_in(context_.may_mute[delivery.receiver], in_flight);
-  Spans all = (taken.red & taken.blue) + delivery.stamped_in(paths.end_outages, in_flight) + unsendable + muted;
+  for (const auto& [exemption, times] : paths.end_outages) {
+    if (intersects(times, delivery.time)) all[exemption] += delivery.stamped_in(times, in_flight);
+  }
+  all["no-show-time"] = delivery.stamped_in(context_.without_time[sender]) - captured(delivery);
+  all["muted-while-unlocked"] = delivery.stamped_in(context_.may_mute[delivery.receiver], in_flight);
   if (!delivery.cadence.is_video() || !is_shifted(context_, delivery)) return all;
   // A camera that has been renumbered keeps its own frames, and each counts as the receiver's next.
   const std::int64_t frame = delivery.cadence.packets_per_frame();
-  return mapped(all, [&](Span span) { return Span{span.lower() - frame, span.upper() + frame}; }) & delivery.packets;
+  const Spans widened = mapped(union_of(all), [&](Span span) {
+    return Span{span.lower() - frame, span.upper() + frame};
+  });
+  all["renumbered-camera"] = widened & delivery.packets;
+  return all;
 }
 
 Spans Excuses::between_two_times(const Delivery& delivery) const {
@@ -177,7 +204,7 @@ bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
       const show::LinkEnd& from = context_.show.links[hop.link].from(hop.direction);
       return harmed_.contains({from.node, from.port, delivery.stream});
     };
-    return !intersects(paths.legs[leg].outages, lately) && std::ranges::none_of(paths.legs[leg].hops, harms);
+    return !intersects(union_of(paths.legs[leg].outages), lately) && std::ranges::none_of(paths.legs[leg].hops, harms);
   });
 }
 
@@ -218,11 +245,13 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery, NodeId sender)
     if (context_.report.manifest.world == "native")
       paths.legs[leg].blocked = blocked(context_, paths.legs[leg].hops, traffic);
   }
-  paths.end_outages = context_.history.node(sender).not_in_show + outages_of(context_, delivery.receiver);
+  paths.end_outages = grounds_of(context_, delivery.receiver);
   // Packets are tagged under the show's keys.
-  for (const NodeId end : {sender, delivery.receiver}) paths.end_outages += context_.history.node(end).without_keys;
-  paths.end_outages += times_not_sent(context_, delivery.stream, sender);
-  paths.end_outages += with_other_ids(context_, delivery.stream, sender, delivery.receiver);
+  for (const NodeId end : {sender, delivery.receiver})
+    paths.end_outages["lost-keys"] += context_.history.node(end).without_keys;
+  paths.end_outages["not-in-show"] +=
+      context_.history.node(sender).not_in_show + times_not_sent(context_, delivery.stream, sender);
+  paths.end_outages["other-stream-id"] = with_other_ids(context_, delivery.stream, sender, delivery.receiver);
   return paths;
 }
 

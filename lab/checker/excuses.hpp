@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "checker/check_context.hpp"
+#include "checker/exemptions.hpp"
 #include "media/cadence.hpp"
 #include "show/tree.hpp"
 
@@ -41,6 +42,9 @@ class Excuses {
   /// right to mute. All of a foreign stream's, because no witness saw any of them sent.
   Spans excused(const Delivery& delivery);
 
+  /// Counts each of these gaps, which excused() or between_two_times() covers, under its exemption.
+  void count_excused(const Delivery& delivery, Spans gaps);
+
   /// The packets of `delivery` that were sent while faults had its two ends on two times, or just after.
   Spans between_two_times(const Delivery& delivery) const;
 
@@ -59,16 +63,17 @@ class Excuses {
 
   struct Path {
     std::vector<show::Hop> hops;
-    Spans outages;
+    Grounds outages;
     Spans blocked;  ///< where the records of dropped packets cannot be relied on
   };
   struct Paths {
     PerLeg<Path> legs;
-    Spans end_outages;  ///< which also take the packets that the receiver has in hand
+    Grounds end_outages;  ///< which also take the packets that the receiver has in hand
   };
 
   /// `sender` names the cables of a box that has been in the sender's place.
-  Spans excused(const Delivery& delivery, NodeId sender);
+  Grounds grounds(const Delivery& delivery, NodeId sender);
+  Grounds taken_from(const Path& path, const Delivery& delivery, Duration crossing) const;
   const Paths& paths_of(const Delivery& delivery, NodeId sender);
   Spans packets_named(const evidence::Harmed& harmed, const Delivery& delivery) const;
   Spans pruned(const Path& path, const Delivery& delivery) const;

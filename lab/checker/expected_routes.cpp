@@ -129,7 +129,7 @@ void ExpectedRoutes::list_losses() {
   losses.insert(losses.end(), of_store.begin(), of_store.end());
   std::ranges::copy_if(losses, std::back_inserter(double_losses_),
                        [&](TrueTime at) { return contains(no_copy, at.ns); });
-  std::ranges::copy(double_losses_, std::back_inserter(context_.double_losses));
+  context_.double_losses[receiver_] = double_losses_;
 }
 
 void ExpectedRoutes::allow(std::vector<Allowance> allowances) {

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
+#include "checker/places.hpp"
 #include "checker/turns.hpp"
 
 namespace corvane::checker {
@@ -18,17 +20,21 @@ bool changes_outputs(const Request& request) {
   return request.head.deed == Deed::patch || request.head.deed == Deed::recall;
 }
 
-/// The outputs of `receiver` that a patch or a recall may change, if its routes are among `routes`.
+/// The outputs that `edit` may change, if the receiver's routes are among `routes`.
+Spans outputs_of(const evidence::Edited& edit, const AllowedRoutes& routes) {
+  Spans outputs(Span{edit.output, edit.output + std::max<int>(edit.channels, 1)});
+  for (const Feed& feed : routes.feeds) {
+    if (edit.channels == 0 && feed.feeds(edit.output)) outputs += feed.outputs();
+  }
+  return outputs;
+}
+
+/// The same for a patch or a recall.
 Spans outputs_of(const Request& request, NodeId receiver, const AllowedRoutes& routes) {
   if (request.head.deed == Deed::recall) return Spans(kEveryOutput);
   Spans outputs;
   if (!request.edits.contains(receiver)) return outputs;
-  for (const evidence::Edited& edit : request.edits.at(receiver)) {
-    outputs += Span{edit.output, edit.output + std::max<int>(edit.channels, 1)};
-    for (const Feed& feed : routes.feeds) {
-      if (edit.channels == 0 && feed.feeds(edit.output)) outputs += feed.outputs();
-    }
-  }
+  for (const evidence::Edited& edit : request.edits.at(receiver)) outputs += outputs_of(edit, routes);
   return outputs;
 }
 
@@ -65,27 +71,49 @@ bool may_have_changed_leader(const CheckContext& context, NodeId receiver, Span 
   return intersects(outages_of(context, controllers.front()) + context.history.store_outages(), wait);
 }
 
-bool has_cause(const CheckContext& context, const Rack& rack, const Request& request) {
-  const Span wait = between(request.accepted, request.closed + 1ns);
-  if (request.is_retry() || lost_a_copy(context, rack.node, wait) || may_have_changed_leader(context, rack.node, wait))
+/// A backup needs a route on each of its outputs, of another stream, and a channel for each.
+bool may_not_fit_as_backup(const CheckContext& context, const evidence::Edited& edit, const AllowedRoutes& routes) {
+  const bool means_all = edit.channels == control::kAllOutputs.count;
+  const AllowedRoutes found = routes.within(outputs_of(edit, routes));
+  if (means_all ? std::ranges::none_of(found.feeds, [&](const Feed& it) { return found.is_certain(it); })
+                : !found.silent.empty())
     return true;
+  const std::optional<int> width = context.versions.channels_of(edit.stream);
+  return std::ranges::any_of(found.feeds, [&](const Feed& feed) {
+    const Feed& first = *found.feeds.begin();
+    const std::int64_t shift =
+        edit.first_channel == control::kSameChannels ? feed.shift : edit.first_channel - first.first;
+    return context.versions.original_of(feed.stream) == context.versions.original_of(edit.stream) ||
+           (means_all && feed.stream != first.stream) || !width || feed.end + shift > *width;
+  });
+}
 
-  if (may_have_run_out(context, rack, request)) return true;
-  const AllowedRoutes routes = rack.expected.during(request.accepted - 1ns, request.closed);
-  const auto may_fail = [&](const evidence::Edited& edit) {
-    // A backup must fit the routes that it finds, and a revert is undone if the first source is still missing.
-    const auto failed_over = [&](const Rack::Spell& it) {
-      return !it.began_on_backup() && contains(wait, it.on_backup_since.ns);
-    };
-    if (edit.verb == control::Verb::revert) return std::ranges::any_of(rack.spells, failed_over);
-    if (edit.verb == control::Verb::backup && request.reply.stamp) return true;
-
-    const bool needs_a_route =
-        edit.channels == 0 || edit.verb == control::Verb::swap || edit.verb == control::Verb::delay;
-    return needs_a_route && intersects(routes.silent, Span{edit.output, edit.output + std::max<int>(edit.channels, 1)});
+/// An edit that is not armed is refused if it does not fit, so only one for a whole route can be superseded for that.
+bool may_not_fit(const CheckContext& context, const Request& request, const evidence::Edited& edit,
+                 const AllowedRoutes& routes) {
+  using enum control::Verb;
+  const bool is_armed = request.reply.stamp || request.head.ahead;
+  if (edit.verb == revert) return false;
+  if (edit.verb == backup && request.reply.stamp) return may_not_fit_as_backup(context, edit, routes);
+  const auto is_too_wide = [&](const Feed& it) {
+    const int width = context.versions.channels_of(edit.stream).value_or(0);
+    return it.feeds(edit.output) && width > 0 && edit.first_channel + it.end - it.first > width;
   };
-  if (request.edits.contains(rack.node) && std::ranges::any_of(request.edits.at(rack.node), may_fail)) return true;
+  if (edit.verb == swap && is_armed && edit.channels == 0 && std::ranges::any_of(routes.feeds, is_too_wide))
+    return true;
+  const bool needs_a_route = edit.channels == 0 || (is_armed && (edit.verb == swap || edit.verb == delay));
+  return needs_a_route && intersects(routes.silent, outputs_of(edit, {}));
+}
 
+/// A revert is undone if the first source is still missing.
+bool failed_over_again(const Rack& rack, const evidence::Edited& edit, Span wait) {
+  return edit.verb == control::Verb::revert && std::ranges::any_of(rack.spells, [&](const Rack::Spell& it) {
+           return !it.began_on_backup() && contains(wait, it.on_backup_since.ns) &&
+                  intersects(outputs_of(edit, {}), it.feed.outputs());
+         });
+}
+
+bool was_overtaken(const CheckContext& context, const Rack& rack, const Request& request, const AllowedRoutes& routes) {
   const Spans outputs = outputs_of(request, rack.node, routes);
   return std::ranges::any_of(context.requests.all(), [&](const Request& other) {
     if (&other == &request || other.accepted > request.closed || other.closed < request.accepted) return false;
@@ -99,16 +127,47 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
   });
 }
 
+bool has_cause(const CheckContext& context, const Rack& rack, const Request& request) {
+  const Span wait = between(request.accepted, request.closed + 1ns);
+  const AllowedRoutes routes = rack.expected.during(request.accepted - 1ns, request.closed);
+  const auto any_edit = [&](auto test) {
+    return request.edits.contains(rack.node) && std::ranges::any_of(request.edits.at(rack.node), test);
+  };
+  Report& report = context.report;
+  return was_overtaken(context, rack, request, routes) ||
+         excuse_if(report, "misfit-edit",
+                   any_edit([&](auto& it) { return may_not_fit(context, request, it, routes); })) ||
+         excuse_if(report, "failed-over-again",
+                   any_edit([&](auto& it) { return failed_over_again(rack, it, wait); })) ||
+         excuse_if(report, "expired-tone", may_have_run_out(context, rack, request)) ||
+         excuse_if(report, "superseded-after-loss",
+                   request.is_retry() || lost_a_copy(context, rack.node, wait) ||
+                       may_have_changed_leader(context, rack.node, wait));
+}
+
+/// The receivers that had a receipt of the request by `said`. Empty for an apply, whose outcome any keeper may hold.
+std::set<NodeId> receivers_of(const CheckContext& context, evidence::NameKey request, TrueTime said) {
+  std::set<NodeId> receivers;
+  for (const Request& it : context.requests.all()) {
+    if (it.head.request != request || it.is_apply() || it.accepted > said) continue;
+    for (const auto& [receiver, settled] : it.settled) receivers.insert({receiver, cables_of(context, receiver, said)});
+  }
+  return receivers;
+}
+
 }  // namespace
 
-bool may_be_forgotten(const CheckContext& context, TrueTime said, TrueTime unsaid) {
+bool may_be_forgotten(const CheckContext& context, evidence::NameKey request, TrueTime said, TrueTime unsaid) {
   const auto meanwhile = [&](TrueTime loss) { return said <= loss && loss <= unsaid; };
   if (std::ranges::none_of(store_losses(context), meanwhile)) return false;
-  // A disk that was lost earlier counts until it has been rewritten.
-  if (std::ranges::any_of(context.double_losses, meanwhile)) return true;
+  const std::set<NodeId> receivers = receivers_of(context, request, said);
   for (NodeId node = 0; node < context.node_count(); ++node) {
-    const bool keeps_words = context.is_device(node) || context.is_grandmaster(node);
-    if (keeps_words && std::ranges::any_of(context.history.node(node).lost_disks, meanwhile)) return true;
+    if (receivers.empty() ? !context.is_device(node) && !context.is_grandmaster(node) : !receivers.contains(node))
+      continue;
+    if (std::ranges::any_of(context.history.node(node).lost_disks, meanwhile)) return true;
+    // A disk that was lost earlier counts until it has been rewritten.
+    if (context.double_losses.contains(node) && std::ranges::any_of(context.double_losses.at(node), meanwhile))
+      return true;
   }
   return false;
 }
@@ -138,7 +197,7 @@ void judge_changes_of_mind(CheckContext& context) {
       };
       if ((is_turned_away(before) || is_turned_away(after)) && (contents[id].size() != 1 || contents[id].contains(0)))
         continue;
-      if (may_be_forgotten(context, said, unsaid)) continue;
+      if (excuse_if(context.report, "forgotten-outcome", may_be_forgotten(context, id, said, unsaid))) continue;
       const auto in_words = [](Outcome outcome) {
         const bool failed = outcome == Outcome::superseded || outcome == Outcome::refused;
         return failed ? fmt::format("was {}, and so had failed", name(outcome)) : fmt::format("was {}", name(outcome));

@@ -9,8 +9,8 @@ namespace corvane::checker {
 /// A patch or a recall is `superseded` at a receiver only if something may have overwritten it there, or lost it.
 void judge_supersessions(CheckContext& context, const Rack& rack);
 
-/// Whether the store and a device that keeps last words have both come back old or empty between those times.
-bool may_be_forgotten(const CheckContext& context, TrueTime said, TrueTime unsaid);
+/// Whether the store and a node that keeps this request's outcome have both come back old or empty between those times.
+bool may_be_forgotten(const CheckContext& context, evidence::NameKey request, TrueTime said, TrueTime unsaid);
 
 /// A last word stands, unless it may have been forgotten.
 void judge_changes_of_mind(CheckContext& context);

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "checker/exemptions.hpp"
 #include "checker/publish.hpp"
 
 namespace corvane::checker {
@@ -137,6 +138,20 @@ void add_field_account(Json& out, const FieldAccount& field) {
   }
 }
 
+Json exemptions(const Report& report) {
+  Json all = Json::object();
+  for (const ExemptionRow& row : kExemptions) {
+    const std::uint64_t amount = report.excused.contains(row.name) ? report.excused.at(row.name) : 0;
+    all[std::string(row.name)] = {{"promise", name(row.promise)},
+                                  {"excused", row.unit == Unit::time ? in_s(Duration(amount)) : Json(amount)},
+                                  {"unit", row.unit == Unit::time      ? "s"
+                                           : row.unit == Unit::packets ? "packets"
+                                                                       : "cases"},
+                                  {"reason", row.reason}};
+  }
+  return all;
+}
+
 void add_violations(Json& all, std::string_view name, const Finding& finding) {
   if (finding.violations == 0) return;
   Json& entry = all[std::string(name)] = {
@@ -162,6 +177,7 @@ std::string as_json(const Report& report) {
   out["between_machines"] = between_machines(report.fleet, report.manifest.show);
   if (report.field) add_field_account(out, *report.field);
   out["violations"] = violations;
+  out["exemptions"] = report.field ? Json() : exemptions(report);
   return out.dump(2) + '\n';
 }
 

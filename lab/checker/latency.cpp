@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/passage.hpp"
 #include "checker/words.hpp"
@@ -86,8 +87,12 @@ void LatencyJudge::hear(const ReportedStatus& testimony, const evidence::Played&
     const Spans fresh = (other.all & captured) - echo_;
     echo_ += fresh;
     context_.report.clocks.echo += media::time_of({static_cast<std::int64_t>(count(fresh))}) - ShowTime{};
-    // A foreign sender tells nobody the latency, so no output can know to mark itself.
-    if (is_foreign || played.unlocked || !intersects(other.unmarked, captured)) continue;
+    if (played.unlocked || !intersects(other.unmarked, captured)) continue;
+    if (is_foreign) {
+      const auto apart = static_cast<std::int64_t>(count(other.unmarked & captured));
+      excuse(context_.report, "foreign-latency", media::time_of({apart}) - ShowTime{});
+      continue;
+    }
     context_.report[Promise::align].add(
         {testimony.at, context_.name(testimony.node),
          fmt::format("played {} at another latency than another output, and neither was marked",
@@ -116,6 +121,7 @@ void LatencyJudge::judge(const Run& run) {
       known = known_to(context_.sender_at(run.stream, at), at, stamp, std::nullopt);
       if (known && known->is_about_to_change) continue;
     }
+    if (!known) excuse(context_.report, "unknown-latency");
     if (!known || !wrong_[run.receiver](differ(known->latency, run.latency))) continue;
     context_.report[Promise::play].add(
         {at, context_.name(run.receiver),

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checker/ack.hpp"
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
@@ -59,12 +60,14 @@ Spans when_routed(const CheckContext& context, const Rack& rack, std::int64_t ou
   return (times & between({}, context.history.end())) - rack.serves_another_show - history.unwitnessed;
 }
 
-bool had_taken(const CheckContext& context, NodeId cables, const Request& request, TrueTime by) {
-  return context.table_steps.contains(cables) &&
-         std::ranges::any_of(context.table_steps.at(cables), [&](const auto& it) {
-           return it.first <= by && it.second.cause == control::TableCause::took &&
-                  it.second.key == request.head.request;
-         });
+/// When the box on `cables` first made that step of a request, from `since` on.
+TrueTime when_stepped(const CheckContext& context, NodeId cables, const Request& request, control::TableCause cause,
+                      TrueTime since = {}) {
+  if (!context.table_steps.contains(cables)) return TrueTime::never();
+  for (const auto& [at, step] : context.table_steps.at(cables)) {
+    if (at >= since && step.cause == cause && step.key == request.head.request) return at;
+  }
+  return TrueTime::never();
 }
 
 /// A receiver may have taken an earlier try, when it had fewer outputs.
@@ -92,14 +95,37 @@ void for_each_edit(const CheckContext& context, NodeId cables, std::int64_t outp
   }
 }
 
+/// Whether the output surely had the very source that a restore gives it, or surely had none and gets none.
+bool keeps_its_source(const CheckContext& context, const Request& restore, NodeId place, std::int64_t output,
+                      const AllowedRoutes& routes) {
+  std::optional<Feed> restored;
+  if (const auto edits = restore.edits.find(place); edits != restore.edits.end()) {
+    for (const evidence::Edited& edit : edits->second) {
+      const Feed feed = Feed::of(edit, context.versions.original_of(edit.stream));
+      if (edit.verb == control::Verb::add && feed.feeds(output)) restored = feed;
+    }
+  }
+  if (restored && contains(routes.silent, output)) return false;
+  return std::ranges::all_of(routes.feeds, [&](const Feed& it) {
+    return !it.feeds(output) ||
+           (restored && context.versions.original_of(it.stream) == restored->stream && it.shift == restored->shift);
+  });
+}
+
 /// While a restore changes an output's source, it has the quieter of its old level and its new.
 template <class Values>
-void allow_the_quieter_during_restores(const CheckContext& context, NodeId cables, std::int64_t output, Setting setting,
-                                       Values& allowed) {
-  for_each_edit(context, cables, output, setting, [&](const Request& request, const Adjusted& edit) {
+void allow_the_quieter_during_restores(const CheckContext& context, const Rack& rack, std::int64_t output,
+                                       Setting setting, Values& allowed) {
+  for_each_edit(context, rack.node, output, setting, [&](const Request& request, const Adjusted& edit) {
     if (!request.restores || request.was_refused()) return;
     const bool was_awaited = request.is_acknowledged() || request.closed == TrueTime::never();
-    const Span during = between(request.accepted, was_awaited ? request.closed : request.closed + kLongestTail);
+    const TrueTime fired = when_stepped(context, rack.node, request, control::TableCause::fired, request.accepted);
+    const TrueTime played_out = first_clear(context.history.node(rack.node).frozen, fired, kLongestTail);
+    const Span during =
+        between(request.accepted, std::min(played_out, was_awaited ? request.closed : request.closed + kLongestTail));
+    if (keeps_its_source(context, request, edit.receiver, output,
+                         rack.expected.during(request.first_asked, end_of(during))))
+      return;
     for (const auto& [value, times] : Values(allowed)) {
       if (intersects(times, during))
         allowed[setting == Setting::mute ? value | edit.value : std::min<std::int32_t>(value, edit.value)] += during;
@@ -186,7 +212,7 @@ Spans LevelJudge::early_mutes(NodeId cables, std::int64_t output) const {
       const auto word =
           std::ranges::lower_bound(words->second, request.accepted, {}, [](auto& it) { return it.first; });
       const TrueTime said = word == words->second.end() ? request.accepted : word->first;
-      end = had_taken(context_, cables, request, said)
+      end = when_stepped(context_, cables, request, control::TableCause::took) <= said
                 ? said
                 : first_clear(out_of_touch(context_, cables), said, kCatchingUp + kLostMute);
     }
@@ -203,15 +229,25 @@ void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans
     Values allowed;
     for (const auto& [time, settings] : rack.settings)
       allowed[settings.contains(output) ? settings.at(output)[setting] : 0] += time;
+    Values wrong = values_of(rack.node, output, setting, Ramps::counted);
+    for (auto& [value, times] : wrong) times = (times & sounding) - allowed[value];
+    const auto excuse_allowed = [&](Exemption exemption) {
+      for (auto& [value, times] : wrong) {
+        excuse(context_.report, exemption, Duration(count(times & allowed[value])));
+        times -= allowed[value];
+      }
+    };
     if (setting == Setting::mute) allowed[1] += early_mutes(rack.node, output);
-    if (setting != Setting::polarity) allow_the_quieter_during_restores(context_, rack.node, output, setting, allowed);
+    excuse_allowed("early-mute");
+    if (setting != Setting::polarity) allow_the_quieter_during_restores(context_, rack, output, setting, allowed);
+    excuse_allowed("restore-level");
     for (auto& [value, times] : allowed) {
+      if (value == 0 || may_have_any) times += stale;
       if (!times.empty()) times += stale & Span{first(times), kForever};
     }
-    allowed[0] += stale;
-    for (const auto& [value, times] : values_of(rack.node, output, setting, Ramps::counted)) {
-      const Spans wrong = (times & sounding) - allowed[value] - (may_have_any ? stale : Spans());
-      if (!wrong.empty()) blame(rack.node, output, setting, value, TrueTime{first(wrong)});
+    excuse_allowed("stale-level");
+    for (const auto& [value, times] : wrong) {
+      if (!times.empty()) blame(rack.node, output, setting, value, TrueTime{first(times)});
     }
   }
 }

@@ -1,4 +1,4 @@
-// Every limit that a promise sets and every allowance that the checker makes. docs/promises.md gives the reasons.
+// The limits that the promises set, and the bounds of the exemptions in exemptions.hpp.
 #pragma once
 
 #include <algorithm>
@@ -21,7 +21,7 @@ inline constexpr Duration kLockLimit = 10s;
 inline constexpr Duration kSettling = 10s;
 inline constexpr Duration kMeeting = 2s;  ///< for sound to be aligned, once a sound timing path joins two times
 
-// ---- Allowances
+// ---- Bounds of exemptions, and tolerances of the models
 
 /// 500 ppm, less the most by which two oscillators differ.
 inline constexpr double kSlewRate = 460e-6;

@@ -34,17 +34,20 @@ class Ordeal {
   explicit Ordeal(const CheckContext& context) : context_(context), lag_(order_lag(context.report.manifest)) {}
 
   void add(NodeId node) {
-    const Spans out = outages_of(context_, node);
-    out_ += out;
-    joins_blocked_ += out;
+    for (const auto& [exemption, times] : grounds_of(context_, node)) {
+      out_[exemption] += times;
+      joins_blocked_ += times;
+    }
     for (const Span life : context_.history.node(node).lives) forgot_.insert(start_of(life));
   }
 
   void add(const show::Hop& hop, wire::Traffic traffic) {
     Spans no_carrier;
     for (const LinkEpisode& episode : context_.history.link(hop.link)) {
-      if (takes_unrecorded(episode) && episode.touches(hop.direction, traffic))
-        out_ += prolonged(episode.bites(), lag_);
+      if (takes_unrecorded(episode) && episode.touches(hop.direction, traffic)) {
+        out_["fault"] += episode.bites();
+        out_["recovery"] += prolonged(episode.bites(), lag_);
+      }
       if (episode.drops_carrier()) no_carrier += episode.bites();
       hinder_joins(episode);
     }
@@ -53,17 +56,17 @@ class Ordeal {
     }
   }
 
-  Spans outages(const std::vector<Join>& joins, Duration relearning) const {
+  Grounds outages(const std::vector<Join>& joins, Duration relearning) const {
     const Spans hindered = joins_blocked_ + joins_hindered_;
     const auto learned = [&](TrueTime at) {
       return std::min(first_clear(hindered, at, relearning), first_clear(joins_blocked_, at, kLossyRelearning));
     };
-    Spans out = out_;
-    for (const TrueTime at : forgot_) out += between(at, learned(at));
+    Grounds out = out_;
+    for (const TrueTime at : forgot_) out["relearning"] += between(at, learned(at));
     for (const Join& join : joins) {
       const Spans hindrances = hindered & join.asked;
       for (const Span hindrance : hindrances) {
-        out += between(start_of(hindrance), std::min(learned(start_of(hindrance)), join.proved));
+        out["hindered-join"] += between(start_of(hindrance), std::min(learned(start_of(hindrance)), join.proved));
       }
     }
     return out;
@@ -82,7 +85,7 @@ class Ordeal {
 
   const CheckContext& context_;
   Duration lag_;
-  Spans out_;
+  Grounds out_;
   Spans joins_blocked_;
   Spans joins_hindered_;
   std::set<TrueTime> forgot_;  ///< when something on the path lost its memberships
@@ -90,14 +93,18 @@ class Ordeal {
 
 }  // namespace
 
-Spans outages_of(const CheckContext& context, NodeId node) {
+Grounds grounds_of(const CheckContext& context, NodeId node) {
   const NodeHistory& history = context.history.node(node);
   const Duration lag = order_lag(context.report.manifest);
-  return prolonged(history.off(), lag) + prolonged(history.frozen, lag + kBacklog) + history.not_in_show;
+  Grounds grounds;
+  grounds["fault"] = history.off() + history.frozen;
+  grounds["not-in-show"] = history.not_in_show;
+  grounds["recovery"] = prolonged(history.off(), lag) + prolonged(history.frozen, lag + kBacklog);
+  return grounds;
 }
 
-Spans outages_of(const CheckContext& context, const std::vector<show::Hop>& path, wire::Traffic traffic,
-                 const std::vector<Join>& joins) {
+Grounds outages_of(const CheckContext& context, const std::vector<show::Hop>& path, wire::Traffic traffic,
+                   const std::vector<Join>& joins) {
   Ordeal ordeal(context);
   for (const show::Hop& hop : path) {
     if (hop == path.front()) ordeal.add(context.show.links[hop.link].from(hop.direction).node);

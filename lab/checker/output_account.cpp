@@ -45,7 +45,13 @@ OutputAccount::OutputAccount(Books& books, NodeId receiver, std::size_t life, me
 // ---- CheckContext
 
 void OutputAccount::start(const evidence::RouteStarted& started, Duration latency, std::optional<Pairing> pairing) {
+  // A route that waited through a long freeze begins before packets that have been judged. Those are gaps after all.
+  Spans judged(Span{unit_from(started.from), next_.value_or(0) * units_per_packet_});
+  for (const Spell& spell : spells_) judged -= spell.units;
   spells_.push_back({started, {unit_from(started.from), kForever}, latency, pairing});
+  if (judged.empty() || !next_ || !spells_.back().is_selected()) return;
+  gaps_.settle(packets_of(judged), *next_);
+  books_.context.report.media.gaps_true += count(packets_of(judged));
 }
 
 void OutputAccount::continue_from(OutputAccount& former, const evidence::RouteRenumbered& route) {
@@ -130,8 +136,12 @@ std::optional<std::int64_t> OutputAccount::enter(TrueTime at, Span units, Outcom
     const std::string amount = counted(static_cast<std::uint64_t>(std::abs(slip)), "sample");
     complain(Promise::play, at, packets, fmt::format("played {} {}", amount, slip > 0 ? "late" : "early"));
   }
-  if (outcome != (media::is_foreign(stream_) ? Outcome::foreign : Outcome::intact) && !is_misread(at, packets)) {
-    complain(Promise::play, at, packets, "played with the wrong content");
+  if (outcome != (media::is_foreign(stream_) ? Outcome::foreign : Outcome::intact)) {
+    if (is_misread(at, packets)) {
+      excuse(books_.context.report, "misread-file", packets);
+    } else {
+      complain(Promise::play, at, packets, "played with the wrong content");
+    }
   }
   complain(Promise::play, at, packets_of(played_ & units), "played twice");
   if (next_) complain(Promise::play, at, packets & Span{-kForever, *next_}, "played seconds after its time");
@@ -160,8 +170,9 @@ void OutputAccount::report(TrueTime at, const media::Gap& gap) {
     };
     if (seam % units_per_packet_ == 0 || std::ranges::none_of(spells_, follows)) continue;
     const media::PacketNumber packet = seam / units_per_packet_;
-    if (contains(surplus, packet) && std::exchange(shared_packet_, packet) != packet)
-      surplus -= Span{packet, packet + 1};
+    if (!contains(surplus, packet) || std::exchange(shared_packet_, packet) == packet) continue;
+    surplus -= Span{packet, packet + 1};
+    excuse(books_.context.report, "shared-packet", Spans(packet));
   }
   complain(Promise::gaps, at, surplus, "reported as a gap once too often");
   if (time_of(packets.upper(), at) > at + 1s) complain(Promise::gaps, at, "reported a gap that was still to come");
@@ -265,6 +276,8 @@ void OutputAccount::judge_missing(const Delivery& delivery, const Spans& gaps, c
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
   excused -= (gaps & owed_by_other_sources(delivery)) - muted - counted_twice_;
   const Spans avoidable = gaps - excused;
+  excuse(books_.context.report, "muted-while-unlocked", gaps & muted);
+  books_.excuses.count_excused(delivery, gaps - avoidable - muted);
   MediaFigures& figures = books_.context.report.media;
   figures.gaps_true += count(gaps);
   figures.avoidable_gaps += count(avoidable);
@@ -374,18 +387,21 @@ void OutputAccount::await_reports(TrueTime heard) {
   for (const Span run : gaps_.give_up(cadence_.first_from(limit), not_due)) {
     const TrueTime due = time_of(run.lower(), judged_until_) + playout_ + kGapReport;
     const bool stalled = killed && !clock.offset_at(std::min(due, life_ends_ - kBetweenReadings));
-    complain(Promise::gaps, judged_until_, Spans(run), stalled ? kUnreportedInAStall : kUnreported);
+    complain(Promise::gaps, judged_until_, Spans(run), stalled ? kUnreportedInAStall : kUnreported,
+             stalled ? Kind::overdue : Kind::wrong);
   }
 }
 
 void OutputAccount::close() {
   // The life's last moments are left out on both sides: its receiver had no time to report them.
   MediaFigures& figures = books_.context.report.media;
-  figures.gaps_true -= count(gaps_.give_up(kForever));
+  const Spans unreported = gaps_.give_up(kForever);
+  excuse(books_.context.report, "last-moments", unreported);
+  figures.gaps_true -= count(unreported);
   figures.gaps_reported -= gaps_.reports_ahead();
   for (const auto& [kind, complaint] : complaints_) {
     complain(kind.first, complaint.from, fmt::format("{} {}", counted(complaint.packets, "packet"), kind.second),
-             complaint.is_gap);
+             complaint.kind);
   }
 }
 
@@ -394,22 +410,21 @@ void OutputAccount::complain_of_gaps(const Spans& packets, std::string_view what
   for (const Span run : packets) {
     books_.context.report.media.note_missed(between(deadline(run.lower()), deadline(run.upper() - 1) + 1ms));
   }
-  complain(Promise::play, judged_until_, packets, what, true);
+  complain(Promise::play, judged_until_, packets, what, Kind::gap);
 }
 
-void OutputAccount::complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what, bool is_gap) {
+void OutputAccount::complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what, Kind kind) {
   if (packets.empty()) return;
-  const Complaint fresh{.from = time_of(first(packets), near), .is_gap = is_gap};
+  const Complaint fresh{.from = time_of(first(packets), near), .kind = kind};
   complaints_.try_emplace({promise, std::string(what)}, fresh).first->second.packets += count(packets);
 }
 
-void OutputAccount::complain(Promise promise, TrueTime at, std::string what, bool is_gap) {
+void OutputAccount::complain(Promise promise, TrueTime at, std::string what, Kind kind) {
   const CheckContext& context = books_.context;
   const std::string stream = context.show.name_of(stream_);
-  const bool is_overdue = what.ends_with(kUnreportedInAStall);
   books_.context.report[promise].add({at,
                                       fmt::format("{} output {} ({})", context.name(receiver_), output_ + 1, stream),
-                                      std::move(what), is_gap, is_overdue});
+                                      std::move(what), kind == Kind::gap, kind == Kind::overdue});
 }
 
 // ---- Units

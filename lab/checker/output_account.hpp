@@ -92,10 +92,12 @@ class OutputAccount {
     Span packets;
     Duration ready{};
   };
+  /// Which of Violation's two marks a complaint gets.
+  enum class Kind : std::uint8_t { wrong, gap, overdue };
   struct Complaint {
     TrueTime from;
     std::uint64_t packets = 0;
-    bool is_gap = false;
+    Kind kind = Kind::wrong;
   };
 
   bool is_misread(TrueTime at, const Spans& packets) const;
@@ -114,8 +116,8 @@ class OutputAccount {
   void tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable);
   void await_reports(TrueTime heard);
   void complain_of_gaps(const Spans& packets, std::string_view what);
-  void complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what, bool is_gap = false);
-  void complain(Promise promise, TrueTime at, std::string what, bool is_gap = false);
+  void complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what, Kind kind = Kind::wrong);
+  void complain(Promise promise, TrueTime at, std::string what, Kind kind = Kind::wrong);
 
   // In output_account_pair.cpp.
   Books::Source& source(StreamId stream) const;

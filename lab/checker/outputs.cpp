@@ -1,5 +1,6 @@
 #include "checker/outputs.hpp"
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/words.hpp"
 #include "media/packetiser.hpp"
@@ -102,6 +103,7 @@ void OutputJudge::judge_place(const OutputKey& key, const Sound& sound, Duration
     }
   }
   const bool excused = sound.marked && may_keep_its_place(key.first, sound);
+  if (!right && excused) excuse(context_.report, "displaced-output", end_of(sound.time) - start_of(sound.time));
   if (!outputs_[key].misplaced((!right && !excused) || sound.lag != 0ns)) return;
   const Duration late = sound.shift + sound.lag - context_.right_shift(sound.stream, key.first, captured);
   complain(Promise::play, key, sound, fmt::format("played {} {}", in_words(abs(late)), late > 0ns ? "late" : "early"));

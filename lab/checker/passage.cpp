@@ -8,7 +8,7 @@ namespace corvane::checker {
 namespace {
 
 Spans troubled(const CheckContext& context, const std::vector<show::Hop>& path) {
-  Spans times = outages_of(context, path, wire::Traffic::control);
+  Spans times = union_of(outages_of(context, path, wire::Traffic::control));
   for (const show::Hop& hop : path) {
     for (const LinkEpisode& episode : context.history.link(hop.link)) {
       if (episode.touches(show::Direction::down, wire::Traffic::control) ||

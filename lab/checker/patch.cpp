@@ -16,6 +16,16 @@ constexpr std::int64_t kGrid = media::samples_in(1ms);
 
 constexpr char kUnreported[] = "fell silent with no route to report the gap";
 
+Spans packets_of(const media::Cadence& cadence, const Spans& stamps) {
+  return mapped(stamps, [&](Span span) {
+    return Span{cadence.first_heard({span.lower()}), cadence.first_from({span.upper()})};
+  });
+}
+
+Duration length_of(const Spans& stamps) {
+  return media::time_of({static_cast<std::int64_t>(count(stamps))}) - ShowTime{};
+}
+
 /// Whether a controller that ran another show has been asked for this stream at the receiver, or to delay these
 /// outputs.
 bool is_asked_of_another_show(const CheckContext& context, NodeId receiver, const Feed& feed, TrueTime by) {
@@ -93,6 +103,18 @@ void PatchJudge::hear(TrueTime at, const control::TableStatus& table) {
   table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());
 }
 
+void PatchJudge::hear_wait(TrueTime at, const media::Gap& gap) {
+  const auto is_past = [&](const media::Cadence& cadence) {
+    return gap.first + gap.packets <= cadence.first_from({stamp_at(at + 1s)});
+  };
+  if (!context_.knows(gap.stream) || !is_past(media::Cadence(context_.format_of(gap.stream))))
+    return context_.report[Promise::gaps].add({at, context_.name(rack_.node), "reported a wait that there cannot be"});
+  const media::Cadence cadence(context_.format_of(gap.stream));
+  waits_.push_back({at, gap, {cadence.stamp(gap.first).n, cadence.stamp(gap.first + gap.packets - 1).n + 1}});
+  context_.report.media.gaps_true += gap.packets;
+  context_.report.media.gaps_reported += gap.packets;
+}
+
 // ---- Judging
 
 /// When it may play any table that it has ever had.
@@ -121,6 +143,7 @@ void PatchJudge::judge(TrueTime until) {
     const Span stamps{next_.value_or(stamp_at(judged_until_)), stamp_at(end)};
     if (const AllowedRoutes& stage = std::prev(next)->second; contains(excused, time)) {
       judge({time, stamps, rack_.expected.stale_at(judged_until_)});
+      count_stale_routes({time, stamps, stage});
     } else if (&stage != calm_) {
       calm_ = judge({time, stamps, stage}) ? &stage : nullptr;
     }
@@ -128,6 +151,13 @@ void PatchJudge::judge(TrueTime until) {
     judged_until_ = end;
   }
   std::erase_if(spells_, [&](const Spell* spell) { return next_ && silent_from(*spell) < *next_; });
+}
+
+void PatchJudge::count_stale_routes(const Piece& current) const {
+  for (const Spell* spell : spells_) {
+    if (!contains(current.allowed.allowing(spell->feed), spell->feed.outputs()))
+      excuse(context_.report, "stale-route", length_of(Spans(Span{spell->from, spell->until} & current.stamps)));
+  }
 }
 
 /// True if all is well, and will stay so until a route or the stage changes.
@@ -147,8 +177,10 @@ bool PatchJudge::judge_running(const Piece& piece) {
     const Span time =
         between(start_of(piece.time), std::clamp(spell->stopped, start_of(piece.time) + 1ns, end_of(piece.time)));
     if (contains(rack_.serves_another_show, time) &&
-        is_asked_of_another_show(context_, rack_.node, spell->feed, end_of(piece.time)))
+        is_asked_of_another_show(context_, rack_.node, spell->feed, end_of(piece.time))) {
+      excuse(context_.report, "another-show", length_of(Spans(Span{spell->from, spell->until} & piece.stamps)));
       continue;
+    }
     complain(spell->feed, std::max(start_of(piece.time), std::min(spell->started, end_of(piece.time))),
              "ran a route that nobody asked for, or that had been taken away");
     right = false;
@@ -162,26 +194,34 @@ bool PatchJudge::judge_missing(const Piece& piece) {
   bool covered = true;
   for (const Feed& feed : piece.allowed.feeds) {
     Missing missing{feed};
-    Spans last_holes;
     for (std::int64_t output = feed.first; output < feed.end; ++output) {
       if (contains(piece.allowed.silent, output)) continue;
       const Spans holes = uncovered(feed, output, piece.stamps);
       covered &= holes.empty();
-      if (std::exchange(last_holes, holes) != holes) missing.packets = unexcused(feed, holes, piece);
+      if (std::exchange(missing.holes, holes) != holes) missing.packets = unexcused(feed, holes, piece);
       Missing& best = by_output.try_emplace(output, missing).first->second;
       if (count(missing.packets) < count(best.packets)) best = missing;
     }
   }
-  std::map<Feed, Spans> by_route;
+  std::map<Feed, Missing> by_route;
   for (const auto& [output, missing] : by_output) {
-    if (!missing.packets.empty()) by_route[missing.feed] += missing.packets;
+    if (missing.holes.empty()) continue;
+    Missing& all = by_route.try_emplace(missing.feed, missing).first->second;
+    all.holes += missing.holes;
+    all.packets += missing.packets;
   }
   if (!covered) judge_silence(piece);
-  for (const auto& [feed, packets] : by_route) {
+  for (const auto& [feed, missing] : by_route) {
+    count_excused(missing, piece);
+    const Spans& packets = missing.packets;
+    if (packets.empty()) continue;
     const media::Cadence cadence = cadence_of(feed);
     const TrueTime at =
         start_of(piece.time) + (media::time_of(cadence.stamp(first(packets))) - clock(start_of(piece.time)));
-    context_.report.media.gaps_true += count(packets);
+    const Spans counted_already = mapped(reported_waits(feed), [&](Span span) {
+      return Span{cadence.first_heard({span.lower()}), cadence.first_heard({span.upper()})};
+    });
+    context_.report.media.gaps_true += count(packets - counted_already);
     context_.report.media.avoidable_gaps += count(packets);
     if (!cadence.is_video()) books_.ready.add(context_.versions.longest_latency_of(rack_.node) + 1us, count(packets));
     books_.rejoin.hear_gap(rack_.node, at, count(packets));
@@ -199,12 +239,15 @@ void PatchJudge::judge_silence(const Piece& piece) {
   });
   for (const Feed& feed : piece.allowed.feeds) {
     if (contains(piece.allowed.silent, feed.first) || unreported_) continue;
-    Spans holes(piece.stamps);
+    Spans holes = Spans(piece.stamps) - reported_waits(feed);
+    Spans unready;
     for (const Feed& any : piece.allowed.feeds) {
       if (!any.feeds(feed.first)) continue;
       holes &= uncovered(any, feed.first, piece.stamps);
-      if (intersects(holes, awaited)) holes -= awaited - sent_once_ready(any, piece);
+      if (intersects(holes, awaited)) unready += awaited - sent_once_ready(any, piece);
     }
+    excuse(context_.report, "starting-route", length_of(holes & unready));
+    holes -= unready;
     if (const Spans waiting = holes & just_before_a_freeze(piece); !waiting.empty()) {
       owed_at_thaw_.try_emplace(feed, start_of(piece.time), Spans{}).first->second.second += waiting;
       holes -= waiting;
@@ -213,6 +256,37 @@ void PatchJudge::judge_silence(const Piece& piece) {
     const bool is_overdue = is_before_first_route(feed, last(holes));
     if (std::exchange(is_overdue ? began_late_ : unreported_, true)) continue;
     blame(Promise::gaps, feed, start_of(piece.time), kUnreported, is_overdue);
+  }
+}
+
+/// With the part of a packet that may lie between a wait and its route.
+Spans PatchJudge::reported_waits(const Feed& feed) const {
+  Spans stamps;
+  for (const auto& [at, gap, own] : waits_) {
+    if (!feed.feeds(gap.output)) continue;
+    const media::Cadence cadence(context_.format_of(gap.stream));
+    const media::PacketNumber end = gap.first + gap.packets;
+    stamps += Span{own.lower(), std::max(cadence.stamp(end).n, cadence.stamp(end + 1).n - 1)};
+  }
+  return stamps;
+}
+
+/// A wait is reported once, and lies where its device had power and its output had no route.
+void PatchJudge::judge_waits() {
+  std::map<media::OutputId, Spans> reported;
+  for (const Wait& wait : waits_) {
+    const auto ran_then = [&](const Spell& spell) {
+      return spell.life == life_ && spell.feed.feeds(wait.gap.output) &&
+             intersects(Span{spell.from, spell.until}, wait.stamps);
+    };
+    const TrueTime powered = start_of(context_.history.node(rack_.node).lives[life_]);
+    if (wait.stamps.lower() < stamp_at(wait.at) - media::samples_in(wait.at - powered) ||
+        intersects(reported[wait.gap.output], wait.stamps) || std::ranges::any_of(rack_.spells, ran_then)) {
+      context_.report[Promise::gaps].add({wait.at,
+                                          fmt::format("{} output {}", context_.name(rack_.node), wait.gap.output + 1),
+                                          "reported a wait that did not happen"});
+    }
+    reported[wait.gap.output] += wait.stamps;
   }
 }
 
@@ -262,17 +336,30 @@ Spans PatchJudge::uncovered(const Feed& feed, std::int64_t output, Span stamps) 
   return holes;
 }
 
-Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& piece) {
-  const media::Cadence cadence = cadence_of(feed);
-  const auto packets_of = [&](Span span) {
-    return Span{cadence.first_heard({span.lower()}), cadence.first_from({span.upper()})};
-  };
-  const Spans packets = mapped(stamps, packets_of);
-  if (packets.empty()) return {};
+Delivery PatchJudge::delivery_of(const Feed& feed, const media::Cadence& cadence, const Spans& packets,
+                                 const Piece& piece) const {
   const Span time =
       between(start_of(piece.time) - 1s, end_of(piece.time) + context_.versions.longest_latency_of(rack_.node) + 2s);
-  const Delivery delivery{rack_.node,    feed.stream, cadence,
-                          hull(packets), time,        [&](TrueTime at) { return clock(at); }};
+  return {rack_.node, feed.stream, cadence, hull(packets), time, [this](TrueTime at) { return clock(at); }};
+}
+
+void PatchJudge::count_excused(const Missing& missing, const Piece& piece) {
+  const media::Cadence cadence = cadence_of(missing.feed);
+  const Spans gaps = packets_of(cadence, missing.holes) - missing.packets;
+  if (gaps.empty()) return;
+  const Delivery delivery = delivery_of(missing.feed, cadence, gaps, piece);
+  const Spans timeless = gaps & delivery.stamped_in(context_.without_time[rack_.node]);
+  const Spans waiting = gaps & delivery.stamped_in(without_table());
+  excuse(context_.report, "no-show-time", timeless);
+  excuse(context_.report, "no-table", waiting - timeless);
+  books_.excuses.count_excused(delivery, gaps - waiting);
+}
+
+Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& piece) {
+  const media::Cadence cadence = cadence_of(feed);
+  const Spans packets = packets_of(cadence, stamps);
+  if (packets.empty()) return {};
+  const Delivery delivery = delivery_of(feed, cadence, packets, piece);
   const Spans ready = packets - delivery.stamped_in(without_table());
   Spans owed = ready - books_.excuses.excused(delivery);
   if (!owed.empty()) owed -= books_.excuses.between_two_times(delivery);
@@ -299,6 +386,7 @@ void PatchJudge::complain(const Feed& feed, TrueTime at, std::string_view what, 
 }
 
 void PatchJudge::close() {
+  judge_waits();
   // A node that is frozen until it loses power has no thaw at which to report.
   const NodeHistory& node = context_.history.node(rack_.node);
   std::int64_t last_freeze = kForever;
@@ -307,6 +395,7 @@ void PatchJudge::close() {
   }
   for (auto& [feed, owed] : owed_at_thaw_) {
     auto& [at, stamps] = owed;
+    excuse(context_.report, "frozen-until-off", length_of(stamps & Span{last_freeze, kForever}));
     stamps -= Span{last_freeze, kForever};
     if (!stamps.empty()) blame(Promise::gaps, feed, at, kUnreported, is_before_first_route(feed, last(stamps)));
   }

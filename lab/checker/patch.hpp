@@ -19,6 +19,8 @@ class PatchJudge {
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
   void set_latency(Duration latency);
   void hear(TrueTime at, const control::TableStatus& table);
+  /// A gap before a route began. It answers for that silence under `gaps`, and excuses nothing under `play`.
+  void hear_wait(TrueTime at, const media::Gap& gap);
   void hear_clock_reading(TrueTime at) {
     if (!has_lost_time_) has_time_ = std::min(has_time_, at);
   }
@@ -47,7 +49,13 @@ class PatchJudge {
   };
   struct Missing {
     Feed feed;
-    Spans packets;
+    Spans holes;    ///< the stamps for which it had no route
+    Spans packets;  ///< those of them that were owed
+  };
+  struct Wait {
+    TrueTime at;
+    media::Gap gap;
+    Span stamps;
   };
   struct Complaint {
     TrueTime from;
@@ -59,10 +67,15 @@ class PatchJudge {
   bool judge_running(const Piece& piece);
   bool judge_missing(const Piece& piece);
   void judge_silence(const Piece& piece);
+  void judge_waits();
+  Spans reported_waits(const Feed& feed) const;
   Spans just_before_a_freeze(const Piece& piece) const;
   Spans sent_once_ready(const Feed& feed, const Piece& piece) const;
   Spans uncovered(const Feed& feed, std::int64_t output, Span stamps) const;
+  Delivery delivery_of(const Feed& feed, const media::Cadence& cadence, const Spans& packets, const Piece& piece) const;
   Spans unexcused(const Feed& feed, const Spans& stamps, const Piece& piece);
+  void count_excused(const Missing& missing, const Piece& piece);
+  void count_stale_routes(const Piece& current) const;
   void complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets = 0,
                 bool is_overdue = false);
   void blame(Promise promise, const Feed& feed, TrueTime at, std::string what, bool is_overdue = false);
@@ -85,6 +98,7 @@ class PatchJudge {
   TrueTime last_stamp_;
   std::optional<std::int64_t> next_;  ///< the stamp to be judged, once the receiver has a clock
   std::vector<Spell*> spells_;        ///< those that may still matter
+  std::vector<Wait> waits_;
   Spans unconfirmed_;
   Spans joining_;  ///< after each new table
   TrueTime has_time_ = TrueTime::never();

@@ -39,6 +39,8 @@ void PlayJudge::hear_patch(const ReportedStatus& testimony) {
     if (step->cause != control::TableCause::other) table_changed_[testimony.node] = testimony.at;
   } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
+  } else if (const auto* gap = testimony.as<media::Gap>()) {
+    if (gap->cause == media::GapCause::waiting) with_patch([&](PatchJudge& it) { it.hear_wait(testimony.at, *gap); });
   } else if (testimony.as<evidence::LatencyChanged>()) {
     latency_.hear(testimony);
     with_patch([&](PatchJudge& it) { it.set_latency(latency_.claimed_by(testimony)); });
@@ -96,6 +98,7 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
                  },
                  [&](const evidence::RouteRenumbered& route) { renumber(testimony, route); },
                  [&](const media::Gap& gap) {
+                   if (gap.cause == media::GapCause::waiting) return;
                    if (OutputAccount* former = ledger_before_move(testimony, gap)) return former->report(at, gap);
                    with_ledger(gap, [&](OutputAccount& to) { to.report(at, gap); });
                  },

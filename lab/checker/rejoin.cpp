@@ -1,5 +1,6 @@
 #include "checker/rejoin.hpp"
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/words.hpp"
 
@@ -18,9 +19,7 @@ void RejoinJudge::judge(const Moment& moment) {
     if (!status_.could_lock(node)) devices_[node].was_unable = moment.until;
     const bool able = moment.from >= devices_[node].was_unable + kAdmissionLimit;
     const bool was_secure = std::exchange(devices_[node].secure, locked && able);
-    if (was_secure && !locked && status_.could_lock(node) && moment.from >= upheaval_ + kAdmissionLimit) {
-      blame(node, moment.from, "its lock", false);
-    }
+    if (was_secure && !locked && status_.could_lock(node)) blame(node, moment.from, "its lock", false);
   }
 }
 
@@ -63,6 +62,7 @@ void RejoinJudge::hear_gap(NodeId receiver, TrueTime at, std::uint64_t packets) 
 void RejoinJudge::blame(NodeId victim, TrueTime at, const std::string& harm, bool is_gap) {
   for (const Return& back : returns_) {
     if (!contains(back.span, at.ns) || back.devices.contains(victim)) continue;
+    if (excuse_if(context_.report, "recent-fault", !is_gap && at < upheaval_ + kAdmissionLimit)) return;
     context_.report[Promise::rejoin].add(
         {at, context_.name(victim),
          fmt::format("lost {} {} after {} came back", harm, in_words(at - start_of(back.span)),

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -114,6 +115,7 @@ struct Report {
   evidence::Manifest manifest;
   Finding evidence;  ///< what is missing from it. Anything missing breaks every promise, as none can then be shown
   std::array<Finding, kPromises.size()> findings;
+  std::map<std::string_view, std::uint64_t> excused;  ///< by the name of each exemption that excused anything
   MediaFigures media;
   ClockFigures clocks;
   FleetFigures fleet;

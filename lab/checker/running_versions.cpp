@@ -299,7 +299,21 @@ Spans without_a_version_for(const CheckContext& context, NodeId cables) {
 bool knows_the_box(const CheckContext& context, VersionId version, NodeId node) {
   const auto said = context.said_runs.find(node);
   if (said == context.said_runs.end() || context.versions.at(evidence::kFirstShow).nodes.contains(node)) return true;
+  // A node that is removed and added again gets its old box back only under a name that it has had.
+  const auto is_of_an_earlier_birth = [&](const Lineage::Version* it) {
+    return context.lineage.includes(version, it->id) && is_born_again(context, it->id, version, {false, node});
+  };
+  const auto& names = context.versions.at(context.lineage.show_of(version)).node_names;
+  const Lineage::Version* namesake = nullptr;
+  for (const Lineage::Version* it : context.lineage.all()) {
+    const auto& old = context.versions.at(it->show).node_names;
+    if (names.contains(node) && old.contains(node) && old.at(node) == names.at(node) && is_of_an_earlier_birth(it) &&
+        (!namesake || namesake->led < it->led))
+      namesake = it;
+  }
+  const bool has_an_old_name = !names.contains(node) || (namesake && knows_the_box(context, namesake->id, node));
   return std::ranges::any_of(context.lineage.all(), [&](const Lineage::Version* it) {
+    if (!has_an_old_name && is_of_an_earlier_birth(it)) return false;
     const ShowVersion& show = context.versions.at(it->show);
     const auto is_named = [&](const auto& word) {
       return word.second.box == show.node_names.at(node) || word.second.box == show.nodes.at(node).name;

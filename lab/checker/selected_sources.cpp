@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 
 namespace corvane::checker {
@@ -51,8 +52,9 @@ std::string fault_in(const CheckContext& context, const Rack& rack, const Spell&
   const TrueTime ended = std::min(last.stopped, end_of(history.lives[last.life]));
   const TrueTime since = was_on_backup ? last.on_backup_since : last.started;
   const Span time = between(since, next.started + 1ns);
-  if (ended < first_clear(history.frozen, since, keeping) || may_have_other_table(rack, time)) return {};
   if (may_have_reverted(context, rack.node, time)) return {};
+  const bool is_unsaved = ended < first_clear(history.frozen, since, keeping) || may_have_other_table(rack, time);
+  if (excuse_if(context.report, "unsaved-failover", is_unsaved)) return {};
   return was_on_backup ? "left its backup source, though nobody had reverted it"
                        : "began on its backup source, though it had not failed over";
 }

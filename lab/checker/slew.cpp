@@ -1,5 +1,6 @@
 #include "checker/slew.hpp"
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/words.hpp"
 
@@ -50,6 +51,7 @@ void SlewJudge::hear(const ReportedStatus& testimony) {
 
   Duration step = read(testimony, node.clock, clock->reading);
   if (step > kMostStep && may_be_set(testimony.node, testimony.at)) {
+    excuse(context_.report, "ordered-step");
     node.last_set = testimony.at;
     node.clock.recent = {node.clock.recent.back()};
     step = {};

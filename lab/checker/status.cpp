@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/passage.hpp"
 #include "checker/words.hpp"
@@ -49,8 +50,10 @@ std::optional<NodeId> part_with_every_switch(const CheckContext& context, const 
 void StatusJudge::judge(const Moment& moment) {
   for (auto node = static_cast<NodeId>(untold_.size()); node < devices_.size(); ++node)
     untold_.push_back(times_untold(context_, node));
-  const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound());
-  const std::vector<bool> usable = parts_that_must_lock(moment, moment.reach.usable());
+  const std::vector<bool> quorate = parts_with_a_quorum(moment, moment.reach.sound());
+  const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound(), quorate);
+  const std::vector<bool> usable =
+      parts_that_must_lock(moment, moment.reach.usable(), parts_with_a_quorum(moment, moment.reach.usable()));
   std::vector<bool> served(devices_.size());
   for (NodeId node = 0; node < served.size(); ++node) {
     if (context_.is_grandmaster(node) && moment.reach.is_awake(node)) served[moment.reach.sound()[node]] = true;
@@ -74,8 +77,14 @@ void StatusJudge::judge(const Moment& moment) {
     // Once the plant is calm it must stay locked. Amid faults elsewhere, or light loss, it must lock now and then.
     TrueTime due = std::max(device.locked_or_unable, moment.slewed_by[node]) + kLockLimit;
     if (!device.could_lock) device.unsound = moment.until;
-    if (device.could_lock)
-      due = std::min(due, std::max({moment.settled_at(node), device.unsound + kLockLimit, handed_over_by_}));
+    if (device.could_lock) {
+      const TrueTime settled = std::max(moment.settled_at(node), device.unsound + kLockLimit);
+      due = std::min(due, std::max(settled, handed_over_by_));
+      if (!claim.locked())
+        excuse(context_.report, "handover", std::min(due, moment.until) - std::max(settled, moment.from));
+    } else if (quorate[moment.reach.sound()[node]]) {
+      excuse(context_.report, "unknown-voters", moment.until - moment.from);
+    }
 
     judge_admission(moment, node);
     judge_lock(moment, node, due);
@@ -117,13 +126,19 @@ std::vector<bool> StatusJudge::parts_with_a_source(const Moment& moment, const P
   return served;
 }
 
-std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const Parts& parts) const {
+std::vector<bool> StatusJudge::parts_with_a_quorum(const Moment& moment, const Parts& parts) const {
   if (has_coarse_stamps(context_.report.manifest)) return std::vector<bool>(parts.size());
-  std::vector<bool> must = parts_with_a_source(moment, parts);
+  std::vector<bool> able = parts_with_a_source(moment, parts);
   const std::vector<bool> quorums = moment.declarations.quorums(moment.reach, parts);
+  for (NodeId part = 0; part < parts.size(); ++part) able[part] = able[part] && quorums[part];
+  return able;
+}
+
+std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const Parts& parts,
+                                                    std::vector<bool> with_quorum) const {
   const std::vector<bool> knowing = parts_that_know_the_voters(moment, parts);
-  for (NodeId part = 0; part < parts.size(); ++part) must[part] = must[part] && quorums[part] && knowing[part];
-  return must;
+  for (NodeId part = 0; part < parts.size(); ++part) with_quorum[part] = with_quorum[part] && knowing[part];
+  return with_quorum;
 }
 
 // By part. One that has only files may be an island of a show with other voters, unless it holds every device

@@ -38,7 +38,8 @@ class StatusJudge {
   };
 
   std::vector<bool> parts_with_a_source(const Moment& moment, const Parts& parts) const;
-  std::vector<bool> parts_that_must_lock(const Moment& moment, const Parts& parts) const;
+  std::vector<bool> parts_with_a_quorum(const Moment& moment, const Parts& parts) const;
+  std::vector<bool> parts_that_must_lock(const Moment& moment, const Parts& parts, std::vector<bool> with_quorum) const;
   std::vector<bool> parts_that_know_the_voters(const Moment& moment, const Parts& parts) const;
   bool every_device_can_pledge(const Moment& moment, const std::vector<bool>& must_lock) const;
   void judge_admission(const Moment& moment, NodeId node);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/words.hpp"
 
@@ -193,6 +194,19 @@ std::vector<std::pair<std::string, std::string>> other_figures(const Report& rep
     for (const std::string& warning : measured->warnings) figures.emplace_back("Warning", warning);
   }
   return figures;
+}
+
+std::vector<std::array<std::string, 4>> exemptions_used(const Report& report) {
+  std::vector<std::array<std::string, 4>> lines;
+  for (const ExemptionRow& row : kExemptions) {
+    const auto used = report.excused.find(row.name);
+    if (used == report.excused.end()) continue;
+    const std::string amount = row.unit == Unit::time
+                                   ? in_words(Duration(used->second))
+                                   : counted(used->second, row.unit == Unit::packets ? "packet" : "case");
+    lines.push_back({std::string(name(row.promise)), std::string(row.name), amount, std::string(row.reason)});
+  }
+  return lines;
 }
 
 std::string conclusion(const Report& report) {

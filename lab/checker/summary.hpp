@@ -28,4 +28,7 @@ std::vector<std::pair<std::string, std::string>> other_figures(const Report& rep
 
 std::string conclusion(const Report& report);
 
+/// For each exemption that excused anything: its promise, its name, how much it excused, and why.
+std::vector<std::array<std::string, 4>> exemptions_used(const Report& report);
+
 }  // namespace corvane::checker

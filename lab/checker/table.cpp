@@ -23,6 +23,8 @@ std::string as_table(const Report& report) {
   }
   text += '\n';
   for (const auto& [what, figure] : other_figures(report)) text += fmt::format("  {:<19} {}\n", what, figure);
+  for (std::string_view head = "Excused"; const auto& [promise, exemption, amount, reason] : exemptions_used(report))
+    text += fmt::format("  {:<19} {}, as {}\n", std::exchange(head, ""), amount, exemption);
   return text + '\n' + conclusion(report) + '\n';
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "checker/exemptions.hpp"
 #include "checker/final_outcome_check.hpp"
 #include "checker/limits.hpp"
 #include "checker/places.hpp"
@@ -95,9 +96,13 @@ class Replay {
     ExpectedRoutes& expected = racks_.at(node).expected;
     for (const TrueTime at : expected.double_losses()) {
       agenda_.emplace(at, [this, &device] {
+        if (!device.promised.empty()) excuse(context_.report, "earlier-table");
         device.promised.clear();
         device.both_lost = now_;
         owe(*device.latest, device.latest->held, now_);
+        for (const auto& [digest, named] : device.named) {
+          if (named.state == device.latest->held) device.latest->replaced.push_back({now_, named.outgoing, {}});
+        }
       });
     }
     for (Step& step : expected.steps()) {
@@ -130,6 +135,7 @@ class Replay {
     const std::optional<NodeId> place = place_of(context_, run, cables, now_);
     Tenure*& tenure = on_cables_.at(cables);
     if (tenure && tenure->device != place) {
+      allow_prepared_cues(*tenure, *devices_.at(tenure->device).steps.blank());
       tenure->time = between(start_of(tenure->time), switched(cables, now_));
       beside_tenures_[cables].push_back({between(before_switch(cables), end_of(tenure->time)), {}});
       tenure = nullptr;
@@ -232,6 +238,8 @@ class Replay {
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
       const Request& it = *each->second;
       if (it.accepted > now_ || !may_take_effect(it, tenure.device)) continue;
+      // The other store's try may have waited at a controller that never led.
+      if (latest && context_.has_separate_stores && latest->settled.size() > it.settled.size()) continue;
       if (latest && is_after_date(it) && !is_after_date(*latest)) continue;
       const evidence::VersionId read_by = lineage.latest_at(it.accepted);
       const bool is_ahead = tenure.held->version != 0 && !lineage.includes(tenure.held->version, read_by) &&
@@ -267,7 +275,7 @@ class Replay {
     return std::any_of(first, end, [&](const auto& each) {
       const Request& it = *each.second;
       return it.closed < request.accepted && it.is_acknowledged() && !it.settled.contains(device) &&
-             !may_be_forgotten(context_, it.closed, now_);
+             !may_be_forgotten(context_, it.head.request, it.closed, now_);
     });
   }
 
@@ -503,7 +511,8 @@ class Replay {
         continue;
       const AllowedRoutes prepared = last.model.routes_at(cue.cue);
       const Spans outputs = differences(prepared, next.model.routes_at(cue.cue)) & differences(prepared, last.routes);
-      if (!outputs.empty()) tenure.replaced.push_back({now_, prepared.within(outputs), last.steps});
+      const TrueTime from = armed->head.ahead ? earliest_turn(context_, tenure.cables, *armed) : armed->accepted;
+      if (!outputs.empty()) tenure.replaced.push_back({from, prepared.within(outputs), last.steps});
     }
   }
 

@@ -1,5 +1,6 @@
 #include "checker/time.hpp"
 
+#include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/words.hpp"
 
@@ -16,8 +17,11 @@ void TimeJudge::judge(const Moment& moment) {
         std::min({moment.until, next == events.end() ? moment.until : *next, settled ? moment.until : settles});
 
     auto widest = measure(moment, from, until, settled);
+    const bool is_wide = widest && widest->distance > kMostSpread;
     if (moment.declarations.is_false()) widest = widest_under_one_leader(moment, from, until);
     const bool too_wide = widest && widest->distance > kMostSpread + excused_error(false_acceptances_, widest->at);
+    if (is_wide && !widest) excuse(context_.report, "false-declaration");
+    if (is_wide && widest && !too_wide) excuse(context_.report, "false-acceptance");
     if (apart_(too_wide)) {
       context_.report[Promise::time].add({widest->at, context_.name(widest->ahead),
                                           fmt::format("was {} ahead of {}, and both said locked",

@@ -23,8 +23,9 @@ void Arrivals::note(PortId port, Bytes frame) {
   const auto datagram = wire::peek_udp(frame);
   if (!datagram || datagram->payload.size() < wire::kRtpHeaderSize) return;
   const Flow fresh{port, load_be<std::uint32_t>(&datagram->payload[kSsrcAt]), backplane_.witness.now(),
-                   datagram->destination.address};
-  const auto key = [](const Flow& it) { return std::pair(it.port, it.ssrc); };
+                   datagram->destination.address, datagram->source.address};
+  // A first packet with a corrupt address must not stand for those that follow.
+  const auto key = [](const Flow& it) { return std::tuple(it.port, it.ssrc, it.group.bits, it.source.bits); };
   const auto flow = std::ranges::lower_bound(flows_, key(fresh), {}, key);
   if (flow == flows_.end() || key(*flow) != key(fresh)) return write(*flows_.insert(flow, fresh), true);
   if (fresh.last - flow->last > kSilence) {
@@ -43,7 +44,7 @@ void Arrivals::sweep() {
 }
 
 void Arrivals::write(const Flow& flow, bool on) const {
-  const StreamId stream = backplane_.sources.stream_sent_as(flow.group, flow.ssrc);
+  const StreamId stream = backplane_.sources.stream_sent_as(flow.group, flow.ssrc, flow.source);
   if (media::is_foreign(stream)) return;
   backplane_.witness.write(evidence::Arriving{flow.port, stream, on, backplane_.witness.now() - flow.last});
 }

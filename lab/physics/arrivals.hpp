@@ -24,12 +24,13 @@ class Arrivals {
     std::uint32_t ssrc = 0;
     TrueTime last;
     wire::Ipv4 group;
+    wire::Ipv4 source;
   };
 
   void write(const Flow& flow, bool on) const;
 
   const Backplane& backplane_;
-  std::vector<Flow> flows_;  ///< by port and SSRC
+  std::vector<Flow> flows_;  ///< by port, SSRC and addresses
 };
 
 }  // namespace corvane::physics

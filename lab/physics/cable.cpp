@@ -54,7 +54,8 @@ void Cable::record(const Frame& frame, evidence::Harm harm, Duration delay) {
   if (!frame.is_media() || !datagram) return;
   const auto rtp = wire::parse_rtp(datagram->payload);
   const StreamId stream =
-      rtp ? backplane_.sources.stream_sent_as(datagram->destination.address, rtp->header.ssrc) : media::kForeignBit;
+      rtp ? backplane_.sources.stream_sent_as(datagram->destination.address, rtp->header.ssrc, datagram->source.address)
+          : media::kForeignBit;
   if (media::is_foreign(stream)) return;
   if (const auto packet = media::Packetiser({stream, backplane_.sources.format(stream)}).open(datagram->payload)) {
     backplane_.witness.write(evidence::Harmed{port_, harm, stream, packet->place.timestamp,

@@ -25,8 +25,8 @@ class Sources final : public recording::KnownContent {
   const evidence::StreamNumbers& numbers() const { return numbers_; }
 
   /// For an SSRC as it is in a packet.
-  StreamId stream_sent_as(wire::Ipv4 group, std::uint32_t ssrc) const {
-    return numbers_.sent_to(group, ssrc ^ plant_id_);
+  StreamId stream_sent_as(wire::Ipv4 group, std::uint32_t ssrc, wire::Ipv4 source) const {
+    return numbers_.sent_to(group, ssrc ^ plant_id_, source);
   }
 
   void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const {

@@ -10,20 +10,6 @@ constexpr std::size_t kMostRecalls = 256;
 constexpr Duration kTimeWavers = 1s;
 constexpr std::size_t kEntriesAtOnce = 100;
 
-/// The log keeps only the words that describe a request.
-std::optional<std::string> scene_recalled_in(std::string_view what) {
-  for (const bool keeps_delays : {true, false}) {
-    for (const bool emergency : {true, false}) {
-      const std::string form =
-          describe(control::Request{.action = control::RecallScene{"\n", keeps_delays}, .emergency = emergency});
-      const std::size_t name = form.find('\n');
-      if (what.size() >= form.size() && what.starts_with(form.substr(0, name)) && what.ends_with(form.substr(name + 1)))
-        return std::string(what.substr(name, what.size() - form.size() + 1));
-    }
-  }
-  return std::nullopt;
-}
-
 class LogFollower {
  public:
   explicit LogFollower(Service& service) : service_(service) { read_on(); }
@@ -71,15 +57,13 @@ class LogFollower {
 }  // namespace
 
 void RecallHistory::add(const control::LogEntry& entry) {
-  for (Recall& recall : recalls_) recall.has_withdrawal |= entry.what == recall.withdrawal;
-  const std::optional<std::string> scene = scene_recalled_in(entry.what);
-  if (!scene) return;
+  for (Recall& recall : recalls_) recall.has_withdrawal |= entry.withdraws == recall.id;
+  if (entry.recalls.empty()) return;
   // Show time may have begun again, and then no earlier time can be compared with this one.
   std::erase_if(recalls_,
                 [&](const Recall& earlier) { return entry.time && earlier.accepted > *entry.time + kTimeWavers; });
   if (recalls_.size() == kMostRecalls) recalls_.erase(std::ranges::min_element(recalls_, {}, &Recall::at));
-  recalls_.push_back({entry.order, *scene, describe(control::Request{.action = control::Withdraw{entry.id}}),
-                      entry.time, entry.patched_at, entry.outcome});
+  recalls_.push_back({entry.order, entry.recalls, entry.id, entry.time, entry.patched_at, entry.outcome});
 }
 
 void RecallHistory::update(const control::Reply& reply) {

@@ -20,7 +20,7 @@ class RecallHistory {
   struct Recall {
     std::uint64_t order = 0;
     std::string scene;
-    std::string withdrawal;  ///< as the log would describe it
+    std::string id;
     std::optional<ShowTime> accepted;
     std::optional<ShowTime> at;  ///< the same, unless it was armed for later
     control::Outcome outcome = control::Outcome::pending;

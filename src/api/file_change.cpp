@@ -15,6 +15,7 @@ struct Lists {
   std::vector<control::ListedScene> scenes;
   control::Discoveries announced;
   std::optional<ShowTime> time;
+  bool is_show_confirmed = false;
 };
 
 /// Calls `work` with the plant on another thread, and then `use` with its result and the show's version.
@@ -23,14 +24,15 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Work work
   const auto copy = [needs_scenes](control::ControllerApi& desk) {
     return std::make_shared<Lists>(Lists{desk.devices(),
                                          needs_scenes ? desk.scenes() : std::vector<control::ListedScene>{},
-                                         desk.discoveries(), desk.show_time()});
+                                         desk.discoveries(), desk.show_time(), has_confirmed_show(desk)});
   };
   const auto go_on = [&service, call, work, use](const std::shared_ptr<Lists>& lists) {
     const auto work_on = [lists, work](const show::Show& running) {
       LivePlant plant{running, patch_files::snapshot_of(lists->devices, std::move(lists->scenes)),
-                      std::move(lists->announced), lists->time};
+                      std::move(lists->announced), lists->time, lists->is_show_confirmed};
       for (const control::ListedDevice& device : lists->devices) {
-        if (device.may_have_more) plant.unheard.push_back(device.name);
+        if (device.may_have_more || (!device.reconciled && !device.outputs.empty()))
+          plant.unheard.push_back(device.name);
       }
       return work(plant);
     };
@@ -132,7 +134,8 @@ class FileChange {
 void answer_with_file(Service& service, const Call& call, bool needs_scenes,
                       const std::function<http::Response(const LivePlant&)>& write) {
   const auto work = [write, may_be_old = call.text("unconfirmed") == "true"](const LivePlant& plant) {
-    if (plant.unheard.empty() || may_be_old) return write(plant);
+    if (may_be_old || (plant.unheard.empty() && plant.is_show_confirmed)) return write(plant);
+    if (plant.unheard.empty()) return error_response(503, kShowUnconfirmed);
     return error_response(
         503,
         plant.unheard.front() +

@@ -7,12 +7,20 @@
 
 namespace corvane::api {
 
+/// A store cannot tell that it is an old one, so a file waits until most keepers have said that the show is the latest.
+inline bool has_confirmed_show(const control::ControllerApi& desk) {
+  return desk.show_backing() == control::ControllerApi::Backing::confirmed;
+}
+inline constexpr char kShowUnconfirmed[] =
+    "most keepers have not been heard, and may have a later show; switch them on, or ask for an unconfirmed file";
+
 /// The plant as the leader knew it at one moment.
 struct LivePlant {
   const show::Show& show;
   patch_files::Snapshot tables;
   control::Discoveries announced;
   std::optional<ShowTime> time;
+  bool is_show_confirmed = false;
   std::vector<std::string> unheard;  ///< receivers that may hold more than the store has
 };
 

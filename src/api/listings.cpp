@@ -1,4 +1,5 @@
 // The endpoints that only look: the plant, its routes and scenes, the log, and the live patch as a show file.
+#include "api/file_change.hpp"
 #include "api/labels.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
@@ -70,17 +71,18 @@ void get_status(Service& service, const Call& call) {
   service.ask_leader(
       call,
       [](ControllerApi& desk) {
-        return std::tuple(desk.leadership(), desk.show_time(), desk.devices(), desk.may_have_old_show());
+        return std::tuple(desk.leadership(), desk.show_time(), desk.devices(), desk.may_have_old_show(),
+                          desk.show_backing());
       },
       [&service, call](const auto& snapshot) {
-        const auto& [leadership, time, devices, may_be_old] = snapshot;
+        const auto& [leadership, time, devices, may_be_old, backing] = snapshot;
         if (may_be_old && !call.text("device").empty()) return Service::refuse_old_show(call);
         Json views = Json::array();
         for (const control::ListedDevice& device : devices) {
           if (fits(call.text("device"), device.name)) views.push_back(view_of(service.show, device));
         }
         call.answer({{"show", service.show.name},
-                     {"show_confirmed", !may_be_old},
+                     {"show_confirmed", !may_be_old && backing != ControllerApi::Backing::unheard},
                      {"time", json_of(time)},
                      {"controller", service.describe(leadership)},
                      {"devices", std::move(views)}});
@@ -211,7 +213,8 @@ void get_log(Service& service, const Call& call) {
 }
 
 void get_export(Service& service, const Call& call) {
-  const auto answer = [&service, call](const Devices& devices) {
+  const auto answer = [&service, call](const std::pair<Devices, bool>& known) {
+    const auto& [devices, is_show_confirmed] = known;
     show::Show live = service.show;
     live.latency = live.written_latency.value_or(live.latency);
     live.routes.clear();
@@ -239,9 +242,12 @@ void get_export(Service& service, const Call& call) {
                                      " has not confirmed its routes, so the stored ones may be stale; "
                                      "wait for it, or ask for an unconfirmed export");
     }
+    if (!is_show_confirmed && call.text("unconfirmed") != "true") return call.refuse(503, kShowUnconfirmed);
+    if (!is_show_confirmed) doubts += "# Most keepers had not confirmed this version of the show.\n";
     call.responder->respond({200, {{"content-type", "application/toml"}}, doubts + show::to_toml(live)});
   };
-  service.ask_about_show(call, devices_of, answer, call.text("unconfirmed") == "true");
+  const auto ask = [](ControllerApi& desk) { return std::pair(desk.devices(), has_confirmed_show(desk)); };
+  service.ask_about_show(call, ask, answer, call.text("unconfirmed") == "true");
 }
 
 }  // namespace

@@ -104,7 +104,10 @@ Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
   for (std::string line; std::getline(earlier, line);) log.remember(std::move(line));
   for (auto* lines : {&log.earlier_, &log.recent_})
     std::erase_if(*lines, [](const std::string& line) { return !Json::accept(line); });
-  for (const std::string& line : log.recent_) log.note_if_new(Json::parse(line));
+  for (const std::string& line : log.recent_) {
+    Json entry = Json::parse(line);
+    log.note_if_new(entry);
+  }
   try {
     log.writer_ = std::make_shared<spdlog::details::thread_pool>(kWaitingLines, 1);
     log.file_ = std::make_shared<spdlog::async_logger>("show log", std::make_shared<ReopeningSink>(file), log.writer_,
@@ -116,13 +119,23 @@ Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
 }
 
 /// A device tells a gap until it hears that a controller has taken it, and that controller may restart meanwhile.
-bool ShowLog::note_if_new(const Json& entry) {
+/// A gap that was logged while it was open may have grown since.
+bool ShowLog::note_if_new(Json& entry) {
   const auto field = [&](const char* name) { return entry.contains(name) ? entry[name] : Json(); };
   if (field("kind") != "gap") return true;
-  const auto [gap, is_new] =
-      gaps_.insert(text_of(Json::array({field("device"), field("time"), field("output"), field("first_packet")})));
-  if (!is_new) return false;
-  gaps_by_age_.push_back(*gap);
+  const auto number = [&](const char* name) {
+    return field(name).is_number_integer() ? field(name).get<std::uint64_t>() : 0;
+  };
+  const std::uint64_t packets = number("packets");
+  const auto [gap, is_new] = gaps_.try_emplace(
+      text_of(Json::array({field("device"), field("time"), field("output"), field("first_packet")})), packets);
+  if (!is_new) {
+    if (packets <= gap->second) return false;
+    entry["first_packet"] = number("first_packet") + gap->second;
+    entry["packets"] = packets - std::exchange(gap->second, packets);
+    return true;
+  }
+  gaps_by_age_.push_back(gap->first);
   if (gaps_by_age_.size() > kMostRecent) {
     gaps_.erase(gaps_by_age_.front());
     gaps_by_age_.pop_front();
@@ -130,7 +143,7 @@ bool ShowLog::note_if_new(const Json& entry) {
   return true;
 }
 
-void ShowLog::add(const Json& entry) {
+void ShowLog::add(Json entry) {
   if (!note_if_new(entry)) return;
   std::string line = text_of(entry);
   file_->info("{}", line);

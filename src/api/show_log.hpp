@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "api/json.hpp"
 #include "base/result.hpp"
@@ -28,8 +28,8 @@ class ShowLog {
   /// Carries on from what `file` holds.
   static Result<ShowLog> open(const std::filesystem::path& file);
 
-  /// Leaves out a gap that is among the recent entries already.
-  void add(const Json& entry);
+  /// Leaves out what the recent entries have of a gap already.
+  void add(Json entry);
 
   /// Oldest first.
   const std::deque<std::string>& recent() const { return recent_; }
@@ -38,15 +38,16 @@ class ShowLog {
   Json latest(std::size_t count, std::size_t from_devices) const;
 
  private:
-  bool note_if_new(const Json& entry);
+  bool note_if_new(Json& entry);
   void remember(std::string line);
 
   std::shared_ptr<spdlog::logger> file_;
   std::shared_ptr<spdlog::details::thread_pool>
       writer_;  ///< after the file, so that its thread has ended before that goes
   std::deque<std::string> recent_;
-  std::deque<std::string> earlier_;       ///< the controller's own entries before those
-  std::unordered_set<std::string> gaps_;  ///< the device, time, output and first packet of each recent gap
+  std::deque<std::string> earlier_;  ///< the controller's own entries before those
+  /// The packets of each recent gap, by its device, time, output and first packet.
+  std::unordered_map<std::string, std::uint64_t> gaps_;
   std::deque<std::string> gaps_by_age_;
 };
 

@@ -137,8 +137,11 @@ void print_differences(const Json& differences) {
 Action declare_backup(CLI::App& options) {
   auto arguments = std::make_shared<Arguments>();
   options.add_option("FILE", arguments->file, "The file to write")->required();
+  // This gives a backup that would be refused; there is nothing to measure. Off, because restoring that backup may undo
+  // changes which only an absent device holds. Use it while devices are off, if the store is known to be current. See
+  // journal/bugs/bug-unheard-controller-lists-an-old-show.md.
   options.add_flag("--unconfirmed", arguments->unconfirmed,
-                   "Even if a receiver that is away may hold more than the store has");
+                   "Even if boxes that are away may hold more than the store has");
   arguments->client.declare(options);
   return [arguments] {
     const auto backup = arguments->client.fetch(fmt::format("/api/v1/backup?unconfirmed={}", arguments->unconfirmed));

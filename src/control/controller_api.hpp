@@ -115,6 +115,8 @@ struct LogEntry {
   std::string reason;
   std::vector<ReceiverOutputs> patched{};  ///< by a patch or a recall
   std::optional<ShowTime> patched_at{};    ///< the time that the crew gave, or else when it was accepted
+  std::string recalls{};                   ///< the scene, if it is a recall
+  std::string withdraws{};                 ///< the id of the armed request, if it is a withdrawal
 };
 
 struct Leadership {

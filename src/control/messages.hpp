@@ -35,6 +35,7 @@ struct Poll {
   std::uint64_t incidents_taken = 0;
   bool is_crowded = false;          ///< a trunk is, so prompted messages are to wait behind audio
   media::CatchUpLimits catch_up{};  ///< under the routes that are in force
+  Duration gap_interval{};          ///< at which the device is to show a gap grow. Zero if it is not to
 };
 
 /// Counts a device's switches from 1, within one life.
@@ -77,6 +78,7 @@ struct Status {
   std::uint64_t not_understood = 0;    ///< messages, since power-up
   std::uint64_t differing_copies = 0;  ///< of media packets, whose content was not that of an earlier copy
   media::CatchUpLimits catch_up{};     ///< from the last Poll
+  std::vector<Incident> open_gaps{};   ///< which follow `incidents`, and may still grow
 
   /// It may need several datagrams. If nothing has changed it is sent again as it was, so that its pieces add up.
   bool is_large() const { return playing.size() > 16; }

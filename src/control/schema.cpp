@@ -78,11 +78,11 @@ CORVANE_FIELDS(SettingsRecord, box, settings);
 // ---- Control messages
 
 CORVANE_FIELDS(Challenge, life, count);
-CORVANE_FIELDS(Poll, challenge, device, incidents_taken, is_crowded, catch_up);
+CORVANE_FIELDS(Poll, challenge, device, incidents_taken, is_crowded, catch_up, gap_interval);
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream, unselected_arriving);
 CORVANE_FIELDS(ShowSwitch, version, serial, from);
 CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
-               incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up);
+               incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up, open_gaps);
 CORVANE_FIELDS(StatusReport, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo, inputs, build, card);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
@@ -112,7 +112,8 @@ CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses
 // ---- The controller's store
 
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
-CORVANE_FIELDS(RequestLog::Entry, reply, time, who, what, digest, patched, patched_at, receivers, awaits_all);
+CORVANE_FIELDS(RequestLog::Entry, reply, time, who, what, digest, patched, patched_at, receivers, awaits_all, recalls,
+               withdraws);
 
 // ---- What is sent, stored or digested as a whole
 

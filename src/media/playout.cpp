@@ -23,6 +23,14 @@ std::optional<PacketNumber> about_to_be_forgotten(const Claims& claims, PacketNu
 
 }  // namespace
 
+Gap gap_before(const Route& route, SampleSpan stamps) {
+  const Cadence cadence(route.selected().format);
+  const PacketNumber end = cadence.first_heard(stamps.until);
+  const auto packets = static_cast<std::uint32_t>(
+      std::clamp<PacketNumber>(end - cadence.first_heard(stamps.from), 0, std::numeric_limits<std::uint32_t>::max()));
+  return {route.output, route.selected().id, end - packets, packets, GapCause::waiting};
+}
+
 PatchedRoute::PatchedRoute(const Route& asked, Duration in_force, MergedStream& source, PlayerActions& actions)
     : route(asked),
       latency(in_force),
@@ -85,6 +93,7 @@ void Playout::begin_alone(SampleTime from) {
 }
 
 SampleTime Playout::stop(SampleTime from) {
+  if (unheard_since_) report_wait();
   until_ = std::max(from, from_);
   end_ = *until_ == from_ ? first_ : cadence_.first_from(*until_);
   if (is_selected()) actions_->route_stopped(route_.output, *until_);
@@ -157,18 +166,25 @@ bool Playout::may_begin_sooner() const {
 }
 
 void Playout::begin_with(const Copy& copy, ShowTime now) {
+  if (!copy.follows_others && other() != nullptr) doubt_wait(copy, now);
   begin(first_owed(copy, now));
   // No sweep has seen the wait, and the power may go before the next.
   notice_gaps_before(std::min(copy.packet, first_due_after(copy.arrived)));
 }
 
-SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
-  // A sender that has only just started owed nothing before. Any other's earlier packets have been lost.
-  const std::int64_t waited = std::min(copy.stamp, sample_at(now)) - earliest_;
+bool Playout::has_waited(const Copy& copy, ShowTime now) const {
   // A sender with its own clock is stamped by its first arrival, and may send in bursts of up to half the latency.
   const bool has_own_clock = route_.stream.dialect && !route_.stream.dialect->clock_offset;
   const Duration usual_wait = std::max(kJoinTime, has_own_clock ? latency_ / 2 : 0ns);
-  const bool has_lost = has_joined_ && !begun_ && copy.follows_others && waited > samples_in(usual_wait);
+  return has_joined_ && !begun_ && std::min(copy.stamp, sample_at(now)) - earliest_ > samples_in(usual_wait);
+}
+
+SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
+  // A sender that has only just started owed nothing before. Any other's earlier packets have been lost.
+  // One whose packets were refused until now has only started again, under another id.
+  const bool was_refused = merge_->explain(cadence_.first_heard(earliest_), GapCause::lost) == GapCause::wrong_stream;
+  const bool has_lost = (copy.follows_others || was_refused) && has_waited(copy, now);
+  const std::int64_t waited = std::min(copy.stamp, sample_at(now)) - earliest_;
   // After a freeze, a packet may come before the sweep that would have ended its patience.
   if (has_lost || (!begun_ && waited > samples_in(kRoutePatience))) return earliest_;
   // A picture from a sender that is ahead must not leave its display without a route until then.

@@ -19,6 +19,9 @@ namespace corvane::media {
 /// Later than any stamp.
 inline constexpr SampleTime kNoStamp{std::numeric_limits<std::int64_t>::max()};
 
+/// The packets for which a route waited, before it began at the end of `stamps`.
+Gap gap_before(const Route& route, SampleSpan stamps);
+
 struct PatchedRoute;
 class MergedStream;
 class SourcePair;
@@ -104,7 +107,11 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   PacketNumber first_due_after(ShowTime time) const;
 
   /// Gives notice of the gaps whose deadlines have passed, ahead of their reports.
-  void notice_gaps(ShowTime now) { notice_gaps_before(first_due_after(now)); }
+  void notice_gaps(ShowTime now) {
+    if (unheard_since_ && sample_at(now - kRoutePatience) >= *unheard_since_) [[unlikely]]
+      report_wait();
+    notice_gaps_before(first_due_after(now));
+  }
 
   /// Reports the gaps whose deadlines are at or before `time`.
   void settle(ShowTime time) { settle_before(first_due_after(time)); }
@@ -115,6 +122,7 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   void begin_alone(SampleTime from);
   bool may_begin_sooner() const;
   void begin_with(const Copy& copy, ShowTime now);
+  bool has_waited(const Copy& copy, ShowTime now) const;
   SampleTime first_owed(const Copy& copy, ShowTime now) const;
   HandOver hand_over(const Copy& copy, bool is_astray, Precedence precedence);
   HandOver hand_over_unless_claimed(const Copy& copy, bool is_astray, Precedence precedence);
@@ -131,6 +139,8 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   bool is_selected() const;
   void join_pair();
   void report_start(SampleTime from) const;
+  void doubt_wait(const Copy& copy, ShowTime now);
+  void report_wait();
   HandOver hand_over_in_pair(const Copy& copy, bool is_astray, ShowTime now);
   bool other_has_played(PacketNumber packet, bool is_final) const;
   void claim_covered_before(PacketNumber end);
@@ -165,6 +175,10 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   PacketNumber covered_until_ = 0;
   PacketNumber recounted_until_ = 0;  ///< a move has given the numbers before this to other packets
   std::int64_t others_lag_ = 0;       ///< the other source's shorter packets may be due so many samples after its own
+
+  /// The route began with the first packet that the other source sent. Its wait from this stamp until then is a gap,
+  /// unless this source's sender proves to have only just started too.
+  std::optional<SampleTime> unheard_since_;
 };
 
 template <class Owner>

@@ -23,6 +23,19 @@ void Playout::report_start(SampleTime from) const {
   if (is_selected()) actions_->route_started(whole_->pair ? whole_->pair->route_on(route_) : route_, from);
 }
 
+/// `copy` is its sender's first. A backup that has never been selected was not missed before that.
+void Playout::doubt_wait(const Copy& copy, ShowTime now) {
+  const bool is_main = whole_ == &whole_->pair->first && is_selected();
+  if (!is_main && other()->has_waited(copy, now)) other()->unheard_since_ = earliest_;
+}
+
+void Playout::report_wait() {
+  const Route& selected = (is_selected() ? this : other())->route_;
+  const Gap gap = gap_before(selected, {std::exchange(unheard_since_, {}).value_or(from_), from_});
+  if (gap.packets > 0) actions_->gap(selected.stream, gap);
+  earliest_ = other()->earliest_ = from_;
+}
+
 void Playout::give_way(SampleTime from) {
   Playout& backup = *other();
   from = begun_ ? std::max(from, from_) : SampleTime{};
@@ -37,6 +50,8 @@ void Playout::give_way(SampleTime from) {
 
 HandOver Playout::hand_over_in_pair(const Copy& copy, bool is_astray, ShowTime now) {
   SourcePair& pair = *whole_->pair;
+  if (unheard_since_) [[unlikely]]
+    copy.follows_others ? report_wait() : unheard_since_.reset();
   if (whole_ == &pair.first) pair.before_first_plays(copy, now);
   const Precedence precedence = pair.precedence(*whole_, copy.stamp);
   // After the deadline, the evidence may already say that the other source sounded.

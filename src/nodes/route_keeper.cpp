@@ -32,4 +32,12 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   return std::min(due, outlet_.poll_due());
 }
 
+void RouteKeeper::report_wait(const media::Route& route, media::SampleSpan stamps) {
+  const std::int64_t renumbering = media::samples_in(renumbering_);
+  const media::Gap gap = media::gap_before(route, {stamps.from - renumbering, stamps.until - renumbering});
+  if (gap.packets == 0) return;
+  reporter_.gap(route.selected(), gap);
+  logbook().note_gap(gap);
+}
+
 }  // namespace corvane::nodes

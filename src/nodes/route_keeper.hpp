@@ -45,6 +45,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
     return receiver_.patch(routes, from - renumbering) + renumbering;
   }
   void begin_regardless(const media::Route& route) override { receiver_.begin_regardless(route); }
+  void report_wait(const media::Route& route, media::SampleSpan stamps) override;
   bool patched() const override { return receiver_.patched(); }
   std::optional<media::SampleTime> patch_stamp() const override {
     const media::SampleTime stamp = receiver_.patch_stamp();  // zero before show time

@@ -12,12 +12,15 @@ class ActiveScene : public testing::Test {
  protected:
   void log(Duration time, const control::Action& action, Outcome outcome, std::optional<Duration> at = {}) {
     ++order_;
+    const auto* recall = std::get_if<RecallScene>(&action);
+    const auto* withdrawal = std::get_if<control::Withdraw>(&action);
     history_.add({.order = order_,
                   .time = ShowTime{} + time,
                   .id = std::to_string(order_),
-                  .what = describe(control::Request{.action = action}),
                   .outcome = outcome,
-                  .patched_at = ShowTime{} + at.value_or(time)});
+                  .patched_at = ShowTime{} + at.value_or(time),
+                  .recalls = recall ? recall->name : "",
+                  .withdraws = withdrawal ? withdrawal->request : ""});
   }
   std::string at(Duration time) const { return history_.active_at(ShowTime{} + time); }
 

@@ -83,6 +83,17 @@ TEST(ShowLog, AGapThatADeviceTellsARestartedControllerAgainIsLoggedOnce) {
   EXPECT_EQ(log.recent(), (std::deque{text_of(gap(1, 50)), text_of(gap(2, 50))}));
 }
 
+TEST(ShowLog, OfAGapThatHasGrownSinceItWasLoggedOnlyTheRestIsLogged) {
+  const evidence::Scratch folder;
+  const auto gap = [](int first, int packets) {
+    return Json{{"device", "amp"}, {"kind", "gap"}, {"first_packet", first}, {"packets", packets}};
+  };
+  ShowLog::open(folder.path() / "log")->add(gap(100, 30));
+  ShowLog log = ShowLog::open(folder.path() / "log").value();
+  log.add(gap(100, 50));
+  EXPECT_EQ(log.latest(9, 9), Json::array({gap(100, 30), gap(130, 20)}));
+}
+
 TEST(ShowLog, AFloodOfGapsPushesNoAlarmOutEvenAfterARestart) {
   const evidence::Scratch folder;
   const Json alarm{{"kind", "alarm"}, {"title", R"(No power at "device":)"}};

@@ -18,12 +18,12 @@ route = [{ stream = "mix", to = ["amp", "wedge"], output = 1 }]
 """
 
 
-def night(folder, *events, **files):
+def night(folder, *events, show=SHOW, **files):
     """An honest night of 14 s, ready to be forged."""
     folder.mkdir(exist_ok=True)
     for name, text in files.items():
         (folder / f"{name}.toml").write_text(text)
-    run = rehearse(folder, SHOW, f'duration = "14s"\nevent = [{", ".join(events)}]', "--sim")
+    run = rehearse(folder, show, f'duration = "14s"\nevent = [{", ".join(events)}]', "--sim")
     run.assert_holds("play")
     return Forgery(run, folder)
 

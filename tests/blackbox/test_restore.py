@@ -1,10 +1,13 @@
 """Backup and restore, on a plant that is playing."""
 
+import contextlib
+import http.client
 import json
 import re
+import shutil
 
 import pytest
-from live import eventually, running
+from live import eventually, running, sleep
 from patching import add, apis_of, ask, labels, patchable, playing, remove, show_file
 from product import REPOSITORY, as_file, corvane, key_file
 
@@ -79,6 +82,64 @@ def test_a_restore_brings_everything_back_here_and_on_blank_boxes(tmp_path):
         ask(plant, "restore", backup)
         assert state(api) == wanted and not plant.harmed("array")
         eventually(lambda: playing(plant) >= SAVED)
+
+
+def test_a_controller_on_an_old_store_writes_no_file_until_it_has_caught_up(tmp_path):
+    def power(state, *nodes):
+        for node in nodes:
+            assert plant.ask("fault", f"power-{state}", f"node={node}").returncode == 0
+
+    def answer(path):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            return api.send("GET", path)
+
+    def restart_after_copying_the_store(source, target):
+        power("off", "control")
+        eventually(lambda: answer("/controller") is None)
+        for file in target.glob("control.db*"):
+            file.unlink()
+        assert [shutil.copy(file, target) for file in source.glob("control.db*")]
+        power("on", "control")
+        eventually(lambda: (status := answer("/status")) and status.status == 200)
+
+    files, boxes = ("/backup", "/sheet", "/export"), ("gm", "box", "array", "wedge-1", "wedge-2", "wedge-3", "thin")
+    with patchable(tmp_path) as (plant, api):
+        restart_after_copying_the_store(tmp_path / "disks", tmp_path)
+        ask(plant, "label", "array:1", "Later")
+        power("off", *boxes)
+        restart_after_copying_the_store(tmp_path, tmp_path / "disks")
+        sleep(2)  # by when it has stopped listening for nodes
+        for path in files:
+            assert api.send("GET", path).status in (409, 503), path
+            stored = api.send("GET", path + "?unconfirmed=true")
+            assert stored.status == 200 and b"Later" not in stored.body
+        assert not api.get("/status")["show_confirmed"]
+
+        power("on", *boxes)
+        for path in files:
+            assert b"Later" in eventually(lambda: (file := api.send("GET", path)).status == 200 and file.body)
+
+
+def test_a_backup_waits_for_most_keepers_though_every_receiver_is_heard(tmp_path):
+    show = as_file(show_file(tmp_path).read_text().replace('"gm"', '"gm-{1..3}"'), tmp_path / "three.toml")
+    with running("up", show, "--disks", tmp_path / "disks") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        epoch = api.get("/controller")["epoch"]
+        for words in (("node=gm-2",), ("node=gm-3",), ("node=control", "for=100ms")):
+            assert plant.ask("fault", "power-off", *words).returncode == 0
+
+        def has_heard_every_receiver():
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                status = api.send("GET", "/status").json
+                return "devices" in status and status["controller"]["epoch"] > epoch and all(it["reconciled"] for it in status["devices"])
+
+        eventually(has_heard_every_receiver)
+        for path in ("/backup", "/sheet", "/export"):
+            refusal = api.send("GET", path)
+            assert refusal.status == 503 and "keepers" in refusal.json["error"]
+        assert plant.ask("fault", "power-on", "node=gm-2").returncode == 0
+        ask(plant, "backup", tmp_path / "backup")
 
 
 def test_the_sample_backup_alone_is_enough_for_a_blank_plant(tmp_path):

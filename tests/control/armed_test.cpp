@@ -35,6 +35,49 @@ TEST_F(Armed, ARecallIsNotCalledSupersededBecauseTheStoreLostItsTables) {
   EXPECT_EQ(outcome_of_recall(), Outcome::acknowledged);
 }
 
+TEST_F(Armed, ItIsListedAsArmedUntilItsSampleThoughAnEditWaitsBehindIt) {
+  model.run_for(*recall.at - 160ms - model.show_time());
+  ASSERT_EQ(ask(Patch{.edits = {add(0, 6, 4)}, .together = true}, 0s).outcome, Outcome::pending);
+  for (; model.show_time() < *recall.at - 1ms; model.run_for(1ms)) {
+    ASSERT_EQ(feed_of(desk().devices().at(0).routes.at(0).route), stereo(0, 0));
+    ASSERT_THAT(desk().armed(), testing::Contains(testing::Field(&ArmedChange::id, recall.id)));
+  }
+}
+
+TEST_F(Armed, ItsSceneIsNotCalledUnknownAfterADeletionThatTheRacksWillRefuse) {
+  model.run_for(*recall.at - 160ms - model.show_time());
+  ask(RecallScene{"encore"}, 0s);
+  const Reply deletion = ask(DeleteScene{"encore"}, 0s);
+  EXPECT_EQ(ask(RecallScene{"encore"}, 1s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(0s, deletion), Outcome::refused);
+}
+
+TEST_F(AtTheDesk, AnArmedBackupOfAWholeRackOutlivesAnApply) {
+  Request backup = request(Edit{Verb::backup, rack(0), 0, "mix-1", kSameChannels, kAllOutputs.count});
+  backup.at = model.show_time() + 3s;
+  const Reply armed = ask(backup);
+  ASSERT_EQ(ask(ApplyShow{}, 2s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(1s, armed), Outcome::acknowledged);
+  EXPECT_TRUE(playing(0).at(0).backup);
+}
+
+TEST_F(AtTheDesk, AnArmedEditIsNotAcknowledgedWhileItsOutputsLackADelayThatCameAfterTheyWereMadeReady) {
+  ASSERT_EQ(ask(add(0, 2, 5)).outcome, Outcome::acknowledged);
+  Request edit = request(add(0, 2, 1));
+  edit.at = model.show_time() + 2s;
+  const Reply armed = ask(edit);
+  Request next = request(add(0, 6, 4));
+  next.at = *edit.at + 55ms;
+  ask(next);
+  model.run_for(*edit.at - 40ms - model.show_time());
+  Edit delay{Verb::delay, rack(0), 2};
+  delay.delay_samples = 96;
+  ask(delay, 0s);
+  for (int turn = 0; turn < 500 && outcome_after(0s, armed) == Outcome::pending; ++turn) model.run_for(1ms);
+  ASSERT_EQ(outcome_after(0s, armed), Outcome::acknowledged);
+  EXPECT_EQ(playing(0).at(1), (Feed{{2, 2}, 1, 0, 96}));
+}
+
 TEST_F(Armed, ItsSceneCanBeNeitherDeletedNorSavedOverUntilItHasSwitched) {
   for (const Action& action : {Action{DeleteScene{"encore"}}, Action{SaveScene{"encore", {rack(1)}}}}) {
     const Reply reply = ask(action);

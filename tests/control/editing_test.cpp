@@ -35,6 +35,12 @@ TEST_F(Editing, WithANetworkDownItPlaysButIsPendingUntilThatReturns) {
   EXPECT_EQ(outcome_after(0s, removal), Outcome::acknowledged);
 }
 
+TEST_F(Editing, APendingPatchNamesTheMissingStreamAndNotABackupThatArrives) {
+  model.silent_streams = {2};
+  const Reply reply = ask(Patch{{Edit{Verb::backup, rack(0), 0, "mix-1", kSameChannels, 2}, add(0, 4, 2)}});
+  EXPECT_EQ(reply.reason, "rack-0: waiting for mix-2 to arrive on red and blue");
+}
+
 TEST_F(Editing, RedAndThenBlueIsNotBothAtOnce) {
   model.node(0).cut = {false, true};
   const Reply addition = ask(add(0, 4, 1));

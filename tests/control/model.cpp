@@ -111,6 +111,7 @@ Blob Model::edited_file(const std::function<void(Plant&)>& edit) {
 
 void Model::carry(Datagram datagram) {
   wiretap.push_back(datagram);
+  if (is_lost && is_lost(datagram)) return;
   for (int copies = random_.chance(duplication) ? 2 : 1; copies > 0; --copies) {
     if (random_.chance(loss)) continue;
     in_flight_.emplace(elapsed_ + from_seconds(seconds(jitter) * random_.uniform()), datagram);

@@ -65,7 +65,7 @@ class Model {
   };
   void inject(const Datagram& datagram) { in_flight_.emplace(elapsed_, datagram); }
 
-  Duration refounded_by{};  ///< change it only while no node has power
+  Duration refounded_by{};  ///< no node is told when it changes
   std::set<StreamId> silent_streams;
   bool learns_addresses = false;  ///< what a controller is told as it powers up
   double loss = 0;
@@ -73,6 +73,7 @@ class Model {
   Duration jitter{};
   std::vector<Datagram> wiretap;
   std::function<void(const Event&)> on_event;
+  std::function<bool(const Datagram&)> is_lost;
   std::function<void()> on_tick;
   std::function<void(NodeId)> on_synced;
 

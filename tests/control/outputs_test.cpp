@@ -132,6 +132,13 @@ TEST_F(Settings, AToneEndsWithNoControllerAndNeverBeginsAfterItsTime) {
   EXPECT_EQ(outcome_after(3s, second), Outcome::superseded);
 }
 
+TEST_F(Settings, AToneDoesNotBeginAfterItsTimeThoughShowTimeWentBackWhileItWaited) {
+  ask(Patch{.edits = {swap(0, 0, 1)}, .together = true}, 0s);
+  const Reply asked = ask(tone(1s), 100ms);
+  model.refounded_by = -3s;
+  EXPECT_EQ(outcome_after(5s, asked), Outcome::superseded);
+}
+
 TEST_F(Settings, AnEditOfRoutesTakesAPattern) {
   EXPECT_EQ(ask(Edit{Verb::swap, "rack-[12]", 0, "mix-3"}).receivers.size(), 2);
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});

@@ -40,6 +40,19 @@ TEST_F(AnApply, WaitsForANodeWhoseDiskFails) {
   EXPECT_EQ(apply("one").outcome, Outcome::acknowledged);
 }
 
+TEST_F(AnApply, ThatPlacesASpareWaitsUntilThatHasTriedItsFiles) {
+  const Request request{"spare", "", ApplyShow{model.edited_file([](Plant& it) { it.devices[4].placed = 2; })}};
+  const auto reply_while = [&](std::string_view trouble, bool is_opening) {
+    model.node(4).box->note_input_trouble(trouble, is_opening);
+    leader().submit(request);
+    model.run_for(2s);
+    return leader().submit(request);
+  };
+  EXPECT_THAT(reply_while("", true).reason, HasSubstr("has not opened its WAV files"));
+  EXPECT_THAT(reply_while("music.wav is missing", false).reason, HasSubstr("music.wav is missing"));
+  EXPECT_EQ(reply_while("", false).outcome, Outcome::acknowledged);
+}
+
 TEST_F(AnApply, DoesNotActUntilMostKeepersHaveSavedIt) {
   for (const NodeId keeper : {2, 3}) model.node(keeper).power_off();
   EXPECT_EQ(apply("one").outcome, Outcome::pending);

@@ -96,6 +96,17 @@ TEST_F(InheritedScenes, StragglersSwitchTogetherAndAreNamed) {
   EXPECT_EQ(model.node(1).last_switch, model.node(2).last_switch);
 }
 
+TEST_F(InheritedScenes, AStragglerDoesNotPlayThemOneByOneWhileAVersionOfTheShowWaits) {
+  model.node(0).cut = {true, true};
+  for (int each = 0; each < 20; ++each) ask(RecallScene{"encore"}, 300ms);
+  const Blob file = model.edited_file([](Plant& it) { it.devices[0].feeds.push_back(stereo(6, 7)); });
+  const Reply apply = ask(ApplyShow{file, 0, {"*"}});
+  model.controller().reboot();
+  model.node(0).cut = {};
+  EXPECT_EQ(outcome_after(2s, apply), Outcome::acknowledged) << desk().reply(apply.id)->reason;
+  EXPECT_THAT(playing(0), testing::Contains(stereo(6, 7)));
+}
+
 TEST_F(InheritedScenes, ARackThatIsAwayHoldsUpNoOther) {
   const Reply recall = bequeath({0, 1, 2});
   model.node(2).cut = {true, true};
@@ -350,6 +361,14 @@ TEST_F(Scenes, AnEditThatFollowsARecallComesAfterIt) {
   EXPECT_EQ(playing(0), Feeds{stereo(2, 7)});
 }
 
+TEST_F(Scenes, AnEditOfARouteWaitsForAnEarlierChangeThatNarrowsIt) {
+  ask(Patch{.edits = {add(0, 1, 1)}, .together = true}, 50ms);
+  Edit delay{Verb::delay, rack(0), 0};
+  delay.delay_samples = 96;
+  EXPECT_EQ(ask(delay).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 0, 0, 96}, stereo(1, 1)}));
+}
+
 TEST_F(Scenes, TheLivePatchCanBeSavedAndReturnedTo) {
   ask(add(0, 4, 5), 0s);
   ask(SaveScene{"soundcheck"}, 0s);
@@ -364,6 +383,16 @@ TEST_F(Scenes, SavingAgainWithFewerRacksLeavesTheOthersOut) {
   EXPECT_EQ(playing(0), Feeds{stereo(6, 6)});
   EXPECT_EQ(playing(1), Feeds{});
   EXPECT_EQ(playing(2), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Scenes, ASaveDoesNotRestOnAQueuedOneToTakeOutARackWhoseShareIsQueuedToo) {
+  model.node(0).cut = {true, true};
+  ask(SaveScene{"late", {rack(0), rack(1)}});
+  ask(SaveScene{"late", {rack(1)}});
+  const Reply last = ask(SaveScene{"late", {rack(1)}}, 5s);
+  EXPECT_EQ(last.outcome, Outcome::pending);
+  model.node(0).cut = {};
+  EXPECT_EQ(outcome_after(2s, last), Outcome::acknowledged);
 }
 
 TEST_F(Scenes, TheyOutliveTheStoreAndSoDoesADeletion) {

@@ -1,5 +1,6 @@
 // What devices tell the controller of their health, and what that costs.
 #include "control/desk_fixture.hpp"
+#include "control/leader/gap_pace.hpp"
 
 namespace corvane::control::test {
 namespace {
@@ -167,6 +168,49 @@ TEST_F(Telemetry, ALongOutageThatEndsJustBeforeAPowerCutIsLoggedWhole) {
       EXPECT_EQ(gaps.back().first + gaps.back().packets, next) << is_away << ' ' << pieces;
     }
   }
+}
+
+TEST_F(Telemetry, AnOutageThatLastsUntilAPowerCutLacksAtMostItsLastTwoPieces) {
+  media::PacketNumber next = 0;
+  for (const Duration off : {100ms, 1000ms}) {
+    for (const int pieces : {150, 157, 164}) {
+      for (int piece = 0; piece < pieces; ++piece, next += 10) {
+        logbook().note_gap({.first = next, .packets = 10});
+        model.run_for(10ms);
+      }
+      model.node(0).power_off();
+      model.run_for(off);
+      model.node(0).power_on();
+      model.run_for(3s);
+      EXPECT_GE(gaps.back().first + gaps.back().packets, next - 20) << pieces;
+    }
+  }
+}
+
+TEST_F(Telemetry, AGapThatWasOpenWhenItsDeviceWasCutOffIsToldOnceAndWhole) {
+  for (media::PacketNumber first = 0; first < 3000; first += 10) {
+    model.loss = first >= 1100 && first < 2000 ? 1 : 0;
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  model.run_for(2s);
+  media::PacketNumber next = 0;
+  for (const media::Gap& gap : gaps) EXPECT_EQ(gap.first, std::exchange(next, gap.first + gap.packets));
+  EXPECT_EQ(next, 3000);
+  EXPECT_LT(gaps.size(), 25);
+}
+
+TEST(GapPace, AsksLessOfEachDeviceTheMoreHaveGapsAndNothingOfHundreds) {
+  GapPace pace;
+  const auto interval_with = [&](Uid devices, Duration at) {
+    for (Uid device = 0; device < devices; ++device) pace.note_gap(device, LocalTime{} + at);
+    return pace.interval();
+  };
+  EXPECT_EQ(interval_with(10, 5s), 20ms);
+  EXPECT_EQ(interval_with(40, 5s), 80ms);
+  EXPECT_EQ(interval_with(600, 5s), 0ms);
+  EXPECT_EQ(interval_with(1, 6s), 0ms);
+  EXPECT_EQ(interval_with(1, 7s), 20ms);
 }
 
 TEST_F(Telemetry, AnOutageWithNoEndIsSavedOnlyAFewTimesASecond) {

@@ -245,5 +245,26 @@ TEST_F(Patch, ProofOfArrivalIsForOneLegAndIgnoresStaleCopies) {
   EXPECT_EQ(bench.receiver.last_arrival(spare.stream, Leg::red), std::nullopt);
 }
 
+TEST(ARouteThatWaits, ReportsWhatItRefusedBeforeItsSenderStartedAgainUnderTheRightId) {
+  for (const bool has_refused : {false, true}) {
+    ReceiverBench bench;
+    bench.finish(0);
+    const Route route{.stream = stream_of(1)};
+    Stream former = route.stream;
+    former.uid = 7;
+    bench.receiver.prepare({&route, 1});
+    bench.receiver.patch({&route, 1}, bench.cadence.stamp(bench.origin + 200));
+    for (int n = 200; has_refused && n < 310; ++n)
+      bench.deliver(bench.sent(n), Leg::red, former, ReceiverBench::bytes_of(former, bench.origin + n));
+    std::vector<std::uint8_t> first = ReceiverBench::bytes_of(route.stream, bench.origin + 310);
+    first[1] |= 0x80;  // RTP's marker
+    bench.deliver(bench.sent(310), Leg::red, route.stream, first);
+    bench.run_until(bench.sent(310));
+    bench.finish(311);
+    EXPECT_EQ(bench.started[0], bench.cadence.stamp(bench.origin + (has_refused ? 200 : 310)));
+    EXPECT_EQ(std::ranges::count(bench.missed(), Missed{200, 110, GapCause::wrong_stream}), has_refused);
+  }
+}
+
 }  // namespace
 }  // namespace corvane::media

@@ -150,7 +150,7 @@ TEST_F(TwoBoxes, ACopyRaisesAnAlarmAndIsSilencedAndTheOneInServiceLosesNoSample)
   EXPECT_THAT(alarms, ElementsAre("A second box claims to be desk"));
   EXPECT_EQ(sent_by("bench", 6500ms), 0);
   EXPECT_EQ(sent_by("desk", 4s, 15s), 11'000);
-  for (const char* amp : {"amp-1", "amp-2"}) EXPECT_THAT(run->facts<media::Gap>(amp), IsEmpty());
+  for (const char* amp : {"amp-1", "amp-2"}) EXPECT_THAT(run->gaps_after_first_route(amp), IsEmpty());
 }
 
 TEST_F(TwoBoxes, TheCopyTakesThePlaceOnlyOnceTheOneInServiceIsGone) {

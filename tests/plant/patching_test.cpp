@@ -234,5 +234,27 @@ TEST(AScene, WaitsForTheLargestTableToCrossItsLink) {
 
 INSTANTIATE_TEST_SUITE_P(Links, LargeTable, testing::Values("1G", "100M"));
 
+// With a leg cut, the first patch takes the whole latency to take hold, and the armed removal is near by then.
+TEST(Patches, ARouteThatBeginsShortlyBeforeItsArmedRemovalLosesNoPacket) {
+  const Rehearsal run(load_show(R"(
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    switch = [{ name = "core" }]
+    device = [{ name = "desk", kind = "console", switch = "core" },
+              { name = "amp", kind = "amplifier", switch = "core", outputs = 4 }]
+    stream = [{ name = "mix-{1..2}", from = "desk" }]
+    route = [{ stream = "mix-1", to = "amp" }])",
+                                200ms),
+                      R"(
+    duration = "6s"
+    event = [{ at = "3s", do = "cut", link = "amp.blue", traffic = "media" },
+             { at = "3s", do = "delay", link = "amp.red", traffic = "control", by = "1500us" },
+             { at = "4s", do = "remove-route", node = "amp", output = 1 },
+             { at = "4020ms", do = "add-route", node = "amp", output = 3, stream = "mix-2" },
+             { at = "4040ms", in = "200ms", do = "remove-route", node = "amp", output = 3 }])");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(run.report().media.gaps_true, 0);
+}
+
 }  // namespace
 }  // namespace corvane::test

@@ -70,4 +70,13 @@ std::vector<evidence::Record> Rehearsal::records(const std::string& node) const 
   return all;
 }
 
+std::vector<Rehearsal::Dated<media::Gap>> Rehearsal::gaps_after_first_route(const std::string& device) const {
+  auto gaps = facts<media::Gap>(device);
+  const auto routes = facts<evidence::RouteStarted>(device);
+  std::erase_if(gaps, [&](const auto& gap) {
+    return gap.cause == media::GapCause::waiting && gap.when < routes.at(0).when + media::kGapNotice;
+  });
+  return gaps;
+}
+
 }  // namespace corvane::test

@@ -55,6 +55,9 @@ class Rehearsal {
     return found;
   }
 
+  /// All of a device's gaps but the wait before the first route that it began.
+  std::vector<Dated<media::Gap>> gaps_after_first_route(const std::string& device) const;
+
  private:
   void play(const show::Scenario& scenario, worlds::RunOptions options);
 

@@ -78,7 +78,7 @@ inline std::set<std::string> ends_playing(const Rehearsal& run, const std::strin
 }
 
 inline bool played_throughout(const Rehearsal& run, const std::string& device) {
-  return run.facts<media::Gap>(device).empty() && run.facts<evidence::RouteStopped>(device).empty();
+  return run.gaps_after_first_route(device).empty() && run.facts<evidence::RouteStopped>(device).empty();
 }
 
 using Names = std::set<std::string>;

@@ -298,6 +298,7 @@ void StretchReader::take(const media::Gap& gap) {
   const Span packets{gap.first, gap.first + gap.packets};
   note_first_packet(*route, packets.upper());
   if (gap.cause == media::GapCause::overrun) route->overrun += packets;
+  if (gap.cause == media::GapCause::waiting) route->running += packets;
   route->reported_twice += route->reported & packets;
   route->reported += packets;
   if (gap.cause == media::GapCause::overrun || (has_muted_ && gap.cause == media::GapCause::muted))

@@ -68,6 +68,9 @@ std::string as_html(const Report& report, const std::filesystem::path& run) {
           page::player(report, run / "listen") + "<h2>Figures</h2>\n<table>\n";
   for (const auto& [what, figure] : other_figures(report))
     html += fmt::format("<tr><th>{}<td>{}\n", what, escaped(figure));
+  if (!report.excused.empty()) html += "</table>\n<h2>Excused</h2>\n<table>\n";
+  for (const auto& [promise, exemption, amount, reason] : exemptions_used(report))
+    html += fmt::format("<tr><th>{}<td>{}<td>{}<td>{}\n", exemption, promise, amount, escaped(reason));
   return html + "</table>\n";
 }
 

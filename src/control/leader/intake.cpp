@@ -56,6 +56,13 @@ std::set<std::string_view> receiver_names(const Request& request) {
   return names;
 }
 
+bool has_queued_share(const Mirror& mirror, const std::string& scene) {
+  return std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& each) {
+    const proto::Op& op = each.second.op;
+    return op.save().scene() == scene || std::ranges::count(op.patch().scenes(), scene, &proto::Op::Save::scene) > 0;
+  });
+}
+
 proto::Op erasure_of(const std::string& scene) {
   proto::Op op;
   op.set_erase(scene);
@@ -280,7 +287,7 @@ Parts Intake::holders_of(const std::string& scene, const proto::Op& op) const {
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
     if (mirror.device().outputs == 0) continue;
     // A deletion that is still queued exists only in the store, so a later one cannot rest on it.
-    const bool is_still_held = op.has_erase() && mirror.table().share(scene);
+    const bool is_still_held = op.has_erase() && (mirror.table().share(scene) || has_queued_share(mirror, scene));
     if (!mirror.has_been_live() || is_still_held || mirror.outlook().share(scene)) parts[uid] = op;
   }
   return parts;

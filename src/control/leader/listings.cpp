@@ -129,27 +129,29 @@ void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& l
                   LocalTime now) {
   const Status& status = *mirror.link().status();
   const auto feed_in = [](const ListedRoute& it) { return feed_of(it.route); };
-  listed.has_pending_routes = (listed.has_queue || lister.has_changes_under_way()) &&
-                              !std::ranges::equal(status.playing, listed.routes, {}, &Playing::feed, feed_in);
+  if (!listed.has_queue && !lister.has_changes_under_way()) return;
+  // Unlike the last status, the mirror is never older than an acknowledged change.
+  const Feeds playing = sounding_feeds(mirror.table());
+  listed.has_pending_routes = !std::ranges::equal(playing, listed.routes, {}, {}, feed_in) ||
+                              !std::ranges::equal(status.playing, playing, {}, &Playing::feed);
   // An apply may have removed or narrowed what it still plays.
-  const auto fits = [&](const Playing& it) {
+  const auto fits = [&](const Feed& it) {
     const auto has = [&](StreamId stream, std::uint16_t channel) {
-      return plant.knows(stream) && check_fit({it.feed.outputs, stream, channel}, mirror.device(), plant);
+      return plant.knows(stream) && check_fit({it.outputs, stream, channel}, mirror.device(), plant);
     };
-    return has(it.feed.stream, it.feed.first_channel) &&
-           (!it.feed.backup || has(it.feed.backup->stream, it.feed.backup->first_channel));
+    return has(it.stream, it.first_channel) && (!it.backup || has(it.backup->stream, it.backup->first_channel));
   };
   if (listed.has_pending_routes && status.confirmed && status.time && mirror.link().reachable(now) &&
-      !lister.is_starting() && std::ranges::all_of(status.playing, fits))
+      !lister.is_starting() && std::ranges::all_of(playing, fits))
     listed.live.emplace();
   if (listed.has_queue) listed.plays_instead.emplace();
-  for (const Playing& each : status.playing) {
-    if (!plant.knows(each.feed.stream)) continue;
-    const Source& source = plant.stream(each.feed.stream).source;
-    const std::optional<FeedBackup>& named = each.feed.backup;
+  for (const Feed& each : playing) {
+    if (!plant.knows(each.stream)) continue;
+    const Source& source = plant.stream(each.stream).source;
+    const std::optional<FeedBackup>& named = each.backup;
     const Source* backup = named && plant.knows(named->stream) ? &plant.stream(named->stream).source : nullptr;
-    if (listed.live) listed.live->push_back(lister.list(each.feed, source, backup));
-    if (listed.plays_instead) listed.plays_instead->push_back(route_of(each.feed, source.stream));
+    if (listed.live) listed.live->push_back(lister.list(each, source, backup));
+    if (listed.plays_instead) listed.plays_instead->push_back(route_of(each, source.stream));
   }
 }
 
@@ -168,9 +170,7 @@ std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& r
 ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, LocalTime now) {
   const StatusLink& link = mirror.link();
   const RouteLister lister(receivers, mirror, now);
-  std::optional<Table> draft;
-  if (const auto time = link.device_time(now); time && mirror.outlook().has_rows(Table::Kind::kCue))
-    fire_cues(draft.emplace(mirror.outlook().draft()), media::sample_at(*time));
+  const std::optional<Table> draft = mirror.routes_at(link.device_time(now));
   const Table& table = draft ? *draft : mirror.outlook();
 
   ListedDevice listed{mirror.device().node, mirror.device().name, mirror.is_live(), mirror.table().head().version()};
@@ -280,7 +280,9 @@ std::vector<ArmedChange> list_armed(const Receivers& receivers, const RequestLog
   for (const Mirror* mirror : present(receivers)) {
     const std::string& name = mirror->device().name;
     for (const proto::Cue* cue : mirror->outlook().cues()) {
-      if (cue->fired() > 0 || (time && cue->at() <= media::sample_at(*time).n)) continue;
+      // The outlook fires a cue ahead of its time if an entry waits behind it.
+      const proto::Cue* known = time && cue->scheduled() ? mirror->table().cue(cue->request()) : cue;
+      if ((known && known->fired() > 0) || (time && cue->at() <= media::sample_at(*time).n)) continue;
       const proto::Receipt* receipt = mirror->table().receipt(cue->request());
       ArmedChange& change = change_for(cue->request(), cue->at(), cue);
       (mirror->is_live() && receipt && !receipt->unsaved() ? change.armed : change.unconfirmed).push_back(name);

@@ -91,6 +91,22 @@ const Table& Mirror::outlook() const {
   return *outlook_;
 }
 
+std::optional<Table> Mirror::routes_at(std::optional<ShowTime> time) const {
+  if (!time || !outlook().has_rows(Table::Kind::kCue)) return std::nullopt;
+  const media::SampleTime sample = media::sample_at(*time);
+  const auto is_early = [&](const proto::Cue* it) { return it->scheduled() && it->fired() > 0 && it->at() > sample.n; };
+  const bool has_run_ahead = std::ranges::any_of(outlook().cues(), is_early);
+  Table draft = (has_run_ahead ? table_ : outlook()).draft();
+  for (auto each = mailbox_.entries().begin(); has_run_ahead && each != mailbox_.entries().end(); ++each) {
+    fire_imminent_cues(draft);
+    fire_cues(draft, std::min(sample, {each->second.op.accepted()}));
+    step(draft, each->second.op);
+  }
+  fire_imminent_cues(draft);
+  fire_cues(draft, sample);
+  return draft;
+}
+
 std::set<StreamKey> Mirror::streams_of(const proto::Op& op) const {
   std::set<StreamKey> streams;
   for (const proto::Edit& edit : op.patch().edits()) streams.insert(edit.route().stream());

@@ -45,6 +45,8 @@ class Mirror {
 
   /// What the table will be once its mailbox has run. It may lack the closed receipts.
   const Table& outlook() const;
+  /// The same, with just those armed changes fired whose time has come. Empty if outlook() will do.
+  std::optional<Table> routes_at(std::optional<ShowTime> time) const;
 
   /// The streams that it takes from the network now, and all that it has been admitted to.
   std::set<StreamKey> streams() const;

@@ -389,11 +389,16 @@ void Receivers::hear(Leg leg, Mirror& mirror, Status&& status, LocalTime arrived
     asked_time_ = now;
     link.challenge();
   }
-  for (Incident& incident : link.take_incidents()) {
-    if (!mirror.device().removed) events_.emplace_back(DeviceIncident{mirror.device().node, incident});
-  }
+  tell(mirror, link.take_incidents(), now);
   admission_.set_sound_system(mirror.device().uid, latest.health.sound_system);
   claim(mirror);
+}
+
+void Receivers::tell(const Mirror& mirror, const std::vector<Incident>& incidents, LocalTime now) {
+  for (const Incident& incident : incidents) {
+    if (std::holds_alternative<media::Gap>(incident.what)) gap_pace_.note_gap(mirror.device().uid, now);
+    if (!mirror.device().removed) events_.emplace_back(DeviceIncident{mirror.device().node, incident});
+  }
 }
 
 void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now) {
@@ -463,7 +468,7 @@ LocalTime Receivers::poll_due(const Mirror& mirror, LocalTime now) const {
   const StatusLink& link = mirror.link();
   if (mirror.device().removed && !link.is_prompted()) return LocalTime::never();
   return link.due(!mirror.is_live() || !runs_the_show(mirror) ||
-                  (link.reachable(now) ? link.status()->catch_up != catch_up_of(mirror) : !mirror.mailbox().empty()));
+                  (link.reachable(now) && link.status()->catch_up != catch_up_of(mirror)));
 }
 
 LocalTime Receivers::due(const Mirror& mirror, LocalTime now) const {
@@ -478,6 +483,8 @@ void Receivers::attend(Uid receiver, LocalTime now) {
     if (in_outbox_.insert(receiver).second) outbox_.push_back(receiver);
     next = LocalTime::never();
   }
+  if (mirror.link().open_gaps_due() <= now) tell(mirror, mirror.link().take_open_gaps(), now);
+  next = std::min(next, mirror.link().open_gaps_due());
   schedule(receiver, mirror.next_to_clear() ? std::min(next, now + kBetweenAdmissions) : next);
 }
 
@@ -495,6 +502,7 @@ LocalTime Receivers::send(LocalTime now) {
     if (poll_due(mirror, now) <= now) {
       Poll poll = mirror.link().poll(now);
       poll.is_crowded = is_crowded_;
+      poll.gap_interval = is_crowded_ ? 0ns : gap_pace_.interval();
       poll.catch_up = catch_up_of(mirror);
       bytes += sender_.send(receiver, poll);
     }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/leader/early_mutes.hpp"
+#include "control/leader/gap_pace.hpp"
 #include "control/leader/scene_timer.hpp"
 #include "control/leader/show_time_estimator.hpp"
 #include "control/show/key_server.hpp"
@@ -113,6 +114,7 @@ class Receivers {
  private:
   void hear(Leg leg, Mirror& mirror, Status&& status, LocalTime arrived, LocalTime now);
   void hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now);
+  void tell(const Mirror& mirror, const std::vector<Incident>& incidents, LocalTime now);
   void note_old_store();
   void touch(Uid receiver);
   void learn_sources(const Mirror& mirror) const;
@@ -146,6 +148,7 @@ class Receivers {
   bool is_founded_ = false;
   bool may_lead_ = false;
   bool is_crowded_ = false;
+  GapPace gap_pace_;
   Mirrors mirrors_;
   Contents unclaimed_;  ///< the store's records of receivers that the show lacks, until a version brings them
   std::map<Uid, Streams> leaving_;

@@ -111,7 +111,7 @@ std::vector<LogEntry> RequestLog::list(std::uint64_t after, std::size_t most) co
     const bool is_told = !is_unsaved(number);
     lines.push_back({number, entry.time, entry.reply.id, entry.who, entry.what,
                      is_told ? entry.reply.outcome : Outcome::pending, is_told ? entry.reply.reason : "", entry.patched,
-                     entry.patched_at});
+                     entry.patched_at, entry.recalls, entry.withdraws});
   }
   return lines;
 }

@@ -26,6 +26,8 @@ class RequestLog {
     std::optional<ShowTime> patched_at{};    ///< the time that the crew gave, or else when it was accepted
     std::vector<Uid> receivers{};            ///< one for each of the reply's, while it is pending
     bool awaits_all = false;                 ///< no answer until every receiver has been live under this leader
+    std::string recalls{};                   ///< as in LogEntry
+    std::string withdraws{};
   };
 
   explicit RequestLog(Kind kind) : kind_(kind) {}

@@ -198,7 +198,8 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
         !(receipt && is_closed(*receipt)))
       return unavailable(fmt::format("{} {}", mirror.device().name, kRemovedUnheard));
     if (receipt || mirror.mailbox().find(asked.key, asked.digest)) continue;
-    if (is_refusal && !mirror.has_been_live()) return unless_taken(traces.ending->reason(), mirror);
+    if (is_refusal && !mirror.has_been_live() && !mirror.device().removed)
+      return unless_taken(traces.ending->reason(), mirror);
     if (traces.ending) {
       *ended[uid].mutable_end() = *traces.ending;
     } else if (const auto* withdraw = std::get_if<Withdraw>(&asked.request.action)) {
@@ -285,6 +286,8 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   RequestLog::Entry entry = entry_for(asked);
   entry.patched = outputs_patched(parts, receivers_);
   entry.patched_at = request.at ? request.at : entry.time;
+  if (const auto* recall = std::get_if<RecallScene>(&request.action)) entry.recalls = recall->name;
+  if (const auto* withdrawal = std::get_if<Withdraw>(&request.action)) entry.withdraws = withdrawal->request;
   entry.receivers = listed;
   std::ranges::sort(entry.receivers, {}, [&](Uid uid) { return receivers_.at(uid).device().node; });
   for (const Uid uid : entry.receivers) entry.reply.receivers.push_back({.receiver = receivers_.at(uid).device().name});

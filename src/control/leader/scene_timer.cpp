@@ -25,6 +25,10 @@ bool has_armed_change(const Mirror& mirror, media::SampleTime from, media::Sampl
          std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& each) { return is_between(each.second.op); });
 }
 
+bool awaits_a_version(const Mirror& mirror) {
+  return std::ranges::any_of(mirror.mailbox().entries(), [](const auto& each) { return each.second.op.has_show(); });
+}
+
 }  // namespace
 
 void SceneTimer::add(Uid receiver, const proto::Op& op, bool is_inherited) {
@@ -103,7 +107,9 @@ std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, L
       if (at >= moved_from_) at = std::max(at, moved_to_ + std::min(at - moved_from_, media::samples_in(kSceneLead)));
       if (media::time_of(at) < *time + to_send + kLeastLead || media::time_of(at) > *time + kLongestLead)
         at = whole_millisecond_after(*time + to_send + kSceneLead);
-      if (joins_others) at = *armed;
+      // Those who missed a scene switch together, unless that keeps them from a version that the senders have.
+      const auto is_behind = [&](Uid receiver) { return awaits_a_version(mirrors_.at(receiver)); };
+      if (joins_others || (armed && std::ranges::any_of(scene.receivers, is_behind))) at = *armed;
       if (at != scene.at) std::tie(moved_from_, moved_to_) = std::pair(scene.at, at);
       if (joins_others || (!armed && at != scene.at)) its.moved_to = at;
     }

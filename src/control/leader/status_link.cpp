@@ -9,6 +9,8 @@ namespace {
 
 /// Three reports missed.
 constexpr Duration kSilence = 3500ms;
+/// A device that has gaps reports every 200 ms.
+constexpr Duration kSilenceWithGaps = 500ms;
 /// As many as a device's disk can bring back.
 constexpr std::size_t kGapsRemembered = IncidentLog::kCapacity;
 
@@ -23,9 +25,11 @@ StatusLink::News StatusLink::hear(Leg leg, Status&& status, LocalTime arrived, L
       return News::doubtful;
     }
     const std::uint64_t count = count_;
+    std::vector<Incident> left_open = status_ ? take_open_gaps() : std::vector<Incident>();
     auto gaps_taken = std::move(gaps_taken_);
     *this = StatusLink(controller_);
     gaps_taken_ = std::move(gaps_taken);
+    left_open_ = std::move(left_open);
     count_at_binding_ = count_ = count;
     // The first Poll may have been repeated for long, so only the answer to a second bounds the time of a journey.
     is_prompted_ = true;
@@ -63,26 +67,51 @@ std::optional<LocalTime> StatusLink::take_answered() {
 }
 
 std::vector<Incident> StatusLink::take_incidents() {
-  std::vector<Incident> taken;
+  std::vector<Incident> taken = std::exchange(left_open_, {});
   std::uint64_t number = status_->first_incident;
   for (const Incident& incident : status_->incidents) {
     if (++number <= incidents_taken_) continue;
     incidents_taken_ = number;
     is_new_poll_ = true;
-    if (const auto* gap = std::get_if<media::Gap>(&incident.what)) {
-      const std::tuple key{incident.at, gap->output, gap->first};
-      if (std::ranges::count(gaps_taken_, key) > 0) continue;
-      if (gaps_taken_.size() == kGapsRemembered) gaps_taken_.pop_front();
-      gaps_taken_.push_back(key);
-    }
-    taken.push_back(incident);
+    take(incident, taken);
   }
   return taken;
 }
 
+LocalTime StatusLink::open_gaps_due() const {
+  return status_ && !status_->open_gaps.empty() ? status_read_at_ + kSilenceWithGaps : LocalTime::never();
+}
+
+std::vector<Incident> StatusLink::take_open_gaps() {
+  std::vector<Incident> taken;
+  for (const Incident& incident : std::exchange(status_->open_gaps, {})) take(incident, taken);
+  return taken;
+}
+
+/// Of a gap that has been taken before, only what it has grown by.
+void StatusLink::take(Incident incident, std::vector<Incident>& taken) {
+  if (auto* gap = std::get_if<media::Gap>(&incident.what)) {
+    const auto known = std::ranges::find_if(gaps_taken_, [&](const auto& it) {
+      return it.first == incident.at && it.second.output == gap->output && it.second.first == gap->first;
+    });
+    if (known == gaps_taken_.end()) {
+      if (gaps_taken_.size() == kGapsRemembered) gaps_taken_.pop_front();
+      gaps_taken_.emplace_back(incident.at, *gap);
+    } else {
+      if (gap->packets <= known->second.packets) return;
+      const std::uint32_t before = std::exchange(known->second.packets, gap->packets);
+      gap->first += before;
+      gap->packets -= before;
+    }
+  }
+  taken.push_back(incident);
+}
+
 LocalTime StatusLink::due(bool wants_news) const {
-  if (status_ && !is_prompted_ && !wants_news) return LocalTime::never();
-  return is_new_poll_ ? Backoff::kAtOnce : repeat_.due();
+  const LocalTime next = is_new_poll_ ? Backoff::kAtOnce : repeat_.due();
+  if (!status_ || is_prompted_ || wants_news) return next;
+  // A device that falls silent may be reporting to another store's leader, which has since stood by.
+  return std::max(next, status_at_ + kSilence);
 }
 
 Poll StatusLink::poll(LocalTime now) {

@@ -3,7 +3,7 @@
 
 #include <deque>
 #include <optional>
-#include <tuple>
+#include <utility>
 
 #include "control/leader/backoff.hpp"
 #include "control/messages.hpp"
@@ -55,11 +55,17 @@ class StatusLink {
   /// The incidents of the latest status that no earlier call has given.
   std::vector<Incident> take_incidents();
 
+  /// The gaps that were still open when the device fell silent. Its power may have gone, and they with it.
+  LocalTime open_gaps_due() const;
+  std::vector<Incident> take_open_gaps();
+
   /// When a Poll should next be sent. `wants_news` if something waits for a status, which may have been lost.
   LocalTime due(bool wants_news) const;
   Poll poll(LocalTime now);
 
  private:
+  void take(Incident incident, std::vector<Incident>& taken);
+
   Life controller_;
   std::optional<Status> status_;
   LocalTime status_at_;
@@ -68,7 +74,8 @@ class StatusLink {
   PerLeg<std::optional<LocalTime>> heard_;
   std::uint64_t incidents_taken_ = 0;
   /// The last that were taken, in any life. A device that lost its power before it heard of that brings them again.
-  std::deque<std::tuple<std::optional<ShowTime>, media::OutputId, media::PacketNumber>> gaps_taken_;
+  std::deque<std::pair<std::optional<ShowTime>, media::Gap>> gaps_taken_;
+  std::vector<Incident> left_open_;  ///< by the last life
 
   std::uint64_t count_ = 0;
   std::uint64_t count_at_binding_ = 0;  ///< only a later life than the one believed can echo more than this

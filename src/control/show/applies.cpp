@@ -379,6 +379,11 @@ Reply Applies::progress_of(const proto::ShowReceipt& receipt, LocalTime now) con
     reply.receivers.push_back(has_committed ? progress.of(receipt, part, known, context_.outlet)
                                             : Progress{part.name()});
   sum_up(reply);
+  const auto is_fork = [&](const auto& each) {
+    return !each.second.boxes.empty() && !each.second.is_being_fetched(now);
+  };
+  if (reply.outcome == Outcome::pending && has_committed && std::ranges::any_of(context_.others.all(), is_fork))
+    reply.reason += "; the show has forked, so run `corvane show keep`";
   return reply;
 }
 

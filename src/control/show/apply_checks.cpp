@@ -186,15 +186,21 @@ Verdict check_boxes(const ApplyFacts& facts, const ApplyCase& asked) {
 /// A sender changes its stream at once, but a table takes the version only after the scenes before it have switched.
 Verdict check_scenes(const ApplyFacts& facts, const ApplyCase& asked) {
   const auto ends = [&](const Plant::Stream& it) { return shrinks(it, asked.next.plant); };
-  if (!facts.time || asked.request.emergency) return {};
+  if (asked.request.emergency) return {};
   if (asked.plan.receipt.altered_streams().empty() && std::ranges::none_of(facts.show.plant.streams, ends)) return {};
   const auto is_to_come = [&](const auto& change) {
-    const Duration ahead = media::time_of({change.at()}) - *facts.time;
+    const Duration ahead = facts.time ? media::time_of({change.at()}) - *facts.time : 0ns;
     return !change.scheduled() && ahead > 0ns && ahead < kLongestLead;
   };
   for (const auto& [uid, mirror] : facts.mirrors) {
+    // A new leader gives the scenes that it has inherited later samples.
+    const bool can_switch = mirror.link().reachable(facts.now) && mirror.link().status()->time;
+    const auto is_queued = [&](const auto& each) {
+      const proto::Op& op = each.second.op;
+      return is_to_come(op) || (can_switch && each.second.awaits_timer && op.has_at() && !op.scheduled());
+    };
     if (std::ranges::any_of(mirror.table().cues(), [&](const proto::Cue* cue) { return is_to_come(*cue); }) ||
-        std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& each) { return is_to_come(each.second.op); }))
+        std::ranges::any_of(mirror.mailbox().entries(), is_queued))
       return must_wait("it changes a stream, and a scene is about to switch; send it again");
   }
   return {};

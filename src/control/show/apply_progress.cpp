@@ -51,10 +51,20 @@ std::string silence_waits_for(const proto::ShowReceipt& apply, const proto::Appl
   return "it may play on until it is reached; " + if_it_is_off(part);
 }
 
+/// An earlier apply may have removed what it plays.
+bool plays_an_earlier_version(const proto::ShowReceipt& apply, const Mirror& mirror) {
+  const std::optional<Status>& status = mirror.link().status();
+  return !status || mirror.table().show().number() < apply.version() ||
+         (status->time && !status->playing.empty() && status->show_switch.version < apply.version());
+}
+
 std::string save_waits_for(const proto::ShowReceipt& apply, const proto::ApplyPart& part, const ApplyFacts& facts) {
   const Box* box = facts.boxes.box_of(part.receiver());
-  if (box && box->runs().uid == facts.show.uid && box->runs().version >= apply.version() && !box->owes_save())
-    return {};
+  if (box && box->runs().uid == facts.show.uid && box->runs().version >= apply.version() && !box->owes_save()) {
+    const bool is_behind =
+        box->is_in_reach(facts.now) && plays_an_earlier_version(apply, facts.mirrors.at(part.receiver()));
+    return is_behind ? "it has not switched yet" : "";
+  }
   if (box && box->is_in_reach(facts.now)) return "it has not saved it yet";
   if (is_said_to_be_off(apply, part, facts.boxes.member(part.receiver()))) return {};
   return "it must learn that a name has a new meaning; " + if_it_is_off(part);

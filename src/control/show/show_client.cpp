@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kReminderInterval = 200ms;  // until a controller has answered
+/// A leader answers each contested report, so on a network that copies datagrams the answers would multiply.
+constexpr Duration kBetweenAnswers = 5ms;
 constexpr Duration kSaveRetry = 500ms;
 
 /// A whole plant hears one beacon at once, and must not answer all at once.
@@ -133,7 +135,8 @@ void ShowClient::hear(const proto::ShowDirective& directive) {
   if (directive.life() != report().life() || directive.challenge() != 0) {
     // The controller may have taken a second box of this name for a restart of this one.
     if (directive.life() == report().life()) report().set_echo(directive.challenge());
-    stirred_ = owes_report_ = true;
+    report_at_ = std::min(report_at_, reported_at_ + kBetweenAnswers);
+    stirred_ = true;
     return;
   }
   if (directive.sequence() < obeys_from_ || !(directive.stand_by() || may_take(id_of(directive.version())))) return;
@@ -251,6 +254,7 @@ LocalTime ShowClient::attend(LocalTime now) {
     if (reported_seats_ != added_seats_) report().set_added_seats(field_of(encode(reported_seats_ = added_seats_)));
     for (const Uid controller : controllers_) transport_.send(controller, message_);
     report().clear_chunk();
+    reported_at_ = now;
     const Duration interval = report().answered() || report().stands_by() ? kReportInterval : kReminderInterval;
     report_at_ = now + from_seconds(seconds(interval) * (1 - random_.uniform() / 4));
     if (controllers_.empty()) report_at_ = LocalTime::never();

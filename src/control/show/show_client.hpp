@@ -144,6 +144,7 @@ class ShowClient {
   bool stirred_ = true;
   bool owes_report_ = true;
   LocalTime report_at_ = LocalTime::never();
+  LocalTime reported_at_;
   LocalTime due_;
 };
 

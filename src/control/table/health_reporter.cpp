@@ -42,6 +42,7 @@ void HealthReporter::hear(Uid controller, const Poll& poll) {
   last_asker_ = controller;
   if (poll.device != status().device) return;
   incidents.taken(poll.incidents_taken);
+  gap_interval_ = poll.gap_interval;
   changed_ |= std::exchange(status().catch_up, poll.catch_up) != poll.catch_up;
 }
 
@@ -53,16 +54,17 @@ LocalTime HealthReporter::note_gaps(LocalTime now) {
     last_gap_ = now;
     flush_at_ = std::max(now + kOutageEnded, flush_after_.value_or(now));
     tell_gaps_at_ = std::min(tell_gaps_at_, now + (now - gaps_since_));
+    if (gap_interval_ > 0ns && !status().is_large()) show_gaps_at_ = last_status_ + gap_interval_;
     save_gaps_at_ = std::min(save_gaps_at_, now + std::min(now - gaps_since_ + kAnswerTime, kSaveGapsAfter));
     if (disk_has_gaps_ && save_gaps_at_ > now && quick_saves_paid_at_ < now + kMostQuickSaves * kQuickSaveCosts) {
       quick_saves_paid_at_ = std::max(quick_saves_paid_at_, now) + kQuickSaveCosts;
       save_gaps_at_ = now;
     }
   } else {
-    flush_at_ = tell_gaps_at_ = LocalTime::never();
+    flush_at_ = tell_gaps_at_ = show_gaps_at_ = LocalTime::never();
     save_gaps_at_ = disk_has_gaps_ ? now : LocalTime::never();
   }
-  return std::min({tell_gaps_at_, save_gaps_at_, flush_at_, last_report_ + kReminderInterval});
+  return std::min({tell_gaps_at_, show_gaps_at_, save_gaps_at_, flush_at_, last_report_ + kReminderInterval});
 }
 
 LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& clock) {
@@ -81,7 +83,8 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
                    : *next_health_;
   };
   changed_ |= now >= tell_gaps_at_;
-  if (!std::exchange(is_asked_, false) && !changed_ && now < next_report()) return next_report();
+  const bool is_report = std::exchange(is_asked_, false) || changed_ || now >= next_report();
+  if (!is_report && now < show_gaps_at_) return std::min(next_report(), show_gaps_at_);
 
   const bool is_regular = now >= *next_health_;
   if (std::exchange(changed_, false) || is_regular || !status().is_large()) {
@@ -89,11 +92,14 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
     ++status().sequence;
     switcher_.describe(status().playing, now);
     status().show_switch = switcher_.show_switch();
-    incidents.describe(status());
-    tell_gaps_at_ = LocalTime::never();
+    incidents.describe(status(), is_report);
+    if (is_report) tell_gaps_at_ = LocalTime::never();
   }
   if (is_regular) next_health_ = now + kHealthInterval;
-  last_report_ = now;
+  if (is_report) last_report_ = now;
+  last_status_ = now;
+  show_gaps_at_ = LocalTime::never();
+  if (is_regular) gap_interval_ = {};  // it lapses unless a controller is taking the gaps
   for (const Uid controller : controllers) {
     Asker& asker = askers_[controller];
     const bool may_lead = controller == leader || controller == last_asker_ || !status().confirmed;

@@ -74,7 +74,10 @@ class HealthReporter {
   LocalTime save_gaps_at_ = LocalTime::never();
   LocalTime quick_saves_paid_at_;
   LocalTime tell_gaps_at_ = LocalTime::never();
-  LocalTime flush_at_ = LocalTime::never();  ///< when the outage counts as ended, unless it has another piece
+  Duration gap_interval_{};                      ///< from the last Poll
+  LocalTime show_gaps_at_ = LocalTime::never();  ///< as open, so that a power cut takes little of them
+  LocalTime last_status_;                        ///< a report, or one that only showed open gaps
+  LocalTime flush_at_ = LocalTime::never();      ///< when the outage counts as ended, unless it has another piece
   std::optional<LocalTime> flush_after_;
   std::optional<LocalTime> last_gap_;
   LocalTime gaps_since_;  ///< with no long pause between them

@@ -79,7 +79,7 @@ void IncidentLog::restore(const std::vector<Incident>& gaps) {
   std::rotate(incidents_.begin() + static_cast<std::ptrdiff_t>(told_), incidents_.begin() + first, incidents_.end());
 }
 
-void IncidentLog::describe(Status& status) {
+void IncidentLog::describe(Status& status, bool tells_more) {
   const auto is_of = [&](const media::RouteStats& stats, bool selected) {
     return std::ranges::any_of(status.playing, [&](const Playing& each) {
       const Feed& feed = each.feed;
@@ -97,9 +97,13 @@ void IncidentLog::describe(Status& status) {
   health_.routes.insert(health_.routes.end(), unselected.begin(), unselected.end());
   status.health.unselected_sources = std::move(unselected);
   status.differing_copies = differing_copies_;
-  told_ = std::min(incidents_.size(), kIncidentsAtOnce);
+  if (tells_more) told_ = std::min(incidents_.size(), kIncidentsAtOnce);
   status.first_incident = forgotten_;
   status.incidents.assign(incidents_.begin(), incidents_.begin() + static_cast<std::ptrdiff_t>(told_));
+  status.open_gaps.clear();
+  for (std::size_t each = told_; each < std::min(incidents_.size(), kIncidentsAtOnce); ++each) {
+    if (is_gap(incidents_[each])) status.open_gaps.push_back(incidents_[each]);
+  }
 }
 
 void IncidentLog::taken(std::uint64_t count) {

@@ -39,7 +39,8 @@ class IncidentLog {
   void restore(const std::vector<Incident>& gaps);
 
   /// Fills in the oldest incidents, and the health of the routes in `status.playing`.
-  void describe(Status& status);
+  /// Unless it `tells_more`, only those that it has told before are there, and the later gaps are shown as open.
+  void describe(Status& status, bool tells_more = true);
 
   /// Forgets the first `count` incidents of this life.
   void taken(std::uint64_t count);

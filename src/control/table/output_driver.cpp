@@ -108,15 +108,16 @@ LocalTime OutputDriver::drop_ceilings(const Table& table, const Switcher& switch
 
 // ---- Tones
 
-bool OutputDriver::shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample) const {
+bool OutputDriver::shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample, Duration held) const {
   for (int each = 0; each < op.patch().edits_size(); ++each) {
     const Duration length{op.patch().edits(each).tone().length()};
     if (length == 0s) continue;
     const proto::Route& span = op.patch().edits(each).route();
     if (!sample || !op.has_accepted() || std::size_t{span.output()} + span.count() > outputs_.size()) return false;
     const Duration waited = media::time_of(*sample) - media::time_of({op.accepted()});
-    if (waited >= length || waited < -kClockDoubt) return false;
-    op.mutable_patch()->mutable_edits(each)->mutable_tone()->set_length(std::min(length, length - waited).count());
+    const Duration left = length - std::max(waited, held);
+    if (left <= 0s || waited < -kClockDoubt) return false;
+    op.mutable_patch()->mutable_edits(each)->mutable_tone()->set_length(left.count());
   }
   return true;
 }

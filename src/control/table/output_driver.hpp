@@ -26,8 +26,8 @@ class OutputDriver {
   void note_change() { is_stale_ = true; }
 
   /// Shortens the tones of `op` by the time that it has waited. False if that leaves nothing of one, or if the outputs
-  /// are not playing yet.
-  bool shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample) const;
+  /// are not playing yet. It has been `held` here by local time, which never goes back.
+  bool shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample, Duration held) const;
   /// `table` has carried `op` out.
   void note_done(const Table& table, const proto::Op& op);
 

@@ -25,6 +25,9 @@ class Playout {
   virtual bool has_same_last_packet(const media::Stream& /*stream*/) const { return false; }
   virtual std::optional<LocalTime> last_refusal(const media::Stream& stream) const = 0;
 
+  /// The route's outputs were silent for these stamps, before it began.
+  virtual void report_wait(const media::Route& /*route*/, media::SampleSpan /*stamps*/) {}
+
   // platform::Converters documents these.
   virtual void set_output(media::OutputId /*output*/, const OutputSettings& /*settings*/, bool /*is_ramped*/) {}
   virtual void set_tone(media::OutputId /*output*/, const media::Tone& /*tone*/) {}

@@ -61,6 +61,8 @@ void ReceiptProver::run(Table& table, Reports reports, LocalTime now, media::Sam
       wait.revision = fresh.revision;
     }
     if (!driver_.has_reached(open, now) || !has_switched(open, wait, reports, sample) || is_armed) continue;
+    // An edit may have gone underneath a cue after the outputs were made ready for that.
+    if (switcher_.held().revision < wait.revision) continue;
 
     Receipt receipt = open;
     if (!receipt.has_from()) {
@@ -165,7 +167,9 @@ std::string waits_for(const Table& table, const Receipt& receipt, const Status& 
       if (reason.first < rank) reason = {rank, lacks_arrival(*source, *playing)};
       const Source* backup =
           receipt.gives_backup() && !outputs[index].on_backup() ? table.source(outputs[index].backup()) : nullptr;
-      if (backup && reason.first < 2) reason = {2, lacks_arrival(*backup, {.arriving = playing->unselected_arriving})};
+      const auto& arriving = playing->unselected_arriving;
+      if (backup && !(arriving.red && arriving.blue) && reason.first < 2)
+        reason = {2, lacks_arrival(*backup, {.arriving = arriving})};
     }
   });
   return receipt.withdraws() != 0 && reason.first > 0 ? "it is switching back" : reason.second;

@@ -70,6 +70,7 @@ RouteClient::RouteClient(const RouteClientSettings& settings, std::uint64_t entr
       transport_(settings.node, outlet, settings.show.uid),
       attachment_(table_, random_.next()),
       switcher_(playout),
+      wait_(playout),
       driver_(playout),
       prover_(switcher_, driver_),
       health_(settings.node, settings.outputs, random_.uniform(), transport_, switcher_) {
@@ -173,6 +174,7 @@ void RouteClient::tell(TableChange change) const {
 void RouteClient::note_new_table(TableCause cause) {
   tell({cause});
   prover_.reset();
+  wait_.note_new_table();
   driver_.note_change();
   unsaved_receipts_.clear();
   must_follow_ = must_name_ = true;
@@ -197,6 +199,10 @@ bool RouteClient::has_settings_of(const proto::ShowPart& show) const {
 }
 
 LocalTime RouteClient::run_ops(LocalTime now, std::optional<media::SampleTime> sample) {
+  for (const proto::Op& op : inbox_.ops) {
+    if (!op.patch().edits().empty() && op.patch().edits(0).has_tone())
+      inbox_.tones_heard.try_emplace(op.request(), now);
+  }
   while (!inbox_.ops.empty()) {
     const proto::Op& first = inbox_.ops.front();
     // A receiver that was away must fire its cues in the order of their samples, as the others did.
@@ -210,7 +216,7 @@ LocalTime RouteClient::run_ops(LocalTime now, std::optional<media::SampleTime> s
     };
     const auto next = ready <= now ? inbox_.ops.begin() : std::ranges::find_if(inbox_.ops, is_urgent);
     if (next == inbox_.ops.end()) return ready;
-    take(std::move(*next), sample);
+    take(std::move(*next), now, sample);
     inbox_.ops.erase(next);
   }
   return LocalTime::never();
@@ -238,12 +244,13 @@ LocalTime RouteClient::ready_at(const proto::Op& op, LocalTime now, std::optiona
   const bool is_patient = attachment_.reports_sent() <= inbox_.heard_on_both + kMostReportsOnOneLeg &&
                           std::ranges::none_of(inbox_.ops, &proto::Op::has_at);
   const std::optional<LocalTime> unproved = prover_.last_unproved(table_, outputs, now);
-  return is_patient && unproved && sample && table_status_ && health_.status().confirmed ? *unproved + kProofWait : now;
+  return is_patient && unproved && sample && table_status_ && is_table_confirmed_ ? *unproved + kProofWait : now;
 }
 
-void RouteClient::take(proto::Op op, std::optional<media::SampleTime> sample) {
+void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleTime> sample) {
+  const auto heard = inbox_.tones_heard.extract(op.request());
   if (has_run(table_, op)) return;
-  if (!driver_.shorten_tones(op, sample)) {
+  if (!driver_.shorten_tones(op, sample, heard ? now - heard.mapped() : 0ns)) {
     op.mutable_end()->set_result(proto::Receipt::SUPERSEDED);
     op.mutable_end()->set_reason("the tone could not be sounded within its time");
   }
@@ -255,6 +262,7 @@ void RouteClient::take(proto::Op op, std::optional<media::SampleTime> sample) {
   std::vector<RequestKey> cues = scheduled_cues(table_);
   std::erase(cues, op.withdraw().request());
   const bool gave_way = gives_way(table_, op);
+  wait_.before_change(table_);
   step(table_, op);
 
   TableChange change{op.has_show() ? TableCause::took_show : op.has_close() ? TableCause::other : TableCause::took};
@@ -279,6 +287,7 @@ void RouteClient::tell_folded(const std::vector<RequestKey>& cues) const {
 
 void RouteClient::fire_cues_until(media::SampleTime sample) {
   while (table_.has_rows(Kind::kCue)) {
+    wait_.before_cue(table_, sample);
     const std::optional<RequestKey> request = fire_next_cue(table_, sample);
     if (!request) return;
     note_change({.cause = TableCause::fired, .key = *request, .done = true});
@@ -320,6 +329,7 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
   if (!stirred_ && now < next_run_ && clock.has_value() == had_time_) return next_run_;
   stirred_ = false;
   had_time_ = clock.has_value();
+  if (clock) wait_.note_time(now);
   if (disk_ == Disk::opening) return next_run_ = LocalTime::never();
 
   const auto sample = clock ? std::optional(media::sample_at(clock->show_time(now))) : std::nullopt;
@@ -327,6 +337,7 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
   next_run_ = std::min(next_run_, follow_table(now, sample));
   next_run_ = std::min(next_run_, drive_outputs(now));
   next_run_ = std::min(next_run_, switcher_.run(now, clock));
+  wait_.run(switcher_, clock);
   note_switches(now, sample);
   next_run_ = std::min(next_run_, save(now));
   if (inbox_.is_new && !table_.open_receipts().empty()) health_.refresh(now);
@@ -340,12 +351,13 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
 LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTime> sample) {
   const bool is_current = inbox_.sequence && std::ranges::none_of(inbox_.ops, &proto::Op::has_show) &&
                           (!is_blank(table_) || !has_outputs_) && has_settings_of(table_.show());
-  if (is_current && !std::exchange(status().confirmed, true)) health_.hurry();
+  is_table_confirmed_ |= is_current;
+  update_confirmed();
   // The operations ahead of the version that would confirm the table may wait for a cue that is past.
-  if (sample && !status().confirmed && !inbox_.ops.empty() && inbox_.ops.front().batch() <= inbox_.released)
+  if (sample && !is_table_confirmed_ && !inbox_.ops.empty() && inbox_.ops.front().batch() <= inbox_.released)
     fire_cues_until(*sample);
   if (sample && !patience_ends_) patience_ends_ = now + kPatience;
-  if (!status().confirmed && !(patience_ends_ && now >= *patience_ends_))
+  if (!is_table_confirmed_ && !(patience_ends_ && now >= *patience_ends_))
     return patience_ends_.value_or(LocalTime::never());
 
   if (sample) fire_cues_until(*sample);
@@ -391,13 +403,19 @@ void RouteClient::note_switches(LocalTime now, std::optional<media::SampleTime> 
   }
 
   // Routes that were played unconfirmed keep that mark until the outputs have left them.
-  if (!status().confirmed) {
+  if (!is_table_confirmed_) {
     stale_until_ = std::numeric_limits<std::uint64_t>::max();
   } else if (stale_until_) {
     stale_until_ = std::min(*stale_until_, switcher_.revision());
     if (switcher_.held().revision >= *stale_until_) stale_until_.reset();
   }
   table_status_ = {table_.head().version(), !stale_until_};
+  update_confirmed();
+}
+
+/// The leader exports what a confirmed receiver plays.
+void RouteClient::update_confirmed() {
+  if (is_table_confirmed_ && !stale_until_ && !std::exchange(status().confirmed, true)) health_.hurry();
 }
 
 LocalTime RouteClient::report(LocalTime now) {
@@ -433,7 +451,7 @@ void RouteClient::on_opened(const Contents& contents) {
     attachment_.detach();
     inbox_ = {};
     status().session = 0;
-    status().confirmed = false;
+    status().confirmed = is_table_confirmed_ = false;
     note_new_table(TableCause::loaded);
   }
   health_.load(contents);

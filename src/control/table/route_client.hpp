@@ -11,6 +11,7 @@
 #include "control/table/attachment.hpp"
 #include "control/table/health_reporter.hpp"
 #include "control/table/receipt_prover.hpp"
+#include "control/table/table_wait.hpp"
 
 namespace corvane::control {
 
@@ -92,13 +93,14 @@ class RouteClient {
   bool has_settings_of(const proto::ShowPart& show) const;
   LocalTime run_ops(LocalTime now, std::optional<media::SampleTime> sample);
   LocalTime ready_at(const proto::Op& op, LocalTime now, std::optional<media::SampleTime> sample) const;
-  void take(proto::Op op, std::optional<media::SampleTime> sample);
+  void take(proto::Op op, LocalTime now, std::optional<media::SampleTime> sample);
   void fire_cues_until(media::SampleTime sample);
   void tell_folded(const std::vector<RequestKey>& cues) const;
   void keep_failovers();
   LocalTime follow_table(LocalTime now, std::optional<media::SampleTime> sample);
   LocalTime drive_outputs(LocalTime now);
   void note_switches(LocalTime now, std::optional<media::SampleTime> sample);
+  void update_confirmed();
   LocalTime save(LocalTime now);
   void mark_unsaved(std::uint64_t id, bool unsaved);
   LocalTime report(LocalTime now);
@@ -111,6 +113,7 @@ class RouteClient {
   Table table_;
   Attachment attachment_;
   Switcher switcher_;
+  TableWait wait_;
   OutputDriver driver_;
   ReceiptProver prover_;
   HealthReporter health_;
@@ -122,6 +125,7 @@ class RouteClient {
     Life leader = 0;
     std::optional<std::uint64_t> sequence{};
     std::deque<proto::Op> ops{};
+    std::map<RequestKey, LocalTime> tones_heard{};
     std::uint64_t released = 0;
     std::uint64_t heard_on_both = 0;
     bool is_new = false;  ///< an Ops has come in this turn
@@ -135,6 +139,7 @@ class RouteClient {
   bool must_follow_ = true;  ///< the switcher has yet to be told of a change
   bool must_prove_ = false;
   bool must_name_ = true;  ///< the observer has yet to be told of the table's streams
+  bool is_table_confirmed_ = false;
   std::optional<TableStatus> table_status_;
   /// It has played unconfirmed, and this is the switcher's first revision that was not.
   std::optional<std::uint64_t> stale_until_;

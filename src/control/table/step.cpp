@@ -220,9 +220,10 @@ Result<> change(Table& table, const proto::Op& op, Receipt& receipt) {
 }
 
 /// An armed recall has its own copy of the scene, so it would fire what the crew believes to be gone.
-Result<> check_unarmed(const Table& table, const std::string& scene) {
+/// The leader's draft may have fired a cue whose time had not come when `op` was accepted.
+Result<> check_unarmed(const Table& table, const std::string& scene, const proto::Op& op = {}) {
   for (const proto::Cue* cue : table.cues()) {
-    if (cue->fired() > 0 || cue->scene() != scene) continue;
+    if (cue->scene() != scene || (cue->fired() > 0 && !(op.has_accepted() && op.accepted() < cue->at()))) continue;
     return fail("scene \"{}\" is armed by request {}: withdraw that first, or wait until it has switched", scene,
                 cue->id());
   }
@@ -231,7 +232,7 @@ Result<> check_unarmed(const Table& table, const std::string& scene) {
 
 Result<> save(Table& table, const proto::Op& op, Receipt& receipt) {
   const std::string& scene = op.save().scene();
-  if (Result<> unarmed = check_unarmed(table, scene); !unarmed) return unarmed;
+  if (Result<> unarmed = check_unarmed(table, scene, op); !unarmed) return unarmed;
   if (!table.share(scene) && table.share_count() >= Table::kMostShares)
     return fail("{} is in {} scenes already: delete one", table.show().name(), Table::kMostShares);
 
@@ -263,8 +264,9 @@ Result<> save(Table& table, const proto::Op& op, Receipt& receipt) {
   return {};
 }
 
-Result<> erase(Table& table, const std::string& scene, Receipt& receipt) {
-  return check_unarmed(table, scene).map([&] {
+Result<> erase(Table& table, const proto::Op& op, Receipt& receipt) {
+  const std::string& scene = op.erase();
+  return check_unarmed(table, scene, op).map([&] {
     receipt.set_result(table.share(scene) ? Receipt::DONE : Receipt::NO_PART);
     table.erase(Kind::kShare, key_of(scene));
   });
@@ -361,7 +363,7 @@ Result<> run(Table& table, const proto::Op& op, Receipt& receipt) {
   put_sources(table, op);
   if (op.patch().restores()) return restore(table, op, receipt);
   if (op.has_save()) return save(table, op, receipt);
-  if (op.has_erase()) return erase(table, op.erase(), receipt);
+  if (op.has_erase()) return erase(table, op, receipt);
   return op.has_withdraw() ? withdraw(table, op, receipt) : change(table, op, receipt);
 }
 
@@ -494,6 +496,8 @@ std::set<StreamKey> joined_streams(const Table& table) {
   return streams;
 }
 
+Feeds sounding_feeds(const Table& table) { return table.feeds(sounding(table.outputs(), table.outgoing())); }
+
 Forecast forecast(const Table& table, media::SampleTime at) {
   Forecast then{table.outputs(), table.outgoing(), std::vector<bool>(table.show().outputs())};
   for (const proto::Cue* cue : table.cues()) {
@@ -529,11 +533,18 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
     edit->set_verb(edit->route().count() == kAllOutputs.count ? proto::Edit::CLEAR : proto::Edit::REMOVE);
     edit->set_overrides_lock(true);
   }
-  EditResult result = run_edits(edits, table, outputs);
-  for (std::size_t index = 0; index < outputs.size(); ++index) {
-    if (result.adjusted[index]) result.set[index] = true;
-  }
-  return result.set;
+  std::vector<bool> set(outputs.size());
+  const auto note_those_set_in = [&](Outputs found) {
+    const EditResult result = run_edits(edits, table, found);
+    for (std::size_t index = 0; index < set.size(); ++index) {
+      if (result.set[index] || result.adjusted[index]) set[index] = true;
+    }
+  };
+  note_those_set_in(std::move(outputs));
+  // A route may be wider now than it will be after those cues.
+  if (!op.has_at() && std::ranges::any_of(table.cues(), [](const proto::Cue* it) { return is_imminent(*it); }))
+    note_those_set_in(table.outputs_before(rank_of(table, op)));
+  return set;
 }
 
 bool gives_way(const Table& table, const proto::Op& op) {

@@ -35,6 +35,9 @@ std::vector<std::pair<const proto::Cue*, Change>> armed_changes(const Table& tab
 /// The streams that the receiver joins: those of its routes, its outgoing routes and its cues.
 std::set<StreamKey> joined_streams(const Table& table);
 
+/// Its routes, but the outgoing ones in place of each that waits for its stream.
+Feeds sounding_feeds(const Table& table);
+
 /// The table's routes as they will be once the cues up to some sample have fired.
 struct Forecast {
   Outputs outputs;
@@ -49,7 +52,7 @@ void fail_over(Table& table, std::span<const media::Route> routes);
 /// What the outputs would play if that scene were recalled now, and none were locked.
 Outputs outputs_of(const Table& table, const proto::Share& share);
 
-/// The outputs that `op` would set.
+/// The outputs that `op` would set, before or after the cues for the earliest safe sample.
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op);
 
 /// Whether `op` is a version of the show that would leave a later patch in place of one of its routes.

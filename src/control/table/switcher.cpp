@@ -55,8 +55,8 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!table_) return LocalTime::never();
   if (!clock) {
     // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
-    if (table_is_new() && armed_.empty()) patch({}, now);
-    return LocalTime::never();
+    if ((table_is_new() && armed_.empty()) || has_awaited_stream_come(now)) patch({}, now);
+    return awaited_.empty() ? LocalTime::never() : now + kPoll;
   }
   if (held_.serial != last_.serial && playout_.patched()) take_hold(now);
   LocalTime next = advance(now, *clock);
@@ -86,8 +86,7 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock) {
     if (ready || (to_cue <= kCueLatest && has_joined)) patch(cue->at, now);
     return now + kPoll;
   }
-  const auto is_here = [&](const auto& awaited) { return has_come(awaited.second, now); };
-  if (table_is_new() || to_cue <= 0ns || std::ranges::any_of(awaited_, is_here)) {
+  if (table_is_new() || to_cue <= 0ns || has_awaited_stream_come(now)) {
     join(earliest, now);
     if (!taking_hold && new_streams_arrive(now) && !awaits_next_packet(now)) patch(earliest, now);
     return now + kPoll;
@@ -100,8 +99,8 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock) {
 void Switcher::join(media::SampleTime at, LocalTime now) {
   const std::ptrdiff_t cues = std::ranges::upper_bound(armed_, at, {}, &Armed::at) - armed_.begin();
   if (std::exchange(joined_cues_, cues) == cues && joining_since_) return;
-  const bool is_change = !joining_since_ && table_is_new();
   if (!joining_since_) {
+    if (table_is_new()) changed_at_ = now;
     joining_since_ = now;
     one_leg_since_.reset();
   }
@@ -115,11 +114,10 @@ void Switcher::join(media::SampleTime at, LocalTime now) {
     joined_.try_emplace(stream_key(route.selected()), first).first->second.replaces |=
         std::ranges::any_of(std::span(then.outgoing).subspan(route.output, route.channels), &proto::Output::stream);
   }
-  // If swaps that were patched before show time waited for one more packet, the first sound would be their old routes'.
-  const auto is_new_swap = [&](const auto& each) { return each.second.replaces && !awaited_.contains(each.first); };
-  const bool has_waited =
-      last_.from == media::SampleTime{} && !awaited_.empty() && std::ranges::none_of(joined_, is_new_swap);
-  if (is_change && !has_waited) changed_at_ = now;
+  // A table that has waited long does not wait for the cue.
+  if (cues > 0 && table_is_new()) std::ranges::copy(table_->routes(table_->outputs()), std::back_inserter(routes));
+  // A rack that is starting does not play its outgoing routes yet, and will if their replacements do not come.
+  if (last_.serial == 0) std::ranges::copy(table_->routes(then.outgoing), std::back_inserter(routes));
   prepare(std::move(routes));
 }
 
@@ -259,6 +257,10 @@ int Switcher::legs_arriving(const media::Stream& stream, LocalTime now) const {
 bool Switcher::has_come(const media::Stream& stream, LocalTime now) const {
   const auto last = std::max(playout_.last_arrival(stream, Leg::red), playout_.last_arrival(stream, Leg::blue));
   return last >= changed_at_ && now - *last <= lately(stream);
+}
+
+bool Switcher::has_awaited_stream_come(LocalTime now) const {
+  return std::ranges::any_of(awaited_, [&](const auto& awaited) { return has_come(awaited.second, now); });
 }
 
 void Switcher::describe(std::vector<Playing>& playing, LocalTime now) const {

@@ -47,6 +47,7 @@ class Switcher {
   void renumber(std::int64_t samples);
 
   const Switch& last() const { return last_; }
+  const std::vector<media::Route>& patched() const { return patched_; }
   /// The last switch that has taken hold.
   const Switch& held() const { return held_; }
   /// What arrives earlier may have been sent before that switch.
@@ -96,6 +97,7 @@ class Switcher {
   int legs_arriving(const media::Stream& stream, LocalTime now) const;
   bool arriving(const media::Stream& stream, Leg leg, LocalTime now) const;
   bool has_come(const media::Stream& stream, LocalTime now) const;
+  bool has_awaited_stream_come(LocalTime now) const;
 
   Playout& playout_;
   const Table* table_ = nullptr;

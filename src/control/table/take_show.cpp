@@ -66,7 +66,8 @@ class Remains {
         edit.set_cut_to(edit.has_cut_to() ? std::min(edit.cut_to(), end) : end);
       if (count == 0) route.clear_stream();
     }
-    if (route.output() < show_.outputs()) route.set_count(std::min(route.count(), show_.outputs() - route.output()));
+    if (route.output() < show_.outputs() && route.count() != kAllOutputs.count)
+      route.set_count(std::min(route.count(), show_.outputs() - route.output()));
     if (edit.verb() == proto::Edit::BACKUP && !streams_.contains(route.stream())) route.clear_stream();
     if (names_stream(edit)) cut_backup(route);
   }

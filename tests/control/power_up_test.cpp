@@ -1,0 +1,86 @@
+// What a rack plays first after power-up, and what the leader says that a rack plays.
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+using ARackThatStarts = AtTheDesk;
+
+TEST_F(ARackThatStarts, InTheMiddleOfASwapNeverSoundsTheOldRouteThoughAnEditWaitsForAnotherStream) {
+  model.silent_streams = {1, 2};
+  ASSERT_EQ(ask(swap(0, 0, 1)).outcome, Outcome::pending);
+  model.node(0).reboot();
+  model.run_for(70ms);
+  ASSERT_TRUE(model.node(0).agent->table_status());
+  model.silent_streams = {2};
+  model.run_for(20ms);
+  model.node(0).frozen = true;  // so that the edit comes in the turn that brings show time
+  ask(add(0, 4, 2), 20ms);
+  model.node(0).frozen = false;
+  for (int turn = 0; turn < 200; ++turn) {
+    model.run_for(1ms);
+    ASSERT_EQ(playing(0).at(0), stereo(0, 1)) << turn;
+  }
+}
+
+TEST_F(ARackThatStarts, WithAnEmptyDiskDoesNotPassItsFilesRoutesForTheLivePatch) {
+  ASSERT_EQ(ask(swap(0, 0, 1)).outcome, Outcome::acknowledged);
+  model.silent_streams = {2};
+  ASSERT_EQ(ask(add(0, 4, 2)).outcome, Outcome::pending);
+  model.node(0).cut = {true, true};
+  reboot_with(model.node(0), {});
+  model.run_for(2s);
+  ASSERT_EQ(playing(0), Feeds{stereo(0, 0)});
+  model.node(0).cut = {};
+  std::set<StreamId> exported;
+  for (int turn = 0; turn < 2000; ++turn) {
+    model.run_for(1ms);
+    const ListedDevice rack = desk().devices().at(0);
+    if (rack.reconciled && (rack.live || !rack.has_pending_routes))
+      exported.insert(rack.live.value_or(rack.routes).at(0).route.stream.id);
+  }
+  EXPECT_THAT(exported, testing::ElementsAre(1));
+}
+
+TEST_F(ARackThatStarts, DoesNotAnswerEveryCopyOfWhatItsLastLifeWasSent) {
+  const auto is_to_its_box = [&](const Model::Datagram& it) {
+    return it.to == 0 && ControlTransport::recipient_of(it.bytes) == model.node(0).box->address();
+  };
+  std::vector<Model::Datagram> recorded;
+  std::ranges::copy_if(model.wiretap, std::back_inserter(recorded), is_to_its_box);
+  model.node(0).reboot();
+  model.run_for(2s);
+  model.wiretap.clear();
+  for (int turn = 0; turn < 100; ++turn) {
+    for (const Model::Datagram& each : recorded) model.inject(each);
+    model.run_for(1ms);
+  }
+  EXPECT_THAT(std::ranges::count(model.wiretap, 0, &Model::Datagram::from),
+              testing::AllOf(testing::Gt(10), testing::Lt(50)));
+}
+
+/// Opens a node's datagrams, as the controller does.
+struct Eavesdropper final : Outlet {
+  void send(Leg, Uid, Bytes) override {}
+  void commit(Transaction) override {}
+  KeyStore& keys() override { return store; }
+
+  KeyStore store{show_keys()};
+  ControlTransport transport{uid_of(4), *this, 1};
+};
+
+TEST_F(AtTheDesk, WhatARackIsSaidToPlayIsNeverOlderThanAnAcknowledgedChange) {
+  Eavesdropper listener;
+  model.is_lost = [&](const Model::Datagram& it) {
+    const auto message = it.from == 0 ? listener.transport.receive(it.bytes).message : std::nullopt;
+    return message && std::holds_alternative<Status>(*message);
+  };
+  ASSERT_EQ(ask(swap(0, 0, 1)).outcome, Outcome::acknowledged);
+  ask(swap(0, 0, 2), 0s);
+  const ListedDevice rack = desk().devices().at(0);
+  EXPECT_EQ(rack.live.value().at(0).stream, "mix-1");
+  EXPECT_EQ(rack.plays_instead.value().at(0).stream.id, 1);
+}
+
+}  // namespace
+}  // namespace corvane::control::test
