@@ -38,7 +38,8 @@ class SteppedPage:
     def __init__(self, page, api, pace):
         self.page, self.api, self.pace, self.waiting = page, api, pace, {}
         page.run(TAKE_OVER)
-        page.until(lambda: page.run("return asked.some(([, path]) => path.endsWith('/health'))"))
+        # A poll that was under way ends on one of our timers, so the next comes only if the page's time passes.
+        page.until(lambda: any(path.endswith("/health") for path in self.step_page([])))
 
     def send(self, *request):
         connection = self.api.connect()
@@ -53,8 +54,13 @@ class SteppedPage:
                 response = connection.getresponse()
                 replies.append((number, response.status, response.read().decode()))
                 self.waiting.pop(number).close()
+        self.step_page(replies)
+
+    def step_page(self, replies):
+        """Sends on what the page asks for, and returns those paths."""
         asked = self.page.driver.execute_async_script("step(arguments[0], arguments[1]).then(arguments[2])", STEP_MS, replies)
         self.waiting |= {number: self.send("GET", path) for number, path in asked}
+        return [path for _, path in asked]
 
     def shows(self, selector, text, before):
         while not any(text in each for each in self.page.texts(selector)):
