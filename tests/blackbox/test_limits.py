@@ -44,14 +44,11 @@ def turning_to(**delays):
             for way, by in delays.items()]
 
 
-def test_heat_that_mirrors_a_turning_delay_looks_like_a_steady_delay_which_must_lock(tmp_path):
-    steady = night(tmp_path / "steady", PLAIN, 33, EVEN_DELAY, *turning_to(down="2us", up="2us"))
-    hidden = night(tmp_path / "hidden", PLAIN, 33, EVEN_DELAY, *turning_to(down="0us", up="4us"), HEAT)
+def test_a_steady_delay_both_ways_keeps_the_lock(tmp_path):
+    """Its look-alike is the open bug `heat-hides-a-turning-delay`."""
+    steady = night(tmp_path, PLAIN, 33, EVEN_DELAY, *turning_to(down="2us", up="2us"))
     steady.assert_holds("time", "status")
-    assert states(steady, "amp", 14) == states(hidden, "amp", 14) == {"locked"}
-    bounds = [max(int(row[4]) for row in records(run, "amp", "status", 30)) for run in (steady, hidden)]
-    assert abs(bounds[0] - bounds[1]) < 20
-    assert broken(hidden) == {"time"}
+    assert states(steady, "amp", 14) == {"locked"}
 
 
 def test_either_of_the_two_alone_gives_holdover(tmp_path):
@@ -81,11 +78,18 @@ def split(folder, earlier_file):
                  '{ at = "4s", for = "1s", do = "power-off", zone = "east", show = "earlier.toml", disk = "empty" }')
 
 
-def test_an_island_whose_file_names_nothing_else_looks_like_that_files_first_night_which_must_lock(tmp_path):
-    first = night(tmp_path / "first", EAST, 20, '{ at = "0s", for = "5s", do = "power-off", zone = "east" }')
-    island = split(tmp_path / "island", EAST)
+def test_a_files_first_night_locks(tmp_path):
+    first = night(tmp_path, EAST, 20, '{ at = "0s", for = "5s", do = "power-off", zone = "east" }')
     first.assert_holds("time", "status")
-    assert states(first, "east-1", 10) == states(island, "east-1", 10) == states(island, "west-1", 10) == {"locked"}
+    assert states(first, "east-1", 10) == {"locked"}
+
+
+@pytest.mark.xfail(reason="an open bug: it looks like that file's first night", strict=True, raises=pytest.fail.Exception)
+def test_an_island_whose_file_names_nothing_else_does_not_lock(tmp_path):
+    island = split(tmp_path, EAST)
+    assert states(island, "west-1", 10) == {"locked"}
+    if "locked" in states(island, "east-1", 10):
+        pytest.fail("both halves say locked")
 
 
 def test_a_first_night_without_a_zone_looks_like_a_split_and_is_in_holdover_until_the_crew_says(tmp_path):

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from product import CORVANE
+from product import CORVANE, REPOSITORY, rehearse
 
 SWARM = Path(CORVANE).with_name("swarm")
 
@@ -173,3 +173,10 @@ def test_a_leg_that_flaps_in_step_with_the_pulses_does_not_starve_the_other_of_e
 )
 def test_no_promise_breaks_when_two_times_meet(meeting, first, seeds):
     assert_all_hold(first, seeds, "--meet", meeting)
+
+
+@pytest.mark.parametrize("seed", [31420662, 61230060, 99210173])
+def test_a_saved_night_that_once_failed_holds(tmp_path, monkeypatch, seed):
+    monkeypatch.delenv("CORVANE_VOTERS", raising=False)
+    night = REPOSITORY / "tests" / "cases" / "once-failed" / str(seed)
+    rehearse(tmp_path, night / "show.toml", night / "scenario.toml", "--sim", "--seed", seed).assert_holds("play", "time")

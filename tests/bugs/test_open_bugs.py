@@ -5,6 +5,7 @@ behaviour was seen, and 2 if it could not be set up. When a bug is mended, its t
 """
 
 import contextlib
+import hashlib
 import os
 import re
 import signal
@@ -19,7 +20,21 @@ REPOSITORY = HERE.parents[1]
 BUILD = Path(os.environ.get("CORVANE", REPOSITORY / "build" / "corvane")).resolve().parent
 CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 
-LONGEST_S = 150
+NIGHTS = HERE / "rare-nights-lose-sound-or-lock"
+SEEDS = [words for line in (NIGHTS / "seeds.txt").read_text().splitlines() if (words := line.partition("#")[0].split())]
+
+# Only a hang takes so long, however busy the host is.
+LONGEST_S = 1200
+
+
+def usual_environment():
+    environment = {name: value for name, value in os.environ.items() if name != "CORVANE_VOTERS"}
+    return environment | {"PYTHONDONTWRITEBYTECODE": "1", "PATH": f"{Path(sys.executable).parent}:{environment['PATH']}"}
+
+
+def digest_of_night(folder):
+    text = "".join((folder / name).read_text() for name in ("show.toml", "scenario.toml"))
+    return hashlib.sha256(text.replace(str(folder), "").encode()).hexdigest()[:8]
 
 
 def run_case(case, folder):
@@ -29,11 +44,9 @@ def run_case(case, folder):
     (project / "build").symlink_to(BUILD)
     for name in "shows", "scenarios", "tests":
         (project / name).symlink_to(REPOSITORY / name)
-    environment = {name: value for name, value in os.environ.items() if name != "CORVANE_VOTERS"}
-    environment |= {"PYTHONDONTWRITEBYTECODE": "1", "PATH": f"{Path(sys.executable).parent}:{environment['PATH']}"}
     with (folder / "said").open("w") as said:
         command = ["nice", HERE / case / "run", project]
-        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=said, stderr=said, env=environment, start_new_session=True)
+        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=said, stderr=said, env=usual_environment(), start_new_session=True)
     try:
         code = child.wait(LONGEST_S)
     except subprocess.TimeoutExpired:
@@ -44,18 +57,50 @@ def run_case(case, folder):
     return code, "".join((folder / "said").read_text(errors="replace").splitlines()[-1:])
 
 
-@pytest.mark.xfail(reason="an open bug", strict=True)
+class StillOpen(Exception):
+    """The only failure that is expected. A case that gives no verdict fails in the ordinary way."""
+
+
+is_open = pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
+
+
+@is_open
 @pytest.mark.parametrize("case", CASES)
 def test_the_bug_is_mended(case, tmp_path):
     code, said = run_case(case, tmp_path)
-    if code not in (0, 1):
-        pytest.skip(f"{case} gave no verdict: {said}")
-    assert code == 0, said
+    assert code in (0, 1), f"{case} gave no verdict: {said}"
+    if code == 1:
+        raise StillOpen(said)
+
+
+@is_open
+@pytest.mark.parametrize("seed", sorted(path.parent.name for path in NIGHTS.glob("*/show.toml")))
+def test_the_saved_night_holds(seed, tmp_path):
+    files = (NIGHTS / seed / "show.toml", NIGHTS / seed / "scenario.toml")
+    done = subprocess.run([BUILD / "corvane", "rehearse", *files, "--sim", "--seed", seed, "--out", tmp_path / "out"],
+                          env=usual_environment(), capture_output=True, text=True, check=False)
+    assert done.returncode in (0, 1), done.stderr
+    if done.returncode == 1:
+        raise StillOpen(done.stdout)
+
+
+@is_open
+@pytest.mark.parametrize("line", SEEDS, ids=[line[0] for line in SEEDS])
+def test_the_swarms_night_holds(line, tmp_path):
+    seed, drawn, broken, *options = line
+    done = subprocess.run([BUILD / "swarm", *options, "--replay", seed, "--out", tmp_path],
+                          env=usual_environment(), capture_output=True, text=True, check=False)
+    assert done.returncode in (0, 1), done.stderr
+    assert digest_of_night(tmp_path / f"swarm-{seed}") == drawn, "this seed now draws another night, so it no longer shows its bug"
+    if done.returncode == 1:
+        complaint = done.stdout.splitlines()[-2]
+        assert complaint.startswith(broken), complaint
+        raise StillOpen(complaint)
 
 
 def test_the_known_issues_name_every_open_bug():
     known_issues = (REPOSITORY / "docs" / "known-issues.md").read_text()
-    assert [case for case in CASES if f"`{case}`" not in known_issues] == []
+    assert [case for case in [*CASES, NIGHTS.name] if f"`{case}`" not in known_issues] == []
 
 
 def test_a_case_runs_every_disabled_test():

@@ -355,6 +355,16 @@ TEST(TheSwarmFound, ACourseKeptThroughAPoorLeadersTermGivesNoHoldoverAtOnce) {
   const Rehearsal run(load_show("tests/cases/swarm/1700200140-show.toml", 4ms, show::Voters::few),
                       "tests/cases/swarm/1700200140-scenario.toml", {.seed = 30});
   EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+
+  // The same night with nothing but timing in it, so that no change to another protocol moves its losses.
+  const show::Show clocks = load_show("tests/cases/swarm/poor-leader-show.toml", 4ms, show::Voters::few);
+  for (const auto& [seed, amplifier, from, until] : {std::tuple(547U, "amp-2", 5750ms, 6800ms),
+                                                     {1066U, "amp-2", 5200ms, 5500ms},
+                                                     {1175U, "amp-4", 4550ms, 5000ms}}) {
+    const Rehearsal night(clocks, "tests/cases/swarm/poor-leader-scenario.toml", {.seed = seed});
+    EXPECT_TRUE(stayed(night, amplifier, LockState::unlocked, from, until)) << seed;
+    EXPECT_TRUE(stayed(night, amplifier, LockState::locked, 7s, 8s)) << seed;
+  }
 }
 
 TEST(TheSwarmFound, ALinkFirstMeasuredUnderADelayRecoversWhenTheDelayEnds) {
