@@ -9,7 +9,9 @@ namespace {
 
 /// A paused member must not use up the lease, but a slow cluster must get through in the end.
 constexpr Duration kFirstPatience = 400ms;
-constexpr Duration kLongestPatience = 800ms;
+constexpr Duration kLongestRenewal = 800ms;
+/// etcd itself gives up after 7 s.
+constexpr Duration kLongestPatience = 8s;
 
 /// gRPC's codes for an invalid argument, a denied permission, an exhausted resource and a missing log-in.
 bool is_refusal(std::int64_t code) { return code == 3 || code == 7 || code == 8 || code == 16; }
@@ -28,15 +30,43 @@ std::uint64_t cluster_in(const Json& reply) {
 }  // namespace
 
 EtcdGateway::EtcdGateway(const std::vector<http::Address>& members, std::string caller) : caller_(std::move(caller)) {
-  for (const http::Address& member : members) members_.emplace_back(member);
+  for (const http::Address& member : members) {
+    members_.emplace_back(member);
+    renewers_.emplace_back(member);
+  }
+}
+
+tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask_patiently(std::string_view method, std::string body,
+                                                                    Duration extra_patience) {
+  const std::size_t member = present_;
+  const auto began = std::chrono::steady_clock::now();
+  const auto waited = [&]() -> Duration { return std::chrono::steady_clock::now() - began - extra_patience; };
+  if (method == kRenew) {
+    const auto rounds = static_cast<std::int64_t>(failures_ / std::max<std::size_t>(members_.size(), 3));
+    const Duration patience = std::min(std::max(kFirstPatience + rounds * 200ms, patience_.renewal), kLongestRenewal);
+    auto reply = ask(renewers_[member], method, std::move(body), patience);
+    if (reply) patience_.renewal = 2 * waited();
+    return reply;
+  }
+  const bool only_reads = method == "kv/txn" && body.find("request_put") == body.npos;
+  Duration& patience = only_reads ? patience_.read : patience_.write;
+  patience = std::clamp(patience, kFirstPatience, kLongestPatience);
+  bool is_alive = true;
+  auto reply = ask(members_[member], method, std::move(body), patience + extra_patience, [&] {
+    if (waited() <= kFirstPatience || waited() >= patience) return true;
+    const std::size_t before = failures_;
+    renew_();
+    return is_alive = failures_ <= before;
+  });
+  if (reply || (is_alive && waited() >= patience)) patience = 2 * waited();
+  return reply;
 }
 
 tl::expected<Json, EtcdGateway::Failure> EtcdGateway::call(std::string_view method, const Json& request,
                                                            Duration extra_patience) {
-  const auto rounds = static_cast<std::int64_t>(failures_ / std::max<std::size_t>(members_.size(), 3));
-  const Duration patience = std::min(kFirstPatience + rounds * 200ms, kLongestPatience) + extra_patience;
   if (!cluster_ && members_.size() > 1) choose_cluster();
-  tl::expected<Json, Failure> reply = ask(present_, method, request, patience);
+  const std::size_t member = present_;
+  tl::expected<Json, Failure> reply = ask_patiently(method, request.dump(), extra_patience);
   if (reply && !cluster_) cluster_ = cluster_in(*reply);
   if (reply && cluster_in(*reply) == cluster_) {
     failures_ = 0;
@@ -44,12 +74,12 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::call(std::string_view meth
   }
   if (reply) {
     reply = tl::unexpected(Failure{fmt::format("etcd at {} belongs to another cluster than the other members",
-                                               members_[present_].address().authority())});
+                                               members_[member].address().authority())});
     // The whole cluster may have been replaced.
     if (failures_ >= members_.size()) cluster_.reset();
   }
   ++failures_;
-  present_ = (present_ + 1) % members_.size();
+  present_ = (member + 1) % members_.size();
   return reply;
 }
 
@@ -57,7 +87,8 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::call(std::string_view meth
 void EtcdGateway::choose_cluster() {
   std::vector<std::uint64_t> answers;
   for (std::size_t member = 0; member < members_.size(); ++member) {
-    const auto reply = ask(member, "kv/range", {{"key", base64("corvane")}, {"serializable", true}}, kFirstPatience);
+    const Json look{{"key", base64("corvane")}, {"serializable", true}};
+    const auto reply = ask(members_[member], "kv/range", look.dump(), kFirstPatience);
     if (!reply) continue;
     const auto votes = static_cast<std::size_t>(std::ranges::count(answers, cluster_in(*reply))) + 1;
     if (cluster_ != cluster_in(*reply) && std::cmp_greater(votes, std::ranges::count(answers, cluster()))) {
@@ -69,12 +100,13 @@ void EtcdGateway::choose_cluster() {
   }
 }
 
-tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(std::size_t position, std::string_view method,
-                                                          const Json& request, Duration patience) {
+tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(http::Client& member, std::string_view method,
+                                                          std::string body, Duration patience,
+                                                          const std::function<bool()>& keeps_waiting) const {
   // A member that is cut off from its leader then says so at once.
   const http::Fields headers{{"grpc-metadata-hasleader", "true"}, {"user-agent", "corvane/" + caller_}};
-  http::Client& member = members_[position];
-  const auto response = member.send({"POST", fmt::format("/v3/{}", method), headers, request.dump()}, patience);
+  const auto response =
+      member.send({"POST", fmt::format("/v3/{}", method), headers, std::move(body)}, patience, keeps_waiting);
 
   Json reply = response ? Json::parse(response->body, nullptr, false) : Json();
   if (response && response->status == 200 && reply.is_object() && !reply.contains("error")) return reply;

@@ -14,6 +14,8 @@ using Json = nlohmann::json;
 
 class EtcdGateway {
  public:
+  static constexpr std::string_view kRenew = "lease/keepalive";
+
   struct Failure {
     std::string why;
     bool refused = false;  ///< the cluster said no, so another try would fare no better
@@ -25,16 +27,28 @@ class EtcdGateway {
   /// One try. After a failure that is no refusal the call may have taken effect, or may yet.
   tl::expected<Json, Failure> call(std::string_view method, const Json& request, Duration extra_patience = {});
 
+  /// Called again and again while an answer is slow. It renews the lease, which shows whether the member is alive.
+  void while_waiting(std::function<void()> renew) { renew_ = std::move(renew); }
+
   /// The id of the cluster that most members belong to. A member of any other counts as one that does not answer.
   std::uint64_t cluster() const { return cluster_.value_or(0); }
 
  private:
-  tl::expected<Json, Failure> ask(std::size_t position, std::string_view method, const Json& request,
-                                  Duration patience);
+  tl::expected<Json, Failure> ask(http::Client& member, std::string_view method, std::string body, Duration patience,
+                                  const std::function<bool()>& keeps_waiting = {}) const;
+  tl::expected<Json, Failure> ask_patiently(std::string_view method, std::string body, Duration extra_patience);
   void choose_cluster();
 
   std::optional<std::uint64_t> cluster_;
   std::vector<http::Client> members_;
+  std::vector<http::Client> renewers_;  ///< a second connection to each, for the lease
+  std::function<void()> renew_ = [] {};
+  /// How long each kind of call may take, going by the last of that kind. A slow disk holds up only the writes.
+  struct {
+    Duration renewal{};
+    Duration read{};
+    Duration write{};
+  } patience_;
   std::string caller_;
   std::size_t present_ = 0;
   std::size_t failures_ = 0;  ///< in a row

@@ -15,7 +15,10 @@ class EtcdLease {
   static constexpr std::chrono::seconds kTerm = 2s;
   static constexpr Duration kRenewal = 300ms;
 
-  explicit EtcdLease(EtcdGateway& etcd) : etcd_(etcd) {}
+  explicit EtcdLease(EtcdGateway& etcd) : etcd_(etcd) {
+    // etcd answers the renewal of no lease too.
+    etcd.while_waiting([this] { id_ == 0 ? void(renew()) : void(maintain()); });
+  }
 
   std::int64_t id() const { return id_; }
 
@@ -30,8 +33,7 @@ class EtcdLease {
     const Clock::time_point now = Clock::now();
     if (id_ != 0 && now < renewed_.load() + kRenewal) return {};
     const bool fresh = id_ == 0;
-    const auto reply = fresh ? etcd_.call("lease/grant", {{"TTL", kTerm.count()}})
-                             : etcd_.call("lease/keepalive", {{"ID", std::to_string(id())}});
+    const auto reply = fresh ? etcd_.call("lease/grant", {{"TTL", kTerm.count()}}) : renew();
     if (!reply) return fail("{}", reply.error().why);
     const Json grant = fresh ? *reply : reply->value("result", Json());
     id_ = number_in(grant, "TTL") > 0 ? number_in(grant, "ID") : 0;
@@ -45,6 +47,10 @@ class EtcdLease {
   }
 
  private:
+  tl::expected<Json, EtcdGateway::Failure> renew() {
+    return etcd_.call(EtcdGateway::kRenew, {{"ID", std::to_string(id())}});
+  }
+
   EtcdGateway& etcd_;
   std::atomic<std::int64_t> id_ = 0;
   std::atomic<Clock::time_point> renewed_{Clock::time_point()};

@@ -20,6 +20,8 @@ constexpr std::size_t kBytesInARead = 2 << 20;
 constexpr std::size_t kMostPiecesInARead = 128;
 constexpr Duration kTimeToRead = 200ms;
 constexpr Duration kBetweenTries = 20ms;
+/// After this the crew is told that the store cannot save, though the controller goes on trying.
+constexpr Duration kLongestWrite = 15s;
 /// etcd keeps what was dropped until it is told to forget it, and refuses all writes for good once that fills its
 /// quota.
 constexpr std::size_t kMostHistoryBytes = 8 << 20;
@@ -174,10 +176,12 @@ platform::DiskEvent EtcdLog::write(Json operations) {
   const std::string next = fmt::format("{}{}", term_, ++writes_);
   operations.push_back(put(fence_key_, next));
   Json request{{"success", std::move(operations)}, {"failure", Json::array({get(fence_key_)})}};
+  const auto deadline = EtcdLease::Clock::now() + kLongestWrite;
   for (lease_.maintain(); lease_.holds(); lease_.maintain()) {
     request["compare"] = Json::array({value_is(fence_key_, fence_)});
     const auto reply = etcd_.call("kv/txn", request);
-    if (!reply && reply.error().refused) return platform::DiskFailed{reply.error().why};
+    if (!reply && (reply.error().refused || (lease_.holds() && EtcdLease::Clock::now() > deadline)))
+      return platform::DiskFailed{reply.error().why};
     if (!reply) {
       std::this_thread::sleep_for(kBetweenTries);
       continue;

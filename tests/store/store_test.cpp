@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "api/http/server.hpp"
 #include "base/random.hpp"
 #include "base/synced_folder.hpp"
 #include "platform/disk_log.hpp"
@@ -204,6 +205,47 @@ TEST_F(Etcd, WhatWasOverwrittenIsNotLeftToFillItsQuota) {
   for (; megabytes < 60 && !is_forgotten(); ++megabytes)
     commit_through_stalls(leader, standby, {{"key", Blob(1 << 20, megabytes)}}, expected);
   EXPECT_LT(megabytes, 60);
+}
+
+/// Stands before a member, and holds back the answer to each write.
+class SlowDisk final : public http::Site {
+ public:
+  explicit SlowDisk(const http::Address& member) : member_(member) { server->start(*this); }
+  ~SlowDisk() override { server->stop(); }
+
+  std::atomic<Duration> lag{};
+  const std::unique_ptr<http::Server> server = http::Server::open({}, {}).value();
+
+ private:
+  std::optional<http::Response> screen(const http::Request&) override { return std::nullopt; }
+  std::size_t longest_body(const http::Request&) override { return http::kLongestBody; }
+  http::Response error(int status, std::string_view) override { return {status}; }
+  void handle(http::Request request, std::shared_ptr<http::Responder> responder) override {
+    http::Response response =
+        member_.send({"POST", request.target, {}, request.body}, 60s).value_or(http::Response{503});
+    response.headers.clear();
+    const bool is_write = request.body.find("request_put") != std::string::npos;
+    server->after(is_write ? lag.load() : 0s, [=] { responder->respond(response); });
+  }
+
+  http::Client member_;
+};
+
+TEST_F(Etcd, AWriteThatTakesLongerThanTheLeaseIsCommitted) {
+  SlowDisk disk(members.front());
+  const auto open_slow = [&](const char* name) {
+    EtcdSettings settings = *EtcdSettings::parse("etcd://" + disk.server->address().authority() + "/show");
+    settings.controller = settings.address = name;
+    return open_etcd(settings);
+  };
+  auto leader = open_slow("one");
+  await<DiskOpened>(*leader);
+  auto standby = open_slow("two");
+  disk.lag = EtcdLease::kTerm + 100ms;
+  commit_through_stalls(leader, standby, {{"key", Blob{1}}}, expected);
+  disk.lag = 0s;
+  leader = std::move(standby);
+  EXPECT_EQ(await<DiskOpened>(*leader).contents, expected);
 }
 
 TEST_F(Etcd, ALargeStoreIsReadInPartsBetweenWhichTheLeaseCanBeRenewed) {

@@ -19,14 +19,21 @@ class Client::Connection {
     wire_.emplace(tcp::socket(context_), tls_ ? &*tls_ : nullptr);
   }
 
-  Response send(const Request& request, Duration timeout) {
+  Response send(const Request& request, Duration timeout, const std::function<bool()>& keeps_waiting) {
     Response response;
     std::exception_ptr failure;
     wire_->plain.expires_after(timeout);
     asio::co_spawn(context_, exchange(request, response),
                    [&](std::exception_ptr thrown) { failure = std::move(thrown); });
     context_.restart();
-    context_.run();
+    if (!keeps_waiting) context_.run();
+    while (!context_.stopped()) {
+      context_.run_for(20ms);
+      if (context_.stopped() || keeps_waiting()) continue;
+      wire_->plain.close();
+      context_.run();
+      throw system_error(beast::error::timeout);
+    }
     if (failure) std::rethrow_exception(failure);
     return response;
   }
@@ -80,10 +87,10 @@ Client::Client(Address address, std::filesystem::path authority)
 Client::Client(Client&&) noexcept = default;
 Client::~Client() = default;
 
-Result<Response> Client::send(const Request& request, Duration timeout) {
+Result<Response> Client::send(const Request& request, Duration timeout, const std::function<bool()>& keeps_waiting) {
   try {
     if (!connection_) connection_ = std::make_unique<Connection>(address_, authority_);
-    Response response = connection_->send(request, timeout);
+    Response response = connection_->send(request, timeout, keeps_waiting);
     if (field(response.headers, "connection") == "close") connection_.reset();
     return response;
   } catch (const system_error& error) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "api/http/message.hpp"
@@ -19,8 +20,9 @@ class Client {
 
   const Address& address() const { return address_; }
 
-  /// After an error the request may still have arrived, or may yet.
-  Result<Response> send(const Request& request, Duration timeout);
+  /// After an error the request may still have arrived, or may yet. `keeps_waiting` is called every 20 ms
+  /// meanwhile, and ends the wait by returning false.
+  Result<Response> send(const Request& request, Duration timeout, const std::function<bool()>& keeps_waiting = {});
 
  private:
   class Connection;
