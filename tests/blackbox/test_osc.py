@@ -28,7 +28,7 @@ class Desk(socket.socket):
         super().__init__(type=socket.SOCK_DGRAM)
         self.bind((address, 0))
         self.setblocking(False)
-        self.latest, self.controller = {}, None
+        self.latest, self.replies, self.controller = {}, [], None
 
     def told(self, address):
         """The strings of the latest message to that address."""
@@ -37,6 +37,7 @@ class Desk(socket.socket):
                 packet, self.controller = self.recvfrom(65536)
                 path, _, *strings = [part for part in packet.decode().split("\0") if part]
                 self.latest[path] = strings
+                self.replies += [strings[:2]] * (path == "/corvane/reply")
         except BlockingIOError:
             return self.latest.get("/corvane/" + address)
 
@@ -76,3 +77,26 @@ def test_a_named_desk_recalls_and_mutes_and_is_told_the_scene_and_the_verdict(tm
             plant.fault("cut", "link=array.red")
             eventually(lambda: (desk.told("verdict"), desk.told("scene")) == (["unprotected"], ["акт 2"]))
             eventually(lambda: "scene        акт 2" in plant.ask("status").stdout)
+
+
+def message(address, text):
+    return b"".join(part + bytes(4 - len(part) % 4) for part in (address.encode(), b",s", text.encode()))
+
+
+@pytest.mark.rig
+def test_only_commands_are_answered_and_to_the_program_that_sent_them(tmp_path):
+    with Desk("127.0.0.1") as lights, Desk("127.0.0.1") as sound:
+        senders = "lights=127.0.0.1:%d,sound=127.0.0.1:%d" % (lights.getsockname()[1], sound.getsockname()[1])
+        with patchable(tmp_path, "--osc", "127.0.0.1:0", "--osc-senders", senders) as (_, api):
+            eventually(lambda: sound.told("verdict"))
+            for echo in ("/fail", "/corvane/reply", "/corvane/scene", "/corvane/verdict"):
+                sound.sendto(message(echo, "no such command"), sound.controller)
+            sound.sendto(message("/corvane/mute", "*"), sound.controller)
+            eventually(lambda: sound.told("reply"))
+            assert [address for address, _ in sound.replies] == ["/corvane/mute"]
+            assert lights.told("reply") is None
+            assert api.get("/log")["entries"][-1]["who"] == "sound"
+
+            sound.command("unmute", "s", "*")  # From a port that neither listens on.
+            eventually(lambda: all((desk.told("reply") or [""])[0] == "/corvane/unmute" for desk in (lights, sound)))
+            assert api.get("/log")["entries"][-1]["who"] == "lights or sound"

@@ -19,11 +19,28 @@ constexpr Duration kBetweenLooks = 100ms;
 /// A report may be lost, so it is repeated.
 constexpr Duration kBetweenReports = 1s;
 constexpr Duration kBetweenComplaints = 10s;
+/// Between two reports. A peer may answer each refusal with another packet that cannot be read.
+constexpr int kMostUnreadable = 10;
+
+constexpr char kScene[] = "/corvane/scene";
+constexpr char kVerdict[] = "/corvane/verdict";
+constexpr char kReply[] = "/corvane/reply";
+
+/// Anything else may be a peer's echo of what it was sent, or its complaint of that. A reply would bring another.
+bool is_meant_as_command(const std::string& address) {
+  return address.starts_with("/corvane/") && address != kScene && address != kVerdict && !address.starts_with(kReply);
+}
 
 struct Sender {
   std::string name;
   Udp::endpoint at;  ///< where it listens. Without a fixed port, that which it last sent from
   bool has_fixed_port = false;
+};
+
+/// Who sent a packet. If its port does not tell which sender on that machine, then all of them.
+struct Origin {
+  std::string name;
+  std::vector<Udp::endpoint> listeners;
 };
 
 /// An address with a port or without. It is never a name, for which a name server would have to be trusted.
@@ -96,14 +113,30 @@ class UdpGateway final : public Gateway {
     });
   }
 
+  Origin find_origin() {
+    const auto closeness = [this](const Sender& it) {
+      return it.at.address() != from_.address() ? 0 : it.at == from_ ? 3 : it.has_fixed_port ? 1 : 2;
+    };
+    const int closest = closeness(*std::ranges::max_element(senders_, {}, closeness));
+    Origin origin;
+    for (Sender& sender : senders_) {
+      if (closest == 0 || closeness(sender) < closest) continue;
+      if (!sender.has_fixed_port) sender.at = from_;
+      const std::string both = origin.name.empty() ? sender.name : origin.name + " or " + sender.name;
+      if (control::is_name(both)) origin.name = both;
+      if (std::ranges::count(origin.listeners, sender.at) == 0) origin.listeners.push_back(sender.at);
+    }
+    return origin;
+  }
+
   void serve(Bytes packet) {
-    const auto sender =
-        std::ranges::find(senders_, from_.address(), [](const Sender& each) { return each.at.address(); });
-    if (sender == senders_.end()) return complain();
-    if (!sender->has_fixed_port) sender->at = from_;
-    const Result<std::vector<Message>> messages = parse(packet);
-    if (!messages) return reply(sender->at, "", "refused", messages.error().message);
-    for (const Message& message : *messages) obey(*sender, message);
+    const Origin origin = find_origin();
+    if (origin.listeners.empty()) return complain();
+    if (const Result<std::vector<Message>> messages = parse(packet)) {
+      for (const Message& message : *messages) obey(origin, message);
+    } else if (++unreadable_ <= kMostUnreadable) {
+      refuse(origin, "", messages.error());
+    }
   }
 
   void complain() {
@@ -112,30 +145,32 @@ class UdpGateway final : public Gateway {
     print_log("corvane: OSC from {} is ignored, since --osc-senders does not name it\n", from_.address().to_string());
   }
 
-  void obey(const Sender& sender, const Message& message) {
+  void obey(const Origin& origin, const Message& message) {
+    if (!is_meant_as_command(message.address)) return;
     const auto request = request_for(message);
-    if (!request) return reply(sender.at, message.address, "refused", request.error().message);
-    if (message.address == kStatus) report(status(), sender);
+    if (!request) return refuse(origin, message.address, request.error());
+    if (message.address == kStatus) {
+      for (const Udp::endpoint& to : origin.listeners) report(status(), to);
+    }
     if (!*request) return;
-    const auto tell = [this, to = sender.at, address = message.address](const http::Response& response) {
-      // A desk sends to every controller, and a standby leaves the answer to the leader.
-      if (response.status == 307) return;
+    const auto tell = [this, origin, address = message.address](const http::Response& response) {
       const Json answer = Json::parse(response.body);
-      reply(to, address, answer.value("outcome", response.status == 503 ? "unavailable" : "refused"),
-            answer.value("error", answer.value("reason", "")));
+      // A desk sends to every controller, and a standby leaves the answer to the leader, known to it or not.
+      if (response.status == 307 || (response.status == 503 && !answer.contains("outcome"))) return;
+      reply(origin, address, answer.value("outcome", "refused"), answer.value("error", answer.value("reason", "")));
     };
-    service_.router.handle_for({Role::operator_, sender.name}, **request, std::make_shared<Answer>(tell));
+    service_.router.handle_for({Role::operator_, origin.name}, **request, std::make_shared<Answer>(tell));
   }
 
   /// Empty in a standby.
   std::vector<Message> status() const {
     if (!service_.leadership().leading) return {};
-    return {{"/corvane/scene", {service_.active_scene()}},
-            {"/corvane/verdict", {std::string(name(service_.lookout.monitor().assessment().verdict))}}};
+    return {{kScene, {service_.active_scene()}},
+            {kVerdict, {std::string(name(service_.lookout.monitor().assessment().verdict))}}};
   }
 
-  void report(const std::vector<Message>& status, const Sender& to) {
-    for (const Message& message : status) send(to.at, message);
+  void report(const std::vector<Message>& status, const Udp::endpoint& to) {
+    for (const Message& message : status) send(to, message);
   }
 
   void keep_reporting() {
@@ -143,11 +178,17 @@ class UdpGateway final : public Gateway {
     const std::vector<Message> earlier = std::exchange(reported_, status());
     if (earlier == reported_ && StatusPoller::now() < next_report_) return;
     next_report_ = StatusPoller::now() + kBetweenReports;
-    for (const Sender& sender : senders_) report(reported_, sender);
+    unreadable_ = 0;
+    for (const Sender& sender : senders_) report(reported_, sender.at);
   }
 
-  void reply(const Udp::endpoint& to, const std::string& address, const std::string& outcome, const std::string& why) {
-    send(to, {"/corvane/reply", {address.substr(0, control::kLongestName), outcome, why}});
+  void refuse(const Origin& origin, const std::string& address, const Error& error) {
+    if (service_.leadership().leading) reply(origin, address, "refused", error.message);
+  }
+
+  void reply(const Origin& origin, const std::string& address, const std::string& outcome, const std::string& why) {
+    for (const Udp::endpoint& to : origin.listeners)
+      send(to, {kReply, {address.substr(0, control::kLongestName), outcome, why}});
   }
 
   void send(const Udp::endpoint& to, const Message& message) {
@@ -163,6 +204,7 @@ class UdpGateway final : public Gateway {
   std::vector<Message> reported_;
   Duration next_report_{};
   Duration next_complaint_{};
+  int unreadable_ = 0;
   Blob packet_ = Blob(1 << 16);
   Udp::endpoint from_;
   asio::io_context io_;
