@@ -7,6 +7,7 @@
 #include "api/transport.hpp"
 #include "api/views.hpp"
 #include "api/zone_limit.hpp"
+#include "control/table/settings.hpp"
 #include "show/names.hpp"
 
 namespace corvane::api {
@@ -23,6 +24,12 @@ constexpr Duration kLeastWaitForRefusal = 300ms;
 
 /// The refusal of a reused id is told only to a retry, and only a retry starts a patch that was held.
 constexpr Duration kBetweenRetries = 20ms;
+
+/// Fewer than the server has connections. One more, and the oldest is answered at once: its client may well have gone.
+constexpr std::size_t kMostHeld = 384;
+
+/// A longer body is read on another thread.
+constexpr std::size_t kLongestQuickBody = 256 << 10;
 
 /// A client that looks only at the status cannot take anything else for an acknowledgement.
 int status_of(const Reply& reply) {
@@ -50,13 +57,24 @@ Duration wait_of(const Call& call, std::uint64_t usual_ms) {
   return static_cast<std::int64_t>(call.number("wait_ms", usual_ms, kLongestWaitMs)) * 1ms;
 }
 
+Urgency urgency_of(const control::Request& request) {
+  const auto* patch = std::get_if<control::Patch>(&request.action);
+  const auto unmutes = [](const control::OutputEdit& it) {
+    return it.setting == control::Setting::mute && it.value == 0;
+  };
+  if (patch && std::ranges::any_of(patch->settings, unmutes)) return Urgency::unmute;
+  return is_of_mutes(request) ? Urgency::mute : Urgency::usual;
+}
+
 class Changes {
  public:
   explicit Changes(Service& service) : service_(service) {}
 
   void submit(const Call& call, control::Request request) {
-    if (call.caller.role < Role::operator_) return submit_for_guest(call, std::move(request));
-    submit_with(call, [request = std::move(request)](control::ControllerApi& desk) { return desk.submit(request); });
+    const auto sent = std::make_shared<const control::Request>(std::move(request));
+    if (call.caller.role < Role::operator_) return submit_for_guest(call, sent);
+    submit_with(
+        call, [sent](control::ControllerApi& desk) { return desk.submit(*sent); }, urgency_of(*sent));
   }
 
   template <class Edit>
@@ -66,14 +84,16 @@ class Changes {
   }
 
   void submit_with(const Call& call, const std::function<Reply(control::ControllerApi&)>& submission,
-                   Duration waited = {}) {
-    service_.ask_leader(call, submission, [=, this, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
+                   Urgency urgency = Urgency::usual, Duration waited = {}) {
+    const auto use = [=, this, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
       const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
       const bool needs_retry = reply.refusal == control::Refusal::id_reused || reply.reason.starts_with(control::kHeld);
       if (reply.outcome != Outcome::unavailable || !needs_retry || waited >= patience)
         return answer_or_hold(call, reply, patience);
-      service_.server->after(kBetweenRetries, [=, this] { submit_with(call, submission, waited + kBetweenRetries); });
-    });
+      service_.server->after(kBetweenRetries,
+                             [=, this] { submit_with(call, submission, urgency, waited + kBetweenRetries); });
+    };
+    service_.ask_leader(call, submission, use, urgency);
   }
 
   /// `unknown` is the status for a request that the leader does not have.
@@ -101,14 +121,14 @@ class Changes {
   using Key = std::pair<std::string, std::uint64_t>;
 
   /// The zones are checked here, so the controller must not have gone on to another version of the show.
-  void submit_for_guest(const Call& call, control::Request request) {
+  void submit_for_guest(const Call& call, const std::shared_ptr<const control::Request>& request) {
     wait_of(call, 0);  // It may throw only while the router is calling.
-    service_.as_leader(call, [this, call, request = std::move(request)] {
-      if (const Result<> allowed = check_zones(call.caller, request, service_.show); !allowed)
+    service_.as_leader(call, [this, call, request] {
+      if (const Result<> allowed = check_zones(call.caller, *request, service_.show); !allowed)
         return call.refuse(403, allowed.error().message);
       submit_with(call, [request, checked = service_.version](control::ControllerApi& desk) {
-        if (desk.show()->version == checked && !desk.may_have_old_show()) return desk.submit(request);
-        return Reply{.id = request.id, .outcome = Outcome::unavailable, .reason = "the show is changing; try again"};
+        if (desk.show()->version == checked && !desk.may_have_old_show()) return desk.submit(*request);
+        return Reply{.id = request->id, .outcome = Outcome::unavailable, .reason = "the show is changing; try again"};
       });
     });
   }
@@ -125,9 +145,13 @@ class Changes {
     if (reply.outcome != Outcome::pending || wait == 0s) return answer(call, reply);
     const Key key{reply.id, ++calls_};
     held_.emplace(key, call);
-    service_.server->after(wait, [this, key] {
-      if (const auto held = held_.extract(key)) look_up(held.mapped(), key.first, 0s, 503);
-    });
+    service_.server->after(wait, [this, key] { release(key); });
+    const auto standing = [](const auto& held) { return std::pair(held.second.caller.role, held.first.second); };
+    if (held_.size() > kMostHeld) release(std::ranges::min_element(held_, {}, standing)->first);
+  }
+
+  void release(const Key& key) {
+    if (const auto held = held_.extract(key)) look_up(held.mapped(), held.key().first, 0s, 503);
   }
 
   Service& service_;
@@ -141,8 +165,15 @@ void serve_changes(Service& service) {
   const auto changes = std::make_shared<Changes>(service);
   service.submit = [changes](const Call& call, const auto& submission) { changes->submit_with(call, submission); };
   const auto add = [&](const char* method, const char* path, auto* read, Role needs = Role::operator_) {
-    service.router.add({method, path, needs,
-                        [=](const Call& call, std::string_view body) { changes->submit(call, read(call, body)); }});
+    const auto serve = [&service, changes, read](const Call& call, std::string_view body) {
+      if (body.size() <= kLongestQuickBody) return changes->submit(call, read(call, body));
+      service.in_background(
+          call,
+          [read, head = Call{.parameters = call.parameters, .caller = call.caller},
+           text = std::string(body)](const show::Show&) { return read(head, text); },
+          [changes, call](auto request) { changes->submit(call, std::move(request)); });
+    };
+    service.router.add({method, path, needs, serve});
   };
   add("POST", "/api/v1/routes", read_patch, Role::guest);
   add("PUT", "/api/v1/scenes/{name}", read_save);

@@ -6,11 +6,29 @@ namespace {
 /// However many clients ask, the protocol gets its turn.
 constexpr Duration kShareOfATurn = 500us;
 
+/// More than there can be connections, so only a flood of OSC reaches it. Mutes have as much room again.
+constexpr std::size_t kMostWaiting = 2048;
+
 }  // namespace
 
-ControllerQueue::Errand ControllerQueue::take(const std::function<bool()>& must_wait) {
+bool ControllerQueue::has_room_for(Urgency urgency) {
+  const std::scoped_lock lock(mutex_);
+  return waiting_.size() < kMostWaiting * (urgency == Urgency::mute ? 2 : 1);
+}
+
+void ControllerQueue::add(Errand errand) {
+  const std::scoped_lock lock(mutex_);
+  ++asked_;
+  auto place = waiting_.end();
+  while (errand.urgency == Urgency::mute && place != waiting_.begin() && std::prev(place)->urgency == Urgency::usual)
+    --place;
+  waiting_.insert(place, std::move(errand));
+}
+
+std::optional<ControllerQueue::Errand> ControllerQueue::take(const std::function<bool()>& must_wait, bool only_mutes) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || waiting_.empty() || must_wait()) return nullptr;
+  if (!lock || waiting_.empty() || (only_mutes && waiting_.front().urgency != Urgency::mute) || must_wait())
+    return std::nullopt;
   Errand errand = std::move(waiting_.front());
   waiting_.pop_front();
   return errand;
@@ -31,8 +49,11 @@ void ControllerQueue::attend(control::ControllerApi& desk, const std::function<b
     });
   }
   const auto until = std::chrono::steady_clock::now() + kShareOfATurn;
-  while (const Errand errand = take(must_wait)) {
-    errand(desk);
+  // A mute leaves in the turn that follows, so no long question may come between.
+  bool has_muted = false;
+  while (const std::optional<Errand> errand = take(must_wait, has_muted)) {
+    errand->run(desk);
+    has_muted = errand->urgency == Urgency::mute;
     if (std::chrono::steady_clock::now() >= until) break;
   }
 }

@@ -9,6 +9,9 @@
 
 namespace corvane::api {
 
+/// A mute passes the questions that wait, but no other mute or unmute, since the later of those must win.
+enum class Urgency : std::uint8_t { usual, unmute, mute };
+
 class ControllerQueue {
  public:
   using ShowListener = std::function<void(const control::StoredShow&)>;
@@ -19,16 +22,17 @@ class ControllerQueue {
   /// Has `question` put to the desk on the controller's thread, and then `use` given the result on the server's.
   /// A question should only copy. Results and events arrive in the order in which they happened.
   template <class Question, class Use>
-  void ask(Question question, Use use) {
-    const std::scoped_lock lock(mutex_);
-    ++asked_;
-    waiting_.push_back(
-        [this, question = std::move(question), use = std::move(use)](control::ControllerApi& desk) mutable {
-          auto result = question(desk);
-          pass_on_show(desk);
-          server_.post([result = std::move(result), use = std::move(use)]() mutable { use(std::move(result)); });
-        });
+  void ask(Question question, Use use, Urgency urgency = Urgency::usual) {
+    auto run = [this, question = std::move(question), use = std::move(use)](control::ControllerApi& desk) mutable {
+      auto result = question(desk);
+      pass_on_show(desk);
+      server_.post([result = std::move(result), use = std::move(use)]() mutable { use(std::move(result)); });
+    };
+    add({std::move(run), urgency});
   }
+
+  /// Whether a client's question may be added.
+  bool has_room_for(Urgency urgency);
 
   /// For the server's thread, which alone asks.
   std::uint64_t questions_asked() const { return asked_; }
@@ -41,9 +45,13 @@ class ControllerQueue {
   void attend(control::ControllerApi& desk, const std::function<bool()>& must_wait);
 
  private:
-  using Errand = std::function<void(control::ControllerApi&)>;
+  struct Errand {
+    std::function<void(control::ControllerApi&)> run;
+    Urgency urgency = Urgency::usual;
+  };
 
-  Errand take(const std::function<bool()>& must_wait);
+  void add(Errand errand);
+  std::optional<Errand> take(const std::function<bool()>& must_wait, bool only_mutes);
   void pass_on_show(const control::ControllerApi& desk);
 
   http::Server& server_;

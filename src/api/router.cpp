@@ -132,6 +132,7 @@ void Router::handle_for(Caller caller, const http::Request& request, std::shared
   const auto endpoint = find(request, call.parameters);
   if (!endpoint) return call.responder->respond(endpoint.error());
   if (call.caller.role < (*endpoint)->needs) return call.responder->respond(forbidden(call.caller));
+  call.only_reads = (*endpoint)->method == "GET";
   call.parameters.merge(http::query_of(request.target));
   try {
     (*endpoint)->handler(call, request.body);

@@ -20,6 +20,7 @@ struct Call {
   http::Fields parameters;  ///< of the path and of the query, decoded
   Caller caller;
   std::shared_ptr<http::Responder> responder;
+  bool only_reads = false;
 
   std::string text(std::string_view parameter) const { return std::string(http::field(parameters, parameter)); }
   std::uint64_t number(std::string_view parameter, std::uint64_t otherwise, std::uint64_t most) const;

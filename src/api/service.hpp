@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "api/background_queue.hpp"
 #include "api/controller_queue.hpp"
 #include "api/read_queue.hpp"
 #include "api/router.hpp"
@@ -42,7 +43,8 @@ class Service {
 
   /// As ControllerQueue::ask(), but a controller that does not lead sends the caller to the one that does.
   template <class Question, class Use>
-  void ask_leader(const Call& call, Question question, Use use) {
+  void ask_leader(const Call& call, Question question, Use use, Urgency urgency = Urgency::usual) {
+    if (!hatch.has_room_for(urgency)) return call.refuse(503, "too many requests are waiting; try again");
     using Answer = tl::expected<std::invoke_result_t<Question, control::ControllerApi&>, control::Leadership>;
     hatch.ask(
         [question = std::move(question)](control::ControllerApi& desk) {
@@ -51,7 +53,8 @@ class Service {
         },
         [this, call, use = std::move(use)](Answer answer) {
           answer ? use(std::move(*answer)) : send_to_leader(call, answer.error());
-        });
+        },
+        urgency);
   }
 
   /// Calls `work` if this controller leads, and so has the stored show. Else sends the caller to the one that does.
@@ -79,13 +82,12 @@ class Service {
   /// thread, and may throw BadRequest. Then `use` is given its result on the server's thread.
   template <class Work, class Use>
   void in_background(const Call& call, Work work, Use use) {
-    constexpr int kMostWaiting = 8;
-    if (in_background_ == kMostWaiting)
-      return call.refuse(503, "the controller is reading other show files; try again");
-    ++in_background_;
+    if (!background_.has_room_for(call))
+      return call.refuse(503, "the controller is working on your other files; try again");
     using Outcome = tl::expected<std::invoke_result_t<Work, const show::Show&>, http::Response>;
     const auto outcome = std::make_shared<Outcome>(tl::unexpect, http::Response{});
-    server->in_background(
+    background_.add(
+        call,
         [outcome, work = std::move(work), running = show] {
           try {
             *outcome = work(running);
@@ -95,8 +97,7 @@ class Service {
             *outcome = tl::unexpected(error_response(500, error.what()));
           }
         },
-        [this, outcome, call, use = std::move(use)] {
-          --in_background_;
+        [outcome, call, use = std::move(use)] {
           try {
             *outcome ? use(std::move(**outcome)) : call.responder->respond(outcome->error());
           } catch (const BadRequest& bad) {
@@ -152,8 +153,8 @@ class Service {
   void follow(const control::StoredShow& stored);
 
   ReadQueue reads_{router, *server, hatch};
+  BackgroundQueue background_{*server};
   NodeId home_;
-  int in_background_ = 0;
   std::vector<std::function<void()>> show_listeners_;
   std::string name_;
   std::function<assembly::StoreNotice()> notice_;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/limits.hpp"
 #include "show/names.hpp"
 
 namespace corvane::api {
@@ -42,8 +43,10 @@ Result<> check_zones(const Caller& caller, const control::Request& request, cons
       return fail("{}, and locks and alarms need an operator's", describe_token(caller));
     receivers.insert(edit.receiver);
   }
+  if (std::cmp_greater(std::ranges::count_if(receivers, show::is_pattern), control::kMostPatterns))
+    return fail("a request holds at most {} patterns", control::kMostPatterns);
   for (const std::string& receiver : receivers) {
-    if (!is_within(caller.zones, receiver, show))
+    if (receiver.size() > control::kLongestName || !is_within(caller.zones, receiver, show))
       return fail("{}, and {:.64} is not within that", describe_token(caller), receiver);
   }
   return {};

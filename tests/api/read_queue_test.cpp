@@ -104,6 +104,26 @@ TEST(AShowFile, IsNotReadOnTheThreadThatTakesEdits) {
   }
 }
 
+TEST(AFloodOfExports, PutsOnlyOneAheadOfAnApply) {
+  const evidence::Scratch folder;
+  const show::Show show = show::example("[[controller]]\nname = 'control'\nswitch = 'core'");
+  Service service(show, *find_node(show, "control"), std::make_unique<ManualServer>(), {},
+                  ShowLog::open(folder.path() / "log").value(), [] { return assembly::StoreNotice{}; });
+  std::vector<std::string> served;
+  for (const char* method : {"GET", "PUT"}) {
+    service.router.add({method, "/file", Role::viewer, [&, method](const Call& call, std::string_view) {
+                          service.in_background(
+                              call, [&, method](const show::Show&) { return served.emplace_back(method); },
+                              [](const auto&) {});
+                        }});
+  }
+  for (int i = 0; i < 32; ++i) service.router.handle({"GET", "/file"}, std::make_shared<Client>());
+  service.router.handle({"PUT", "/file"}, std::make_shared<Client>());
+  static_cast<ManualServer&>(*service.server).run();
+  ASSERT_EQ(served.size(), 9);
+  EXPECT_EQ(served[1], "PUT");
+}
+
 TEST(AFloodOfReadsWithNmos, IsQueuedAndRefusedAllTheSame) {
   const evidence::Scratch folder;
   const show::Show show = show::example("[[controller]]\nname = 'control'\nswitch = 'core'");

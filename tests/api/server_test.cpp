@@ -47,6 +47,7 @@ class CrowdedServer : public testing::Test, Site {
   Response error(int status, std::string_view) override { return {status}; }
   std::size_t longest_body(const Request&) override { return kLongestBody; }
   void handle(Request request, std::shared_ptr<Responder> responder) override {
+    if (request.target == "/held") return;
     request.target == "/events" ? responder->begin_stream({}) : responder->respond({});
   }
 
@@ -68,6 +69,24 @@ TEST_F(CrowdedServer, StrangersWhoNeverSendTheirBodiesGiveWay) {
 TEST_F(CrowdedServer, ViewersWhoNeverLeaveGiveWay) {
   crowd_in("GET /events HTTP/1.1\r\n\r\n");
   EXPECT_EQ(status_of({"POST", "/routes"}), 200);
+}
+
+TEST_F(CrowdedServer, ChangesThatAreNeverAnsweredGiveWay) {
+  crowd_in("POST /held HTTP/1.1\r\n\r\n");
+  EXPECT_EQ(status_of({"POST", "/routes"}), 200);
+}
+
+TEST_F(CrowdedServer, ChangesWhoseBodiesNeverComeGiveWay) {
+  crowd_in("POST /routes HTTP/1.1\r\ncontent-length: 10\r\n\r\n");
+  EXPECT_EQ(status_of({"POST", "/routes"}), 200);
+}
+
+TEST_F(CrowdedServer, OneCallersLargeBodiesAreLimitedButNotItsMutesOrAnothersFiles) {
+  crowd_in("POST /routes HTTP/1.1\r\nauthorization: gina\r\ncontent-length: 8388608\r\n\r\n");
+  const std::string file(100'000, ' ');
+  EXPECT_EQ(status_of({"POST", "/routes", {{"authorization", "gina"}}, file}), 503);
+  EXPECT_EQ(status_of({"POST", "/routes", {{"authorization", "gina"}}, "mute"}), 200);
+  EXPECT_EQ(status_of({"POST", "/routes", {{"authorization", "anna"}}, file}), 200);
 }
 
 TEST_F(CrowdedServer, AStrangerCannotMakeItHoldALargeBody) {

@@ -16,6 +16,11 @@ constexpr std::size_t kMostUnparsed = 128 << 10;  ///< which bounds a chunk's he
 constexpr std::size_t kLongestIdleBody = 4 << 10;
 constexpr std::size_t kMostUnsent = 4 << 20;
 constexpr std::size_t kMostConnections = 512;
+/// Of those, so many are kept for newcomers, which would else push each other out before any had been read.
+constexpr std::size_t kNewcomers = 64;
+/// Of the bodies that one caller has under way. A short one, such as a mute's, is always taken.
+constexpr std::size_t kMostBodyBytes = 96 << 20;
+constexpr std::size_t kShortBody = 64 << 10;
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongestAnswer = 120s;
 constexpr Duration kLinger = 2s;
@@ -67,8 +72,11 @@ bool only_looks(const Request& request) {
 
 class Connection {
  public:
-  Connection(tcp::socket socket, asio::ssl::context* tls, Site& site) : wire_(std::move(socket), tls), site_(site) {}
+  Connection(tcp::socket socket, asio::ssl::context* tls, Site& site, const std::set<Connection*>& all)
+      : wire_(std::move(socket), tls), site_(site), all_(all) {}
 
+  /// The credentials of the request under way, which tell one caller from another.
+  const std::string& caller() const { return caller_; }
   /// The least gives way first.
   std::pair<Claim, Clock::time_point> standing() const { return {claim_, claimed_at_}; }
   void drop() {
@@ -91,6 +99,16 @@ class Connection {
   void claim(Claim claim) {
     claim_ = claim;
     claimed_at_ = Clock::now();
+    if (claim == Claim::none) body_bytes_ = 0;
+  }
+
+  /// False if the caller has too many bytes under way.
+  bool reserve_body(std::size_t bytes) {
+    if (bytes <= std::max(body_bytes_, kShortBody)) return true;
+    body_bytes_ = bytes;
+    std::size_t total = 0;
+    for (const Connection* each : all_) total += each->caller_ == caller_ ? each->body_bytes_ : 0;
+    return total <= kMostBodyBytes;
   }
 
   awaitable<bool> exchange() {
@@ -98,6 +116,7 @@ class Connection {
     const std::optional<Response> refusal = co_await read(request);
     headless_ = request.method == "HEAD";
     if (refusal) {
+      claim(Claim::none);
       keep_alive_ = false;
       co_await send(*refusal);
       co_return false;
@@ -135,15 +154,29 @@ class Connection {
     if (only_looks(request) && (parser.chunked() || parser.content_length().value_or(0) > kLongestIdleBody)) {
       co_return site_.error(413, "that method takes no body");
     }
+    co_return co_await read_body(parser, request);
+  }
+
+  awaitable<std::optional<Response>> read_body(Parser& parser, Request& request) {
     const std::size_t longest = site_.longest_body(request);
     const auto too_long = [&] { return site_.error(413, fmt::format("a body holds at most {} MiB", longest >> 20)); };
+    const auto too_many = [&] {
+      return site_.error(503,
+                         fmt::format("you may have {} MiB of requests under way; try again", kMostBodyBytes >> 20));
+    };
     if (parser.content_length().value_or(0) > longest) co_return too_long();
     parser.body_limit(longest);
+    parser.eager(true);
+    caller_ = field(request.headers, "authorization");
     claim(only_looks(request) ? Claim::none : Claim::changing);
+    if (!reserve_body(parser.content_length().value_or(0))) co_return too_many();
     if (field(request.headers, "expect") == "100-continue") co_await write("HTTP/1.1 100 Continue\r\n\r\n");
-    co_await beast::http::async_read(wire_, buffer_, parser, asio::redirect_error(use_awaitable, error));
-    if (error == beast::http::error::body_limit) co_return too_long();
-    if (error) co_return answer_to(error);
+    for (error_code error; !parser.is_done();) {
+      co_await beast::http::async_read_some(wire_, buffer_, parser, asio::redirect_error(use_awaitable, error));
+      if (error == beast::http::error::body_limit) co_return too_long();
+      if (error) co_return answer_to(error);
+      if (!reserve_body(parser.get().body().size())) co_return too_many();
+    }
     request.body = std::move(parser.get().body());
     co_return std::nullopt;
   }
@@ -205,6 +238,9 @@ class Connection {
 
   Wire wire_;
   Site& site_;
+  const std::set<Connection*>& all_;
+  std::string caller_;
+  std::size_t body_bytes_ = 0;
   beast::flat_buffer buffer_{kMostUnparsed};
   std::weak_ptr<Answer> awaited_;
   Claim claim_ = Claim::none;
@@ -269,23 +305,27 @@ class AsioServer final : public Server {
       if (error) {
         pause.expires_after(10ms);
         co_await pause.async_wait(use_awaitable);
-      } else if (make_room()) {
+      } else {
+        make_room();
         asio::co_spawn(context_, serve(std::move(socket), site), asio::detached);
       }
     }
   }
 
-  /// So that neither strangers who dawdle nor viewers who never leave can keep an operator out.
-  bool make_room() {
-    if (connections_.size() < kMostConnections) return true;
-    const auto least = std::ranges::min_element(connections_, {}, &Connection::standing);
-    if ((*least)->standing().first == Claim::changing) return false;
-    connections_.extract(least).value()->drop();
-    return true;
+  /// So that nobody can keep an operator out. The idle give way first, and then the caller who has most connections.
+  void make_room() {
+    if (connections_.size() < kMostConnections) return;
+    std::vector<Connection*> idle;
+    std::map<std::string_view, std::vector<Connection*>> busy;
+    for (Connection* each : connections_)
+      (each->standing().first == Claim::none ? idle : busy[each->caller()]).push_back(each);
+    const auto count = [](const auto& each) { return each.second.size(); };
+    const auto& crowd = idle.size() >= kNewcomers ? idle : std::ranges::max_element(busy, {}, count)->second;
+    connections_.extract(std::ranges::min(crowd, {}, &Connection::standing)).value()->drop();
   }
 
   awaitable<void> serve(tcp::socket socket, Site& site) {
-    Connection connection(std::move(socket), tls_ ? &*tls_ : nullptr, site);
+    Connection connection(std::move(socket), tls_ ? &*tls_ : nullptr, site, connections_);
     connections_.insert(&connection);
     try {
       co_await connection.serve();

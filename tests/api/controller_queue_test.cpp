@@ -1,0 +1,49 @@
+// A mute passes the questions that wait for the controller.
+#include "api/controller_queue.hpp"
+
+#include "control/desk_fixture.hpp"
+
+namespace corvane::api {
+namespace {
+
+using testing::ElementsAre;
+
+class QuestionsThatWait : public control::test::AtTheDesk {
+ protected:
+  void add(const char* name, Urgency urgency = Urgency::usual) {
+    queue.ask([this, name](control::ControllerApi&) { return served.emplace_back(name); }, [](const auto&) {}, urgency);
+  }
+
+  void attend(int turns) {
+    for (int turn = 0; turn < turns; ++turn) queue.attend(desk(), [] { return false; });
+  }
+
+  std::unique_ptr<http::Server> server = http::Server::open({}, {}).value();
+  ControllerQueue queue{*server, [](const control::StoredShow&) {}};
+  std::vector<std::string> served;
+};
+
+TEST_F(QuestionsThatWait, AreServedOnlyAfterTheTurnThatSendsAMute) {
+  add("restore");
+  add("mute", Urgency::mute);
+  attend(1);
+  EXPECT_THAT(served, ElementsAre("mute"));
+}
+
+TEST_F(QuestionsThatWait, KeepAnUnmuteAheadOfALaterMute) {
+  add("recall");
+  add("unmute", Urgency::unmute);
+  add("restore");
+  add("mute", Urgency::mute);
+  attend(4);
+  EXPECT_THAT(served, ElementsAre("recall", "unmute", "mute", "restore"));
+}
+
+TEST_F(QuestionsThatWait, LeaveRoomForAMute) {
+  for (int each = 0; each < 10'000 && queue.has_room_for(Urgency::usual); ++each) add("recall");
+  EXPECT_FALSE(queue.has_room_for(Urgency::usual));
+  EXPECT_TRUE(queue.has_room_for(Urgency::mute));
+}
+
+}  // namespace
+}  // namespace corvane::api
