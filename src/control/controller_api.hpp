@@ -48,6 +48,7 @@ struct ListedCue {
   std::string request;
   media::SampleTime at;
   Change change;
+  std::string scene{};  ///< that it recalls
 };
 
 struct ListedOutput {

@@ -254,7 +254,7 @@ LocalTime Controller::lead() {
   }
   if (!term_) return next;
 
-  next = std::min(next, term_->run(rivals_->state() == Rivals::State::working, now_()));
+  next = std::min(next, term_->run(rivals_->state() == Rivals::State::working, !rivals_->is_alone(), now_()));
   follow_term();
   if (std::optional<Transaction> transaction = term_->begin_commit(unsaved_id_ || rivals_->wants_commit(), now_())) {
     if (unsaved_id_) (*transaction)[kIdKey] = unsaved_id_;
@@ -326,7 +326,9 @@ bool Controller::may_have_old_show() const {
 }
 
 ControllerApi::Backing Controller::show_backing() const {
-  return term_ ? term_->show().backing(now_()) : Backing::unheard;
+  if (!term_) return Backing::unheard;
+  return std::min(term_->show().backing(now_()),
+                  term_->receivers().is_cut_off() ? Backing::partial : Backing::confirmed);
 }
 
 std::vector<Stranger> Controller::strangers() const {

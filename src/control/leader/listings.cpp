@@ -173,13 +173,15 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
   const std::optional<Table> draft = mirror.routes_at(link.device_time(now));
   const Table& table = draft ? *draft : mirror.outlook();
 
-  ListedDevice listed{mirror.device().node, mirror.device().name, mirror.is_live(), mirror.table().head().version()};
+  ListedDevice listed{mirror.device().node, mirror.device().name, mirror.is_live() && !mirror.may_have_changed_leader(),
+                      mirror.table().head().version()};
   const Outputs outputs = table.outputs();
   listed.outputs = list_settings(outputs, &table == &mirror.table() ? Outputs{} : mirror.table().outputs());
   for (const media::Route& route : table.routes(outputs))
     listed.routes.push_back(
         lister.list(feed_of(route), *table.source(stream_key(route.stream)), backup_of(table, route)));
-  for (auto& [cue, change] : armed_changes(table)) listed.cues.push_back({cue->id(), {cue->at()}, std::move(change)});
+  for (auto& [cue, change] : armed_changes(table))
+    listed.cues.push_back({cue->id(), {cue->at()}, std::move(change), cue->scene()});
   listed.same_routes_since = mirror.table().head().routes_version();
   listed.has_queue = has_entry(mirror, [](const Mailbox::Entry& it) { return !it.op.has_close(); });
   for (const Leg leg : kLegs) listed.reachable[leg] = link.reachable(leg, now);
@@ -188,7 +190,7 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
     listed.health_age = link.status_age(now);
   }
   listed.is_in_doubt = mirror.is_in_doubt();
-  listed.may_have_more = mirror.may_have_more();
+  listed.may_have_more = receivers.may_have_more(mirror);
   if (mirror.is_live()) {
     listed.held = listed.version;
     list_playing(receivers.plant(), mirror, lister, listed, now);
@@ -199,8 +201,8 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
 }
 
 /// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
-bool may_have_other_share(const Mirror& mirror, const std::string& scene) {
-  return mirror.may_have_more() && !has_entry(mirror, [&](const Mailbox::Entry& it) {
+bool may_have_other_share(const Receivers& receivers, const Mirror& mirror, const std::string& scene) {
+  return receivers.may_have_more(mirror) && !has_entry(mirror, [&](const Mailbox::Entry& it) {
            return (it.op.save().scene() == scene || it.op.erase() == scene || it.op.patch().restores()) &&
                   !(it.inherited && mirror.is_in_doubt());
          });
@@ -257,8 +259,8 @@ std::vector<ListedScene> list_scenes(const Receivers& receivers) {
   std::vector<ListedScene> listed;
   for (auto& each : by_name) {
     ListedScene& scene = listed.emplace_back(std::move(each.second));
-    const auto unheard =
-        std::ranges::find_if(mirrors, [&](const Mirror* it) { return may_have_other_share(*it, scene.name); });
+    const auto unheard = std::ranges::find_if(
+        mirrors, [&](const Mirror* it) { return may_have_other_share(receivers, *it, scene.name); });
     if (unheard != mirrors.end()) scene.unheard = (*unheard)->device().name;
   }
   return listed;

@@ -243,6 +243,7 @@ StatusLink::News Mirror::hear(Leg leg, Status&& status, LocalTime arrived, Local
   const std::uint64_t session = link_.status() ? link_.status()->session : 0;
   if (granting_ && session != 0 && session != granting_->former_session) granting_.reset();
   if (news == StatusLink::News::fresh && !is_live()) repeat_.hurry();
+  if (news == StatusLink::News::fresh && is_live()) may_have_changed_leader_ = false;
   return news;
 }
 
@@ -301,6 +302,7 @@ Mirror::Reported Mirror::hear(Leg leg, const proto::TableReport& report, LocalTi
   const bool is_first = !std::exchange(has_reported_, true);
   if (is_first) {
     has_been_live_ = true;
+    may_have_changed_leader_ = false;
     granting_.reset();
     sessions_.clear_sessions();
     sessions_.clear_may_be_old();

@@ -67,6 +67,9 @@ class Mirror {
   void note_old_store();
   /// It has not been heard, and nothing shows that the store has all that it holds.
   bool may_have_more() const { return is_in_doubt() || (device_.outputs > 0 && !has_served() && !is_new_); }
+  /// The receiver fell silent while this leader was cut off, so the leader of another store may have patched it.
+  bool may_have_changed_leader() const { return may_have_changed_leader_; }
+  void note_lost_contact() { may_have_changed_leader_ = has_been_live_ && device_.outputs > 0; }
   /// This leader's own apply added the device, so no store has lost anything of it.
   void note_new() { is_new_ = true; }
 
@@ -161,6 +164,7 @@ class Mirror {
   bool is_new_ = false;
   bool has_reported_ = false;
   bool has_been_live_ = false;
+  bool may_have_changed_leader_ = false;
   PerLeg<std::array<Copy, 16>> copies_;  ///< of the last reports to come that way
   std::uint64_t heard_on_both_ = 0;
   std::uint64_t ops_sequence_ = 0;

@@ -184,6 +184,17 @@ const Mirror* Receivers::unheard() const {
   return nullptr;
 }
 
+void Receivers::note_cut_off(bool is_cut_off, LocalTime now) {
+  constexpr Duration kBetweenReviews = 100ms;
+  constexpr Duration kSoonestTakeover = 1700ms;
+  is_cut_off_ = is_cut_off;
+  if (!is_cut_off || now < contact_review_at_) return;
+  contact_review_at_ = now + kBetweenReviews;
+  for (auto& [uid, mirror] : mirrors_) {
+    if (!mirror.link().heard_since(now - kSoonestTakeover)) mirror.note_lost_contact();
+  }
+}
+
 Receivers::Room Receivers::room_for(const std::map<Uid, Streams>& more) const {
   std::vector<Uid> in_doubt;
   for (const auto& [uid, mirror] : mirrors_) {

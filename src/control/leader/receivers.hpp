@@ -61,6 +61,14 @@ class Receivers {
   /// A receiver that has not been live under this leader. Null if there is none.
   const Mirror* unheard() const;
 
+  /// This leader is cut off while it does not hear most keepers, in a plant that another controller could lead.
+  void note_cut_off(bool is_cut_off, LocalTime now);
+  bool is_cut_off() const { return is_cut_off_; }
+  /// Whether that receiver may hold more than its mirror.
+  bool may_have_more(const Mirror& mirror) const {
+    return mirror.may_have_more() || (is_cut_off_ && mirror.may_have_changed_leader());
+  }
+
   /// Whether the links have room for these streams. If they may not, because of unheard receivers, `unheard` says so.
   struct Room {
     Result<> known;
@@ -146,6 +154,8 @@ class Receivers {
   std::set<std::uint64_t> ancestors_;
   std::uint64_t file_ = 0;  ///< see proto::Op
   bool is_founded_ = false;
+  bool is_cut_off_ = false;
+  LocalTime contact_review_at_;
   bool may_lead_ = false;
   bool is_crowded_ = false;
   GapPace gap_pace_;

@@ -22,6 +22,7 @@ class Rivals {
   Rivals(Life life, std::uint64_t store, bool is_alone);
 
   State state() const { return state_; }
+  bool is_alone() const { return is_alone_; }
 
   /// Whether a controller with another store is running.
   bool has_rival(LocalTime now) const;

@@ -83,9 +83,10 @@ std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {
   return reply ? std::optional(completed(std::move(*reply), id)) : std::nullopt;
 }
 
-LocalTime Term::run(bool may_lead, LocalTime now) {
+LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   now_ = now;
   LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
+  receivers_.note_cut_off(may_have_rival && !(may_lead && show_.is_attached()), now);
   receivers_.keep_room_of([this] { return std::as_const(show_).applies().leaving(); });
   next = std::min(next, outcomes_.run(now));
   next = std::min(next, receivers_.run(may_lead, now));

@@ -32,7 +32,7 @@ class Term final : private ShowHost {
   std::optional<Reply> reply(std::string_view id, LocalTime now) const;
 
   /// Nodes are only asked for their statuses, unless it `may_lead`.
-  LocalTime run(bool may_lead, LocalTime now);
+  LocalTime run(bool may_lead, bool may_have_rival, LocalTime now);
 
   /// One commit at a time, which takes in all that happened during the last. Empty if none is to begin now.
   std::optional<Transaction> begin_commit(bool even_if_empty, LocalTime now);
