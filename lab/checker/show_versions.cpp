@@ -69,7 +69,7 @@ bool ShowVersions::concerns(const evidence::Record& record) {
          holds_alternative<ShowMistake>(fact) || holds_alternative<ShowStreamName>(fact) ||
          holds_alternative<ShowForm>(fact) || holds_alternative<ShowNodeName>(fact) ||
          holds_alternative<AddedVoter>(fact) || holds_alternative<ShowDelay>(fact) ||
-         holds_alternative<ShowNodeLatency>(fact);
+         holds_alternative<ShowNodeLatency>(fact) || holds_alternative<ShowRestored>(fact);
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
@@ -85,6 +85,10 @@ void ShowVersions::hear(const evidence::Record& record) {
                             },
                             [&](const evidence::ShowNodeName& it) {
                               if (is_node(it.node)) versions_[it.show].node_names[it.node] = it.name;
+                              return is_node(it.node);
+                            },
+                            [&](const evidence::ShowRestored& it) {
+                              if (is_node(it.node)) versions_[it.show].restored[it.node] = it;
                               return is_node(it.node);
                             },
                             [&](const evidence::AddedVoter& it) {
@@ -218,6 +222,8 @@ ShowChange::ShowChange(const ShowVersions& versions, std::optional<evidence::Nam
   std::vector<std::pair<StreamId, StreamId>> forms;
   std::ranges::set_symmetric_difference(from_.streams, to_.streams, std::back_inserter(forms));
   for (const auto& [original, form] : forms) altered_.insert(original);
+  patches_nothing_ = to_.restored.contains(receiver) && (from || to_.restored.at(receiver).is_added);
+  if (patches_nothing_) return;
   for (const Feed& feed : at_or_empty(to_.routes, receiver)) added_.insert(versions.original_of(feed));
   for (const Feed& each : at_or_empty(from_.routes, receiver)) {
     const Feed feed = versions.original_of(each);
@@ -273,7 +279,7 @@ std::optional<ShowChange::Backups> ShowChange::backups_in_files(std::int64_t out
     return std::nullopt;
   };
   const std::optional<Feed> now = route_in(to_);
-  if (!now) return std::nullopt;
+  if (!now || patches_nothing_) return std::nullopt;
   Feed before = route_in(from_).value_or(Feed{});
   cut_backup(before.backup, before.end);
   return Backups{before.backup, now->backup};

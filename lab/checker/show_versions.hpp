@@ -14,6 +14,7 @@ struct ShowVersion {
   std::map<NodeId, evidence::ShowNode> nodes;
   std::map<NodeId, evidence::NameKey> node_names;
   std::set<NodeId> added_voters;
+  std::map<NodeId, evidence::ShowRestored> restored;
   std::map<StreamId, StreamId> streams;         ///< by original
   std::map<StreamId, evidence::NameKey> names;  ///< likewise
   std::set<StreamId> mistakes;                  ///< the forms by which the laboratory takes this file to mean others
@@ -136,6 +137,7 @@ class ShowChange {
   std::set<StreamId> altered_;
   std::set<Feed> added_;
   std::set<Feed> dropped_;
+  bool patches_nothing_ = false;
 };
 
 }  // namespace corvane::checker

@@ -1,6 +1,7 @@
 #include "sim/crew_backup.hpp"
 
 #include "patch_files/restore.hpp"
+#include "patch_files/saved_show.hpp"
 #include "patch_files/show_then_patch.hpp"
 #include "show/document.hpp"
 
@@ -13,12 +14,13 @@ std::shared_ptr<const Backup> back_up(const control::ControllerApi& desk) {
   const std::vector<control::ListedDevice> devices = desk.devices();
   if (std::ranges::any_of(devices, &control::ListedDevice::may_have_more)) return nullptr;
   const show::Show running = show::from_document(desk.show()->document).value();
-  return std::make_shared<Backup>(Backup{{}, text_to_save(running), snapshot_of(devices, desk.scenes())});
+  return std::make_shared<Backup>(backup_of(running, snapshot_of(devices, desk.scenes())));
 }
 
 control::Reply restore(control::ControllerApi& desk, control::Request request, const Backup& backup) {
   if (!desk.leadership().leading || desk.may_have_old_show()) return {.outcome = control::Outcome::unavailable};
-  const Result<Restore> planned = restore_of(backup, show::from_document(desk.show()->document).value());
+  const Result<Restore> planned =
+      restore_of(backup, show::from_document(desk.show()->document).value(), boxes_heard_by(desk));
   Restore plan = planned.value_or(Restore{});
   plan.patch.purpose = std::get<control::Patch>(request.action).purpose;
   request.action = std::move(plan.patch);

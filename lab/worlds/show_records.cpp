@@ -83,6 +83,8 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     if (node.delay_samples != 0) facts.emplace_back(evidence::ShowDelay{key, *number, node.delay_samples});
     if (const auto own = show::own_latency_of(version, node))
       facts.emplace_back(evidence::ShowNodeLatency{key, *number, *own});
+    if (node.restored != show::Restored::no)
+      facts.emplace_back(evidence::ShowRestored{key, *number, node.restored == show::Restored::added});
     if (node.is_added_voter) facts.emplace_back(evidence::AddedVoter{key, *number});
     if (box != key_of(node.name)) facts.emplace_back(evidence::ShowNodeName{key, *number, key_of(node.name)});
   }

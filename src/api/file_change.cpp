@@ -1,6 +1,7 @@
 #include "api/file_change.hpp"
 
 #include "api/base64.hpp"
+#include "api/second_steps.hpp"
 #include "api/views.hpp"
 #include "patch_files/show_then_patch.hpp"
 
@@ -16,20 +17,38 @@ struct Lists {
   control::Discoveries announced;
   std::optional<ShowTime> time;
   bool is_show_confirmed = false;
+  patch_files::HeardBoxes heard;
 };
+
+std::map<std::string, std::string> armed_scenes(const std::vector<control::ListedDevice>& devices) {
+  std::map<std::string, std::string> armed;
+  for (const control::ListedDevice& device : devices) {
+    for (const control::ListedCue& cue : device.cues) {
+      if (!cue.scene.empty()) armed[cue.scene] = cue.request;
+    }
+  }
+  return armed;
+}
 
 /// Calls `work` with the plant on another thread, and then `use` with its result and the show's version.
 template <class Work, class Use>
 void with_plant(Service& service, const Call& call, bool needs_scenes, Work work, Use use) {
   const auto copy = [needs_scenes](control::ControllerApi& desk) {
-    return std::make_shared<Lists>(Lists{desk.devices(),
-                                         needs_scenes ? desk.scenes() : std::vector<control::ListedScene>{},
-                                         desk.discoveries(), desk.show_time(), has_confirmed_show(desk)});
+    auto lists = std::make_shared<Lists>(Lists{desk.devices(),
+                                               {},
+                                               desk.discoveries(),
+                                               desk.show_time(),
+                                               has_confirmed_show(desk),
+                                               patch_files::boxes_heard_by(desk)});
+    if (needs_scenes || !armed_scenes(lists->devices).empty()) lists->scenes = desk.scenes();
+    return lists;
   };
   const auto go_on = [&service, call, work, use](const std::shared_ptr<Lists>& lists) {
     const auto work_on = [lists, work](const show::Show& running) {
       LivePlant plant{running, patch_files::snapshot_of(lists->devices, std::move(lists->scenes)),
                       std::move(lists->announced), lists->time, lists->is_show_confirmed};
+      plant.heard = std::move(lists->heard);
+      plant.armed_scenes = armed_scenes(lists->devices);
       for (const control::ListedDevice& device : lists->devices) {
         if (device.may_have_more || (!device.reconciled && !device.outputs.empty()))
           plant.unheard.push_back(device.name);
@@ -55,7 +74,15 @@ struct Planned {
   std::string purpose;
   Result<FilePlan> plan;
   bool has_own_id = false;
+  std::optional<std::string> if_changes{};
 };
+
+std::string digest_of(const std::vector<show::Difference>& changes) {
+  std::string text;
+  for (const show::Difference& it : changes)
+    text += fmt::format("{} {} {} {}\n", static_cast<int>(it.change), it.kind, it.name, it.detail);
+  return fmt::format("{:016x}", control::key_of(text));
+}
 
 using Reader = Result<ReadFile> (*)(Object&, const std::string&);
 
@@ -68,9 +95,19 @@ Planned plan(Reader read, const Caller& caller, std::string_view body, const Liv
     if (!file) throw BadRequest{file.error().message};
     planned.purpose = file->purpose;
     planned.has_own_id = object.text("id").has_value();
-    planned.plan = file->plan(plant, is_preview).map_error(in_file);
+    planned.if_changes = object.text("if_changes");
+    planned.plan = file->plan(plant, is_preview || planned.if_changes).map_error(in_file);
   });
   return planned;
+}
+
+ShowThenPatch steps_of(Planned planned, control::ShowVersion version) {
+  FilePlan plan = planned.plan ? std::move(*planned.plan) : FilePlan{};
+  plan.patch.purpose = planned.purpose;
+  planned.request.action = std::move(plan.patch);
+  const bool is_stale = planned.if_changes && *planned.if_changes != digest_of(plan.changes);
+  return {std::move(planned.request), std::move(plan.edit), version, planned.plan ? "" : planned.plan.error().message,
+          is_stale ? "the plant has changed since the preview; preview the file again" : ""};
 }
 
 /// A client sends its whole file again for as long as the request is open, so the last plan is kept for a while.
@@ -82,7 +119,9 @@ class FileChange {
   void preview(const Call& call, std::string_view body) {
     with_plant(service_, call, previews_scenes_, planner(call, body, true), [call](const Planned& planned, auto) {
       if (!planned.plan) return call.refuse(422, planned.plan.error().message);
-      call.answer({{"changes", view_of(planned.plan->changes)}, {"notes", planned.plan->notes}});
+      call.answer({{"changes", view_of(planned.plan->changes)},
+                   {"notes", planned.plan->notes},
+                   {"digest", digest_of(planned.plan->changes)}});
     });
   }
 
@@ -91,13 +130,10 @@ class FileChange {
     if (last_ && last_sent_ == sent && last_->base == service_.version) return send(call, last_);
     with_plant(service_, call, false, planner(call, body, false),
                [this, call, sent](Planned planned, control::ShowVersion version) {
-                 FilePlan plan = planned.plan ? std::move(*planned.plan) : FilePlan{};
-                 plan.patch.purpose = planned.purpose;
-                 planned.request.action = std::move(plan.patch);
-                 const auto steps = std::make_shared<ShowThenPatch>(
-                     ShowThenPatch{std::move(planned.request), std::move(plan.edit), version,
-                                   planned.plan ? "" : planned.plan.error().message});
-                 if (planned.has_own_id && planned.plan) keep(sent, steps);
+                 // What is judged by the live patch must be judged again at each try.
+                 const bool may_keep = planned.has_own_id && planned.plan && !planned.if_changes;
+                 const auto steps = std::make_shared<ShowThenPatch>(steps_of(std::move(planned), version));
+                 if (may_keep) keep(sent, steps);
                  send(call, steps);
                });
   }
@@ -111,7 +147,8 @@ class FileChange {
   }
 
   void send(const Call& call, const std::shared_ptr<ShowThenPatch>& steps) const {
-    service_.submit(call, [steps](control::ControllerApi& desk) { return submit(desk, *steps); });
+    service_.submit(
+        call, [steps, finisher = finisher_](control::ControllerApi& desk) { return finisher->submit(desk, steps); });
   }
 
   void keep(const Sent& sent, const std::shared_ptr<ShowThenPatch>& steps) {
@@ -125,6 +162,7 @@ class FileChange {
   Service& service_;
   Reader read_;
   bool previews_scenes_;
+  std::shared_ptr<SecondSteps> finisher_ = std::make_shared<SecondSteps>(service_);
   Sent last_sent_;
   std::shared_ptr<ShowThenPatch> last_;
 };

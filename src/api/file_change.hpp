@@ -3,6 +3,7 @@
 
 #include "api/request_body.hpp"
 #include "api/service.hpp"
+#include "patch_files/restored_show.hpp"
 #include "patch_files/snapshot.hpp"
 
 namespace corvane::api {
@@ -22,6 +23,8 @@ struct LivePlant {
   std::optional<ShowTime> time;
   bool is_show_confirmed = false;
   std::vector<std::string> unheard;  ///< receivers that may hold more than the store has
+  patch_files::HeardBoxes heard;
+  std::map<std::string, std::string> armed_scenes;  ///< each with the id of a request that has armed it
 };
 
 /// Answers with what `write` makes of the plant, on another thread. It may throw BadRequest.

@@ -3,36 +3,45 @@
 
 #include "api/file_change.hpp"
 #include "api/time_of_day.hpp"
-#include "patch_files/backup_file.hpp"
+#include "patch_files/saved_show.hpp"
 
 namespace corvane::api {
 namespace {
 
 using patch_files::Backup;
 
-http::Response backup_of(const LivePlant& plant) {
+http::Response backup_file(const LivePlant& plant) {
   constexpr std::size_t kToTheSecond = 19;
-  const std::string made =
-      plant.time ? TimeZone{1min * plant.show.timing.time_zone_minutes}.format(*plant.time).substr(0, kToTheSecond)
-                 : "an unknown time";
-  std::string file = write_backup(Backup{made, patch_files::text_to_save(plant.show), plant.tables, plant.unheard});
-  if (file.size() > patch_files::kMostBackupBytes)
-    return error_response(
-        422, fmt::format("a backup holds {} MiB at most; delete some scenes", patch_files::kMostBackupBytes >> 20));
-  return {200, {{"content-type", "application/json"}}, std::move(file)};
+  Backup backup = backup_of(plant.show, plant.tables);
+  backup.made = plant.time
+                    ? TimeZone{1min * plant.show.timing.time_zone_minutes}.format(*plant.time).substr(0, kToTheSecond)
+                    : "an unknown time";
+  backup.unheard = plant.unheard;
+  if (!plant.is_show_confirmed && backup.unheard.empty()) backup.unheard = {"A keeper of the show"};
+  Result<std::string> file = write_and_read_back(backup, plant.show);
+  if (!file) return error_response(422, file.error().message);
+  return {200, {{"content-type", "application/json"}}, std::move(*file)};
 }
 
 Result<FilePlan> plan_restore(const Backup& backup, const std::vector<std::string>& switched_off,
                               const LivePlant& plant, bool is_preview) {
-  return restore_of(backup, plant.show).map([&](patch_files::Restore restore) {
+  return restore_of(backup, plant.show, plant.heard).and_then([&](patch_files::Restore restore) -> Result<FilePlan> {
     std::vector<show::Difference> of_tables;
-    if (is_preview) of_tables = differences(renamed(plant.tables, restore), backup.tables);
+    if (is_preview || !plant.armed_scenes.empty())
+      of_tables = differences(renamed(plant.tables, restore), backup.tables);
+    // The patch would be refused for this, but only after the show had gone back.
+    for (const show::Difference& it : of_tables) {
+      if (restore.edit && it.kind == "scene" && plant.armed_scenes.contains(it.name))
+        return fail("scene \"{}\" is armed by request {}: withdraw that first, or wait until it has switched", it.name,
+                    plant.armed_scenes.at(it.name));
+    }
     FilePlan plan{std::move(restore.edit),
                   std::move(restore.patch),
                   std::move(restore.changes_of_show),
                   {fmt::format("It was made at {:.40}.", backup.made)}};
     if (plan.edit) plan.edit->switched_off = switched_off;
     std::ranges::move(of_tables, std::back_inserter(plan.changes));
+    std::ranges::move(restore.notes, std::back_inserter(plan.notes));
     for (const std::string& name : backup.unheard)
       plan.notes.push_back(name + " had not been heard then, so it may have held more.");
     for (const std::string& name : plant.unheard)
@@ -52,7 +61,7 @@ Result<ReadFile> read_restore(Object& body, const std::string& bytes) {
 
 void serve_backups(Service& service) {
   service.router.add({"GET", "/api/v1/backup", Role::viewer, [&service](const Call& call, std::string_view) {
-                        answer_with_file(service, call, true, backup_of);
+                        answer_with_file(service, call, true, backup_file);
                       }});
   serve_file_change(service, "/api/v1/restore", read_restore, /*previews_scenes=*/true);
 }

@@ -64,6 +64,8 @@ control::Plant::Device device_of(const show::Show& show, NodeId node) {
   device.latency = show::own_latency_of(show, facts);
   device.skew_window = facts.skew_window;
   device.displays = {facts.first_display, facts.displays};
+  if (facts.restored == show::Restored::kept) device.file_patching = control::FilePatching::blank_table_only;
+  if (facts.restored == show::Restored::added) device.file_patching = control::FilePatching::never;
   return device;
 }
 

@@ -1,8 +1,8 @@
 #include "cli/patch_files.hpp"
 
+#include <fmt/ranges.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <iostream>
 #include <memory>
 
@@ -10,8 +10,8 @@
 #include "api/json.hpp"
 #include "cli/controller_client.hpp"
 #include "cli/table.hpp"
-#include "os/key_file.hpp"
-#include "patch_files/backup_file.hpp"
+#include "cli/write_file.hpp"
+#include "patch_files/saved_show.hpp"
 #include "patch_files/sheet.hpp"
 
 namespace corvane::cli {
@@ -39,15 +39,6 @@ Result<std::string> read_file(const std::string& path, std::size_t most) {
   }
   if (!file || std::ferror(file.get()) != 0) return fail("{}; check the path", std::strerror(errno));
   return bytes;
-}
-
-/// A file that is there already stays whole until the new one is on the disk.
-Result<> write_file(const std::string& path, const std::string& contents) {
-  std::error_code unknown;
-  if (!std::filesystem::is_other(path, unknown)) return os::write_secret_file(path, contents);
-  // A pipe or a device is written to, and never replaced.
-  if (!(std::ofstream(path) << contents).flush()) return fail("cannot write {}", path);
-  return {};
 }
 
 void print_preview(const Arguments& arguments, const Json& preview) {
@@ -78,6 +69,7 @@ Result<Exit> send(Arguments& arguments, const std::string& path, const std::stri
     if (preview) print_preview(arguments, *preview);
     if (arguments.only_preview) return Exit::ok;
     if (asks && !is_told_to_go_on()) return fail("nothing has been changed");
+    if (asks && preview->contains("digest")) body["if_changes"] = (*preview)["digest"];
   }
   return client.change("POST", path, std::move(body));
 }
@@ -99,11 +91,35 @@ Result<Exit> tell_of(const Arguments& arguments, const char* what, const std::st
   });
 }
 
+Result<Exit> write_show(const Arguments& arguments, const patch_files::Backup& backup) {
+  return extract_show(backup, std::filesystem::absolute(arguments.show_file).parent_path())
+      .and_then([&](const patch_files::ExtractedShow& show) {
+        for (const std::string& wav : show.missing_wavs)
+          fmt::print(stderr, "Warning: the show needs {}, from its own folder.\n", wav);
+        return tell_of(arguments, "The show", arguments.show_file, show.text);
+      });
+}
+
+Result<Exit> back_up(Arguments& arguments) {
+  constexpr std::size_t kMostNamed = 10;
+  const auto bytes = arguments.client.fetch(fmt::format("/api/v1/backup?unconfirmed={}", arguments.unconfirmed));
+  if (!bytes) return arguments.client.give_up(bytes.error());
+  return patch_files::read_backup(*bytes).and_then([&](const patch_files::Backup& backup) {
+    const std::size_t named = std::min(backup.unheard.size(), kMostNamed);
+    if (named > 0) {
+      fmt::print(stderr, "Warning: the backup may lack what these hold, as they have not been heard: {}{}.\n",
+                 fmt::join(std::span(backup.unheard).first(named), ", "),
+                 named < backup.unheard.size() ? fmt::format(" and {} more", backup.unheard.size() - named) : "");
+    }
+    return tell_of(arguments, "The backup", arguments.file, *bytes);
+  });
+}
+
 Result<Exit> restore(Arguments& arguments) {
   std::string bytes;
   return read_with(arguments.file, patch_files::kMostBackupBytes, bytes, patch_files::read_backup)
       .and_then([&](const patch_files::Backup& backup) {
-        if (!arguments.show_file.empty()) return tell_of(arguments, "The show", arguments.show_file, backup.show);
+        if (!arguments.show_file.empty()) return write_show(arguments, backup);
         return send(arguments, "/api/v1/restore", bytes, {{"switched_off", arguments.switched_off}});
       });
 }
@@ -143,11 +159,7 @@ Action declare_backup(CLI::App& options) {
   options.add_flag("--unconfirmed", arguments->unconfirmed,
                    "Even if boxes that are away may hold more than the store has");
   arguments->client.declare(options);
-  return [arguments] {
-    const auto backup = arguments->client.fetch(fmt::format("/api/v1/backup?unconfirmed={}", arguments->unconfirmed));
-    return backup ? tell_of(*arguments, "The backup", arguments->file, *backup)
-                  : arguments->client.give_up(backup.error());
-  };
+  return [arguments] { return back_up(*arguments); };
 }
 
 Action declare_restore(CLI::App& options) {

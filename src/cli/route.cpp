@@ -10,6 +10,7 @@
 #include "cli/place.hpp"
 #include "cli/stream.hpp"
 #include "cli/table.hpp"
+#include "cli/write_file.hpp"
 #include "media/route.hpp"
 #include "show/delay_text.hpp"
 #include "show/labels.hpp"
@@ -208,7 +209,8 @@ Action declare_export(CLI::App& options) {
     const auto show = arguments->client.fetch(fmt::format("/api/v1/{}unconfirmed={}", target, arguments->unconfirmed));
     if (!show) return tl::unexpected(show.error());
     const std::string& file = arguments->file;
-    if (!file.empty() && !(std::ofstream(file) << *show << std::flush)) return fail("cannot write {}", file);
+    if (const Result<> written = file.empty() ? Result<>() : write_file(file, *show); !written)
+      return tl::unexpected(written.error());
     if (arguments->client.wants_json()) {
       fmt::print("{}\n", (file.empty() ? Json{{is_sheet ? "sheet" : "show", *show}} : Json{{"file", file}}).dump(2));
     } else {

@@ -19,6 +19,10 @@ inline constexpr double kMostShareWithHeaders = 0.99;
 /// video.
 Duration queueing_time(double audio_bytes, double line_rate);
 
+/// Whether a version of the show patches its file's routes at a receiver. A restore brings a file's routes back
+/// without playing them, since its own patch follows.
+enum class FilePatching : std::uint8_t { changes, blank_table_only, never };
+
 struct Plant {
   struct Device {
     NodeId node = 0;
@@ -34,6 +38,7 @@ struct Plant {
     std::uint64_t placed = 0;               ///< the version of the show that gave its box the place
     std::optional<Duration> latency{};      ///< in place of the plant's
     std::optional<Duration> skew_window{};  ///< likewise
+    FilePatching file_patching = FilePatching::changes;
   };
 
   struct Stream {

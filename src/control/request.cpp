@@ -77,6 +77,7 @@ RequestKey key_of(std::string_view request_id) { return digest_of(encode(std::st
 std::uint64_t digest_of_request(Request request) {
   request.who.clear();
   request.ticket.reset();
+  request.is_half_done = false;
   if (request.offset) request.at.reset();
   const auto forget_what_may_differ = [](Edit& edit) {
     if (edit.announced) edit.foreign.reset();
@@ -138,6 +139,13 @@ void sum_up(Reply& reply) {
       some_of(reply.receivers, ", ", std::mem_fn(&Progress::late), std::mem_fn(&Progress::receiver));
   if (!late.empty()) reply.reason = "switched late: " + late;
   if (reply.outcome == Outcome::unprotected) reply.reason = "an emergency patch, which may rest on one network";
+}
+
+void supersede_if_refused(Reply& reply) {
+  if (reply.outcome != Outcome::refused || reply.refusal == Refusal::id_reused) return;
+  reply.outcome = Outcome::superseded;
+  reply.refusal = Refusal::none;
+  reply.reason = "the show has been changed, but the patch was refused: " + reply.reason;
 }
 
 }  // namespace corvane::control

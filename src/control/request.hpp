@@ -186,6 +186,9 @@ struct Request {
 
   /// From any earlier reply. Under another than the leader's, the request starts nothing, so no late copy can run.
   std::optional<Ticket> ticket{};
+
+  /// The show has been edited for this request already, so it ends as `superseded` where another would be refused.
+  bool is_half_done = false;
 };
 
 /// Of what is asked, to tell a retry from a reused id. It leaves out the author, so a colleague's retry is one too.
@@ -246,5 +249,8 @@ struct Reply {
 
 /// Gives a reply the outcome and the reason that its receivers' add up to.
 void sum_up(Reply& reply);
+
+/// For a request that is half done, since a refusal would say that nothing has changed.
+void supersede_if_refused(Reply& reply);
 
 }  // namespace corvane::control

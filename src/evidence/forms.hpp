@@ -89,6 +89,7 @@ inline auto form(AcknowledgedRoute& r)   { return Form("acknowledged-route", r.o
                                                        r.delay_samples); }
 inline auto form(AcknowledgedTable& r)   { return Form("acknowledged-table", r.receiver, r.version, r.routes); }
 inline auto form(ShowNode& r)            { return Form("show-node", r.show, r.node, r.name, r.outputs); }
+inline auto form(ShowRestored& r)        { return Form("show-restored", r.show, r.node, r.is_added); }
 inline auto form(AddedVoter& r)          { return Form("added-voter", r.show, r.node); }
 inline auto form(ShowNodeName& r)        { return Form("show-node-name", r.show, r.node, r.name); }
 inline auto form(ShowStream& r)          { return Form("show-stream", r.show, r.stream, r.original); }

@@ -390,6 +390,13 @@ struct AddedVoter {
   NodeId node = 0;
 };
 
+/// A restore gave this node its routes in that version's file, so the version does not patch them.
+struct ShowRestored {
+  NameKey show = 0;
+  NodeId node = 0;
+  bool is_added = false;  ///< by that restore. If not, a blank table still begins with the file's routes
+};
+
 /// The delay of a node's outputs until they are given another, if that is not zero.
 struct ShowDelay {
   NameKey show = 0;
@@ -569,7 +576,7 @@ using Fact =
                  LatencyChanged, ShowLatency, ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving,
                  Sealed, Muted, Missed, AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange,
                  Runs, Asked, KeepsDelay, ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay, FedFrom,
-                 LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting, ShowNodeLatency, OtherSource>;
+                 LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting, ShowNodeLatency, OtherSource, ShowRestored>;
 
 struct Record {
   TrueTime at;

@@ -24,13 +24,26 @@ std::string checksum_of(std::string text) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
 
+/// JSON's text is UTF-8, so a name in any other encoding is a list of its bytes.
+Json json_of(const std::string& name) {
+  const bool is_utf8 = Json::parse(Json(name).dump(-1, ' ', false, Json::error_handler_t::replace)) == name;
+  return is_utf8 ? Json(name) : Json(std::vector<std::uint8_t>(name.begin(), name.end()));
+}
+
+Json json_of(const AsWritten& written) {
+  Json wavs = Json::object();
+  for (const auto& [stream, name] : written.wavs) wavs[stream] = json_of(name);
+  return {{"output_labels", written.output_labels}, {"channel_labels", written.channel_labels}, {"wavs", wavs}};
+}
+
 /// A route is a list and not an object, since a large show's scenes have hundreds of thousands.
 Json json_of(const std::vector<Edit>& routes) {
   Json lists = Json::array();
   for (const Edit& it : routes) {
-    Json& list = lists.emplace_back(
-        Json::array({it.verb == Verb::add ? "add" : "backup", it.receiver, it.output + 1, it.channels.value(),
-                     it.stream, it.first_channel + 1, it.delay_samples ? Json(*it.delay_samples) : Json()}));
+    Json& list =
+        lists.emplace_back(Json::array({it.verb == Verb::add ? "add" : "backup", it.receiver, it.output + 1,
+                                        it.channels.value(), it.foreign ? json_of(it.stream) : Json(it.stream),
+                                        it.first_channel + 1, it.delay_samples ? Json(*it.delay_samples) : Json()}));
     if (it.foreign) list.push_back(wire::write_sdp(media::describe_foreign(it.stream, *it.foreign)));
   }
   return lists;
@@ -53,6 +66,20 @@ Number number_in(const Json& value, int least, int most) {
   return value.get<Number>();
 }
 
+std::string name_in(const Json& value) {
+  if (!value.is_array()) return value;
+  std::string name;
+  for (const Json& byte : value) name += static_cast<char>(number_in<std::uint8_t>(byte, 0, UINT8_MAX));
+  return name;
+}
+
+AsWritten as_written_in(const Json& object) {
+  AsWritten written{object.at("output_labels"), object.at("channel_labels")};
+  for (const auto& [stream, name] : object.at("wavs").get_ref<const Json::object_t&>())
+    written.wavs[stream] = name_in(name);
+  return written;
+}
+
 std::vector<Edit> routes_in(const Json& lists, const Snapshot& tables) {
   std::vector<Edit> routes;
   std::map<std::pair<std::string, Verb>, int> next_output;
@@ -65,7 +92,7 @@ std::vector<Edit> routes_in(const Json& lists, const Snapshot& tables) {
     route.output = number_in<media::OutputId>(list.at(2), next + 1, outputs) - 1;
     route.channels = number_in<std::uint16_t>(list.at(3), 1, outputs - route.output);
     next = route.output + *route.channels;
-    route.stream = list.at(4);
+    route.stream = name_in(list.at(4));
     route.first_channel = number_in<std::uint16_t>(list.at(5), 1, UINT16_MAX) - 1;
     if (!list.at(6).is_null()) route.delay_samples = number_in<std::int32_t>(list.at(6), 0, media::kMaxDelaySamples);
     if (list.size() == 7) continue;
@@ -92,7 +119,8 @@ control::ListedOutput output_in(const Json& object) {
 }
 
 Backup backup_in(const Json& file) {
-  Backup backup{file.at("made"), file.at("show"), {}, file.at("unheard"), file.at("checksum")};
+  Backup backup{file.at("made"), file.at("show"), {}, file.at("unheard"), {}, file.at("checksum")};
+  if (file.contains("as_written")) backup.as_written = as_written_in(file.at("as_written"));
   Snapshot& tables = backup.tables;
   std::size_t in_all = 0;
   for (const auto& [receiver, outputs] : file.at("outputs").get_ref<const Json::object_t&>()) {
@@ -103,7 +131,7 @@ Backup backup_in(const Json& file) {
   }
   tables.routes = routes_in(file.at("routes"), tables);
   for (const Json& scene : file.at("scenes"))
-    tables.scenes.push_back({scene.at("name"), scene.at("receivers"), routes_in(scene.at("routes"), tables)});
+    tables.scenes.push_back({name_in(scene.at("name")), scene.at("receivers"), routes_in(scene.at("routes"), tables)});
   return backup;
 }
 
@@ -118,12 +146,14 @@ std::string write_backup(const Backup& backup) {
   std::vector<std::string> scenes;
   scenes.reserve(backup.tables.scenes.size());
   for (const control::SaveScene& scene : backup.tables.scenes)
-    scenes.push_back(
-        text_of({{"name", scene.name}, {"receivers", scene.receivers}, {"routes", json_of(scene.routes.value())}}));
-  const std::string rest =
-      fmt::format("\"made\":{},\n\"unheard\":{},\n\"show\":{},\n\"outputs\":{},\n\"routes\":{},\n\"scenes\":[\n{}]}}\n",
-                  text_of(backup.made), text_of(backup.unheard), text_of(backup.show), text_of(outputs),
-                  text_of(json_of(backup.tables.routes)), fmt::join(scenes, ",\n"));
+    scenes.push_back(text_of(
+        {{"name", json_of(scene.name)}, {"receivers", scene.receivers}, {"routes", json_of(scene.routes.value())}}));
+  const std::string written =
+      backup.as_written ? fmt::format("\"as_written\":{},\n", text_of(json_of(*backup.as_written))) : "";
+  const std::string rest = fmt::format(
+      "\"made\":{},\n\"unheard\":{},\n\"show\":{},\n{}\"outputs\":{},\n\"routes\":{},\n\"scenes\":[\n{}]}}\n",
+      text_of(backup.made), text_of(backup.unheard), text_of(backup.show), written, text_of(outputs),
+      text_of(json_of(backup.tables.routes)), fmt::join(scenes, ",\n"));
   return fmt::format("{}{},\"checksum\":\"{}\",\n{}", kFirstWords, kBackupFormat, checksum_of(rest), rest);
 }
 

@@ -12,12 +12,23 @@ namespace corvane::patch_files {
 inline constexpr int kBackupFormat = 1;
 inline constexpr std::size_t kMostBackupBytes = 28 << 20;
 
+/// By the name of a device or a stream.
+using FileLabels = std::map<std::string, std::vector<std::string>>;
+
+/// What the crew's last show file said, where the running show has something else.
+struct AsWritten {
+  FileLabels output_labels;
+  FileLabels channel_labels;
+  std::map<std::string, std::string> wavs{};  ///< by stream
+};
+
 struct Backup {
   std::string made;  ///< for people: when
   std::string show;  ///< as a show file, with its labels and the routes of its own file
   Snapshot tables;
-  std::vector<std::string> unheard{};  ///< receivers that may have held more than the store knew
-  std::string checksum{};              ///< once it has been read
+  std::vector<std::string> unheard{};     ///< receivers that may have held more than the store knew
+  std::optional<AsWritten> as_written{};  ///< the first builds did not save this
+  std::string checksum{};                 ///< once it has been read
 };
 
 std::string write_backup(const Backup& backup);

@@ -2,21 +2,23 @@
 #pragma once
 
 #include "patch_files/backup_file.hpp"
+#include "patch_files/restored_show.hpp"
 
 namespace corvane::patch_files {
 
-/// For Backup::show.
-std::string text_to_save(show::Show running);
-
 struct Restore {
-  /// It leaves boxes in the places that they have now, and the file's routes as they are, so it patches nothing.
+  /// It cuts out what the saved show lacks, and patches nothing.
   std::optional<control::ApplyShow> edit;
   /// Gives every receiver exactly its saved routes, settings and scenes. The routes switch on one sample.
   control::Patch patch;
   std::vector<show::Difference> changes_of_show;
+  std::vector<std::string> notes{};
 };
 
-Result<Restore> restore_of(const Backup& backup, const show::Show& running);
+Result<Restore> restore_of(const Backup& backup, const show::Show& running, const HeardBoxes& heard);
+
+/// The file of a backup that has just been made of `running`, if restoring that file at once would change nothing.
+Result<std::string> write_and_read_back(const Backup& backup, const show::Show& running);
 
 /// The live tables under the names that `restore` gives their receivers and streams back.
 Snapshot renamed(Snapshot live, const Restore& restore);

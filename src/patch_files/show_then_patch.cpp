@@ -27,32 +27,35 @@ class Steps {
 
   Reply run() {
     Reply reply = next_step();
-    if (!edit_ || edit_->outcome == Outcome::refused || edit_->outcome == Outcome::unavailable) return reply;
-    // A refusal would say that nothing has changed.
-    if (reply.outcome == Outcome::refused)
-      return told(Outcome::superseded, "the show has been changed, but the patch was refused: " + reply.reason);
+    asked_.edit_order = is_half_done() ? edit_.value().order : 0;
+    if (!is_half_done()) return reply;
     const bool is_being_refused =
         reply.outcome == Outcome::pending && (reply.order == 0 || reply.refusal != control::Refusal::none);
     return is_being_refused ? told(Outcome::unavailable, control::kHeld) : std::move(reply);
   }
 
  private:
+  bool is_half_done() const {
+    return edit_ && edit_->outcome != Outcome::refused && edit_->outcome != Outcome::unavailable;
+  }
+
   Reply next_step() {
     if (std::optional<Reply> refusal = look_up(asked_.request.id)) return std::move(*refusal);
+    const std::string& mistake = asked_.mistake.empty() && !edit_ ? asked_.why_not_to_begin : asked_.mistake;
     const bool is_ready = edit_ ? is_in_force(*edit_) : !asked_.edit && is_current_;
-    if (is_ready && asked_.mistake.empty()) return send(Hold::none);
+    if (is_ready && mistake.empty()) return send(Hold::none);
     if (!is_ready && edit_ && edit_->outcome == Outcome::pending) return held();
 
     // Labels change nothing that a patch is checked against.
-    const bool can_check = !edit_ && !patch_.restores && asked_.mistake.empty() && is_current_;
+    const bool can_check = !edit_ && !patch_.restores && mistake.empty() && is_current_;
     if (Reply known = send(can_check ? Hold::after_checks : Hold::before_checks); known.reason != control::kHeld)
       return known;
-    if (!is_current_ && (!edit_ || !asked_.mistake.empty()))
+    if (!is_current_ && (!edit_ || !mistake.empty()))
       return told(Outcome::unavailable, "the show is changing; send it again");
     if (!edit_ && asked_.edit) edit_ = send(edit_id_, *asked_.edit, asked_.request.ticket);
     if (edit_ && edit_->outcome == Outcome::refused) return refuse(edit_->reason);
     if (edit_ && !is_in_force(*edit_)) return held();
-    return asked_.mistake.empty() ? send(Hold::none) : refuse(asked_.mistake);
+    return mistake.empty() ? send(Hold::none) : refuse(mistake);
   }
 
   /// As an apply with a mistake, whose refusal the keepers save.
@@ -73,6 +76,7 @@ class Steps {
 
   Reply send(Hold hold) {
     patch_.hold = hold;
+    asked_.request.is_half_done = is_half_done();
     return desk_.submit(asked_.request);
   }
 
@@ -84,10 +88,14 @@ class Steps {
                          .who = asked_.request.who,
                          .action = std::move(apply),
                          .emergency = asked_.request.emergency,
-                         .ticket = ticket});
+                         .ticket = ticket,
+                         .is_half_done = id != edit_id_ && is_half_done()});
   }
 
-  Reply held() const { return told(Outcome::unavailable, fmt::format("{}: {}", control::kHeld, edit_.value().reason)); }
+  Reply held() const {
+    const char* then = is_half_done() ? ". The patch follows, unless another change comes first" : "";
+    return told(Outcome::unavailable, fmt::format("{}: {}{}", control::kHeld, edit_.value().reason, then));
+  }
 
   Reply told(Outcome outcome, std::string reason) const {
     return {.id = asked_.request.id, .outcome = outcome, .reason = std::move(reason), .ticket = desk_.ticket()};
@@ -104,5 +112,11 @@ class Steps {
 }  // namespace
 
 Reply submit(control::ControllerApi& desk, ShowThenPatch& steps) { return Steps(desk, steps).run(); }
+
+bool go_on_unasked(control::ControllerApi& desk, ShowThenPatch& steps) {
+  if (!steps.request.ticket) steps.request.ticket = desk.ticket();
+  return desk.leadership().leading && steps.request.ticket == desk.ticket() && steps.edit_order != 0 &&
+         desk.log(steps.edit_order, 1).empty() && submit(desk, steps).outcome == Outcome::unavailable;
+}
 
 }  // namespace corvane::patch_files

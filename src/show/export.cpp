@@ -180,7 +180,8 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
   if (route.media.stream.dialect)
     out.put_lines("sdp", wire::write_sdp(media::describe_foreign(stream, route.media.stream)));
   const std::optional<media::Backup>& backup = route.media.backup;
-  if (!backup) return;
+  // In a show that an earlier build stored, a route may still have a backup from a stream that was removed.
+  if (!backup || backup_name(show, route).empty()) return;
   out.put("backup", backup_name(show, route));
   out.put("backup_first_channel", backup->first_channel + 1);
   if (backup->stream.dialect)

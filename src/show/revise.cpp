@@ -26,11 +26,6 @@ namespace {
 using Positions = std::vector<std::uint32_t>;
 constexpr std::uint32_t kUnmatched = ~std::uint32_t{};
 
-bool can_become(const Node& old, const Node& next) {
-  return old.role == next.role && old.may_lead == next.may_lead && old.network == next.network;
-}
-bool can_become(const Stream& /*old*/, const Stream& /*next*/) { return true; }
-
 std::pair<Uid, std::uint32_t> id_of(const Node& node) { return {node.uid, node.birth}; }
 std::pair<Uid, std::uint32_t> id_of(const Stream& stream) { return {stream.media.uid, stream.media.birth}; }
 
@@ -231,6 +226,20 @@ void revise_streams(const Show& file, const Positions& positions, const Position
     if (taken.contains(next.media.uid)) next.media = {next.media.id, next.media.format};
     if (!next.has_written_id || next.media.uid == 0) next.media.birth = birth;
     streams.push_back(std::move(next));
+  }
+}
+
+/// A stream that an export or a backup brings back has its chosen `group` again, which other makers' receivers go by.
+void free_groups_of_returning_streams(const Show& current, const Show& file, const Positions& positions, Show& next) {
+  for (std::size_t each = 0; each < file.streams.size(); ++each) {
+    const Stream& stream = file.streams[each];
+    if (positions[each] < current.streams.size() || !stream.has_written_id || has_natural_group(stream)) continue;
+    for (const Stream& old : current.streams) {
+      const bool was_it = old.removed && (old.name == stream.name || old.media.uid == stream.media.uid);
+      if (!was_it || old.media.flows.red.group != stream.media.flows.red.group) continue;
+      next.streams[old.media.id].media.flows = {};
+      next.streams[positions[each]].media.flows = stream.media.flows;
+    }
   }
 }
 
@@ -450,6 +459,11 @@ bool reuses_a_name(const std::vector<Thing>& current, const std::vector<Thing>& 
 
 }  // namespace
 
+bool can_become(const Node& old, const Node& next) {
+  return old.role == next.role && old.may_lead == next.may_lead && old.network == next.network;
+}
+bool can_become(const Stream& /*old*/, const Stream& /*next*/) { return true; }
+
 Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) {
   if (file.uid != current.uid && file.name != current.name && file.was != current.name) {
     return fail("this file is of the show \"{0}\", and the plant runs \"{1}\"; to rename the show, write was = \"{1}\"",
@@ -470,6 +484,7 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
   keep_box_names(current, next);
   revise_links(current, file, nodes, next);
   revise_streams(file, streams, nodes, birth, next.streams);
+  free_groups_of_returning_streams(current, file, streams, next);
   if (std::max(next.streams.size(), next.nodes.size()) > kGroups) {
     return fail("a show can have {} streams and as many nodes in all its life; start a new show", kGroups);
   }

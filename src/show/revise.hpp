@@ -12,6 +12,10 @@ namespace corvane::show {
 /// no apply changes. New things have that `birth`, unless the file gives an unused `id`.
 Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth = 1);
 
+/// Whether an edit can make the one into the other.
+bool can_become(const Node& old, const Node& next);
+bool can_become(const Stream& old, const Stream& next);
+
 /// The same, but every stream and device is a new thing, and the file may change whatever lasts for a show's life.
 Result<Show> reset(const Show& current, const Show& file, std::uint32_t birth);
 

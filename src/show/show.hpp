@@ -32,6 +32,9 @@ enum class Voters : std::uint8_t {
   devices,
 };
 
+/// What the last restore did with a receiver whose routes in the file it changed. The next file clears this.
+enum class Restored : std::uint8_t { no, kept, added };
+
 struct Oscillator {
   std::optional<double> error_ppm;  ///< drawn from the run's seed, within ±20, when the show does not say
   double wander_ppb = 1;            ///< a random walk of the rate, for each √s
@@ -96,6 +99,7 @@ struct Node {
   bool may_lead = false;  ///< of a device: it is a grandmaster too
   std::string runs_on{};  ///< of a controller: the device on whose box `corvane run` starts it
   Labels labels{};        ///< of its outputs
+  Restored restored = Restored::no;
 
   bool is_grandmaster() const { return role == Role::grandmaster || may_lead; }
   bool is_display(int output) const { return output >= first_display && output < first_display + displays; }

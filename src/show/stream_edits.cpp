@@ -31,9 +31,11 @@ Result<Show> without_stream(const Show& running, const std::string& name) {
   if (!id) return fail("the show has no stream called \"{}\"; {}", name, suggestion(name, names_of(file.streams)));
   file.streams[*id].removed = true;
   std::erase_if(file.routes, [&](const Route& route) { return route.media.stream.id == *id; });
-  for (Route& route : file.routes) {
+  const auto drop_backup = [&](Route& route) {
     if (route.media.backup && route.media.backup->stream.id == *id) route.media.backup.reset();
-  }
+  };
+  std::ranges::for_each(file.routes, drop_backup);
+  std::ranges::for_each(file.foreign_routes, drop_backup, &ForeignRoute::route);
   return without_removed(file);
 }
 

@@ -197,7 +197,7 @@ def test_a_restore_outlasts_a_dead_controller_and_a_receiver_that_is_off_and_run
         assert not plant.harmed("array")
 
 
-def test_a_restore_across_a_rename_previews_only_that_and_one_that_is_stopped_halfway_stays_so(tmp_path):
+def test_a_restore_across_a_rename_previews_only_that_and_an_armed_scene_stops_all_of_it_for_good(tmp_path):
     backup = tmp_path / "backup"
     with patchable(tmp_path) as (plant, api):
         renamed = show_file(tmp_path).read_text().replace('name = "thin"', 'name = "slim", was = "thin"')
@@ -209,13 +209,13 @@ def test_a_restore_across_a_rename_previews_only_that_and_one_that_is_stopped_ha
         ask(plant, "scene", "save", "later")
         plant.ask("scene", "recall", "later", "--id", "armed", "--at", "+3600s", "--wait", 0)
         eventually(lambda: [change["unconfirmed"] for change in api.get("/armed")["changes"]] == [[]])
-        told = ask(plant, "restore", backup, "--id", "back", code=1)
-        assert "superseded" in told and "is armed" in told
+        told = ask(plant, "restore", backup, "--id", "back", code=2)
+        assert "refused" in told and "is armed" in told
         ask(plant, "armed", "withdraw", "armed")
         plant.fault("power-off", "node=control")
         plant.fault("power-on", "node=control", "disk=empty")
-        assert "superseded" in ask(plant, "restore", backup, "--id", "back", code=1)
-        assert "later" in ask(plant, "scene", "list")
+        assert "refused" in ask(plant, "restore", backup, "--id", "back", code=2)
+        assert "later" in ask(plant, "scene", "list") and api.routes("slim")
 
 
 def test_show_diff_tells_of_a_live_patch_that_an_apply_would_leave_wrong(tmp_path):

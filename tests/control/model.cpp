@@ -90,6 +90,15 @@ Model::Model(Plant plant, std::size_t controllers, std::uint64_t seed) : plant_(
   for (const auto& each : nodes_) each->power_on();
 }
 
+Model::Model(RealShow real) : real_(std::move(real)), random_(1), controllers_{real_->controller.uid} {
+  for (const NodeSettings& box : real_->boxes) plant_.devices.push_back({.name = box.name});
+  for (NodeId id = 0; id <= plant_.devices.size(); ++id) {
+    nodes_.push_back(std::make_unique<Node>(*this, id, id == plant_.devices.size() ? &store_ : nullptr));
+    nodes_.back()->disk.keeps_past = false;
+  }
+  for (const auto& each : nodes_) each->power_on();
+}
+
 Model::~Model() = default;
 
 void Model::run_for(Duration span) {
@@ -128,15 +137,17 @@ void Model::Node::power_on() {
   powered_at_ = model_.elapsed_;
   disk_due_ = model_.elapsed_ + 3ms;
   const Plant& plant = model_.plant_;
+  const std::optional<RealShow>& real = model_.real_;
   if (id < plant.devices.size()) {
-    box.emplace(ShowClientSettings{key_store.ring().box, false, settings_of(plant, id)}, model_.random_.next(),
-                box_outlet_);
+    box.emplace(ShowClientSettings{key_store.ring().box, false, real ? real->boxes[id] : settings_of(plant, id)},
+                model_.random_.next(), box_outlet_);
     box->set_controllers(model_.controllers_);
     agent.emplace(route_settings(), model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
     return;
   }
-  desk.emplace(settings_of_controller(plant, model_.edited_, model_.file, id, model_.learns_addresses),
-               model_.random_.next(), static_cast<Outlet&>(*this), [this] { return now(); });
+  desk.emplace(
+      real ? real->controller : settings_of_controller(plant, model_.edited_, model_.file, id, model_.learns_addresses),
+      model_.random_.next(), static_cast<Outlet&>(*this), [this] { return now(); });
   desk->subscribe([this](const Event& event) {
     if (const auto* reply = std::get_if<Reply>(&event)) model_.replies_[reply->id] = *reply;
     if (model_.on_event) model_.on_event(event);
@@ -239,14 +250,17 @@ void Model::Node::commit(Transaction transaction) {
   disk_due_ = model_.elapsed_ + kTick * (1 + model_.random_.below(8)) + disk.slowness;
 }
 
+bool Model::Node::is_addressed_by(Uid to) const {
+  const bool is_box = id < model_.plant_.devices.size();
+  if (is_box && (to == ControlTransport::kEveryone || to == holder_of(key_store.ring().box))) return true;
+  if (!model_.real_) return to == uid_of(id);
+  return is_box ? box && box->settings() && to == box->settings()->uid : to == model_.real_->controller.uid;
+}
+
 void Model::Node::send(Leg leg, Uid to, Bytes datagram) {
   if (cut[leg]) return;
   for (const auto& node : model_.nodes_) {
-    const bool is_box = node->id < model_.plant_.devices.size();
-    const bool is_to_box = to - uid_of(0) >= model_.nodes_.size();
-    if (to == uid_of(node->id) ||
-        (is_box && is_to_box && (to == ControlTransport::kEveryone || to == holder_of(node->key_store.ring().box))))
-      model_.carry({leg, id, node->id, {datagram.begin(), datagram.end()}});
+    if (node->is_addressed_by(to)) model_.carry({leg, id, node->id, {datagram.begin(), datagram.end()}});
   }
 }
 

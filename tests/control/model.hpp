@@ -38,6 +38,13 @@ class Model {
   /// Its nodes are the plant's devices and then the controllers, which share one store. All have power. The
   /// last three devices are the keepers.
   explicit Model(Plant plant, std::size_t controllers = 1, std::uint64_t seed = 1);
+
+  /// In place of the made-up show: one controller with a real compiler, and the first settings of each box.
+  struct RealShow {
+    ControllerSettings controller;
+    std::vector<NodeSettings> boxes{};
+  };
+  explicit Model(RealShow real);
   ~Model();
 
   void run_for(Duration span);
@@ -83,6 +90,7 @@ class Model {
   void carry(Datagram datagram);
 
   Plant plant_;
+  std::optional<RealShow> real_;
   std::vector<Plant> edited_;
   Random random_;
   Duration elapsed_{};
@@ -138,6 +146,7 @@ struct Model::Node final : private Outlet, private Playout {
     std::optional<Transaction> writing;
   };
 
+  bool is_addressed_by(Uid to) const;
   RouteClientSettings route_settings() const;
   void serve_box();
   LocalTime now() const { return LocalTime{} + (model_.elapsed_ - powered_at_); }

@@ -17,6 +17,7 @@ interface Chosen {
   body: { file: string; base64: string };
   changes: Difference[];
   notes: string[];
+  digest: string;
 }
 
 /** The controller is given the bytes, since it knows the encodings. */
@@ -55,9 +56,9 @@ export function PatchFile({ kind, live, changes }: { kind: keyof typeof kinds; l
     const body = { file: file.name, base64: await base64Of(file) };
     setChosen({ ...(await ask<Chosen>(`${to}/preview`, { method: "POST", body, patienceMs })), body });
   };
-  const send = ({ body }: Chosen) => {
+  const send = ({ body, digest }: Chosen) => {
     setChosen(null);
-    changes.send({ label: `${verb} ${body.file}`, path: to, body, patienceMs });
+    changes.send({ label: `${verb} ${body.file}`, path: to, body: { ...body, if_changes: digest }, patienceMs });
   };
 
   return (

@@ -205,10 +205,10 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto:
   return {};
 }
 
-Checked<Parts> Intake::split(const std::vector<Edit>& edits) const {
-  if (edits.size() > kMostEdits) return reject(Refusal::invalid, "a request holds at most {} edits", kMostEdits);
+Checked<Parts> Intake::split(const std::vector<Edit>& edits, std::size_t most_edits) const {
+  if (edits.size() > most_edits) return reject(Refusal::invalid, "a request holds at most {} edits", most_edits);
   Parts parts;
-  Budget budget;
+  Budget budget{most_edits};
   for (const Edit& edit : edits) {
     const Checked<Devices> devices = receivers_matching(edit.receiver, budget);
     if (!devices) return tl::unexpected(devices.error());
@@ -221,17 +221,17 @@ Checked<Parts> Intake::split(const std::vector<Edit>& edits) const {
 }
 
 Checked<Parts> Intake::split(const Patch& patch) const {
-  Checked<Parts> parts = split(patch.edits);
+  Checked<Parts> parts = split(patch.edits, patch.restores ? kMostEditsOfARestore : kMostEdits);
   if (!parts) return parts;
   if (const Checked<> added = add_settings(patch, *parts); !added) return tl::unexpected(added.error());
   return parts;
 }
 
-Checked<Parts> Intake::split(const SaveScene& save) const {
+Checked<Parts> Intake::split(const SaveScene& save, std::size_t most_edits) const {
   if (!is_name(save.name)) return reject(Refusal::invalid, "a scene's name has 1 to {} plain characters", kLongestName);
   const std::vector<Edit>& routes = save.routes.value_or(std::vector<Edit>{});
   if (!are_routes(routes)) return reject(Refusal::invalid, "a scene's routes can only be additions");
-  Checked<Parts> parts = split(routes);
+  Checked<Parts> parts = split(routes, most_edits);
   if (!parts) return parts;
   for (const std::string& name : save.receivers) {
     const auto device = receiver_named(name);
@@ -266,7 +266,7 @@ Checked<Parts> Intake::split(const SaveScene& save) const {
 Checked<Parts> Intake::with_scenes(const std::vector<SaveScene>& scenes, Parts parts) const {
   for (auto& [uid, op] : parts) op.mutable_patch()->set_restores(true);
   for (const SaveScene& scene : scenes) {
-    Checked<Parts> saves = split(scene);
+    Checked<Parts> saves = split(scene, kMostEditsOfARestore);
     if (!saves) return saves;
     for (auto& [uid, save] : *saves) {
       if (!save.has_save()) continue;

@@ -46,10 +46,13 @@ class Intake {
  private:
   /// Each is compared with every receiver's name.
   static constexpr std::size_t kMostPatterns = 100;
+  /// A restore has no patterns, and the size of a backup limits its edits.
+  static constexpr std::size_t kMostEditsOfARestore = SIZE_MAX;
 
   using Devices = std::vector<const Plant::Device*>;
   /// What a request has come to so far.
   struct Budget {
+    std::size_t most_edits = kMostEdits;
     std::size_t patterns = 0;
     std::size_t edits = 0;
   };
@@ -60,8 +63,8 @@ class Intake {
   Checked<const Plant::Device*> receiver_named(const std::string& name) const;
   Checked<const Source*> stream_of(const Edit& edit) const;
   Checked<> add_edit(const Edit& edit, const Plant::Device& device, proto::Op& op) const;
-  Checked<Parts> split(const std::vector<Edit>& edits) const;
-  Checked<Parts> split(const SaveScene& save) const;
+  Checked<Parts> split(const std::vector<Edit>& edits, std::size_t most_edits) const;
+  Checked<Parts> split(const SaveScene& save, std::size_t most_edits = kMostEdits) const;
   Checked<Parts> split(const std::string& scene, const proto::Op& op) const;
   Checked<Parts> split(const Withdraw& withdraw, LocalTime now) const;
   Checked<Parts> with_scenes(const std::vector<SaveScene>& scenes, Parts parts) const;

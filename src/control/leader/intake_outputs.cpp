@@ -49,7 +49,7 @@ Checked<Intake::Devices> Intake::receivers_matching(const std::string& text, Bud
   if (matching.empty())
     return tl::unexpected(Rejection{Refusal::unknown_name, fmt::format("no receiver matches {}", text)});
   budget.edits += matching.size();
-  if (budget.edits > kMostEdits) return invalid(fmt::format("a request holds at most {} edits", kMostEdits));
+  if (budget.edits > budget.most_edits) return invalid(fmt::format("a request holds at most {} edits", kMostEdits));
   return matching;
 }
 
@@ -58,7 +58,7 @@ Checked<> Intake::add_settings(const Patch& patch, Parts& parts) const {
   const auto tones = std::ranges::count(patch.settings, Setting::tone, &OutputEdit::setting);
   if (tones > 0 && (tones < std::ssize(patch.settings) || !patch.edits.empty() || patch.together))
     return invalid("a tone is a request of its own");
-  Budget budget;
+  Budget budget{patch.restores ? kMostEditsOfARestore : kMostEdits};
   for (const OutputEdit& edit : patch.settings) {
     if (const Result<> sound = check(edit); !sound) return invalid(sound.error().message);
     const Checked<Devices> devices = receivers_matching(edit.receiver, budget);

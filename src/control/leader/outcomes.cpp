@@ -144,6 +144,7 @@ Reply Outcomes::add(Entry entry, bool has_ticket, LocalTime now) {
 }
 
 Reply Outcomes::add_recorded(Entry entry, Reply reply, LocalTime now) {
+  if (entry.is_half_done) supersede_if_refused(reply);
   if (reply.outcome == Outcome::unavailable || reply.outcome == Outcome::refused) return reply;
   reply.id = entry.reply.id;
   entry.reply = std::move(reply);
@@ -158,6 +159,7 @@ void Outcomes::on_recorded(RequestKey request, std::uint64_t digest, Reply reply
   Entry& entry = found.edit();
   reply.id = entry.reply.id;
   reply.order = entry.reply.order;
+  if (entry.is_half_done) supersede_if_refused(reply);
   entry.reply = std::move(reply);
   entry.receivers.clear();
 }
@@ -386,6 +388,7 @@ void Outcomes::conclude(Key key, const Found& found) {
     sum_up(reply);
     if (reply.outcome != Outcome::refused) reply.refusal = Refusal::none;
   }
+  if (found.entry->is_half_done) supersede_if_refused(reply);
   // No table has the outcome at a removed receiver, so the register must.
   const bool needs_register = std::ranges::count(reply.receivers, kRemoved, &Progress::reason) > 0;
   if (needs_register) watched_.insert(key);

@@ -28,6 +28,7 @@ class RequestLog {
     bool awaits_all = false;                 ///< no answer until every receiver has been live under this leader
     std::string recalls{};                   ///< as in LogEntry
     std::string withdraws{};
+    bool is_half_done = false;  ///< as in Request
   };
 
   explicit RequestLog(Kind kind) : kind_(kind) {}

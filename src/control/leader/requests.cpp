@@ -124,7 +124,10 @@ Requests::Traces Requests::trace(const Try& asked) const {
 
 RequestLog::Entry Requests::entry_for(const Try& asked) const {
   const Request& request = asked.request;
-  return {{.id = request.id}, receivers_.time().show_time(asked.now), request.who, describe(request), asked.digest};
+  RequestLog::Entry entry{
+      {.id = request.id}, receivers_.time().show_time(asked.now), request.who, describe(request), asked.digest};
+  entry.is_half_done = request.is_half_done;
+  return entry;
 }
 
 Reply Requests::apply(const Try& asked) {

@@ -221,8 +221,9 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   const Uses outgoing = uses_in(table, table.outgoing());
   for (const Use& use : outgoing) finder.fit(use, {});
 
-  const Uses before = uses_in_file(facts.show.plant, mirror.device());
   const Uses after = uses_in_file(next, *device);
+  const Uses before =
+      device->file_patching == FilePatching::changes ? uses_in_file(facts.show.plant, mirror.device()) : after;
   const auto note_outputs = [&](const Use& use) {
     for (int output = use.feed.outputs.first; output < use.feed.outputs.end(); ++output)
       part.mutable_precedence()->add_outputs(output);

@@ -332,6 +332,12 @@ void put_sources(Table& table, const proto::Op& op) {
   }
 }
 
+/// `old` is what the table has from the version before.
+bool patches_file_routes(const proto::ShowPart& old, const proto::Op& version) {
+  const auto patching = static_cast<FilePatching>(version.file_patching());
+  return patching == FilePatching::changes || (patching == FilePatching::blank_table_only && old.name().empty());
+}
+
 void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
   Before before(table);
   const proto::ShowPart old = fit_to_show(table, op, before.heard);
@@ -340,7 +346,7 @@ void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
   cue.set_request(op.request() != 0 ? op.request() : op.show().id() ^ receipt.version());
   cue.set_version(receipt.version());
   const std::uint64_t rank = rank_of(table, op);
-  *cue.mutable_edits() = edits_between(table, old, op, table.outputs_before(rank));
+  if (patches_file_routes(old, op)) *cue.mutable_edits() = edits_between(table, old, op, table.outputs_before(rank));
   for (proto::Edit& edit : *cue.mutable_edits()) edit.set_overrides_lock(true);
   fire(table, std::move(cue), rank, before, receipt);
 }
@@ -523,7 +529,7 @@ Outputs outputs_of(const Table& table, const proto::Share& share) {
 
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   Outputs outputs = outputs_for(table, op);
-  if (op.has_show()) return outputs_between(table.show(), op.show(), outputs);
+  if (op.has_show() && patches_file_routes(table.show(), op)) return outputs_between(table.show(), op.show(), outputs);
   Edits edits = edits_of(table, op);
   // The table may not have their streams yet, and an edit that is cut needs none.
   for (proto::Edit& edit : edits) edit.set_cut_to(0);
@@ -548,7 +554,7 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
 }
 
 bool gives_way(const Table& table, const proto::Op& op) {
-  if (!op.has_show()) return false;
+  if (!op.has_show() || !patches_file_routes(table.show(), op)) return false;
   const LaterChanges later = later_changes(table, table.show(), op, table.outputs_before(rank_of(table, op)));
   return !later.patched.empty() || !later.delayed.empty();
 }
@@ -568,6 +574,7 @@ StreamKey name_source(proto::Op& op, const Source& source) {
 void set_show(proto::Op& op, std::uint64_t id, std::uint64_t number, const Plant& plant, const Plant::Device& device,
               const std::set<StreamKey>& streams) {
   op.clear_sources();
+  op.set_file_patching(static_cast<std::uint32_t>(device.file_patching));
   proto::ShowPart& show = *op.mutable_show() = {};
   show.set_id(id);
   show.set_number(number);

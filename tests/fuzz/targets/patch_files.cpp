@@ -52,7 +52,7 @@ void feed_backup(Bytes input) {
   const Result<Backup> backup = read_backup(
       fmt::format("{{\"corvane_backup\":1,\"checksum\":\"{:016x}\",\n{}", XXH3_64bits(rest.data(), rest.size()), rest));
   if (!backup) return;
-  CORVANE_ASSERT(restore_of({{}, sample().show, backup->tables}, room()).has_value());
+  CORVANE_ASSERT(restore_of({{}, sample().show, backup->tables}, room(), {}).has_value());
   const Result<Backup> again = read_backup(write_backup(*backup));
   CORVANE_ASSERT(again && differences(backup->tables, again->tables).empty());
 }

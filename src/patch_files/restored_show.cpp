@@ -1,0 +1,209 @@
+#include "patch_files/restored_show.hpp"
+
+#include "show/box_names.hpp"
+#include "show/identity.hpp"
+#include "show/labels.hpp"
+#include "show/revise.hpp"
+#include "wire/address_text.hpp"
+
+namespace corvane::patch_files {
+namespace {
+
+using show::Node;
+using show::Show;
+using show::Stream;
+
+Uid uid_of(const Node& node) { return node.uid; }
+Uid uid_of(const Stream& stream) { return stream.media.uid; }
+
+/// For each saved thing, the same thing in the running show, or null. A blank plant has given out ids of its own.
+template <class Thing>
+std::vector<const Thing*> counterparts(const std::vector<Thing>& saved, const std::vector<Thing>& running) {
+  std::vector<const Thing*> same(saved.size());
+  std::set<const Thing*> taken;
+  const auto match_by = [&](auto key_of_saved, auto key_of_running) {
+    std::map<decltype(key_of_running(running.front())), const Thing*> free;
+    for (const Thing& thing : running) {
+      if (!thing.removed && !taken.contains(&thing)) free[key_of_running(thing)] = &thing;
+    }
+    for (std::size_t each = 0; each < saved.size(); ++each) {
+      const auto found = free.find(key_of_saved(saved[each]));
+      if (!same[each] && found != free.end() && can_become(*found->second, saved[each]) &&
+          taken.insert(found->second).second)
+        same[each] = found->second;
+    }
+  };
+  const auto uid = [](const Thing& it) { return uid_of(it); };
+  const auto name = [](const Thing& it) { return std::string_view(it.name); };
+  const auto was = [](const Thing& it) { return std::string_view(it.was); };
+  match_by(uid, uid);
+  match_by(name, name);
+  match_by(was, name);
+  return same;
+}
+
+/// An earlier backup does not say which labels its file had. All count as the crew's, so that no file takes one away.
+void presume_file_labels(show::Labels& saved, const show::Labels& running) {
+  if (saved.in_file) return;
+  std::vector<std::string>& in_file = saved.in_file.emplace(running.in_file.value_or(running.texts));
+  for (std::size_t index = 0; index < in_file.size(); ++index) {
+    if (in_file[index] == label_at(saved, index)) in_file[index].clear();
+  }
+  show::trim(in_file, in_file.size());
+}
+
+/// `next` has the positions of `running`.
+template <class Thing>
+bool have_other_file_labels(const std::vector<Thing>& running, const std::vector<Thing>& next) {
+  const auto in_file = [](const Thing& it) { return it.labels.in_file.value_or(it.labels.texts); };
+  return std::ranges::mismatch(running, next, {}, in_file, in_file).in1 != running.end();
+}
+
+class ShowRestorer {
+ public:
+  ShowRestorer(const Show& running, Show saved) : running_(running), saved_(std::move(saved)) {}
+
+  Result<RestoredShow> run(const HeardBoxes& heard) && {
+    keep_identities();
+    place_boxes(heard);
+    keep_votes(/*may_gain=*/true);
+    Result<Show> next = revise(running_, saved_);
+    if (!next) {
+      keep_votes(/*may_gain=*/false);
+      next = revise(running_, saved_);
+    }
+    if (!next) return tl::unexpected(next.error());
+    RestoredShow restored{{}, differences(running_, *next), std::move(notes_)};
+    mark_file_routes(restored.changes);
+    if (!restored.changes.empty() || have_other_file_labels(running_.nodes, next->nodes) ||
+        have_other_file_labels(running_.streams, next->streams))
+      restored.file = std::move(saved_);
+    return restored;
+  }
+
+ private:
+  NodeId position_of(const Node* running) const { return static_cast<NodeId>(running - running_.nodes.data()); }
+
+  void keep_identities() {
+    for (std::size_t each = 0; each < nodes_.size(); ++each) {
+      Node& node = saved_.nodes[each];
+      const Node* now = nodes_[each];
+      presume_file_labels(node.labels, now ? now->labels : show::Labels{});
+      if (!now) continue;
+      std::tie(node.uid, node.birth, node.restored) = std::tie(now->uid, now->birth, now->restored);
+    }
+    for (std::size_t each = 0; each < streams_.size(); ++each) {
+      Stream& stream = saved_.streams[each];
+      const Stream* now = streams_[each];
+      presume_file_labels(stream.labels, now ? now->labels : show::Labels{});
+      if (!now) continue;
+      media::Stream& own = stream.media;
+      if (const wire::Ipv4 group = now->media.flows.red.group.address;
+          group != own.flows.red.group.address && !has_natural_group(stream))
+        notes_.push_back(fmt::format("{} keeps its group, {}.", stream.name, wire::dotted(group)));
+      std::tie(own.uid, own.birth, own.flows) = std::tie(now->media.uid, now->media.birth, now->media.flows);
+    }
+  }
+
+  /// A plant keeps its voters for life, and gains some only with a grandmaster.
+  void keep_votes(bool may_gain) {
+    for (std::size_t each = 0; each < nodes_.size(); ++each) {
+      Node& node = saved_.nodes[each];
+      const Node* now = nodes_[each];
+      const bool votes = now && now->voter;
+      if (may_gain && node.voter && !votes) continue;
+      node.voter = votes;
+      node.voter_in_file = now ? now->voter_in_file : std::nullopt;
+    }
+  }
+
+  /// A node with no `box` keeps the one that it has.
+  void place_boxes(const HeardBoxes& heard) {
+    const auto present = box_names_of(running_);
+    const auto wanted = box_names_of(saved_);
+    std::set<std::string> in_reach = heard.free;
+    for (const NodeId node : heard.placed) {
+      if (node < present.size()) in_reach.insert(present[node].begin(), present[node].end());
+    }
+    for (std::size_t each = 0; each < nodes_.size(); ++each) {
+      const Node* now = nodes_[each];
+      if (!now) continue;
+      Node& node = saved_.nodes[each];
+      const std::string saved_box = std::exchange(node.box, {});
+      const std::vector<std::string>& names = wanted[each];
+      const bool has_later_spare = now->placed != 0 || (saved_box.empty() && !now->box.empty());
+      if (has_later_spare || std::ranges::find_first_of(names, present[position_of(now)]) != names.end()) continue;
+      const auto found = std::ranges::find_if(names, [&](const std::string& it) { return in_reach.contains(it); });
+      if (found != names.end()) {
+        node.box = *found;
+      } else if (!heard.placed.contains(position_of(now))) {
+        node.box = saved_box;
+      } else if (!saved_box.empty()) {
+        notes_.push_back(fmt::format("{} keeps its box, since {} cannot be heard.", node.name, saved_box));
+      }
+    }
+    while (yield_to_kept_boxes(present)) {
+    }
+  }
+
+  /// True if a node has given up a box that another node keeps.
+  bool yield_to_kept_boxes(const std::vector<std::vector<std::string>>& present) {
+    std::map<std::string, std::string> kept;
+    for (std::size_t each = 0; each < nodes_.size(); ++each) {
+      const Node* now = nodes_[each];
+      if (now && saved_.nodes[each].box.empty() && !present[position_of(now)].empty())
+        kept[present[position_of(now)].front()] = saved_.nodes[each].name;
+    }
+    for (std::size_t each = 0; each < nodes_.size(); ++each) {
+      Node& node = saved_.nodes[each];
+      const auto holder = kept.find(node.box.empty() && !nodes_[each] ? node.name : node.box);
+      if (holder == kept.end()) continue;
+      notes_.push_back(fmt::format("The box {} stays {}, so check the box of {}: see `corvane box replace`.",
+                                   holder->first, holder->second, node.name));
+      node.box = nodes_[each] ? "" : "not-" + holder->first;
+      return true;
+    }
+    return false;
+  }
+
+  /// The file's routes come back, so that the crew's own file is no change afterwards. None of them is patched.
+  void mark_file_routes(std::vector<show::Difference>& changes) {
+    std::set<std::string> gaining;
+    std::set<std::string> losing;
+    std::erase_if(changes, [&](const show::Difference& it) {
+      if (it.kind == "route") (it.change == show::Change::remove ? losing : gaining).insert(it.name);
+      return it.kind == "route";
+    });
+    for (std::size_t each = 0; each < nodes_.size(); ++each) {
+      Node& node = saved_.nodes[each];
+      if (gaining.contains(node.name) || (nodes_[each] && losing.contains(nodes_[each]->name)))
+        node.restored = nodes_[each] ? show::Restored::kept : show::Restored::added;
+    }
+    if (changes.empty() && !(gaining.empty() && losing.empty()))
+      changes.push_back({show::Change::change, "show", saved_.name, "the routes that its file lists"});
+  }
+
+  const Show& running_;
+  Show saved_;
+  std::vector<const Node*> nodes_ = counterparts(saved_.nodes, running_.nodes);
+  std::vector<const Stream*> streams_ = counterparts(saved_.streams, running_.streams);
+  std::vector<std::string> notes_;
+};
+
+}  // namespace
+
+HeardBoxes boxes_heard_by(const control::ControllerApi& desk) {
+  constexpr Duration kLongestSilence = 2s;
+  HeardBoxes heard;
+  for (const control::Notice& notice : desk.notices(std::nullopt)) {
+    if (std::min(notice.age.red, notice.age.blue) < kLongestSilence) heard.placed.insert(notice.node);
+  }
+  for (const control::Stranger& box : desk.strangers()) heard.free.insert(box.name);
+  return heard;
+}
+
+Result<RestoredShow> restored_show(const Show& running, Show saved, const HeardBoxes& heard) {
+  return ShowRestorer(running, std::move(saved)).run(heard);
+}
+
+}  // namespace corvane::patch_files
