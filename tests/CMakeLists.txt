@@ -29,6 +29,7 @@ foreach(layer IN LISTS LAYERS)
   add_suite(${layer} ${layer} ${${layer}_also})
 endforeach()
 target_sources(api_test PRIVATE control/model.cpp)
+target_sources(patch_files_test PRIVATE control/model.cpp)
 target_sources(nodes_test PRIVATE media/allocations.cpp)
 
 # Whole plants in the simulator, judged by the checker.

@@ -142,7 +142,7 @@ void Model::Node::power_on() {
     box.emplace(ShowClientSettings{key_store.ring().box, false, real ? real->boxes[id] : settings_of(plant, id)},
                 model_.random_.next(), box_outlet_);
     box->set_controllers(model_.controllers_);
-    agent.emplace(route_settings(), model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
+    start_agent();
     return;
   }
   desk.emplace(
@@ -152,6 +152,11 @@ void Model::Node::power_on() {
     if (const auto* reply = std::get_if<Reply>(&event)) model_.replies_[reply->id] = *reply;
     if (model_.on_event) model_.on_event(event);
   });
+}
+
+void Model::Node::start_agent() {
+  agent_uid_ = box->settings().value().uid;
+  agent.emplace(route_settings(), model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
 }
 
 RouteClientSettings Model::Node::route_settings() const {
@@ -211,7 +216,14 @@ void Model::Node::serve_box() {
     box->note_disk_trouble(disk.full ? "the disk is full" : "");
     disk.full ? box->on_failed("the disk is full") : box->on_committed();
   }
-  if (box->take_news() && box->settings()) agent->reconfigure(route_settings());
+  if (box->take_news() && box->settings()) {
+    if (box->settings()->uid != agent_uid_) {
+      start_agent();
+      writing_.reset();
+      if (opened_) agent->on_opened(disk.contents);
+    }
+    agent->reconfigure(route_settings());
+  }
   box->run(now());
 }
 

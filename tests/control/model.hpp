@@ -148,6 +148,7 @@ struct Model::Node final : private Outlet, private Playout {
 
   bool is_addressed_by(Uid to) const;
   RouteClientSettings route_settings() const;
+  void start_agent();
   void serve_box();
   LocalTime now() const { return LocalTime{} + (model_.elapsed_ - powered_at_); }
   template <class End>
@@ -168,6 +169,7 @@ struct Model::Node final : private Outlet, private Playout {
 
   Model& model_;
   BoxOutlet box_outlet_{*this};
+  Uid agent_uid_ = 0;  ///< a node that is added again has another
   Duration powered_at_{};
   std::vector<std::pair<Datagram, LocalTime>> inbox_;
   bool opened_ = false;
