@@ -14,3 +14,5 @@ A busy host makes polls longer, and so this likelier.
 **Cost.** None.
 
 A third test failed in the same run, `test_benches[receivers]`. It belongs to [the speed work](../../experiments/rates-discovery-and-speed/README.md), is not in the suite, and was not traced.
+
+The console's test then passed 200 runs of 200, at a load of 20 to 60 on 32 cores. Beside it ran builds, other tests, and for all but about a minute a swarm of 32 threads at the lowest priority.

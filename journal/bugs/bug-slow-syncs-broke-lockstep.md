@@ -11,3 +11,5 @@
 **Cost.** A run on a busy disk takes longer. Real disks that slow still delay the first routes, which is now [reported](../waits.md).
 
 **Test.** `test_a_host_that_is_slow_to_sync_delays_no_route` makes every sync take 0.3 s.
+
+The guide's test then passed 200 runs of 200, at a load of 20 to 60 on 32 cores. Beside it ran builds, other tests, and for all but about a minute a swarm of 32 threads at the lowest priority.

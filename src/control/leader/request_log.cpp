@@ -100,7 +100,7 @@ void RequestLog::date_patches(ShowTime time) {
   for (auto each = entries_.rbegin(); each != entries_.rend() && !each->second.time; ++each) {
     if (each->second.patched.empty() || each->second.patched_at) continue;
     each->second.patched_at = time;
-    unsaved_.insert(each->first);
+    dated_.insert(each->first);
   }
 }
 
@@ -119,13 +119,17 @@ std::vector<LogEntry> RequestLog::list(std::uint64_t after, std::size_t most) co
 void RequestLog::begin_save(Transaction& transaction) {
   saving_.merge(unsaved_);
   unsaved_.clear();
-  for (const std::uint64_t number : saving_) {
+  dating_.merge(std::exchange(dated_, {}));
+  const auto write = [&](std::uint64_t number) {
     const auto entry = entries_.find(number);
     transaction[key(number)] = entry == entries_.end() ? std::nullopt : std::optional(to_stored<Entry>(entry->second));
-  }
+  };
+  std::ranges::for_each(saving_, write);
+  std::ranges::for_each(dating_, write);
 }
 
 std::vector<Reply> RequestLog::end_save() {
+  dating_.clear();
   std::vector<Reply> outcomes;
   for (const std::uint64_t number : std::exchange(saving_, {})) {
     const auto entry = entries_.find(number);

@@ -59,7 +59,7 @@ class RequestLog {
 
   std::vector<LogEntry> list(std::uint64_t after, std::size_t most) const;
 
-  bool has_unsaved() const { return !unsaved_.empty() || !saving_.empty(); }
+  bool has_unsaved() const { return !unsaved_.empty() || !saving_.empty() || !dated_.empty() || !dating_.empty(); }
 
   /// Adds what has changed since the last end_save().
   void begin_save(Transaction& transaction);
@@ -84,6 +84,9 @@ class RequestLog {
   std::size_t weight_ = 0;
   std::set<std::uint64_t> unsaved_;
   std::set<std::uint64_t> saving_;
+  /// The same two, for entries that have only gained a date. Their outcomes may have been told already.
+  std::set<std::uint64_t> dated_;
+  std::set<std::uint64_t> dating_;
 };
 
 }  // namespace corvane::control
