@@ -52,7 +52,7 @@ class Steps {
       return known;
     if (!is_current_ && (!edit_ || !mistake.empty()))
       return told(Outcome::unavailable, "the show is changing; send it again");
-    if (!edit_ && asked_.edit) edit_ = send(edit_id_, *asked_.edit, asked_.request.ticket);
+    if (!edit_ && asked_.edit && mistake.empty()) edit_ = send(edit_id_, *asked_.edit, asked_.request.ticket);
     if (edit_ && edit_->outcome == Outcome::refused) return refuse(edit_->reason);
     if (edit_ && !is_in_force(*edit_)) return held();
     return mistake.empty() ? send(Hold::none) : refuse(mistake);

@@ -3,7 +3,7 @@
 import pytest
 from browser import Keys, chromium
 from live import eventually
-from patching import labels, patchable, remove
+from patching import add, ask, labels, patchable, remove
 
 pytestmark = pytest.mark.rig
 
@@ -65,3 +65,26 @@ def test_a_crew_labels_patches_from_a_sheet_and_goes_back_to_a_backup(tmp_path, 
         page.shows("#backup", "backup: acknowledged")
         assert api.routes() == {("array", 1, "main")} and labels(api) == {"main:1": MARKUP}
         assert not page.run("return window.harmed")
+
+
+@pytest.mark.parametrize("kind, button", [("backup", "Restore now"), ("sheet", "Import now")])
+def test_a_preview_that_has_gone_stale_undoes_nobodys_work(tmp_path, kind, button):
+    with patchable(tmp_path) as (plant, api), chromium(1440, 900) as page:
+        file = tmp_path / "saved"
+        file.write_bytes(api.send("GET", "/backup" if kind == "backup" else "/sheet?all=true").body)
+        ask(plant, "label", "array:1", "Left")
+        page.open(api.address.geturl())
+        page.find("main > *")
+        page.go("show")
+        page.find(f"#{kind} [type=file]").send_keys(str(file))
+        page.shows(f"#{kind} h3", "makes 1 change")
+        api.acknowledged(add("vocal", "wedge-1"))
+        page.press(button)
+        page.shows(f"#{kind}", "changed since the preview")
+        assert api.routes("wedge-1") and labels(api)
+
+        page.find(f"#{kind} [type=file]").send_keys(str(file))
+        page.shows(f"#{kind} h3", "makes 2 changes")
+        page.press(button)
+        page.shows(f"#{kind}", "saved: acknowledged")
+        assert not api.routes("wedge-1") and not labels(api)

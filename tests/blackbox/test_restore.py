@@ -7,7 +7,7 @@ import re
 import shutil
 
 import pytest
-from live import eventually, running, sleep
+from live import PATIENCE_S, eventually, running, sleep
 from patching import add, apis_of, ask, labels, patchable, playing, remove, show_file
 from product import REPOSITORY, as_file, corvane, key_file
 
@@ -49,6 +49,17 @@ def state(api):
     scenes = [api.get("/scenes/" + each["name"].replace(" ", "%20")) for each in api.get("/scenes")["scenes"]]
     show = api.get("/show")
     return api.get("/routes"), api.get("/outputs"), scenes, labels(api), show["devices"], show["streams"]
+
+
+def leave_half_done(api, output):
+    """Sends a sheet until its label has been taken, and no more."""
+    sheet = {"id": f"sheet-{output}", "text": f"receiver,output,stream,channel,label\nwedge-1,{output},vocal,1,Drummer\n"}
+
+    def edits():
+        return sum("its labels" in entry["what"] for entry in api.get("/log")["entries"])
+
+    eventually(lambda: api.send("POST", "/sheet?wait_ms=0", sheet) and edits() == output)
+    eventually(lambda: f"wedge-1:{output}" in labels(api))
 
 
 def test_a_restore_brings_everything_back_here_and_on_blank_boxes(tmp_path):
@@ -142,8 +153,9 @@ def test_a_backup_waits_for_most_keepers_though_every_receiver_is_heard(tmp_path
         ask(plant, "backup", tmp_path / "backup")
 
 
-def test_the_sample_backup_alone_is_enough_for_a_blank_plant(tmp_path):
-    sample, show = REPOSITORY / "tests/samples/backup-1/room.backup", tmp_path / "show.toml"
+@pytest.mark.parametrize("folder", ["backup-1", "backup-1-as-written"])
+def test_the_sample_backup_alone_is_enough_for_a_blank_plant(tmp_path, folder):
+    sample, show = REPOSITORY / "tests/samples" / folder / "room.backup", tmp_path / "show.toml"
     assert corvane("restore", sample, "--extract-show", show).returncode == 0
     with running("up", show, "--disks", tmp_path / "disks") as plant:
         ask(plant, "restore", sample)
@@ -216,6 +228,43 @@ def test_a_restore_across_a_rename_previews_only_that_and_an_armed_scene_stops_a
         plant.fault("power-on", "node=control", "disk=empty")
         assert "refused" in ask(plant, "restore", backup, "--id", "back", code=2)
         assert "later" in ask(plant, "scene", "list") and api.routes("slim")
+
+
+def test_an_import_whose_client_has_gone_gets_its_routes_as_well_as_its_labels(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        plant.fault("power-off", "node=wedge-3")
+        leave_half_done(api, 1)
+        eventually(lambda: playing(plant, "wedge-1"))
+
+
+class StillOpen(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=StillOpen, strict=True, reason="the patch is not saved before the edit of the show is in force")
+def test_so_does_one_whose_controller_dies_too(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        for output in range(1, 9):
+            # The edit waits some seconds for a box that has just gone.
+            plant.fault("power-off", "node=wedge-3")
+            leave_half_done(api, output)
+            plant.fault("power-off", "node=control")
+            plant.fault("power-on", "node={control,wedge-3}")
+            ask(plant, "route", "add", "vocal", f"wedge-3:{output}")
+            if ("wedge-1", output, "vocal") not in api.routes():
+                raise StillOpen
+
+
+def test_a_file_that_cannot_be_written_whole_leaves_the_earlier_one(tmp_path):
+    no_room = ("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh")
+    with patchable(tmp_path) as (plant, api):
+        for *words, name in (("backup", "old.backup"), ("route", "export", "old.toml"), ("route", "export", "old.csv")):
+            file = as_file("earlier", tmp_path / name)
+            file.chmod(0o640)
+            done = corvane(*words, file, "--controller", api.address.geturl(), "--wait", PATIENCE_S, prefix=no_room)
+            assert "File too large" in done.stderr and done.returncode != 0 and file.read_text() == "earlier"
+            ask(plant, *words, file)
+            assert "array" in file.read_text() and file.stat().st_mode & 0o777 == 0o640
 
 
 def test_show_diff_tells_of_a_live_patch_that_an_apply_would_leave_wrong(tmp_path):

@@ -1,0 +1,143 @@
+// What a restore makes of votes, boxes, WAV files and earlier backups, and how it ends if it is left half done.
+#include "patch_files/running_plant.hpp"
+#include "show/boxes.hpp"
+#include "show/labels.hpp"
+#include "show/revise.hpp"
+#include "show/stream_edits.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::patch_files::test {
+namespace {
+
+using control::Outcome;
+using control::Patch;
+using control::Verb;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const std::string kGig = R"(
+name = "Gig"
+controller = [{ name = "control" }]
+device = [{ name = "amp", kind = "amplifier", outputs = 4 }, { name = "desk", kind = "console", grandmaster = true }]
+stream = [{ name = "mix", from = "desk", channels = 2, wav = "mix.wav" }, { name = "mics", from = "desk" }]
+route = [{ stream = "mix", to = "amp" }]
+)";
+
+show::Show restored(const Backup& backup, const show::Show& running, const HeardBoxes& heard = {}) {
+  const Restore restore = sound(restore_of(backup, running, heard));
+  return restore.edit ? sound(revise(running, sound(show::from_document(restore.edit->file)))) : running;
+}
+
+show::Node& amp_of(show::Show& show) { return show.nodes[find_node(show, "amp").value()]; }
+std::string box_of_amp(show::Show show) { return amp_of(show).box; }
+
+Backup as_the_first_builds_wrote(Backup backup) {
+  backup.as_written.reset();
+  return backup;
+}
+
+TEST(ARestore, LeavesABlankPlantTheVotersThatItChose) {
+  const show::Show two = parsed(kGig + "grandmaster = [{ name = 'gm2' }]");
+  EXPECT_FALSE(sound(restore_of(backup_of(sound(revise(parsed(kGig), two)), {}), two, {})).edit);
+}
+
+TEST(ARestore, GivesASpareItsPlaceUnlessALaterOneHasItOrOnlyTheFirstBoxIsRunning) {
+  show::Show running = parsed(kGig);
+  const Backup backup = backup_of(sound(with_spare(running, "amp", "spare-1")), {});
+  const NodeId amp = find_node(running, "amp").value();
+  EXPECT_EQ(box_of_amp(restored(backup, running)), "spare-1");
+  EXPECT_EQ(box_of_amp(restored(backup, running, {{amp}, {"spare-1"}})), "spare-1");
+  EXPECT_EQ(box_of_amp(restored(backup, running, {{amp}, {}})), "");
+  EXPECT_THAT(restore_of(backup, running, {{amp}, {}})->notes, ElementsAre(HasSubstr("spare-1")));
+  amp_of(running).box = "spare-2";
+  amp_of(running).placed = 2;
+  EXPECT_EQ(box_of_amp(restored(backup, running, {{}, {"spare-1"}})), "spare-2");
+}
+
+TEST(ARestore, KeepsTheWavsOfAShowWhoseFolderHasMoved) {
+  const Backup backup = backup_of(parsed(kGig, "/anna"), {});
+  for (const Backup& each : {backup, as_the_first_builds_wrote(backup)}) {
+    EXPECT_EQ(restored(each, parsed(kGig, "/ben")).streams[0].wav, "/ben/mix.wav");
+    const ExtractedShow extracted = sound(extract_show(each, "/ben"));
+    EXPECT_EQ(parsed(extracted.text, "/ben").streams[0].wav, "/ben/mix.wav");
+    EXPECT_THAT(extracted.missing_wavs, ElementsAre("mix.wav"));
+  }
+}
+
+TEST(ARestore, OfAnEarlierBackupLeavesLabelsThatTheCrewsFileDoesNotTakeAway) {
+  const show::Show labelled = sound(with_labels(parsed(kGig), std::array{control::Label{"mics", 0, "Kick"}}));
+  const Backup backup = as_the_first_builds_wrote(backup_of(labelled, {}));
+  const show::Show blank = parsed(sound(extract_show(backup, "/anna")).text);
+  EXPECT_THAT(sound(revise(restored(backup, blank), parsed(kGig))).streams[1].labels.texts, ElementsAre("Kick"));
+}
+
+TEST(ABackup, ThatCouldNotBeRestoredIsNotGivenOut) {
+  show::Show running = parsed(kGig);
+  running.latency = 1ms;
+  EXPECT_THAT(write_and_read_back(backup_of(running, {}), running).error().message, HasSubstr("could not be restored"));
+}
+
+TEST(ARestore, NeverSoundsARouteOfTheFileThatTheCrewHadRemoved) {
+  RunningPlant plant(parsed(kGig));
+  ASSERT_THAT(plant.ask(Patch{{{Verb::remove, "amp", 0}}}), IsAcknowledged());
+  const Backup backup = plant.back_up();
+  ASSERT_THAT(plant.apply(sound(without_stream(plant.show(), "mix"))), IsAcknowledged());
+  bool has_sounded = false;
+  plant.model.on_tick = [&] { has_sounded |= !plant.model.node(0).playing().empty(); };
+  EXPECT_THAT(plant.restore(backup), IsAcknowledged());
+  EXPECT_THAT(plant.apply(parsed(kGig)), IsAcknowledged());
+  EXPECT_FALSE(has_sounded);
+}
+
+TEST(ARestore, MayHoldMoreEditsThanAClientsRequest) {
+  RunningPlant plant(parsed(kGig));
+  ShowThenPatch steps = plant.steps_to_restore(plant.back_up());
+  Patch& patch = std::get<Patch>(steps.request.action);
+  patch.edits.resize(control::kMostEdits + 1, patch.edits.back());
+  patch.settings.resize(control::kMostEdits + 1, patch.settings.back());
+  const control::Reply reply = submit(plant.desk(), steps);
+  EXPECT_GT(reply.order, 0) << reply.reason;
+}
+
+/// A sheet whose label has been taken, and whose patch has not.
+class HalfDone : public testing::Test {
+ protected:
+  HalfDone() { EXPECT_EQ(submit(plant.desk(), steps).outcome, Outcome::unavailable); }
+
+  void lock() {
+    ASSERT_THAT(plant.ask(Patch{.settings = {{"amp", 2, 1, control::Setting::lock, 1}}}), IsAcknowledged());
+  }
+
+  RunningPlant plant{parsed(kGig)};
+  ShowThenPatch steps{
+      {"sheet", "crew", Patch{.edits = {{Verb::add, "amp", 2, "mics"}}, .purpose = "import"}},
+      {{.file = to_document(sound(with_labels(plant.show(), std::array{control::Label{"mics", 0, "Kick"}})))}},
+      plant.desk().show()->version};
+};
+
+TEST_F(HalfDone, IsSupersededForWhoeverAsksIfItsPatchIsRefused) {
+  lock();
+  for (const bool loses_store : {false, true, false}) {
+    EXPECT_EQ(plant.until_final([&] { return submit(plant.desk(), steps); }).outcome, Outcome::superseded);
+    EXPECT_EQ(plant.desk().reply("sheet").value().outcome, Outcome::superseded);
+    plant.model.controller().power_off();
+    if (loses_store) plant.model.store().contents.clear();
+    plant.model.controller().power_on();
+    plant.model.run_for(3s);
+  }
+}
+
+TEST_F(HalfDone, IsFinishedWithoutItsClient) {
+  while (go_on_unasked(plant.desk(), steps)) plant.model.run_for(50ms);
+  plant.model.run_for(1s);
+  EXPECT_THAT(plant.desk().reply("sheet").value(), IsAcknowledged());
+}
+
+TEST_F(HalfDone, IsNotFinishedOverSomebodysLaterWork) {
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 2, "mix"}}}), IsAcknowledged());
+  EXPECT_FALSE(go_on_unasked(plant.desk(), steps));
+  EXPECT_FALSE(plant.desk().reply("sheet"));
+}
+
+}  // namespace
+}  // namespace corvane::patch_files::test

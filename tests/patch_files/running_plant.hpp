@@ -1,0 +1,98 @@
+// A show file on the model of the control plane, with short ways to change it, back it up and restore it.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "assembly/routing_settings.hpp"
+#include "control/model.hpp"
+#include "patch_files/restore.hpp"
+#include "patch_files/saved_show.hpp"
+#include "patch_files/show_then_patch.hpp"
+#include "show/document.hpp"
+#include "show/load.hpp"
+
+namespace corvane::patch_files::test {
+
+template <class T>
+T sound(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return std::move(*result);
+}
+
+inline show::Show parsed(const std::string& text, const std::filesystem::path& folder = "/anna") {
+  return sound(show::parse_show(text, folder / "show.toml", {.wavs_may_be_missing = true}));
+}
+
+class RunningPlant {
+ public:
+  /// There is a box for each device of `boxes_file`.
+  RunningPlant(const show::Show& controllers_file, const show::Show& boxes_file)
+      : model(real_show(controllers_file, boxes_file)) {
+    model.run_for(3s);
+  }
+  explicit RunningPlant(const show::Show& file) : RunningPlant(file, file) {}
+
+  control::ControllerApi& desk() { return model.controller().desk.value(); }
+  show::Show show() { return sound(show::from_document(desk().show()->document)); }
+
+  control::Reply ask(control::Action action) {
+    const control::Request request{next_id(), "crew", std::move(action)};
+    return until_final([&] { return desk().submit(request); });
+  }
+
+  control::Reply apply(const show::Show& file) {
+    return ask(control::ApplyShow{.file = to_document(file), .may_remove = {"*"}});
+  }
+
+  Backup back_up() {
+    const Backup made = backup_of(show(), snapshot_of(desk().devices(), desk().scenes()));
+    return sound(read_backup(sound(write_and_read_back(made, show()))));
+  }
+
+  ShowThenPatch steps_to_restore(const Backup& backup) {
+    Restore restore = sound(restore_of(backup, show(), boxes_heard_by(desk())));
+    restore.patch.purpose = "restore";
+    return {{next_id(), "crew", std::move(restore.patch)}, std::move(restore.edit), desk().show()->version};
+  }
+
+  control::Reply restore(const Backup& backup) {
+    ShowThenPatch steps = steps_to_restore(backup);
+    return until_final([&] { return submit(desk(), steps); });
+  }
+
+  control::Reply until_final(const std::function<control::Reply()>& send) {
+    for (int tries = 0;; ++tries) {
+      control::Reply reply = send();
+      if (tries == 500 ||
+          (reply.outcome != control::Outcome::pending && reply.outcome != control::Outcome::unavailable))
+        return reply;
+      model.run_for(20ms);
+      model.wiretap.clear();
+    }
+  }
+
+  control::test::Model model;
+
+ private:
+  static control::test::Model::RealShow real_show(const show::Show& controllers_file, const show::Show& boxes_file) {
+    const auto controller = std::ranges::find(controllers_file.nodes, show::Role::controller, &show::Node::role);
+    const auto position = static_cast<NodeId>(controller - controllers_file.nodes.begin());
+    control::test::Model::RealShow real{assembly::controller_config(controllers_file, position).routing};
+    for (NodeId node = 0; node < boxes_file.nodes.size(); ++node) {
+      if (boxes_file.nodes[node].role == show::Role::device)
+        real.boxes.push_back(assembly::node_settings(boxes_file, node));
+    }
+    return real;
+  }
+
+  std::string next_id() { return fmt::format("request-{}", ++requests_); }
+
+  int requests_ = 0;
+};
+
+MATCHER(IsAcknowledged, "") {
+  *result_listener << name(arg.outcome) << ": " << arg.reason;
+  return arg.outcome == control::Outcome::acknowledged || arg.outcome == control::Outcome::unprotected;
+}
+
+}  // namespace corvane::patch_files::test
