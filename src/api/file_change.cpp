@@ -97,6 +97,8 @@ Planned plan(Reader read, const Caller& caller, std::string_view body, const Liv
     planned.has_own_id = object.text("id").has_value();
     planned.if_changes = object.text("if_changes");
     planned.plan = file->plan(plant, is_preview || planned.if_changes).map_error(in_file);
+    std::vector<std::string> switched_off = object.names("switched_off");
+    if (planned.plan && planned.plan->edit) planned.plan->edit->switched_off = std::move(switched_off);
   });
   return planned;
 }

@@ -36,13 +36,14 @@ std::string purpose_of(const std::vector<Label>& labels) {
 
 ShowEdit read_labels(const Call& call, std::string_view body) {
   std::vector<Label> labels;
-  control::Request request = read_request(call, body, [&](Object& object, control::Request&) {
+  control::Request request = read_request(call, body, [&](Object& object, control::Request& made) {
     const Value* list = object.list("labels");
     if (!list || list->empty() || list->size() > control::kMostEdits)
       object.reject("labels", fmt::format("must hold from 1 to {}", control::kMostEdits));
     for (const Value& each : *list) labels.push_back(read_label({each, fmt::format("labels[{}]", labels.size())}));
+    made.action = control::ApplyShow{
+        .purpose = purpose_of(labels), .switched_off = object.names("switched_off"), .labels = labels};
   });
-  request.action = control::ApplyShow{.purpose = purpose_of(labels), .labels = labels};
   return {std::move(request), [labels](const show::Show& running) { return with_labels(running, labels); }};
 }
 

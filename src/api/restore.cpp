@@ -23,8 +23,7 @@ http::Response backup_file(const LivePlant& plant) {
   return {200, {{"content-type", "application/json"}}, std::move(*file)};
 }
 
-Result<FilePlan> plan_restore(const Backup& backup, const std::vector<std::string>& switched_off,
-                              const LivePlant& plant, bool is_preview) {
+Result<FilePlan> plan_restore(const Backup& backup, const LivePlant& plant, bool is_preview) {
   return restore_of(backup, plant.show, plant.heard).and_then([&](patch_files::Restore restore) -> Result<FilePlan> {
     std::vector<show::Difference> of_tables;
     if (is_preview || !plant.armed_scenes.empty())
@@ -39,7 +38,6 @@ Result<FilePlan> plan_restore(const Backup& backup, const std::vector<std::strin
                   std::move(restore.patch),
                   std::move(restore.changes_of_show),
                   {fmt::format("It was made at {:.40}.", backup.made)}};
-    if (plan.edit) plan.edit->switched_off = switched_off;
     std::ranges::move(of_tables, std::back_inserter(plan.changes));
     std::ranges::move(restore.notes, std::back_inserter(plan.notes));
     for (const std::string& name : backup.unheard)
@@ -50,10 +48,10 @@ Result<FilePlan> plan_restore(const Backup& backup, const std::vector<std::strin
   });
 }
 
-Result<ReadFile> read_restore(Object& body, const std::string& bytes) {
-  return patch_files::read_backup(bytes).map([switched_off = body.names("switched_off")](Backup backup) {
+Result<ReadFile> read_restore(Object& /*body*/, const std::string& bytes) {
+  return patch_files::read_backup(bytes).map([](Backup backup) {
     std::string purpose = fmt::format("restore the backup of {:.40} ({:.16})", backup.made, backup.checksum);
-    return ReadFile{std::move(purpose), std::bind_front(plan_restore, std::move(backup), switched_off)};
+    return ReadFile{std::move(purpose), std::bind_front(plan_restore, std::move(backup))};
   });
 }
 

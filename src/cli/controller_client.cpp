@@ -87,6 +87,15 @@ void ControllerClient::declare_change(CLI::App& options) {
   options.add_flag("--emergency", emergency_, "Make do with one network: it ends as unprotected, with exit code 3");
 }
 
+void ControllerClient::declare_change_of_show(CLI::App& options) {
+  declare_change(options);
+  options
+      .add_option("--switched-off", switched_off_,
+                  "A change of the show need not wait for this node, which is off; or *")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+}
+
 Result<> ControllerClient::find_controllers() {
   if (!controllers_.empty()) return {};
   if (addresses_.empty() && remote_.plant.empty() && os::running_plants().empty()) addresses_ = {kUsualApi};
@@ -248,6 +257,7 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   const std::string id = id_.empty() ? api::fresh_request_id() : id_;
   if (const passwd* user = who_.empty() ? getpwuid(getuid()) : nullptr) who_ = user->pw_name;
   body.update({{"id", id}, {"who", who_}, {"emergency", emergency_}});
+  if (!switched_off_.empty()) body["switched_off"] = switched_off_;
   // Under --id the request may have had its outcome long ago, which a ticket would deny.
   if (id_.empty()) body["ticket"] = "none";
   if (const Result<> found = find_controllers(); !found) return report(found.error());

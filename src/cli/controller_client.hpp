@@ -19,6 +19,9 @@ class ControllerClient {
   /// Adds those of a command that changes something.
   void declare_change(CLI::App& options);
 
+  /// The same, for a command that makes a new version of the show, and so needs most keepers.
+  void declare_change_of_show(CLI::App& options);
+
   bool wants_json() const { return remote_.json; }
 
   bool may_be_retry() const { return !id_.empty(); }
@@ -81,6 +84,7 @@ class ControllerClient {
   double wait_s_ = 10;
   std::string id_;
   std::string who_;
+  std::vector<std::string> switched_off_;
   bool emergency_ = false;
   bool is_unavailable_ = false;  ///< the last read found no controller that could answer
   std::vector<http::Client> controllers_;

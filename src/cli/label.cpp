@@ -62,7 +62,7 @@ Action declare_label(CLI::App& options) {
   auto* channel =
       options.add_flag("--channel", arguments->is_channel, "NAME is the stream, where a receiver has that name too");
   options.add_flag("--output", arguments->is_output, "NAME is the receiver")->excludes(channel);
-  arguments->client.declare_change(options);
+  arguments->client.declare_change_of_show(options);
   return [arguments] { return run(*arguments); };
 }
 

@@ -24,7 +24,6 @@ struct Arguments {
   bool is_agreed = false;
   bool replaces = false;
   bool unconfirmed = false;
-  std::vector<std::string> switched_off;
   std::string show_file;
 };
 
@@ -120,7 +119,7 @@ Result<Exit> restore(Arguments& arguments) {
   return read_with(arguments.file, patch_files::kMostBackupBytes, bytes, patch_files::read_backup)
       .and_then([&](const patch_files::Backup& backup) {
         if (!arguments.show_file.empty()) return write_show(arguments, backup);
-        return send(arguments, "/api/v1/restore", bytes, {{"switched_off", arguments.switched_off}});
+        return send(arguments, "/api/v1/restore", bytes, Json::object());
       });
 }
 
@@ -137,7 +136,7 @@ std::shared_ptr<Arguments> declare_sending(CLI::App& options, const char* file) 
   options.add_option("FILE", arguments->file, file)->required();
   options.add_flag("--preview", arguments->only_preview, "Only list what it would change");
   options.add_flag("-y,--yes", arguments->is_agreed, "Do not ask first, even at a terminal");
-  arguments->client.declare_change(options);
+  arguments->client.declare_change_of_show(options);
   return arguments;
 }
 
@@ -164,11 +163,6 @@ Action declare_backup(CLI::App& options) {
 
 Action declare_restore(CLI::App& options) {
   auto arguments = declare_sending(options, "One that `corvane backup` wrote");
-  options
-      .add_option("--switched-off", arguments->switched_off,
-                  "A change of the show need not wait for this node, which is off; or *")
-      ->type_name("NAME")
-      ->allow_extra_args(false);
   options
       .add_option("--extract-show", arguments->show_file, "Only write its show file, to start a blank controller from")
       ->type_name("FILE");

@@ -43,7 +43,7 @@ Action declare_add(CLI::App& options) {
   options.add_option("--channels", stream->channels, "How many it has")->capture_default_str();
   options.add_option("--card-inputs", stream->card_inputs, "Those of the device's card that feed it, such as 7-8");
   options.add_option("--label", stream->labels, "Of its next channel")->allow_extra_args(false);
-  client->declare_change(options);
+  client->declare_change_of_show(options);
   return [=] {
     return client->change("PUT", "/api/v1/streams/" + http::percent_encoded(stream->name),
                           {{"from", stream->from},
@@ -59,7 +59,7 @@ Action declare_remove(CLI::App& options) {
   auto with_routes = std::make_shared<bool>();
   options.add_option("NAME", *name, "One of the show's streams")->required();
   options.add_flag("--remove-routes", *with_routes, "Remove its routes, in scenes too; else it must have none");
-  client->declare_change(options);
+  client->declare_change_of_show(options);
   return [=] {
     return client->change("DELETE", "/api/v1/streams/" + http::percent_encoded(*name),
                           {{"may_remove", *with_routes ? Json::array({*name}) : Json::array()}});
