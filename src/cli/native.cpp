@@ -92,7 +92,7 @@ Result<Exit> run_until_stopped(const assembly::Boot& boot, const native::Options
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
   ServiceNotifier notifier;
   const auto stop = [&] {
-    notifier.note_turn();
+    note_progress();
     return interrupted != 0;
   };
   return arguments.run(boot, options, stop).map([] { return Exit::ok; });

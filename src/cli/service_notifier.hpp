@@ -1,12 +1,12 @@
-// Tells systemd that a node is ready, and feeds its watchdog for as long as the node takes turns.
+// Tells systemd that a node is ready, and feeds its watchdog for as long as the node notes progress.
 #pragma once
 
 #include <systemd/sd-daemon.h>
 
-#include <atomic>
 #include <cstdlib>
 #include <thread>
 
+#include "base/progress.hpp"
 #include "base/time.hpp"
 
 namespace corvane::cli {
@@ -18,17 +18,13 @@ class ServiceNotifier {
     if (!std::getenv("NOTIFY_SOCKET")) return;
     thread_ = std::jthread([this](const std::stop_token& stop) {
       for (; !stop.stop_requested(); std::this_thread::sleep_for(200ms)) {
-        if (has_turned_.exchange(false)) sd_notify(0, "READY=1\nWATCHDOG=1");
+        if (has_progressed.exchange(false)) sd_notify(0, "READY=1\nWATCHDOG=1");
       }
       sd_notify(0, "STOPPING=1");
     });
   }
 
-  /// Safe in real time.
-  void note_turn() { has_turned_.store(true, std::memory_order_relaxed); }
-
  private:
-  std::atomic<bool> has_turned_ = false;
   std::jthread thread_;
 };
 

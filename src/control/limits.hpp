@@ -8,4 +8,9 @@ namespace corvane::control {
 /// Each is compared with every receiver's name.
 inline constexpr std::size_t kMostPatterns = 100;
 
+/// A request's edits may act on so many outputs, counting repeats, and on each output of its receivers so many times
+/// more.
+inline constexpr std::size_t kMostOutputsCovered = 100'000;
+inline constexpr std::size_t kMostEditsOfAnOutput = 16;
+
 }  // namespace corvane::control

@@ -347,6 +347,7 @@ Checked<Parts> Intake::split(const Request& request, LocalTime now) const {
   if (const auto* patch = std::get_if<Patch>(&request.action); parts && patch && patch->restores)
     parts = with_scenes(patch->scenes, std::move(*parts));
   if (parts && parts->empty()) return reject(Refusal::invalid, "the request names no receiver");
+  if (const Checked<> fits = parts ? check_size(*parts) : Checked<>(); !fits) return tl::unexpected(fits.error());
   return parts;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/leader/receivers.hpp"
+#include "control/limits.hpp"
 
 namespace corvane::control {
 
@@ -44,8 +45,6 @@ class Intake {
   bool has_unknown_receiver(const Request& request) const;
 
  private:
-  /// Each is compared with every receiver's name.
-  static constexpr std::size_t kMostPatterns = 100;
   /// A restore has no patterns, and the size of a backup limits its edits.
   static constexpr std::size_t kMostEditsOfARestore = SIZE_MAX;
 
@@ -59,6 +58,7 @@ class Intake {
 
   Checked<Devices> receivers_matching(const std::string& text, Budget& budget) const;
   Checked<> add_settings(const Patch& patch, Parts& parts) const;
+  Checked<> check_size(const Parts& parts) const;
   Checked<Parts> split(const Patch& patch) const;
   Checked<const Plant::Device*> receiver_named(const std::string& name) const;
   Checked<const Source*> stream_of(const Edit& edit) const;

@@ -4,6 +4,7 @@
 #include "base/pattern.hpp"
 #include "control/codec.hpp"
 #include "control/leader/intake.hpp"
+#include "control/leader/op_size.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 
@@ -51,6 +52,20 @@ Checked<Intake::Devices> Intake::receivers_matching(const std::string& text, Bud
   budget.edits += matching.size();
   if (budget.edits > budget.most_edits) return invalid(fmt::format("a request holds at most {} edits", kMostEdits));
   return matching;
+}
+
+Checked<> Intake::check_size(const Parts& parts) const {
+  std::size_t covered = 0;
+  std::size_t most = kMostOutputsCovered;
+  for (const auto& [uid, op] : parts) {
+    const std::size_t outputs = receivers_.at(uid).device().outputs;
+    covered += outputs_covered(op, outputs);
+    most += kMostEditsOfAnOutput * outputs;
+  }
+  if (covered <= most) return {};
+  return invalid(fmt::format(
+      "its edits cover {} outputs, counting repeats, and may cover {}: leave out those that later ones undo", covered,
+      most));
 }
 
 /// A pattern passes by the outputs that some of its receivers lack.

@@ -1,20 +1,22 @@
 #include "control/leader/mailbox.hpp"
 
+#include "base/progress.hpp"
+#include "control/leader/op_size.hpp"
 #include "control/stored.hpp"
 
 namespace corvane::control {
 
-Result<std::size_t> Mailbox::load(const Contents& store, LocalTime now) {
+Result<std::size_t> Mailbox::load(const Contents& store, std::size_t outputs, LocalTime now) {
   bool is_understood = true;
   for_each_numbered(store, prefix_, [&](std::uint64_t number, Bytes value) {
     saved_end_ = end_ = number + 1;
     const auto stored = from_stored<proto::MailEntry>(value);
     if (!stored) return void(unsaved_.insert(number));
     is_understood &= is_valid(stored->op());
-    numbers_[identity(stored->op())] = number;
-    if (stored->op().has_patch() || stored->op().has_recall()) changes_.insert(number);
-    entries_[number] = {stored->op(), stored->admitted(), is_timed(stored->op()), true};
-    if (!stored->op().has_accepted()) entries_[number].undated = now;
+    const proto::Op& op = stored->op();
+    insert(number, {op, stored->admitted(), is_timed(op), true, op.has_accepted() ? std::nullopt : std::optional(now)},
+           outputs);
+    note_progress();
   });
   if (!is_understood) return fail("{}", kOnlyALaterBuild);
   return unsaved_.size();
@@ -25,12 +27,18 @@ const Mailbox::Entry* Mailbox::find(RequestKey request, std::uint64_t digest) co
   return number ? &entries_.at(*number) : nullptr;
 }
 
-void Mailbox::push(Entry entry) {
-  numbers_[identity(entry.op)] = end_;
-  if (entry.op.has_patch() || entry.op.has_recall()) changes_.insert(end_);
+void Mailbox::insert(std::uint64_t number, Entry entry, std::size_t outputs) {
+  numbers_[identity(entry.op)] = number;
+  if (entry.op.has_patch() || entry.op.has_recall()) changes_.insert(number);
+  requests_ += entry.op.request() != 0 ? 1 : 0;
+  weight_ += entry.weight = weight_of(entry.op, outputs);
+  entries_[number] = std::move(entry);
+}
+
+void Mailbox::push(Entry entry, std::size_t outputs) {
   // Any leader can tell from the mirror that a cue is to be closed.
   if (!entry.op.has_close()) unsaved_.insert(end_);
-  entries_[end_++] = std::move(entry);
+  insert(end_++, std::move(entry), outputs);
 }
 
 std::optional<std::uint64_t> Mailbox::number_of(RequestKey request, std::uint64_t digest) const {
@@ -42,6 +50,8 @@ Mailbox::Entries::iterator Mailbox::erase(Entries::iterator entry) {
   numbers_.erase(identity(entry->second.op));
   if (!entry->second.op.has_close()) unsaved_.insert(entry->first);
   changes_.erase(entry->first);
+  requests_ -= entry->second.op.request() != 0 ? 1 : 0;
+  weight_ -= entry->second.weight;
   return entries_.erase(entry);
 }
 

@@ -15,6 +15,9 @@ class Mailbox {
  public:
   /// Requests that one receiver can have waiting.
   static constexpr std::size_t kCapacity = 1000;
+  /// Of one mailbox, and of all together. See weight_of().
+  static constexpr std::size_t kMostWeight = 32 << 20;
+  static constexpr std::size_t kMostWeightOfAll = 512 << 20;
 
   struct Entry {
     proto::Op op;
@@ -22,6 +25,7 @@ class Mailbox {
     bool awaits_timer = false;           ///< the SceneTimer has yet to let it go
     bool inherited = false;              ///< this leader found it in the store
     std::optional<LocalTime> undated{};  ///< when it came, if show time was not known then
+    std::size_t weight = 0;
   };
   using Entries = std::map<std::uint64_t, Entry>;
 
@@ -31,18 +35,22 @@ class Mailbox {
   static bool is_timed(const proto::Op& op) { return op.has_at() || op.withdraw().has_at(); }
 
   /// Returns how many records were damaged. It is an error if a later build wrote one.
-  Result<std::size_t> load(const Contents& store, LocalTime now);
+  Result<std::size_t> load(const Contents& store, std::size_t outputs, LocalTime now);
 
   const Entries& entries() const { return entries_; }
   /// Whether any entry is a patch or a recall, or was queued as one.
   bool has_changes() const { return !changes_.empty(); }
   bool empty() const { return entries_.empty(); }
+  /// The other entries are versions of the show.
+  std::size_t requests() const { return requests_; }
+  std::size_t weight() const { return weight_; }
 
   /// Null if that request has no entry. The closing of its cue does not count as one.
   const Entry* find(RequestKey request, std::uint64_t digest) const;
   bool is_closing(RequestKey request) const { return numbers_.contains({request, kClosing}); }
 
-  void push(Entry entry);
+  /// For a receiver with so many `outputs`.
+  void push(Entry entry, std::size_t outputs);
 
   /// A change that is made through this is not saved: any later leader would work it out afresh.
   Entry& at(std::uint64_t number) { return entries_.at(number); }
@@ -69,12 +77,15 @@ class Mailbox {
   static std::pair<RequestKey, std::uint64_t> identity(const proto::Op& op) {
     return {op.request(), op.has_close() ? kClosing : op.digest()};
   }
+  void insert(std::uint64_t number, Entry entry, std::size_t outputs);
   Entries::iterator erase(Entries::iterator entry);
 
   std::string prefix_;
   Entries entries_;
   std::map<std::pair<RequestKey, std::uint64_t>, std::uint64_t> numbers_;
   std::set<std::uint64_t> changes_;
+  std::size_t requests_ = 0;
+  std::size_t weight_ = 0;
   std::uint64_t end_ = 1;  ///< the next entry's number
   std::uint64_t saving_end_ = 1;
   std::uint64_t saved_end_ = 1;

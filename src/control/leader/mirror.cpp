@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/progress.hpp"
+#include "control/leader/needless_entries.hpp"
 #include "control/stored.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
@@ -23,6 +25,14 @@ constexpr Duration kLongestSkew = 10ms;
 /// With no more entries than this, the outlook is worked out afresh after each report.
 constexpr std::size_t kFewEntries = 16;
 
+/// Each operation is compared with every open receipt, so an outlook keeps none that has only set settings.
+void extend(Table& outlook, const proto::Op& op) {
+  foresee(outlook, op);
+  const proto::Receipt* receipt = outlook.receipt(op.request());
+  if (receipt && receipt->settings() != 0 && receipt->outputs().empty() && !receipt->has_at())
+    outlook.erase(Table::Kind::kReceipt, op.request());
+}
+
 }  // namespace
 
 void foresee(Table& draft, const proto::Op& op) {
@@ -30,6 +40,7 @@ void foresee(Table& draft, const proto::Op& op) {
   if (op.has_accepted()) fire_cues(draft, {op.accepted()});
   step(draft, op);
   fire_imminent_cues(draft);
+  note_progress();
 }
 
 Mirror::Mirror(Plant::Device device, Life leader, Random random)
@@ -54,7 +65,7 @@ Result<std::size_t> Mirror::load(const Contents& store, LocalTime now) {
     damaged += stored ? 0 : 1;
   }
   if (damaged > 0) note_old_store();
-  return mailbox_.load(store, now).map([&](std::size_t entries) { return damaged + entries; });
+  return mailbox_.load(store, device_.outputs, now).map([&](std::size_t entries) { return damaged + entries; });
 }
 
 void Mirror::follow(Plant::Device device) {
@@ -87,7 +98,7 @@ const Table& Mirror::outlook() const {
   if (mailbox_.empty() && !table_.has_rows(Table::Kind::kCue)) return table_;
   if (outlook_) return *outlook_;
   fire_imminent_cues(outlook_.emplace(table_.draft()));
-  for (const auto& [number, entry] : mailbox_.entries()) foresee(*outlook_, entry.op);
+  for (const auto& [number, entry] : mailbox_.entries()) extend(*outlook_, entry.op);
   return *outlook_;
 }
 
@@ -143,8 +154,10 @@ bool Mirror::is_responsive(LocalTime now) const {
 // ---- The mailbox
 
 void Mirror::push(Mailbox::Entry entry) {
-  if (outlook_) foresee(*outlook_, entry.op);
-  mailbox_.push(std::move(entry));
+  if (const Mailbox::Entry* needless = needless_version(mailbox_, cleared_end_, entry.op))
+    mailbox_.erase_if([&](const Mailbox::Entry& it) { return &it == needless; });
+  if (outlook_) extend(*outlook_, entry.op);
+  mailbox_.push(std::move(entry), device_.outputs);
 }
 
 Mailbox::Entry* Mirror::edit_unsent(RequestKey request, std::uint64_t digest) {
@@ -212,19 +225,14 @@ bool Mirror::forget_all() {
   return forget([](const Mailbox::Entry&) { return true; });
 }
 
-bool Mirror::forget_oldest() {
-  std::set<std::string_view> recalled;
-  std::set<std::string> muted;
-  const Mailbox::Entry* oldest = nullptr;
-  for (auto each = mailbox_.entries().rbegin(); each != mailbox_.entries().rend() && each->first >= cleared_end_;
-       ++each) {
-    const proto::Op& op = each->second.op;
-    if (op.has_save() || op.has_erase() || op.patch().restores()) recalled.clear();
-    if (op.has_end() || (op.has_recall() && !op.scheduled() && !recalled.insert(op.recall()).second))
-      oldest = &each->second;
-    if (is_of_mutes(op) && !muted.insert(op.patch().SerializeAsString()).second) oldest = &each->second;
+bool Mirror::forget_needless() {
+  const std::set<const Mailbox::Entry*> needless = needless_requests(mailbox_, cleared_end_);
+  // An edit may have needed a recall's routes. Without the other kinds the outlook is the same.
+  for (const Mailbox::Entry* entry : needless) {
+    if (entry->op.has_recall()) outlook_.reset();
+    has_forgotten_mutes_ |= is_of_mutes(entry->op);
   }
-  return forget([&](const Mailbox::Entry& entry) { return &entry == oldest; });
+  return mailbox_.erase_if([&](const Mailbox::Entry& it) { return needless.contains(&it); }) > 0;
 }
 
 // ---- The session
@@ -289,6 +297,7 @@ void Mirror::pair_copies(Leg leg, const proto::TableReport& report, LocalTime ar
 }
 
 Mirror::Reported Mirror::hear(Leg leg, const proto::TableReport& report, LocalTime arrived) {
+  if (std::exchange(has_forgotten_mutes_, false)) detach();
   if (session_ == 0 || report.session() != session_) return Reported::nothing;
   pair_copies(leg, report, arrived);
   owes_answer_ = true;

@@ -90,8 +90,8 @@ class Mirror {
   /// These return whether any request's entry was forgotten.
   bool forget_inherited();
   bool forget_all();
-  /// The oldest entry that later ones make needless, for a receiver that is away.
-  bool forget_oldest();
+  /// See needless_requests().
+  bool forget_needless();
 
   // ---- The session
 
@@ -162,6 +162,7 @@ class Mirror {
   std::uint64_t session_ = 0;
   std::optional<Granting> granting_;
   bool is_new_ = false;
+  bool has_forgotten_mutes_ = false;  ///< the receiver may have had those early, and only a new session lets them lapse
   bool has_reported_ = false;
   bool has_been_live_ = false;
   bool may_have_changed_leader_ = false;

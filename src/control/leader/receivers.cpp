@@ -241,8 +241,8 @@ void Receivers::cancel(Uid receiver, RequestKey request, std::uint64_t digest, c
   touch(receiver);
 }
 
-bool Receivers::forget_oldest(Uid receiver) {
-  if (!mirrors_.at(receiver).forget_oldest()) return false;
+bool Receivers::forget_needless(Uid receiver) {
+  if (!mirrors_.at(receiver).forget_needless()) return false;
   touch(receiver);
   listener_.on_forgotten();
   return true;

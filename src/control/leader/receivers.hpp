@@ -85,8 +85,8 @@ class Receivers {
   /// Makes an entry leave only a receipt, unless it may have been sent.
   void cancel(Uid receiver, RequestKey request, std::uint64_t digest, const proto::Op::End& end);
 
-  /// Makes room in a mailbox, if later entries have made one needless.
-  bool forget_oldest(Uid receiver);
+  /// Makes room in a mailbox, if later entries have made any needless.
+  bool forget_needless(Uid receiver);
 
   /// Why that receiver has not taken its entries, for people.
   std::string mailbox_waits_for(const Mirror& mirror, LocalTime now) const;

@@ -271,13 +271,31 @@ Reply Requests::record(const Try& asked, const Rejection& rejection) {
 
 /// A receiver that is away must not stop the scenes or the mutes of all the others.
 Checked<> Requests::make_room(const Parts& parts, LocalTime now) {
+  const Mirrors& mirrors = receivers_.mirrors();
+  std::optional<std::size_t> weight_of_all;
+  const auto is_heavy = [&](std::size_t weight) {
+    if (weight > Mailbox::kMostWeight) return true;
+    if (weight <= Mailbox::kMostWeightOfAll / mirrors.size()) return false;
+    if (!weight_of_all) {
+      weight_of_all = 0;
+      for (const auto& [uid, mirror] : mirrors) *weight_of_all += mirror.mailbox().weight();
+    }
+    return *weight_of_all > Mailbox::kMostWeightOfAll;
+  };
   for (const auto& [uid, op] : parts) {
     const Mirror& mirror = receivers_.at(uid);
-    const std::size_t room = Mailbox::kCapacity * (is_of_mutes(op) ? 2 : 1);
-    if (mirror.mailbox().entries().size() + mirror.unproved() < room) continue;
-    if (!mirror.link().reachable(now) && receivers_.forget_oldest(uid)) continue;
+    const std::size_t shares = is_of_mutes(op) ? 2 : 1;
+    const std::size_t pending = mirror.mailbox().requests() + mirror.unproved();
+    if (pending < Mailbox::kCapacity * shares && !is_heavy(mirror.mailbox().weight() / shares)) continue;
+    // A mute is always taken. No more of those can be needed than the receiver has outputs.
+    const bool is_mute = is_of_mutes(op) && op.patch().edits_size() <= mirror.device().outputs;
+    const bool has_made_room = (is_mute || !mirror.link().reachable(now)) && receivers_.forget_needless(uid);
+    if (has_made_room || is_mute) continue;
     return tl::unexpected(Rejection{
-        Refusal::none, fmt::format("{} has {} requests pending already", mirror.device().name, Mailbox::kCapacity)});
+        Refusal::none,
+        fmt::format(
+            "{} has {} requests pending already, and no room for more{}", mirror.device().name, pending,
+            mirror.link().reachable(now) ? "" : ": switch it on, replace its box, or remove it from the show")});
   }
   return {};
 }

@@ -12,7 +12,8 @@ Result<> give_backup(const proto::Route& asked, Span span, const Table& table, O
   const proto::ShowPart& show = table.show();
   const Source* backup = table.source(asked.stream());
   if (!backup) return fail("its stream has been removed from the show");
-  Feeds routes = within(table.feeds(outputs), span);
+  Feeds routes = table.feeds({outputs.begin() + span.first, outputs.begin() + span.end()});
+  for (Feed& route : routes) route.outputs.first += span.first;
   if (asked.count() == kAllOutputs.count) {
     std::erase_if(routes, [&](const Feed& it) {
       return it.outputs.first >= show.first_display() && it.outputs.first < show.first_display() + show.displays();
