@@ -222,7 +222,7 @@ ShelfRequest read_shelving(const Call& call, std::string_view body, bool shelves
 control::Request read_apply(const Call& call, std::string_view body, const show::Show& running) {
   return read_request(call, body, [&](Object& object, control::Request& request) {
     request.action = control::ApplyShow{.file = to_document(read_show(object, running)),
-                                        .base = object.version("if_version").value_or(0),
+                                        .base = object.version("if_version"),
                                         .may_remove = object.names("may_remove"),
                                         .switched_off = object.names("switched_off"),
                                         .if_removals = object.text("if_removals").value_or("")};

@@ -82,17 +82,22 @@ void trim(std::vector<std::string>& labels, std::size_t count) {
 }
 
 Labels merged(const Labels& running, const Labels& file, std::size_t count) {
-  // Only a file that was made from the running show has `in_file`.
-  if (file.in_file) return file;
-  if (file.texts == running.texts) return running;
-  if (!running.in_file) return file;
-  const Labels last_file{*running.in_file};
-  Labels next{{}, file.texts};
+  if (!running.in_file && !file.in_file) return file;
+  // Only a file that was made from the running show has `in_file`, and all its changes are the crew's.
+  const bool is_edit = file.in_file.has_value();
+  const Labels last_file{running.in_file.value_or(running.texts)};
+  const Labels next_file{file.in_file.value_or(file.texts)};
+  Labels next{{}, next_file.texts};
   for (std::size_t index = 0; index < count; ++index) {
+    const std::string& own = label_at(running, index);
     const std::string& written = label_at(file, index);
-    const bool is_the_crews = label_at(running, index) != label_at(last_file, index);
-    const bool is_new = !written.empty() && written != label_at(last_file, index);
-    next.texts.push_back(is_the_crews && !is_new ? label_at(running, index) : written);
+    const bool is_listed = std::ranges::count(running.set_by_crew, index) > 0;
+    const bool is_new = !written.empty() && written != label_at(last_file, index) && written != own;
+    const bool is_the_crews =
+        is_edit ? is_listed && written == own : (is_listed || own != label_at(last_file, index)) && !is_new;
+    const std::string& text = next.texts.emplace_back(is_the_crews && !is_edit ? own : written);
+    if (is_the_crews && !text.empty() && text == label_at(next_file, index))
+      next.set_by_crew.push_back(static_cast<std::uint16_t>(index));
   }
   trim(next.texts, count);
   return next;

@@ -442,6 +442,32 @@ void keep_kind_of_run(const Show& current, Show& next) {
   next.has_kernel_stamps = current.has_kernel_stamps;
 }
 
+/// For a file that no apply would take. Only the boxes' places and the crew's labels are carried over, as by an apply.
+Result<Show> begin_from(const Show& current, const Show& file, std::uint32_t birth) {
+  const Positions nodes = match(current.nodes, file.nodes);
+  const Positions streams = match(current.streams, file.streams);
+  Show matched = file;
+  matched.nodes = all_removed(current.nodes);
+  matched.streams = all_removed(current.streams);
+  revise_nodes(file, nodes, birth, matched.nodes);
+  keep_box_names(current, matched);
+  revise_streams(file, streams, nodes, birth, matched.streams);
+
+  Show next = file;
+  keep_kind_of_run(current, next);
+  for (std::size_t each = 0; each < nodes.size(); ++each) {
+    Node& node = next.nodes[each];
+    const Node& same = matched.nodes[nodes[each]];
+    node.box = same.box;
+    node.box_names = same.box_names;
+    node.earlier_names = same.earlier_names;
+    node.labels = same.labels;
+  }
+  for (std::size_t each = 0; each < streams.size(); ++each)
+    next.streams[each].labels = matched.streams[streams[each]].labels;
+  return check_box_names(current, matched).map([&] { return std::move(next); });
+}
+
 template <class Thing>
 bool reuses_a_name(const std::vector<Thing>& current, const std::vector<Thing>& next) {
   std::unordered_multimap<std::string_view, const Thing*> holders;
@@ -517,15 +543,8 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
 Result<Show> reset(const Show& current, const Show& file, std::uint32_t birth) {
   Result<Show> next = revise(current, file, birth);
   if (!next && file.uid != current.uid) return next;
-  if (!next) {
-    next = file;
-    keep_kind_of_run(current, *next);
-    for (Node& node : next->nodes) {
-      const std::optional<NodeId> old = find_node(current, node.name);
-      if (old && node.box.empty()) node.box = current.nodes[*old].box;
-      if (old) node.box_names = current.nodes[*old].box_names;
-    }
-  }
+  if (!next) next = begin_from(current, file, birth);
+  if (!next) return next;
   for (Node& node : next->nodes) {
     if (node.role == Role::device) node.birth = birth;
   }

@@ -6,7 +6,7 @@
 namespace corvane::control {
 
 CORVANE_FIELDS(show::Oscillator, error_ppm, wander_ppb);
-CORVANE_FIELDS(show::Labels, texts, in_file);
+CORVANE_FIELDS(show::Labels, texts, in_file, set_by_crew);
 CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, priority1, priority2, reference, outputs,
                delay_samples, mute_when_unlocked, voter_in_file, voter, is_added_voter, seat, ptp, timing_priority,
                refuse_clock, uid, was, earlier_names, box, removed, first_display, displays, addresses, undescribed,

@@ -44,6 +44,7 @@ struct Oscillator {
 struct Labels {
   std::vector<std::string> texts{};
   std::optional<std::vector<std::string>> in_file{};  ///< what the last file said, once the crew has changed any
+  std::vector<std::uint16_t> set_by_crew{};  ///< the places whose labels are the crew's, though that file has them too
 
   bool operator==(const Labels&) const = default;
 };

@@ -22,7 +22,12 @@ Result<Show> with_stream(const Show& running, const NewStream& stream) {
   if (is_pattern(stream.from) || (stream.name + stream.from).find('{') != std::string::npos)
     return fail("give a stream one name and one sender, and not a pattern");
   if (find_stream(running, stream.name)) return fail("the show has a stream called \"{}\" already", stream.name);
-  return with_block(running, stream.text());
+  return with_block(running, stream.text()).map([&](Show file) {
+    // No file gave these labels, so no file takes them away.
+    const std::optional<StreamId> added = find_stream(file, stream.name);
+    if (added && !stream.labels.empty()) file.streams[*added].labels.in_file.emplace();
+    return file;
+  });
 }
 
 Result<Show> without_stream(const Show& running, const std::string& name) {

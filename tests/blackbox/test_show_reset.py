@@ -30,6 +30,14 @@ def test_a_reset_that_cannot_export_the_old_show_changes_nothing(tmp_path):
         assert "vocal" in plant.ask("route", "list").stdout
 
 
+def test_an_apply_for_version_zero_is_refused(tmp_path):
+    with patchable(tmp_path) as (_, api):
+        api.acknowledged(add("vocal", "wedge-1"))
+        body = {"id": "stale", "text": show_file(tmp_path).read_text(), "if_version": 0}
+        answer = eventually(lambda: (it := api.send("POST", "/show/reset", body)).status not in (202, 503) and it, 60)
+        assert answer.status == 422 and b"has changed" in answer.body
+
+
 def test_keep_is_refused_when_there_is_no_fork(tmp_path):
     with patchable(tmp_path) as (plant, _):
         assert plant.ask("route", "add", "vocal", "wedge-1").returncode == 0

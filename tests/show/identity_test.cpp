@@ -8,6 +8,7 @@
 #include "show/boxes.hpp"
 #include "show/document.hpp"
 #include "show/export.hpp"
+#include "show/labels.hpp"
 #include "show/load.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
@@ -95,6 +96,28 @@ TEST(Ids, AShowOfFormat3KeepsItsSsrcsThroughAnApplyAndInAnExport) {
   const Show next = revise(converted, file_with({}, kTwoStreams)).value();
   for (const Show& show : {converted, next, parse_show(to_toml(next)).value()})
     EXPECT_EQ(ssrc(show, "mix"), media::ssrc_of(old.streams[0].media));
+}
+
+constexpr auto kOtherGroups = "groups = { red = '239.69.0.0/16', blue = '239.70.0.0/16' }\n";
+
+TEST(BoxNames, AResetWithOtherGroupsGivesNoPlaceBackToAFormerSpare) {
+  const Show first = revise(file_with({"name = 'a'"}), file_with({"name = 'a', box = 'sp'"})).value();
+  const Show second = revise(first, file_with({"name = 'a', box = 'sq'"})).value();
+  const Show old_export = parse_show(kOtherGroups + to_toml(first)).value();
+  const Show next = reset(second, old_export, 77).value();
+  EXPECT_EQ(filled_by(next, "sq"), "a");
+  EXPECT_EQ(filled_by(revise(next, old_export).value(), "sq"), "a");
+}
+
+TEST(BoxNames, AResetWithOtherGroupsKeepsTheSpareAndTheLabelsOfARenamedNode) {
+  Show running = revise(file_with({"name = 'a'"}), file_with({"name = 'a', box = 'sp', outputs = 2"})).value();
+  running = revise(running, with_labels(running, std::vector<control::Label>{{"a", 0, "Left"}}).value()).value();
+  const Result<Show> made =
+      reset(running, file_with({"name = 'b', was = 'a', outputs = 2"}, kTwoStreams, kOtherGroups), 77);
+  ASSERT_TRUE(made) << made.error().message;
+  const Show& next = *made;
+  EXPECT_EQ(filled_by(next, "sp"), "b");
+  EXPECT_EQ(label_at(next.nodes[find_node(next, "b").value()].labels, 0), "Left");
 }
 
 TEST(BoxNames, NoRenameMovesABoxEvenInAnExport) {

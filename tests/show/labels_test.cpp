@@ -5,9 +5,11 @@
 
 #include "media/description.hpp"
 #include "show/diff.hpp"
+#include "show/document.hpp"
 #include "show/export.hpp"
 #include "show/load.hpp"
 #include "show/revise.hpp"
+#include "show/stream_edits.hpp"
 
 namespace corvane::show {
 namespace {
@@ -67,6 +69,37 @@ TEST(Labels, OfTheCrewStayUnlessTheFileHasANewOne) {
   EXPECT_THAT(edited.streams[0].labels.texts, ElementsAre("x", "new", "z"));
   EXPECT_THAT(differences(labelled, edited), ElementsAre(Difference{Change::remove, "label", "a:4", "4"},
                                                          Difference{Change::change, "label", "a:2", "from y to new"}));
+}
+
+Show stored(const Show& running, const Result<Show>& file) {
+  return from_document(to_document(revise(running, from_document(to_document(file.value())).value()).value())).value();
+}
+
+Show labelled(const Show& running, const std::string& text) {
+  return stored(running, with_labels(running, std::vector<Label>{{"a", 0, text}}));
+}
+
+TEST(Labels, OfTheCrewStayWhenAFileThatOnceAgreedWithThemIsAppliedAgain) {
+  const Result<Show> tonight = show_with(R"(name = "a", labels = ["Kick"])");
+  const Show agreed = stored(labelled(show_with(R"(name = "a")").value(), "Kick"), tonight);
+  EXPECT_THAT(stored(labelled(agreed, "Snare"), tonight).streams[0].labels.texts, ElementsAre("Snare"));
+}
+
+TEST(Labels, StayTheCrewsWhenAFileAgreesWithThem) {
+  const Show plain = show_with(R"(name = "a")").value();
+  const Show agreed = stored(labelled(plain, "Kick"), show_with(R"(name = "a", labels = ["Kick", "Tom"])"));
+  EXPECT_THAT(stored(agreed, plain).streams[0].labels.texts, ElementsAre("Kick"));
+  const Show replaced = stored(agreed, show_with(R"(name = "a", labels = ["Bass"])"));
+  EXPECT_THAT(replaced.streams[0].labels.texts, ElementsAre("Bass"));
+  EXPECT_THAT(stored(replaced, plain).streams[0].labels.texts, ElementsAre());
+}
+
+TEST(Labels, OfAnAddedStreamAreTheCrewsAndLeaveTheOthersSo) {
+  const Show first = labelled(show_with(R"(name = "a")").value(), "Kick");
+  const Show added = stored(first, with_stream(first, {.name = "dj", .from = "desk", .labels = {"DJ left"}}));
+  const Show applied = stored(added, show_with(R"(name = ["a", "dj"])"));
+  EXPECT_THAT(applied.streams[0].labels.texts, ElementsAre("Kick"));
+  EXPECT_THAT(applied.streams[1].labels.texts, ElementsAre("DJ left"));
 }
 
 TEST(Labels, OfANameThatIsBothAStreamAndAReceiverMustSayWhich) {

@@ -207,7 +207,7 @@ tl::expected<Applies::Proposal, Reply> Applies::judge(const Request& request, Lo
   }
   if (request.at) return must_refuse(Refusal::invalid, "only a patch or a recall can be given a time");
   if (!apply.mistake.empty()) return must_refuse(Refusal::invalid, apply.mistake);
-  if (apply.base != 0 && apply.base != id_of(context_.shared.running()).version)
+  if (apply.base && apply.base != id_of(context_.shared.running()).version)
     return must_refuse(Refusal::invalid, "the show has changed since the file was compared with it; compare it again");
   const std::vector<Stranger> free = context_.boxes.strangers(now);
   if (!apply.needs_box.empty() && std::ranges::count(free, apply.needs_box, &Stranger::name) == 0) {
