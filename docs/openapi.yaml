@@ -147,6 +147,7 @@ paths:
                   from_sample: { type: integer }
                   now_sample: { type: integer }
                   position_ms: { type: integer }
+                  in_loop: { type: boolean, description: "The files loop, or were stopped as they did. Each then has a place of its own, and `position_ms` is 0" }
                   takes:
                     type: array
                     items:

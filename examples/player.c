@@ -21,9 +21,13 @@ int main(int argc, char** argv) {
 
   static int32_t samples[kFrames * kMostChannels];
   uint64_t gaps = 0;
-  int64_t next = 0;
+  int64_t next = 0, jumps = 0;
   for (int64_t now; (now = corvane_wait(device, next + kFrames)) != CORVANE_STOPPED;) {
-    /* Show time begins, and can jump before the first lock. */
+    /* Show time begins, and can jump. */
+    const int64_t jump = corvane_time_jumps(device) - jumps;
+    jumps += jump;
+    next += jump;
+    if (jump != 0) continue;
     if (now >= 0 && llabs(now - next) > 10 * CORVANE_SAMPLE_RATE) next = now;
     if (now < next + kFrames) continue;
 

@@ -26,19 +26,21 @@ int main(int argc, char** argv) {
 
   /* A file can be written ahead of its time, which rides out this program's stalls. */
   static int32_t samples[kFrames * kMostChannels];
-  int64_t next = now + kLead;
+  int64_t next = now + kLead, jumps = corvane_time_jumps(device);
   int result = now < 0 || format.channels == 0 || format.channels > kMostChannels ? CORVANE_INVALID : 0;
   while (result != CORVANE_INVALID && result != CORVANE_STOPPED) {
     const size_t frames = fread(samples, sizeof(int32_t) * format.channels, kFrames, stdin);
     if (frames == 0) break;
-    now = corvane_wait(device, next - kLead);
-    /* Show time can jump before the first lock. */
+    corvane_wait(device, next - kLead);
+    const int64_t jump = corvane_time_jumps(device) - jumps;
+    jumps += jump;
+    next += jump;
+    now = corvane_now(device);
     if (next > now + 2 * kLead - kFrames || next < now - 10 * CORVANE_SAMPLE_RATE) next = now + kLead;
     result = corvane_send_audio(device, stream, next, samples, frames);
     next += (int64_t)frames;
   }
 
-  while (result == 0 && now >= 0 && now < next + kLead) now = corvane_wait(device, next + kLead);
   if (result == CORVANE_INVALID) fprintf(stderr, "the show no longer has this device send sound as %s\n", argv[1]);
   corvane_close(device);
   return result == 0 ? 0 : 1;

@@ -33,11 +33,17 @@ enum {
  * Returns NULL if it cannot start, with the reason in `error`. Not safe in real time. */
 corvane_device* corvane_open(const char* const* arguments, char* error, size_t error_size);
 
-/* Stops and frees the device. No other call may be in progress. Not safe in real time. */
+/* Waits until what was sent ahead of its time has left, and then stops and frees the device. No other call may be in
+ * progress. Not safe in real time. */
 void corvane_close(corvane_device* device);
 
-/* The present sample, or CORVANE_NOT_YET or CORVANE_STOPPED. It can jump before the first lock. Safe in real time. */
+/* The present sample, or CORVANE_NOT_YET or CORVANE_STOPPED. It jumps when show time does, as before the first lock or
+ * after a blackout. Safe in real time. */
 int64_t corvane_now(const corvane_device* device);
+
+/* The sum of those jumps, in samples. The device's sound runs on through a jump, so a program that adds each change of
+ * this to its own times loses nothing. Safe in real time. */
+int64_t corvane_time_jumps(const corvane_device* device);
 
 /* Sleeps until `sample`, but for 100 ms at most. Returns as corvane_now() then does. Not safe in real time. */
 int64_t corvane_wait(const corvane_device* device, int64_t sample);
@@ -71,8 +77,8 @@ int corvane_find_stream(const corvane_device* device, const char* name, corvane_
 
 /* Sends interleaved frames, of which the first is sample `first`. The top 24 bits of each value travel, unchanged.
  * Times must only go forward, and may be up to half a second ahead. Frames that are sent after their time use up that
- * much of the latency. What is left out, or cannot arrive in time, is a gap at the receivers. Returns 0 or an error.
- * Safe in real time. */
+ * much of the latency. What is left out, or cannot arrive in time, is a gap at the receivers. Where sound begins or
+ * ends within a packet, the rest of that packet is silence. Returns 0 or an error. Safe in real time. */
 int corvane_send_audio(corvane_device* device, int stream, int64_t first, const int32_t* samples, size_t frames);
 
 /* Takes the interleaved frames of `channels` outputs, from output `output` (counted from 0) and sample `first` on.

@@ -58,6 +58,9 @@ Wording wording_of(Kind kind) {
       return {"recording", Cause::disk, "The take has ended early at {}",
               "Its outputs play on, and what was recorded is kept.",
               "Make room in its --record folder, and run `corvane record start`."};
+    case Kind::take_loss:
+      return {"take", Cause::disk, "A take may lack sound at {}", "Its outputs play on, and it records what it can.",
+              "Check that machine and its disk. The next `corvane record start` clears this."};
     case Kind::input:
       return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
               "Put a missing file beside that machine's show file, or apply a show without it. After a sound server "

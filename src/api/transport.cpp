@@ -29,13 +29,12 @@ constexpr std::size_t kLongestTakeName = 32;
 /// A sender catches up for as long as the longest latency.
 constexpr std::int64_t kCatchUp = media::samples_in(2s);
 
-bool has_time_gone_back(media::SampleTime last, media::SampleTime next) { return last > next + media::samples_in(10s); }
-
 /// Files loop before the first change, so none goes that a sender may still need. In a burst, one that has not begun
 /// does.
 void add(std::vector<media::Playback>& changes, const media::Playback& change) {
   const media::SampleTime now = change.from - media::samples_in(kLead);
-  if (!changes.empty() && has_time_gone_back(changes.back().from, change.from)) changes = {{{}, Mode::stop}};
+  if (!changes.empty() && media::has_time_gone_back(changes.back().from, now))
+    changes = {changes.back().after_time_went_back()};
   while (changes.size() >= kChangesKept && changes[1].from < now - kCatchUp) changes.erase(changes.begin());
   if (changes.size() >= kChangesKept && changes.back().from > now) changes.pop_back();
   changes.push_back(change);
@@ -45,13 +44,21 @@ Result<> change_takes(std::vector<media::Take>& takes, const TransportRequest& a
   const bool is_open = !takes.empty() && takes.back().until == media::SampleTime{};
   if (!is_open && asked.verb == Verb::stop_take) return fail("no take is being recorded");
   const media::Take last = takes.empty() ? media::Take{} : takes.back();
-  const media::SampleTime after_last = std::max({at, last.from + 1, last.until});
+  const media::SampleTime earliest = is_open ? last.from + 1 : last.until;
+  const bool has_gone_back = media::has_time_gone_back(earliest, at - media::samples_in(kLead));
+  const media::SampleTime after_last = has_gone_back ? at : std::max(at, earliest);
   if (is_open) takes.back().until = after_last;
   if (asked.verb == Verb::stop_take) return {};
-  if (has_time_gone_back(after_last, at)) takes.clear();
+  if (has_gone_back) takes.clear();
   if (takes.size() == kChangesKept) takes.erase(takes.begin());
   takes.push_back({last.number + 1, asked.take, takes.empty() ? at : after_last, {}});
   return {};
+}
+
+/// The last command, as the senders follow it.
+media::Playback last_command(const media::Transport& transport, std::optional<media::SampleTime> now) {
+  const media::Playback last = transport.playback.empty() ? media::Playback{} : transport.playback.back();
+  return now && media::has_time_gone_back(last.from, *now) ? last.after_time_went_back() : last;
 }
 
 Result<> change_playback(const show::Show& show, media::Transport& transport, const TransportRequest& asked,
@@ -59,17 +66,16 @@ Result<> change_playback(const show::Show& show, media::Transport& transport, co
   if (std::ranges::all_of(show.streams, [](const show::Stream& it) { return it.removed || it.wav.empty(); })) {
     return fail("no stream of the show has a `wav`");
   }
-  const media::Playback before = transport.playback.empty() ? media::Playback{} : transport.playback.back();
+  const media::Playback before = last_command(transport, at - media::samples_in(kLead));
   const bool plays = asked.verb == Verb::play || (asked.verb == Verb::seek && before.mode != Mode::stop);
-  media::Playback after{
-      at, plays ? Mode::play : Mode::stop,
-      asked.position ? media::samples_in(*asked.position) : std::max<std::int64_t>(before.position_at(at), 0)};
+  media::Playback after = plays ? before.resumed_at(at) : before.stopped_at(at);
+  if (asked.position) after = {at, plays ? Mode::play : Mode::stop, media::samples_in(*asked.position)};
   add(transport.playback, asked.verb == Verb::loop ? media::Playback{at} : after);
   return {};
 }
 
 Json describe(const media::Transport& transport, std::optional<ShowTime> time) {
-  const media::Playback last = transport.playback.empty() ? media::Playback{} : transport.playback.back();
+  const media::Playback last = last_command(transport, time ? std::optional(media::sample_at(*time)) : std::nullopt);
   const std::int64_t position = last.position_at(std::max(last.from, media::sample_at(time.value_or(ShowTime{}))));
   Json takes = Json::array();
   for (const media::Take& take : transport.takes) {
@@ -80,6 +86,7 @@ Json describe(const media::Transport& transport, std::optional<ShowTime> time) {
           {"from_sample", last.from.n},
           {"now_sample", media::sample_at(time.value_or(ShowTime{})).n},
           {"position_ms", position / media::samples_in(1ms)},
+          {"in_loop", last.is_in_loop()},
           {"takes", std::move(takes)}};
 }
 

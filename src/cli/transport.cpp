@@ -33,7 +33,9 @@ Action declare_change(CLI::App& options, const std::string& verb) {
 
 void print_status(const Json& answer) {
   const std::string playback = answer["playback"];
-  const std::string position = fmt::format(", at {:g} s", answer["position_ms"].get<double>() / 1000);
+  const std::string position = answer.value("in_loop", false)
+                                   ? ", each at its place in the loop"
+                                   : fmt::format(", at {:g} s", answer["position_ms"].get<double>() / 1000);
   fmt::print("The files are {}{}.\n", playback, playback == "looping" ? "" : position);
   const Json& takes = answer["takes"];
   if (takes.empty() || takes.back().contains("until_sample")) return fmt::print("No take is being recorded.\n");
@@ -50,7 +52,7 @@ Action declare_status(CLI::App& options) {
 
 Action declare_playback(CLI::App& options) {
   return declare_commands(
-      options, {{"play", "Play every file once, from where it is or from a position",
+      options, {{"play", "Play every file once from a position, or go on from where they stopped",
                  [](CLI::App& it) { return declare_change(it, "play"); }},
                 {"stop", "Stop them, and send silence", [](CLI::App& it) { return declare_change(it, "stop"); }},
                 {"seek", "Move them to a position", [](CLI::App& it) { return declare_change(it, "seek"); }},

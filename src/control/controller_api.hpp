@@ -168,6 +168,7 @@ struct Trouble {
     disk,
     input,         ///< a sender cannot read the file of a stream
     recording,     ///< a recorder's take has ended early
+    take_loss,     ///< a recorder's take lacks sound, or its disk has stalled
     rival,         ///< a receiver goes on refusing packets beside a stream that it plays
     forged,        ///< a receiver has had two different copies of one packet
     fork,          ///< a box runs a version of the show that the controller's does not include

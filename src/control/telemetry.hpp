@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -40,6 +41,12 @@ struct TableChange {
   bool done = false;                  ///< a request was carried out or armed; a version gave way to no later patch
   std::optional<std::int64_t> cue{};  ///< the sample that it is armed for
   std::optional<std::int64_t> accepted{};  ///< the sample that gives it its place among the cues
+};
+
+/// For people. Each is empty if there is nothing to say.
+struct RecorderTrouble {
+  std::string failure;  ///< why a take has ended early
+  std::string loss;     ///< what a take lacks, or is about to
 };
 
 /// What a device's sound system takes of the latency. Zero if it has none.

@@ -13,6 +13,7 @@ namespace media = corvane::media;
 using corvane::native::PictureRing;
 using corvane::native::ProgramInput;
 using corvane::native::ProgramPorts;
+using corvane::native::SampleMap;
 using namespace std::chrono_literals;
 
 struct corvane_device {  // NOLINT(readability-identifier-naming): a name in C
@@ -56,15 +57,16 @@ corvane_format format_of(const media::Format& format) {
 }
 
 /// Sums of samples overflow beyond the year 2067.
-bool is_time(std::int64_t sample) { return sample >= 0 && sample < std::int64_t{1} << 47; }
+constexpr std::int64_t kEndOfTime = std::int64_t{1} << 47;
+
+bool is_time(std::int64_t sample) { return sample >= 0 && sample < kEndOfTime; }
 
 template <class Write>
 int send(corvane_device* device, int stream, std::int64_t sample, Write write) {
   ProgramInput* input = device->ports.inputs.at(stream);
   if (input == nullptr || !is_time(sample)) return CORVANE_INVALID;
-  const std::int64_t now = corvane_now(device);
-  if (now < 0) return static_cast<int>(now);
-  const ProgramInput::Written written = write(*input, media::SampleTime{now});
+  if (const std::int64_t now = corvane_now(device); now < 0) return static_cast<int>(now);
+  const ProgramInput::Written written = write(*input, device->ports.count(), device->ports.map());
   if (device->ports.is_awaited.exchange(false)) device->ports.wake.raise();
   return std::array<int, 4>{0, CORVANE_NOT_YET, CORVANE_TOO_LATE, CORVANE_INVALID}.at(
       static_cast<std::size_t>(written));
@@ -94,15 +96,19 @@ corvane_device* corvane_open(const char* const* arguments, char* error, size_t e
 }
 
 void corvane_close(corvane_device* device) {
+  while (device != nullptr && !device->has_stopped && !device->ports.inputs.finish(device->ports.count()))
+    std::this_thread::sleep_for(2ms);
   std::default_delete<corvane_device>()(device);
   corvane::flush_log();
 }
 
 int64_t corvane_now(const corvane_device* device) {
   if (device->has_stopped) return CORVANE_STOPPED;
-  const std::optional<corvane::ShowTime> now = device->ports.now();
-  return now ? media::sample_at(*now).n : std::int64_t{CORVANE_NOT_YET};
+  const ProgramPorts& ports = device->ports;
+  return ports.has_time() ? ports.map().show_time(ports.count()).n : std::int64_t{CORVANE_NOT_YET};
 }
+
+int64_t corvane_time_jumps(const corvane_device* device) { return device->ports.map().renumbering; }
 
 int64_t corvane_wait(const corvane_device* device, int64_t sample) {
   constexpr std::int64_t kLongest = media::samples_in(100ms);
@@ -133,21 +139,23 @@ int corvane_find_stream(const corvane_device* device, const char* name, corvane_
 
 int corvane_send_audio(corvane_device* device, int stream, int64_t first, const int32_t* samples, size_t frames) {
   if (frames > media::kSampleRate) return CORVANE_INVALID;
-  return send(device, stream, first, [&](ProgramInput& input, media::SampleTime now) {
-    return input.write_audio({first}, {samples, frames * format_of(input.source().stream.format).channels}, now);
+  return send(device, stream, first, [&](ProgramInput& input, media::SampleTime now, SampleMap map) {
+    return input.write_audio({first}, {samples, frames * format_of(input.source().stream.format).channels}, now, map);
   });
 }
 
 int64_t corvane_receive_audio(corvane_device* device, int output, int channels, int64_t first, int32_t* samples,
                               size_t frames) {
-  const std::int64_t now = corvane_now(device);
-  if (now < 0) return now;
+  if (const std::int64_t error = corvane_now(device); error < 0) return error;
+  const SampleMap map = device->ports.map();
+  const std::int64_t now = map.show_time(device->ports.count()).n;
   if (!has_outputs(device, output, channels) || frames > media::kSampleRate) return CORVANE_INVALID;
   if (first > now + media::kMaxDelaySamples) return CORVANE_NOT_YET;
   if (first < now - media::samples_in(50s)) return CORVANE_TOO_LATE;
   std::size_t missing = 0;
   for (int channel = 0; channel < channels; ++channel) {
-    missing += device->ports.outputs.take_audio(output + channel, {first}, frames, samples + channel, channels);
+    missing +=
+        device->ports.outputs.take_audio(output + channel, map.count({first}), frames, samples + channel, channels);
   }
   return static_cast<std::int64_t>(missing);
 }
@@ -156,24 +164,29 @@ int64_t corvane_next_picture(const corvane_device* device, int stream, int64_t f
   const ProgramInput* input = device->ports.inputs.at(stream);
   if (input == nullptr || !is_time(from)) return CORVANE_INVALID;
   const media::Cadence cadence(input->source().stream.format);
-  return cadence.is_video() ? cadence.stamp(cadence.first_from({from})).n : std::int64_t{CORVANE_INVALID};
+  if (!cadence.is_video()) return CORVANE_INVALID;
+  const SampleMap map = device->ports.map();
+  return map.show_time(cadence.stamp(cadence.first_from(map.count({from})))).n;
 }
 
 int corvane_send_picture(corvane_device* device, int stream, int64_t sample, const void* pixels, size_t bytes) {
-  return send(device, stream, sample, [&](ProgramInput& input, media::SampleTime now) {
-    return input.write_picture({sample}, {static_cast<const std::uint8_t*>(pixels), bytes}, now);
+  return send(device, stream, sample, [&](ProgramInput& input, media::SampleTime now, SampleMap map) {
+    return input.write_picture(map.count({sample}), {static_cast<const std::uint8_t*>(pixels), bytes}, now);
   });
 }
 
 int corvane_receive_picture(corvane_device* device, int output, int64_t after, corvane_picture* picture, void* pixels,
                             size_t bytes) {
-  const std::int64_t now = corvane_now(device);
-  if (now < 0) return static_cast<int>(now);
+  if (const std::int64_t now = corvane_now(device); now < 0) return static_cast<int>(now);
   if (!has_outputs(device, output, 1)) return CORVANE_INVALID;
-  const PictureRing* ring = device->ports.outputs.pictures_of(output);
-  const std::optional<PictureRing::Picture> next = ring != nullptr ? ring->first_after({after}) : std::nullopt;
-  if (!next || next->shown.n > now) return CORVANE_NOT_YET;
-  *picture = {next->shown.n, next->captured.n, 0, format_of(next->format)};
+  const ProgramPorts& ports = device->ports;
+  const SampleMap map = ports.map();
+  // The pictures from before a jump forward would otherwise be given a second time, under their new samples.
+  const media::SampleTime last =
+      std::max(map.count({std::clamp<std::int64_t>(after, 0, kEndOfTime)}), ports.mapped_from());
+  const auto [ring, next] = ports.outputs.displays().first_after(output, last);
+  if (!next || next->shown > ports.count()) return CORVANE_NOT_YET;
+  *picture = {map.show_time(next->shown).n, map.show_time(next->captured).n, 0, format_of(next->format)};
   if (bytes < next->bytes()) return CORVANE_TOO_SMALL;
   const std::int64_t packets = media::Cadence(next->format).packets_per_frame();
   for (int position = 0; position < packets; ++position) {

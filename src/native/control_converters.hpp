@@ -28,18 +28,20 @@ class ControlConverters final : public platform::Converters, private recording::
   std::string_view source_trouble() const override { return lane_ ? lane_->source_trouble() : ""; }
   control::SoundSystem sound_system() const override { return card_ ? card_->sound_system() : control::SoundSystem{}; }
   bool is_opening_sources() const override { return lane_ && lane_->is_opening_sources(); }
-  std::string recording_trouble() const override { return recorder_ ? recorder_->trouble() : ""; }
+  std::optional<control::RecorderTrouble> recording_trouble() const override {
+    return recorder_ ? std::optional(recorder_->trouble()) : std::nullopt;
+  }
   std::string card() const override { return card_ ? card_->description() : ""; }
 
   void set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) override {
     if (card_) card_->levels().set_level(output, level, is_ramped);
-    if (ports_) ports_->outputs.levels().set_level(output, level, is_ramped);
+    if (ports_) ports_->outputs.set_level(output, level, is_ramped, ports_->count());
     recorded_.set_level(output, level, is_ramped);
   }
 
   void set_tone(media::OutputId output, const media::Tone& tone) override {
     if (card_) card_->levels().set_tone(output, tone);
-    if (ports_) ports_->outputs.levels().set_tone(output, tone);
+    if (ports_) ports_->outputs.set_tone(output, tone, ports_->count());
     recorded_.set_tone(output, tone);
   }
 

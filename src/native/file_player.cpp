@@ -11,9 +11,6 @@ using Mode = media::Playback::Mode;
 constexpr std::int64_t kAhead = media::samples_in(3s);
 constexpr std::int64_t kBehind = media::samples_in(2s);  // a sender catches up for as long as the longest latency
 
-/// No change is made so long before its sample, so show time has gone back since, and the files have no place.
-constexpr std::int64_t kLongestNotice = kBehind + media::samples_in(2s);
-
 }  // namespace
 
 Result<FilePlayer> FilePlayer::open(const std::filesystem::path& file, std::uint16_t channels) {
@@ -26,23 +23,22 @@ Result<FilePlayer> FilePlayer::open(const std::filesystem::path& file, std::uint
 }
 
 FilePlayer::Run FilePlayer::run_at(const FileSchedule& schedule, media::SampleTime stamp, std::int64_t most) const {
-  const std::vector<media::Playback>& changes = schedule.transport.playback;
-  if (!changes.empty() && changes.back().mode != Mode::loop && changes.back().from > stamp + kLongestNotice)
-    return {std::nullopt, most};
-  for (const media::Playback& change : changes) {
+  for (const media::Playback& change : schedule.transport.playback) {
     if (change.from > stamp) most = std::min(most, change.from - stamp);
   }
   const media::Playback playback = schedule.transport.playback_at(stamp);
   const std::int64_t length = sound_->frames();
-  const std::int64_t position =
-      playback.mode == Mode::loop ? ((stamp - schedule.start) % length + length) % length : playback.position_at(stamp);
+  const std::int64_t position = playback.mode == Mode::loop
+                                    ? ((playback.loop_time_at(stamp) - schedule.start) % length + length) % length
+                                    : playback.position_at(stamp);
   if (playback.mode == Mode::stop || position < 0 || position >= length) return {std::nullopt, most};
   return {position, std::min({most, length - position, SoundFile::kBlockFrames - position % SoundFile::kBlockFrames})};
 }
 
 Result<> FilePlayer::read_ahead(const FileSchedule& schedule, media::SampleTime now) {
   std::vector<std::int64_t> frames;
-  for (const media::SampleSpan span : {media::SampleSpan{now, now + kAhead}, {now - kBehind, now}}) {
+  const media::SampleTime due = now - media::samples_in(20ms);  // after a jump, a packet is waiting for this
+  for (const media::SampleSpan span : {media::SampleSpan{due, now + kAhead}, {now - kBehind, due}}) {
     for (media::SampleTime stamp = span.from; stamp < span.until;) {
       const Run run = run_at(schedule, stamp, span.until - stamp);
       if (run.position) frames.push_back(*run.position);

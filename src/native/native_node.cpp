@@ -28,6 +28,7 @@
 #include "show/latency.hpp"
 #include "show/tree.hpp"
 #include "timing/segment.hpp"
+#include "wire/ptp.hpp"
 
 namespace corvane::native {
 namespace {
@@ -35,6 +36,9 @@ namespace {
 constexpr Duration kLinkCheckInterval = 50ms;
 constexpr Duration kDeadLinkCheckInterval = 5ms;
 constexpr Duration kCountersInterval = 1s;
+
+/// A node whose networks were both down has taken up the plant's time by this long after.
+constexpr Duration kTimeToRejoin = 10s;
 
 /// On a large segment and at a long latency, a device looks for timing and control this often, and no message wakes it.
 constexpr Duration kControlRest = 25ms;
@@ -154,6 +158,8 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
     clock_.on_steer = [this](const std::optional<Timeline>& count) {
       for (const auto& lane : lanes_) lane->set_sample_clock(count);
+      files_.set_map(clock_.sample_map(), !cut_off_at_ || clock_.now() - *cut_off_at_ > kTimeToRejoin);
+      if (options_.program) options_.program->set_map(clock_.sample_map());
     };
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
     boot.on_settings = [this, tell = boot.on_settings](const control::NodeSettings& settings) {
@@ -292,6 +298,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     if (office_) office_->attend(*desk_);
     wake_ = host_->run();
     if (options_.program) options_.program->set_clock_status(status_recorder_.last_status());
+    if (options_.recorder) options_.recorder->attend(1s * wire::ptp::TimeProperties{}.utc_offset);
     if (requests_) requests_->record(witness_.now());
     for (const Leg leg : kLegs) legs_[leg].attend_lanes();
     for (const auto& lane : lanes_) lane->mark_progress_if_stopped();
@@ -324,6 +331,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       if (joins_due && !changed) legs_[leg].repeat_silent_joins(may_have_lost_ptp());
       if (legs_[leg].is_silently_cut()) legs_[leg].report_quiet_streams();
     }
+    if (clock_.samples() && !legs_.red.counters().carrier && !legs_.blue.counters().carrier) cut_off_at_ = clock_.now();
     const bool both_up = std::ranges::all_of(
         kLegs, [&](Leg leg) { return legs_[leg].counters().carrier && !legs_[leg].is_silently_cut(); });
     links_due_ = clock_.now() + (both_up ? kLinkCheckInterval : kDeadLinkCheckInterval);
@@ -401,6 +409,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   bool rests_ = false;
   LocalTime wake_;
   LocalTime links_due_;
+  std::optional<LocalTime> cut_off_at_;
   LocalTime joins_due_;
   LocalTime tick_due_;
   LocalTime counters_due_;
@@ -523,9 +532,11 @@ Result<> run_node(const assembly::Boot& boot, const Options& options, const std:
   }
   if (options.owns_process() && !options.controller) use_small_stacks();
   Result<std::optional<control::NodeSettings>> settings = starting_settings(boot, options.disk);
-  if (!*settings) settings = ask_for_settings(boot, options, stop);
-  if (!settings) return tl::unexpected(settings.error());
-  if (stop()) return {};
+  if (!*settings) {
+    settings = ask_for_settings(boot, options, stop);
+    if (!settings) return tl::unexpected(settings.error());
+    if (stop()) return {};
+  }
   const control::NodeSettings& first = **settings;
   spdlog::info("it is {} in \"{}\", by {}", first.name, first.show_name,
                first.show.version == 0 ? "its file" : "what a controller told it");

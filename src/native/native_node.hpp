@@ -53,7 +53,7 @@ struct Options {
   bool owns_process() const { return program == nullptr || recorder != nullptr; }
 };
 
-/// Runs until `stop` says so, which it is asked at least ten times a second.
+/// Runs until `stop` says so, which it is asked at least ten times a second, but only once the node has started.
 Result<> run_node(const assembly::Boot& boot, const Options& options, const std::function<bool()>& stop);
 
 }  // namespace corvane::native

@@ -19,8 +19,9 @@ constexpr std::uint64_t kBeingWritten = 2;  // every digest is odd
 constexpr std::size_t kSpareBytes = 48 << 20;
 
 std::uint64_t digest_of(const PictureRing::Picture& picture, int position) {
-  const std::array<std::int64_t, 5> facts{picture.shown.n, picture.captured.n, picture.format.width,
-                                          picture.format.height, position};
+  const std::array<std::int64_t, 6> facts{
+      picture.shown.n,       picture.captured.n, picture.format.width,
+      picture.format.height, position,           static_cast<std::int64_t>(picture.output)};
   return XXH3_64bits(facts.data(), sizeof facts) | 1;
 }
 
@@ -102,13 +103,13 @@ bool PictureRing::get(const Picture& picture, int position, MutableBytes content
   return packets_[index_of(picture, position)].get(digest_of(picture, position), content);
 }
 
-std::optional<PictureRing::Picture> PictureRing::first_after(media::SampleTime after) const {
+std::optional<PictureRing::Picture> PictureRing::first_after(media::SampleTime after, std::size_t output) const {
   std::optional<Picture> first;
   for (const auto& slot : pictures_) {
     Picture picture;
     const std::uint64_t digest = slot.key;
     if (digest % 2 == 0 || !slot.get(digest, {reinterpret_cast<std::uint8_t*>(&picture), sizeof picture})) continue;
-    if (picture.shown > after && (!first || picture.shown < first->shown)) first = picture;
+    if (picture.output == output && picture.shown > after && (!first || picture.shown < first->shown)) first = picture;
   }
   return first;
 }

@@ -17,7 +17,8 @@ class PictureRing {
     media::SampleTime shown;
     media::SampleTime captured;
     media::VideoFormat format;
-    std::size_t place = 0;  ///< in the ring
+    std::size_t place = 0;   ///< in the ring
+    std::size_t output = 0;  ///< that shows it
 
     std::size_t bytes() const;
   };
@@ -41,8 +42,8 @@ class PictureRing {
   /// False, with `content` unchanged, unless that packet is there.
   bool get(const Picture& picture, int position, MutableBytes content) const;
 
-  /// The first of which some packet has been put, and that is shown later than `after`.
-  std::optional<Picture> first_after(media::SampleTime after) const;
+  /// The output's first of which some packet has been put, and that is shown later than `after`.
+  std::optional<Picture> first_after(media::SampleTime after, std::size_t output = 0) const;
 
  private:
   static constexpr std::size_t kMostPictures = 1024;

@@ -41,10 +41,16 @@ ProgramInput::Written ProgramInput::begin(media::SampleSpan span, std::int64_t m
   return Written::done;
 }
 
-ProgramInput::Written ProgramInput::write_audio(media::SampleTime first, std::span<const std::int32_t> samples,
-                                                media::SampleTime now) {
+ProgramInput::Written ProgramInput::write_audio(media::SampleTime from, std::span<const std::int32_t> samples,
+                                                media::SampleTime now, SampleMap map) {
   if (channels_.empty()) return Written::invalid;
+  media::SampleTime first = map.count(from);
   const media::SampleTime end = first + static_cast<std::int64_t>(samples.size() / channels_.size());
+  // Show time has jumped over the first of these frames. The program is not at fault, and the rest can sound.
+  if (const media::SampleTime last{written_until_}; first < last && last < end && from >= written_by_.show_time(last)) {
+    samples = samples.subspan((last - first) * channels_.size());
+    first = last;
+  }
   if (const Written refusal = begin({first, end}, kSampleRate / 2, now); refusal != Written::done) return refusal;
   for (std::size_t channel = 0; channel < channels_.size(); ++channel) {
     SoundRing& ring = channels_[channel];
@@ -53,6 +59,8 @@ ProgramInput::Written ProgramInput::write_audio(media::SampleTime first, std::sp
       ring.put(sample, static_cast<std::uint32_t>(samples[at]) >> 8);
     }
   }
+  written_by_ = map;
+  written_at_ = now.n;
   written_until_ = end.n;
   return Written::done;
 }
@@ -75,24 +83,46 @@ ProgramInput::Written ProgramInput::write_picture(media::SampleTime stamp, Bytes
 
 ProgramInput::Captured ProgramInput::capture(media::PacketNumber packet, MutableBytes content) {
   const media::Cadence cadence(source_.stream.format);
-  media::SampleTime stamp = cadence.stamp(packet);
-  const std::int64_t written_until = written_until_;
-  if (written_until < (pictures_ ? stamp + 1 : cadence.stamp(packet + 1)).n) return Captured::awaited;
-  if (pictures_) {
-    const auto picture = PictureRing::picture_of(std::get<media::VideoFormat>(source_.stream.format), packet, stamp);
-    const auto position = static_cast<int>(packet % cadence.packets_per_frame());
-    return picture && pictures_->get(*picture, position, content) ? Captured::done : Captured::lost;
-  }
-  if (stamp.n < written_until - kRingSamples) return Captured::lost;
+  const media::SampleTime stamp = cadence.stamp(packet);
+  const media::SampleTime next = cadence.stamp(packet + 1);
+  if (std::max<std::int64_t>(written_until_, padded_until_) < (pictures_ ? stamp + 1 : next).n)
+    return Captured::awaited;
+  if (next.n > captured_until_) captured_until_.store(next.n, std::memory_order_relaxed);
+  if (!pictures_) return capture_sound(stamp, content) ? Captured::done : Captured::lost;
+  const auto picture = PictureRing::picture_of(std::get<media::VideoFormat>(source_.stream.format), packet, stamp);
+  const auto position = static_cast<int>(packet % cadence.packets_per_frame());
+  return picture && pictures_->get(*picture, position, content) ? Captured::done : Captured::lost;
+}
+
+bool ProgramInput::capture_sound(media::SampleTime stamp, MutableBytes content) {
+  if (stamp.n < written_until_ - kRingSamples) return false;
+  // The program was only late, so the padding has taken the place of sound. A missing packet makes that a reported gap.
+  if (stamp.n == padded_until_ && channels_.front().peek(stamp - 1)) return false;
+  bool has_sound = false;
   for (std::size_t at = 0; at < content.size(); ++stamp.n) {
     for (SoundRing& channel : channels_) {
       const std::optional<std::int32_t> level = channel.peek(stamp);
-      if (!level) return Captured::lost;
-      store_be<std::int32_t, media::kSampleBytes>(&content[at], *level);
+      has_sound |= level.has_value();
+      store_be<std::int32_t, media::kSampleBytes>(&content[at], level.value_or(0));
       at += media::kSampleBytes;
     }
   }
-  return Captured::done;
+  return has_sound;
+}
+
+void ProgramInput::pad_if_overdue(media::PacketNumber packet, media::SampleTime now, std::int64_t patience) {
+  const media::Cadence cadence(source_.stream.format);
+  const std::int64_t stamp = cadence.stamp(packet).n;
+  const std::int64_t next = cadence.stamp(packet + 1).n;
+  const std::int64_t end = written_until_;
+  if (!pictures_ && stamp < end && end < next && now.n >= std::max<std::int64_t>(stamp, written_at_) + patience)
+    padded_until_ = next;
+}
+
+bool ProgramInput::finish(media::SampleTime now) {
+  const media::Cadence cadence(source_.stream.format);
+  if (!pictures_) padded_until_ = cadence.stamp(cadence.first_from({written_until_})).n;
+  return captured_until_ >= written_until_ || !is_fed(now);
 }
 
 bool ProgramInput::is_fed(media::SampleTime now) const { return written_until_ > now.n - 2 * kSampleRate; }
@@ -132,6 +162,10 @@ ProgramInput* ProgramInputs::find(const media::Stream& stream) const {
     if (is_same(input->source().stream, stream) && input->is_current) return input.get();
   }
   return nullptr;
+}
+
+bool ProgramInputs::finish(media::SampleTime now) const {
+  return std::ranges::count_if(inputs_.all(), [&](const auto& it) { return it->is_current && !it->finish(now); }) == 0;
 }
 
 bool ProgramInputs::are_all_fed(media::SampleTime now) const {

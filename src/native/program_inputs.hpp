@@ -1,4 +1,4 @@
-// The streams that a program gives its device to send, by show time.
+// The streams that a program gives its device to send, kept by the sample count.
 #pragma once
 
 #include <deque>
@@ -7,6 +7,7 @@
 #include "base/growing_list.hpp"
 #include "control/show/show_messages.hpp"
 #include "native/picture_ring.hpp"
+#include "native/sample_map.hpp"
 #include "native/sound_ring.hpp"
 
 namespace corvane::native {
@@ -21,11 +22,19 @@ class ProgramInput {
 
   const control::Source& source() const { return source_; }
 
-  /// `samples` are interleaved, in the top 24 bits.
-  Written write_audio(media::SampleTime first, std::span<const std::int32_t> samples, media::SampleTime now);
+  /// `samples` are interleaved, in the top 24 bits. They begin at the show time `from`.
+  Written write_audio(media::SampleTime from, std::span<const std::int32_t> samples, media::SampleTime now,
+                      SampleMap map = {});
   Written write_picture(media::SampleTime stamp, Bytes pixels, media::SampleTime now);
 
   Captured capture(media::PacketNumber packet, MutableBytes content);
+
+  /// For a packet that is awaited. If the sound ends within it, and `patience` samples have passed with no more, then
+  /// capture() gives the packet with silence for the rest.
+  void pad_if_overdue(media::PacketNumber packet, media::SampleTime now, std::int64_t patience);
+
+  /// The program will write no more. True once all that it wrote has been captured, or is long overdue.
+  bool finish(media::SampleTime now);
 
   /// Whether the program has written anything that could still be sent.
   bool is_fed(media::SampleTime now) const;
@@ -34,11 +43,16 @@ class ProgramInput {
 
  private:
   Written begin(media::SampleSpan span, std::int64_t most_ahead, media::SampleTime now);
+  bool capture_sound(media::SampleTime stamp, MutableBytes content);
 
   control::Source source_;
   std::deque<SoundRing> channels_;
   std::unique_ptr<PictureRing> pictures_;
   std::atomic<std::int64_t> written_until_ = 0;
+  std::atomic<std::int64_t> written_at_ = 0;
+  std::atomic<std::int64_t> padded_until_ = 0;  ///< the end of the last packet that was given up waiting for
+  std::atomic<std::int64_t> captured_until_ = 0;
+  SampleMap written_by_;  ///< the map of the last sound
 };
 
 class ProgramInputs {
@@ -51,6 +65,8 @@ class ProgramInputs {
   ProgramInput* at(std::size_t number) const;
   ProgramInput* find(const media::Stream& stream) const;
   bool are_all_fed(media::SampleTime now) const;
+  /// See ProgramInput::finish().
+  bool finish(media::SampleTime now) const;
 
  private:
   /// Apart from the inputs, so that a program goes on sending a stream that is renamed.

@@ -5,18 +5,27 @@
 #include <limits>
 #include <utility>
 
-#include "media/cadence.hpp"
-
 namespace corvane::native {
 
 void ProgramOutputs::grow_to(std::size_t outputs, bool pictures) {
   while (size() < std::min(outputs, kMostOutputs)) outputs_.add(std::make_unique<Output>());
-  // Both lanes may take a ring for the same display, and one is then wasted.
-  while (pictures && rings_.all().size() < std::min(2 * outputs, kMostDisplays))
-    rings_.add(std::make_unique<PictureRing>());
+  if (pictures) displays_.grow_for(outputs);
+}
+
+void ProgramOutputs::set_level(std::size_t output, media::OutputLevel level, bool is_ramped, media::SampleTime now) {
+  if (output >= size()) return;
+  outputs_.all()[output]->levels.note_time(now);
+  outputs_.all()[output]->levels.set_level(level, is_ramped);
+}
+
+void ProgramOutputs::set_tone(std::size_t output, const media::Tone& tone, media::SampleTime now) {
+  if (output >= size()) return;
+  outputs_.all()[output]->levels.note_time(now);
+  outputs_.all()[output]->levels.set_tone(tone);
 }
 
 void ProgramOutputs::drop_untaken(media::SampleTime now) {
+  for (const auto& output : outputs_.all()) output->levels.note_time(now);
   const media::SampleTime until = now - media::samples_in(1min);
   const media::SampleTime last = std::exchange(dropped_until_, until);
   if (last == media::SampleTime{}) return;
@@ -30,7 +39,7 @@ void ProgramOutputs::drop_untaken(media::SampleTime now) {
 bool ProgramOutputs::play(const media::Block& block) {
   const media::Route& route = block.route;
   if (route.output + route.channels > size()) return false;
-  if (const auto* video = std::get_if<media::VideoFormat>(&route.stream.format)) return show(block, *video);
+  if (std::holds_alternative<media::VideoFormat>(route.stream.format)) return displays_.put(block);
   const auto outputs = outputs_.all().subspan(route.output, route.channels);
   const auto is_late = [&] {
     // Further ahead than this, the clock has gone back since the program last looked.
@@ -44,18 +53,6 @@ bool ProgramOutputs::play(const media::Block& block) {
   return !is_late();
 }
 
-bool ProgramOutputs::show(const media::Block& block, const media::VideoFormat& format) {
-  if (rings_.all().empty()) return true;
-  std::atomic<PictureRing*>& ring = outputs_.all()[block.route.output]->pictures;
-  if (PictureRing* none = nullptr; ring == none && rings_used_ < rings_.all().size()) {
-    if (const std::size_t next = rings_used_++; next < rings_.all().size())
-      ring.compare_exchange_strong(none, rings_.all()[next].get());
-  }
-  const auto picture = PictureRing::picture_of(format, block.packet, media::sample_at(block.fire_time()));
-  const auto position = static_cast<int>(block.packet % media::Cadence(format).packets_per_frame());
-  return picture && ring != nullptr && ring.load()->put(*picture, position, block.content);
-}
-
 void ProgramOutputs::set_muted(bool muted, media::SampleTime from) {
   constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
   if (muted == (muted_until_ == kNever)) return;
@@ -67,13 +64,7 @@ std::size_t ProgramOutputs::take_audio(std::size_t output, media::SampleTime fir
                                        std::int32_t* samples, std::size_t stride, std::uint8_t* is_missing) {
   constexpr float kFullScale = 1 << 23;
   Output& own = *outputs_.all()[output];
-  const std::int64_t skipped = first.n - own.taken_until.exchange(first.n + static_cast<std::int64_t>(frames));
-  levels_.update(output, own.level);
-  // Ramps and tones run only as samples are taken. Those from while nobody took any are not for now.
-  if (skipped > media::kSampleRate) {
-    own.level.stage = {};
-    own.level.stage.set_level(own.level.level.level, false);
-  }
+  own.taken_until.exchange(first.n + static_cast<std::int64_t>(frames));
   const media::SampleSpan muted{{muted_from_}, {muted_until_}};
   std::size_t missing = 0;
   std::array<float, 256> buffer;
@@ -87,7 +78,7 @@ std::size_t ProgramOutputs::take_audio(std::size_t output, media::SampleTime fir
       level = sounds ? static_cast<float>(*held) / kFullScale : 0;
       ++first.n;
     }
-    own.level.stage.process(piece);
+    own.levels.process(first - std::ssize(piece), piece);
     for (const float level : piece) {
       samples[done++ * stride] =
           static_cast<std::int32_t>(std::lrint(std::min(level * kFullScale, kFullScale - 1))) * 256;

@@ -1,10 +1,10 @@
-// What a device's outputs and displays play, kept by show time for a program to take.
+// What a device's outputs and displays play, kept by the sample count for a program to take.
 #pragma once
 
 #include "base/growing_list.hpp"
 #include "media/block.hpp"
-#include "native/card_levels.hpp"
-#include "native/picture_ring.hpp"
+#include "native/dated_levels.hpp"
+#include "native/display_rings.hpp"
 #include "native/sound_ring.hpp"
 
 namespace corvane::native {
@@ -15,7 +15,8 @@ class ProgramOutputs {
 
   /// The outputs only grow in number. Without `pictures`, what the displays show is not kept.
   void grow_to(std::size_t outputs, bool pictures);
-  CardLevels& levels() { return levels_; }
+  void set_level(std::size_t output, media::OutputLevel level, bool is_ramped, media::SampleTime now);
+  void set_tone(std::size_t output, const media::Tone& tone, media::SampleTime now);
 
   /// Clears what nobody has taken for a minute, or it would be found when its lap comes round again. Call it often.
   void drop_untaken(media::SampleTime now);
@@ -35,25 +36,24 @@ class ProgramOutputs {
   std::size_t take_audio(std::size_t output, media::SampleTime first, std::size_t frames, std::int32_t* samples,
                          std::size_t stride, std::uint8_t* is_missing = nullptr);
 
-  const PictureRing* pictures_of(std::size_t output) const { return outputs_.all()[output]->pictures; }
+  /// Whether later sound has taken the sample's place.
+  bool is_overwritten(std::size_t output, media::SampleTime sample) const {
+    return outputs_.all()[output]->sound.is_overwritten(sample);
+  }
+
+  const DisplayRings& displays() const { return displays_; }
 
  private:
   static constexpr std::size_t kMostOutputs = 4096;
-  static constexpr std::size_t kMostDisplays = 64;
 
   struct Output {
     SoundRing sound{19};  // the longest delay and latency, and 2 s for the program
     std::atomic<std::int64_t> taken_until = 0;
-    std::atomic<PictureRing*> pictures = nullptr;  ///< from the first picture that is routed to it
-    CardLevels::Output level;
+    DatedLevels levels;
   };
 
-  bool show(const media::Block& block, const media::VideoFormat& format);
-
   GrowingList<Output, kMostOutputs> outputs_;
-  GrowingList<PictureRing, kMostDisplays> rings_;
-  std::atomic<std::size_t> rings_used_ = 0;
-  CardLevels levels_{kMostOutputs};
+  DisplayRings displays_;
   std::atomic<std::int64_t> muted_from_ = 0;
   std::atomic<std::int64_t> muted_until_ = 0;
   media::SampleTime dropped_until_;

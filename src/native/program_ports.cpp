@@ -25,26 +25,32 @@ class PortsSink final : public evidence::Sink {
 
 void ProgramPorts::follow(const control::NodeSettings& settings) {
   latency = settings.own_latency.value.value_or(settings.latency);
+  shortest_latency = settings.own_latencies.with(settings.latency).shortest;
   if (supplies_inputs()) inputs.follow(settings.inputs);
   outputs.grow_to(settings.outputs, user_ == User::program);
 }
 
 void ProgramPorts::set_time(recording::WordClock::Tick tick) {
-  if (tick.reading != ShowTime{}) show_ahead_ = Duration{tick.reading.ns - tick.at.ns};
+  if (tick.reading != ShowTime{}) count_ahead_ = Duration{tick.reading.ns - tick.at.ns};
+}
+
+void ProgramPorts::set_map(SampleMap map) {
+  if (map == map_.load()) return;
+  mapped_from_ = count();
+  map_ = map;
 }
 
 void ProgramPorts::set_clock_status(const timing::ClockStatus& status) {
   state_ = status.state;
   bound = status.bound;
   state_told_at_ = machine_now();
-  if (const std::optional<ShowTime> time = now()) outputs.drop_untaken(media::sample_at(*time));
+  if (has_time()) outputs.drop_untaken(count());
 }
 
 std::unique_ptr<evidence::Sink> ProgramPorts::open_sink() { return std::make_unique<PortsSink>(*this); }
 
-std::optional<ShowTime> ProgramPorts::now() const {
-  const Duration ahead = show_ahead_;
-  return ahead == 0ns ? std::nullopt : std::optional(ShowTime{machine_now().ns} + ahead);
+media::SampleTime ProgramPorts::count() const {
+  return has_time() ? media::sample_at(ShowTime{machine_now().ns} + count_ahead_.load()) : media::SampleTime{};
 }
 
 timing::LockState ProgramPorts::lock_state() const {
@@ -59,6 +65,7 @@ bool ProgramConverters::capture(const media::Stream& stream, media::PacketNumber
   ProgramInput::Captured captured = input->capture(packet, content);
   if (captured == ProgramInput::Captured::awaited) {
     ports_->is_awaited = true;
+    input->pad_if_overdue(packet, ports_->count(), media::samples_in(ports_->shortest_latency) * 3 / 4);
     captured = input->capture(packet, content);
   }
   has_lost_capture_ = captured == ProgramInput::Captured::lost;
@@ -67,11 +74,14 @@ bool ProgramConverters::capture(const media::Stream& stream, media::PacketNumber
 
 bool ProgramConverters::has_source(const media::Stream& stream) const {
   const ProgramInput* input = ports_->inputs.find(stream);
-  return input != nullptr ? ports_->now() && input->is_fed(now()) : rest_.has_source(stream);
+  if (input == nullptr) return rest_.has_source(stream);
+  const bool is_fed = ports_->has_time() && input->is_fed(ports_->count());
+  if (!is_fed) ports_->is_awaited = true;
+  return is_fed;
 }
 
 std::string_view ProgramConverters::source_trouble() const {
-  return ports_->inputs.are_all_fed(now()) ? rest_.source_trouble() : "its program gives it nothing to send";
+  return ports_->inputs.are_all_fed(ports_->count()) ? rest_.source_trouble() : "its program gives it nothing to send";
 }
 
 // Any delay at all makes the engine wait to be woken for a packet that is not there yet.

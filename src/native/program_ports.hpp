@@ -4,6 +4,7 @@
 #include "evidence/records.hpp"
 #include "native/program_inputs.hpp"
 #include "native/program_outputs.hpp"
+#include "native/sample_map.hpp"
 #include "native/wake_event.hpp"
 #include "recording/converters.hpp"
 
@@ -23,6 +24,7 @@ class ProgramPorts {
 
   void follow(const control::NodeSettings& settings);
   void set_time(recording::WordClock::Tick tick);
+  void set_map(SampleMap map);
   void set_clock_status(const timing::ClockStatus& status);
 
   /// Only the first caller is given it.
@@ -33,7 +35,13 @@ class ProgramPorts {
 
   // For any thread. Safe in real time.
 
-  std::optional<ShowTime> now() const;
+  bool has_time() const { return count_ahead_.load() != 0ns; }
+
+  /// The present sample, in the count by which `inputs` and `outputs` go. Zero until the device has a time.
+  media::SampleTime count() const;
+  SampleMap map() const { return map_; }
+  /// The count at which the map last changed.
+  media::SampleTime mapped_from() const { return mapped_from_; }
 
   /// A lock lapses if the node's control side has stalled.
   timing::LockState lock_state() const;
@@ -43,6 +51,7 @@ class ProgramPorts {
   WakeEvent wake;                        ///< the first lane's
   std::atomic<bool> is_awaited = false;  ///< a lane has found that the program has yet to write a packet that is due
   std::atomic<Duration> latency{};
+  std::atomic<Duration> shortest_latency{};  ///< of any receiver
   std::atomic<Duration> bound = Duration::max();
   std::array<std::atomic<bool>, 2> has_carrier{};  ///< by port
   std::atomic<std::uint64_t> gap_packets = 0;
@@ -50,7 +59,9 @@ class ProgramPorts {
  private:
   User user_;
   bool is_wake_taken_ = false;
-  std::atomic<Duration> show_ahead_{};  ///< of the crystal. Zero until the clock is set
+  std::atomic<Duration> count_ahead_{};  ///< of the crystal. Zero until the clock is set
+  std::atomic<SampleMap> map_{};
+  std::atomic<media::SampleTime> mapped_from_{};
   std::atomic<timing::LockState> state_ = timing::LockState::unlocked;
   std::atomic<TrueTime> state_told_at_{};
 };
@@ -75,8 +86,6 @@ class ProgramConverters final : public platform::Converters {
   platform::Converters& if_needed() { return ports_ ? *this : rest_; }
 
  private:
-  media::SampleTime now() const { return media::sample_at(ports_->now().value_or(ShowTime{})); }
-
   platform::Converters& rest_;
   ProgramPorts* ports_;
   bool has_lost_capture_ = false;

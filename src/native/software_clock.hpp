@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "native/reference_clock.hpp"
+#include "native/sample_map.hpp"
 #include "platform/clock.hpp"
 #include "recording/clock_pair.hpp"
 #include "recording/witness.hpp"
@@ -26,6 +27,7 @@ class SoftwareClock final : public platform::Clock {
   /// Gets what the converters are to run on, whenever that may have changed.
   std::function<void(const std::optional<Timeline>&)> on_steer;
   const std::optional<Timeline>& samples() const { return clocks_.samples(); }
+  SampleMap sample_map() const { return {media::samples_in(clocks_.renumbering())}; }
 
   timing::StampQuality stamp_quality(PortId port) const override { return stamps_[leg_of(port)]; }
   void set_stamp_quality(Leg leg, const timing::StampQuality& quality) { stamps_[leg] = quality; }

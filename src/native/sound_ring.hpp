@@ -50,10 +50,12 @@ class SoundRing {
 
   /// The same, for a reader that may be some laps late. It leaves a later sample in its slot.
   std::optional<std::int32_t> take_late(media::SampleTime sample) {
-    constexpr std::uint32_t kMostLaps = 8;
     const std::uint32_t held = slot(sample).load(std::memory_order_relaxed);
-    const std::uint32_t laps_ahead = (held - lap(sample)) & 0x7f;
-    return held == 0 || (laps_ahead > 0 && laps_ahead <= kMostLaps) ? std::nullopt : take(sample);
+    return held == 0 || is_later(held, sample) ? std::nullopt : take(sample);
+  }
+
+  bool is_overwritten(media::SampleTime sample) {
+    return is_later(slot(sample).load(std::memory_order_relaxed), sample);
   }
 
   /// Leaves the sample for another reader. It is then found again 128 laps later, unless it has been overwritten.
@@ -62,6 +64,11 @@ class SoundRing {
   }
 
  private:
+  bool is_later(std::uint32_t held, media::SampleTime sample) const {
+    constexpr std::uint32_t kMostLaps = 8;
+    const std::uint32_t laps_ahead = (held - lap(sample)) & 0x7f;
+    return held != 0 && laps_ahead > 0 && laps_ahead <= kMostLaps;
+  }
   std::optional<std::int32_t> level_in(std::uint32_t held, media::SampleTime sample) const {
     if ((held & 0xff) != lap(sample)) return std::nullopt;
     return static_cast<std::int32_t>(held) >> 8;

@@ -39,7 +39,7 @@ void InputFiles::read_files(const std::stop_token& stop) {
     to_read_.update();
     for (const auto& [ssrc, file] : to_read_.get().by_ssrc) {
       if (file->places.empty() || (file->has_failed && !file->is_read && round % kRoundsBetweenTries != 0)) continue;
-      const Result<> done = read(*file, to_read_.get().schedule);
+      const Result<> done = read(*file, to_read_.get());
       if (!done && !file->has_failed) {
         spdlog::error("{}; its stream is not sent", done.error().message);
         file->trouble = done.error().message;
@@ -50,33 +50,42 @@ void InputFiles::read_files(const std::stop_token& stop) {
   }
 }
 
-Result<> InputFiles::read(File& file, const FileSchedule& schedule) const {
+Result<> InputFiles::read(File& file, const Files& files) const {
   if (!file.player || (file.has_failed && !file.is_read)) {
     Result<FilePlayer> player = FilePlayer::open(first_found(file.places), file.channels);
     if (!player) return tl::unexpected(player.error());
     file.player = std::move(*player);
   }
-  const ShowTime now = now_;
-  if (file.player->is_streamed() && now == ShowTime{}) return {};
-  return (file.player->is_streamed() ? file.player->read_ahead(schedule, media::sample_at(now)) : Result<>()).map([&] {
-    file.is_read = true;
-  });
+  const media::SampleTime count = count_;
+  if (file.player->is_streamed() && count == media::SampleTime{}) return {};
+  const Result<> done =
+      file.player->is_streamed() ? file.player->read_ahead(schedule_of(files), files.map.show_time(count)) : Result<>();
+  file.read_by = files.map;
+  return done.map([&] { file.is_read = true; });
 }
 
 void InputFiles::follow(const control::NodeSettings& settings) {
   const media::SampleTime start = settings.start == ShowTime{} ? start_ : media::sample_at(settings.start);
-  auto before = std::exchange(files_, {{}, {start, settings.transport.value_or(media::Transport{})}}).by_ssrc;
+  Files before = std::exchange(files_, {{}, {start, settings.transport.value_or(media::Transport{})}});
+  const std::vector<media::Playback>& commands = files_.schedule.transport.playback;
+  const bool is_new_command = commands != before.schedule.transport.playback;
+  files_.map = is_new_command || before.by_ssrc.empty() ? map_ : before.map;
+  if (is_new_command)
+    was_command_timely_ =
+        !commands.empty() && std::abs(commands.back().from - map_.show_time(count_)) < media::kSampleRate;
+  files_.if_outdated = {start, PlaybackWatch::instead_of(files_.schedule.transport)};
   const bool loops_as_at_start = start == start_ && files_.schedule.transport.playback.empty();
   for (const control::Input& input : settings.inputs) {
     const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
     const std::uint32_t ssrc = media::ssrc_of(input.source.stream);
+    files_.sent.insert(ssrc);
     std::vector<std::filesystem::path> places = places_of(input, folder_);
     const bool is_as_at_start =
         places.empty() ? at_start_[ssrc].empty() : loops_as_at_start && std::ranges::count(places, at_start_[ssrc]) > 0;
     if ((((supplied_.card && audio) || supplied_.program) && places.empty()) ||
         (supplied_.known_content && is_as_at_start))
       continue;
-    std::shared_ptr<File>& file = files_.by_ssrc[ssrc] = before[ssrc];
+    std::shared_ptr<File>& file = files_.by_ssrc[ssrc] = before.by_ssrc[ssrc];
     if (file && !places.empty() && file->places == places && file->channels == audio->channels) continue;
     file = std::make_shared<File>();
     file->places = std::move(places);
@@ -89,6 +98,16 @@ void InputFiles::follow(const control::NodeSettings& settings) {
     file->channels = audio->channels;
     if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&InputFiles::read_files, this));
   }
+  for (Published<Files>& reader : readers_) reader.publish(files_);
+}
+
+void InputFiles::set_map(SampleMap map, bool may_be_heard) {
+  if (std::exchange(map_, map) == map) return;
+  const std::vector<media::Playback>& commands = files_.schedule.transport.playback;
+  const bool loops = commands.empty() || commands.back().mode == media::Playback::Mode::loop;
+  if (may_be_heard && (loops || was_command_timely_)) return;
+  files_.map = map;
+  was_command_timely_ = false;
   for (Published<Files>& reader : readers_) reader.publish(files_);
 }
 
@@ -107,7 +126,8 @@ bool InputFiles::is_opening() const {
 
 void StreamInputs::update() {
   files_.update();
-  if (!files_.get().by_ssrc.empty()) owner_.note_time(rest_.read_clock().value_or(ShowTime{}));
+  if (files_.get().by_ssrc.empty()) return;
+  owner_.note_time(files_.get(), media::sample_at(rest_.read_clock().value_or(ShowTime{})));
 }
 
 InputFiles::File* StreamInputs::file_of(const media::Stream& stream) const {
@@ -118,7 +138,9 @@ InputFiles::File* StreamInputs::file_of(const media::Stream& stream) const {
 
 bool StreamInputs::has_source(const media::Stream& stream) const {
   const InputFiles::File* file = file_of(stream);
-  return file ? file->is_read.load() : rest_.has_source(stream);
+  if (file) return file->is_read;
+  // A lane hears of an apply's files and of its senders at different moments.
+  return files_.get().sent.contains(media::ssrc_of(stream)) && rest_.has_source(stream);
 }
 
 std::string_view StreamInputs::source_trouble() const {
@@ -133,7 +155,12 @@ bool StreamInputs::capture(const media::Stream& stream, media::PacketNumber pack
   if (!file) return rest_.capture(stream, packet, content);
   if (file->is_read) {
     const media::SampleTime stamp{packet * std::get<media::AudioFormat>(stream.format).samples_per_packet};
-    has_lost_capture_ = !file->player->render(files_.get().schedule, stamp, content);
+    const bool is_read_by_this_map = file->read_by.load() == files_.get().map;
+    const bool is_rendered =
+        file->player->render(owner_.schedule_of(files_.get()), files_.get().map.show_time(stamp), content);
+    // Show time has just jumped, and the file is about to be read at its new place.
+    if (!is_rendered && !is_read_by_this_map) return false;
+    has_lost_capture_ = !is_rendered;
     file->is_behind.store(has_lost_capture_, std::memory_order_relaxed);
   } else {
     std::ranges::fill(content, 0);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <filesystem>
 #include <list>
 #include <map>
@@ -12,6 +13,8 @@
 #include "base/published.hpp"
 #include "control/show/show_messages.hpp"
 #include "native/file_player.hpp"
+#include "native/playback_watch.hpp"
+#include "native/sample_map.hpp"
 #include "platform/converters.hpp"
 #include "show/show.hpp"
 
@@ -44,16 +47,24 @@ class InputFiles {
     std::string trouble;  ///< of the first try. It is not written again once `has_failed` is set
     std::atomic<bool> has_failed = false;
     std::atomic<bool> is_behind = false;  ///< its last packet had not been read in time
+    std::atomic<SampleMap> read_by{};     ///< the map by which the file was last read ahead
   };
 
   struct Files {
     std::map<std::uint32_t, std::shared_ptr<File>> by_ssrc;
     FileSchedule schedule;
+    FileSchedule if_outdated{};                       ///< see PlaybackWatch
+    boost::unordered_flat_set<std::uint32_t> sent{};  ///< the SSRCs of all the device's streams
+    SampleMap map{};                                  ///< by which the files are placed
   };
 
   InputFiles(const show::Show& show, std::filesystem::path folder, Supplied supplied);
 
   void follow(const control::NodeSettings& settings);
+
+  /// Nothing may be heard of a jump of show time. So files that `may_be_heard` keep their place until the next command,
+  /// if that place is known to be right.
+  void set_map(SampleMap map, bool may_be_heard);
 
   /// See platform::Converters::source_trouble().
   std::string_view trouble() const;
@@ -63,11 +74,18 @@ class InputFiles {
   Published<Files>& add_reader() { return readers_.emplace_back(); }
 
   /// For the lanes, so that long files are read where they are playing.
-  void note_time(ShowTime now) { now_.store(now, std::memory_order_relaxed); }
+  void note_time(const Files& files, media::SampleTime count) {
+    if (count != media::SampleTime{}) watch_.note_time(files.schedule.transport, files.map.show_time(count));
+    count_.store(count, std::memory_order_relaxed);
+  }
+
+  const FileSchedule& schedule_of(const Files& files) const {
+    return watch_.is_outdated(files.schedule.transport) ? files.if_outdated : files.schedule;
+  }
 
  private:
   void read_files(const std::stop_token& stop);
-  Result<> read(File& file, const FileSchedule& schedule) const;
+  Result<> read(File& file, const Files& files) const;
 
   std::filesystem::path folder_;
   Supplied supplied_;
@@ -76,7 +94,10 @@ class InputFiles {
   Files files_;
   std::list<Published<Files>> readers_;
   Published<Files>& to_read_ = add_reader();
-  std::atomic<ShowTime> now_{};
+  std::atomic<media::SampleTime> count_{};
+  SampleMap map_;                    ///< the clock's
+  bool was_command_timely_ = false;  ///< the last one came near its sample, so this device had the controller's time
+  PlaybackWatch watch_;
   std::jthread thread_;  ///< once there is a file to read
 };
 

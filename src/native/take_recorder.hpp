@@ -4,7 +4,10 @@
 #include <mutex>
 #include <thread>
 
+#include "control/telemetry.hpp"
+#include "native/file_syncer.hpp"
 #include "native/program_ports.hpp"
+#include "native/take_schedule.hpp"
 #include "recording/take_file.hpp"
 
 namespace corvane::native {
@@ -18,23 +21,28 @@ class TakeRecorder {
 
   // For control.
   void follow(const control::NodeSettings& settings);
-  std::string trouble() const;
+  /// In each turn. Show time is ahead of UTC by `utc_offset`.
+  void attend(std::chrono::seconds utc_offset);
+  control::RecorderTrouble trouble() const;
 
  private:
   void run(const std::stop_token& stop);
-  Result<> record(const media::Take& take, const recording::TakeFile::Facts& facts, media::SampleTime now);
-  Result<> write_until(media::SampleTime end);
+  bool record_some(media::SampleTime latest);
+  Result<> record(const TakeSchedule::Part& part, recording::TakeFile::Facts facts, media::SampleTime end);
+  Result<> write_until(media::SampleTime end, const media::Take& take);
+  void note_loss(const std::string& loss);
+  void close_file();
 
   ProgramPorts ports_{ProgramPorts::User::recorder};
+  FileSyncer syncer_;
 
-  mutable std::mutex mutex_;  ///< for the next three, and never held at the disk
+  mutable std::mutex mutex_;  ///< for the next two, and never held at the disk
   recording::TakeFile::Facts facts_;
-  std::vector<media::Take> takes_;
-  std::string trouble_;
+  TakeSchedule schedule_;
 
-  media::SampleTime done_from_;  ///< the start of the last take that has ended or failed
-  media::SampleTime file_from_;  ///< and of the one in `file_`
+  std::atomic<TrueTime> at_disk_since_ = TrueTime::never();
   std::optional<recording::TakeFile> file_;
+  SampleMap file_map_;
   media::SampleTime next_;
   std::vector<std::uint8_t> is_in_gap_;  ///< by channel
   std::jthread thread_;

@@ -33,8 +33,8 @@ class Converters {
   /// True until every file has been tried once. For control.
   virtual bool is_opening_sources() const { return false; }
 
-  /// For people: why the last take ended early, if it did. For control.
-  virtual std::string recording_trouble() const { return {}; }
+  /// Nothing unless the device records takes. For control.
+  virtual std::optional<control::RecorderTrouble> recording_trouble() const { return std::nullopt; }
 
   /// How long after their time this stream's samples can be captured. A sound card delivers them late.
   virtual Duration capture_delay(const media::Stream& /*stream*/) const { return {}; }

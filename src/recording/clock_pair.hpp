@@ -15,6 +15,7 @@ class ClockPair {
 
   /// What the converters run on. Empty until one of the two is set.
   const std::optional<Timeline>& samples() const { return samples_ ? samples_ : clock_; }
+  Duration renumbering() const { return renumbering_; }
 
   void steer(const Timeline& timeline, LocalTime now) {
     if (clock_ && clock_->show_time(now) != timeline.show_time(now)) write_readings(now);

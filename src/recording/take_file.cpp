@@ -5,8 +5,6 @@
 
 #include <cstring>
 
-#include "wire/ptp.hpp"
-
 namespace corvane::recording {
 namespace {
 
@@ -18,7 +16,7 @@ void set_text(char (&field)[kSize], const std::string& text) {
 }  // namespace
 
 Result<TakeFile> TakeFile::create(const Facts& facts, const media::Take& take, media::SampleTime first) {
-  const Duration ahead = facts.time_zone_minutes * 1min - wire::ptp::TimeProperties{}.utc_offset * 1s;
+  const Duration ahead = facts.time_zone_minutes * 1min - facts.utc_offset;
   const std::int64_t by_watches = first.n + media::samples_in(ahead);
   const std::tm time = fmt::gmtime(static_cast<std::time_t>(by_watches / media::kSampleRate));
   SF_BROADCAST_INFO stamp{};
@@ -45,7 +43,7 @@ Result<TakeFile> TakeFile::create(const Facts& facts, const media::Take& take, m
   if (file.wav_.error() != 0) return fail("cannot write {}: {}", file.path_.string(), file.wav_.strError());
   file.wav_.command(SFC_RF64_AUTO_DOWNGRADE, nullptr, SF_TRUE);
   file.wav_.command(SFC_SET_BROADCAST_INFO, &stamp, sizeof stamp);
-  file.gaps_.open(std::filesystem::path(file.path_).replace_extension("gaps.csv"), std::ios::app);
+  file.gaps_.open(file.gaps_path(), std::ios::app);
   file.gaps_ << "frame,output,becomes\n";
   return file;
 }

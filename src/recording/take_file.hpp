@@ -18,6 +18,7 @@ class TakeFile {
     std::string device;
     std::size_t channels = 0;
     std::int16_t time_zone_minutes = 0;
+    std::chrono::seconds utc_offset{};  ///< by which show time is ahead of UTC
   };
 
   /// Its first frame is the sample `first`. No file is overwritten: the take goes on in one with a higher part.
@@ -29,7 +30,12 @@ class TakeFile {
   /// Takes interleaved frames, in the top 24 bits. Afterwards both files are whole, so a kill leaves them readable.
   Result<> append(std::span<const std::int32_t> samples);
 
+  /// Both files, and their folder.
+  std::vector<std::filesystem::path> paths() const { return {path_, gaps_path(), path_.parent_path()}; }
+
  private:
+  std::filesystem::path gaps_path() const { return std::filesystem::path(path_).replace_extension("gaps.csv"); }
+
   std::filesystem::path path_;
   SndfileHandle wav_;
   std::ofstream gaps_;

@@ -5,11 +5,14 @@ import json
 import re
 import signal
 import subprocess
+import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
+import pytest
 from guests import API
 from namespaces import open_hall
 from product import CORVANE, as_file
@@ -29,6 +32,14 @@ route = [{ stream = "band", to = "rec", output = 1 }, { stream = "click", to = "
 LATENCY = 2 * RATE
 ACKNOWLEDGED, REFUSED = 0, 2
 HEADER_BYTES = 2000  # at most
+TELLS_THE_HOUR = """
+import ctypes, sys, time
+library = ctypes.CDLL(sys.argv[1])
+library.corvane_open.restype, library.corvane_wait.restype = ctypes.c_void_p, ctypes.c_int64
+device = ctypes.c_void_p(library.corvane_open((ctypes.c_char_p * 20)(*map(str.encode, sys.argv[2:])), None, ctypes.c_size_t(0)))
+while True:
+    print("hours ahead:", round((library.corvane_wait(device, ctypes.c_int64(2**62)) / 48000 - time.time()) / 3600), flush=True)
+"""
 
 
 def present_sample():
@@ -37,20 +48,21 @@ def present_sample():
 
 
 class Studio:
-    def __init__(self, hall):
+    def __init__(self, hall, records=True):
         self.folder, self.pace = hall.folder, hall.pace
         self.long = write_noise(hall.folder / "long.wav", 8, frames=60 * RATE)
         self.short = write_noise(hall.folder / "short.wav", 2, frames=10 * RATE)
         self.show = as_file(SHOW, hall.folder / "show.toml")
         hall.add_bridges()
         self.machines = {name: hall.add_machine(name, 3 + n) for n, name in enumerate(("gm", "control", "deck-1", "deck-2", "rec"))}
-        self.start()
+        self.start(records=records)
 
-    def start(self, *options):
+    def start(self, *options, records=True):
         self.nodes = [self.machines["control"].start_node("controller", self.show, "--store", self.folder / "db", "--api", API)]
         for name, role in (("gm", "grandmaster"), ("deck-1", "device"), ("deck-2", "device")):
             self.nodes.append(self.machines[name].start_node(role, self.show, "--disk", self.folder / name, *options))
-        self.start_recorder()
+        if records:
+            self.start_recorder()
 
     def start_recorder(self):
         self.recorder = self.machines["rec"].start_node("device", self.show, "--disk", self.folder / "rec", "--record", self.folder / "takes")
@@ -194,3 +206,70 @@ def test_a_full_disk_ends_the_take_with_an_alarm_and_the_device_plays_on(tmp_pat
         studio.recorder.await_that(lambda: "The take has ended early at rec" in studio.ask("status").stdout)
         assert hall.run("ffprobe", tmp_path / "takes" / "rec-take-001.wav").returncode == 0
         studio.change("route", "add", "click", "rec:1")
+
+
+def test_a_take_is_refused_while_no_device_records(tmp_path):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall, records=False)
+        studio.pace.wait_for(lambda: "no recorder has been heard;" in (it := studio.ask("record", "start")).stdout + it.stderr, 30)
+        assert studio.state()["takes"] == []
+        studio.start_recorder()
+        assert len(studio.change("record", "start")["takes"]) == 1
+
+
+def test_a_take_is_synced_as_it_goes_and_a_stalled_disk_raises_an_alarm(tmp_path, monkeypatch):
+    shim = tmp_path / "slow.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DFOLDER="{tmp_path}"', Path(__file__).with_name("stalling_takes.c"), "-o", shim], check=True)
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall, records=False)
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(shim))
+            patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+            studio.start_recorder()
+        studio.change("record", "start")
+        wanted = {"takes", "rec-take-001.wav", "rec-take-001.gaps.csv"}
+        (tmp_path / "synced").touch()
+        studio.recorder.await_that(lambda: wanted <= set((tmp_path / "synced").read_text().split()))
+        (tmp_path / "stalled").touch()
+        studio.recorder.await_that(lambda: "A take may lack sound at rec" in studio.ask("status").stdout)
+        (tmp_path / "stalled").unlink()
+        studio.change("record", "stop")
+        studio.recorder.await_line("take 1 is complete")
+
+
+@pytest.mark.skipif(not Path(CORVANE).with_name("libcorvane.so").exists(), reason="a sanitizer's build has no library")
+def test_a_recorder_a_sender_and_a_program_that_ride_out_a_blackout_take_up_the_new_show_time(tmp_path):
+    survivors = ("rec", "deck-1")
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        controller, grandmaster, deck, witness = studio.nodes
+        deck.process.kill()
+        deck.process.wait()
+        program = studio.machines["deck-1"].start(sys.executable, "-c", TELLS_THE_HOUR, Path(CORVANE).with_name("libcorvane.so"), "deck-1",
+                                                  "--show", studio.show, "--red", "red", "--blue", "blue", "--disk", tmp_path / "deck-1")
+        program.await_line("hours ahead: 0")
+        hall.ip(*(f"link set dev {name}-{leg} down" for name in survivors for leg in ("red", "blue")))
+        for node in (controller, grandmaster, witness):
+            node.process.kill()
+            node.process.wait()
+        grandmaster = studio.machines["gm"].start_node("grandmaster", studio.show, "--error-seconds=3600")
+        studio.machines["deck-2"].start_node("device", studio.show, "--disk", tmp_path / "deck-2")
+        studio.machines["control"].start_node("controller", studio.show, "--store", tmp_path / "db", "--api", API)
+        grandmaster.await_line("clock locked")
+        hall.ip(*(f"link set dev {name}-{leg} up" for name in survivors for leg in ("red", "blue")))
+        program.await_line("hours ahead: 1")
+        studio.recorder.await_that(lambda: studio.state()["now_sample"] > present_sample() + 3000 * RATE)
+        studio.change("record", "start")
+        began = studio.change("playback", "play", "0s")["from_sample"] + LATENCY
+
+        def has_the_file_in_its_place():
+            for part in tmp_path.glob("takes/*.wav"):
+                if part.stat().st_size < 100_000:
+                    continue
+                first, frames, _ = read_take(part)
+                wanted = studio.long[(first - began + np.arange(len(frames))) % len(studio.long)]
+                if (frames[:, :8] == wanted).all(axis=(1, 2)).sum() > RATE // 4 and first > present_sample() + 3000 * RATE:
+                    return True
+            return False
+
+        studio.recorder.await_that(has_the_file_in_its_place)

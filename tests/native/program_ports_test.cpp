@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <fstream>
+#include <map>
 
 #include "media/cadence.hpp"
 
@@ -34,6 +35,87 @@ TEST(ProgramInput, AwaitsWhatIsToComeAndLeavesOutWhatWasSkippedWhateverTheRingHe
   EXPECT_EQ(input.capture(same_lap.n / 48, content), Captured::lost);
 }
 
+class PartialPackets : public testing::Test {
+ protected:
+  Written write(media::SampleTime first, std::size_t frames, SampleMap map = {}) {
+    return input.write_audio(first, std::vector<std::int32_t>(frames, 0x01010100), kNow, map);
+  }
+
+  /// How many frames of the packet have sound. Nothing if the packet is not sent.
+  std::optional<std::int64_t> frames_in(media::PacketNumber packet) {
+    std::array<std::uint8_t, 144> content;
+    content.fill(1);
+    return input.capture(packet, content) == Captured::done ? std::optional(std::ranges::count(content, 1) / 3)
+                                                            : std::nullopt;
+  }
+
+  ProgramInput input{{"mono", kMono}};
+};
+
+TEST_F(PartialPackets, AtBothEndsOfASoundAreFilledWithSilence) {
+  ASSERT_EQ(write(kNow + 40, 20), Written::done);
+  EXPECT_EQ(frames_in(kPacket), 8);
+  input.pad_if_overdue(kPacket + 1, kNow + 147, 100);
+  EXPECT_EQ(frames_in(kPacket + 1), std::nullopt);
+  input.pad_if_overdue(kPacket + 1, kNow + 148, 100);
+  EXPECT_EQ(frames_in(kPacket + 1), 12);
+  ASSERT_EQ(write(kNow + 96, 48), Written::done);
+  EXPECT_EQ(frames_in(kPacket + 2), 48);
+}
+
+TEST_F(PartialPackets, ThatWereFilledInPlaceOfLateSoundAreFollowedByAGap) {
+  ASSERT_EQ(write(kNow, 20), Written::done);
+  input.pad_if_overdue(kPacket, kNow + 100, 100);
+  EXPECT_EQ(frames_in(kPacket), 20);
+  ASSERT_EQ(write(kNow + 20, 200), Written::done);
+  EXPECT_EQ(frames_in(kPacket + 1), std::nullopt);
+  EXPECT_EQ(frames_in(kPacket + 2), 48);
+}
+
+TEST_F(PartialPackets, AreSentBeforeTheDeviceCloses) {
+  EXPECT_TRUE(input.finish(kNow));
+  ASSERT_EQ(write(kNow, 20), Written::done);
+  EXPECT_FALSE(input.finish(kNow));
+  EXPECT_EQ(frames_in(kPacket), 20);
+  EXPECT_TRUE(input.finish(kNow));
+}
+
+TEST_F(PartialPackets, AJumpOfShowTimeCostsOnlyTheFramesThatItSkips) {
+  ASSERT_EQ(write(kNow, 96), Written::done);
+  EXPECT_EQ(write(kNow + 48, 96), Written::too_late);
+  EXPECT_EQ(write(kNow + 96, 96, {48}), Written::done);
+  EXPECT_EQ(frames_in(kPacket + 2), 48);
+  EXPECT_EQ(frames_in(kPacket + 3), std::nullopt);
+}
+
+TEST(DisplayRings, KeepEveryWaitingPictureThroughSwapsOfFormatAndChangesOfDelay) {
+  const std::array<media::VideoFormat, 3> formats{{{64, 36}, {128, 72}, {96, 54}}};
+  constexpr std::int64_t kPicture = 960;
+  DisplayRings displays;
+  displays.grow_for(1);
+  std::map<media::SampleTime, std::uint8_t> waiting;
+  std::vector<std::uint8_t> content;
+  for (std::int64_t number = 0; number < 2000; ++number) {
+    const media::SampleTime now = kNow + number * kPicture;
+    const media::VideoFormat& format = formats.at(number / 20 % 3);
+    const media::SampleTime fire = now + media::kSampleRate + number / 30 * kPicture;
+    const media::Cadence cadence(format);
+    waiting[fire] = static_cast<std::uint8_t>(number);
+    for (int position = 0; position < cadence.packets_per_frame(); ++position) {
+      content.assign(PictureRing::offset_and_size(format, position).second, waiting[fire]);
+      ASSERT_TRUE(displays.put({{{.format = format}}, cadence.first_from(now) + position, now, fire, content}));
+    }
+    if (!waiting.contains(now)) continue;
+    const auto [ring, picture] = displays.first_after(0, now - 1);
+    ASSERT_EQ(picture.value().shown, now);
+    for (int position = 0; position < media::Cadence(picture->format).packets_per_frame(); ++position) {
+      content.resize(PictureRing::offset_and_size(picture->format, position).second);
+      ASSERT_TRUE(ring->get(*picture, position, content)) << number;
+      ASSERT_EQ(content.back(), waiting[now]);
+    }
+  }
+}
+
 TEST(ProgramOutputs, RefusesABlockThatTheProgramHasPassedAndAppliesAMute) {
   ProgramOutputs outputs;
   outputs.grow_to(1, false);
@@ -46,7 +128,7 @@ TEST(ProgramOutputs, RefusesABlockThatTheProgramHasPassedAndAppliesAMute) {
   EXPECT_EQ(outputs.take_audio(0, kNow + 48, 48, taken.data(), 1), 0);
   EXPECT_THAT(taken, Each(0x01010100));
 
-  outputs.levels().set_level(0, {.muted = true}, false);
+  outputs.set_level(0, {.muted = true}, false, kNow + 96);
   EXPECT_TRUE(outputs.play({route, kPacket, kNow, kNow + 96, content}));
   EXPECT_EQ(outputs.take_audio(0, kNow + 96, 48, taken.data(), 1), 0);
   EXPECT_THAT(taken, Each(0));
@@ -63,10 +145,70 @@ TEST(ProgramOutputs, ATakeBeginsWithNoToneOrRampThatIsLongOver) {
     EXPECT_EQ(outputs.take_audio(0, first, 48, taken.data(), 1), 0);
     return taken;
   };
-  outputs.levels().set_tone(0, {-2000, 1000, 5s});
+  outputs.set_tone(0, {-2000, 1000, 5s}, kNow - media::samples_in(6s));
   EXPECT_THAT(take_at(kNow), Each(0x01010100));
-  outputs.levels().set_level(0, {.muted = true}, true);
+  outputs.set_level(0, {.muted = true}, true, kNow + 48);
   EXPECT_THAT(take_at(kNow + media::samples_in(1h)), Each(0));
+}
+
+/// A second of one value has been played, and none of it taken.
+class LateReader : public testing::Test {
+ protected:
+  static constexpr std::int32_t kPlayed = 0x01010100;
+
+  LateReader() {
+    outputs.grow_to(1, false);
+    const media::Route route{kMono};
+    const std::vector<std::uint8_t> content(3 * 48'000, 1);
+    EXPECT_TRUE(outputs.play({route, kPacket, kNow, kNow, content}));
+  }
+
+  std::span<const std::int32_t> taken(std::size_t first, std::size_t end) {
+    if (taken_.empty()) {
+      taken_.resize(48'000);
+      EXPECT_EQ(outputs.take_audio(0, kNow, taken_.size(), taken_.data(), 1), 0);
+    }
+    return std::span(taken_).subspan(first, end - first);
+  }
+
+  bool is_all(std::int32_t value, std::size_t first, std::size_t end) {
+    return std::ranges::all_of(taken(first, end), [&](std::int32_t it) { return it == value; });
+  }
+
+  ProgramOutputs outputs;
+
+ private:
+  std::vector<std::int32_t> taken_;
+};
+
+TEST_F(LateReader, HearsEachMuteAndToneFromTheSampleAtWhichItWasSet) {
+  outputs.set_level(0, {.muted = true}, true, kNow + 1000);
+  outputs.set_level(0, {}, true, kNow + 5000);
+  outputs.set_tone(0, {-2000, 1000, 100ms}, kNow + 10'000);
+  EXPECT_TRUE(is_all(kPlayed, 0, 1000));
+  EXPECT_THAT(taken(1000, 1001)[0], testing::AllOf(testing::Lt(kPlayed), testing::Gt(kPlayed / 2)));
+  EXPECT_TRUE(is_all(0, 1480, 5000));
+  EXPECT_TRUE(is_all(kPlayed, 5480, 10'000));
+  EXPECT_LT(std::ranges::min(taken(14'700, 14'800)), -kPlayed);
+  EXPECT_TRUE(is_all(kPlayed, 15'280, 48'000));
+}
+
+TEST_F(LateReader, HearsTheLastOfMoreChangesThanAreKept) {
+  for (media::Millibels gain = 1; gain < 1000; ++gain) outputs.set_level(0, {.gain = gain}, true, kNow - 1000);
+  outputs.set_level(0, {.muted = true}, true, kNow - 1000);
+  EXPECT_TRUE(is_all(0, 0, 48'000));
+}
+
+TEST_F(LateReader, HearsAMuteFromBeforeTimeWentBack) {
+  outputs.set_level(0, {.muted = true}, true, kNow + media::samples_in(5s));
+  outputs.drop_untaken(kNow + 48'000);
+  EXPECT_TRUE(is_all(0, 0, 48'000));
+}
+
+TEST_F(LateReader, HearsAToneThatBeganBeforeItDid) {
+  outputs.set_tone(0, {-2000, 1000, 2500ms}, kNow - media::samples_in(2s));
+  EXPECT_LT(std::ranges::min(taken(23'000, 24'000)), -kPlayed);
+  EXPECT_TRUE(is_all(kPlayed, 24'480, 48'000));
 }
 
 TEST(ProgramOutputs, AReaderThatIsALapLateTakesNothingFromLaterSound) {

@@ -242,6 +242,20 @@ Verdict check_latency(const ApplyFacts& facts, const ApplyCase& asked) {
                                                    fmt::join(away, ", ")));
 }
 
+Verdict check_recorders(const ApplyFacts& facts, const ApplyCase& asked) {
+  const auto last_take = [](const CompiledShow& show) -> std::uint32_t {
+    const auto device = std::ranges::find(show.plant.devices, false, &Plant::Device::removed);
+    const auto transport = device == show.plant.devices.end() ? std::nullopt : show.settings_of(device->node).transport;
+    return transport && !transport->takes.empty() ? transport->takes.back().number : 0;
+  };
+  const auto records = [](const auto& each) { return each.second.has_place() && each.second.report.records_takes(); };
+  if (apply_of(asked).purpose.empty() || last_take(asked.next) <= last_take(facts.show) ||
+      std::ranges::any_of(facts.boxes.all(), records))
+    return {};
+  if (!facts.boxes.has_listened(facts.now)) return must_wait("no recorder has been heard yet; send it again");
+  return must_refuse(Refusal::invalid, "no recorder has been heard; start a device with --record DIR");
+}
+
 }  // namespace
 
 tl::unexpected<Reply> must_wait(std::string reason) {
@@ -256,7 +270,7 @@ tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vect
 
 Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked) {
   for (const auto check : {check_leader, check_foreign_streams, check_rehearsal, check_clocks, check_consent,
-                           check_unheard, check_room, check_boxes, check_latency, check_scenes}) {
+                           check_unheard, check_room, check_boxes, check_latency, check_recorders, check_scenes}) {
     if (Verdict verdict = check(facts, asked); !verdict) return verdict;
   }
   return {};

@@ -8,6 +8,7 @@
 
 #include "base/random.hpp"
 #include "control/show/version.hpp"
+#include "control/telemetry.hpp"
 #include "control/transport.hpp"
 
 namespace corvane::control {
@@ -71,8 +72,11 @@ class ShowClient {
     report().set_is_opening_inputs(is_opening);
     if (report().input_trouble() != trouble) report().set_input_trouble(std::string(trouble));
   }
-  void note_recording_trouble(const std::string& trouble) {
-    if (report().recording_trouble() != trouble) report().set_recording_trouble(trouble);
+  void note_recording_trouble(const std::optional<RecorderTrouble>& trouble) {
+    report().set_records_takes(trouble.has_value());
+    if (!trouble) return;
+    report().set_recording_trouble(trouble->failure);
+    report().set_take_loss(trouble->loss);
   }
   void on_failed(const std::string& why);
   void on_fenced() { on_failed({}); }
