@@ -12,9 +12,17 @@ struct ShowClock {
   std::shared_ptr<Device>* device;
 };
 
+const corvane_device* device_of(GstClock* clock) {
+  return (*reinterpret_cast<ShowClock*>(clock)->device)->handle.get();
+}
+
+/// A pipeline's clock may not jump, so it is show time less the jumps that show time has made.
 GstClockTime read_clock(GstClock* clock) {
-  const std::int64_t now = corvane_now((*reinterpret_cast<ShowClock*>(clock)->device)->handle.get());
-  return now < 0 ? 0 : time_of(now);
+  while (true) {
+    const std::int64_t jumps = corvane_time_jumps(device_of(clock));
+    const std::int64_t now = corvane_now(device_of(clock));
+    if (jumps == corvane_time_jumps(device_of(clock))) return now < 0 ? 0 : time_of(now - jumps);
+  }
 }
 
 GstClock* make_clock(const std::shared_ptr<Device>& device) {
@@ -57,7 +65,8 @@ GstCaps* caps_of(const corvane_format& format) {
   } else {
     gst_caps_set_simple(caps, "width", G_TYPE_INT, format.width, "height", G_TYPE_INT, format.height, "framerate",
                         GST_TYPE_FRACTION, format.rate_numerator, format.rate_denominator, "colorimetry", G_TYPE_STRING,
-                        "bt709", "interlace-mode", G_TYPE_STRING, "progressive", nullptr);
+                        "bt709", "interlace-mode", G_TYPE_STRING, "progressive", "pixel-aspect-ratio",
+                        GST_TYPE_FRACTION, 1, 1, nullptr);
   }
   return caps;
 }
@@ -90,12 +99,13 @@ void Connection::close() {
   device_.reset();
 }
 
-bool Connection::has_show_time(GstElement* element) {
+std::optional<std::int64_t> Connection::jumps(GstElement* element) const {
   GstClock* clock = gst_element_get_clock(element);
   const bool is_ours = clock == nullptr || GST_CLOCK_GET_CLASS(clock)->get_internal_time == read_clock;
+  const std::int64_t jumps = corvane_time_jumps(clock != nullptr && is_ours ? device_of(clock) : get());
   gst_clear_object(&clock);
   if (!is_ours) post_error(element, "the pipeline must run on show time; give its other elements provide-clock=false");
-  return is_ours;
+  return is_ours ? std::optional(jumps) : std::nullopt;
 }
 
 }  // namespace corvane::gstreamer

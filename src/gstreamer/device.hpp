@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string>
 
 namespace corvane::gstreamer {
@@ -40,8 +41,9 @@ class Connection {
 
   GstClock* provide_clock() const { return clock_ != nullptr ? GST_CLOCK(gst_object_ref(clock_)) : nullptr; }
 
-  /// False, once it has posted an error, if the pipeline runs on another clock.
-  static bool has_show_time(GstElement* element);
+  /// The samples by which show time is ahead of the pipeline's clock. Nothing, once it has posted an error, if that is
+  /// another clock.
+  std::optional<std::int64_t> jumps(GstElement* element) const;
 
   Device& shared() const { return *device_; }
   corvane_device* get() const { return device_->handle.get(); }

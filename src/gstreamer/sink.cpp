@@ -1,7 +1,10 @@
 // corvaneaudiosink and corvanevideosink: each sends one of a device's streams.
 #include <gst/base/gstbasesink.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <span>
+#include <utility>
 
 #include "element.hpp"
 
@@ -11,8 +14,12 @@ namespace {
 /// A buffer is handed over this long before its time, so that a late thread costs none of the show's latency.
 constexpr std::int64_t kLead = CORVANE_SAMPLE_RATE / 25;
 
-/// Timestamps jitter. Sound that is within this of where the last buffer ended goes on from there.
+/// Timestamps jitter. Sound that is within this of where the last buffer ended goes on from there, unless it is
+/// marked as a discontinuity.
 constexpr std::int64_t kMostJitter = CORVANE_SAMPLE_RATE / 25;
+
+/// A device takes sound only half a second ahead, so a long buffer goes in pieces.
+constexpr std::int64_t kMostFrames = CORVANE_SAMPLE_RATE / 10;
 
 constexpr guint kStreamProperty = 2;
 
@@ -35,55 +42,92 @@ struct Sink {
     return stream >= 0;
   }
 
-  /// What was handed over ahead of its time is sent first, or the end of every file would be cut off.
+  /// What was handed over ahead of its time is sent first, since the program may end while a clock still holds the
+  /// device.
   void stop() {
-    for (int tries = 0; next > 0 && tries < 6; ++tries) corvane_wait(connection.get(), next + kLead);
+    for (int tries = 0; next > 0 && tries < 6; ++tries)
+      corvane_wait(connection.get(), next + corvane_time_jumps(connection.get()) + kLead);
     next = 0;
     stream = CORVANE_INVALID;
     connection.close();
   }
 
-  /// The sample of running time zero. With pictures it is on their grid, and sound waits for the picture's time that
-  /// they take to send, so that both reach the outputs together.
-  std::int64_t origin() const {
+  /// The sample of running time zero, by the pipeline's clock. With pictures it is on their grid, and sound waits for
+  /// the picture's time that they take to send, so that both reach the outputs together.
+  std::int64_t origin(std::int64_t jumps) const {
+    const GstClockTimeDiff offset = gst_base_sink_get_ts_offset(base);
+    const std::int64_t moved = offset < 0 ? -samples_in(-offset) : samples_in(offset);
     const std::int64_t earliest =
         samples_in(gst_element_get_base_time(&base->element) + gst_base_sink_get_latency(base)) + kLead;
     const int video = format.channels == 0 ? stream.load() : connection.shared().video_stream.load();
-    const std::int64_t picture = corvane_next_picture(connection.get(), video, earliest);
-    if (picture < 0) return earliest;
-    return format.channels == 0 ? picture : corvane_next_picture(connection.get(), video, picture + 1);
+    const std::int64_t picture = corvane_next_picture(connection.get(), video, earliest + jumps);
+    if (picture < 0) return earliest + moved;
+    return (format.channels == 0 ? picture : corvane_next_picture(connection.get(), video, picture + 1)) - jumps +
+           moved;
   }
 
-  int send(std::int64_t sample, const GstMapInfo& content) {
-    if (format.channels == 0) {
-      const std::int64_t half = std::int64_t{CORVANE_SAMPLE_RATE} / 2 * format.rate_denominator / format.rate_numerator;
-      const std::int64_t nearest = corvane_next_picture(connection.get(), stream, sample - half);
-      next = nearest + 2 * half;
-      return corvane_send_picture(connection.get(), stream, nearest, content.data, content.size);
-    }
-    if (std::abs(sample - next) < kMostJitter) sample = next;
-    const std::size_t frames = content.size / sizeof(std::int32_t) / format.channels;
-    const int result =
-        corvane_send_audio(connection.get(), stream, sample, reinterpret_cast<std::int32_t*>(content.data), frames);
-    if (result != CORVANE_NOT_YET) next = sample + static_cast<std::int64_t>(frames);
+  /// A picture, or a piece of sound.
+  struct Piece {
+    std::int64_t running = 0;  ///< its running time, in samples
+    std::span<const guint8> content;
+    bool is_discontinuous = false;
+  };
+
+  int send_picture(const Piece& piece, std::int64_t jumps) {
+    const std::int64_t half = std::int64_t{CORVANE_SAMPLE_RATE} / 2 * format.rate_denominator / format.rate_numerator;
+    const std::int64_t nearest =
+        corvane_next_picture(connection.get(), stream, origin(jumps) + piece.running + jumps - half);
+    next = nearest - jumps + 2 * half;
+    return corvane_send_picture(connection.get(), stream, nearest, piece.content.data(), piece.content.size());
+  }
+
+  int send_sound(const Piece& piece, std::int64_t jumps) {
+    const std::int64_t zero = origin(jumps);
+    const std::int64_t jitter = piece.is_discontinuous || zero != last_origin ? 1 : kMostJitter;
+    const std::int64_t first = std::abs(zero + piece.running - next) <= jitter ? next : zero + piece.running;
+    const auto frames = static_cast<std::int64_t>(piece.content.size() / sizeof(std::int32_t) / format.channels);
+    const std::int64_t overlap = std::clamp<std::int64_t>(next - first, 0, frames);
+    const auto* samples = reinterpret_cast<const std::int32_t*>(piece.content.data()) + overlap * format.channels;
+    const int result = corvane_send_audio(connection.get(), stream, first + overlap + jumps, samples, frames - overlap);
+    if (result == CORVANE_NOT_YET) return result;
+    if (result == CORVANE_TOO_LATE && connection.jumps(&base->element) != jumps) return CORVANE_NOT_YET;
+    // After a piece that lay wholly in time that was sent already, the next one must also go by its timestamp.
+    last_origin = overlap < frames ? zero : 0;
+    next = std::max(next, first + frames);
     return result;
   }
 
+  GstFlowReturn send_when_due(const Piece& piece) {
+    int result = CORVANE_NOT_YET;
+    for (int tries = 0; result == CORVANE_NOT_YET && tries < 1000; ++tries) {
+      if (tries > 0) g_usleep(1000);
+      const GstFlowReturn flow = is_interrupted ? gst_base_sink_wait_preroll(base) : GST_FLOW_OK;
+      if (flow != GST_FLOW_OK) return flow;
+      const std::optional<std::int64_t> jumps = connection.jumps(&base->element);
+      if (!jumps) return GST_FLOW_ERROR;
+      result = format.channels == 0 ? send_picture(piece, *jumps) : send_sound(piece, *jumps);
+    }
+    if (result == 0 || result == CORVANE_TOO_LATE) return GST_FLOW_OK;
+    post_error(&base->element, "the device can no longer send \"" + name +
+                                   "\"; the show has changed, or a buffer is far ahead of its time");
+    return GST_FLOW_ERROR;
+  }
+
   GstFlowReturn render(GstBuffer* buffer) {
-    if (!Connection::has_show_time(&base->element)) return GST_FLOW_ERROR;
     const GstClockTime running = gst_segment_to_running_time(&base->segment, GST_FORMAT_TIME, GST_BUFFER_PTS(buffer));
     GstMapInfo content;
     if (running == GST_CLOCK_TIME_NONE || gst_buffer_map(buffer, &content, GST_MAP_READ) == FALSE) return GST_FLOW_OK;
-    const std::int64_t sample = origin() + samples_in(running);
-    int result = send(sample, content);
-    for (int tries = 0; result == CORVANE_NOT_YET && tries < 1000; ++tries) {
-      g_usleep(1000);
-      result = send(sample, content);
+    const std::size_t most = format.channels == 0 ? content.size : sizeof(std::int32_t) * format.channels * kMostFrames;
+    Piece piece{
+        samples_in(running), {}, (GST_BUFFER_FLAGS(buffer) & (GST_BUFFER_FLAG_DISCONT | GST_BUFFER_FLAG_RESYNC)) != 0};
+    GstFlowReturn flow = GST_FLOW_OK;
+    for (std::size_t at = 0; at < content.size && flow == GST_FLOW_OK; at += most) {
+      piece.content = {content.data + at, std::min(most, content.size - at)};
+      flow = send_when_due(piece);
+      piece = {piece.running + kMostFrames, {}};
     }
     gst_buffer_unmap(buffer, &content);
-    if (result == 0 || result == CORVANE_TOO_LATE) return GST_FLOW_OK;
-    post_error(&base->element, "the device can no longer send \"" + name + "\"; the show or its time has changed");
-    return GST_FLOW_ERROR;
+    return flow;
   }
 
   GstCaps* caps(GstCaps* filter) const {
@@ -114,8 +158,15 @@ struct Sink {
       SinkElement::of(self).stop();
       return TRUE;
     };
+    type->unlock = [](GstBaseSink* self) { return SinkElement::of(self).set_interrupted(true); };
+    type->unlock_stop = [](GstBaseSink* self) { return SinkElement::of(self).set_interrupted(false); };
     type->get_caps = [](GstBaseSink* self, GstCaps* filter) { return SinkElement::of(self).caps(filter); };
     type->render = [](GstBaseSink* self, GstBuffer* buffer) { return SinkElement::of(self).render(buffer); };
+  }
+
+  gboolean set_interrupted(bool interrupted) {
+    is_interrupted = interrupted;
+    return TRUE;
   }
 
   std::string& property(guint id) { return id == kStreamProperty ? name : connection.arguments; }
@@ -125,7 +176,9 @@ struct Sink {
   std::string name;
   std::atomic<int> stream = CORVANE_INVALID;
   corvane_format format{};
-  std::int64_t next = 0;  ///< where the last buffer ended
+  std::int64_t next = 0;  ///< where the last piece ended, by the pipeline's clock
+  std::int64_t last_origin = 0;
+  std::atomic<bool> is_interrupted = false;
 };
 
 constexpr SinkElement::Facts kAudio{"corvaneaudiosink", "Sink/Audio", "Sends a stream of sound", kAudioCaps,

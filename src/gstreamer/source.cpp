@@ -2,6 +2,7 @@
 #include <gst/base/gstpushsrc.h>
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "element.hpp"
@@ -13,6 +14,8 @@ constexpr std::int64_t kFrames = 240;
 
 /// A buffer is whole only at its end, and a picture takes a while to copy.
 constexpr GstClockTime kLatency = 10 * GST_MSECOND;
+
+constexpr std::int64_t kLeastGap = CORVANE_SAMPLE_RATE / 5;
 
 constexpr guint kOutputProperty = 2;
 constexpr guint kChannelsProperty = 3;
@@ -30,11 +33,13 @@ struct Source {
   }
 
   GstFlowReturn create(GstBuffer** buffer) {
-    if (!Connection::has_show_time(&base->element)) return GST_FLOW_ERROR;
-    const GstClockTime zero = gst_element_get_base_time(&base->element);
-    next = std::max(next, samples_in(zero) + 1);
     std::int64_t result = CORVANE_NOT_YET;
-    while (result == CORVANE_NOT_YET && !is_flushing) result = is_audio ? take_sound(buffer) : take_picture(buffer);
+    while (result == CORVANE_NOT_YET && !is_flushing && gst_base_src_wait_playing(base) == GST_FLOW_OK) {
+      const std::optional<std::int64_t> jumps = connection.jumps(&base->element);
+      if (!jumps) return GST_FLOW_ERROR;
+      follow_base_time(*jumps);
+      result = is_audio ? take_sound(buffer, *jumps) : take_picture(buffer, *jumps);
+    }
     if (result == CORVANE_NOT_YET) return GST_FLOW_FLUSHING;
     if (result < 0) {
       post_error(&base->element,
@@ -42,18 +47,38 @@ struct Source {
       return GST_FLOW_ERROR;
     }
     GST_BUFFER_PTS(*buffer) = time_of(result) - zero;
+    if (std::exchange(has_skipped, false)) GST_BUFFER_FLAG_SET(*buffer, GST_BUFFER_FLAG_DISCONT);
     return GST_FLOW_OK;
   }
 
-  // These two give the buffer's first sample, or an error.
+  /// A pause moves the base time on by its length. What played meanwhile is left out, and timestamps go on.
+  void follow_base_time(std::int64_t jumps) {
+    const GstClockTime before = std::exchange(zero, gst_element_get_base_time(&base->element));
+    if (next > 0 && zero != before) {
+      const std::int64_t now = corvane_now(connection.get()) - jumps;
+      const std::int64_t moved = next + samples_in(zero) - samples_in(before);
+      const bool has_restarted = moved > now + CORVANE_SAMPLE_RATE;
+      next = has_restarted ? now : std::max(moved, now);
+      has_skipped = true;
+    }
+    next = std::max(next, samples_in(zero) + 1);
+  }
 
-  std::int64_t take_sound(GstBuffer** buffer) {
-    const std::int64_t now = corvane_wait(connection.get(), next + kFrames);
-    if (now < next + kFrames) return now < 0 ? now : std::int64_t{CORVANE_NOT_YET};
-    if (now - next > std::int64_t{10} * CORVANE_SAMPLE_RATE) next = now - kFrames;
+  // These two give the buffer's first sample by the pipeline's clock, or an error.
+
+  std::int64_t take_sound(GstBuffer** buffer, std::int64_t jumps) {
+    const std::int64_t now = corvane_wait(connection.get(), next + jumps + kFrames);
+    if (now < 0) return now;
+    if (now - jumps < next + kFrames || connection.jumps(&base->element) != jumps) return CORVANE_NOT_YET;
+    if (now - jumps - next > std::int64_t{10} * CORVANE_SAMPLE_RATE) {
+      next = now - jumps - kFrames;
+      has_skipped = true;
+    }
     content.resize(sizeof(std::int32_t) * kFrames * channels);
     auto* samples = reinterpret_cast<std::int32_t*>(content.data());
-    const std::int64_t missing = corvane_receive_audio(connection.get(), output - 1, channels, next, samples, kFrames);
+    const std::int64_t missing =
+        corvane_receive_audio(connection.get(), output - 1, channels, next + jumps, samples, kFrames);
+    if (missing == CORVANE_NOT_YET || missing == CORVANE_TOO_LATE) return CORVANE_NOT_YET;
     if (missing < 0 || !announce({.channels = channels})) return CORVANE_INVALID;
     *buffer = gst_buffer_new_memdup(content.data(), content.size());
     GST_BUFFER_DURATION(*buffer) = time_of(kFrames);
@@ -61,20 +86,32 @@ struct Source {
   }
 
   /// What is missing from a picture stays as in the last.
-  std::int64_t take_picture(GstBuffer** buffer) {
+  std::int64_t take_picture(GstBuffer** buffer, std::int64_t jumps) {
     corvane_picture picture{};
-    const int result =
-        corvane_receive_picture(connection.get(), output - 1, next - 1, &picture, content.data(), content.size());
-    if (result == CORVANE_NOT_YET) g_usleep(1000);
+    const int result = corvane_receive_picture(connection.get(), output - 1, next + jumps - 1, &picture, content.data(),
+                                               content.size());
+    if (result == CORVANE_NOT_YET) wait_for_picture(jumps);
     const std::size_t bytes = std::size_t{5} * picture.format.width * picture.format.height / 2;
     if (result == CORVANE_TOO_SMALL) content.resize(bytes);
     if (result != 0) return result == CORVANE_TOO_SMALL ? CORVANE_NOT_YET : result;
+    if (connection.jumps(&base->element) != jumps) return CORVANE_NOT_YET;
     if (picture.format.width % 8 != 0 || !announce(picture.format)) return CORVANE_INVALID;
     *buffer = gst_buffer_new_memdup(content.data(), bytes);
     GST_BUFFER_DURATION(*buffer) = GST_SECOND * picture.format.rate_denominator / picture.format.rate_numerator;
     if (picture.missing > 0) GST_BUFFER_FLAG_SET(*buffer, GST_BUFFER_FLAG_CORRUPTED);
-    next = picture.sample + 1;
-    return picture.sample;
+    next = picture.sample - jumps + 1;
+    return next - 1;
+  }
+
+  /// Sinks wait for a buffer or a gap before the pipeline plays, so a display with no picture would hold up all sound.
+  void wait_for_picture(std::int64_t jumps) {
+    const std::int64_t until = corvane_now(connection.get()) - jumps - kFrames;
+    if (until < next + kLeastGap) return g_usleep(1000);
+    corvane_picture unused;
+    if (corvane_receive_picture(connection.get(), output - 1, next + jumps - 1, &unused, nullptr, 0) != CORVANE_NOT_YET)
+      return;
+    gst_pad_push_event(base->srcpad, gst_event_new_gap(time_of(next) - zero, time_of(until - next)));
+    next = until;
   }
 
   bool announce(const corvane_format& format) const {
@@ -123,6 +160,7 @@ struct Source {
     };
     source.stop = [](GstBaseSrc* self) -> gboolean {
       SourceElement::of(self).connection.close();
+      SourceElement::of(self).next = 0;
       return TRUE;
     };
     source.unlock = [](GstBaseSrc* self) { return SourceElement::of(self).set_flushing(true); };
@@ -142,7 +180,9 @@ struct Source {
   Connection connection;
   int output = 1;
   int channels = 2;
-  std::int64_t next = 0;
+  std::int64_t next = 0;  ///< by the pipeline's clock
+  GstClockTime zero = 0;  ///< the base time
+  bool has_skipped = false;
   std::vector<std::uint8_t> content;
   std::atomic<bool> is_flushing = false;
 };

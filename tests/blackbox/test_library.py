@@ -1,5 +1,6 @@
 """Programs on libcorvane, and GStreamer pipelines on its plug-in, are devices like any other."""
 
+import ctypes
 import json
 import shlex
 import shutil
@@ -164,3 +165,77 @@ def test_pictures_and_sound_go_from_one_pipeline_to_another_unchanged_and_in_ste
             return last_frame in (tmp_path / "heard").read_bytes()
 
         taker.await_that(hears_the_end_of_a_clip)
+
+
+def test_a_device_that_cannot_start_is_not_opened_though_it_has_a_show(tmp_path):
+    library = ctypes.CDLL(str(BUILD / "libcorvane.so"))
+    library.corvane_open.restype = ctypes.c_void_p
+    words = [str(it).encode() for it in ("amp", "--red", "none0", "--blue", "none1", "--show", as_file(SHOW, tmp_path / "show.toml"))]
+    error = ctypes.create_string_buffer(256)
+    assert library.corvane_open((ctypes.c_char_p * 8)(*words, None), error, ctypes.c_size_t(256)) is None
+    assert b"none0" in error.value
+
+
+def on_a_stepping_device(folder, step, pipeline, launch=("gst-launch-1.0", "-q")):
+    """The first frame, the length and the first value of each buffer that the device was given, or gave."""
+    source = Path(__file__).with_name("stepping_device.c")
+    run("cc", "-shared", "-fPIC", f"-DSTEP={step}", f"-I{REPOSITORY}/include", source, "-o", folder / "device.so")
+    settings = (f"GST_PLUGIN_PATH={BUILD}/gstreamer-1.0", f"GST_REGISTRY={folder}/registry", f"LD_PRELOAD={folder}/device.so")
+    said = run("env", *settings, *launch, *pipeline.split(), cwd=folder, timeout=300)
+    return np.array([line.split() for line in said.splitlines()], np.int64).T
+
+
+@pytest.mark.parametrize("step", [3600 * RATE, -3600 * RATE, 48, -48])
+def test_a_sink_plays_on_and_loses_nothing_when_show_time_steps(tmp_path, step):
+    firsts, lengths, _ = on_a_stepping_device(tmp_path, step, "audiotestsrc num-buffers=30 ! corvaneaudiosink stream=s device=d")
+    assert (np.diff(firsts) - lengths[:-1]).tolist() == [0] * 9 + [-step] + [0] * 19
+
+
+@pytest.mark.parametrize("step", [3600 * RATE, -3600 * RATE], ids=["back", "forward"])
+def test_a_source_plays_on_when_show_time_steps(tmp_path, step):
+    firsts, _, _ = on_a_stepping_device(tmp_path, step, "corvaneaudiosrc num-buffers=30 device=d ! fakesink sync=true")
+    assert np.round(np.diff(firsts) / step).tolist() == [0] * 9 + [-1] + [0] * 19
+
+
+def test_the_audio_sink_sends_all_of_a_buffer_of_two_seconds(tmp_path):
+    (tmp_path / "count").write_bytes(np.arange(2 * RATE, dtype="<i4").tobytes())
+    source = f"filesrc location=count blocksize={8 * RATE} ! rawaudioparse pcm-format=s32le sample-rate=48000 num-channels=1"
+    firsts, lengths, values = on_a_stepping_device(tmp_path, 0, source + " ! corvaneaudiosink stream=s device=d")
+    assert lengths.sum() == 2 * RATE and (firsts - firsts[0]).tolist() == values.tolist()
+    firsts, lengths, _ = on_a_stepping_device(tmp_path, 0, f"audiotestsrc num-buffers=1 samplesperbuffer={2 * RATE} ! corvaneaudiosink stream=s device=d")
+    assert lengths.sum() == firsts[-1] + lengths[-1] - firsts[0] == 2 * RATE
+
+
+def test_the_audio_sink_keeps_the_place_of_what_follows_a_lost_buffer(tmp_path):
+    source = "audiotestsrc num-buffers=100 samplesperbuffer=480 freq=0.2 volume=1 ! identity drop-probability=0.3"
+    firsts, _, values = on_a_stepping_device(tmp_path, 0, source + " ! corvaneaudiosink stream=s device=d")
+    places = np.round(np.arcsin(values / 2**31) / (0.4 * np.pi) * RATE).astype(np.int64)
+    assert np.diff(places).max() > 480 and len(set(firsts - places)) == 1
+
+
+def test_ts_offset_moves_the_sound_of_a_sink(tmp_path):
+    sinks = (f"audiotestsrc num-buffers=1 ! corvaneaudiosink stream=s device=d ts-offset={offset}" for offset in (-10_000_000, 100_000_000))
+    firsts, _, _ = on_a_stepping_device(tmp_path, 0, " ".join(sinks))
+    assert np.ptp(firsts) == 5280
+
+
+def test_a_narrow_camera_gets_borders_and_is_not_stretched(tmp_path):
+    camera = "videotestsrc num-buffers=1 pattern=white ! video/x-raw,format=I420,width=640,height=480,pixel-aspect-ratio=1/1"
+    _, _, corners = on_a_stepping_device(tmp_path, 0, camera + " ! videoconvert ! videoscale ! corvanevideosink stream=view device=d")
+    assert corners.tolist() == [64]
+
+
+def play_with_a_pause(folder, pipeline):
+    run("cc", Path(__file__).with_name("pausing_player.c"), *run("pkg-config", "--cflags", "--libs", "gstreamer-1.0").split(), "-o", folder / "player")
+    return on_a_stepping_device(folder, 0, "corvaneaudiosrc device=d ! identity name=counter ! " + pipeline, ["G_DEBUG=fatal-criticals", folder / "player"])
+
+
+def test_the_timestamps_of_a_source_only_go_forward_through_a_pause(tmp_path):
+    play_with_a_pause(tmp_path, "gdppay ! filesink location=heard")
+    stamps = [sample for sample, _ in read_buffers(tmp_path / "heard")]
+    assert len(stamps) > 30 and np.diff(stamps).min() >= 240
+
+
+def test_a_pipeline_comes_to_play_though_its_display_has_no_picture(tmp_path):
+    firsts, _, _ = play_with_a_pause(tmp_path, "fakesink sync=true corvanevideosrc device=d ! queue ! videoconvert ! fakesink sync=true")
+    assert len(firsts) >= 40

@@ -1,0 +1,25 @@
+/* Plays the pipeline in its arguments for 20 buffers of the element `counter`, pauses it, and plays 20 more. */
+#include <gst/gst.h>
+
+static gint buffers;
+
+static void count(GstElement* element, GstBuffer* buffer, gpointer unused) { g_atomic_int_inc(&buffers); }
+
+static void play(GstElement* pipeline) {
+  g_atomic_int_set(&buffers, 0);
+  gst_element_set_state(pipeline, GST_STATE_PLAYING);
+  while (g_atomic_int_get(&buffers) < 20) g_usleep(1000);
+  gst_element_get_state(pipeline, NULL, NULL, GST_CLOCK_TIME_NONE);
+}
+
+int main(int argc, char** argv) {
+  gst_init(NULL, NULL);
+  GstElement* pipeline = gst_parse_launchv((const gchar**)argv + 1, NULL);
+  g_signal_connect(gst_bin_get_by_name(GST_BIN(pipeline), "counter"), "handoff", G_CALLBACK(count), NULL);
+  play(pipeline);
+  gst_element_set_state(pipeline, GST_STATE_PAUSED);
+  g_usleep(500000);
+  play(pipeline);
+  gst_element_set_state(pipeline, GST_STATE_NULL);
+  return 0;
+}

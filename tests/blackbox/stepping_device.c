@@ -1,0 +1,58 @@
+/* Stands in for libcorvane under the GStreamer plug-in, with a mono stream and a `view`.
+ * Its show time goes back by STEP samples at the tenth buffer.
+ * It prints the first frame, the length and the first value of each buffer. */
+#include <corvane.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { RATE = CORVANE_SAMPLE_RATE };
+
+static _Atomic int buffers;
+
+corvane_device* corvane_open(const char* const* arguments, char* error, size_t size) { return malloc(1); }
+void corvane_close(corvane_device* device) { free(device); }
+int64_t corvane_time_jumps(const corvane_device* device) { return buffers >= 10 ? -(int64_t)(STEP) : 0; }
+int64_t corvane_next_picture(const corvane_device* device, int stream, int64_t from) { return CORVANE_INVALID; }
+
+int64_t corvane_now(const corvane_device* device) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return (now.tv_sec + 1800000000) * RATE + now.tv_nsec * RATE / 1000000000 + corvane_time_jumps(device);
+}
+
+int64_t corvane_wait(const corvane_device* device, int64_t sample) {
+  usleep(1000);
+  return corvane_now(device);
+}
+
+int corvane_find_stream(const corvane_device* device, const char* name, corvane_format* format) {
+  *format = name[0] == 'v' ? (corvane_format){0, 128, 72, 25, 1} : (corvane_format){.channels = 1};
+  return 0;
+}
+
+int corvane_send_audio(corvane_device* device, int stream, int64_t first, const int32_t* samples, size_t frames) {
+  if (frames > RATE) return CORVANE_INVALID;
+  if (first + (int64_t)frames > corvane_now(device) + RATE / 2) return CORVANE_NOT_YET;
+  printf("%lld %zu %d\n", (long long)first, frames, samples[0]);
+  ++buffers;
+  return 0;
+}
+
+int64_t corvane_receive_audio(corvane_device* device, int output, int channels, int64_t first,
+                               int32_t* samples, size_t frames) {
+  return corvane_send_audio(device, 0, first, samples, frames);
+}
+
+/* For a picture, the value is its first luma. */
+int corvane_send_picture(corvane_device* device, int stream, int64_t sample, const void* pixels, size_t bytes) {
+  const unsigned char* group = pixels;
+  printf("0 %zu %d\n", bytes, (group[1] & 63) << 4 | group[2] >> 4);
+  return 0;
+}
+
+int corvane_receive_picture(corvane_device* device, int output, int64_t after, corvane_picture* picture, void* pixels,
+                            size_t bytes) {
+  return CORVANE_NOT_YET;
+}
