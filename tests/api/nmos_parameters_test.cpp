@@ -24,5 +24,23 @@ TEST(NmosParameters, GiveASendersPortOnlyWhereTheShowFixesItsAddresses) {
   }
 }
 
+TEST(NmosParameters, PutALoneSectionOnTheLegThatItsMidNames) {
+  constexpr std::string_view kShow = R"(
+    grandmaster = [{ name = "gm" }]
+    controller = [{ name = "ctl" }]
+    device = [{ name = "amp", kind = "amplifier", outputs = 2 }])";
+  const std::string sdp =
+      "v=0\no=- 1 1 IN IP4 10.2.0.9\ns=dj\nt=0 0\nm=audio 5004 RTP/AVP 96\nc=IN IP4 239.70.0.9/32\n"
+      "a=rtpmap:96 L24/48000/2\na=mid:";
+  const show::Show show = show::parse_show(kShow, "hall.toml", {.any_address = true}).value();
+  const Json blank{{"transport_file", {{"data", nullptr}, {"type", nullptr}}}};
+  for (const std::string mid : {"red", "red-only", "blue", "blue-only", "primary"}) {
+    const Json patch{{"transport_file", {{"data", sdp + mid}, {"type", "application/sdp"}}}};
+    const Json legs = patched(show, {Kind::receiver, 0, 0, ""}, blank, patch)["transport_params"];
+    EXPECT_EQ(legs[0]["rtp_enabled"], !mid.starts_with("blue")) << mid;
+    EXPECT_EQ(legs[1]["rtp_enabled"], mid.starts_with("blue")) << mid;
+  }
+}
+
 }  // namespace
 }  // namespace corvane::api::nmos

@@ -262,18 +262,31 @@ void Connections::note_disabled(const Activation& activation) {
   const std::optional<media::Route> whole = whole_route_feeding(terminal);
   const bool disables = activation.edit && activation.edit->verb == control::Verb::remove;
   notes_[terminal.id].disabled = disables ? whole : std::nullopt;
+  if (disables) notes_[terminal.id].disabled_parts = parts_before(terminal);
 }
 
-Json Connections::active(const Terminal& terminal) const {
+const media::Route* Connections::active_route(const Terminal& terminal) const {
+  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
+  if (!receiver || !receiver->plays_instead) return route_of(terminal);
+  const auto route = std::ranges::find(*receiver->plays_instead, terminal.index, &media::Route::output);
+  return route == receiver->plays_instead->end() ? nullptr : &*route;
+}
+
+/// The parameters of the route's first source, whether that plays or its backup does.
+Json Connections::connected(const Terminal& terminal) const {
   const auto notes = notes_.find(terminal.id);
   if (notes != notes_.end() && !notes->second.active.is_null())
     return with_present_port(service_.show, terminal, notes->second.active);
-  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
-  if (!receiver || !receiver->plays_instead)
-    return parameters_of(service_.show, catalogue_, terminal, route_of(terminal));
-  const auto route = std::ranges::find(*receiver->plays_instead, terminal.index, &media::Route::output);
-  return parameters_of(service_.show, catalogue_, terminal,
-                       route == receiver->plays_instead->end() ? nullptr : &*route);
+  return parameters_of(service_.show, catalogue_, terminal, active_route(terminal));
+}
+
+Json Connections::active(const Terminal& terminal) const {
+  const media::Route* route = active_route(terminal);
+  if (!route || !route->is_on_backup()) return connected(terminal);
+  const media::Route playing{route->selected()};
+  Json parameters = parameters_of(service_.show, catalogue_, terminal, &playing);
+  parameters["activation"] = connected(terminal)["activation"];
+  return parameters;
 }
 
 bool Connections::knows_active(const Terminal& terminal) const {
@@ -283,7 +296,7 @@ bool Connections::knows_active(const Terminal& terminal) const {
 
 Json Connections::staged(const Terminal& terminal) const {
   const auto notes = notes_.find(terminal.id);
-  if (notes == notes_.end() || notes->second.staged.is_null()) return active(terminal);
+  if (notes == notes_.end() || notes->second.staged.is_null()) return connected(terminal);
   return with_present_port(service_.show, terminal, notes->second.staged);
 }
 
@@ -308,6 +321,29 @@ std::optional<media::Route> Connections::route_before(const Terminal& terminal) 
   const std::optional<media::Route> whole = whole_route_feeding(terminal);
   const auto notes = notes_.find(terminal.id);
   return whole || notes == notes_.end() ? whole : notes->second.disabled;
+}
+
+/// The routes that route_before() is made of, if that is the receiver's own.
+std::vector<control::ListedRoute> Connections::parts_before(const Terminal& terminal) const {
+  const std::optional<media::Route> whole = route_before(terminal);
+  if (!whole || whole->output != terminal.index) return {};
+  if (!route_feeding(terminal)) return notes_.at(terminal.id).disabled_parts;
+  std::vector<control::ListedRoute> parts;
+  for (const control::ListedRoute& each : device(terminal.node)->routes) {
+    if (each.route.output >= whole->output && each.route.output < whole->output + whole->channels)
+      parts.push_back(each);
+  }
+  return parts;
+}
+
+/// A receiver that is switched on again gets its backup source back. One that was on keeps it.
+control::Patch Connections::patch_of(const Terminal& terminal, const control::Edit& edit) const {
+  control::Patch patch{{edit}};
+  if (route_feeding(terminal)) return patch;
+  for (const control::ListedRoute& part : parts_before(terminal)) {
+    if (const auto backup = backup_again(service_.show, part, edit)) patch.edits.push_back(*backup);
+  }
+  return patch;
 }
 
 bool Connections::Cut::has_left(const media::Route& route) const {
@@ -352,6 +388,7 @@ std::optional<control::Edit> Connections::edit_of(const Activation& activation) 
   const Json parameters = resolved(service_.show, terminal, activation.staged);
   const Uid own = activation.stream ? *activation.stream : own_stream_in(service_.show, parameters);
   control::Edit edit = edit_for(service_.show, terminal, parameters, own, before ? &*before : nullptr);
+  for (const control::ListedRoute& part : parts_before(terminal)) keep_name(part, edit);
   if (edit.verb != control::Verb::remove || !whole) return edit;
   if (whole->output != terminal.index) return std::nullopt;  // it is a neighbour's
   if (whole->channels > route_feeding(terminal)->channels) edit.channels = whole->channels;
@@ -410,7 +447,7 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
     const bool has_file = body.contains("transport_file");
     ticket->names_stream = has_file || body.contains("transport_params");
     if (terminal.kind == Kind::receiver && ticket->names_stream && !has_file)
-      drop_old_file(active(terminal), ticket->staged);
+      drop_old_file(connected(terminal), ticket->staged);
     ticket->names_stream |= notes.has_staged_since;
     if (!ticket->staged["activation"]["mode"].is_null()) return begin(ticket);
   } catch (const BadRequest& bad) {
@@ -535,7 +572,7 @@ void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, st
   const control::ReceiverOutputs outputs{service_.show.nodes[ticket->terminal->node].uid,
                                          {ticket->edit->output, ticket->edit->channels.value_or(1)}};
   if (ticket->scheduled && ticket->edit->verb == control::Verb::remove) ticket->parts = parts_at_its_time(*ticket);
-  submissions.push_back({{ticket->request, ticket->who, control::Patch{{*ticket->edit}}},
+  submissions.push_back({{ticket->request, ticket->who, patch_of(*ticket->terminal, *ticket->edit)},
                          outputs,
                          ticket->at,
                          ticket->found_at,
@@ -699,7 +736,8 @@ void Connections::conclude(const Ticket& ticket, const Reply& reply) {
            .active = resolved(service_.show, terminal, ticket->staged),
            .stream = stream_of(route),
            .disabled = route ? std::nullopt : notes.disabled,
-           .cut = is_cut ? notes.cut : std::nullopt};
+           .cut = is_cut ? notes.cut : std::nullopt,
+           .disabled_parts = std::move(notes.disabled_parts)};
   notes.staged["activation"] = no_activation();
   if (route && ticket->edit) notes.channels = ticket->edit->channels.value_or(0);
   // A neighbour of the same salvo may have cut it already.

@@ -84,6 +84,7 @@ class Connections {
     bool has_staged_since = false;         ///< the last activation. If not, `staged` follows the crew's patches
     std::uint16_t channels = 0;            ///< that the last activation patched
     std::optional<Cut> cut{};
+    std::vector<control::ListedRoute> disabled_parts{};  ///< of `disabled`, with their names and backups
   };
 
   const control::ListedDevice* device(NodeId node) const;
@@ -94,6 +95,10 @@ class Connections {
   control::Feeds feeds_at_its_time(const Activation& activation) const;
   control::Feeds parts_at_its_time(const Activation& activation) const;
   std::optional<media::Route> route_before(const Terminal& terminal) const;
+  std::vector<control::ListedRoute> parts_before(const Terminal& terminal) const;
+  const media::Route* active_route(const Terminal& terminal) const;
+  Json connected(const Terminal& terminal) const;
+  control::Patch patch_of(const Terminal& terminal, const control::Edit& edit) const;
   std::uint16_t uncut_channels(NodeId node, const media::Route& route) const;
   std::uint16_t channels_again(const Activation& activation, const media::Route& route) const;
   std::optional<control::Edit> edit_of(const Activation& activation) const;

@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "api/router.hpp"
+#include "control/plant.hpp"
 #include "media/description.hpp"
 #include "show/identity.hpp"
 #include "wire/address_text.hpp"
@@ -64,7 +65,9 @@ void take_file(const Json& file, Json& staged) {
           "transport_file holds the text of an SDP, with the type application/sdp");
   const wire::Sdp sdp = sdp_in(file);
   media::Stream stream = media::foreign_stream(sdp);
-  if (sdp.paths.size() == 1 && !sdp.is_sent_twice) stream.flows.blue = {};
+  // IS-05 puts a lone section on the first leg. Only its `mid` can say that it is on the other.
+  const bool is_on_blue = !stream.flows.red.exists() || sdp.paths.front().mid == name(Leg::blue);
+  if (sdp.paths.size() == 1 && !sdp.is_sent_twice) stream.flows[is_on_blue ? Leg::red : Leg::blue] = {};
   for (const Leg leg : kLegs) listen_for(stream.flows[leg], leg_in(staged, leg));
 }
 
@@ -298,6 +301,35 @@ Uid own_stream_in(const show::Show& show, const Json& parameters) {
       found = own.media.uid;
   }
   return found;
+}
+
+void keep_name(const control::ListedRoute& had, control::Edit& edit) {
+  if (edit.foreign && control::foreign_source(had.stream, *edit.foreign).stream.id == had.route.stream.id)
+    edit.stream = had.stream;
+}
+
+std::optional<control::Edit> backup_again(const show::Show& show, const control::ListedRoute& had,
+                                          const control::Edit& edit) {
+  const auto as_it_is_now = [&](const std::string& name, const media::Stream& stream) {
+    if (stream.dialect) return std::optional(control::Source{name, stream});
+    const auto own = std::ranges::find_if(show.streams, [&](const show::Stream& it) {
+      return !it.removed && it.media.uid == stream.uid && it.media.birth == stream.birth;
+    });
+    return own == show.streams.end() ? std::nullopt : std::optional(control::Source{own->name, own->media});
+  };
+  const media::Route& route = had.route;
+  if (edit.verb != control::Verb::add || !route.backup) return std::nullopt;
+  const std::optional<control::Source> first = as_it_is_now(had.stream, route.stream);
+  const std::optional<control::Source> second = as_it_is_now(had.backup, route.backup->stream);
+  if (!first || !second || first->name != edit.stream) return std::nullopt;
+  const int channels =
+      std::min<int>({route.channels, edit.output + edit.channels.value_or(1) - route.output,
+                     static_cast<int>(control::channels_of(second->stream)) - route.backup->first_channel});
+  if (channels <= 0) return std::nullopt;
+  control::Edit backup{control::Verb::backup,       edit.receiver, route.output, second->name,
+                       route.backup->first_channel, channels};
+  if (second->stream.dialect) backup.foreign.emplace(second->stream).id = 0;
+  return backup;
 }
 
 control::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters, Uid own,

@@ -45,4 +45,11 @@ Uid own_stream_in(const show::Show& show, const Json& parameters);
 control::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters, Uid own,
                        const media::Route* feeding);
 
+/// Gives `edit` the crew's name for its foreign stream, if the receiver `had` that. Another name is another source.
+void keep_name(const control::ListedRoute& had, control::Edit& edit);
+
+/// The edit that gives a route its backup source again, as far as that still fits, if `edit` brings the route back.
+std::optional<control::Edit> backup_again(const show::Show& show, const control::ListedRoute& had,
+                                          const control::Edit& edit);
+
 }  // namespace corvane::api::nmos
