@@ -39,15 +39,31 @@ Effect effect_of(const show::LinkFault& fault, show::Direction direction, wire::
       fault.impairment);
 }
 
+/// The device that a controller runs on, or the controller that runs on a device.
+std::optional<NodeId> other_in_box(const show::Show& show, NodeId node) {
+  if (!show.nodes[node].runs_on.empty()) return show::find_node(show, show.nodes[node].runs_on);
+  for (NodeId other = 0; other < show.nodes.size(); ++other) {
+    if (!show.nodes[other].removed && show.nodes[other].runs_on == show.nodes[node].name) return other;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+void Damage::add(LinkId link, const show::LinkFault& fault) {
+  faults_[link].push_back(fault);
+  const std::optional<NodeId> other = other_in_box(show_, show_.links[link].lower.node);
+  if (const auto same = other ? show::uplink_of(show_, *other, show_.links[link].network) : std::nullopt)
+    faults_[*same].push_back(fault);
+}
 
 void Damage::add(NodeId node, const show::NodeFault& fault) {
   const bool is_stop = std::holds_alternative<show::PowerOff>(fault) || std::holds_alternative<show::Freeze>(fault);
   const bool spoils_time = std::holds_alternative<show::Heat>(fault) || std::holds_alternative<show::BadStamps>(fault);
-  if (is_stop) stopped_[node] = true;
+  if (is_stop) stopped_[node] = stopped_[other_in_box(show_, node).value_or(node)] = true;
   for (const LinkId link : show_.nodes[node].ports) {
-    if (is_stop) faults_[link].push_back({show::Cut{}});
-    if (spoils_time) faults_[link].push_back({show::Jitter{1us}, {}, show::TrafficSet::only(wire::Traffic::timing)});
+    if (is_stop) add(link, show::LinkFault{show::Cut{}});
+    if (spoils_time) add(link, show::LinkFault{show::Jitter{1us}, {}, show::TrafficSet::only(wire::Traffic::timing)});
   }
 }
 

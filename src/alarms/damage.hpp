@@ -13,7 +13,7 @@ class Damage {
  public:
   explicit Damage(const show::Show& show) : show_(show), faults_(show.links.size()), stopped_(show.nodes.size()) {}
 
-  void add(LinkId link, const show::LinkFault& fault) { faults_[link].push_back(fault); }
+  void add(LinkId link, const show::LinkFault& fault);
   void add(NodeId node, const show::NodeFault& fault);
 
   bool stops(NodeId node) const { return stopped_[node]; }

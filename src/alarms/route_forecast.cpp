@@ -171,7 +171,7 @@ class RouteForecaster {
 const control::ListedRoute* listing_of(const Survey& survey, const Trace& trace) {
   const auto device = std::ranges::lower_bound(survey.devices, trace.receiver, {}, &control::ListedDevice::node);
   if (device == survey.devices.end() || device->node != trace.receiver) return nullptr;
-  for (const control::ListedRoute& listed : trace.is_outgoing && device->live ? *device->live : device->routes) {
+  for (const control::ListedRoute& listed : trace.is_outgoing ? device->outgoing : device->routes) {
     if (listed.route.output == trace.output) return &listed;
   }
   return nullptr;

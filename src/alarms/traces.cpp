@@ -29,21 +29,12 @@ bool comes_on(Leg leg, const control::ListedDevice& device, const media::Route& 
   return stats && stats->legs[leg].received > 0;
 }
 
-bool is_listed(const control::ListedDevice& device, const media::Route& route) {
-  return std::ranges::any_of(device.routes, [&](const control::ListedRoute& it) {
-    return it.route.output == route.output && it.route.selected().id == route.selected().id;
-  });
-}
-
 /// With those that play on while a request is pending.
 std::vector<const control::ListedRoute*> routes_of(const control::ListedDevice& device) {
   std::vector<const control::ListedRoute*> routes;
   routes.reserve(device.routes.size());
   for (const control::ListedRoute& listed : device.routes) routes.push_back(&listed);
-  if (!device.live) return routes;
-  for (const control::ListedRoute& playing : *device.live) {
-    if (!is_listed(device, playing.route)) routes.push_back(&playing);
-  }
+  for (const control::ListedRoute& playing : device.outgoing) routes.push_back(&playing);
   return routes;
 }
 
@@ -96,7 +87,7 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
 
       Trace& trace = traces.emplace_back(Trace{device.node, listed.route.output, sender, memory.path, listed.standing});
       trace.is_foreign = foreign;
-      trace.is_outgoing = device.live && !is_listed(device, listed.route);
+      trace.is_outgoing = std::ranges::any_of(device.outgoing, [&](const auto& it) { return &it == each; });
       const bool is_deaf = !hearsay.is_silent(device.node) && !device.reachable.red && !device.reachable.blue;
       memory.deaf_since = is_deaf ? std::optional(memory.deaf_since.value_or(now)) : std::nullopt;
       trace.unseen = hearsay.is_silent(device.node) || now - memory.deaf_since.value_or(now) > kLongestHandshake;

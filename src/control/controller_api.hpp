@@ -79,6 +79,7 @@ struct ListedDevice {
   std::vector<ListedCue> cues{};                   ///< in the order in which they will switch
   std::optional<PerLeg<wire::Ipv4>> addresses{};   ///< where it was last heard from
   std::vector<ListedOutput> outputs{};
+  std::vector<ListedRoute> outgoing{};  ///< not in `routes`, but its table plays them until a request is through
 };
 
 struct ListedScene {

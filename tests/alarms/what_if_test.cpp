@@ -295,6 +295,22 @@ TEST(WhatIf, ARouteWithABackupOutlivesItsSenderUnlessTheBackupIsDownAlready) {
   EXPECT_THAT(alone.went_silent(), ElementsAre("array:1"));
 }
 
+TEST(WhatIf, ARouteThatPlaysOnBehindAPendingChangeIsNotForgotten) {
+  const Trial trial(kShow, {"cut node=array traffic=control", "remove-route node=array output=1"},
+                    {"power-off node=desk"});
+  EXPECT_THAT(trial.went_silent(), ElementsAre("array:1", "tower:1", "wedge:1"));
+  EXPECT_THAT(trial.named(RouteOutcome::uncertain), ElementsAre("array:1"));
+}
+
+TEST(WhatIf, AControllerThatRunsOnADeviceHasThatDevicesCablesAndPower) {
+  std::string show = kShow;
+  show.insert(show.find(R"(name = "controller")"), R"(on = "desk", )");
+  const Trial cut(show, {"cut link=desk.blue"}, {"cut link=controller.red"});
+  EXPECT_THAT(cut.named(RouteOutcome::silent), ElementsAre("array:1", "tower:1", "wedge:1"));
+  const Trial off(show, {}, {"power-off node=controller"});
+  EXPECT_THAT(off.named(RouteOutcome::silent), ElementsAre("array:1", "tower:1", "wedge:1"));
+}
+
 TEST(WhatIf, TheLastGrandmasterTakesEveryLockAndAReceiverThatMutes) {
   const Trial trial(kShow, {}, {"power-off role=grandmaster"});
   EXPECT_THAT(trial.named(ClockOutcome::unlocked), ElementsAre("array", "desk", "tower", "wedge"));

@@ -167,6 +167,23 @@ std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& r
   return listed;
 }
 
+/// These may be sounding whether or not the receiver is heard.
+void list_outgoing(const Plant& plant, const Mirror& mirror, const RouteLister& lister, ListedDevice& listed) {
+  if (!listed.has_queue && !lister.has_changes_under_way()) return;
+  const auto source_of = [&](StreamId stream) {
+    return plant.knows(stream) && !plant.stream(stream).removed ? &plant.stream(stream).source : nullptr;
+  };
+  for (const Feed& feed : sounding_feeds(mirror.table())) {
+    const Source* first = source_of(feed.stream);
+    if (!first) continue;
+    ListedRoute playing = lister.list(feed, *first, feed.backup ? source_of(feed.backup->stream) : nullptr);
+    const auto is_it = [&](const ListedRoute& it) {
+      return it.route.output == playing.route.output && it.route.selected().id == playing.route.selected().id;
+    };
+    if (std::ranges::none_of(listed.routes, is_it)) listed.outgoing.push_back(std::move(playing));
+  }
+}
+
 ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, LocalTime now) {
   const StatusLink& link = mirror.link();
   const RouteLister lister(receivers, mirror, now);
@@ -189,6 +206,7 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
     listed.health = link.status()->health;
     listed.health_age = link.status_age(now);
   }
+  list_outgoing(receivers.plant(), mirror, lister, listed);
   listed.is_in_doubt = mirror.is_in_doubt();
   listed.may_have_more = receivers.may_have_more(mirror);
   if (mirror.is_live()) {
