@@ -40,8 +40,11 @@ void MediaLeg::add_counters_to(evidence::PortCounters& counters) const {
 
 void MediaLeg::send(const wire::Datagram& datagram, bool is_of_a_burst) {
   const Links& links = links_.get();
-  const auto socket = links.senders.find(datagram.source.port);
-  if (socket == links.senders.end() || !links.carrier) return no_carrier_.add(1);
+  if (links.senders.empty() || !links.carrier) return no_carrier_.add(1);
+  // The pairing port changes with either leg's address, and the engine and this leg hear of that at different moments.
+  // Meanwhile the packet goes from the pairing port that this leg has, which is its highest.
+  auto socket = links.senders.find(datagram.source.port);
+  if (socket == links.senders.end()) --socket;
   if (links.outbox->is_full()) flush();
   if (is_of_a_burst) return links.outbox->add_segment(datagram, *socket->second);
   const wire::Ipv4 group = datagram.destination.address;
