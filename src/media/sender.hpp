@@ -148,12 +148,12 @@ class Sender {
     return skipped_from_++;
   }
 
-  /// Another lane has sent the packets before `packet`, so that one is not the first either.
-  void pass_over(PacketNumber packet) {
+  /// Another lane has moved on to `packet`, so that one is not the first either. That lane has sent every packet since
+  /// `skipped_until`.
+  void pass_over(PacketNumber packet, PacketNumber skipped_until) {
     info_.is_first = false;
     if (!next_ || *next_ >= packet) return;
-    // That lane may have stalled too, and skipped some.
-    if (*next_ < first_in_time(packetiser_.cadence().send_time(packet))) note_skipped(packet);
+    if (*next_ < skipped_until) note_skipped(std::min(packet, skipped_until));
     move_to(packet);
   }
 

@@ -69,8 +69,7 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
         own.dscp = each.dscp;
       });
     } else {
-      running = std::make_shared<Running>(
-          Running{each, standby_ ? std::make_shared<Shared<media::PacketNumber>>() : nullptr});
+      running = std::make_shared<Running>(Running{each, standby_ ? std::make_shared<SentPackets>() : nullptr});
       if (audio) running->meter = std::make_shared<media::Meter>(media::Route{stream, 0, audio->channels});
     }
     if (audio) {
@@ -78,7 +77,7 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
       input_channels_ += audio->channels;
     }
     senders.push_back(senders_by_ssrc_[ssrc] = running);
-    if (standby_) standbys.emplace_back(Running{each, running->progress}).sending.sender.pass_over(0);
+    if (standby_) standbys.emplace_back(Running{each, running->progress}).sending.sender.pass_over(0, 0);
   }
   steps_.add([this, senders = std::move(senders)]() mutable { senders_.swap(senders); });
   if (standby_) {
@@ -137,7 +136,10 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   if (!converters_.has_source(sender.stream())) return now + kSourceWait;
   const Duration delay = first_try(converters_.capture_delay(sender.stream()));
   const auto next_due = [&] {
-    if (running.progress && !sender.info().is_first) sender.pass_over(running.progress->get());
+    if (running.progress && !sender.info().is_first) {
+      const media::PacketNumber next = running.progress->next.get();  // read first, so that no skip before it is missed
+      sender.pass_over(next, running.progress->skipped_until.get());
+    }
     return sender.due(now - delay);
   };
   while (const auto packet = next_due()) {

@@ -42,8 +42,12 @@ struct Sending {
   }
 };
 
-/// The first packet of a stream that neither lane has sent. Zero until the first lane has begun.
-using SendProgress = std::shared_ptr<Shared<media::PacketNumber>>;
+/// How far the two lanes have got with a stream.
+struct SentPackets {
+  Shared<media::PacketNumber> next;  ///< the first that neither lane has sent. Zero until the first lane has begun
+  Shared<media::PacketNumber> skipped_until;  ///< the end of the standby's last skip. It is raised before `next` is
+};
+using SendProgress = std::shared_ptr<SentPackets>;
 
 /// Tells the other lane of packets only once they have left, since this lane may stall while they wait in its platform.
 class SendBatch {
@@ -55,7 +59,7 @@ class SendBatch {
 
   /// `packet` has been sent or left out. `progress` may be null, and must last until flush().
   void add(const SendProgress& progress, media::PacketNumber packet) {
-    waiting_.emplace_back(progress.get(), packet + 1);
+    waiting_.emplace_back(progress ? &progress->next : nullptr, packet + 1);
     if (waiting_.size() < kMostPackets) return;
     flush();
     if (progress) last_full_.set(platform_.converters().read_clock().value_or(ShowTime{}));

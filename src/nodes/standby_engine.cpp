@@ -48,10 +48,13 @@ LocalTime StandbyEngine::run() {
 void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   const media::Sender& sender = stream.sending.sender;
   const media::Cadence& cadence = sender.packetiser().cadence();
-  media::PacketNumber packet = stream.progress->get();
+  media::PacketNumber packet = stream.progress->next.get();
   if (packet == 0 || cadence.send_time(packet) + kOverdue > now) return;
   if (!platform_.converters().has_source(sender.stream())) return;
-  packet = std::max(packet, sender.first_in_time(now));
+  if (const media::PacketNumber in_time = sender.first_in_time(now); in_time > packet) {
+    packet = in_time;
+    stream.progress->skipped_until.raise_to(packet);
+  }
   const ShowTime until = std::min(now - kOverdue - platform_.converters().capture_delay(sender.stream()),
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
   media::Renumbering renumbering = player_.clock().renumbering();
@@ -60,7 +63,7 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
     if (!stream.sending.send(packet, renumbering, platform_) && !platform_.converters().has_lost_capture()) return;
     has_covered_ = true;
     batch_.add(stream.progress, packet);
-    packet = std::max(packet + 1, stream.progress->get());
+    packet = std::max(packet + 1, stream.progress->next.get());
   }
 }
 

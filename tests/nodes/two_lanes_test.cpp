@@ -127,6 +127,38 @@ TEST(AStandby, SendsWhatAStalledLaneHasNotFlushedAndNothingBesideABusyOne) {
   }
 }
 
+TEST(AStandby, LeavesWhatItSkipsToBeFilledInForARecorder) {
+  struct Lanes final : QuietPlatform, media::ReceiverActions {
+    bool capture(const media::Stream& /*stream*/, media::PacketNumber packet, MutableBytes /*content*/) override {
+      sent.insert(packet);
+      return true;
+    }
+    bool play(const media::Block& /*block*/) override { return true; }
+    void join(const media::Stream& /*stream*/) override {}
+    void leave(const media::Stream& /*stream*/) override {}
+    std::set<media::PacketNumber> sent;
+  };
+  // Both lanes stall together, and the standby wakes first.
+  for (Duration stall = 1ms; stall < 80ms; stall += 1ms) {
+    Lanes both;
+    MediaEngine engine(20ms, both, both, media::Threads::two);
+    const std::array<platform::MediaTask*, 2> lanes{&engine.add_standby(both), &engine};
+    media::Sender sender(eight_channels(9), 20ms);
+    sender.set_latency(20ms, {}, false, 0, {1s, 1s});
+    sender.set_device_rate(10e6, {});
+    engine.set_senders({{sender}});
+    engine.receiver().set_clock({}, kNoon);
+    for (Duration at = 300us; at < 1s; at += at == 10300us ? stall : 1ms) {
+      for (platform::MediaTask* lane : lanes) {
+        lane->begin_turn(kNoon + at);
+        lane->run();
+      }
+    }
+    ASSERT_GT(both.sent.size(), 900u);
+    EXPECT_EQ(std::ssize(both.sent), *both.sent.rbegin() - *both.sent.begin() + 1) << stall / 1ms << " ms";
+  }
+}
+
 // For ThreadSanitizer. The host decides the stalls, and any that it chooses must give a right answer.
 TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
   TwoLaneDevice device(1);
