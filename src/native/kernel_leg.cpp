@@ -30,6 +30,12 @@ bool is_stream(wire::Endpoint group) {
   return group != wire::kSapGroup && std::ranges::count(kOtherPorts, group.port) == 0;
 }
 
+std::vector<Result<PacketRing>> make_rings(std::size_t count, std::size_t frames) {
+  std::vector<Result<PacketRing>> rings;
+  while (rings.size() < count) rings.push_back(PacketRing::open(frames));
+  return rings;
+}
+
 }  // namespace
 
 KernelLeg::KernelLeg(Leg leg, Interface interface)
@@ -46,11 +52,20 @@ MediaLeg& KernelLeg::add_lane(WakeEvent& wake) {
   return *lanes_.emplace_back(Lane{std::make_unique<MediaLeg>(leg_), &wake}).leg;
 }
 
+void KernelLeg::open_rings(std::size_t frames) { take_up(make_rings(lanes_.size(), frames)); }
+
+void KernelLeg::attend_ordered_rings() {
+  if (coming_rings_.valid() && coming_rings_.wait_for(0s) != std::future_status::timeout) take_up(coming_rings_.get());
+  if (ordered_frames_ > 0 && !coming_rings_.valid())
+    coming_rings_ = std::async(make_rings, lanes_.size(), std::exchange(ordered_frames_, 0));
+}
+
 // For a moment both rings take packets, so none is lost.
-void KernelLeg::open_rings(std::size_t frames) {
+void KernelLeg::take_up(NewRings rings) {
   look_at_outgoing(true);
-  for (Lane& lane : lanes_) {
-    Result<PacketRing> ring = PacketRing::open(frames);
+  for (std::size_t each = 0; each < rings.size(); ++each) {
+    Lane& lane = lanes_[each];
+    Result<PacketRing>& ring = rings[each];
     const Result<> ready =
         ring.and_then([this](const PacketRing& it) { return index_ != 0 ? it.move_to(index_) : Result<>(); });
     if (!ready) return note(ready);
@@ -78,7 +93,23 @@ void KernelLeg::set_source_ports(const std::vector<platform::MediaThread::Source
   attend_lanes();
 }
 
+void KernelLeg::tick() {
+  joins_.tick();
+  has_answered_ = false;
+  if (++ticks_ % (1s / kQuietAfter) == 0) report_full_rings();
+}
+
+// The first lane counts what it never saw as lost on this leg, which would else be blamed on the network.
+void KernelLeg::report_full_rings() {
+  if (lanes_.empty()) return;
+  std::uint64_t dropped = 0;
+  for (const auto& ring : lanes_.front().rings) dropped += ring->take_dropped();
+  if (dropped > 0)
+    note(fail("{} packets arrived but were dropped, because this machine did not read them in time", dropped));
+}
+
 void KernelLeg::attend_lanes() {
+  attend_ordered_rings();
   for (const Lane& lane : lanes_) {
     if (lane.leg->has_query() && lane.leg->take_query()) answer_query();
   }

@@ -5,6 +5,7 @@
 
 #include <boost/circular_buffer.hpp>
 #include <boost/container/static_vector.hpp>
+#include <future>
 #include <map>
 #include <set>
 
@@ -44,6 +45,9 @@ class KernelLeg {
   /// Gives each lane a ring, or a longer one in place of the one that it has. Until then, media comes through sockets.
   void open_rings(std::size_t frames);
 
+  /// The same in a later turn, for rings so long that control would lose its lock if it waited for their memory.
+  void order_rings(std::size_t frames) { ordered_frames_ = frames; }
+
   /// Before any stream is sent. The lanes then use a FrameSocket, if the kernel permits that.
   void allow_frames() { may_send_frames_ = true; }
   void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports);
@@ -72,11 +76,7 @@ class KernelLeg {
 
   /// To be called every kQuietAfter. A switch's query is answered at once for the streams that have been quiet for that
   /// long.
-  void tick() {
-    joins_.tick();
-    has_answered_ = false;
-    ++ticks_;
-  }
+  void tick();
   static constexpr Duration kQuietAfter = 50ms;
 
   /// True while the leg has its carrier, but its streams and all other traffic stopped together over 500 ms ago.
@@ -121,6 +121,11 @@ class KernelLeg {
     std::shared_ptr<Outbox> outbox{};
   };
 
+  using NewRings = std::vector<Result<PacketRing>>;  ///< one for each lane
+
+  void take_up(NewRings rings);
+  void attend_ordered_rings();
+  void report_full_rings();
   const SharedSocket& socket_for(SocketName name);
   SharedSocket open_socket(SocketName name);
   void publish_to_lanes();
@@ -139,6 +144,8 @@ class KernelLeg {
   Interface interface_;
   int index_ = 0;
   std::vector<Lane> lanes_;
+  std::size_t ordered_frames_ = 0;
+  std::future<NewRings> coming_rings_;
   bool are_lanes_stale_ = false;
   bool may_send_frames_ = false;
   bool looks_at_outgoing_ = true;

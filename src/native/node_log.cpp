@@ -7,6 +7,7 @@
 #include "evidence/forms.hpp"
 #include "native/host_clock.hpp"
 #include "native/log_time.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::native {
 namespace {
@@ -19,11 +20,16 @@ constexpr Duration kReportInterval = 1s;
 
 /// A tenth of a second or more. With packets, a lane has a record for each, and two more for each channel that is
 /// listened to. Without, it has at most a few for each route in each sweep.
-std::size_t room_for(const show::Node& node, std::size_t thread, bool with_packets) {
+std::size_t room_for(const show::Node& node, Duration latency, std::size_t thread, bool with_packets) {
   if (thread == 0) return node.role == show::Role::controller ? 16'384 : 2048 + 2U * node.outputs;
   // A standby writes only through the first lane's stalls, which are short.
   const std::size_t outputs = thread == 1 ? node.outputs : node.outputs / 4;
-  return with_packets ? 16'384 + 1'500 * outputs : 1024 + 100 * outputs;
+  if (!with_packets) return 1024 + 100 * outputs;
+  // After a stall of the whole process, either lane may play a latency's packets at once. The shortest packets give
+  // each output 16 records in a millisecond.
+  constexpr std::size_t kLongestBacklog = 800'000;
+  const std::size_t backlog = std::min(kLongestBacklog, 16 * static_cast<std::size_t>(latency / 1ms) * node.outputs);
+  return 16'384 + std::max(1'500 * outputs, backlog);
 }
 
 template <class Choice>
@@ -58,7 +64,7 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
       merger_(threads),
       fired_(show.nodes[node].outputs) {
   for (std::size_t thread = 0; thread < threads; ++thread)
-    inputs_.emplace_back(room_for(show.nodes[node], thread, wants_packets_));
+    inputs_.emplace_back(room_for(show.nodes[node], show::latency_of(show, show.nodes[node]), thread, wants_packets_));
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     bool is_quiet = false;

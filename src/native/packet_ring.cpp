@@ -16,11 +16,9 @@
 namespace corvane::native {
 namespace {
 
-// An odd number of cache lines, so that the frames do not all compete for the same few places in a cache.
 constexpr std::size_t kLineBytes = 64;
-constexpr std::size_t kFrameBytes = 25 * kLineBytes;
 constexpr std::size_t kBlockBytes = 64 << 10;
-constexpr std::size_t kFramesInBlock = kBlockBytes / kFrameBytes;
+constexpr std::size_t kFramesInBlock = kBlockBytes / PacketRing::kFrameBytes;
 
 /// Another core wrote each frame, so it is asked for this many frames before it is needed.
 constexpr std::size_t kLookAhead = 4;
@@ -109,6 +107,13 @@ void PacketRing::look_at_outgoing(bool looks) const {
 void PacketRing::stop_taking() const {
   sock_filter nothing{BPF_RET | BPF_K, 0, 0, 0};
   set_option(socket_, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &nothing});
+}
+
+std::uint64_t PacketRing::take_dropped() const {
+  tpacket_stats counts{};
+  socklen_t size = sizeof counts;
+  getsockopt(number(), SOL_PACKET, PACKET_STATISTICS, &counts, &size);
+  return counts.tp_drops;
 }
 
 void PacketRing::Unmap::operator()(std::uint8_t* memory) const { munmap(memory, bytes); }

@@ -13,6 +13,9 @@ namespace corvane::native {
 /// out what this process's FrameSockets send. The kernel still holds the memberships.
 class PacketRing {
  public:
+  /// An odd number of cache lines, so that the frames do not all compete for the same few places in a cache.
+  static constexpr std::size_t kFrameBytes = 1600;
+
   /// Making a ring and closing one each take tens of milliseconds, so a node keeps its rings for life.
   static Result<PacketRing> open(std::size_t frames);
   static bool takes(wire::Endpoint group);
@@ -25,6 +28,9 @@ class PacketRing {
 
   /// It takes nothing more, and keeps what it has.
   void stop_taking() const;
+
+  /// How many frames have found it full since the last call.
+  std::uint64_t take_dropped() const;
 
   int number() const { return socket_.number(); }
 

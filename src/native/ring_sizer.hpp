@@ -1,6 +1,8 @@
 // How long a device's packet rings are. A small device's begin short, and are replaced if its streams need more.
 #pragma once
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "native/kernel_leg.hpp"
@@ -13,20 +15,30 @@ class RingSizer {
 
   /// Opens rings with room for a stream of the shortest packets on every output, through a short stall.
   void open(std::size_t outputs, Duration latency) {
-    longest_ = std::max<std::size_t>(8192, 50 * outputs);
+    usual_ = std::max<std::size_t>(8192, 50 * outputs);
     resize(
         std::clamp(platform::packets_to_hold(8000.0 * static_cast<double>(outputs), std::min<Duration>(latency, 4ms)),
-                   kShortest, longest_));
+                   kShortest, usual_));
   }
 
   /// Does nothing unless it has been opened.
   void make_room_for(std::size_t packets) {
-    if (packets > frames_ && frames_ < longest_) resize(longest_);
+    if (packets > frames_ && frames_ < usual_) resize(usual_);
+    if (frames_ == 0 || packets <= frames_ || frames_ >= longest_) return;
+    // A ring that has been outgrown is kept, so each is at least twice as long as the last.
+    frames_ = std::min(std::max(packets + packets / 4, 2 * frames_), longest_);
+    for (const Leg leg : kLegs) legs_[leg].order_rings(frames_);
   }
 
  private:
   /// A switch that does not snoop also brings the streams that nobody here has asked for.
   static constexpr std::size_t kShortest = 1024;
+
+  /// 200 MiB, which is 64 streams for the longest latency, but no more than a 32nd of the machine's memory.
+  static std::size_t longest_here() {
+    const auto memory = static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+    return std::min(std::size_t{200} << 20, memory / 32) / PacketRing::kFrameBytes;
+  }
 
   void resize(std::size_t frames) {
     frames_ = frames;
@@ -35,7 +47,8 @@ class RingSizer {
 
   PerLeg<KernelLeg>& legs_;
   std::size_t frames_ = 0;
-  std::size_t longest_ = 0;  ///< a tenth of a second of stereo streams, and a good many pictures' packets
+  std::size_t usual_ = 0;  ///< a tenth of a second of stereo streams, and a good many pictures' packets
+  std::size_t longest_ = longest_here();
 };
 
 }  // namespace corvane::native

@@ -252,6 +252,7 @@ LocalTime Device::run_media() {
   const ShowTime receiver_due = receiver_.run();
   if (clock && receiver_due != ShowTime::never())
     time_due_ = std::min(time_due_, clock->local_time(receiver_due) + 2ns);
+  if (receiver_.latency() != room_made_for_) make_room();
   take_findings();
   return std::min(engine_due, time_due_);
 }
@@ -309,6 +310,7 @@ LocalTime Device::keep_time() {
 }
 
 void Device::make_room() {
+  room_made_for_ = receiver_.latency();
   if (!platform_.media_thread) return;
   std::size_t packets = 0;
   const auto add = [&](const media::Stream& stream) {

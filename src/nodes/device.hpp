@@ -119,6 +119,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   std::vector<MediaEngine::Sending> senders_;  ///< as control describes them. The engine's copies send
   media::CatchUpLimits live_catch_up_;         ///< unless zero, it outranks the settings'
   std::optional<KeyState> key_state_;
+  Duration room_made_for_{};     ///< the latency in force at the last make_room()
   std::uint64_t gaps_lost_ = 0;  ///< of the engine's findings, as last taken
   std::uint64_t differing_copies_ = 0;
   MediaEngine engine_;

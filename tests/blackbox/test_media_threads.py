@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from guests import Plant
+from guests import MUSIC, Plant
 from pace import at_paces
 from sound import assert_unbroken, write_noise
 
@@ -110,3 +110,27 @@ def test_no_sample_is_lost_while_each_lane_of_each_device_stalls_in_turn(hall):
     plant.controller.await_that(lambda: "box: takeovers by the second lane: " in plant.ask("status", "box").stdout)
     assert_unbroken(plant.heard()[:, :2], music, seconds=1.8)
     assert "gap:" not in plant.amp.log.read_text()
+
+
+@at_paces("deadlines")
+def test_a_receiver_loses_nothing_in_a_stall_that_is_shorter_than_its_long_latency(hall):
+    music = write_noise(hall.folder / "music.wav")
+    plant = Plant(hall, MUSIC + ", packet_samples = 6")
+    set_latency(plant, "2s")
+    plant.start()
+    plant.patch("music", "amp:1", outcome="acknowledged")
+    hall.pace.sleep(0.5)
+    hall.pace.stop(1.5, plant.amp.process.pid)  # 12,000 packets on each leg
+    hall.pace.sleep(2.5)
+    assert_unbroken(plant.heard()[:, :2], music, seconds=2.1)
+    assert "were dropped" not in plant.amp.log.read_text()
+
+
+@at_paces("deadlines")
+def test_a_receiver_says_when_its_own_full_ring_has_dropped_packets(hall):
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall, MUSIC + ", packet_samples = 6")
+    plant.start()
+    plant.patch("music", "amp:1", outcome="acknowledged")
+    hall.pace.stop(0.5, plant.amp.process.pid)
+    plant.amp.await_line("packets arrived but were dropped")
