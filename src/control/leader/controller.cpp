@@ -97,7 +97,8 @@ void Controller::note_node(LocalTime arrived) {
   if (rivals_) rivals_->note_node(now_());
 }
 
-void Controller::hear(const Beacon& beacon) {
+void Controller::hear(Uid controller, const Beacon& beacon) {
+  if (controller == uid_ && beacon.life != greeting_.life && !beacon.claim.empty()) namesake_heard_ = now_();
   const Keyring& ring = outlet_.keys().ring();
   for (const KeyGeneration& generation : ring.generations) {
     const auto fields = rivals_ ? decrypt(beacon.claim, derive_key(generation.secret, "claim")) : std::nullopt;
@@ -123,7 +124,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   if (delivery.dropped) note_drop(delivery, arrived);
   if (!delivery.authentic) return false;
   if (const auto* beacon = delivery.message ? std::get_if<Beacon>(&*delivery.message) : nullptr) {
-    hear(*beacon);
+    hear(delivery.from, *beacon);
     return std::ranges::count(colleagues_, delivery.from) > 0 && !beacon->is_replayed(leg, source.bits);
   }
   // Another controller's Release is for the devices, and proves nothing about its sender's address.
@@ -277,6 +278,13 @@ LocalTime Controller::run() {
   return std::min({next, greet(), transport_.run(now_())});
 }
 
+/// A node keeps one address for each controller of the show, for as long as beacons come from there. So of two machines
+/// that run as one controller, the one that stands by must send the nodes none.
+bool Controller::leaves_nodes_to_namesake() const {
+  const bool stands_by = !rivals_ || rivals_->state() == Rivals::State::standing_by;
+  return stands_by && namesake_heard_ && now_() - *namesake_heard_ < 3 * kStatusReportInterval;
+}
+
 /// A standby has nothing else to send, and its link lights stay on if it hangs.
 LocalTime Controller::greet() {
   if (colleagues_.empty() && !sends_beacons_) return LocalTime::never();
@@ -285,7 +293,7 @@ LocalTime Controller::greet() {
   const Keyring& ring = outlet_.keys().ring();
   greeting_.keys = {ring.oldest().number, ring.newest().number, ring.newest().number};
   Beacon beacon{greeting_.life, greeting_.sequence, addresses_.red.bits, addresses_.blue.bits};
-  if (sends_beacons_) key_server_.send(ControlTransport::kEveryone, beacon);
+  if (sends_beacons_ && !leaves_nodes_to_namesake()) key_server_.send(ControlTransport::kEveryone, beacon);
   // The oldest generation is the likeliest to be in another controller's key file.
   if (rivals_) beacon.claim = encrypt(encode(rivals_->claim(now_())), derive_key(ring.oldest().secret, "claim"));
   if (sends_beacons_ && rivals_) key_server_.send(ControlTransport::kAllControllers, beacon);

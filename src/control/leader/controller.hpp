@@ -92,7 +92,7 @@ class Controller final : public ControllerApi {
   Result<> begin_term();
   LocalTime lead();
   bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime arrived);
-  void hear(const Beacon& beacon);
+  void hear(Uid controller, const Beacon& beacon);
   void note_node(LocalTime arrived);
   void hear(Leg leg, Uid node, StatusReport&& bulletin, LocalTime arrived);
   void answer(const Order& challenge);
@@ -103,6 +103,7 @@ class Controller final : public ControllerApi {
   void index_show();
   const Member* member_at(NodeId node) const;
   std::vector<Notice> placed(std::vector<Notice> notices) const;
+  bool leaves_nodes_to_namesake() const;
   LocalTime greet();
 
   Uid uid_;
@@ -124,6 +125,7 @@ class Controller final : public ControllerApi {
   std::map<Uid, LocalTime> second_sender_since_;  ///< by receiver
 
   bool sends_beacons_;
+  std::optional<LocalTime> namesake_heard_;     ///< another machine that runs as this controller, and has a store open
   LocalTime first_heard_ = LocalTime::never();  ///< any member of the show, whether or not this controller led
   bool has_foreign_switches_;
   PerLeg<wire::Ipv4> addresses_;
