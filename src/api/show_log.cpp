@@ -1,8 +1,5 @@
 #include "api/show_log.hpp"
 
-#include <spdlog/async.h>
-#include <spdlog/sinks/rotating_file_sink.h>
-
 #include <fstream>
 
 #include "api/service.hpp"
@@ -12,41 +9,6 @@
 
 namespace corvane::api {
 namespace {
-
-constexpr std::size_t kFileBytes = 8 << 20;
-constexpr std::size_t kOlderFiles = 7;
-constexpr std::size_t kWaitingLines = 8192;
-
-/// A rotating sink that fails as it turns over is left without a file, and must not be used again. So after any failure
-/// this opens a new one.
-class ReopeningSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
- public:
-  explicit ReopeningSink(std::filesystem::path path) : path_(std::move(path)), file_(open()) {}
-
- private:
-  using File = std::unique_ptr<spdlog::sinks::rotating_file_sink_st>;
-
-  File open() const {
-    File file = std::make_unique<spdlog::sinks::rotating_file_sink_st>(path_, kFileBytes, kOlderFiles);
-    file->set_pattern("%v");
-    // Half a line must not spoil the next.
-    std::ifstream earlier(path_);
-    if (earlier.seekg(-1, std::ios::end) && earlier.get() != '\n') file->log({"", spdlog::level::info, ""});
-    return file;
-  }
-
-  void sink_it_(const spdlog::details::log_msg& line) override {
-    File file = file_ ? std::move(file_) : open();
-    file->log(line);
-    file->flush();
-    file_ = std::move(file);
-  }
-
-  void flush_() override {}
-
-  std::filesystem::path path_;
-  File file_;
-};
 
 /// A quotation mark within a text is escaped, so this can only be a key.
 bool is_from_a_device(std::string_view line) { return line.find(R"("device":)") != std::string_view::npos; }
@@ -108,13 +70,9 @@ Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
     Json entry = Json::parse(line);
     log.note_if_new(entry);
   }
-  try {
-    log.writer_ = std::make_shared<spdlog::details::thread_pool>(kWaitingLines, 1);
-    log.file_ = std::make_shared<spdlog::async_logger>("show log", std::make_shared<ReopeningSink>(file), log.writer_,
-                                                       spdlog::async_overflow_policy::overrun_oldest);
-  } catch (const spdlog::spdlog_ex& error) {
-    return fail("cannot keep the show log: {}", error.what());
-  }
+  Result<RotatingFile> opened = RotatingFile::open(file);
+  if (!opened) return fail("cannot keep the show log: {}", opened.error().message);
+  log.writer_ = std::make_unique<ShowLogWriter>(std::move(*opened));
   return log;
 }
 
@@ -146,7 +104,7 @@ bool ShowLog::note_if_new(Json& entry) {
 void ShowLog::add(Json entry) {
   if (!note_if_new(entry)) return;
   std::string line = text_of(entry);
-  file_->info("{}", line);
+  writer_->add(line);
   remember(std::move(line));
 }
 

@@ -8,14 +8,8 @@
 #include <unordered_map>
 
 #include "api/json.hpp"
+#include "api/show_log_writer.hpp"
 #include "base/result.hpp"
-
-namespace spdlog {
-class logger;
-namespace details {
-class thread_pool;
-}
-}  // namespace spdlog
 
 namespace corvane::api {
 
@@ -41,9 +35,7 @@ class ShowLog {
   bool note_if_new(Json& entry);
   void remember(std::string line);
 
-  std::shared_ptr<spdlog::logger> file_;
-  std::shared_ptr<spdlog::details::thread_pool>
-      writer_;  ///< after the file, so that its thread has ended before that goes
+  std::unique_ptr<ShowLogWriter> writer_;
   std::deque<std::string> recent_;
   std::deque<std::string> earlier_;  ///< the controller's own entries before those
   /// The packets of each recent gap, by its device, time, output and first packet.

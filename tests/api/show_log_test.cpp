@@ -3,9 +3,13 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <fstream>
 #include <future>
 #include <optional>
@@ -65,6 +69,88 @@ TEST(ShowLog, GoesOnAfterItsDiskCouldTakeNoNewFileAsItTurnedOver) {
     log->add({{"title", "last"}});
     log.reset();
     EXPECT_EQ(ShowLog::open(folder / "log")->recent().back(), R"({"title":"last"})");
+  }
+}
+
+/// While entries are added, no file of this process can grow beyond 100 bytes, so a line is cut in the middle.
+class AShowLogOnAFullDisk : public testing::Test {
+ protected:
+  AShowLogOnAFullDisk() {
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", warnings_));
+    getrlimit(RLIMIT_FSIZE, &usual_limit_);
+  }
+  ~AShowLogOnAFullDisk() override {
+    log_.reset();
+    spdlog::set_default_logger(usual_logger_);
+    std::ignore = std::signal(SIGXFSZ, usual_handler_);
+  }
+
+  /// What the file holds once the last of these entries has reached it, with no later entry to prompt that.
+  std::vector<Json> written_after_adding(int entries) {
+    const rlimit full{100, usual_limit_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &full);
+    for (int n = 0; n < entries; ++n) log_->add({{"n", n}});
+    const bool has_warned = eventually([&] { return !warnings_->last_raw().empty(); });
+    setrlimit(RLIMIT_FSIZE, &usual_limit_);
+    EXPECT_TRUE(has_warned);
+
+    std::vector<Json> written;
+    EXPECT_TRUE(eventually([&] {
+      written.clear();
+      std::ifstream file(folder_.path() / "log");
+      for (std::string line; std::getline(file, line);) written.push_back(Json::parse(line, nullptr, false));
+      return !written.empty() && written.back() == Json{{"n", entries - 1}};
+    }));
+    return written;
+  }
+
+ private:
+  static bool eventually(const std::function<bool()>& holds) {
+    for (int tries = 0; tries < 12'000 && !holds(); ++tries) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    return holds();
+  }
+
+  evidence::Scratch folder_;
+  std::optional<ShowLog> log_ = ShowLog::open(folder_.path() / "log").value();
+  std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> warnings_ = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1);
+  std::shared_ptr<spdlog::logger> usual_logger_ = spdlog::default_logger();
+  rlimit usual_limit_{};
+  sighandler_t usual_handler_ = std::signal(SIGXFSZ, SIG_IGN);
+};
+
+TEST_F(AShowLogOnAFullDisk, WritesEveryEntryOnceAndWholeWhenThereIsRoom) {
+  const std::vector<Json> written = written_after_adding(50);
+  ASSERT_EQ(written.size(), 50u);
+  for (int n = 0; n < 50; ++n) EXPECT_EQ(written[n], (Json{{"n", n}}));
+}
+
+TEST_F(AShowLogOnAFullDisk, CountsTheEntriesThatCouldNotWaitInTheirPlace) {
+  const std::vector<Json> written = written_after_adding(9000);
+  EXPECT_LT(written.size(), 9000u);
+  int next = 0;
+  for (const Json& entry : written) {
+    if (entry.contains("n")) {
+      ASSERT_EQ(entry["n"], next++);
+    } else {
+      ASSERT_EQ(entry.at("kind"), "entries-lost");
+      next += entry.at("count").get<int>();
+    }
+  }
+  EXPECT_EQ(next, 9000);
+}
+
+TEST(ShowLog, KeepsEightFilesInOrder) {
+  const evidence::Scratch folder;
+  const std::filesystem::path file = folder.path() / "show.jsonl";
+  for (int n = 0; n < 10; ++n) {
+    ShowLog::open(file)->add({{"n", n}});
+    std::filesystem::resize_file(file, 8 << 20);
+  }
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 8);
+  for (int age = 0; age < 8; ++age) {
+    std::string line;
+    std::getline(std::ifstream(age == 0 ? file : folder.path() / fmt::format("show.{}.jsonl", age)), line);
+    EXPECT_EQ(line, text_of({{"n", 9 - age}}));
   }
 }
 

@@ -1,0 +1,71 @@
+#include "api/rotating_file.hpp"
+
+#include <fcntl.h>
+
+#include <fstream>
+
+namespace corvane::api {
+namespace {
+
+constexpr off_t kFileBytes = 8 << 20;
+constexpr int kOlderFiles = 7;
+
+}  // namespace
+
+Result<RotatingFile> RotatingFile::open(const std::filesystem::path& path) {
+  RotatingFile file;
+  file.path_ = path;
+  return file.reopen().map([&] { return std::move(file); });
+}
+
+Result<> RotatingFile::append(const std::string& line) {
+  Result<> ready = file_ ? Result<>() : reopen();
+  if (ready && size() > 0 && size() + std::ssize(line) >= kFileBytes) ready = rotate();
+  return ready.and_then([&] { return write_whole(line + '\n'); });
+}
+
+Result<> RotatingFile::reopen() {
+  std::error_code ignored;
+  std::filesystem::create_directories(path_.parent_path(), ignored);
+  file_ = Descriptor(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0666));
+  if (!file_) return refused("open " + path_.string());
+  // Half a line, which a power cut may leave, must not spoil the next.
+  std::ifstream earlier(path_);
+  return earlier.seekg(-1, std::ios::end) && earlier.get() != '\n' ? write_whole("\n") : Result<>();
+}
+
+Result<> RotatingFile::rotate() {
+  file_ = {};
+  const auto of_age = [&](int age) {
+    if (age == 0) return path_;
+    return path_.parent_path() / fmt::format("{}.{}{}", path_.stem().string(), age, path_.extension().string());
+  };
+  // Only the files before the first free name move, so a rotation that is tried again pushes no more of them out.
+  int age = 0;
+  while (age < kOlderFiles && access(of_age(age).c_str(), F_OK) == 0) ++age;
+  for (; age > 0; --age) {
+    const std::filesystem::path newer = of_age(age - 1);
+    if (std::rename(newer.c_str(), of_age(age).c_str()) != 0) return refused("rename " + newer.string());
+  }
+  return reopen();
+}
+
+Result<> RotatingFile::write_whole(std::string_view text) {
+  const off_t before = size();
+  while (!text.empty()) {
+    const ssize_t written = write(file_.number(), text.data(), text.size());
+    if (written < 0 && errno == EINTR) continue;
+    if (written <= 0) {
+      const auto failure = refused("write " + path_.string());
+      std::ignore = ftruncate(file_.number(), before);
+      file_ = {};
+      return failure;
+    }
+    text.remove_prefix(written);
+  }
+  return {};
+}
+
+off_t RotatingFile::size() const { return lseek(file_.number(), 0, SEEK_END); }
+
+}  // namespace corvane::api

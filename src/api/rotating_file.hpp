@@ -1,0 +1,28 @@
+// A file of whole lines. At 8 MiB it becomes NAME.1.EXTENSION, and seven such older files are kept.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "os/descriptor.hpp"
+
+namespace corvane::api {
+
+class RotatingFile {
+ public:
+  static Result<RotatingFile> open(const std::filesystem::path& path);
+
+  /// A line that fails leaves nothing in the file, so it may be tried again.
+  Result<> append(const std::string& line);
+
+ private:
+  Result<> reopen();
+  Result<> rotate();
+  Result<> write_whole(std::string_view text);
+  off_t size() const;
+
+  std::filesystem::path path_;
+  Descriptor file_;  ///< closed after a failure, since the folder may be replaced before the next try
+};
+
+}  // namespace corvane::api

@@ -1,0 +1,56 @@
+#include "api/show_log_writer.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace corvane::api {
+namespace {
+
+constexpr std::chrono::milliseconds kBetweenTries{250};
+
+std::string loss_of(std::size_t entries) {
+  return fmt::format(R"({{"time":null,"kind":"entries-lost","count":{},"local_time":null}})", entries);
+}
+
+}  // namespace
+
+ShowLogWriter::ShowLogWriter(RotatingFile file)
+    : file_(std::move(file)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void ShowLogWriter::add(std::string line) {
+  const std::scoped_lock lock(mutex_);
+  if (waiting_.size() == kMostWaiting) {
+    waiting_.pop_front();
+    ++dropped_;
+  }
+  waiting_.push_back(std::move(line));
+  changed_.notify_one();
+}
+
+void ShowLogWriter::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [this] { return !waiting_.empty(); })) {
+    const std::size_t dropped = std::exchange(dropped_, 0);
+    const std::string line = std::move(waiting_.front());
+    waiting_.pop_front();
+    lock.unlock();
+    if (dropped > 0 && !write(loss_of(dropped), stop)) return;
+    if (!write(line, stop)) return;
+    lock.lock();
+  }
+}
+
+/// False if the disk still refuses the line as the controller stops.
+bool ShowLogWriter::write(const std::string& line, const std::stop_token& stop) {
+  Result<> written = file_.append(line);
+  if (written) return true;
+  spdlog::warn("the show log's entries wait in memory: {}", written.error().message);
+  for (bool is_last_try = false; !written && !is_last_try; written = file_.append(line)) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, kBetweenTries, [] { return false; });
+    is_last_try = stop.stop_requested();
+  }
+  written ? spdlog::info("the show log is written again") : spdlog::error("the show log's waiting entries are lost");
+  return written.has_value();
+}
+
+}  // namespace corvane::api
