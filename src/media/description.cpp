@@ -1,5 +1,6 @@
 #include "media/description.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/overloaded.hpp"
@@ -89,7 +90,11 @@ std::string describe_channels(const Stream& stream, const std::vector<std::strin
 
 Stream foreign_stream(const wire::Sdp& sdp) {
   const wire::SdpMedia& media = sdp.media;
-  const auto flow_of = [](const wire::SdpPath& path) { return Flow{path.source, path.group}; };
+  // A sender that is turned off altogether is waited for, as one that has yet to start is.
+  const bool is_off = std::ranges::all_of(sdp.paths, &wire::SdpPath::is_inactive);
+  const auto flow_of = [&](const wire::SdpPath& path) {
+    return path.is_inactive && !is_off ? Flow{} : Flow{path.source, path.group};
+  };
   Stream stream{.format = std::visit([](const auto& format) { return format_of(format); }, media.format),
                 .flows = {flow_of(sdp.paths.front()), flow_of(sdp.paths.back())}};
   if (sdp.paths.front().mid == name(Leg::blue)) std::swap(stream.flows.red, stream.flows.blue);

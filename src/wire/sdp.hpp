@@ -59,6 +59,7 @@ struct SdpPath {
   Ipv4 source;                                 ///< from a=source-filter. Zero for any
   std::string mid;                             ///< may be empty
   std::optional<std::uint8_t> payload_type{};  ///< if it is not SdpMedia's
+  bool is_inactive = false;                    ///< a=inactive (RFC 8866, 6.7.4): the sender has turned this copy off
 
   bool operator==(const SdpPath&) const = default;
 };

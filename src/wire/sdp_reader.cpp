@@ -169,6 +169,17 @@ std::vector<Ipv4> read_sources(const Section& section, Ipv4 group) {
   return sources;
 }
 
+/// A section's own direction overrides the session's (RFC 8866, 6.7).
+bool is_inactive(const Section& section) {
+  for (const std::vector<Line>* level : {&section.lines, &section.inherited}) {
+    for (const Line& line : *level) {
+      if (line.text == "a=inactive") return true;
+      if (line.text == "a=recvonly" || line.text == "a=sendonly" || line.text == "a=sendrecv") return false;
+    }
+  }
+  return false;
+}
+
 /// One for each source.
 std::vector<SdpPath> read_paths(const Section& section, std::string_view ports) {
   const Line connection = section.need("c=");
@@ -178,8 +189,9 @@ std::vector<SdpPath> read_paths(const Section& section, std::string_view ports) 
   if (ports.ends_with("/1")) ports.remove_suffix(2);
   const auto port = number_in<std::uint16_t>(section.lines.front(), ports, "the port", 1, 0xffff);
   std::vector<SdpPath> paths;
+  const std::string mid = sdp::plain(section.find("a=mid:").value_or(Line{}).value);
   for (const Ipv4 source : read_sources(section, *group))
-    paths.push_back({{*group, port}, source, sdp::plain(section.find("a=mid:").value_or(Line{}).value)});
+    paths.push_back({.group = {*group, port}, .source = source, .mid = mid, .is_inactive = is_inactive(section)});
   return paths;
 }
 

@@ -42,6 +42,7 @@ std::string section(const SdpMedia& media, const SdpPath& path, const std::strin
   text += std::visit([&](const auto& format) { return format_lines(payload_type, format); }, media.format);
   if (media.ptp) text += clock_line(*media.ptp);
   if (media.clock_offset) text += fmt::format("a=mediaclk:direct={}\r\n", *media.clock_offset);
+  if (path.is_inactive) text += "a=inactive\r\n";
   if (!path.mid.empty()) text += fmt::format("a=mid:{}\r\n", path.mid);
   return text;
 }

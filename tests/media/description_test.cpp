@@ -20,6 +20,25 @@ TEST(ForeignDescription, KeepsEachLegsPayloadType) {
   EXPECT_EQ(foreign_stream(wire::parse_sdp(wire::write_sdp(describe_foreign("dj", stream))).value()), stream);
 }
 
+TEST(ForeignDescription, ALegThatTheSenderHasTurnedOffIsNotListenedTo) {
+  const auto legs_with = [](const char* session, const char* first, const char* second) {
+    const auto section = [](int number, const char* more) {
+      return fmt::format("m=audio 5004 RTP/AVP 97\nc=IN IP4 239.69.7.{0}\na=rtpmap:97 L24/48000\na=mid:{0}\n{1}\n",
+                         number, more);
+    };
+    const std::string text = fmt::format("v=0\no=- 1 0 IN IP4 10.1.0.4\ns=dj\na=group:DUP 1 2\n{}\n{}{}", session,
+                                         section(1, first), section(2, second));
+    const wire::Sdp sdp = wire::parse_sdp(text).value();
+    EXPECT_EQ(wire::parse_sdp(wire::write_sdp(sdp)).value(), sdp);
+    const Stream stream = foreign_stream(sdp);
+    return std::pair(stream.flows.red.exists(), stream.flows.blue.exists());
+  };
+  EXPECT_EQ(legs_with("", "", "a=inactive"), std::pair(true, false));
+  EXPECT_EQ(legs_with("a=recvonly", "a=inactive", ""), std::pair(false, true));
+  EXPECT_EQ(legs_with("a=inactive", "a=sendonly", ""), std::pair(true, false));
+  EXPECT_EQ(legs_with("a=inactive", "", ""), std::pair(true, true));
+}
+
 TEST(ForeignDescription, TellsOfOurStreamOnlyByItsSessionOrElseItsSourceAndFormat) {
   const Flow flow{wire::Ipv4::of(10, 1, 0, 5), {wire::Ipv4::of(239, 1, 0, 1), 5004}};
   const Stream own{.format = AudioFormat{1}, .flows = {flow, flow}, .uid = 77};
