@@ -31,10 +31,24 @@ Result<std::string> text_in(std::string cell) {
 /// "Delay (ms)" and "delay_ms" are both "delay ms".
 std::string words_in(const std::string& heading) {
   std::string text = show::folded(text_in(heading).value_or(""));
+  // After "delay", these are units: feet, inches and per cent.
+  const std::string_view kept = text.starts_with(kHeadings[kDelay]) ? "'\"%" : "";
   std::ranges::replace_if(
-      text, [](unsigned char letter) { return std::ispunct(letter) != 0; }, ' ');
+      text,
+      [&](char letter) {
+        return std::ispunct(static_cast<unsigned char>(letter)) != 0 && kept.find(letter) == kept.npos;
+      },
+      ' ');
   return fmt::format("{}", fmt::join(split(text, ' '), " "));
 }
+
+bool is_a_unit(const Cells& cells, std::optional<std::size_t> position) {
+  constexpr std::array<std::string_view, 12> kUnits = {"ms", "msec", "milliseconds", "s",      "sec", "seconds",
+                                                       "us", "m",    "metres",       "meters", "ft",  "feet"};
+  return position && *position < cells.size() && std::ranges::count(kUnits, words_in(cells[*position])) > 0;
+}
+
+constexpr char kUnitOutOfPlace[] = "a delay's unit belongs in its own cell or in its heading, as in \"delay (ms)\"";
 
 struct Header {
   Header() = default;
@@ -52,6 +66,7 @@ struct Header {
         repeated = *known;
       }
     }
+    if (delay_unit == "samples") delay_unit.clear();
   }
 
   std::size_t found() const {
@@ -88,7 +103,6 @@ Result<Header> find_header(std::string_view text) {
     return fail("row {}: there is no column \"{}\"; {}", best.row, missing, kFix);
   }
   if (!best.repeated.empty()) return fail("row {}: there are two columns \"{}\"; rename one", best.row, best.repeated);
-  if (best.delay_unit == "samples") best.delay_unit.clear();
   if (!show::parse_delay("0" + best.delay_unit) || std::isdigit(static_cast<unsigned char>(best.delay_unit[0])) != 0)
     return fail("row {}: a delay cannot be in \"{}\"; write ms, m, ft or samples", best.row, best.delay_unit);
   return best;
@@ -101,9 +115,29 @@ class RowReader {
 
   /// An empty row, a note in a column of its own, or the header again.
   bool says_nothing() const {
+    if (words_in(text(kOutput)) == kHeadings[kOutput]) {
+      const Header again(header_.separator, 0, cells_);
+      if (again.positions == header_.positions && again.delay_unit == header_.delay_unit) return true;
+      throw Error{fmt::format("its headings differ from those of row {}; make them the same", header_.row)};
+    }
     const auto is_empty = [&](Column column) { return text(column).empty(); };
-    return std::ranges::all_of(std::array{kReceiver, kOutput, kStream, kChannel}, is_empty) ||
-           words_in(text(kOutput)) == kHeadings[kOutput];
+    if (!std::ranges::all_of(std::array{kReceiver, kOutput, kStream, kChannel}, is_empty)) return false;
+    if (is_empty(kDelay) || words_in(text(kDelay)) == (header_.delay_unit.empty() ? "samples" : header_.delay_unit))
+      return true;
+    throw Error{fmt::format("it has \"{}\" as a delay, and no output; {}", text(kDelay), kUnitOutOfPlace)};
+  }
+
+  /// Some programs quote nothing between tabs, so two ditto marks look like quotes round all that lies between.
+  void check_quotes() const {
+    const std::string ends{header_.separator, '\r', '\n'};
+    for (const std::string& cell : cells_) {
+      if (cell.find(header_.separator) == cell.npos) continue;
+      const bool has_lines = cell.find_first_of("\r\n") != cell.npos;
+      const bool has_whole_cells = cell.find_first_of(ends) == cell.find_first_not_of(' ') &&
+                                   cell.find_last_of(ends) == cell.find_last_not_of(' ');
+      if (header_.separator == '\t' ? has_lines || has_whole_cells : has_lines && has_whole_cells)
+        throw Error{"a quotation mark takes in the cells after it; take out any ditto marks, or save as \"CSV UTF-8\""};
+    }
   }
 
   SheetRow read() const {
@@ -148,12 +182,15 @@ class RowReader {
     std::string plain = show::folded(cell);
     std::erase(plain, ' ');
     const std::size_t unit = std::min(plain.find_first_not_of("0123456789.,"), plain.size());
-    // Where cells are parted by semicolons, the dot parts thousands.
-    const std::size_t mark = plain.find_last_of(header_.separator == ';' ? "." : header_.separator == ',' ? "," : ".,");
-    if (mark < unit && unit - mark == 4 && !plain.starts_with('0'))
+    const std::size_t mark = plain.find_last_of(".,");
+    if (mark >= 1 && mark <= 3 && unit == mark + 4 && !plain.starts_with('0'))
       throw Error{
           fmt::format("the delay \"{}\" may mean thousands or decimals; write it with two decimals, or none", cell)};
     std::ranges::replace(plain, ',', '.');
+    const std::size_t next = header_.positions[kDelay].value() + 1;
+    if (unit == plain.size() && header_.delay_unit.empty() && std::ranges::count(header_.positions, next) == 0 &&
+        is_a_unit(cells_, next))
+      throw Error{kUnitOutOfPlace};
     if (unit == plain.size()) plain += header_.delay_unit;
     if (plain.substr(unit) == "samples") plain.resize(unit);
     const Result<std::int32_t> samples = show::parse_delay(plain);
@@ -171,7 +208,11 @@ Result<Sheet> read_rows(std::string_view text, const Header& header) {
   const Result<> read = read_csv(text, header.separator, [&](int number, const Cells& cells) {
     try {
       const RowReader reader(header, cells);
-      if (number <= header.row || cells.empty() || reader.says_nothing()) return true;
+      if (number + 1 == header.row && header.delay_unit.empty() && is_a_unit(cells, header.positions[kDelay]))
+        throw Error{kUnitOutOfPlace};
+      if (number <= header.row || cells.empty()) return true;
+      reader.check_quotes();
+      if (reader.says_nothing()) return true;
       if (sheet.rows.size() == kMostRows)
         throw Error{fmt::format("a sheet holds {} rows at most; split it", kMostRows)};
       sheet.rows.push_back(reader.read());

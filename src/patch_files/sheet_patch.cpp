@@ -12,6 +12,7 @@ namespace {
 using control::Edit;
 using control::Label;
 using control::Verb;
+using ChannelName = std::pair<std::string, int>;
 
 template <class Thing>
 std::map<std::string_view, const Thing*> by_name(const std::vector<Thing>& things) {
@@ -36,7 +37,10 @@ class Importer {
       : live_(live), feeds_(feeds_in(live)), nodes_(by_name(show.nodes)), streams_(by_name(show.streams)) {
     for (const auto& [name, stream] : streams_) sources_.emplace(name, stream->media);
     for (const Edit& route : live.routes) {
-      if (route.foreign) sources_.emplace(route.stream, *route.foreign);
+      if (route.foreign && sources_.emplace(route.stream, *route.foreign).first->second != *route.foreign)
+        ambiguous_.insert(route.stream);
+      for (int each = 0; route.verb == Verb::add && each < route.channels; ++each)
+        routes_[{route.receiver, route.output + each}] = &route;
     }
     // Anyone can announce any name, so a name that two streams claim gives neither.
     std::map<std::string_view, int> claims;
@@ -44,7 +48,6 @@ class Importer {
     for (const auto& stream : announced.streams) {
       if (claims[stream.sdp.name] == 1) sources_.emplace(stream.sdp.name, media::foreign_stream(stream.sdp));
     }
-    for (const Edit& route : live.routes) route_starts_.emplace(route.receiver, route.output);
   }
 
   Result<> take(SheetRow row, int number) {
@@ -73,11 +76,12 @@ class Importer {
   Import finish() && {
     Import made{{.together = true}};
     for (const auto& [output, numbered] : rows_) {
-      if (!is_locked(numbered.first)) add_edit(numbered.first, made.patch.edits);
+      if (!is_locked(numbered.first) && !would_only_split(numbered.first)) add_edit(numbered.first, made.patch.edits);
     }
-    // A request needs a receiver, so a sheet of locked outputs alone asks for what is so already.
-    if (const OutputName& first = rows_.begin()->first; made.patch.edits.empty())
-      made.patch.settings = {{first.first, first.second, 1, control::Setting::lock, 1}};
+    // A request needs a receiver, so a sheet that leaves no edit asks for what is so already.
+    if (const SheetRow& first = rows_.begin()->second.first; made.patch.edits.empty())
+      made.patch.settings = {{first.receiver, first.output, 1, control::Setting::lock, is_locked(first) ? 1 : 0}};
+    made.notes = take_carried_labels();
     made.changes = differences(feeds_, feeds_after(made.patch.edits, feeds_));
     for (auto& [key, numbered] : labels_) {
       const Label& label = made.labels.emplace_back(std::move(numbered.first));
@@ -88,14 +92,38 @@ class Importer {
   }
 
  private:
+  /// A `channel label` that is the label of the row's last source.
+  struct CarriedLabel {
+    Label label;
+    Channel from;
+    int row = 0;
+  };
+
+  /// Null if the output is silent.
+  const Edit* live_route(const SheetRow& row) const {
+    const auto found = routes_.find({row.receiver, row.output});
+    return found == routes_.end() ? nullptr : found->second;
+  }
+
+  bool keeps_its_stream(const SheetRow& row) const { return live_route(row) && live_route(row)->stream == row.stream; }
+
+  /// Foreign streams may share a name, and a row that keeps the name keeps the stream.
+  const media::Stream& source_of(const SheetRow& row) const {
+    const Edit* route = keeps_its_stream(row) ? live_route(row) : nullptr;
+    return route && route->foreign ? *route->foreign : sources_.at(row.stream);
+  }
+
   Result<> check_source(const SheetRow& row) const {
     if (row.stream.empty()) return {};
-    const auto source = sources_.find(row.stream);
-    if (source == sources_.end()) return unknown("stream", row.stream, sources_);
-    if (const auto channels = control::channels_of(source->second); !row.channel && channels > 1)
+    if (!sources_.contains(row.stream)) return unknown("stream", row.stream, sources_);
+    if (ambiguous_.contains(row.stream) && !keeps_its_stream(row))
+      return fail("two foreign streams are called \"{}\"; patch this output with `corvane route add --sdp`",
+                  row.stream);
+    const media::Stream& source = source_of(row);
+    if (const auto channels = control::channels_of(source); !row.channel && channels > 1)
       return fail("{} has {} channels; say which", row.stream, channels);
     const show::Node& node = *nodes_.at(row.receiver);
-    return control::check_fit({{row.output, 1}, 0, row.channel.value_or(0)}, {row.stream, source->second}, row.receiver,
+    return control::check_fit({{row.output, 1}, 0, row.channel.value_or(0)}, {row.stream, source}, row.receiver,
                               {node.first_display, node.displays});
   }
 
@@ -104,12 +132,27 @@ class Importer {
   }
 
   bool plays_already(const SheetRow& row) const {
-    return feeds_.at({row.receiver, row.output}).source == Channel{row.stream, row.channel.value_or(0)};
+    const Channel& source = feeds_.at({row.receiver, row.output}).source;
+    return source.stream == row.stream && source.index == row.channel.value_or(0);
+  }
+
+  bool changes_nothing(const SheetRow& row) const {
+    const std::int32_t delay = feeds_.at({row.receiver, row.output}).delay_samples;
+    return plays_already(row) && row.delay_samples.value_or(delay) == delay;
+  }
+
+  /// To patch a part of a route again would make two routes of it.
+  bool would_only_split(const SheetRow& row) const {
+    const Edit* route = changes_nothing(row) ? live_route(row) : nullptr;
+    for (int each = 0; route && each < route->channels; ++each) {
+      const auto other = rows_.find({row.receiver, route->output + each});
+      if (other == rows_.end() || is_locked(other->second.first)) return true;
+    }
+    return false;
   }
 
   Result<> check_lock(const SheetRow& row) const {
-    const std::int32_t delay = feeds_.at({row.receiver, row.output}).delay_samples;
-    if (!is_locked(row) || (plays_already(row) && row.delay_samples.value_or(delay) == delay)) return {};
+    if (!is_locked(row) || changes_nothing(row)) return {};
     return fail("output {} of {} is locked: unlock it first", row.output + 1, row.receiver);
   }
 
@@ -121,11 +164,17 @@ class Importer {
   Result<> take_labels(const SheetRow& row, int number) {
     std::vector<Label> asked;
     if (row.label) asked.push_back({row.receiver, row.output, *row.label, Label::Of::output});
-    // A row that has been given another source may still have the label of the last.
-    const Channel& last = feeds_.at({row.receiver, row.output}).source;
-    if (!row.channel_label.empty() && streams_.contains(row.stream) &&
-        row.channel_label != label_of(Label::Of::channel, last.stream, last.index))
-      asked.push_back({row.stream, row.channel.value_or(0), row.channel_label, Label::Of::channel});
+    if (!row.channel_label.empty() && streams_.contains(row.stream)) {
+      const Label label{row.stream, row.channel.value_or(0), row.channel_label, Label::Of::channel};
+      const Channel& last = feeds_.at({row.receiver, row.output}).source;
+      if (label.text == label_of(label.of, label.name, label.index)) {
+        restated_.emplace(label.name, label.index);
+      } else if (label.text == label_of(label.of, last.stream, last.index)) {
+        carried_.push_back({label, last, number});
+      } else {
+        asked.push_back(label);
+      }
+    }
     for (const Label& label : asked) {
       if (label.text == label_of(label.of, label.name, label.index)) continue;
       const auto& [first, its_row] =
@@ -134,6 +183,29 @@ class Importer {
         return fail("row {} gives channel {} of {} another label; keep one", its_row, label.index + 1, label.name);
     }
     return {};
+  }
+
+  /// A row that was given another source may still have the label of the last, which is passed over. But where one
+  /// label takes the place that another leaves, the inputs have been renumbered. Returns a note of each that is left.
+  std::vector<std::string> take_carried_labels() {
+    std::set<ChannelName> left;
+    std::set<ChannelName> entered;
+    for (const CarriedLabel& each : carried_) {
+      left.emplace(each.from.stream, each.from.index);
+      entered.emplace(each.label.name, each.label.index);
+    }
+    std::vector<std::string> notes;
+    for (const auto& [label, from, row] : carried_) {
+      const bool has_moved = left.contains({label.name, label.index}) || entered.contains({from.stream, from.index}) ||
+                             labels_.contains({label.of, from.stream, from.index});
+      const std::tuple key(label.of, label.name, int{label.index});
+      if (has_moved && !restated_.contains({label.name, label.index})) labels_.try_emplace(key, label, row);
+      if (labels_.contains(key) && labels_.at(key).first.text == label.text) continue;
+      notes.push_back(
+          fmt::format("Row {}: {}:{} is not labelled \"{}\", which is the label of the output's last source.", row,
+                      label.name, label.index + 1, label.text));
+    }
+    return notes;
   }
 
   /// Rows that follow on make one route, unless they are apart in the live patch.
@@ -145,8 +217,8 @@ class Importer {
               row.channel.value_or(0),
               1,
               row.delay_samples};
-    if (!row.stream.empty() && !streams_.contains(row.stream)) edit.foreign = sources_.at(row.stream);
-    if (!edits.empty() && !(plays_already(row) && route_starts_.contains({row.receiver, row.output}))) {
+    if (!row.stream.empty() && !streams_.contains(row.stream)) edit.foreign = source_of(row);
+    if (!edits.empty() && !(plays_already(row) && live_route(row) && live_route(row)->output == row.output)) {
       Edit next = edits.back();
       const std::uint16_t width = std::exchange(next.channels, 1).value();
       next.output += width;
@@ -164,7 +236,10 @@ class Importer {
   std::map<std::string_view, const show::Node*> nodes_;
   std::map<std::string_view, const show::Stream*> streams_;
   std::map<std::string, media::Stream> sources_;  ///< the foreign ones too
-  std::set<OutputName> route_starts_;
+  std::set<std::string> ambiguous_;
+  std::map<OutputName, const Edit*> routes_;
+  std::vector<CarriedLabel> carried_;
+  std::set<ChannelName> restated_;  ///< some row gives it the label that it has
   // These two keep the number of each one's row.
   std::map<OutputName, std::pair<SheetRow, int>> rows_;
   std::map<std::tuple<Label::Of, std::string, int>, std::pair<Label, int>> labels_;

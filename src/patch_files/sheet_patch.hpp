@@ -12,7 +12,8 @@ std::vector<SheetRow> rows_of(const show::Show& show, const Snapshot& live, bool
 struct Import {
   control::Patch patch;
   std::vector<control::Label> labels;  ///< that differ from the show's
-  std::vector<show::Difference> changes;
+  std::vector<show::Difference> changes{};
+  std::vector<std::string> notes{};  ///< for people
 };
 
 /// `announced` has the foreign streams that a row may name, besides those that are routed.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "control/plant.hpp"
 #include "patch_files/sheet.hpp"
 
 namespace corvane::patch_files {
@@ -143,9 +144,11 @@ Snapshot snapshot_of(const std::vector<control::ListedDevice>& devices, std::vec
 
 OutputFeeds feeds_after(const std::vector<Edit>& edits, OutputFeeds feeds) {
   for (const Edit& edit : edits) {
+    const StreamId foreign = edit.foreign ? control::foreign_source(edit.stream, *edit.foreign).stream.id : 0;
     for (int each = 0; each < edit.channels.value(); ++each) {
       OutputFeed& feed = feeds[{edit.receiver, edit.output + each}];
-      const Channel channel = edit.verb == Verb::remove ? Channel{} : Channel{edit.stream, edit.first_channel + each};
+      const Channel channel =
+          edit.verb == Verb::remove ? Channel{} : Channel{edit.stream, edit.first_channel + each, foreign};
       feed.delay_samples = edit.delay_samples.value_or(feed.delay_samples);
       if (edit.verb == Verb::backup) {
         feed.backup = channel;
@@ -177,7 +180,8 @@ std::vector<Difference> differences(const OutputFeeds& before, const OutputFeeds
     if (old == feed || (is_silent && !before.contains(output))) continue;
     const Change change = was_silent == is_silent ? Change::change : is_silent ? Change::remove : Change::add;
     found.push_back({change, "route", in_words(output.first, output.second),
-                     fmt::format("from {} to {}", in_words(old), in_words(feed))});
+                     fmt::format("from {} to {}{}", in_words(old), in_words(feed),
+                                 in_words(old) == in_words(feed) ? ", by another SDP" : "")});
   }
   return found;
 }

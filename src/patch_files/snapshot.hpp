@@ -22,6 +22,7 @@ Snapshot snapshot_of(const std::vector<control::ListedDevice>& devices, std::vec
 struct Channel {
   std::string stream;
   int index = 0;
+  StreamId foreign = 0;  ///< tells apart foreign streams of one name
 
   bool operator==(const Channel&) const = default;
 };

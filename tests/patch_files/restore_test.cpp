@@ -1,4 +1,5 @@
 // What a restore makes of votes, boxes, WAV files and earlier backups, and how it ends if it is left half done.
+#include "assembly/timing_settings.hpp"
 #include "patch_files/running_plant.hpp"
 #include "show/boxes.hpp"
 #include "show/labels.hpp"
@@ -54,6 +55,16 @@ TEST(ARestore, GivesASpareItsPlaceUnlessALaterOneHasItOrOnlyTheFirstBoxIsRunning
   EXPECT_EQ(box_of_amp(restored(backup, running, {{}, {"spare-1"}})), "spare-2");
 }
 
+TEST(ARestore, BringsBackANodeWhoseBoxHasBecomeASpare) {
+  std::string with_bar = kGig;
+  with_bar.replace(with_bar.find("\"amp\""), 5, "['amp', 'bar']");
+  const show::Show without_bar = sound(revise(parsed(with_bar), parsed(kGig)));
+  const show::Show running = sound(revise(without_bar, sound(with_spare(without_bar, "amp", "bar"))));
+  const show::Show next = restored(backup_of(parsed(with_bar), {}), running);
+  EXPECT_TRUE(find_node(next, "bar"));
+  EXPECT_EQ(box_of_amp(next), "bar");
+}
+
 TEST(ARestore, KeepsTheWavsOfAShowWhoseFolderHasMoved) {
   const Backup backup = backup_of(parsed(kGig, "/anna"), {});
   for (const Backup& each : {backup, as_the_first_builds_wrote(backup)}) {
@@ -77,6 +88,35 @@ TEST(ABackup, ThatCouldNotBeRestoredIsNotGivenOut) {
   EXPECT_THAT(write_and_read_back(backup_of(running, {}), running).error().message, HasSubstr("could not be restored"));
 }
 
+TEST(ABackup, CanBeRestoredAfterTheBackupSourceOfAForeignRouteIsRemoved) {
+  const show::Show first =
+      parsed(kGig.substr(0, kGig.find("route")) + R"(route = [{ stream = "dj", to = "amp", backup = "mics", sdp = """
+v=0
+o=- 1 1 IN IP4 10.1.0.4
+s=dj
+t=0 0
+m=audio 5004 RTP/AVP 96
+c=IN IP4 239.69.1.1/32
+a=rtpmap:96 L24/48000/2
+""" }])");
+  const show::Show running = sound(revise(first, sound(without_stream(first, "mics"))));
+  EXPECT_FALSE(running.foreign_routes.at(0).route.media.backup);
+  EXPECT_TRUE(write_and_read_back(backup_of(running, {}), running));
+}
+
+TEST(ABackup, CanBeMadeOfEveryShowThatComesWithTheProduct) {
+  for (const auto& file : std::filesystem::directory_iterator(CORVANE_SOURCE_DIR "/shows")) {
+    if (file.path().extension() != ".toml") continue;
+    const show::Show loaded =
+        sound(show::load_show(file, {.sites = file.path().stem() == "ten-sites" ? std::optional(1U) : std::nullopt,
+                                     .wall_clock_rehearsal = true}));
+    for (const show::Show& running : {loaded, assembly::with_kernel_stamps(loaded)}) {
+      const Result<std::string> written = write_and_read_back(backup_of(running, {}), running);
+      EXPECT_TRUE(written) << file << written.error().message;
+    }
+  }
+}
+
 TEST(ARestore, NeverSoundsARouteOfTheFileThatTheCrewHadRemoved) {
   RunningPlant plant(parsed(kGig));
   ASSERT_THAT(plant.ask(Patch{{{Verb::remove, "amp", 0}}}), IsAcknowledged());
@@ -90,11 +130,17 @@ TEST(ARestore, NeverSoundsARouteOfTheFileThatTheCrewHadRemoved) {
 }
 
 TEST(ARestore, MayHoldMoreEditsThanAClientsRequest) {
-  RunningPlant plant(parsed(kGig));
-  ShowThenPatch steps = plant.steps_to_restore(plant.back_up());
-  Patch& patch = std::get<Patch>(steps.request.action);
-  patch.edits.resize(control::kMostEdits + 1, patch.edits.back());
-  patch.settings.resize(control::kMostEdits + 1, patch.settings.back());
+  std::string large = kGig;
+  large.insert(large.find("{ name = \"amp"),
+               "{ name = 'rack-{1..800}', kind = 'amplifier', outputs = 64, keeper = false, voter = false }, ");
+  RunningPlant plant(parsed(large), parsed(kGig));
+  Backup backup = plant.back_up();
+  for (auto& [receiver, outputs] : backup.tables.outputs) {
+    for (std::size_t output = 0; output < outputs.size(); output += 2) outputs[output] = {{{0, -300}}, 7};
+  }
+  ShowThenPatch steps = plant.steps_to_restore(backup);
+  const Patch& patch = std::get<Patch>(steps.request.action);
+  ASSERT_GT(std::min(patch.edits.size(), patch.settings.size()), control::kMostEdits);
   const control::Reply reply = submit(plant.desk(), steps);
   EXPECT_GT(reply.order, 0) << reply.reason;
 }

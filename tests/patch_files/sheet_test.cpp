@@ -62,6 +62,17 @@ TEST(Sheet, ThatCannotBeReadIsToldTheRowAndTheCause) {
            {kHeader + "amp,1,,1", "no stream"},
            {kHeader + "amp,1,main,1,a,2,5ms", "more cells"},
            {kHeader + "amp,1,main,1,a,\"1,250\"", "thousands"},
+           {kHeader + "amp,1,main,1,a,1.250ms", "thousands"},
+           {"receiver;output;stream;channel;delay (ms)\namp;1;main;1;1,250", "thousands"},
+           {"receiver,output,stream,channel,delay (')\namp,1,main,1,90", "row 1: a delay cannot be in"},
+           {kHeader + ",,,,,(ms)\namp,1,main,1,a,90", "row 2: it has \"(ms)\""},
+           {",,,,,ms\n" + kHeader + "amp,1,main,1,a,90", "row 1: a delay's unit"},
+           {"receiver,output,stream,channel,delay,unit\namp,1,main,1,90,ms", "row 2: a delay's unit"},
+           {kHeader + "receiver,output,stream,channel,label,delay (ms)\namp,1,main,1,a,90",
+            "row 2: its headings differ"},
+           {"receiver\toutput\tstream\tchannel\tnote\namp\t1\tmain\t1\t\"\namp\t2\tmain\t2\t\"\n",
+            "row 2: a quotation mark"},
+           {"receiver\toutput\ta\tb\tstream\tchannel\namp\t1\t\"\t\"\tmain\t1\n", "row 2: a quotation mark"},
            {kHeader + "amp,1,main,1,a,7s", "from 0 to 6 s"},
            {kHeader + "amp,1,main,1,\"open\namp,2,main,2", "row 2: a quotation mark is never closed"},
            {kHeader + "amp,1,main,1," + std::string(300, 'a'), "255 bytes"},
@@ -136,6 +147,39 @@ TEST_F(Importing, JoinsRowsIntoRoutesInWhateverOrderTheyAre) {
 TEST_F(Importing, DoesNotGiveANewSourceTheLabelThatTheRowHadForTheLast) {
   EXPECT_TRUE(import_rows("amp,1,keys,1,L")->labels.empty());
   EXPECT_EQ(import_rows("amp,1,keys,1,Piano")->labels.size(), 1);
+}
+
+TEST_F(Importing, NamesTheRowOfALabelThatItPassesOver) {
+  EXPECT_THAT(import_rows("amp,1,keys,1,L")->notes, testing::ElementsAre(HasSubstr("Row 2: keys:1")));
+  EXPECT_TRUE(import_rows("amp,1,main,2,L\namp,2,main,2,R")->labels.empty());
+}
+
+TEST_F(Importing, MovesLabelsWithInputsThatAreRenumbered) {
+  const auto is = [](int index, const char* text) {
+    return testing::AllOf(testing::Field(&control::Label::index, index), testing::Field(&control::Label::text, text));
+  };
+  EXPECT_THAT(import_rows("amp,1,main,2,L\namp,2,main,1,R")->labels, testing::ElementsAre(is(0, "R"), is(1, "L")));
+}
+
+TEST_F(Importing, LeavesARouteWholeThatHasALockedSide) {
+  live.outputs["amp"][0].settings[control::Setting::lock] = 1;
+  EXPECT_TRUE(import_rows("amp,1,main,1\namp,2,main,2")->patch.edits.empty());
+  EXPECT_EQ(import_rows("amp,2,main,2")->patch.settings.at(0).value, 0);
+}
+
+TEST_F(Importing, TellsApartForeignStreamsOfOneName) {
+  for (const media::OutputId output : {2, 3}) {
+    const media::Stream stream{.dialect = {{static_cast<std::uint8_t>(96 + output)}}};
+    live.routes.push_back({control::Verb::add, "amp", output, "dj", 0, 1, 0, stream});
+  }
+  const Import same = import_rows("amp,3,dj,1\namp,4,dj,1").value();
+  EXPECT_TRUE(same.changes.empty());
+  EXPECT_EQ(same.patch.edits.at(1).foreign, live.routes[2].foreign);
+  EXPECT_THAT(mistake_of(import_rows("amp,1,dj,1")), HasSubstr("row 2: two foreign streams"));
+
+  Snapshot other = live;
+  other.routes[2].foreign = other.routes[1].foreign;
+  EXPECT_THAT(differences(live, other).at(0).detail, HasSubstr("another SDP"));
 }
 
 TEST_F(Importing, SilencesOutputsThatHaveNoRowOnlyIfAsked) {

@@ -1,0 +1,17 @@
+# A half-done sheet was `superseded` to its client, and `refused` to whoever looked it up
+
+**Seen.** Its label was saved, and then its patch met a lock. A sheet or a restore whose client stopped asking also stayed half done.
+
+**Found by.** An independent check of clients' records.
+
+**Cause.** Only the reply to the file's own request was translated. Only a client's retry sent the second step.
+
+**Fix.** The request says that it is half done, and the log stores `superseded`. The controller sends the patch by itself, unless another request has come since the edit.
+A restore that would change an armed scene is refused before it edits the show.
+
+**Cost.** A request that was last told `unavailable` may take effect with no further try. Its reason says so.
+
+**Test.** `HalfDone.*`, `test_an_import_whose_client_has_gone_gets_its_routes_as_well_as_its_labels`.
+
+Still open: if the controller dies between the steps, or another request comes between, and no client asks again, the patch is never sent (`test_so_does_one_whose_controller_dies_too`).
+To mend that, the keepers would have to hold the patch, of up to 28 MiB, with the version. That was not tried.
