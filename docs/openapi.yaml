@@ -171,6 +171,7 @@ paths:
                 do: { enum: [play, stop, seek, loop, start-take, stop-take] }
                 position_ms: { type: integer, minimum: 0, description: For play and seek }
                 name: { type: string, maxLength: 32, description: For start-take }
+                switched_off: { type: array, items: { type: string } }
       responses: *outcomes
   /api/v1/boxes:
     get:
@@ -747,13 +748,15 @@ components:
         base64: { type: string, description: "The file's bytes" }
         text: { type: string, description: Or else its text }
         replace: { type: boolean, description: "Of a sheet: silence the outputs that have no row" }
-        switched_off: { type: array, items: *text, description: "Of a backup: as for an apply" }
+        switched_off: { type: array, items: *text, description: As for an apply }
+        if_changes: { type: string, description: "A preview's `digest`. The request is refused if it would now make other changes" }
     Preview:
       type: object
-      required: [changes, notes]
+      required: [changes, notes, digest]
       properties:
         changes: { $ref: "#/components/schemas/Diff/properties/changes" }
         notes: { type: array, items: *text }
+        digest: { type: string, description: "Of `changes`" }
     StreamRemoval:
       type: object
       properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency, may_remove: { type: array, items: *text }, switched_off: { type: array, items: *text } }
@@ -764,6 +767,7 @@ components:
         id: *id
         ticket: *ticket
         who: *who
+        switched_off: { type: array, items: *text }
         confirmed: { type: boolean, description: "In an answer, as for the show" }
         labels:
           type: array

@@ -94,7 +94,8 @@ Json describe(const media::Transport& transport, std::optional<ShowTime> time) {
 
 TransportRequest read_transport(const Call& call, std::string_view body) {
   TransportRequest asked;
-  asked.request = read_request(call, body, [&](Object& object, control::Request&) {
+  asked.request = read_request(call, body, [&](Object& object, control::Request& made) {
+    made.action = control::ApplyShow{.switched_off = object.names("switched_off")};
     const std::string word = object.need("do", object.text("do"));
     const auto* verb = std::ranges::find(kVerbs, word, &show::Word<Verb>::name);
     if (verb == std::end(kVerbs))
@@ -114,7 +115,7 @@ TransportRequest read_transport(const Call& call, std::string_view body) {
 }
 
 control::Reply submit(control::ControllerApi& desk, TransportRequest asked) {
-  auto& apply = asked.request.action.emplace<control::ApplyShow>();
+  auto& apply = std::get<control::ApplyShow>(asked.request.action);
   apply.purpose =
       fmt::format("transport {}{}{}", show::word_for(asked.verb, kVerbs), asked.take.empty() ? "" : " " + asked.take,
                   asked.position ? fmt::format(" at {:g} s", seconds(*asked.position)) : "");

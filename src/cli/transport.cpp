@@ -17,7 +17,7 @@ Action declare_change(CLI::App& options, const std::string& verb) {
     options.add_option("POSITION", *argument, "In the files, such as 90s or 1.5m")->required(verb == "seek");
   }
   if (verb == "start-take") options.add_option("NAME", *argument, "For its files");
-  client->declare_change(options);
+  client->declare_change_of_show(options);
   return [=]() -> Result<Exit> {
     Json body{{"do", verb}};
     if (verb == "start-take") {
