@@ -298,6 +298,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     if (office_) office_->attend(*desk_);
     wake_ = host_->run();
     if (options_.program) options_.program->set_clock_status(status_recorder_.last_status());
+    if (options_.recorder && !status_recorder_.has_place()) options_.recorder->stand_by();
     if (options_.recorder) options_.recorder->attend(1s * wire::ptp::TimeProperties{}.utc_offset);
     if (requests_) requests_->record(witness_.now());
     for (const Leg leg : kLegs) legs_[leg].attend_lanes();

@@ -34,6 +34,11 @@ void TakeRecorder::follow(const control::NodeSettings& settings) {
   schedule_.follow(settings.transport.value_or(media::Transport{}).takes, settings.show.version);
 }
 
+void TakeRecorder::stand_by() {
+  const std::scoped_lock lock(mutex_);
+  schedule_.follow({}, 0);
+}
+
 void TakeRecorder::attend(std::chrono::seconds utc_offset) {
   const std::scoped_lock lock(mutex_);
   facts_.utc_offset = utc_offset;

@@ -21,6 +21,8 @@ class TakeRecorder {
 
   // For control.
   void follow(const control::NodeSettings& settings);
+  /// The box has no place in the show, so its take ends.
+  void stand_by();
   /// In each turn. Show time is ahead of UTC by `utc_offset`.
   void attend(std::chrono::seconds utc_offset);
   control::RecorderTrouble trouble() const;

@@ -78,7 +78,11 @@ class StatusRecorder final : public platform::Reporter {
   void show_running(std::uint64_t version, Uid node, std::string_view box) override {
     witness_.write(evidence::Runs{version, node, control::key_of(box)});
   }
-  void place_changed(Uid node, timing::ClockIdentity clock) override { witness_.write(evidence::Placed{node, clock}); }
+  void place_changed(Uid node, timing::ClockIdentity clock) override {
+    has_place_ = node != 0;
+    witness_.write(evidence::Placed{node, clock});
+  }
+  bool has_place() const { return has_place_; }
   void obeyed(platform::Button button) override { witness_.write(evidence::Obeyed{button}); }
   void gap_noticed(const media::Stream& stream, const media::Gap& gap) override {
     witness_.write(evidence::Missed{numbered(stream, gap)});
@@ -117,6 +121,7 @@ class StatusRecorder final : public platform::Reporter {
 
   std::map<timing::ClockIdentity, NodeId> grandmasters_;  ///< a copy, because a process of the rig frees its show
   timing::ClockStatus status_;
+  bool has_place_ = true;
   bool has_lapsed_ = false;
   Duration latency_;
   const evidence::StreamNumbers& streams_;

@@ -273,3 +273,13 @@ def test_a_recorder_a_sender_and_a_program_that_ride_out_a_blackout_take_up_the_
             return False
 
         studio.recorder.await_that(has_the_file_in_its_place)
+
+
+def test_a_recorder_that_is_replaced_ends_its_take(tmp_path):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        studio.change("record", "start")
+        studio.recorder.await_line("it records take 1")
+        hall.add_machine("spare", 20).start(CORVANE, "device", "spare", "--red", "red", "--blue", "blue", "--disk", tmp_path / "spare")
+        studio.change("box", "replace", "rec", "spare")
+        studio.recorder.await_line("take 1 is complete")
