@@ -7,6 +7,7 @@
 #include "control/leader/request_log.hpp"
 #include "control/show/version.hpp"
 #include "control/stored.hpp"
+#include "control/table/converted.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/route_client.hpp"
 #include "control/table/step.hpp"
@@ -23,9 +24,6 @@ using control::to_stored;
 using LogEntry = control::RequestLog::Entry;
 using Log = std::map<control::RequestKey, LogEntry>;
 
-/// In place of the version that a table has taken in. No version has this digest, so the leader sends its own.
-constexpr std::uint64_t kConverted = 1;
-
 bool is_old(const Blob& value) {
   return !value.empty() && value.front() == control::kConvertibleFormat && control::format_of(value);
 }
@@ -34,7 +32,10 @@ bool is_old(const Blob& value) {
 template <class T>
 std::optional<T> take(Contents& contents, const std::string& key) {
   const auto record = contents.extract(key);
-  return record ? control::from_stored<T>(record.mapped()) : std::nullopt;
+  if (!record || !control::unwrap_stored(record.mapped())) return std::nullopt;
+  std::optional<T> value = control::from_stored<T>(record.mapped());
+  if (!value) throw Unconvertible{fmt::format("the record {:?}", key)};
+  return value;
 }
 
 std::vector<std::string> keys_under(const Contents& contents, const std::string& prefix) {
@@ -127,15 +128,13 @@ void convert_own_table(Contents& disk, const std::string& prefix, const control:
   for (const char* needless : {"leader", "waits", "edits"}) disk.erase(prefix + needless);
 
   proto::ShowPart show;
-  show.set_id(kConverted);
+  show.set_id(control::kConvertedWithoutFileRoutes);
   show.set_name(settings.name);
-  show.set_outputs(settings.outputs);
-  for (const format3::Feed& feed : table->feeds()) {
-    const std::uint32_t end =
-        std::min<std::uint32_t>(feed.outputs().first() + feed.outputs().count(), control::kAllOutputs.count);
-    show.set_outputs(std::max(show.outputs(), end));
+  if (prefix == fmt::format("{:08x}/{:08x}/", settings.show.uid, settings.uid)) {
+    show.set_id(control::kConvertedWithFileRoutes);
+    show.set_outputs(settings.outputs);
+    for (const control::FileRoute& each : settings.file_routes) add_file_route(each.route, show);
   }
-  for (const control::FileRoute& each : settings.file_routes) add_file_route(each.route, show);
   put_table(converted_table(ledger, take_archive(disk, prefix + "archive/"), show),
             prefix + control::RouteClient::kTablePrefix, disk);
 }
@@ -154,6 +153,8 @@ void convert_disk(Contents& disk) {
 }
 
 // ---- A store
+
+constexpr char kProvisional[] = "show-is-provisional";
 
 auto unfinished_apply() {
   return fail(
@@ -191,18 +192,23 @@ Result<Log> convert_log(Contents& store, const show::Show& show) {
 Result<> convert_ledger(Contents& store, const show::Show& show, NodeId node, const Sources& sources, const Log& log,
                         proto::ShowPart part) {
   const show::Node& device = show.nodes[node];
-  const auto ledger = take<format3::Ledger>(store, fmt::format("table/{:08x}", device.uid));
+  auto ledger = take<format3::Ledger>(store, fmt::format("table/{:08x}", device.uid));
   const std::vector<std::uint64_t> archived = take_archive(store, fmt::format("archive/{:08x}/", device.uid));
   if (!ledger || (ledger->table().version() == 0 && ledger->queued().empty())) return {};
   const std::string prefix = fmt::format("receiver/{:08x}/", device.uid);
 
-  part.set_id(kConverted);
+  part.set_id(store.contains(kProvisional) ? control::kConvertedWithoutFileRoutes : control::kConvertedWithFileRoutes);
   part.set_name(device.name);
   part.set_outputs(device.outputs);
   part.set_first_display(device.first_display);
   part.set_displays(device.displays);
   part.set_delay(device.delay_samples);
-  put_table(converted_table(*ledger, archived, part), prefix + "table/", store);
+  if (device.removed && device.outputs == 0) ledger->mutable_table()->clear_feeds();
+  control::Table table = converted_table(*ledger, archived, part);
+  // Of one version, the store's copy is the better: it knows the device, and what each open request has set. But only
+  // the disk is sure which cues have fired.
+  if (ledger->table().version() > 0 && ledger->table().cues().empty()) table.edit_head().mutable_stamp()->set_minor(1);
+  put_table(std::move(table), prefix + "table/", store);
 
   std::uint64_t number = 0;
   for (const format3::Operation& queued : ledger->queued()) {
@@ -223,6 +229,7 @@ Result<> convert_ledger(Contents& store, const show::Show& show, NodeId node, co
 
 Result<> convert_store(Contents& store) {
   const std::optional<format3::StoredShow> stored = take<format3::StoredShow>(store, "show");
+  if (!stored && !keys_under(store, "table/").empty()) throw Unconvertible{"routes whose show is missing"};
   const Result<show::Show> show = stored ? show::from_document(control::bytes_in(stored->document())) : show::Show{};
   const Result<Log> log = show.and_then([&](const show::Show& it) { return convert_log(store, it); });
   if (!log) return tl::unexpected(log.error());
@@ -237,7 +244,7 @@ Result<> convert_store(Contents& store) {
   }
 
   // A provisional show is only the controller's file, and no client has been told an unsaid refusal.
-  if (store.erase("show-is-provisional") == 0 && stored) {
+  if (store.erase(kProvisional) == 0 && stored) {
     proto::RegisterRecord record;
     *record.mutable_running() = value_of(*stored, *log);
     store["show"] = to_stored(record);
@@ -260,8 +267,15 @@ Result<Contents> converted(Contents contents) {
   for (auto& [key, value] : contents) {
     if (is_old(value)) value = control::wrap_stored(control::fields_of(value));
   }
-  convert_disk(contents);
-  return convert_store(contents).map([&] { return std::move(contents); });
+  try {
+    convert_disk(contents);
+    return convert_store(contents).map([&] { return std::move(contents); });
+  } catch (const Unconvertible& it) {
+    return fail(
+        "it was written by corvane 0.1.0, and {} cannot be converted, so it has been left as it is. "
+        "Export the routes with that build, then move it aside",
+        it.what);
+  }
 }
 
 Contents read_disk(const std::filesystem::path& file) {

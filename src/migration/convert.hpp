@@ -15,7 +15,7 @@ inline constexpr char kBackupSuffix[] = ".format-3";
 
 bool needs_converting(const Contents& contents);
 
-/// All the records of a store or of any disk, in the present format. Damaged records stay as they are.
+/// All the records of a store or of any disk, in the present format. It is an error if anything sound would be lost.
 Result<Contents> converted(Contents contents);
 
 /// What a node's disk file holds, in the present format. The file is only read. Empty if it cannot be.

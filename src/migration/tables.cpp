@@ -25,14 +25,46 @@ proto::Edit edit_of(const format3::Step& step, const Sources& sources) {
   return edit;
 }
 
-control::Outputs outputs_of(const format3::Table& old, const Sources& sources, const Table& table,
-                            std::uint32_t delay) {
-  control::Outputs outputs(table.show().outputs());
-  for (proto::Output& output : outputs) output.set_delay(delay);
+/// Those that play, and those of its scenes and cues.
+std::vector<format3::Feed> all_feeds(const format3::Table& old) {
+  std::vector<format3::Feed> feeds(old.feeds().begin(), old.feeds().end());
+  for (const format3::Table::Share& share : old.shares()) std::ranges::copy(share.feeds(), std::back_inserter(feeds));
+  for (const format3::Cue& cue : old.cues()) std::ranges::copy(cue.change().added(), std::back_inserter(feeds));
+  return feeds;
+}
+
+/// A disk does not say which of its outputs are displays. They are in one run, so its video routes tell enough.
+void widen_to_fit(const format3::Table& old, const Sources& sources, proto::ShowPart& show) {
+  for (const format3::Feed& feed : all_feeds(old)) {
+    const std::uint32_t first = feed.outputs().first();
+    if (std::uint64_t{first} + feed.outputs().count() > control::kAllOutputs.count)
+      throw Unconvertible{fmt::format("the route on output {}", first + 1)};
+    const std::uint32_t end = first + feed.outputs().count();
+    show.set_outputs(std::max(show.outputs(), end));
+    if (!std::holds_alternative<media::VideoFormat>(sources.at(feed).stream.format)) continue;
+    if (show.displays() == 0) show.set_first_display(first);
+    const std::uint32_t displays_end = std::max(show.first_display() + show.displays(), end);
+    show.set_first_display(std::min(show.first_display(), first));
+    show.set_displays(displays_end - show.first_display());
+  }
+}
+
+control::Edits additions_of(const format3::Table& old, const Sources& sources) {
   control::Edits edits;
   for (const format3::Feed& feed : old.feeds()) edits.Add(control::make_edit(proto::Edit::ADD, sources.route_of(feed)));
-  control::run_edits(edits, table, outputs);
-  return outputs;
+  return edits;
+}
+
+void put_outputs(const format3::Ledger& ledger, const Sources& sources, Table& table) {
+  control::Outputs outputs(table.show().outputs());
+  control::Outputs outgoing = outputs;
+  for (proto::Output& output : outputs) output.set_delay(table.show().delay());
+  const std::string trouble = control::run_edits(additions_of(ledger.table(), sources), table, outputs).trouble;
+  if (!trouble.empty()) throw Unconvertible{fmt::format("a route ({})", trouble)};
+  table.put_pages(Table::Kind::kOutputs, outputs);
+  // These have been replaced already, so one that does not fit is no loss.
+  control::run_edits(additions_of(ledger.outgoing(), sources), table, outgoing);
+  table.put_pages(Table::Kind::kOutgoing, outgoing);
 }
 
 proto::Cue cue_of(const format3::Cue& old, const Sources& sources) {
@@ -78,12 +110,34 @@ std::optional<Receipt> unpacked(std::uint64_t entry) {
   return is_refusal ? std::optional(receipt) : std::nullopt;
 }
 
-/// A receipt is open while its whole key stands before it. It is closed once the receiver has proved all its routes.
-void put_receipts(const format3::Table& old, const std::vector<std::uint64_t>& archived, Table& table) {
+/// The outputs that a request with no outcome has set. Only a cue or the store tells. Otherwise all the routed ones
+/// count, so that it is not acknowledged too soon.
+std::vector<bool> outputs_awaited(const format3::Ledger& ledger, control::RequestKey request, const Table& table) {
+  std::vector<bool> marked(table.show().outputs());
+  const auto mark_span = [&](const format3::Span& span) {
+    for (std::size_t index = span.first(); index < marked.size() && index - span.first() < span.count(); ++index)
+      marked[index] = true;
+  };
+  const auto mark = [&](const format3::Cue::Change& change) {
+    std::ranges::for_each(change.cleared(), mark_span);
+    std::ranges::for_each(change.added(), mark_span, &format3::Feed::outputs);
+  };
+  for (const format3::Cue& cue : ledger.table().cues()) {
+    if (cue.request() == request) mark(cue.change());
+  }
+  for (const format3::Ledger::Awaited& awaited : ledger.awaited()) {
+    if (awaited.ticket().request() == request) mark(awaited.change());
+  }
+  if (std::ranges::count(marked, true) > 0) return marked;
+  std::ranges::for_each(ledger.table().feeds(), mark_span, &format3::Feed::outputs);
+  return marked;
+}
+
+/// A receipt is open while its whole key stands before it.
+void put_receipts(const format3::Ledger& ledger, const std::vector<std::uint64_t>& archived, Table& table) {
+  const format3::Table& old = ledger.table();
   std::vector<std::uint64_t> entries = archived;
   entries.insert(entries.end(), old.recent().begin(), old.recent().end());
-  std::vector<bool> routed;
-  for (const proto::Output& output : table.outputs()) routed.push_back(output.stream() != 0);
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const std::uint64_t key = entries[index];
     const bool is_open =
@@ -94,7 +148,7 @@ void put_receipts(const format3::Table& old, const std::vector<std::uint64_t>& a
     if (is_open) {
       receipt->set_request(key);
       receipt->set_result(Receipt::PENDING);
-      control::list_outputs(*receipt, routed);
+      control::list_outputs(*receipt, outputs_awaited(ledger, key, table));
     }
     if (const proto::Cue* cue = is_open ? table.cue(key) : nullptr) {
       receipt->set_at(cue->at());
@@ -121,6 +175,12 @@ const control::Source* Sources::find(const format3::Feed& feed) const {
   return found == by_id_.end() ? nullptr : &found->second;
 }
 
+const control::Source& Sources::at(const format3::Feed& feed) const {
+  const control::Source* source = find(feed);
+  if (!source) throw Unconvertible{fmt::format("the stream on output {}", feed.outputs().first() + 1)};
+  return *source;
+}
+
 proto::Route Sources::route_of(const format3::Feed& feed) const {
   proto::Route route;
   route.set_output(feed.outputs().first());
@@ -138,11 +198,11 @@ Table converted_table(const format3::Ledger& ledger, const std::vector<std::uint
   sources.add(old.sources());
   Table table;
   for (const auto& [id, source] : sources.all()) table.put(source);
+  widen_to_fit(old, sources, show);
   proto::Row row;
   *row.mutable_show() = std::move(show);
   table.put(row);
-  table.put_pages(Table::Kind::kOutputs, outputs_of(old, sources, table, table.show().delay()));
-  table.put_pages(Table::Kind::kOutgoing, outputs_of(ledger.outgoing(), sources, table, 0));
+  put_outputs(ledger, sources, table);
   for (const format3::Table::Share& share : old.shares()) {
     row.Clear();
     row.set_id(control::key_of(share.scene()));
@@ -156,8 +216,9 @@ Table converted_table(const format3::Ledger& ledger, const std::vector<std::uint
     cue.set_version(++rank);
     if (std::ranges::count(ledger.fired(), each.request()) > 0) cue.set_fired(rank);
     table.put(cue);
+    if (!table.cue(cue.request())) throw Unconvertible{fmt::format("the armed change {:?}", cue.id())};
   }
-  put_receipts(old, archived, table);
+  put_receipts(ledger, archived, table);
   table.collect_garbage();
 
   proto::TableHead& head = table.edit_head();
@@ -197,7 +258,9 @@ std::optional<proto::Op> converted_op(const format3::Operation& operation, Sourc
     op.mutable_withdraw()->set_request(deed.withdrawal().request());
     op.mutable_withdraw()->set_at(deed.withdrawal().at());
   }
-  return ticket.show() == 0 && control::is_valid(op) ? std::optional(op) : std::nullopt;
+  if (ticket.show() != 0 || op.request() == 0 || op.kind_case() == proto::Op::KIND_NOT_SET) return std::nullopt;
+  if (!control::is_valid(op)) throw Unconvertible{"a request that was waiting"};
+  return op;
 }
 
 }  // namespace corvane::migration

@@ -63,6 +63,15 @@ Result<> sync_folder_of(const std::filesystem::path& path) {
   return {};
 }
 
+/// A kill leaves no partial copy, which somebody might put back.
+Result<> keep_old_format(const std::filesystem::path& disk, Bytes log) {
+  const std::string draft = disk.string() + ".new";
+  const Descriptor copy(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (Result<> written = copy ? write_synced(copy, log, 0) : refused("back it up"); !written) return written;
+  if (rename(draft.c_str(), (disk.string() + migration::kBackupSuffix).c_str()) != 0) return refused("back it up");
+  return sync_folder_of(disk);
+}
+
 }  // namespace
 
 FileDisk::FileDisk(const std::filesystem::path& path, show::DiskState state, Random random) : path_(real_path(path)) {
@@ -146,15 +155,15 @@ Result<platform::DiskOpened> FileDisk::open(show::DiskState state, Random random
   }
 
   size_ = show::surviving_bytes(state, found.ends, random);
-  if (!is_read_only_ && size_ < log->size() && ftruncate(file_.number(), static_cast<off_t>(size_)) != 0)
-    return refused("cut it short");
-  // What a killed process wrote may be only in the kernel's cache, and is about to be reported as synced.
-  if (!log->empty() && fdatasync(file_.number()) != 0 && !is_read_only_) return refused("sync it");
   platform::Replayed kept = platform::replay_log(Bytes(*log).first(size_));
   std::string damage = kept.damage();
   has_old_format_ = migration::needs_converting(kept.contents);
   Result<Contents> contents = migration::converted(std::move(kept.contents));
   if (!contents) return tl::unexpected(contents.error());
+  if (!is_read_only_ && size_ < log->size() && ftruncate(file_.number(), static_cast<off_t>(size_)) != 0)
+    return refused("cut it short");
+  // What a killed process wrote may be only in the kernel's cache, and is about to be reported as synced.
+  if (!log->empty() && fdatasync(file_.number()) != 0 && !is_read_only_) return refused("sync it");
   // If this fails, it is tried again before the first write.
   if (has_old_format_ && !is_read_only_) std::ignore = compact();
   if (!damage.empty() && (is_read_only_ || !compact())) damage += ", and the file could not be rewritten";
@@ -226,11 +235,7 @@ Result<> FileDisk::compact() {
   const Result<Contents> contents =
       migration::converted(platform::replay_log(Bytes(*log).first(std::min(size_, log->size()))).contents);
   if (!contents) return tl::unexpected(contents.error());
-  if (has_old_format_) {
-    const std::string name = path_.string() + migration::kBackupSuffix;
-    const Descriptor backup(::open(name.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-    if (Result<> kept = backup ? write_synced(backup, *log, 0) : refused("back it up"); !kept) return kept;
-  }
+  if (Result<> kept = has_old_format_ ? keep_old_format(path_, *log) : Result<>(); !kept) return kept;
   const Blob record = platform::log_record({contents->begin(), contents->end()});
   const std::string draft = path_.string() + ".new";
   Descriptor file(::open(draft.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));

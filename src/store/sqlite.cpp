@@ -66,8 +66,9 @@ class Database {
     return code;
   }
 
-  /// In place of any file of that name.
-  int copy_to(const std::string& file) {
+  /// In place of any file of that name. A kill leaves no partial copy there.
+  int copy_to(const fs::path& name) {
+    const std::string file = fs::path(name).replace_extension(".new");
     std::error_code absent;
     fs::remove(file, absent);
     const Statement copy = prepare("VACUUM INTO ?1");
@@ -75,7 +76,9 @@ class Database {
     sqlite3_bind_text64(copy.get(), 1, file.data(), file.size(), SQLITE_STATIC, SQLITE_UTF8);
     if (const int code = sqlite3_step(copy.get()); code != SQLITE_DONE) return code;
     const Descriptor written(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
-    return written && fsync(written.number()) == 0 ? SQLITE_OK : SQLITE_IOERR;
+    if (!written || fsync(written.number()) != 0 || rename(file.c_str(), name.c_str()) != 0) return SQLITE_IOERR;
+    const Descriptor folder(::open(name.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    return folder && fsync(folder.number()) == 0 ? SQLITE_OK : SQLITE_IOERR;
   }
 
  private:
@@ -125,6 +128,7 @@ class SqliteKeeper final : public Store::Keeper {
         store.await_commit(kOpenRetry, stop);
         continue;
       }
+      trim_journal();
       store.tell(platform::DiskOpened{std::move(contents)});
       serve(store, stop);
     }
@@ -187,9 +191,17 @@ class SqliteKeeper final : public Store::Keeper {
       const int code = transaction->empty() ? SQLITE_OK : database_.write(*transaction);
       if (is_corruption(code)) return store.tell(platform::DiskFenced{});
       store.tell(code == SQLITE_OK ? platform::DiskEvent(platform::DiskCommitted{}) : failure(code));
-      std::error_code absent;
-      if (fs::file_size(journal_of(file_), absent) > kLongestJournal) database_.run("PRAGMA wal_checkpoint(TRUNCATE)");
+      trim_journal();
     }
+  }
+
+  /// While the copy of format 3 is kept, a kill must leave the journal empty: if the copy were put back, SQLite would
+  /// replay the journal into it.
+  void trim_journal() {
+    std::error_code absent;
+    if (fs::file_size(journal_of(file_), absent) > kLongestJournal ||
+        fs::exists(file_.string() + migration::kBackupSuffix, absent))
+      database_.run("PRAGMA wal_checkpoint(TRUNCATE)");
   }
 
   platform::DiskFailed failure(int code) const {

@@ -3,12 +3,14 @@
 import base64
 import contextlib
 import json
+import shutil
 import tarfile
+from pathlib import Path
 
 import pytest
 from etcd_cluster import Cluster
 from live import PATIENCE_S, eventually, running
-from patching import add, apis_of, playing, remove
+from patching import Api, add, apis_of, playing, remove
 from product import REPOSITORY
 from test_samples import records_in
 
@@ -21,11 +23,14 @@ SCENE = {("array", 1, "main"), ("wedge", 1, "piano"), ("tower", 1, "main")}
 
 
 @contextlib.contextmanager
-def plant_from(folder, archive, lost):
-    """Yields the plant once it is settled, its API, and its etcd if it has one."""
+def plant_from(folder, archive, lost, show="plant/first.toml", is_ready=Api.is_settled):
+    """Yields the plant once it is ready, its API, and its etcd if it has one."""
     disks = folder / "disks"
     with tarfile.open(SAMPLES / archive) as packed:
         packed.extractall(disks)
+    for copy in disks.glob("*.format-3"):  # as docs/manual/upgrades.md says
+        Path(f"{copy.with_suffix('')}-wal").unlink(missing_ok=True)
+        shutil.copy(copy, copy.with_suffix(""))
     for file in disks.glob({"store": "control.db*", "disks": "*.disk"}.get(lost, "none")):
         file.unlink()
     with Cluster(folder) if "etcd" in archive else contextlib.nullcontext() as etcd:
@@ -33,9 +38,9 @@ def plant_from(folder, archive, lost):
         for first in range(0, len(records), 100):
             etcd.ask("etcd-1", "kv/txn", {"success": [{"request_put": each} for each in records[first:first + 100]]})
         options = ("--store", etcd.url) if etcd else ()
-        with running("up", SAMPLES / "plant/first.toml", "--key", disks / "show.key", "--disks", disks, *options) as plant:
+        with running("up", SAMPLES / show, "--key", disks / "show.key", "--disks", disks, *options) as plant:
             api = apis_of(plant)["control"]
-            eventually(api.is_settled, PATIENCE_S)
+            eventually(lambda: is_ready(api), PATIENCE_S)
             yield plant, api, etcd
             plant.interrupt()
 
@@ -105,3 +110,40 @@ def test_etcd_keeps_its_old_log_beside_the_converted_one(tmp_path):
     with plant_from(tmp_path, "format-3/plant-etcd.tar.xz", "nothing") as (_, _, etcd):
         after = etcd.ask("etcd-1", "kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]
     assert joined(after, b"/log.format-3/") == joined(json.loads((tmp_path / "disks/etcd.json").read_text()), b"/log/") != b""
+
+
+def listing(api):
+    """All that a crew can list. tests/samples/random/record keeps this beside what the plant stored."""
+    def rows(path, *more):
+        fields = ("receiver", "output", "channels", "stream", "first_channel", "delay_samples", *more)
+        return sorted([route[field] for field in fields] for route in api.get(path)["routes"])
+
+    scenes = {each["name"]: rows("/scenes/" + each["name"]) for each in api.get("/scenes")["scenes"]}
+    return {"routes": rows("/routes", "standing"), "scenes": scenes, "armed": [each["id"] for each in api.get("/armed")["changes"]]}
+
+
+def has_heard_every_device(api):
+    with contextlib.suppress(ConnectionError):
+        answer = api.send("GET", "/routes")
+        return answer.status == 200 and all(route["standing"] != "unconfirmed" for route in answer.json["routes"])
+
+
+def check_listing(api, disks):
+    wanted = json.loads((disks / "listing.json").read_text())
+    eventually(lambda: has_heard_every_device(api), PATIENCE_S)
+    # A save is queued behind the show's version, so each table has taken that in by the time that it is acknowledged.
+    assert final(lambda: api.send("PUT", "/scenes/now?wait_ms=10000", {"id": "now"}))["outcome"] == "acknowledged"
+    wanted["scenes"]["now"] = [row[:-1] for row in wanted["routes"]]
+    eventually(lambda: listing(api) == wanted, PATIENCE_S, explain=lambda: (listing(api), wanted))
+
+
+@pytest.mark.parametrize("lost", ["nothing", "store", "disks"])
+@pytest.mark.parametrize("name", ["format-3/random-1", "format-3/random-2", "format-3/random-3", "format-4/random-1"])
+def test_a_random_patch_with_video_and_a_foreign_route_lists_as_it_did(tmp_path, name, lost):
+    with plant_from(tmp_path, name + ".tar.xz", lost, "random/tour.toml", has_heard_every_device) as (_, api, _):
+        check_listing(api, tmp_path / "disks")
+
+
+def test_the_copies_give_back_what_an_earlier_build_lost_in_converting(tmp_path):
+    with plant_from(tmp_path, "format-4/lossy-upgrade.tar.xz", "nothing", "random/tour.toml", has_heard_every_device) as (_, api, _):
+        check_listing(api, tmp_path / "disks")

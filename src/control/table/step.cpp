@@ -7,6 +7,7 @@
 
 #include "control/stored.hpp"
 #include "control/table/backup_edit.hpp"
+#include "control/table/converted.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/take_show.hpp"
@@ -339,6 +340,7 @@ bool patches_file_routes(const proto::ShowPart& old, const proto::Op& version) {
 }
 
 void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
+  complete_converted_show(table, op);
   Before before(table);
   const proto::ShowPart old = fit_to_show(table, op, before.heard);
   put_sources(table, op);
