@@ -40,7 +40,7 @@ inline void complete_converted_show(Table& table, const proto::Op& version) {
   proto::ShowPart& show = *row.mutable_show() = table.show();
   show.set_delay(next.delay());
   if (id == kConvertedWithoutFileRoutes) *show.mutable_routes() = next.routes();
-  if (next.number() == 1) {
+  if (next.number() <= kFirstShowVersion) {
     show.set_birth(next.birth());
     take_births_of_streams(table, version);
   }
