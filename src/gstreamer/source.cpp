@@ -20,6 +20,19 @@ constexpr std::int64_t kLeastGap = CORVANE_SAMPLE_RATE / 5;
 constexpr guint kOutputProperty = 2;
 constexpr guint kChannelsProperty = 3;
 
+/// Whether every element downstream has only one input.
+bool feeds_no_muxer(GstElement* element) {
+  const auto check = [](GstElement*, GstPad* pad, gpointer) {
+    GstPad* peer = gst_pad_get_peer(pad);
+    GstElement* next = peer != nullptr ? gst_pad_get_parent_element(peer) : nullptr;
+    const bool is_plain = next == nullptr || (next->numsinkpads == 1 && feeds_no_muxer(next));
+    gst_clear_object(&peer);
+    gst_clear_object(&next);
+    return static_cast<gboolean>(is_plain);
+  };
+  return element->numsrcpads == 0 || gst_element_foreach_src_pad(element, check, nullptr) != FALSE;
+}
+
 struct Source;
 using SourceElement = Element<GstPushSrc, GstPushSrcClass, Source>;
 
@@ -110,7 +123,9 @@ struct Source {
     corvane_picture unused;
     if (corvane_receive_picture(connection.get(), output - 1, next + jumps - 1, &unused, nullptr, 0) != CORVANE_NOT_YET)
       return;
-    gst_pad_push_event(base->srcpad, gst_event_new_gap(time_of(next) - zero, time_of(until - next)));
+    // No segment may come before the first picture's caps, and a muxer cannot place a gap without one.
+    if (gst_pad_has_current_caps(base->srcpad) != FALSE || feeds_no_muxer(&base->element))
+      gst_pad_push_event(base->srcpad, gst_event_new_gap(time_of(next) - zero, time_of(until - next)));
     next = until;
   }
 
