@@ -243,11 +243,24 @@ std::int64_t ShowChange::outputs() const {
   return versions_.empty() ? kEveryOutput.upper() : at_or_empty(to_.nodes, receiver_).outputs;
 }
 
-std::int32_t ShowChange::earlier_delay_of(std::int64_t output) const {
-  for (const Feed& feed : at_or_empty(from_.routes, receiver_)) {
-    if (feed.feeds(output)) return feed.delay_samples;
-  }
-  return from_.delay_of(receiver_);
+std::int32_t ShowChange::delay_for(std::int64_t output, std::int32_t own, bool is_named) const {
+  if (patches_nothing_) return own;
+  const auto route_in = [&](const ShowVersion& file) -> std::optional<Feed> {
+    for (const Feed& feed : at_or_empty(file.routes, receiver_)) {
+      if (feed.feeds(output)) return versions_.original_of(feed);
+    }
+    return std::nullopt;
+  };
+  const std::optional<Feed> was = route_in(from_);
+  const std::optional<Feed> is = route_in(to_);
+  const std::int32_t earlier_default = from_.delay_of(receiver_);
+  if (!is) return own == earlier_default && !is_named ? default_delay() : own;
+  if (was && was->delay_samples == is->delay_samples) return own;
+  if (is->delay_samples != default_delay()) return is->delay_samples;
+  // A route with the device's default names no delay, so it leaves the crew's, unless it has lost a delay of its own.
+  const std::int32_t earlier = was ? was->delay_samples : earlier_default;
+  const bool is_same = was && was->stream == is->stream && was->shift == is->shift && channels_left(is->stream) > 0;
+  return own == earlier || (is_same && earlier != earlier_default) ? is->delay_samples : own;
 }
 
 std::int64_t ShowChange::channels_left(StreamId original) const {
@@ -263,6 +276,11 @@ Feed ShowChange::part_that_fits(Feed feed) const {
   feed.end = std::max(feed.first, std::min({feed.end, outputs(), channels_left(feed.stream) - feed.shift}));
   cut_backup(feed.backup, feed.end);
   return feed;
+}
+
+std::int64_t ShowChange::end_of_backup(const std::optional<Feed::Backup>& backup, Span outputs) const {
+  if (!backup) return outputs.upper();
+  return std::clamp(channels_left(backup->stream) - backup->shift, outputs.lower(), outputs.upper());
 }
 
 void ShowChange::cut_backup(std::optional<Feed::Backup>& backup, std::int64_t end) const {

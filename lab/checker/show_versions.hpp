@@ -110,14 +110,16 @@ class ShowChange {
 
   std::int64_t outputs() const;
   std::int32_t default_delay() const { return to_.delay_of(receiver_); }
-  /// What the old file gave this output.
-  std::int32_t earlier_delay_of(std::int64_t output) const;
+  /// What becomes of an output's delay. It `is_named` if an edit gave it.
+  std::int32_t delay_for(std::int64_t output, std::int32_t own, bool is_named) const;
 
   /// How many of a stream's channels its routes can keep.
   std::int64_t channels_left(StreamId original) const;
   /// It may have no outputs.
   Feed part_that_fits(Feed feed) const;
 
+  /// The first of those outputs for which the backup has no channel left, or else their end.
+  std::int64_t end_of_backup(const std::optional<Feed::Backup>& backup, Span outputs) const;
   /// Takes away the backup of outputs that end at `end`, unless all its channels are left.
   void cut_backup(std::optional<Feed::Backup>& backup, std::int64_t end) const;
 

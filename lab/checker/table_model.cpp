@@ -45,7 +45,7 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
   const Outputs before = spares_locks ? outputs : Outputs{};
   for (const Edit& edit : edits) {
     if (edit.verb >= Verb::backup) {
-      touched += run_backup_edit(edit, outputs);
+      touched += run_backup_edit(&edit == edits.data() ? edit : edit.following(*std::prev(&edit)), outputs);
       continue;
     }
     const bool clears_all = edit.count == length(kEveryOutput);
@@ -64,7 +64,7 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
       continue;
     }
     const bool has_stream = edit.verb == Verb::add || edit.verb == Verb::swap;
-    const bool needs_a_route = edit.verb == Verb::swap || edit.verb == Verb::delay;
+    const bool needs_a_route = edit.verb == Verb::swap || (edit.verb == Verb::delay && !edit.overrides_lock);
     if (needs_a_route && !std::all_of(first, end, [](const Output& it) { return it.stream.has_value(); })) continue;
     if (has_stream && !edit.is_cut && edit.channel + length(span) > edit.width) continue;
 
@@ -72,6 +72,8 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
     for (auto output = first; output != end; ++output) {
       if (edit.delay_samples != kOwnDelay)
         std::tie(output->delay_samples, output->delayed_by) = std::pair(edit.delay_samples, request);
+      if (edit.delay_samples != kOwnDelay)
+        output->has_named_delay = request && (edit.verb == Verb::delay || (!is_recall && !edit.overrides_lock));
       if (edit.verb == Verb::delay) continue;
       if (!has_stream || edit.backup || output->stream != edit.stream ||
           output->channel != edit.channel + (output - first))
@@ -182,21 +184,59 @@ Feeds TableModel::given_patch(const std::vector<Edit>& edits) {
 
 void TableModel::take_show(evidence::VersionId version, const ShowChange& change, std::size_t position,
                            const IsLater& is_later) {
+  const std::int64_t earlier_outputs = most_outputs_;
+  std::vector<Outputs> results;
+  for (std::size_t made = 1; made <= position; ++made) cut_outputs(change, results.emplace_back(outputs_at(made)));
   cut_to_fit(change);
   cut_backups(change);
-  for (Output& output : base_) {
-    if (!output.stream && output.delay_samples == default_delay_) output.delay_samples = change.default_delay();
-  }
-  default_delay_ = change.default_delay();
+  for (std::size_t each = 0; each < position; ++each) keep_result(each, results[each]);
+  // The outputs that it had before get a new default by the version's edits, and new ones begin with it.
+  const std::int32_t earlier_default = std::exchange(default_delay_, change.default_delay());
+  const std::int64_t kept = earlier_outputs == kEveryOutput.upper() ? 0 : std::min(earlier_outputs, most_outputs_);
+  if (earlier_default != default_delay_ && kept > std::ssize(base_))
+    base_.resize(kept, {.delay_samples = earlier_default});
   make({.key = version, .edits = edits_of_file(change, outputs_at(position), is_later)}, position);
+}
+
+/// A change that was made before a version stands, though the version removes the route that it altered.
+void TableModel::keep_result(std::size_t change, const Outputs& result) {
+  Outputs outputs = outputs_at(change + 1);
+  outputs.resize(std::max(outputs.size(), result.size()), {.delay_samples = default_delay_});
+  const auto add = [&](Edit edit) {
+    edit.overrides_lock = true;
+    run({made_[change].edits.emplace_back(edit)}, outputs);
+  };
+  const auto sources_of = [](Outputs whole) {
+    for (Output& output : whole) output = {output.stream, output.channel, 0, output.continues};
+    return routes_of(whole);
+  };
+  const AllowedRoutes found = sources_of(outputs);
+  const AllowedRoutes wanted = sources_of(result);
+  for (const Span span : wanted.silent - found.silent) add(Edit::removing(span));
+  for (Feed feed : wanted.feeds) {
+    if (contains(found.allowing(feed), feed.outputs())) continue;
+    feed.delay_samples = kOwnDelay;
+    add(Edit::adding(feed));
+  }
+  for (std::int64_t output = 0; output < std::ssize(result); ++output) {
+    const Output& its = result[output];
+    if (outputs[output].delay_samples != its.delay_samples || (its.has_named_delay && !outputs[output].has_named_delay))
+      add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = its.delay_samples});
+    if (its.stream && outputs[output].backup != its.backup) add(Edit::backing_up(output, its.backup));
+  }
+}
+
+void TableModel::cut_outputs(const ShowChange& change, Outputs& outputs) {
+  if (std::ssize(outputs) > change.outputs()) outputs.resize(change.outputs());
+  for (std::int64_t end = 1; Output & output : outputs) {
+    if (output.stream && output.channel >= change.channels_left(*output.stream)) output.cut();
+    change.cut_backup(output.backup, end++);
+  }
 }
 
 void TableModel::cut_to_fit(const ShowChange& change) {
   most_outputs_ = change.outputs();
-  if (std::ssize(base_) > most_outputs_) base_.resize(most_outputs_);
-  for (Output& output : base_) {
-    if (output.stream && output.channel >= change.channels_left(*output.stream)) output.cut();
-  }
+  cut_outputs(change, base_);
   for (std::vector<Change>* changes : {&armed_, &made_}) {
     for (Change& each : *changes) {
       for (Edit& edit : each.edits) {
@@ -213,7 +253,12 @@ void TableModel::cut_to_fit(const ShowChange& change) {
   for (auto& [scene, share] : scenes_) {
     Share rest{.saved_by = share->saved_by};
     for (const Feed& feed : share->feeds) {
-      if (const Feed part = change.part_that_fits(feed); part.first < part.end) rest.feeds.insert(part);
+      Feed backed_up = feed;
+      Feed others = feed;
+      backed_up.end = others.first = change.end_of_backup(feed.backup, feed.outputs());
+      for (const Feed& each : {backed_up, others}) {
+        if (const Feed part = change.part_that_fits(each); part.first < part.end) rest.feeds.insert(part);
+      }
     }
     if (rest.feeds != share->feeds) share = std::make_shared<Share>(std::move(rest));
   }
@@ -238,21 +283,30 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
   for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
     if (outputs[output].patched_by && is_later(*outputs[output].patched_by, output)) later += output;
   }
+  // Where both files have one source, the output keeps whatever it plays. So does a route that has only a new delay.
+  Spans left = later;
+  for (const Feed& old : change.dropped()) {
+    for (const Feed& next : change.added()) {
+      if (old.stream != next.stream || old.shift != next.shift || change.channels_left(old.stream) == 0) continue;
+      const Spans shared = Spans(old.outputs()) & next.outputs();
+      left += old.outputs() == next.outputs() ? shared : shared - where_it_plays(old);
+    }
+  }
   for (const Feed& feed : change.dropped()) {
-    for (const Span span : where_it_plays(feed) - later) add(Edit::removing(span));
+    for (const Span span : where_it_plays(feed) - left) add(Edit::removing(span));
   }
   const AllowedRoutes added =
-      AllowedRoutes{Feeds(change.added().begin(), change.added().end())}.within(Spans(kEveryOutput) - later);
+      AllowedRoutes{Feeds(change.added().begin(), change.added().end())}.within(Spans(kEveryOutput) - left);
   for (Feed feed : added.feeds) {
-    const std::int32_t delay = std::exchange(feed.delay_samples, kOwnDelay);
+    feed.delay_samples = kOwnDelay;
     if (!contains(where_it_plays(feed), feed.outputs())) add(Edit::adding(feed));
-    // A route with the device's default names no delay, so it leaves one that the crew has set.
-    for (std::int64_t output = feed.first; output < std::min(feed.end, std::ssize(outputs)); ++output) {
-      if (outputs[output].delayed_by && is_later(*outputs[output].delayed_by, output)) continue;
-      const std::int32_t has = outputs[output].delay_samples;
-      if (has != delay && (delay != default_delay_ || has == change.earlier_delay_of(output)))
-        add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = delay});
-    }
+  }
+  for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
+    const Output& own = outputs[output];
+    if (own.delayed_by && is_later(*own.delayed_by, output)) continue;
+    if (const std::int32_t delay = change.delay_for(output, own.delay_samples, own.has_named_delay);
+        delay != own.delay_samples)
+      add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = delay});
   }
   std::ranges::copy(backups_of_file(change, before, outputs), std::back_inserter(edits));
   return edits;

@@ -35,6 +35,14 @@ class TableModel {
       return !overrides_lock && verb != control::Verb::revert && (!setting || setting == gain || setting == polarity);
     }
 
+    /// A backup with no count covers all that the addition before it has put at its output.
+    Edit following(const Edit& last) const {
+      Edit edit = *this;
+      if (verb == control::Verb::backup && count == 0 && last.verb == control::Verb::add && last.output == output)
+        edit.count = last.count;
+      return edit;
+    }
+
     static Edit adding(const Feed& feed) {
       return {.output = feed.first,
               .count = feed.end - feed.first,
@@ -44,6 +52,10 @@ class TableModel {
               .backup = feed.backup};
     }
     static Edit removing(Span outputs) { return {control::Verb::remove, outputs.lower(), length(outputs)}; }
+    static Edit backing_up(std::int64_t output, const std::optional<Feed::Backup>& backup) {
+      if (!backup) return {control::Verb::remove_backup, output, 1};
+      return {control::Verb::backup, output, 1, backup->stream, output + backup->shift};
+    }
     /// Like a delay, it names no stream.
     static Edit setting_of(Span outputs, control::Setting setting, std::int32_t value) {
       return {.verb = control::Verb::delay,
@@ -116,6 +128,7 @@ class TableModel {
     bool continues = false;          ///< it was patched together with the output before it
     const Request* patched_by = nullptr;
     const Request* delayed_by = nullptr;
+    bool has_named_delay = false;  ///< by an edit, and not by a recall, a restore or a file
     std::optional<Feed::Backup> backup{};
     control::OutputSettings settings{};
 
@@ -132,7 +145,9 @@ class TableModel {
   Spans run(const std::vector<Edit>& edits, Outputs& outputs, const Request* request = nullptr) const;
   void run_cues(const std::function<bool(const Change&)>& is_meant, Outputs& outputs) const;
   Outputs outputs_at(std::size_t position) const;
+  static void cut_outputs(const ShowChange& change, Outputs& outputs);
   void cut_to_fit(const ShowChange& change);
+  void keep_result(std::size_t change, const Outputs& result);
   std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs, const IsLater& is_later) const;
 
   // In table_model_backups.cpp.

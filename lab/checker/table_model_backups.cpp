@@ -41,11 +41,19 @@ Spans TableModel::run_backup_edit(const Edit& edit, Outputs& outputs) {
 }
 
 void TableModel::cut_backups(const ShowChange& change) {
-  for (std::int64_t output = 0; output < std::ssize(base_); ++output)
-    change.cut_backup(base_[output].backup, output + 1);
   for (std::vector<Change>* changes : {&armed_, &made_}) {
     for (Change& each : *changes) {
-      for (Edit& edit : each.edits) change.cut_backup(edit.backup, edit.output + edit.count);
+      for (Edit edit : std::exchange(each.edits, {})) {
+        const std::int64_t end = edit.output + edit.count;
+        if (const std::int64_t kept = change.end_of_backup(edit.backup, {edit.output, end}) - edit.output;
+            kept > 0 && kept < edit.count) {
+          each.edits.emplace_back(edit).count = kept;
+          edit.output += kept;
+          edit.channel += kept;
+          edit.count -= kept;
+        }
+        change.cut_backup(each.edits.emplace_back(edit).backup, end);
+      }
     }
   }
 }
@@ -63,8 +71,7 @@ std::vector<TableModel::Edit> TableModel::backups_of_file(const ShowChange& chan
     const auto& [was, is] = *backups;
     const std::optional<Feed::Backup> wanted = is != was && (is || had.backup == was) ? is : had.backup;
     if (wanted == after[output].backup) continue;
-    edits.push_back(wanted ? Edit{Verb::backup, output, 1, wanted->stream, output + wanted->shift}
-                           : Edit{Verb::remove_backup, output, 1});
+    edits.push_back(Edit::backing_up(output, wanted));
     edits.back().overrides_lock = true;
   }
   return edits;

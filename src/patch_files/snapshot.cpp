@@ -202,12 +202,17 @@ std::vector<Difference> differences_left_by_apply(const show::Show& running, con
     for (const control::ListedRoute& route : device.routes) renamer.add(device.node, route);
   }
   OutputFeeds left = renamer.take();
-  // An apply drops the last file's routes where they still play, and patches those that are new.
+  // An apply drops the last file's routes where they still play, and sets the fields that the file changes.
   std::erase_if(left, [&](const auto& each) {
     return !file.contains(each.first) && each.second.source == feed_at(last_file, each.first).source;
   });
   for (const auto& [output, feed] : file) {
-    if (feed != feed_at(last_file, output)) left[output] = feed;
+    const OutputFeed was = feed_at(last_file, output);
+    if (feed.source != was.source) left[output] = feed;
+    const auto own = left.find(output);
+    if (own == left.end()) continue;
+    if (feed.delay_samples != was.delay_samples) own->second.delay_samples = feed.delay_samples;
+    if (feed.backup != was.backup && own->second.source == feed.source) own->second.backup = feed.backup;
   }
   return differences(left, file);
 }

@@ -21,6 +21,35 @@ TEST_F(Editing, OneChannelOverHalfARouteLeavesTheOtherHalf) {
   EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 3, 1}, {{1, 1}, 0, 1}}));
 }
 
+TEST_F(Editing, ABackupThatFollowsAnAddCoversAllOfItThoughItsOutputsDifferInDelay) {
+  ask(Edit{.verb = Verb::delay, .receiver = rack(0), .output = 1, .channels = 1, .delay_samples = 96});
+  EXPECT_EQ(ask(Patch{{add(0, 0, 1), Edit{Verb::backup, rack(0), 0, "mix-2"}}}).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 1, 0, 0, FeedBackup{2, 0}}, {{1, 1}, 1, 1, 96, FeedBackup{2, 1}}}));
+}
+
+TEST_F(Editing, AnApplyThatOnlyDelaysAFilesRouteNeedsNoConsentAndKeepsTheCrewsSourceThere) {
+  ask(Edit{Verb::add, rack(0), 0, "mix-3", 1, 1});
+  const Blob file = model.edited_file([](Plant& plant) { plant.devices[0].feeds[0].delay_samples = 96; });
+  EXPECT_EQ(ask(ApplyShow{file}, 2s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 3, 1, 96}, {{1, 1}, 0, 1, 96}}));
+}
+
+TEST_F(Editing, AnApplyOfADevicesDelayWaitsForTheCrewsRoutesToHaveIt) {
+  ask(ApplyShow{model.edited_file([](Plant& plant) { plant.devices[0].feeds.clear(); })}, 2s);
+  ask(add(0, 4, 1));
+  model.node(0).cut = {true, true};
+  model.run_for(5s);
+  const Blob file = model.edited_file([](Plant& plant) {
+    plant.devices[0].feeds.clear();
+    plant.devices[0].delay_samples = 96;
+  });
+  const Reply applied = ask(ApplyShow{file}, 2s);
+  EXPECT_EQ(applied.outcome, Outcome::pending);
+  model.node(0).cut = {};
+  EXPECT_EQ(outcome_after(3s, applied), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{{{4, 2}, 1, 0, 96}}));
+}
+
 TEST_F(Editing, WithANetworkDownItPlaysButIsPendingUntilThatReturns) {
   model.node(0).cut.blue = true;
   const Reply addition = ask(add(0, 4, 1));

@@ -105,6 +105,18 @@ TEST_F(LateRetries, AreNotRefusedForTheirTimeBeforeTheirRackHasBeenHeard) {
   EXPECT_EQ(ask(timed).outcome, Outcome::acknowledged);
 }
 
+TEST_F(LateRetries, DoNotRunAgainAtARackThatHasForgottenWhatAnotherStillWaitsFor) {
+  model.silent_streams = {3};
+  const Request both = request(Patch{{swap(0, 0, 1), swap(1, 0, 3)}});
+  ASSERT_EQ(ask(both).outcome, Outcome::pending);
+  ask(swap(0, 0, 2));
+  bury_under(Table::kMostReceipts);
+  lose(model.controller());
+  model.silent_streams = {};
+  EXPECT_EQ(ask(both).outcome, Outcome::superseded);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 2)});
+}
+
 TEST_F(LateRetries, AreNotRefusedAsAWholeWhenOneRackTookTheFirstTry) {
   model.node(1).cut = {true, true};
   const Request both = request(Patch{{swap(0, 0, 3), swap(1, 0, 3)}});

@@ -1,9 +1,8 @@
 // A table by itself: what each operation does to it, and how it is saved and mirrored.
 #include <gmock/gmock.h>
 
+#include "control/one_table.hpp"
 #include "control/table/attachment.hpp"
-#include "control/table/edit.hpp"
-#include "control/table/step.hpp"
 
 namespace corvane::control {
 namespace {
@@ -11,82 +10,6 @@ namespace {
 using proto::Receipt;
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-class OneTable : public testing::Test {
- protected:
-  OneTable() {
-    for (StreamId id = 0; id < 4; ++id)
-      plant.streams.push_back({{fmt::format("s{}", id), {.id = id, .format = media::AudioFormat{8}, .uid = 100 + id}}});
-    take_show();
-  }
-
-  void take_show() {
-    proto::Op op;
-    std::set<StreamKey> streams;
-    for (const auto& [key, source] : table.sources()) streams.insert(key);
-    ++requests;
-    set_show(op, requests, requests, plant, device, streams);
-    step(table, op);
-  }
-
-  proto::Op request() {
-    proto::Op op;
-    op.set_request(++requests);
-    op.set_digest(requests << 32);
-    set_receivers(op, {1});
-    return op;
-  }
-
-  proto::Op edit(proto::Edit::Verb verb, Span outputs, std::optional<StreamId> stream, std::optional<int> delay = {}) {
-    proto::Op op = request();
-    proto::Route route = make_route(outputs, stream ? name_source(op, plant.streams[*stream].source) : 0);
-    if (delay) route.set_delay(*delay);
-    *op.mutable_patch()->add_edits() = make_edit(verb, route);
-    return op;
-  }
-  proto::Op add(Span outputs, StreamId stream) { return edit(proto::Edit::ADD, outputs, stream); }
-  proto::Op swap(Span outputs, StreamId stream) { return edit(proto::Edit::SWAP, outputs, stream); }
-  proto::Op remove(Span outputs) { return edit(proto::Edit::REMOVE, outputs, {}); }
-  proto::Op delay(Span outputs, int samples) { return edit(proto::Edit::DELAY, outputs, {}, samples); }
-  proto::Op save(const std::string& scene) {
-    proto::Op op = request();
-    op.mutable_save()->set_scene(scene);
-    return op;
-  }
-  proto::Op withdraw(const proto::Op& target) {
-    proto::Op op = request();
-    op.mutable_withdraw()->set_request(target.request());
-    return op;
-  }
-  static proto::Op armed(proto::Op op, std::int64_t at) {
-    op.set_at(at);
-    op.set_scheduled(true);
-    return op;
-  }
-
-  Receipt run(const proto::Op& op) {
-    step(table, op);
-    return *table.receipt(op.request(), op.digest());
-  }
-  Feeds feeds() const { return table.feeds(table.outputs()); }
-
-  /// Returns the bytes written.
-  std::size_t commit() {
-    Transaction transaction;
-    table.begin_save(transaction, "t/");
-    table.end_save();
-    corvane::apply(transaction, disk);
-    std::size_t bytes = 0;
-    for (const auto& [key, value] : transaction) bytes += key.size() + (value ? value->size() : 0);
-    return bytes;
-  }
-
-  Plant plant;
-  Plant::Device device{.name = "amp", .outputs = 8, .feeds = {{{0, 2}, 0}}};
-  Table table;
-  Contents disk;
-  std::uint64_t requests = 0;
-};
 
 TEST_F(OneTable, ADelayOutlastsARepatchAndARemoval) {
   run(delay({1, 0}, 480));
@@ -123,6 +46,15 @@ TEST_F(OneTable, AWideAddKeepsEveryOldRouteUnderItEvenOneOfItsOwnStream) {
   run(add({0, 4}, 1));
   run(swap({0, 0}, 2));
   EXPECT_THAT(table.feeds(table.outgoing()), ElementsAre(Feed{{0, 2}, 0}, Feed{{2, 1}, 1}));
+}
+
+TEST_F(OneTable, ASelectedBackupPlaysOnUnderAnotherChannelOfTheFirstSourceOrAnotherBackup) {
+  run(edit(proto::Edit::BACKUP, {0, 2}, 1));
+  fail_over(table, table.routes(table.outputs()));
+  const Feeds on_backup = feeds();
+  run(edit(proto::Edit::BACKUP, {0, 1}, 2));
+  run(swap({1, 1}, 0));
+  EXPECT_EQ(sounding_feeds(table), on_backup);
 }
 
 TEST_F(OneTable, ARequestRunsOnceAndItsIdIsRefusedForOtherContents) {
@@ -235,6 +167,27 @@ TEST_F(OneTable, ItKeepsOnlyItsNewestReceiptsInMemoryAndOnTheDisk) {
   EXPECT_EQ(disk.size(), full);
 }
 
+TEST_F(OneTable, AReceiptThatWasOpenForLongIsKeptAsLongAsAnyOtherOnceItCloses) {
+  const proto::Op unproved = add({2, 2}, 1);
+  proto::Op cue = armed(swap({0, 0}, 1), 1000);
+  run(unproved);
+  run(cue);
+  for (std::size_t n = 0; n < Table::kMostReceipts; ++n) run(save("one"));
+  run(add({2, 2}, 2));
+  run(withdraw(cue));
+  cue.set_close(true);
+  step(table, cue);
+  for (std::size_t n = 2; n < Table::kMostReceipts; ++n) run(save("one"));
+  commit();
+  ASSERT_TRUE(table.load(disk, "t/").value());
+  table.collect_garbage();
+  EXPECT_TRUE(has_run(table, unproved));
+  EXPECT_TRUE(table.receipt(cue.request()));
+  for (int n = 0; n < 2; ++n) run(save("one"));
+  EXPECT_FALSE(has_run(table, unproved));
+  EXPECT_FALSE(table.receipt(cue.request()));
+}
+
 TEST_F(OneTable, ACueThatOnlyDelaysARouteLeavesTheOldOneUnderItPlaying) {
   run(swap({0, 0}, 1));
   run(armed(delay({0, 0}, 48), 1000));
@@ -290,6 +243,33 @@ TEST_F(OneTable, ATableThatLacksARowRanksBelowEveryOtherCopy) {
     damaged.erase(key);
     EXPECT_FALSE(read.load(damaged, "t/").value()) << key;
     EXPECT_EQ(read.stamp().epoch(), 0);
+  }
+}
+
+TEST_F(OneTable, ASparesUneditedTableGivesWayToAFullerOneThatItsStoreLacked) {
+  const auto grant_for = [](const Attachment& attachment, std::uint64_t placed, std::uint64_t epoch) {
+    proto::Grant grant;
+    grant.set_challenge(attachment.answer({})->challenge());
+    grant.mutable_stamp()->set_placed(placed);
+    grant.mutable_stamp()->set_epoch(epoch);
+    grant.mutable_stamp()->set_session(100 * placed + epoch);
+    return grant;
+  };
+  const Table of_an_empty_store = table;
+  Attachment first_box(table, 1);
+  first_box.attach(grant_for(first_box, 0, 1));
+  const Table of_an_old_store = table;
+  first_box.attach(grant_for(first_box, 0, 2));
+  const Table of_the_same_session = table;
+  run(save("one"));
+  first_box.stamp_changes();
+  for (Table its : {of_an_empty_store, of_an_old_store, of_the_same_session}) {
+    Attachment spare(its, 2);
+    spare.attach(grant_for(spare, 5, 3));
+    proto::Grant kept = grant_for(spare, 5, 4);
+    if (may_have_forked(its.head(), table.head())) *kept.mutable_mirror() = table.whole();
+    EXPECT_EQ(spare.consider(kept), Attachment::Verdict::took_mirror);
+    EXPECT_TRUE(its.share("one"));
   }
 }
 

@@ -43,6 +43,13 @@ bool are_routes(const std::vector<Edit>& edits) {
   return true;
 }
 
+/// Zero unless the last edit adds a route at that output. Outputs that differ in delay would cut that route short.
+std::uint32_t width_just_added(const proto::Op& op, media::OutputId output) {
+  if (op.patch().edits().empty()) return 0;
+  const proto::Edit& last = *op.patch().edits().rbegin();
+  return last.verb() == proto::Edit::ADD && last.route().output() == output ? last.route().count() : 0;
+}
+
 std::set<std::string_view> receiver_names(const Request& request) {
   std::set<std::string_view> names;
   const auto* patch = std::get_if<Patch>(&request.action);
@@ -194,6 +201,7 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto:
     if (!source) return tl::unexpected(source.error());
     route.set_stream(name_source(op, **source));
     route.set_channel(edit.first_channel);
+    if (!edit.channels) route.set_count(width_just_added(op, edit.output));
     // The rest depends on the route, which only the receiver's table has.
     const Feed least{{edit.output, means_all ? std::uint16_t{1} : edit.channels.value_or(1)}};
     if (const auto fits = fit_backup(least, {}, **source, edit.first_channel); !fits)

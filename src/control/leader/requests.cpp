@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
@@ -99,9 +100,12 @@ Requests::Traces Requests::trace(const Try& asked) const {
       by_entries.insert(entry->op.list().receivers().begin(), entry->op.list().receivers().end());
     if (entry && entry->op.end().result() == Receipt::REFUSED && !traces.ending) traces.ending = entry->op.end();
     if (entry && entry->op.scheduled() && !traces.at) traces.at = entry->op.at();
+    if (entry && entry->op.has_accepted())
+      traces.accepted = std::min(traces.accepted, version_at({entry->op.accepted()}));
     if (!receipt) continue;
 
     has_receipt = true;
+    traces.accepted = std::min(traces.accepted, receipt->version());
     const std::span<const Uid> list = mirror.table().receivers(*receipt);
     if (lists.insert(receipt->receivers()).second) by_receipts.insert(list.begin(), list.end());
     if (receipt->has_legacy_parts()) by_receipts.insert(uid);
@@ -207,6 +211,8 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
       *ended[uid].mutable_end() = *traces.ending;
     } else if (const auto* withdraw = std::get_if<Withdraw>(&asked.request.action)) {
       parts[uid].mutable_withdraw()->set_request(key_of(withdraw->request));
+    } else if (mirror.table().may_have_dropped_receipt(traces.accepted)) {
+      *ended[uid].mutable_end() = ending_of(Receipt::SUPERSEDED, "it may have run there, thousands of changes ago");
     } else if (known.contains(uid)) {
       parts.insert(known.extract(uid));
     } else if (is_of_a_scene(asked.request) &&

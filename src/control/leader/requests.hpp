@@ -37,7 +37,8 @@ class Requests {
     std::vector<Uid> listed{};
     std::optional<proto::Op::End> ending{};  ///< for the receivers that lack it, if it was refused or withdrawn
     std::optional<std::int64_t> at{};
-    bool is_converted = false;  ///< its receipts count more receivers than are known
+    Version accepted = ~Version{};  ///< the earliest time that is known of it, as a table's version
+    bool is_converted = false;      ///< its receipts count more receivers than are known
   };
 
   Traces trace(const Try& asked) const;

@@ -177,7 +177,7 @@ void note_earlier(const ApplyFacts& facts, const Mirror& mirror, const Table& ou
   std::set<std::uint32_t> tags;
   const Outputs outputs = mirror.table().pages(Table::Kind::kOutputs);
   for (const std::uint32_t index : precedence.outputs()) {
-    if (index < outputs.size()) tags.insert({outputs[index].patched_by(), outputs[index].delayed_by()});
+    if (index < outputs.size()) tags.insert({outputs[index].patched_by(), delay_tag(outputs[index])});
   }
   for (const proto::Cue* cue : mirror.table().cues()) tags.insert(tag_of(cue->request()));
   for (const auto& [number, entry] : mirror.mailbox().entries()) {
@@ -196,6 +196,44 @@ void note_earlier(const ApplyFacts& facts, const Mirror& mirror, const Table& ou
   } else if (mirror.may_have_more()) {
     precedence.set_earlier_until(~Version{});
   }
+}
+
+/// The parts of one file's routes on outputs to which the other file gives another source, or none.
+Uses only_in(Uses one, const Uses& other) {
+  for (const Use& use : other) cut(one, use, true);
+  return one;
+}
+
+/// Notes the routes that keep their source, and get a new delay or backup.
+void note_altered(const Table& table, const Plant& next, const Plant::Device& device, proto::ApplyPart& part) {
+  Streams streams;
+  for (const auto& [key, source] : table.sources()) streams.insert(key);
+  proto::Op version;
+  set_show(version, table.show().id() + 1, table.show().number() + 1, next, device, streams);
+  Table later = table.draft();
+  step(later, version);
+  const Outputs before = table.outputs();
+  Outputs altered = later.outputs();
+  altered.resize(before.size());
+  for (std::size_t index = 0; index < before.size(); ++index) {
+    proto::Output& its = altered[index];
+    if (!same_source(its, before[index]) || (its.delay() == before[index].delay() && same_backup(its, before[index])))
+      silence(its);
+  }
+  for (const Use& use : uses_in(later, altered)) note_added(use, part);
+}
+
+/// Whether two files give the receiver the same routes, delays and backups.
+bool has_same_patch(const Plant& plant, const Plant::Device& device, const Plant& next, const Plant::Device& later) {
+  const auto is_same_route = [&](const Use& one, const Use& other) {
+    const std::optional<FeedBackup>& was = one.feed.backup;
+    const std::optional<FeedBackup>& is = other.feed.backup;
+    if (!was || !is) return one == other && !was && !is;
+    return one == other && was->first_channel == is->first_channel &&
+           same_in(next, plant.stream(was->stream).source.stream) == &next.stream(is->stream);
+  };
+  return device.delay_samples == later.delay_samples &&
+         std::ranges::equal(uses_in_file(plant, device), uses_in_file(next, later), is_same_route);
 }
 
 /// Lists the receiver's losses, and the routes that the file adds in `part`. Returns the streams that it will play.
@@ -224,23 +262,25 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   const Uses after = uses_in_file(next, *device);
   const Uses before =
       device->file_patching == FilePatching::changes ? uses_in_file(facts.show.plant, mirror.device()) : after;
-  const auto note_outputs = [&](const Use& use) {
-    for (int output = use.feed.outputs.first; output < use.feed.outputs.end(); ++output)
-      part.mutable_precedence()->add_outputs(output);
-  };
+  Uses dropped;
+  Uses gained;
+  for (const auto& [file, other, own] : {std::tie(before, after, dropped), std::tie(after, before, gained)}) {
+    for (const Use& use : file) {
+      if (std::ranges::count(other, use) > 0) continue;
+      own.push_back(use);
+      for (int output = use.feed.outputs.first; output < use.feed.outputs.end(); ++output)
+        part.mutable_precedence()->add_outputs(output);
+    }
+  }
   Feeds playing_on;  // the file drops these, but they sound until their successors come
-  for (const Use& old : before) {
-    if (std::ranges::count(after, old) > 0) continue;
-    note_outputs(old);
+  for (const Use& old : only_in(dropped, gained)) {
     cut(live, old, true);
     for (const Use& use : outgoing) {
       if (use.agrees_with(old)) std::ranges::copy(within({use.feed}, old.feed.outputs), std::back_inserter(playing_on));
     }
   }
   Streams streams;
-  for (const Use& added : after) {
-    if (std::ranges::count(before, added) > 0) continue;
-    note_outputs(added);
+  for (const Use& added : only_in(gained, dropped)) {
     for (const Use& use : live) finder.displace(use, added);
     note_added(added, part);
     streams.insert(stream_key(added.source->stream));
@@ -252,21 +292,16 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
     if (std::ranges::any_of(playing_on, is_under)) note_added(use, part);
   }
   for (const Use& use : after) {
-    const auto old = std::ranges::find(before, use);
     if (use.feed.backup) streams.insert(stream_key(next.stream(use.feed.backup->stream).source.stream));
-    if (old == before.end() || old->feed.backup == use.feed.backup) continue;
-    part.set_proof(proto::ApplyPart::ALTERED);
-    for (const Use& playing : live) {
-      if (!playing.agrees_with(use)) continue;
-      for (const Feed& feed : within({playing.feed}, use.feed.outputs)) note_added({feed, use.source}, part);
-    }
   }
+  if (!has_same_patch(facts.show.plant, mirror.device(), next, *device)) note_altered(table, next, *device, part);
   // What a pending request has removed, or an armed change is to bring, does not play in the outlook.
   Streams others = mirror.streams();
   for (const proto::Output& output : table.outputs()) others.erase(output.stream());
   streams.merge(others);
   if (part.has_precedence()) note_earlier(facts, mirror, table, *part.mutable_precedence());
-  if (before != after || losses.size() > lost_before) part.set_proof(proto::ApplyPart::ALTERED);
+  if (before != after || !part.added().empty() || losses.size() > lost_before)
+    part.set_proof(proto::ApplyPart::ALTERED);
   return streams;
 }
 

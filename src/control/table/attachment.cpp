@@ -59,7 +59,9 @@ Attachment::Verdict Attachment::consider(const proto::Grant& grant) {
     const bool mirror_has_more = has_changes_beyond(mirror, table_);
     // The edits in the mailbox have been read by the mirror's version of the show.
     mirror_wins |= mirror.show().number() > table_.show().number();
-    if (has_more || mirror_has_more) mirror_wins = mirror_has_more && (!has_more || grant.wins_a_fork());
+    const auto placing = head.stamp().placed() <=> table_.stamp().placed();
+    const bool wins_a_fork = std::is_eq(placing) ? grant.wins_a_fork() : std::is_gt(placing);
+    if (has_more || mirror_has_more) mirror_wins = mirror_has_more && (!has_more || wins_a_fork);
     if (has_more && mirror_has_more) {
       const Table& loser = mirror_wins ? table_ : mirror;
       set_aside_ = loser.whole();
@@ -68,6 +70,18 @@ Attachment::Verdict Attachment::consider(const proto::Grant& grant) {
   }
   if (!mirror_wins) return Verdict::keeps_table;
   return table_.merge(grant.mirror()) ? Verdict::took_mirror : Verdict::ignored;
+}
+
+bool Attachment::take_offer(const proto::Grant& offer) {
+  Table mirror;
+  if (offer.challenge() != challenge_ || session() != 0 || !mirror.merge(offer.mirror())) return false;
+  const bool is_better = may_have_forked(mirror.head(), table_.head())
+                             ? has_changes_beyond(mirror, table_) && !has_changes_beyond(table_, mirror)
+                             : compare(mirror.stamp(), table_.stamp()) > 0;
+  if (!is_better || !table_.merge(offer.mirror())) return false;
+  unreported_.clear();
+  base_ = table_.stamp();
+  return true;
 }
 
 void Attachment::attach(const proto::Grant& grant) {

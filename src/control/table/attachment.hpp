@@ -28,6 +28,8 @@ class Attachment {
   enum class Verdict : std::uint8_t { ignored, keeps_table, took_mirror };
   Verdict consider(const proto::Grant& grant);
   void attach(const proto::Grant& grant);
+  /// Of a grant that has no session yet. True if the table has become the mirror, which it does if that loses nothing.
+  bool take_offer(const proto::Grant& offer);
 
   /// The copy that lost, if consider() has found a fork since the last call.
   std::optional<proto::TableDelta> take_set_aside() { return std::exchange(set_aside_, std::nullopt); }

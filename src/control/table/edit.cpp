@@ -45,8 +45,9 @@ Result<Span> check(const proto::Edit& edit, const Table& table, const Outputs& o
   if (end > outputs.size()) return fail("{} has no output {}: it has {}", show.name(), end, outputs.size());
   const Span span = route.count() > 0 ? span_of(route.output(), end) : route_at(outputs, route.output());
 
-  const bool alters_a_route =
-      edit.verb() == proto::Edit::SWAP || edit.verb() == proto::Edit::BACKUP || edit.verb() == proto::Edit::DELAY;
+  // A version of the show, which overrides locks, delays silent outputs too.
+  const bool alters_a_route = edit.verb() == proto::Edit::SWAP || edit.verb() == proto::Edit::BACKUP ||
+                              (edit.verb() == proto::Edit::DELAY && !edit.overrides_lock());
   for (int index = span.first; alters_a_route && index < span.end(); ++index) {
     if (outputs[index].stream() == 0) return fail("nothing feeds output {} of {}: add a route", index + 1, show.name());
   }
@@ -73,12 +74,13 @@ Result<> check_settings(const proto::Edit& edit, Span span, const Table& table, 
   return {};
 }
 
-void run(const proto::Edit& edit, Span span, Outputs& outputs) {
+void run(const proto::Edit& edit, Span span, bool is_recall, Outputs& outputs) {
   const proto::Route& route = edit.route();
+  const bool names_delay = edit.verb() == proto::Edit::DELAY || (!is_recall && !edit.overrides_lock());
   for (int index = span.first; index < span.end(); ++index) {
     proto::Output& output = outputs[index];
     const bool is_fed = names_stream(edit);
-    if (route.has_delay()) output.set_delayed_by(edit.tag());
+    if (route.has_delay()) output.set_delayed_by(names_delay ? edit.tag() : edit.tag() & ~1U);
     if (route.has_delay()) output.set_delay(route.delay());
     if (edit.verb() == proto::Edit::DELAY) continue;
     output.set_patched_by(edit.tag());
@@ -126,7 +128,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
       result.settings |= 1U << edit.setting();
       continue;
     }
-    run(edit, *span, outputs);
+    run(edit, *span, is_recall, outputs);
     std::fill_n(result.set.begin() + span->first, span->count, true);
     if (edit.verb() != proto::Edit::DELAY) std::fill_n(result.sourced.begin() + span->first, span->count, true);
   }

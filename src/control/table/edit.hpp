@@ -30,6 +30,13 @@ inline bool names_stream(const proto::Edit& edit) {
 /// Stands for a request on the outputs that it has set. Never zero.
 constexpr std::uint32_t tag_of(RequestKey request) { return static_cast<std::uint32_t>(request) | 1U; }
 
+/// Whether an edit gave the output its delay. A recall or a restore only brings a delay back, and leaves an even tag.
+inline bool has_named_delay(const proto::Output& output) { return (output.delayed_by() & 1U) != 0; }
+/// The tag of the last request to set the output's delay, or zero.
+inline std::uint32_t delay_tag(const proto::Output& output) {
+  return output.delayed_by() == 0 ? 0 : tag_of(output.delayed_by());
+}
+
 /// A table's versions follow show time, in microseconds.
 constexpr Version version_at(media::SampleTime sample) {
   return media::time_of({std::max<std::int64_t>(sample.n, 0)}).ns / 1000;

@@ -59,15 +59,19 @@ Outputs sounding(Outputs outputs, const Outputs& outgoing) {
   return outputs;
 }
 
+/// Whether `next` brings no stream in place of the one that `old` sounds. To take a backup away brings none.
+bool gives_way_at_once(const proto::Output& old, const proto::Output& next) {
+  if (old.stream() != next.stream()) return old.stream() == 0;
+  return !old.on_backup() || old.backup() == next.backup() || (next.backup() == 0 && same_source(old, next));
+}
+
 /// A route that replaces another stream waits for its own. One that is `cued` does not: a scene keeps its sample.
 Outputs outgoing_under(const Outputs& outputs, const Outputs& heard, const std::vector<bool>& cued) {
   Outputs outgoing(outputs.size());
   for (const Span span : route_spans(outputs)) {
     const auto old = std::span(heard).subspan(span.first, span.count);
-    const auto is_replaced = [&](const proto::Output& it) {
-      return it.stream() != 0 && it.stream() != outputs[span.first].stream();
-    };
-    if ((cued.empty() || !cued[span.first]) && std::ranges::any_of(old, is_replaced))
+    const auto next = std::span(outputs).subspan(span.first, span.count);
+    if ((cued.empty() || !cued[span.first]) && !std::ranges::equal(old, next, gives_way_at_once))
       std::ranges::copy(old, outgoing.begin() + span.first);
   }
   return outgoing;
@@ -329,7 +333,7 @@ void put_sources(Table& table, const proto::Op& op) {
   for (const mapped::Source& each : op.sources()) {
     // Only a version of the show alters a stream, since it cuts the routes to fit.
     const std::optional<Source> source = from_mapped<Source>(each);
-    if (source && (op.has_show() || !table.source(stream_key(source->stream)))) table.put(*source);
+    if (source && !table.source(stream_key(source->stream))) table.put(*source);
   }
 }
 
@@ -342,12 +346,11 @@ bool patches_file_routes(const proto::ShowPart& old, const proto::Op& version) {
 void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
   complete_converted_show(table, op);
   Before before(table);
-  const proto::ShowPart old = fit_to_show(table, op, before.heard);
-  put_sources(table, op);
+  const std::uint64_t rank = rank_of(table, op);
+  const proto::ShowPart old = fit_to_show(table, op, rank, before.heard);
   proto::Cue cue;
   cue.set_request(op.request() != 0 ? op.request() : op.show().id() ^ receipt.version());
   cue.set_version(receipt.version());
-  const std::uint64_t rank = rank_of(table, op);
   if (patches_file_routes(old, op)) *cue.mutable_edits() = edits_between(table, old, op, table.outputs_before(rank));
   for (proto::Edit& edit : *cue.mutable_edits()) edit.set_overrides_lock(true);
   fire(table, std::move(cue), rank, before, receipt);

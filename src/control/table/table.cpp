@@ -30,6 +30,13 @@ std::optional<Table::Key> parse_disk_key(std::string_view text) {
   return disk_key(key) == text ? std::optional(key) : std::nullopt;
 }
 
+bool has_ended(const proto::Receipt& receipt) {
+  return receipt.result() != proto::Receipt::PENDING && !receipt.revocable();
+}
+
+/// A receipt ages from its end, so that the leader sees the outcome of a request however long that was open.
+std::uint64_t age_of(const proto::Receipt& receipt) { return std::max(receipt.version(), receipt.ended()); }
+
 }  // namespace
 
 std::strong_ordering compare(const proto::TableStamp& one, const proto::TableStamp& other) {
@@ -42,9 +49,9 @@ bool may_have_forked(const proto::TableHead& one, const proto::TableHead& other)
   const proto::TableHead& lower = is_first ? one : other;
   const proto::TableHead& higher = is_first ? other : one;
   if (higher.stamp().epoch() == 0) return true;
-  if (lower.lineage().empty() || higher.lineage().empty() || lower.stamp().placed() != higher.stamp().placed())
-    return false;
-  if (lower.lineage(0) != higher.lineage(0)) return true;
+  if (lower.lineage().empty() || higher.lineage().empty()) return false;
+  // A spare has the later placing even if the store that placed it lacked the other copy.
+  if (lower.lineage(0) != higher.lineage(0) || lower.stamp().placed() != higher.stamp().placed()) return true;
   const bool reaches_back =
       higher.lineage_size() < kLongestLineage || higher.stamp().epoch() - lower.stamp().epoch() < kLongestLineage - 1;
   return reaches_back && std::ranges::count(higher.lineage(), lower.stamp().session()) == 0;
@@ -167,6 +174,10 @@ const proto::Receipt* Table::receipt(RequestKey request, std::uint64_t digest) c
   return nullptr;
 }
 
+bool Table::may_have_dropped_receipt(Version version) const {
+  return receipts_by_age_[0].size() >= kMostReceipts && receipts_by_age_[0].begin()->first >= version;
+}
+
 std::span<const Uid> Table::receivers(const proto::Receipt& receipt) const {
   const proto::Row* row = find(Kind::kReceivers, receipt.receivers());
   if (!row) return {};
@@ -218,14 +229,13 @@ void Table::index(const Stored& stored, int step) {
   if (step < 0) {
     if (row.has_source()) sources_.erase(row.id());
     if (row.has_receipt()) open_.erase(row.id());
-    if (row.has_receipt()) by_age.erase({row.receipt().version(), row.id()});
+    if (row.has_receipt()) by_age.erase({age_of(row.receipt()), row.id()});
     return;
   }
   if (row.has_source()) sources_[row.id()] = from_mapped<Source>(row.source()).value_or(Source{});
   if (row.has_source() || row.has_receivers()) maybe_unused_.insert({row.kind_case(), row.id()});
   if (row.has_receipt() && !is_closed(row.receipt())) open_.insert(row.id());
-  if (row.has_receipt() && row.receipt().result() != proto::Receipt::PENDING && !row.receipt().revocable())
-    by_age.insert({row.receipt().version(), row.id()});
+  if (row.has_receipt() && has_ended(row.receipt())) by_age.insert({age_of(row.receipt()), row.id()});
 }
 
 /// Null erases the row. False if that changes nothing.
@@ -255,6 +265,9 @@ void Table::put(const proto::Receipt& receipt) {
   proto::Row row;
   row.set_id(receipt.request() ^ (receipt.result() == proto::Receipt::REFUSED ? receipt.digest() : 0));
   *row.mutable_receipt() = receipt;
+  const proto::Row* old = find(Kind::kReceipt, row.id());
+  if (old && !has_ended(old->receipt()) && has_ended(receipt) && head_.version() > receipt.version())
+    row.mutable_receipt()->set_ended(head_.version());
   put(std::move(row));
 }
 

@@ -25,7 +25,7 @@ namespace corvane::control {
 std::strong_ordering compare(const proto::TableStamp& one, const proto::TableStamp& other);
 
 /// Whether neither of two copies is known to descend from the other, so that their stamps cannot order them. That takes
-/// the loss of both copies, or a conversion from format 3.
+/// a store and a box that both lack the latest copy, or a conversion from format 3.
 bool may_have_forked(const proto::TableHead& one, const proto::TableHead& other);
 inline constexpr int kLongestLineage = 8;
 
@@ -81,6 +81,8 @@ class Table {
 
   /// The refusal of this id with these contents, or else the receipt that the id stands for, whatever its contents.
   const proto::Receipt* receipt(RequestKey request, std::uint64_t digest = 0) const;
+  /// Whether so many requests have ended since that version that a receipt from then would be gone.
+  bool may_have_dropped_receipt(Version version) const;
   std::span<const Uid> receivers(const proto::Receipt& receipt) const;
   const std::set<std::uint64_t>& open_receipts() const { return open_; }  ///< by their rows' ids
 

@@ -14,6 +14,15 @@ namespace {
 
 using Kind = Table::Kind;
 
+/// `first` and `end` count from the route's first output.
+proto::Route part_of(proto::Route route, std::uint32_t first, std::uint32_t end) {
+  route.set_output(route.output() + first);
+  route.set_channel(route.channel() + first);
+  if (route.backup() != 0) route.set_backup_channel(route.backup_channel() + first);
+  route.set_count(end - first);
+  return route;
+}
+
 /// What is left of a table's streams and outputs in the next version of the show.
 class Remains {
  public:
@@ -47,15 +56,32 @@ class Remains {
   }
 
   void cut(proto::Share& share) const {
-    auto& routes = *share.mutable_routes();
-    for (proto::Route& route : routes) {
+    for (proto::Route route : std::exchange(*share.mutable_routes(), {})) {
       route.set_count(fitting(route, route.count()));
-      cut_backup(route);
+      for (const proto::Route& part : split_at_lost_backup(route)) {
+        if (part.count() > 0) *share.add_routes() = part;
+      }
     }
-    routes.erase(std::remove_if(routes.begin(), routes.end(), [](const proto::Route& it) { return it.count() == 0; }),
-                 routes.end());
   }
 
+  void cut(proto::Cue& cue) const {
+    for (proto::Edit edit : std::exchange(*cue.mutable_edits(), {})) {
+      cut(edit);
+      for (const proto::Route& part : split_at_lost_backup(edit.route())) {
+        *edit.mutable_route() = part;
+        *cue.add_edits() = edit;
+      }
+    }
+  }
+
+  bool fits(StreamKey key, std::uint32_t channel, std::uint32_t output) const {
+    const auto found = streams_.find(key);
+    if (found == streams_.end() || channel >= channels_of(found->second) || output >= show_.outputs()) return false;
+    const bool is_display = output >= show_.first_display() && output < show_.first_display() + show_.displays();
+    return is_display == std::holds_alternative<media::VideoFormat>(found->second.format);
+  }
+
+ private:
   /// An edit whose stream is gone still silences the outputs that it was to feed.
   void cut(proto::Edit& edit) const {
     proto::Route& route = *edit.mutable_route();
@@ -69,21 +95,18 @@ class Remains {
     if (route.output() < show_.outputs() && route.count() != kAllOutputs.count)
       route.set_count(std::min(route.count(), show_.outputs() - route.output()));
     if (edit.verb() == proto::Edit::BACKUP && !streams_.contains(route.stream())) route.clear_stream();
-    if (names_stream(edit)) cut_backup(route);
   }
 
-  void cut_backup(proto::Route& route) const {
-    if (fits(route.backup(), route.backup_channel() + route.count() - 1, route.output())) return;
-    route.clear_backup();
-    route.clear_backup_channel();
-  }
-
- private:
-  bool fits(StreamKey key, std::uint32_t channel, std::uint32_t output) const {
-    const auto found = streams_.find(key);
-    if (found == streams_.end() || channel >= channels_of(found->second) || output >= show_.outputs()) return false;
-    const bool is_display = output >= show_.first_display() && output < show_.first_display() + show_.displays();
-    return is_display == std::holds_alternative<media::VideoFormat>(found->second.format);
+  /// The outputs of `route` that keep their backup, and then those that lose it, if there are any of each.
+  std::vector<proto::Route> split_at_lost_backup(const proto::Route& route) const {
+    std::uint32_t kept = 0;
+    while (kept < route.count() && fits(route.backup(), route.backup_channel() + kept, route.output() + kept)) ++kept;
+    if (kept == route.count()) return {route};
+    proto::Route rest = part_of(route, kept, route.count());
+    rest.clear_backup();
+    rest.clear_backup_channel();
+    if (kept == 0) return {rest};
+    return {part_of(route, 0, kept), rest};
   }
 
   const proto::ShowPart& show_;
@@ -107,40 +130,98 @@ void empty(Table& table) {
   }
 }
 
-auto fields_of(const proto::Route& it) {
-  return std::tuple(it.output(), it.count(), it.stream(), it.channel(), it.delay());
-}
-
-std::vector<proto::Route> only_in(const proto::ShowPart& one, const proto::ShowPart& other) {
-  std::set<decltype(fields_of({}))> others;
-  for (const proto::Route& route : other.routes()) others.insert(fields_of(route));
-  std::vector<proto::Route> routes;
-  for (const proto::Route& route : one.routes()) {
-    if (!others.contains(fields_of(route))) routes.push_back(route);
-  }
-  return routes;
-}
-
-bool plays(const proto::Route& route, const Outputs& outputs, std::size_t index) {
-  return outputs[index].stream() == route.stream() &&
-         outputs[index].channel() == route.channel() + index - route.output();
-}
-
-std::uint32_t end_of(const proto::Route& route, const Outputs& outputs) {
-  return static_cast<std::uint32_t>(std::min(std::size_t{route.output()} + route.count(), outputs.size()));
-}
-
-proto::Route one_output(std::uint32_t index) { return make_route({static_cast<media::OutputId>(index), 1}); }
-
-/// The outputs that still play a route which the next file drops.
-std::vector<bool> dropped_outputs(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs) {
-  std::vector<bool> dropped(outputs.size());
-  for (const proto::Route& route : only_in(old, next)) {
-    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
-      if (route.stream() != 0 && plays(route, outputs, index)) dropped[index] = true;
+void cut_cues_and_shares(Table& table, const Remains& remains, bool has_outputs) {
+  for (const Kind kind : {Kind::kCue, Kind::kShare}) {
+    for (const proto::Row* each : table.rows(kind)) {
+      proto::Row row = *each;
+      if (row.has_share()) remains.cut(*row.mutable_share());
+      if (row.has_cue()) remains.cut(*row.mutable_cue());
+      row.has_share() && !has_outputs ? table.erase(kind, row.id()) : table.put(std::move(row));
     }
   }
-  return dropped;
+}
+
+proto::Route one_output(std::size_t index, StreamKey stream = 0, std::uint32_t channel = 0) {
+  return make_route({static_cast<media::OutputId>(index), 1}, stream, channel);
+}
+
+proto::Edit delay_edit(std::size_t index, const proto::Output& wanted) {
+  proto::Edit edit = make_edit(proto::Edit::DELAY, one_output(index));
+  edit.mutable_route()->set_delay(wanted.delay());
+  return edit;
+}
+
+proto::Edit backup_edit(std::size_t index, const proto::Output& wanted) {
+  return make_edit(wanted.backup() == 0 ? proto::Edit::REMOVE_BACKUP : proto::Edit::BACKUP,
+                   one_output(index, wanted.backup(), wanted.backup_channel()));
+}
+
+/// The edits that give `found` the sources, delays and backups of `wanted`.
+Edits edits_towards(const Outputs& found, const Outputs& wanted) {
+  Edits edits;
+  for (std::size_t first = 0, end = 0; first < wanted.size(); first = end) {
+    bool differs = !same_source(found[first], wanted[first]);
+    for (end = first + 1; end < wanted.size() && wanted[end].continues(); ++end) {
+      if (wanted[end].stream() != wanted[first].stream() || wanted[end].channel() != wanted[end - 1].channel() + 1)
+        break;
+      differs |= !same_source(found[end], wanted[end]);
+    }
+    proto::Route route = one_output(first, wanted[first].stream(), wanted[first].channel());
+    route.set_count(end - first);
+    if (differs) edits.Add(make_edit(route.stream() == 0 ? proto::Edit::REMOVE : proto::Edit::ADD, route));
+  }
+  for (std::size_t index = 0; index < wanted.size(); ++index) {
+    if (found[index].delay() != wanted[index].delay() ||
+        has_named_delay(found[index]) != has_named_delay(wanted[index]))
+      edits.Add(delay_edit(index, wanted[index]));
+    if (!same_backup(found[index], wanted[index]) || !same_source(found[index], wanted[index]))
+      edits.Add(backup_edit(index, wanted[index]));
+  }
+  return edits;
+}
+
+/// A cue that has fired is worked out again until it is closed. Once the route that it swapped or delayed has been cut
+/// from under it, it needs more edits to come to `result`, as it did.
+void keep_result(Table& table, RequestKey request, const Outputs& result) {
+  proto::Cue cue = *table.cue(request);
+  for (proto::Edit& edit : edits_towards(table.outputs_before(cue.fired() + 1), result)) {
+    const proto::Output& output = result[edit.route().output()];
+    edit.set_tag(edit.verb() == proto::Edit::DELAY ? output.delayed_by() : output.patched_by());
+    edit.set_overrides_lock(true);
+    *cue.add_edits() = std::move(edit);
+  }
+  table.put(cue);
+}
+
+/// What a file gives one output.
+struct FileOutput {
+  proto::Output output;
+  Span route{};  ///< all the outputs of the file's route that feeds it
+};
+using FileOutputs = std::vector<FileOutput>;
+
+FileOutputs outputs_in(const proto::ShowPart& file, std::size_t count) {
+  FileOutputs outputs(count);
+  for (FileOutput& each : outputs) each.output.set_delay(file.delay());
+  for (const proto::Route& route : file.routes()) {
+    for (std::uint32_t each = 0; each < route.count() && std::size_t{route.output()} + each < count; ++each) {
+      auto& [output, span] = outputs[route.output() + each];
+      span = {static_cast<media::OutputId>(route.output()), static_cast<std::uint16_t>(route.count())};
+      output.set_stream(route.stream());
+      output.set_channel(route.channel() + each);
+      output.set_delay(route.delay());
+      set_backup(output, route.backup(), route.backup_channel() + each);
+    }
+  }
+  return outputs;
+}
+
+bool is_same_route(const FileOutput& was, const FileOutput& is) {
+  return was.route == is.route && same_source(was.output, is.output);
+}
+
+bool plays(const proto::Output& own, const FileOutput& file) {
+  return own.stream() != 0 && same_source(own, file.output);
 }
 
 bool came_after(const Table& table, std::uint32_t tag, const proto::Precedence& apply) {
@@ -152,59 +233,88 @@ bool came_after(const Table& table, std::uint32_t tag, const proto::Precedence& 
   });
 }
 
-/// The parts of `routes` that lie on other outputs than `spared`.
-std::vector<proto::Route> around(const std::vector<proto::Route>& routes, const std::set<std::uint32_t>& spared) {
-  std::vector<proto::Route> parts;
-  for (const proto::Route& route : routes) {
-    for (std::uint32_t first = 0, end = 0; first < route.count(); first = ++end) {
-      while (end < route.count() && !spared.contains(route.output() + end)) ++end;
-      if (end == first) continue;
-      proto::Route& part = parts.emplace_back(route);
-      part.set_output(route.output() + first);
-      part.set_channel(route.channel() + first);
-      part.set_count(end - first);
+/// Compares two files output by output and field by field. What they agree on keeps the value that the crew gave it.
+class FileEdits {
+ public:
+  FileEdits(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs, LaterChanges later)
+      : old_(old),
+        next_(next),
+        own_(outputs),
+        was_(outputs_in(old, outputs.size())),
+        is_(outputs_in(next, outputs.size())),
+        later_(std::move(later)),
+        added_(outputs.size()) {}
+
+  Edits make() && {
+    for (std::uint32_t index = 0; index < own_.size(); ++index) {
+      if (plays(own_[index], was_[index]) && is_[index].route.count == 0 && !later_.patched.contains(index))
+        edits_.Add(make_edit(proto::Edit::REMOVE, one_output(index)));
+    }
+    for (const proto::Route& route : next_.routes()) add_route(route);
+    for (std::uint32_t index = 0; index < own_.size(); ++index) {
+      if (takes_new_delay(index)) edits_.Add(delay_edit(index, is_[index].output));
+      if (plays(own_[index], is_[index])) add_backup(index);
+    }
+    return std::move(edits_);
+  }
+
+ private:
+  /// The outputs that play a new route already are added with the rest, so that they make one route with those.
+  bool joins_new_route(std::uint32_t index) const {
+    if (index >= own_.size() || is_same_route(was_[index], is_[index]) || later_.patched.contains(index)) return false;
+    return !same_source(was_[index].output, is_[index].output) || plays(own_[index], is_[index]);
+  }
+
+  void add_route(proto::Route route) {
+    route.clear_delay();
+    for (std::uint32_t first = 0, end = 0; first < std::min<std::size_t>(route.count(), own_.size()); first = ++end) {
+      // A file's route that the crew has patched already, as a part of a wider one, leaves that whole.
+      bool is_the_crews = true;
+      for (; end < route.count() && joins_new_route(route.output() + end); ++end) {
+        const std::uint32_t index = route.output() + end;
+        is_the_crews &= plays(own_[index], is_[index]) && !plays(own_[index], was_[index]);
+      }
+      if (is_the_crews) continue;
+      edits_.Add(make_edit(proto::Edit::ADD, part_of(route, first, end)));
+      std::fill_n(added_.begin() + route.output() + first, end - first, true);
     }
   }
-  return parts;
-}
 
-/// A stream and a channel, or zeros.
-using BackupChannel = std::pair<StreamKey, std::uint32_t>;
+  /// A route that has only the device's delay counts as naming none.
+  bool takes_new_delay(std::uint32_t index) const {
+    const proto::Output& own = own_[index];
+    const proto::Output& was = was_[index].output;
+    const proto::Output& is = is_[index].output;
+    if (own.delay() == is.delay() || later_.delayed.contains(index)) return false;
+    if (is_[index].route.count == 0) return own.delay() == old_.delay() && !has_named_delay(own);
+    if (was_[index].route.count > 0 && was.delay() == is.delay()) return false;
+    const bool is_edited = is.delay() != next_.delay() || (same_source(was, is) && was.delay() != old_.delay());
+    return is_edited || own.delay() == was.delay();
+  }
 
-BackupChannel backup_on(const proto::Route& route, std::uint32_t output) {
-  return {route.backup(), route.backup() == 0 ? 0 : route.backup_channel() + output - route.output()};
-}
+  /// A backup that the crew has set stays, unless the file has a new one.
+  void add_backup(std::uint32_t index) {
+    const proto::Output& own = own_[index];
+    const proto::Output& was = plays(own, was_[index]) ? was_[index].output : proto::Output::default_instance();
+    const proto::Output& is = is_[index].output;
+    const proto::Output& wanted = !same_backup(is, was) && (is.backup() != 0 || same_backup(own, was)) ? is : own;
+    if (same_backup(wanted, own) && (!added_[index] || (wanted.backup() == 0 && is.backup() == 0))) return;
+    edits_.Add(backup_edit(index, wanted));
+  }
 
-/// Follows `edits`, which are those of the routes. A backup that the crew has set stays, unless the file has a new one.
-void add_backup_edits(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs, Edits& edits) {
-  std::vector<const proto::Route*> olds(outputs.size());
-  for (const proto::Route& route : old.routes()) {
-    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) olds[index] = &route;
-  }
-  std::vector<bool> added(outputs.size());
-  for (const proto::Edit& edit : edits) {
-    for (std::uint32_t index = edit.route().output(); names_stream(edit) && index < end_of(edit.route(), outputs);
-         ++index)
-      added[index] = true;
-  }
-  for (const proto::Route& route : next.routes()) {
-    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
-      if (!plays(route, outputs, index)) continue;
-      const BackupChannel own{outputs[index].backup(), outputs[index].backup_channel()};
-      const BackupChannel was =
-          olds[index] && plays(*olds[index], outputs, index) ? backup_on(*olds[index], index) : BackupChannel{};
-      const BackupChannel is = backup_on(route, index);
-      const BackupChannel wanted = is != was && (is.first != 0 || own == was) ? is : own;
-      if (wanted == own && (!added[index] || (wanted.first == 0 && is.first == 0))) continue;
-      edits.Add(make_edit(wanted.first == 0 ? proto::Edit::REMOVE_BACKUP : proto::Edit::BACKUP,
-                          make_route({static_cast<media::OutputId>(index), 1}, wanted.first, wanted.second)));
-    }
-  }
-}
+  const proto::ShowPart& old_;
+  const proto::ShowPart& next_;
+  const Outputs& own_;
+  FileOutputs was_;
+  FileOutputs is_;
+  LaterChanges later_;
+  std::vector<bool> added_;
+  Edits edits_;
+};
 
 }  // namespace
 
-proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding) {
+proto::ShowPart fit_to_show(Table& table, const proto::Op& op, std::uint64_t rank, Outputs& sounding) {
   const proto::ShowPart& next = op.show();
   if (next.birth() != table.show().birth()) {
     empty(table);
@@ -215,37 +325,37 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding
   // A stream that has been born again under its old key is new to the file too.
   for (proto::Route& route : *old.mutable_routes()) {
     if (table.source(route.stream()) && remains.fitting(route, 1) == 0) route.clear_stream();
-    if (table.source(route.backup())) remains.cut_backup(route);
+    if (table.source(route.backup()) && !remains.fits(route.backup(), route.backup_channel(), route.output()))
+      route.clear_backup();
+  }
+  std::vector<std::pair<RequestKey, Outputs>> results;
+  for (const proto::Cue* cue : table.cues()) {
+    if (cue->fired() > 0 && cue->fired() < rank)
+      remains.cut(results.emplace_back(cue->request(), table.outputs_before(cue->fired() + 1)).second);
   }
   Outputs outputs = table.pages(Kind::kOutputs);
   remains.cut(outputs);
   remains.cut(sounding);
-  for (std::size_t index = 0; index < outputs.size(); ++index) {
-    const bool has_default = outputs[index].stream() == 0 && outputs[index].delay() == old.delay();
-    if (has_default || index >= old.outputs()) outputs[index].set_delay(next.delay());
-  }
+  for (std::size_t index = old.outputs(); index < outputs.size(); ++index) outputs[index].set_delay(next.delay());
   table.put_pages(Kind::kOutputs, outputs);
-  for (const Kind kind : {Kind::kCue, Kind::kShare}) {
-    for (const proto::Row* each : table.rows(kind)) {
-      proto::Row row = *each;
-      if (row.has_share()) remains.cut(*row.mutable_share());
-      for (int index = 0; index < row.cue().edits_size(); ++index)
-        remains.cut(*row.mutable_cue()->mutable_edits(index));
-      row.has_share() && next.outputs() == 0 ? table.erase(kind, row.id()) : table.put(std::move(row));
-    }
-  }
+  cut_cues_and_shares(table, remains, next.outputs() > 0);
   proto::Row row;
   *row.mutable_show() = next;
   table.put(std::move(row));
+  for (const mapped::Source& each : op.sources()) {
+    if (const std::optional<Source> source = from_mapped<Source>(each)) table.put(*source);
+  }
+  for (const auto& [request, result] : results) keep_result(table, request, result);
   return old;
 }
 
 std::vector<bool> outputs_between(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs) {
   std::vector<bool> changed(outputs.size());
-  for (const auto& routes : {only_in(old, next), only_in(next, old)}) {
-    for (const proto::Route& route : routes) {
-      for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) changed[index] = true;
-    }
+  const FileOutputs was = outputs_in(old, outputs.size());
+  const FileOutputs is = outputs_in(next, outputs.size());
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    changed[index] = !is_same_route(was[index], is[index]) ||
+                     (is[index].route.count > 0 && was[index].output.delay() != is[index].output.delay());
   }
   return changed;
 }
@@ -267,43 +377,13 @@ LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const
     const proto::Precedence* apply = last_applies[index];
     if (!changed[index]) continue;
     if (came_after(table, outputs[index].patched_by(), *apply)) later.patched.insert(index);
-    if (came_after(table, outputs[index].delayed_by(), *apply)) later.delayed.insert(index);
+    if (came_after(table, delay_tag(outputs[index]), *apply)) later.delayed.insert(index);
   }
   return later;
 }
 
 Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs) {
-  const proto::ShowPart& next = op.show();
-  Edits edits;
-  std::vector<std::uint32_t> old_delays(outputs.size(), old.delay());
-  for (const proto::Route& route : old.routes()) {
-    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index)
-      old_delays[index] = route.delay();
-  }
-  const LaterChanges later = later_changes(table, old, op, outputs);
-  const std::vector<bool> removed = dropped_outputs(old, next, outputs);
-  for (std::uint32_t index = 0; index < removed.size(); ++index) {
-    if (removed[index] && !later.patched.contains(index)) edits.Add(make_edit(proto::Edit::REMOVE, one_output(index)));
-  }
-  for (proto::Route route : around(only_in(next, old), later.patched)) {
-    const std::uint32_t delay = route.delay();
-    route.clear_delay();
-    // A file's route that plays already, as a part of a wider one, leaves that whole.
-    bool is_playing = true;
-    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index)
-      is_playing &= !removed[index] && plays(route, outputs, index);
-    if (!is_playing) edits.Add(make_edit(proto::Edit::ADD, route));
-    // A route that has only the device's default names no delay, so one that the crew has set stays.
-    for (std::uint32_t index = route.output(); index < end_of(route, outputs); ++index) {
-      if (outputs[index].delay() == delay || later.delayed.contains(index)) continue;
-      if (delay == next.delay() && outputs[index].delay() != old_delays[index]) continue;
-      proto::Route output = one_output(index);
-      output.set_delay(delay);
-      edits.Add(make_edit(proto::Edit::DELAY, output));
-    }
-  }
-  add_backup_edits(old, next, outputs, edits);
-  return edits;
+  return FileEdits(old, op.show(), outputs, later_changes(table, old, op, outputs)).make();
 }
 
 }  // namespace corvane::control

@@ -6,11 +6,12 @@
 namespace corvane::control {
 
 /// Makes the operation's version the table's own, and cuts whatever no longer fits out of routes, cues and shares.
-/// `sounding` is cut likewise. Returns the version before.
-proto::ShowPart fit_to_show(Table& table, const proto::Op& op, Outputs& sounding);
+/// `sounding` is cut likewise. The cues below `rank` came first, and keep what fits of their results. Returns the
+/// version before.
+proto::ShowPart fit_to_show(Table& table, const proto::Op& op, std::uint64_t rank, Outputs& sounding);
 
-/// Patches the routes that the file has gained, and removes those that it has lost where they still play. So the
-/// crew's other edits stay.
+/// Gives each output the source, delay or backup that the file has changed for it, and removes the routes that the
+/// file has lost where they still play. So the crew's other edits stay.
 Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs);
 
 /// The outputs whose routes differ between the two files, whatever they play now.
