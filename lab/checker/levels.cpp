@@ -21,7 +21,7 @@ constexpr Setting kAudible[] = {Setting::mute, Setting::gain, Setting::polarity}
 
 /// From a controller's taking a mute until its outputs are silent.
 constexpr Duration kMuteLimit = 100ms;
-/// A mute that its leader has forgotten may last this long after its receiver has met the next.
+/// A mute that its leader has forgotten may last this long after its receiver has taken an unmute.
 constexpr Duration kLostMute = 4s;
 /// A source that a restore has replaced may sound for this long, with its delay, if the restore was not waited for.
 constexpr Duration kLongestTail = Duration{1s} * media::kMaxDelaySamples / media::kSampleRate + 3s;
@@ -93,6 +93,16 @@ void for_each_edit(const CheckContext& context, NodeId cables, std::int64_t outp
       }
     }
   }
+}
+
+/// A mute that no table has taken lasts until an unmute. `given_up` is when its leader last spoke of it.
+TrueTime end_of_lost_mute(const CheckContext& context, NodeId cables, std::int64_t output, TrueTime given_up) {
+  TrueTime unmuted = TrueTime::never();
+  for_each_edit(context, cables, output, Setting::mute, [&](const Request& request, const Adjusted& edit) {
+    if (edit.value == 0)
+      unmuted = std::min(unmuted, when_stepped(context, cables, request, control::TableCause::took, given_up));
+  });
+  return unmuted == TrueTime::never() ? unmuted : first_clear(out_of_touch(context, cables), unmuted, kLostMute);
 }
 
 /// Whether the output surely had the very source that a restore gives it, or surely had none and gets none.
@@ -214,7 +224,7 @@ Spans LevelJudge::early_mutes(NodeId cables, std::int64_t output) const {
       const TrueTime said = word == words->second.end() ? request.accepted : word->first;
       end = when_stepped(context_, cables, request, control::TableCause::took) <= said
                 ? said
-                : first_clear(out_of_touch(context_, cables), said, kCatchingUp + kLostMute);
+                : end_of_lost_mute(context_, cables, output, said);
     }
     times += between(request.accepted, end);
   });

@@ -79,6 +79,8 @@ struct Status {
   std::uint64_t differing_copies = 0;  ///< of media packets, whose content was not that of an earlier copy
   media::CatchUpLimits catch_up{};     ///< from the last Poll
   std::vector<Incident> open_gaps{};   ///< which follow `incidents`, and may still grow
+  /// The outputs that only an earlier leader's early mute keeps silent.
+  std::vector<media::OutputId> held_mutes{};
 
   /// It may need several datagrams. If nothing has changed it is sent again as it was, so that its pieces add up.
   bool is_large() const { return playing.size() > 16; }

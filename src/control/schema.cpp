@@ -82,7 +82,8 @@ CORVANE_FIELDS(Poll, challenge, device, incidents_taken, is_crowded, catch_up, g
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream, unselected_arriving);
 CORVANE_FIELDS(ShowSwitch, version, serial, from);
 CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
-               incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up, open_gaps);
+               incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up, open_gaps,
+               held_mutes);
 CORVANE_FIELDS(StatusReport, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo, inputs, build, card);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);

@@ -40,6 +40,22 @@ TEST_F(Settings, AMuteThatAFullStoreCannotSaveTakesEffectAndCanBeTakenBack) {
   EXPECT_EQ(outcome_after(5s, unmute), Outcome::acknowledged);
 }
 
+TEST_F(Settings, ARackWithAnEmptyOrOldDiskGetsItsMutesAndRoutesFromAStoreThatIsFull) {
+  const Contents old = model.node(0).disk.contents;
+  ask(swap(0, 0, 1));
+  ask(set("*", Setting::mute, 1));
+  model.on_tick = [&] { ASSERT_TRUE(playing(0).empty() || (is_muted(0) && playing(0) == Feeds{stereo(0, 1)})); };
+  for (const Contents& disk : {Contents{}, old}) {
+    model.store().full = true;
+    reboot_with(model.node(0), disk);
+    model.run_for(2s);
+    EXPECT_FALSE(playing(0).empty());
+    model.store().full = false;
+    model.run_for(2s);
+    EXPECT_EQ(ask(set(rack(0), Setting::gain, -300)).outcome, Outcome::acknowledged);
+  }
+}
+
 TEST_F(Settings, AMuteOvertakesARecallAndAnUnmuteDoesNot) {
   ask(SaveScene{"other", {}, {{add(0, 0, 1)}}});
   desk().submit(request(RecallScene{"other"}));
@@ -51,7 +67,7 @@ TEST_F(Settings, AMuteOvertakesARecallAndAnUnmuteDoesNot) {
   EXPECT_EQ(ask(set("*", Setting::mute, 0), 1s).outcome, Outcome::acknowledged);
 }
 
-TEST_F(Settings, AMuteThatDiesWithItsLeaderLastsUntilItsClientCouldHaveSentItAgain) {
+TEST_F(Settings, AMuteThatDiesWithItsLeaderIsListedAndLastsUntilAnUnmute) {
   model.store().full = true;
   model.wiretap.clear();
   mute_all();
@@ -60,12 +76,26 @@ TEST_F(Settings, AMuteThatDiesWithItsLeaderLastsUntilItsClientCouldHaveSentItAga
   model.run_for(10s);
   model.store().full = false;
   model.controller().power_on();
-  model.run_for(2s);
+  model.run_for(20s);
   EXPECT_TRUE(is_muted(0));
+  EXPECT_EQ(desk().devices().at(0).outputs.at(0).settings[Setting::mute], 1);
+  EXPECT_EQ(ask(set(rack(0), Setting::mute, 0, 1)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(desk().devices().at(0).outputs.at(0).settings[Setting::mute], 0);
   model.run_for(4s);
+  EXPECT_EQ(model.node(0).settings[1][Setting::mute], 1);
   for (const Model::Datagram& datagram : recording) model.inject(datagram);
   model.run_for(100ms);
   EXPECT_FALSE(is_muted(0));
+}
+
+TEST_F(Settings, AMuteThatDiedWithItsLeaderYieldsToAnUnmuteThoughTheStoreIsStillFull) {
+  model.store().full = true;
+  mute_all();
+  model.controller().reboot();
+  model.run_for(5s);
+  ask(set(rack(0), Setting::mute, 0));
+  EXPECT_TRUE(!is_muted(0) && is_muted(1));
+  EXPECT_EQ(desk().devices().at(1).outputs.at(0).settings[Setting::mute], 1);
 }
 
 TEST_F(Settings, OnOneNetworkAMuteIsPendingAndOnlyAnUnmuteSupersedesIt) {

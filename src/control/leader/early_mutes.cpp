@@ -14,7 +14,7 @@ constexpr Duration kBetweenBursts = 500us;
 constexpr int kMostMutes = 32;
 
 /// The newest first. Each leaves out the outputs that a later entry unmutes.
-proto::EarlyMutes mutes_for(const Mirror& mirror) {
+proto::EarlyMutes mutes_for(const Mirror& mirror, const Status& status) {
   proto::EarlyMutes early;
   std::vector<bool> unmuted(mirror.device().outputs);
   const Mailbox::Entries& entries = mirror.mailbox().entries();
@@ -38,6 +38,7 @@ proto::EarlyMutes mutes_for(const Mirror& mirror) {
     mute.set_digest(op.digest());
     *mute.mutable_outputs() = ranges_of(muted);
   }
+  if (!status.held_mutes.empty()) *early.mutable_unmuted() = ranges_of(unmuted);
   return early;
 }
 
@@ -59,8 +60,8 @@ LocalTime EarlyMuteSender::run(const Mirrors& mirrors, const Plant& plant, KeySe
       if (line_free >= now + kLongestBurst) return due_ = now + kBetweenBursts;
       const Mirror& mirror = mirrors.at(receiver);
       const std::optional<Status>& status = mirror.link().status();
-      proto::EarlyMutes early = status ? mutes_for(mirror) : proto::EarlyMutes{};
-      if (early.mutes().empty()) {
+      proto::EarlyMutes early = status ? mutes_for(mirror, *status) : proto::EarlyMutes{};
+      if (early.mutes().empty() && early.unmuted().empty()) {
         each = repeats_.erase(each);
         continue;
       }

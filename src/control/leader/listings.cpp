@@ -184,6 +184,15 @@ void list_outgoing(const Plant& plant, const Mirror& mirror, const RouteLister& 
   }
 }
 
+void list_held_mutes(const Status& status, std::vector<ListedOutput>& listed) {
+  for (const media::OutputId output : status.held_mutes) {
+    if (output >= listed.size()) continue;
+    OutputSettings settings = listed[output].settings;
+    settings[Setting::mute] = 1;
+    listed[output] = {settings, listed[output].delay_samples, true};
+  }
+}
+
 ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, LocalTime now) {
   const StatusLink& link = mirror.link();
   const RouteLister lister(receivers, mirror, now);
@@ -203,6 +212,7 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
   listed.has_queue = has_entry(mirror, [](const Mailbox::Entry& it) { return !it.op.has_close(); });
   for (const Leg leg : kLegs) listed.reachable[leg] = link.reachable(leg, now);
   if (link.status()) {
+    list_held_mutes(*link.status(), listed.outputs);
     listed.health = link.status()->health;
     listed.health_age = link.status_age(now);
   }

@@ -18,6 +18,8 @@ constexpr char kSessionsKey[] = "sessions";
 constexpr std::size_t kWindowBytes = 8000;
 /// A Grant is given up after this long, since the receiver may have attached to another leader meanwhile.
 constexpr Duration kLongestGrant = 5s;
+/// A receiver gets the mirror this soon however slow the store, or it would play its file's routes with no mutes.
+constexpr Duration kFirstOffer = 100ms;
 /// A receiver that has taken no entry for this long counts as silent.
 constexpr Duration kLongestAnswer = 190ms;
 /// Two copies of a report that come further apart may be of different sendings.
@@ -282,6 +284,7 @@ bool Mirror::hear(const proto::Hello& hello, LocalTime now) {
   if (may_be_fork || compare(table_.stamp(), theirs) > 0) *grant.mutable_mirror() = table_.whole();
   *grant.mutable_mirror()->mutable_head() = table_.head();
   granting_ = {std::move(grant), ++revision_, now, theirs.session()};
+  if (!granting_->grant.mirror().rows().empty()) granting_->offer_at = now + kFirstOffer;
   return is_old;
 }
 
@@ -334,12 +337,18 @@ bool Mirror::is_granting(LocalTime now) const {
 
 LocalTime Mirror::due(LocalTime now) const {
   if (is_live()) return owes_answer_ ? Backoff::kAtOnce : has_cleared() ? repeat_.due() : LocalTime::never();
+  if (is_attached() || !link_.reachable(now)) return LocalTime::never();
   // An epoch is in the store before anything is written under it.
-  if (is_attached() || !link_.reachable(now) || (granting_ && granting_->revision > saved_)) return LocalTime::never();
-  return repeat_.due();
+  return granting_ && granting_->revision > saved_ ? granting_->offer_at : repeat_.due();
 }
 
 Message Mirror::next_message(std::uint64_t released, LocalTime now) {
+  if (granting_ && granting_->revision > saved_ && now >= granting_->offer_at) {
+    granting_->offer_at = now + std::min(now - granting_->since, kLongestGrant);
+    proto::Grant offer = granting_->grant;
+    offer.clear_stamp();
+    return offer;
+  }
   if (!std::exchange(owes_answer_, false) || repeat_.due() <= now) repeat_.note_sent(now);
   if (!is_live()) {
     owes_answer_ = true;

@@ -126,6 +126,7 @@ class Mirror {
     std::uint64_t revision = 0;  ///< of the record that has its epoch
     LocalTime since;
     std::uint64_t former_session = 0;
+    LocalTime offer_at = LocalTime::never();  ///< when to send the mirror alone, if the store still lacks the epoch
   };
   struct Copy {
     std::uint64_t sequence = 0;

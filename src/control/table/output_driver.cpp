@@ -14,14 +14,22 @@ constexpr std::uint64_t kOldestStatus = 1000;
 /// How far the leader's idea of show time may be ahead of a receiver's. A tone from further ahead is of another night.
 constexpr Duration kClockDoubt = 1s;
 
-std::vector<bool> outputs_in(const proto::EarlyMutes::Mute& mute) {
+void mark(std::vector<bool>& outputs, std::size_t first, std::size_t count) {
+  const std::size_t end = std::min<std::size_t>(first + count, kAllOutputs.end());
+  outputs.resize(std::max(outputs.size(), end));
+  for (std::size_t index = first; index < end; ++index) outputs[index] = true;
+}
+
+std::vector<bool> outputs_in(const google::protobuf::RepeatedPtrField<proto::OutputRange>& ranges) {
   std::vector<bool> outputs;
-  for (const proto::OutputRange& range : mute.outputs()) {
-    const std::size_t end = std::min<std::size_t>(std::size_t{range.first()} + range.count(), kAllOutputs.end());
-    outputs.resize(std::max(outputs.size(), end));
-    for (std::size_t index = range.first(); index < end; ++index) outputs[index] = true;
-  }
+  for (const proto::OutputRange& range : ranges) mark(outputs, range.first(), range.count());
   return outputs;
+}
+
+void take_away(std::vector<bool>& outputs, const std::vector<bool>& gone) {
+  for (std::size_t index = 0; index < std::min(outputs.size(), gone.size()); ++index) {
+    if (gone[index]) outputs[index] = false;
+  }
 }
 
 /// The ceiling that keeps `loud` down to `quiet`, and no further.
@@ -38,37 +46,66 @@ void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status) {
       status.sequence - early.status() > kOldestStatus)
     return;
   for (const proto::EarlyMutes::Mute& mute : early.mutes()) {
-    const std::vector<bool> outputs = outputs_in(mute);
+    const std::vector<bool> outputs = outputs_in(mute.outputs());
     EarlyMute& known = early_mutes_.try_emplace({mute.request(), mute.digest()}, EarlyMute{outputs}).first->second;
-    known.lapses = LocalTime::never();
+    // What has run meanwhile came before a mute that is still in the mailbox.
+    known = {known.is_held ? outputs : known.outputs};
     // A later unmute only ever takes outputs away, so the messages may come in any order.
     known.outputs.resize(std::min(known.outputs.size(), outputs.size()));
     for (std::size_t index = 0; index < known.outputs.size(); ++index) {
       if (!outputs[index]) known.outputs[index] = false;
     }
   }
+  for (auto& [request, mute] : early_mutes_) {
+    if (mute.is_held) take_away(mute.outputs, outputs_in(early.unmuted()));
+  }
   is_stale_ = true;
+}
+
+void OutputDriver::note_invitation() {
+  for (auto& [request, mute] : early_mutes_) is_stale_ |= !std::exchange(mute.is_held, true);
 }
 
 void OutputDriver::note_grant(const Status& status) {
   granted_after_ = status.sequence;
-  doubts_early_mutes_ = !early_mutes_.empty();
+  note_invitation();
 }
 
 LocalTime OutputDriver::drop_early_mutes(const Table& table, LocalTime now) {
-  const bool doubts = std::exchange(doubts_early_mutes_, false);
   LocalTime next = LocalTime::never();
   for (auto each = early_mutes_.begin(); each != early_mutes_.end();) {
     const auto [request, digest] = each->first;
-    LocalTime& lapses = each->second.lapses;
-    if (doubts) lapses = std::min(lapses, now + kEarlyMuteLapses);
+    EarlyMute& mute = each->second;
+    if (!mute.unmuted.empty()) mute.lapses = std::min(mute.lapses, now + kEarlyMuteLapses);
+    const bool lapses = now >= mute.lapses;
+    if (lapses) {
+      take_away(mute.outputs, std::exchange(mute.unmuted, {}));
+      mute.lapses = LocalTime::never();
+    }
     const proto::Receipt* receipt = table.receipt(request, digest);
-    const bool is_over = now >= lapses || (receipt && is_for(*receipt, digest));
-    if (!is_over) next = std::min(next, lapses);
-    is_stale_ |= is_over;
+    const bool is_over =
+        (receipt && is_for(*receipt, digest)) || (lapses && std::ranges::count(mute.outputs, true) == 0);
+    if (!is_over) next = std::min(next, mute.lapses);
+    is_stale_ |= is_over || lapses;
     each = is_over ? early_mutes_.erase(each) : std::next(each);
   }
   return next;
+}
+
+void OutputDriver::list_held_mutes() {
+  std::vector<media::OutputId> held;
+  for (std::size_t index = 0; index < outputs_.size(); ++index) {
+    const auto holds = [&](const auto& it) {
+      return it.second.is_held && index < it.second.outputs.size() && it.second.outputs[index];
+    };
+    if (outputs_[index].is_muted_early && std::ranges::any_of(early_mutes_, holds))
+      held.push_back(static_cast<media::OutputId>(index));
+  }
+  has_other_held_mutes_ |= std::exchange(held_mutes_, held) != held;
+}
+
+std::optional<std::vector<media::OutputId>> OutputDriver::take_held_mutes() {
+  return std::exchange(has_other_held_mutes_, false) ? std::optional(held_mutes_) : std::nullopt;
 }
 
 // ---- Ceilings
@@ -125,7 +162,10 @@ bool OutputDriver::shorten_tones(proto::Op& op, std::optional<media::SampleTime>
 void OutputDriver::note_done(const Table& table, const proto::Op& op) {
   if (const proto::Cue* cue = table.cue(op.request()); cue && op.has_at()) add_ceilings(table, *cue);
   for (const proto::Edit& edit : op.patch().edits()) {
-    doubts_early_mutes_ |= sets(edit, Setting::mute) && edit.value() == 0;
+    for (auto& [request, mute] : early_mutes_) {
+      if (sets(edit, Setting::mute) && edit.value() == 0)
+        mark(mute.unmuted, edit.route().output(), edit.route().count());
+    }
     if (!sets(edit, Setting::tone)) continue;
     const std::size_t end = std::min<std::size_t>(edit.route().output() + edit.route().count(), outputs_.size());
     for (std::size_t index = edit.route().output(); index < end; ++index)
@@ -162,7 +202,10 @@ std::optional<std::vector<media::OutputId>> OutputDriver::take_tones() {
 
 LocalTime OutputDriver::run(const Table& table, const Switcher& switcher, LocalTime now) {
   LocalTime next = std::min(drop_early_mutes(table, now), drop_ceilings(table, switcher, now));
-  if (std::exchange(is_stale_, false)) set_outputs(table, now);
+  if (std::exchange(is_stale_, false)) {
+    set_outputs(table, now);
+    list_held_mutes();
+  }
   next = std::min(next, run_tones(now));
   for (; !ramps_end_.empty() && *ramps_end_.begin() <= now; has_news_ = true) ramps_end_.erase(ramps_end_.begin());
   return ramps_end_.empty() ? next : std::min(next, *ramps_end_.begin());

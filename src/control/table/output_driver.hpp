@@ -13,14 +13,15 @@ namespace corvane::control {
 
 class OutputDriver {
  public:
-  /// An early mute that no leader repeats lasts this much longer, in which its client can send it again.
+  /// An unmute that has run ends an early mute this much later, unless the leader repeats that mute meanwhile.
   static constexpr Duration kEarlyMuteLapses = 3s;
 
   explicit OutputDriver(Playout& playout) : playout_(playout) {}
 
   /// `status` is the device's own.
   void hear(const proto::EarlyMutes& early, const Status& status);
-  /// The leader that has just attached the device may know nothing of the early mutes.
+  /// The leader that is attaching the device may know nothing of the early mutes. They last until an unmute.
+  void note_invitation();
   void note_grant(const Status& status);
   /// The table's settings may have changed.
   void note_change() { is_stale_ = true; }
@@ -42,10 +43,15 @@ class OutputDriver {
   /// The outputs that have a tone, if those have changed since the last call.
   std::optional<std::vector<media::OutputId>> take_tones();
 
+  /// See Status::held_mutes. Nothing unless they have changed since the last call.
+  std::optional<std::vector<media::OutputId>> take_held_mutes();
+
  private:
   struct EarlyMute {
     std::vector<bool> outputs;
-    LocalTime lapses = LocalTime::never();
+    bool is_held = false;                   ///< the leader that is attaching the device, or has, has not named it
+    std::vector<bool> unmuted{};            ///< by requests that have run since it was last named
+    LocalTime lapses = LocalTime::never();  ///< on those outputs
   };
 
   /// A level is ramped as its samples fire, while a route is cut at a stamp, which fires later. So an output that one
@@ -67,6 +73,7 @@ class OutputDriver {
   };
 
   LocalTime drop_early_mutes(const Table& table, LocalTime now);
+  void list_held_mutes();
   void add_ceilings(const Table& table, const proto::Cue& cue);
   LocalTime drop_ceilings(const Table& table, const Switcher& switcher, LocalTime now);
   void set_outputs(const Table& table, LocalTime now);
@@ -82,7 +89,8 @@ class OutputDriver {
   std::multimap<std::size_t, Ceiling> ceilings_;  ///< by output
 
   std::map<std::pair<RequestKey, std::uint64_t>, EarlyMute> early_mutes_;  ///< by request and digest
-  bool doubts_early_mutes_ = false;
+  std::vector<media::OutputId> held_mutes_;
+  bool has_other_held_mutes_ = false;
   std::uint64_t granted_after_ = 0;  ///< the sequence of the last status before this session
 
   std::map<media::OutputId, media::Tone> new_tones_;

@@ -114,9 +114,7 @@ bool RouteClient::on_datagram(Bytes datagram) {
                  [&](Glance&) { glanced_ = true; },
                  [&](Order& order) { order_ = order; },
                  [&](Poll& poll) { health_.hear(from, poll); },
-                 [&](proto::Invite& invite) {
-                   if (const auto hello = attachment_.answer(invite)) transport_.send(from, *hello);
-                 },
+                 [&](proto::Invite& invite) { hear(from, invite); },
                  [&](proto::Grant& grant) { hear(from, grant); },
                  [&](proto::Ops& ops) { hear(std::move(ops)); },
                  [&](proto::EarlyMutes& early) { driver_.hear(early, status()); },
@@ -129,7 +127,15 @@ bool RouteClient::on_datagram(Bytes datagram) {
   return true;
 }
 
+void RouteClient::hear(Uid controller, const proto::Invite& invite) {
+  const std::optional<proto::Hello> hello = attachment_.answer(invite);
+  if (!hello) return;
+  transport_.send(controller, *hello);
+  driver_.note_invitation();
+}
+
 void RouteClient::hear(Uid controller, const proto::Grant& grant) {
+  if (!grant.has_stamp() && attachment_.take_offer(grant)) note_new_table(TableCause::restored);
   const Attachment::Verdict verdict = attachment_.consider(grant);
   if (verdict == Attachment::Verdict::ignored) return;
   if (verdict == Attachment::Verdict::took_mirror) note_new_table(TableCause::restored);
@@ -377,6 +383,10 @@ LocalTime RouteClient::drive_outputs(LocalTime now) {
   if (switcher_.revision() == 0) return LocalTime::never();
   const LocalTime next = driver_.run(is_blank(table_) ? file_table_ : table_, switcher_, now);
   must_prove_ |= driver_.take_news();
+  if (auto held = driver_.take_held_mutes()) {
+    status().held_mutes = std::move(*held);
+    health_.hurry();
+  }
   if (auto tones = driver_.take_tones()) {
     logbook().line_check().tones = std::move(*tones);
     health_.hurry();

@@ -85,6 +85,7 @@ class RouteClient {
  private:
   enum class Disk : std::uint8_t { opening, broken, open };
 
+  void hear(Uid controller, const proto::Invite& invite);
   void hear(Uid controller, const proto::Grant& grant);
   void hear(proto::Ops&& ops);
   void note_new_table(TableCause cause);
