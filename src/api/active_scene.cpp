@@ -17,12 +17,16 @@ class LogFollower {
   void hear(const control::Event& event) {
     const auto* reply = std::get_if<control::Reply>(&event);
     if (reply) history_.update(*reply);
-    if ((reply && reply->order > read_to_) || std::holds_alternative<control::Leadership>(event)) read_on();
+    // That event is repeated when the store proves old, and its log's recalls no longer count.
+    must_reread_ |= std::holds_alternative<control::Leadership>(event);
+    if ((reply && reply->order > read_to_) || must_reread_) read_on();
   }
 
   std::string active_scene() const {
     const std::optional<ShowTime> now = service_.lookout.show_time_at(StatusPoller::now());
-    return now ? history_.active_at(*now) : "";
+    // Only a receiver can show that the store is old.
+    const auto is_heard = [](const control::ListedDevice& it) { return it.reconciled; };
+    return now && std::ranges::any_of(service_.lookout.survey().devices, is_heard) ? history_.active_at(*now) : "";
   }
 
  private:
@@ -36,7 +40,8 @@ class LogFollower {
         },
         [this](const std::pair<std::uint64_t, std::vector<control::LogEntry>>& read) {
           is_reading_ = false;
-          if (std::exchange(epoch_, read.first) != read.first) {
+          if (std::exchange(epoch_, read.first) != read.first || must_reread_) {
+            must_reread_ = false;
             history_ = {};
             read_to_ = 0;
             return read_on();
@@ -52,6 +57,7 @@ class LogFollower {
   std::uint64_t epoch_ = 0;
   std::uint64_t read_to_ = 0;
   bool is_reading_ = false;
+  bool must_reread_ = false;
 };
 
 }  // namespace
@@ -80,7 +86,7 @@ std::string RecallHistory::active_at(ShowTime now) const {
     if (recall.outcome == refused || recall.outcome == unavailable || was_withdrawn || is_waiting) continue;
     if (!latest || latest->at == latest->accepted || recall.at >= latest->at) latest = &recall;
   }
-  return latest ? latest->scene : "";
+  return latest && control::is_name(latest->scene) ? latest->scene : "";
 }
 
 void serve_active_scene(Service& service) {

@@ -14,7 +14,7 @@ namespace {
 using control::Outcome;
 using control::Reply;
 
-/// A request for a given time cannot be withdrawn and an activation can, so it is held here until this long before.
+/// An activation's edit depends on the patch at its time, so it is held here until this long before.
 constexpr Duration kHandOver = 1s;
 /// Or this long for each of a salvo, which is four times what a busy machine has needed.
 constexpr Duration kHandOverForEach = 2ms;
@@ -106,18 +106,23 @@ Connections::Connections(Service& service, Catalogue& catalogue) : service_(serv
 void Connections::refresh(std::function<void()> then) {
   waiting_.push_back(std::move(then));
   if (waiting_.size() > 1) return;
+  const bool has_inherited =
+      std::ranges::any_of(notes_, [](const auto& it) { return it.second.under_way && it.second.under_way->inherited; });
   // Answers come through the hatch in order, so those who join meanwhile miss nothing that they have been told.
   service_.hatch.ask(
-      [known = diary_epoch_](control::ControllerApi& desk) {
+      [known = diary_epoch_, has_inherited](control::ControllerApi& desk) {
         return std::tuple(desk.leadership(), desk.show_time(), StatusPoller::now(), desk.devices(),
-                          desk.leadership().epoch == known ? Diary::Entries() : Diary::read(desk));
+                          desk.leadership().epoch == known ? Diary::Entries() : Diary::read(desk),
+                          has_inherited ? std::optional(Diary::terminals(desk)) : std::nullopt);
       },
       [this](auto seen) {
         std::vector<control::ListedDevice> devices;
         Diary::Entries scheduled;
-        std::tie(leadership_, time_, refreshed_, devices, scheduled) = std::move(seen);
+        std::optional<std::set<std::string>> kept;
+        std::tie(leadership_, time_, refreshed_, devices, scheduled, kept) = std::move(seen);
         if (leadership_.leading) take(std::move(devices));
         if (std::exchange(diary_epoch_, leadership_.epoch) != leadership_.epoch) inherit(scheduled);
+        if (leadership_.leading && kept) drop_inherited_but(*kept);
         if (leadership_.leading) keep_crews_patches();
         count_salvos();
         for (const auto& each : std::exchange(waiting_, {})) each();
@@ -140,6 +145,29 @@ void Connections::inherit(const Diary::Entries& entries) {
   }
   // Only now, since those that are overdue must all be known to be put in order.
   for (const Ticket& ticket : tickets) wait_for_time(ticket);
+}
+
+void Connections::drop_inherited_but(const std::set<std::string>& kept) {
+  for (auto& [id, notes] : notes_) {
+    if (!notes.under_way || !notes.under_way->inherited || notes.under_way->handed_over || kept.contains(id)) continue;
+    spdlog::warn("the store is old, so the NMOS activation that it had scheduled for {} is dropped", id);
+    notes = {};
+  }
+}
+
+std::vector<std::string> Connections::early_cues_of(const Terminal& terminal) const {
+  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
+  return receiver ? EarlyCues::of(*receiver, terminal.index) : std::vector<std::string>{};
+}
+
+std::string Connections::keep_early_cue(const Activation& activation) try {
+  const Terminal& terminal = *activation.terminal;
+  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
+  if (!receiver || !receiver->reconciled || until_hand_over(activation) <= 0s) return {};
+  return early_cues_.keep(*receiver, terminal.index, activation, edit_of(activation));
+} catch (const BadRequest&) {
+  early_cues_.withdraw(early_cues_of(*activation.terminal), activation.who);
+  return {};
 }
 
 /// False for a scheduled activation of an earlier spell of leadership. The store still has it, for the next.
@@ -232,9 +260,10 @@ control::Feeds Connections::feeds_at_its_time(const Activation& activation) cons
   if (!receiver) return {};
   control::Feeds feeds;
   for (const control::ListedRoute& each : receiver->routes) feeds.push_back(control::feed_of(each.route));
+  const std::vector<std::string> own = early_cues_of(*activation.terminal);
   for (const control::ListedCue& cue : receiver->cues) {
     if (cue.at > media::sample_at(activation.at) || cue.request.starts_with(activation.request)) break;
-    control::apply(cue.change, feeds);
+    if (std::ranges::count(own, cue.request) == 0) control::apply(cue.change, feeds);
   }
   return feeds;
 }
@@ -435,7 +464,7 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
   if (may_be_armed || (notes.under_way && notes.under_way->handed_over)) {
     return done({423, "an activation is taking effect, and it is too late to cancel it; try again in a second"});
   }
-  if (notes.under_way && !is_cancellation(body)) {
+  if ((notes.under_way || !early_cues_of(terminal).empty()) && !is_cancellation(body)) {
     return done({423, "an activation is scheduled; cancel it first, with an activation whose mode is null"});
   }
   const auto ticket =
@@ -456,15 +485,24 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
   notes.staged = ticket->staged;
   notes.has_staged_since = true;
   // With nothing under way too, since an earlier cancellation may not be saved yet.
-  is_cancellation(body) ? cancel(terminal, done) : done({200, notes.staged});
+  is_cancellation(body) ? cancel(terminal, who, done) : done({200, notes.staged});
 }
 
-void Connections::cancel(const Terminal& terminal, const Done& done) {
+void Connections::cancel(const Terminal& terminal, const std::string& who, const Done& done) {
   Notes& notes = notes_[terminal.id];
   notes.under_way = nullptr;
-  diary_.write(terminal.id, nullptr, [done, staged = notes.staged](bool saved) {
-    done(saved ? Answer{200, staged}
-               : Answer{500, "the cancellation is not saved, so a restart could still carry the activation out"});
+  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
+  const auto answer = [done, staged = notes.staged, is_unheard = receiver && receiver->is_in_doubt](bool is_disarmed) {
+    done(is_disarmed && !is_unheard
+             ? Answer{200, staged}
+             : Answer{500, "the receiver has not confirmed the cancellation, and may still switch"});
+  };
+  diary_.write(terminal.id, nullptr, [=, this, terminal = &terminal](bool saved) {
+    if (!saved) return done({500, "the cancellation is not saved, so a restart could still carry the activation out"});
+    // A cue may have been armed since the routes were last read.
+    refresh([=, this] {
+      leadership_.leading ? early_cues_.withdraw(early_cues_of(*terminal), who, answer) : answer(false);
+    });
   });
 }
 
@@ -490,8 +528,10 @@ void Connections::begin(const Ticket& ticket) {
   ticket->found_at = *time_;
   diary_.write(ticket->terminal->id, ticket.get(), [=, this](bool saved) {
     if (!saved) return abandon(ticket, {503, "the controller cannot save the activation; try again"});
-    std::exchange(ticket->done, {})({202, ticket->staged});
-    wait_for_time(ticket);
+    early_cues_.await(is_under_way(ticket) ? keep_early_cue(*ticket) : "", StatusPoller::now() + kPatience, [=, this] {
+      std::exchange(ticket->done, {})({202, ticket->staged});
+      wait_for_time(ticket);
+    });
   });
 }
 
@@ -506,6 +546,7 @@ void Connections::wait_for_time(const Ticket& ticket) {
     ticket->found_at = *time_;
     diary_.write(ticket->terminal->id, ticket.get());
   }
+  keep_early_cue(*ticket);
   // In steps, because this machine's clock drifts from show time.
   service_.server->after(left > 0s ? std::min<Duration>(left, 1s) : 10 * kGlance,
                          [this, ticket] { refresh([=, this] { wait_for_time(ticket); }); });
@@ -556,7 +597,10 @@ bool Connections::awaits_a_neighbour(const Activation& activation) const {
 void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, std::vector<Submission>& submissions) {
   if (!is_under_way(ticket)) return;
   if (!is_listed(*ticket->terminal)) return abandon(ticket, {404, kRemoved});
-  if (!std::exchange(ticket->handed_over, true)) ticket->was_overtaken = is_overtaken(*ticket);
+  if (!std::exchange(ticket->handed_over, true)) {
+    ticket->was_overtaken = is_overtaken(*ticket);
+    early_cues_.withdraw(early_cues_of(*ticket->terminal), ticket->who);
+  }
   // A removal takes whatever route feeds the output at its turn, so it must know whose that is.
   if (awaits_a_neighbour(*ticket)) return service_.server->after(kGlance, [this, ticket] { hand_over({ticket}); });
   try {

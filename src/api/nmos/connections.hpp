@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/nmos/catalogue.hpp"
-#include "api/nmos/diary.hpp"
+#include "api/nmos/early_cues.hpp"
 
 namespace corvane::api::nmos {
 
@@ -117,7 +117,10 @@ class Connections {
   void announce(const Terminal& terminal, bool activated);
   void inherit(const Diary::Entries& entries);
   bool is_under_way(const Ticket& ticket);
-  void cancel(const Terminal& terminal, const Done& done);
+  void drop_inherited_but(const std::set<std::string>& kept);
+  std::vector<std::string> early_cues_of(const Terminal& terminal) const;
+  std::string keep_early_cue(const Activation& activation);
+  void cancel(const Terminal& terminal, const std::string& who, const Done& done);
   void begin(const Ticket& ticket);
   void wait_for_time(const Ticket& ticket);
   void hand_over_due(NodeId node);
@@ -140,6 +143,7 @@ class Connections {
   Service& service_;
   Catalogue& catalogue_;
   Diary diary_{service_};
+  EarlyCues early_cues_{service_};
   std::uint64_t diary_epoch_ = 0;  ///< of the spell of leadership in which it was last read
   control::Leadership leadership_;
   std::optional<ShowTime> time_;

@@ -1,9 +1,11 @@
 #include "api/nmos/diary.hpp"
 
+#include "control/leader/memos.hpp"
+
 namespace corvane::api::nmos {
 namespace {
 
-const std::string kPrefix = "nmos/";
+const std::string kPrefix = control::Memos::kScheduled;
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kGlance = 2ms;
@@ -39,6 +41,14 @@ void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadlin
         if (saved || StatusPoller::now() >= deadline) return then(saved);
         service_.server->after(kGlance, [=, this] { await(memo, epoch, deadline, then); });
       });
+}
+
+std::set<std::string> Diary::terminals(const control::ControllerApi& desk) {
+  std::set<std::string> terminals;
+  for (const auto& [memo, text] : desk.memos()) {
+    if (memo.starts_with(kPrefix)) terminals.insert(memo.substr(kPrefix.size()));
+  }
+  return terminals;
 }
 
 Diary::Entries Diary::read(const control::ControllerApi& desk) {

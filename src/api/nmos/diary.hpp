@@ -1,6 +1,8 @@
 // The scheduled activations, in the controller's store, so that a restart or a successor still carries them out.
 #pragma once
 
+#include <set>
+
 #include "api/service.hpp"
 
 namespace corvane::api::nmos {
@@ -32,6 +34,7 @@ class Diary {
 
   /// On the controller's thread.
   static Entries read(const control::ControllerApi& desk);
+  static std::set<std::string> terminals(const control::ControllerApi& desk);
 
  private:
   void await(const std::string& memo, std::uint64_t epoch, Duration deadline, const std::function<void(bool)>& then);

@@ -14,6 +14,8 @@ namespace corvane::control {
 class Memos {
  public:
   static constexpr std::string_view kPrefix = "memo/";
+  /// Of the names of scheduled activations.
+  static constexpr char kScheduled[] = "nmos/";
 
   /// Returns how many records were damaged.
   std::size_t load(const Contents& store) {
@@ -22,6 +24,7 @@ class Memos {
          ++each) {
       const auto text = from_stored<std::string>(each->second);
       if (text) texts_[each->first.substr(kPrefix.size())] = *text;
+      if (text) inherited_.insert(each->first.substr(kPrefix.size()));
       damaged += text ? 0 : 1;
     }
     return damaged;
@@ -29,8 +32,16 @@ class Memos {
 
   void keep(const std::string& name, std::optional<std::string> text) {
     texts_.erase(name);
+    inherited_.erase(name);
     if (text) texts_[name] = std::move(*text);
     unsaved_.insert(name);
+  }
+
+  /// For a store that is old: a leader that it knows nothing of may have cancelled them.
+  void drop_inherited_schedules() {
+    for (const std::string& name : std::set(inherited_)) {
+      if (name.starts_with(kScheduled)) keep(name, std::nullopt);
+    }
   }
 
   const std::map<std::string, std::string>& all() const { return texts_; }
@@ -52,6 +63,7 @@ class Memos {
 
  private:
   std::map<std::string, std::string> texts_;
+  std::set<std::string> inherited_;
   std::set<std::string> unsaved_;
   std::set<std::string> saving_;
 };

@@ -104,6 +104,9 @@ class Receivers {
   /// For people: the last fork of a table under this leader. Empty if there has been none.
   const std::string& fork() const { return fork_; }
 
+  /// Whether a receiver has shown, under this leader, that the store lacks some of its history.
+  bool knows_store_is_old() const { return knows_store_is_old_; }
+
   bool has_unsaved() const;
   void begin_save(Transaction& transaction);
   void end_save();

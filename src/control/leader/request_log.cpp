@@ -17,6 +17,23 @@ bool is_open(const RequestLog::Entry& entry) {
   return entry.reply.outcome == Outcome::pending || !entry.receivers.empty();
 }
 
+/// An earlier build stored only the line for people.
+void read_older_line(RequestLog::Entry& entry) {
+  constexpr std::string_view kKeepsDelays = ", keeping delays";
+  std::string_view rest = entry.what;
+  const auto skip = [&](std::string_view words) {
+    const bool is_there = rest.starts_with(words);
+    if (is_there) rest.remove_prefix(words.size());
+    return is_there;
+  };
+  skip("emergency: ");
+  if (entry.recalls.empty() && skip("recall scene ")) {
+    entry.recalls = rest.substr(0, rest.size() - (rest.ends_with(kKeepsDelays) ? kKeepsDelays.size() : 0));
+  } else if (entry.withdraws.empty() && skip("withdraw request ")) {
+    entry.withdraws = rest;
+  }
+}
+
 }  // namespace
 
 std::string RequestLog::key(std::uint64_t number) const {
@@ -28,7 +45,9 @@ std::size_t RequestLog::load(const Contents& store) {
   for_each_numbered(store, kPrefixes[static_cast<int>(kind_)], [&](std::uint64_t number, Bytes value) {
     std::optional<Entry> entry = from_stored<Entry>(value);
     if (entry && entry->receivers.size() <= entry->reply.receivers.size()) {
+      read_older_line(*entry);
       insert(number, std::move(*entry));
+      last_inherited_ = number;
     } else {
       unsaved_.insert(number);
       ++damaged;
@@ -101,6 +120,14 @@ void RequestLog::date_patches(ShowTime time) {
     if (each->second.patched.empty() || each->second.patched_at) continue;
     each->second.patched_at = time;
     dated_.insert(each->first);
+  }
+}
+
+void RequestLog::forget_inherited_recalls() {
+  for (auto& [number, entry] : entries_) {
+    if (number > last_inherited_ || entry.recalls.empty()) continue;
+    entry.recalls = kNoScene;
+    dated_.insert(number);
   }
 }
 

@@ -11,6 +11,9 @@
 
 namespace corvane::control {
 
+/// As the `recalls` of an entry that replaces the patch by no known scene. It is not a valid name.
+inline constexpr char kNoScene[] = "\n";
+
 /// A leader has two: one of the requests that it accepted, and one of those that it refused.
 class RequestLog {
  public:
@@ -57,6 +60,9 @@ class RequestLog {
   /// Gives `time` to the patches that were accepted before the controller knew the time.
   void date_patches(ShowTime time);
 
+  /// For a store that is old: others may have followed the recalls that were loaded, so they name no scene any more.
+  void forget_inherited_recalls();
+
   std::vector<LogEntry> list(std::uint64_t after, std::size_t most) const;
 
   bool has_unsaved() const { return !unsaved_.empty() || !saving_.empty() || !dated_.empty() || !dating_.empty(); }
@@ -82,9 +88,11 @@ class RequestLog {
   std::set<std::pair<RequestKey, std::uint64_t>> numbers_;
   mutable std::set<std::uint64_t> maybe_pending_;
   std::size_t weight_ = 0;
+  std::uint64_t last_inherited_ = 0;
   std::set<std::uint64_t> unsaved_;
   std::set<std::uint64_t> saving_;
-  /// The same two, for entries that have only gained a date. Their outcomes may have been told already.
+  /// The same two, for entries that have only gained a date, or lost a scene's name. Their outcomes may have been told
+  /// already.
   std::set<std::uint64_t> dated_;
   std::set<std::uint64_t> dating_;
 };

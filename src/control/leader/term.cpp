@@ -88,6 +88,11 @@ LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
   receivers_.note_cut_off(may_have_rival && !(may_lead && show_.is_attached()), now);
   receivers_.keep_room_of([this] { return std::as_const(show_).applies().leaving(); });
+  if (receivers_.knows_store_is_old() && !std::exchange(has_old_store_, true)) {
+    memos_.drop_inherited_schedules();
+    outcomes_.forget_inherited_recalls();
+    events_.emplace_back(leadership());
+  }
   next = std::min(next, outcomes_.run(now));
   next = std::min(next, receivers_.run(may_lead, now));
   return now < retry_at_ ? std::min(next, retry_at_) : next;

@@ -62,6 +62,7 @@ class Term final : private ShowHost {
   LocalTime retry_at_;
   std::string failure_;
   std::string damage_;
+  bool has_old_store_ = false;
 };
 
 }  // namespace corvane::control
