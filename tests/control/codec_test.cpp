@@ -5,6 +5,7 @@
 #include "base/random.hpp"
 #include "control/messages.hpp"
 #include "control/model.hpp"
+#include "control/schema.pb.h"
 #include "control/table/step.hpp"
 #include "control/validate.hpp"
 
@@ -111,6 +112,15 @@ TEST(Codec, ANumberTooLargeForItsMemberIsRefused) {
   const auto reading_of_output = [](std::uint8_t high) { return Blob{0x1a, 6, 0x32, 4, 0x08, 0x80, 0x80, high}; };
   EXPECT_TRUE(decode<Message>(reading_of_output(3)));
   EXPECT_FALSE(decode<Message>(reading_of_output(4)));
+}
+
+TEST(Codec, AWaitIsSentWithACauseThatEveryBuildOfThisFormatKnows) {
+  Blob bytes;
+  encode(SavedGaps{1, {{{}, media::Gap{.first = 5, .packets = 2, .cause = media::GapCause::waiting}}}}, bytes);
+  mapped::SavedGaps sent;
+  ASSERT_TRUE(sent.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+  EXPECT_EQ(sent.gaps(0).what().gap().cause(), mapped::GAP_CAUSE_LOST);
+  EXPECT_EQ(std::get<media::Gap>(decode<SavedGaps>(bytes).value().gaps.at(0).what).cause, media::GapCause::waiting);
 }
 
 }  // namespace
