@@ -35,7 +35,7 @@ class ShowLog {
   bool note_if_new(Json& entry);
   void remember(std::string line);
 
-  std::unique_ptr<ShowLogWriter> writer_;
+  std::shared_ptr<ShowLogWriter> writer_;
   std::deque<std::string> recent_;
   std::deque<std::string> earlier_;  ///< the controller's own entries before those
   /// The packets of each recent gap, by its device, time, output and first packet.
