@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "media/packetiser.hpp"
+#include "show/sound_check.hpp"
 
 namespace corvane::recording {
 namespace {
@@ -39,6 +40,7 @@ Result<> SoundFile::read_header() {
   if (sound_.samplerate() != media::kSampleRate) {
     return fail("{} is at {} Hz; resample it to {} Hz", path_.string(), sound_.samplerate(), media::kSampleRate);
   }
+  if (Result<> sound = show::check_sound(path_, sound_); !sound) return sound;
   stamp_ = stamp;
   return {};
 }
@@ -49,8 +51,6 @@ Result<std::unique_ptr<SoundFile>> SoundFile::open(const std::filesystem::path& 
   if (const Result<> header = opened->read_header(); !header) return tl::unexpected(header.error());
   const SndfileHandle& sound = opened->sound_;
   if (sound.frames() <= 0) return fail("{} holds no samples; give a file with some sound in it", file.string());
-  if (sound.frames() > media::samples_in(48h))
-    return fail("{} does not say that it is under 48 hours long", file.string());
   opened->file_channels_ = sound.channels();
   opened->frames_ = sound.frames();
   opened->frame_bytes_ = channels * media::kSampleBytes;
@@ -67,6 +67,8 @@ Result<> SoundFile::load(std::size_t block) {
     if (Result<> header = stamp_ == read_stamp() ? Result<>() : read_header(); !header) return header;
     const auto file_channels = static_cast<std::size_t>(sound_.channels());
     if (file_channels != file_channels_) return fail("{} no longer has {} channels", path_.string(), file_channels_);
+    if (sound_.frames() != frames_)
+      return fail("{} has been written over with another length; apply it under a new name", path_.string());
     std::vector<double> chunk(file_channels * frames);
     if (sound_.seek(first, SEEK_SET) != first || sound_.readf(chunk.data(), frames) != frames ||
         stamp_ != read_stamp()) {

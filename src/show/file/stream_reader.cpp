@@ -10,6 +10,7 @@
 #include "show/file/draft.hpp"
 #include "show/file/labels_reader.hpp"
 #include "show/file/limits.hpp"
+#include "show/sound_check.hpp"
 #include "show/wav_place.hpp"
 #include "wire/address_text.hpp"
 
@@ -32,6 +33,7 @@ int check_wav(const Value& value, const std::filesystem::path& path) {
     value.reject("{} has {} channels at {} Hz; convert it to 48000 Hz, with {} channels at most", path.string(),
                  wav.channels(), wav.samplerate(), media::kMaxChannels);
   }
+  if (const Result<> sound = check_sound(path, wav); !sound) value.reject("{}", sound.error().message);
   return wav.channels();
 }
 

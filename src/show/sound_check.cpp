@@ -1,0 +1,106 @@
+#include "show/sound_check.hpp"
+
+#include <fstream>
+
+#include "media/packetiser.hpp"
+
+namespace corvane::show {
+namespace {
+
+/// Bytes beyond the end read as zeros.
+class RawFile {
+ public:
+  explicit RawFile(const std::filesystem::path& path)
+      : in_(path, std::ios::binary | std::ios::ate), size_(std::max<std::streamoff>(in_.tellg(), 0)) {}
+
+  std::uint64_t size() const { return size_; }
+
+  std::string text(std::uint64_t at, std::size_t count) {
+    std::string bytes(count, '\0');
+    in_.clear();
+    in_.seekg(static_cast<std::streamoff>(at)).read(bytes.data(), std::ssize(bytes));
+    return bytes;
+  }
+
+  std::uint64_t little_endian(std::uint64_t at, std::size_t count) {
+    const std::string bytes = text(at, count);
+    return number_in({bytes.rbegin(), bytes.rend()}, 8);
+  }
+
+  std::uint64_t big_endian(std::uint64_t at, int bits_a_byte = 8) { return number_in(text(at, 4), bits_a_byte); }
+
+  /// Where the ID3v2 tags that begin at `at` end.
+  std::uint64_t after_tags(std::uint64_t at) {
+    while (text(at, 3) == "ID3") at += 10 + big_endian(at + 6, 7);
+    return at;
+  }
+
+ private:
+  static std::uint64_t number_in(const std::string& bytes, int bits_a_byte) {
+    std::uint64_t number = 0;
+    for (const char byte : bytes) number = number << bits_a_byte | static_cast<std::uint8_t>(byte);
+    return number;
+  }
+
+  std::ifstream in_;
+  std::uint64_t size_;
+};
+
+/// libsndfile 1.2 reads an extensible Wave64 as integers, whatever its subformat.
+Result<> check_wave64(RawFile& file, int encoding) {
+  constexpr std::uint64_t kChunkHeader = 24;
+  if (encoding == SF_FORMAT_FLOAT || encoding == SF_FORMAT_DOUBLE) return {};
+  std::uint64_t chunk = 40;
+  while (file.text(chunk, 4) != "fmt ") {
+    const std::uint64_t size = file.little_endian(chunk + 16, 8);
+    if (size < kChunkHeader || size > file.size()) return fail("has a damaged header; export it again as RF64");
+    chunk += (size + 7) / 8 * 8;
+  }
+  const bool is_extensible = file.little_endian(chunk + kChunkHeader, 2) == 0xfffe;
+  if (!is_extensible || file.little_endian(chunk + kChunkHeader + 24, 2) == 1) return {};
+  return fail("is a Wave64 whose samples are not integers, and would play as noise; export it as RF64, or as 24-bit");
+}
+
+/// WAV and AIFF count their bytes in 32 bits. A recorder that was cut off leaves a count that is too low.
+Result<> check_counted_length(RawFile& file, int channels) {
+  const std::uint64_t counted = 8 + (file.text(0, 4) == "RIFF" ? file.little_endian(4, 4) : file.big_endian(4));
+  if (file.size() > (std::uint64_t{1} << 32) + 7)
+    return fail("is over 4 GiB, which is more than its header can count; export it as RF64");
+  const auto two_seconds = static_cast<std::uint64_t>(media::samples_in(2s) * channels * media::kSampleBytes);
+  if (file.size() <= file.after_tags(counted) + two_seconds) return {};
+  return fail("has {} bytes that its header does not count, and would end early; repair it, or export it again",
+              file.size() - counted);
+}
+
+/// Without a Xing header in its first frame, the length is a guess from that frame's bit rate.
+Result<> check_mp3(RawFile& file) {
+  const std::string frame = file.text(file.after_tags(0), 4096);
+  if (frame.find("Xing") != std::string::npos || frame.find("Info") != std::string::npos) return {};
+  return fail("is an MP3 that does not say how long it is; convert it to a WAV");
+}
+
+/// libsndfile mends some headers by itself, and then reads all that the file holds.
+bool is_read_to_its_end(const RawFile& file, const SndfileHandle& sound) {
+  constexpr std::uint64_t kHeader = 4096;
+  const int bytes_a_second = sf_current_byterate(SndfileHandle(sound).rawHandle());
+  return bytes_a_second > 0 &&
+         static_cast<std::uint64_t>(sound.frames()) * (bytes_a_second / sound.samplerate()) + kHeader >= file.size();
+}
+
+}  // namespace
+
+Result<> check_sound(const std::filesystem::path& path, const SndfileHandle& sound) {
+  if (sound.frames() > media::samples_in(48h))
+    return fail("{} does not say that it is under 48 hours long", path.string());
+  RawFile file(path);
+  const int kind = sound.format() & SF_FORMAT_TYPEMASK;
+  Result<> checked;
+  if (kind == SF_FORMAT_W64) checked = check_wave64(file, sound.format() & SF_FORMAT_SUBMASK);
+  if (kind == SF_FORMAT_MPEG) checked = check_mp3(file);
+  if ((kind == SF_FORMAT_WAV || kind == SF_FORMAT_WAVEX || kind == SF_FORMAT_AIFF) && !is_read_to_its_end(file, sound))
+    checked = check_counted_length(file, sound.channels());
+  if (!checked) return fail("{} {}", path.string(), checked.error().message);
+  return {};
+}
+
+}  // namespace corvane::show

@@ -1,0 +1,14 @@
+// Refuses the sound files that libsndfile opens, but would read wrongly or only in part.
+#pragma once
+
+#include <filesystem>
+#include <sndfile.hh>
+
+#include "base/result.hpp"
+
+namespace corvane::show {
+
+/// `sound` is the file at `path`, opened with no error.
+Result<> check_sound(const std::filesystem::path& path, const SndfileHandle& sound);
+
+}  // namespace corvane::show

@@ -1,0 +1,57 @@
+"""A sound file as other programs save it is taken, or else refused with the cause."""
+
+import os
+import subprocess
+
+import pytest
+from product import CORVANE, as_file
+
+SHOW = """
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+device = [{ name = "box", kind = "stage-box", switch = "core" }]
+stream = [{ name = "music", from = "box", wav = "%s" }]
+"""
+
+
+def export(file, options=""):
+    tone = ("-f", "lavfi", "-i", "sine=r=48000:d=6", "-ac", "2")
+    subprocess.run(("ffmpeg", "-nostdin", "-v", "error", *tone, *options.split(), file), check=True)
+    return file
+
+
+def complaint(file):
+    done = subprocess.run((CORVANE, "plan", as_file(SHOW % file.name, file.with_name("show.toml"))), capture_output=True, text=True)
+    return done.stderr if done.returncode else None
+
+
+@pytest.mark.parametrize("name, options", [
+    ("a.w64", "-c:a pcm_s24le"), ("a.w64", "-c:a pcm_s32le"), ("a.w64", ""), ("a.wav", "-c:a pcm_f32le"),
+    ("a.wav", "-c:a pcm_f32le -rf64 always"), ("a.aiff", ""), ("a.flac", ""), ("a.mp3", ""), ("a.mp3", "-q:a 2"),
+])
+def test_a_file_that_plays_whole_and_right_is_taken(tmp_path, name, options):
+    assert complaint(export(tmp_path / name, options)) is None
+
+
+@pytest.mark.parametrize("name, options, cause", [
+    ("a.w64", "-c:a pcm_f32le", "would play as noise"),
+    ("a.mp3", "-q:a 2 -write_xing 0", "does not say how long it is"),
+])
+def test_a_file_that_would_be_misread_is_refused(tmp_path, name, options, cause):
+    assert cause in complaint(export(tmp_path / name, options))
+
+
+@pytest.mark.parametrize("name", ["a.wav", "a.aiff"])
+@pytest.mark.parametrize("more, cause", [(1 << 32, "over 4 GiB"), (1 << 20, "would end early")])
+def test_a_file_whose_header_counts_only_a_part_of_it_is_refused(tmp_path, name, more, cause):
+    file = export(tmp_path / name)
+    os.truncate(file, file.stat().st_size + more)
+    said = complaint(file)
+    file.unlink()
+    assert cause in said
+
+
+def test_a_large_tag_after_a_wav_is_not_taken_for_sound(tmp_path):
+    with export(tmp_path / "a.wav").open("ab") as file:
+        file.write(b"ID3\3\0\0" + bytes([0, 64, 0, 0]) + bytes(1 << 20))
+    assert complaint(tmp_path / "a.wav") is None
