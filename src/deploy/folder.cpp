@@ -9,6 +9,7 @@
 #include "os/key_file.hpp"
 #include "show/export.hpp"
 #include "show/file/document.hpp"
+#include "show/tree.hpp"
 #include "show/wav_place.hpp"
 #include "show/words.hpp"
 
@@ -50,36 +51,83 @@ auto damaged_index(const fs::path& out) {
   return fail("{} is damaged; move show.key and tokens to a new folder, and use that", (out / kIndex).string());
 }
 
+using Names = std::vector<std::string>;
+
+/// One node of the last deployment.
+struct Service {
+  std::string name;
+  std::string machine;
+  Names former_names;  ///< of its node, oldest first
+};
+using Services = std::map<std::string, Service>;  ///< by their nodes' names
+
 /// What the nodes of a show have from the last deployment.
 struct Earlier {
   Homes homes;
-  show::Show installed;  ///< see Deployment::show
+  show::Show installed;             ///< see Deployment::show
+  std::vector<Names> former_names;  ///< by node
 };
 
-/// A service, its keys and its disk go by its name, so they keep that when the show renames the node.
-Earlier read_earlier(const Json& index, const show::Show& show) {
-  std::map<std::string, std::pair<std::string, std::string>> services;  // each with its machine, by name in the show
+/// A `was` stays in the file long after its rename, and that name may have gone to another node since.
+bool is_newly_renamed(const show::Node& node, const show::Show& show, const Services& services) {
+  if (node.was == node.name || !services.contains(node.was)) return false;
+  if (!services.contains(node.name)) return true;
+  const Names& former = services.at(node.name).former_names;
+  if (!former.empty() && former.back() == node.was) return false;
+  return !show::find_node(show, node.was) || std::ranges::count(show.nodes, node.name, &show::Node::was) > 0;
+}
+
+/// Those whose nodes are still in the show, by the names that it gives them now.
+Services kept_services(const Json& index, const show::Show& show) {
+  Services services;
   for (const Json& machine : index.at("machines")) {
     for (const Json& node : machine.at("nodes")) {
       const std::string name = node.at("name");
-      services[node.value("renamed_to", name)] = {name, machine.at("name")};
+      services[node.value("renamed_to", name)] = {name, machine.at("name"), node.value("former_names", Names{})};
     }
   }
-  const auto is_in_show = [&](const std::string& it) {
-    return std::ranges::count(show.nodes, it, &show::Node::name) > 0;
-  };
-  Earlier earlier{{}, show};
+  Services unclaimed = services;
+  Services kept;
+  for (const show::Node& node : show.nodes) {
+    if (is_newly_renamed(node, show, services) && unclaimed.erase(node.was) > 0)
+      kept[node.name] = services.at(node.was);
+  }
+  for (const show::Node& node : show.nodes) kept.insert(unclaimed.extract(node.name));
+  return kept;
+}
+
+/// A service, its keys and its disk go by its name, so they keep that when the show renames the node. The plant takes a
+/// box with any name that a node has had for that node's, so no new box may get one of those.
+Result<Earlier> read_earlier(const Json& index, const show::Show& show) {
+  const Services kept = kept_services(index, show);
+  Earlier earlier{{}, show, {}};
+  std::map<std::string, std::string> holders;
+  for (const show::Node& node : show.nodes) {
+    const auto own = kept.find(node.name);
+    Names& former = earlier.former_names.emplace_back(own == kept.end() ? Names{} : own->second.former_names);
+    if (!node.was.empty() && (former.empty() || former.back() != node.was)) former.push_back(node.was);
+    if (own == kept.end()) continue;
+    earlier.homes[node.name] = own->second.machine;
+    holders[own->second.name] = node.name;
+    for (const std::string& name : former) holders[name] = node.name;
+  }
   for (show::Node& node : earlier.installed.nodes) {
-    const auto found = services.find(services.contains(node.name) || is_in_show(node.was) ? node.name : node.was);
-    if (found == services.end()) continue;
-    const auto& [service, machine] = found->second;
-    earlier.homes[node.name] = machine;
-    if (service != node.name && !is_in_show(service)) node.name = service;
+    if (kept.contains(node.name)) {
+      node.name = kept.at(node.name).name;
+    } else if (holders.contains(node.name)) {
+      if (node.box.empty() || holders.contains(node.box) || show::find_node(show, node.box)) {
+        return fail(
+            "a box called {0} would take the place of {1}, which had that name; give the new {0} another name, "
+            "or a `box` of its own",
+            node.name, holders.at(node.name));
+      }
+      node.name = node.box;
+    }
   }
   return earlier;
 }
 
-Json index_of(const show::Show& original, const Deployment& deployment) {
+Json index_of(const show::Show& original, const std::vector<Names>& former_names, const Deployment& deployment) {
   Json machines = Json::array();
   for (const show::Machine& machine : deployment.machines.list) {
     Json nodes = Json::array();
@@ -87,6 +135,7 @@ Json index_of(const show::Show& original, const Deployment& deployment) {
       const show::Node& node = deployment.show.nodes[id];
       nodes.push_back({{"name", node.name}, {"role", show::word_for(node.role, show::kRoleWords)}});
       if (original.nodes[id].name != node.name) nodes.back()["renamed_to"] = original.nodes[id].name;
+      if (!former_names[id].empty()) nodes.back()["former_names"] = former_names[id];
       const std::optional<std::string> space = namespace_of(node);
       if (space && needs_overlays(deployment.machines)) nodes.back()["namespace"] = *space;
     }
@@ -170,11 +219,12 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
   if (!index) return tl::unexpected(index.error());
   const Result<std::string> show_file = text_with_wavs_beside_it(show, out);
   if (!show_file) return tl::unexpected(show_file.error());
-  Earlier earlier = read_earlier(*index, show);
-  if (!check_names(earlier.installed, machines)) return damaged_index(out);
-  const Result<Placement> placement = place(show, machines, earlier.homes);
+  Result<Earlier> earlier = read_earlier(*index, show);
+  if (!earlier) return tl::unexpected(earlier.error());
+  if (!check_names(earlier->installed, machines)) return damaged_index(out);
+  const Result<Placement> placement = place(show, machines, earlier->homes);
   if (!placement) return tl::unexpected(placement.error());
-  Deployment deployment{std::move(earlier.installed), *show_file, machines, *placement};
+  Deployment deployment{std::move(earlier->installed), *show_file, machines, *placement};
   if (deployment.controller_urls().empty())
     return fail("{} has no controller to give its nodes their settings", show.name);
   if (deployment.etcd_members() > machines.list.size()) {
@@ -182,7 +232,7 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
   }
   fs::create_directories(out);
   Result<> written = keep_secrets(out, deployment).and_then([&] {
-    return write_file(out / kIndex, {index_of(show, deployment).dump(2) + "\n"});
+    return write_file(out / kIndex, {index_of(show, earlier->former_names, deployment).dump(2) + "\n"});
   });
   for (std::size_t machine = 0; written && machine < machines.list.size(); ++machine) {
     written = write_machine(deployment, static_cast<show::MachineId>(machine), out);

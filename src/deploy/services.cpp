@@ -4,6 +4,7 @@
 
 #include "deploy/overlay.hpp"
 #include "os/key_file.hpp"
+#include "show/added_block.hpp"
 #include "show/words.hpp"
 
 namespace corvane::deploy {
@@ -157,9 +158,9 @@ Files files_of(const Deployment& deployment, show::MachineId machine) {
 }
 
 std::string configuration(const std::string& name, const Settings& settings, const std::string& keys) {
-  std::string text = fmt::format("name = {:?}\n", name);
+  std::string text = fmt::format("name = {}\n", show::in_quotes(name));
   for (const auto& [key, value] : settings) {
-    if (!value.empty()) text += fmt::format("{} = {:?}\n", key, value);
+    if (!value.empty()) text += fmt::format("{} = {}\n", key, show::in_quotes(value));
   }
   return keys.empty() ? text : text + "keys = '''\n" + keys + "'''\n";
 }

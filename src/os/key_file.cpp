@@ -145,14 +145,33 @@ class SavedKeys final : public control::KeyStore {
   std::optional<std::uint32_t> saving_;
 };
 
-}  // namespace
-
-Result<Keyring> read_key_file(const fs::path& file) {
+Result<Keyring> read_keys(const fs::path& file) {
   std::ifstream text(file);
   if (!text) return refused("read " + file.string());
   std::ostringstream whole;
   whole << text.rdbuf();
   return parse_keys(whole.str(), file);
+}
+
+fs::path changed_copy_of(const fs::path& file) { return file.string() + ".changed"; }
+
+}  // namespace
+
+Result<Keyring> read_key_file(const fs::path& file) {
+  return read_keys(file).map([&](const Keyring& own) {
+    const Result<Keyring> changed = read_keys(changed_copy_of(file));
+    const bool is_later =
+        changed && changed->plant_id == own.plant_id && changed->newest().number > own.newest().number;
+    return is_later ? *changed : own;
+  });
+}
+
+Result<> write_key_file(const fs::path& file, const Keyring& ring) {
+  std::error_code unknown;
+  const bool is_deployed = file.filename() == "show.key" && fs::is_directory(file.parent_path() / "nodes", unknown);
+  return write_secret_file(file, text_of(ring)).and_then([&] {
+    return is_deployed ? write_secret_file(changed_copy_of(file), text_of(ring)) : Result<>();
+  });
 }
 
 Result<Keyring> parse_keys(std::string_view text, const fs::path& file) {

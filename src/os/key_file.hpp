@@ -11,6 +11,7 @@
 namespace corvane::os {
 
 /// Refuses a file that other users can read or write, and a key that is too short or plainly not random.
+/// Gives the keys of `FILE.changed` instead, if they are later ones of the same plant.
 Result<control::Keyring> read_key_file(const std::filesystem::path& file);
 
 /// The same for the `lines` of a key file that stand inside another `file`.
@@ -21,9 +22,8 @@ std::string text_of(const control::Keyring& ring);
 /// Replaces the file in one step, with mode 600, and syncs it.
 Result<> write_secret_file(const std::filesystem::path& file, const std::string& text);
 
-inline Result<> write_key_file(const std::filesystem::path& file, const control::Keyring& ring) {
-  return write_secret_file(file, text_of(ring));
-}
+/// In a folder that `corvane deploy` made it also writes `FILE.changed`, since the next deployment replaces the file.
+Result<> write_key_file(const std::filesystem::path& file, const control::Keyring& ring);
 
 control::Key random_key();
 

@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import tomllib
 
 import pytest
 from namespaces import Machine, open_hall
@@ -147,6 +148,53 @@ def test_a_renamed_node_keeps_its_machine_its_service_and_its_keys(tmp_path):
 
     write_noise(tmp_path / "music.wav")
     assert settings("box") == settings("deck", 'was = "box",') == settings("player", 'was = "deck",')
+
+
+def with_amplifiers(folder, *amplifiers):
+    write_noise(folder / "music.wav")
+    listed = "".join(f'{{ {each}, kind = "amplifier", switch = "core", outputs = 2 }}, ' for each in amplifiers)
+    return as_file(SHOW.replace("device = [", "device = [" + listed), folder / "show.toml")
+
+
+def racks_for(*nodes, card="hw:0"):
+    more = "".join(f', {{ name = "rack-{n}", holds = ["{node}"], red = "r", blue = "b", card = "{card}" }}' for n, node in enumerate(nodes))
+    return f'machine = [{{ name = "{{gm,control-1,control-2,box,amp-1,amp-2}}", red = "r", blue = "b" }}{more}]'
+
+
+def settings_on(folder, rack):
+    (file,) = (folder / "out" / rack / "etc/corvane/nodes").iterdir()
+    return tomllib.loads(file.read_text())
+
+
+def test_a_new_node_never_gets_the_box_of_the_node_that_had_its_name(tmp_path):
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill"'), racks_for("fill"))
+    first = settings_on(tmp_path, "rack-0")
+    renamed, racks = 'name = "side", was = "fill"', racks_for("side", "fill")
+    assert "would take the place of side" in deploy(tmp_path, with_amplifiers(tmp_path, 'name = "fill"', renamed), racks).stderr
+    for _ in range(2):
+        deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill", box = "hired"', renamed), racks)
+        assert (settings_on(tmp_path, "rack-0"), settings_on(tmp_path, "rack-1")["name"]) == (first, "hired")
+
+
+def test_two_nodes_that_swap_names_keep_their_boxes(tmp_path):
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "left"', 'name = "right"'), racks_for("left", "right"))
+    swapped = with_amplifiers(tmp_path, 'name = "right", was = "left"', 'name = "left", was = "right"')
+    for _ in range(2):
+        deployed(tmp_path, swapped, racks_for("right", "left"))
+        assert [settings_on(tmp_path, rack)["name"] for rack in ("rack-0", "rack-1")] == ["left", "right"]
+
+
+def test_a_cards_name_reaches_its_rack_as_it_was_written(tmp_path):
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill"'), racks_for("fill", card="hw:USB\u00a0Audio"))
+    assert settings_on(tmp_path, "rack-0")["card"] == "hw:USB\u00a0Audio"
+
+
+def test_keys_that_were_changed_on_a_controller_outlast_the_next_copy_of_its_folder(tmp_path):
+    deployed(tmp_path, with_amplifiers(tmp_path), racks_for())
+    for generation in 2, 3:
+        shutil.copytree(tmp_path / "out/control-1/etc/corvane", tmp_path / "etc", dirs_exist_ok=True)
+        changed = subprocess.run((CORVANE, "key", "change", tmp_path / "etc/show.key"), capture_output=True, text=True)
+        assert f"Added generation {generation}" in changed.stdout
 
 
 def test_a_wav_inside_the_deployment_is_not_deleted_by_the_next(tmp_path):
