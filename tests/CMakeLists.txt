@@ -55,6 +55,11 @@ target_include_directories(engine_turns PRIVATE .)
 target_link_libraries(engine_turns PRIVATE corvane_nodes)
 set_target_properties(engine_turns PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+# A card that blackbox/test_jack.py plugs into a running JACK server.
+add_executable(jack_card probe/jack_card.cpp)
+target_link_libraries(jack_card PRIVATE PkgConfig::jack)
+set_target_properties(jack_card PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # Times sound on a JACK server from outside the device. blackbox/test_jack.py runs it.
 add_executable(jack_stopwatch probe/jack_stopwatch.cpp)
 target_link_libraries(jack_stopwatch PRIVATE PkgConfig::jack)

@@ -63,8 +63,8 @@ Wording wording_of(Kind kind) {
               "Check that machine and its disk. The next `corvane record start` clears this."};
     case Kind::input:
       return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
-              "Put a missing file beside that machine's show file, or apply a show without it. After a sound server "
-              "has gone, restart the device."};
+              "Put a missing file beside that machine's show file, or apply a show without it. Check that its sound "
+              "card is running, and has the stream's inputs."};
     case Kind::fork:
       return {
           "", Cause::fork, "The show has forked: another version is run by {}",

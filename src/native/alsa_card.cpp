@@ -22,18 +22,24 @@ void ignore_message(const char* /*file*/, int /*line*/, const char* /*function*/
 
 }  // namespace
 
+auto AlsaCard::refusal(int error) const {
+  return fail("--card: cannot open \"{}\": {}; /proc/asound/cards lists the cards", options_.device,
+              error == -EINVAL ? "it has no layout of samples that corvane knows, so name it with plughw:"
+                               : snd_strerror(error));
+}
+
 Result<> AlsaCard::open() {
   snd_lib_error_set_handler(ignore_message);
-  const auto refusal = [&](int error) {
-    return fail("--card: cannot open \"{}\": {}; /proc/asound/cards lists the cards", options_.device,
-                snd_strerror(error));
-  };
+  unopened_.clear();
   for (const snd_pcm_stream_t direction : {SND_PCM_STREAM_CAPTURE, SND_PCM_STREAM_PLAYBACK}) {
     tl::expected<AlsaPcm, int> pcm = AlsaPcm::open(options_.device, direction, options_.period);
     if (pcm) (direction == SND_PCM_STREAM_CAPTURE ? capture_ : playback_) = std::move(*pcm);
-    if (!pcm && pcm.error() != -ENOENT) return refusal(pcm.error());  // a card may have only one direction
+    if (!pcm) unopened_[direction] = pcm.error();
   }
-  if (!capture_ && !playback_) return refusal(-ENOENT);
+  if (!capture_ && !playback_) {
+    const int error = unopened_[SND_PCM_STREAM_PLAYBACK];
+    return refusal(error == -ENOENT ? unopened_[SND_PCM_STREAM_CAPTURE] : error);
+  }
   if (playback_ && (playback_->rate() != leader().rate() || playback_->period() != leader().period()))
     return fail("--card: \"{}\" cannot capture and play at one rate and period; try another --period", options_.device);
   is_linked_ = capture_ && playback_ && snd_pcm_link(capture_->handle(), playback_->handle()) == 0;
@@ -52,6 +58,7 @@ Result<> AlsaCard::make_ports(const WantedPorts& wanted) {
   for (std::size_t port = 0; port < inputs; ++port) {
     const std::optional<std::size_t> input = wanted.card_inputs[port];
     sources_[port] = input && *input < captured ? capture_->channel(*input) : silence_.data();
+    link_.lacks_input[port] = input >= captured;
     if (input >= captured) {
       spdlog::warn("the sound card takes only {} inputs, and {} is not joined to input {}", captured,
                    wanted.inputs[port], *input + 1);
@@ -62,6 +69,10 @@ Result<> AlsaCard::make_ports(const WantedPorts& wanted) {
   while (link_.bridge.inputs() < inputs) link_.bridge.add_input();
   while (link_.bridge.outputs() < std::min(wanted.outputs, CardBridge::kMostChannels)) link_.bridge.add_output();
   if (inputs < wanted.inputs.size()) return fail("--card: there is no room for \"{}\"", wanted.inputs[inputs]);
+  awaited_.reset();
+  if (!capture_ && inputs > 0) awaited_ = SND_PCM_STREAM_CAPTURE;
+  if (!playback_ && wanted.outputs > 0) awaited_ = SND_PCM_STREAM_PLAYBACK;
+  if (awaited_ && unopened_[*awaited_] != -ENOENT) return refusal(unopened_[*awaited_]);
   return {};
 }
 
@@ -71,7 +82,16 @@ Result<> AlsaCard::start() {
   return {};
 }
 
+/// A card's two directions do not appear at one instant, and another program may hold one for a while.
+bool AlsaCard::has_gained_a_direction() {
+  if (!awaited_ || machine_now() < next_try_) return false;
+  next_try_ = machine_now() + 500ms;
+  const tl::expected<AlsaPcm, int> pcm = AlsaPcm::open(options_.device, *awaited_, options_.period);
+  return pcm && pcm->rate() == leader().rate() && pcm->period() == leader().period();
+}
+
 Result<> AlsaCard::check() {
+  if (has_gained_a_direction()) return fail("the sound card can now both capture and play, and is being restarted");
   if (error_ == 0) return {};
   return fail("the sound card has stopped ({})", error_ == kHasNoClock ? "it has no clock" : snd_strerror(error_));
 }

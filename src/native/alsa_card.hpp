@@ -33,6 +33,8 @@ class AlsaCard final : public CardDriver {
   /// The direction whose periods wake the thread.
   AlsaPcm& leader() { return capture_ ? *capture_ : *playback_; }
 
+  auto refusal(int error) const;
+  bool has_gained_a_direction();
   void run(const std::stop_token& stop);
   int start_streams();
   int run_period();
@@ -43,6 +45,9 @@ class AlsaCard final : public CardDriver {
   CardLink& link_;
   std::optional<AlsaPcm> capture_;
   std::optional<AlsaPcm> playback_;
+  std::map<snd_pcm_stream_t, int> unopened_;  ///< the direction that it runs without, and why
+  std::optional<snd_pcm_stream_t> awaited_;   ///< that direction, if the show needs it
+  TrueTime next_try_;
   bool is_linked_ = false;  ///< the two start and stop as one
   std::vector<float> silence_;
   std::vector<float> unheard_;

@@ -1,8 +1,10 @@
 #include "native/alsa_pcm.hpp"
 
+#include <array>
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "native/system.hpp"
 
@@ -14,17 +16,56 @@ static_assert(std::endian::native == std::endian::little);
 /// A plug-in that converts between any numbers of channels claims more than this.
 constexpr unsigned kMostChannels = 1024;
 
-/// Calls `convert` with a sample's bytes and bits as constants.
+/// Best first.
+constexpr std::array kFormats{SND_PCM_FORMAT_S32_LE,  SND_PCM_FORMAT_S24_3LE,  SND_PCM_FORMAT_S24_LE,
+                              SND_PCM_FORMAT_S24_3BE, SND_PCM_FORMAT_FLOAT_LE, SND_PCM_FORMAT_S16_LE};
+
+template <int kBytes, int kBits, std::endian kOrder = std::endian::little>
+struct Integers {
+  static float load(const std::uint8_t* from) {
+    std::uint32_t level = 0;
+    std::memcpy(&level, from, kBytes);
+    level = kOrder == std::endian::big ? __builtin_bswap32(level) : level << (32 - kBits);
+    return static_cast<float>(static_cast<std::int32_t>(level)) * 0x1p-31F;
+  }
+
+  static void store(float sample, std::uint8_t* to) {
+    constexpr double kFullScale = std::int64_t{1} << (kBits - 1);
+    std::uint32_t level =
+        static_cast<std::int32_t>(std::rint(std::clamp(sample * kFullScale, -kFullScale, kFullScale - 1)));
+    if constexpr (kOrder == std::endian::big) level = __builtin_bswap32(level << (32 - kBits));
+    std::memcpy(to, &level, kBytes);
+  }
+};
+
+struct Floats {
+  static float load(const std::uint8_t* from) {
+    float sample = 0;
+    std::memcpy(&sample, from, sizeof sample);
+    return sample;
+  }
+
+  static void store(float sample, std::uint8_t* to) {
+    sample = std::clamp(sample, -1.0F, 1.0F);
+    std::memcpy(to, &sample, sizeof sample);
+  }
+};
+
+/// Calls `convert` with the type that loads and stores such samples.
 void with_format(snd_pcm_format_t format, auto convert) {
   switch (format) {
     case SND_PCM_FORMAT_S32_LE:
-      return convert.template operator()<4, 32>();
+      return convert(Integers<4, 32>{});
     case SND_PCM_FORMAT_S24_LE:
-      return convert.template operator()<4, 24>();
+      return convert(Integers<4, 24>{});
     case SND_PCM_FORMAT_S24_3LE:
-      return convert.template operator()<3, 24>();
+      return convert(Integers<3, 24>{});
+    case SND_PCM_FORMAT_S24_3BE:
+      return convert(Integers<3, 24, std::endian::big>{});
+    case SND_PCM_FORMAT_FLOAT_LE:
+      return convert(Floats{});
     default:
-      return convert.template operator()<2, 16>();
+      return convert(Integers<2, 16>{});
   }
 }
 
@@ -35,7 +76,7 @@ tl::expected<AlsaPcm, int> AlsaPcm::open(const std::string& device, snd_pcm_stre
   if (const int error = snd_pcm_open(&handle, device.c_str(), direction,
                                      SND_PCM_NONBLOCK | SND_PCM_NO_AUTO_RESAMPLE | SND_PCM_NO_AUTO_CHANNELS);
       error < 0)
-    return tl::unexpected(error);
+    return tl::unexpected(error == -EINVAL ? -ENOENT : error);  // as ALSA's plug-ins say it
   AlsaPcm pcm;
   pcm.pcm_.reset(handle);
   pcm.is_capture_ = direction == SND_PCM_STREAM_CAPTURE;
@@ -59,8 +100,7 @@ int AlsaPcm::choose_format() {
   snd_pcm_hw_params_get_channels_max(choice, &channels_);
   if (channels_ > kMostChannels) channels_ = 2;
   snd_pcm_hw_params_set_channels_near(pcm, choice, &channels_);
-  for (const auto format :
-       {SND_PCM_FORMAT_S32_LE, SND_PCM_FORMAT_S24_3LE, SND_PCM_FORMAT_S24_LE, SND_PCM_FORMAT_S16_LE}) {
+  for (const auto format : kFormats) {
     if (format_ == SND_PCM_FORMAT_UNKNOWN && snd_pcm_hw_params_set_format(pcm, choice, format) == 0) format_ = format;
   }
   if (format_ == SND_PCM_FORMAT_UNKNOWN) return -EINVAL;
@@ -98,12 +138,14 @@ int AlsaPcm::read_level(Level& level) const {
   return snd_pcm_state(handle()) == SND_PCM_STATE_RUNNING ? 0 : -EPIPE;
 }
 
-int AlsaPcm::await_period(Level& level) {
+int AlsaPcm::await_period(Level& level) { return await_available(is_capture_ ? period_ : buffer_ - period_, level); }
+
+int AlsaPcm::await_available(snd_pcm_uframes_t frames, Level& level) {
   constexpr int kMostWaits = 20;
-  const auto period = static_cast<snd_pcm_sframes_t>(period_);
   for (int waits = 0; waits < kMostWaits; ++waits) {
     if (const int error = read_level(level); error < 0) return error;
-    if (is_capture_ ? level.held >= period : level.held <= period) return 0;
+    if (is_capture_ ? std::cmp_greater_equal(level.held, frames) : std::cmp_less_equal(level.held, buffer_ - frames))
+      return 0;
     snd_pcm_poll_descriptors(handle(), watched_.data(), watched_.size());
     wait_for(watched_, 100ms);
     unsigned short events = 0;
@@ -120,13 +162,11 @@ int AlsaPcm::result_of(snd_pcm_sframes_t moved) const {
 int AlsaPcm::read() {
   const int result = result_of(is_interleaved_ ? snd_pcm_readi(handle(), bytes_.data(), period_)
                                                : snd_pcm_readn(handle(), starts_.data(), period_));
-  with_format(format_, [this]<int kBytes, int kBits> {
+  with_format(format_, [this]<class Samples>(Samples) {
     for (std::size_t each = 0; each < channels_; ++each) {
       const auto* from = static_cast<const std::uint8_t*>(starts_[each]);
       for (float& sample : std::span(channel(each), period_)) {
-        std::int32_t level = 0;
-        std::memcpy(&level, from, kBytes);
-        sample = static_cast<float>(level << (32 - kBits)) * 0x1p-31F;
+        sample = Samples::load(from);
         from += stride_;
       }
     }
@@ -135,18 +175,18 @@ int AlsaPcm::read() {
 }
 
 int AlsaPcm::write() {
-  with_format(format_, [this, stride = stride_]<int kBytes, int kBits> {
-    constexpr double kFullScale = std::int64_t{1} << (kBits - 1);
+  with_format(format_, [this, stride = stride_]<class Samples>(Samples) {
     for (std::size_t each = 0; each < channels_; ++each) {
       auto* to = static_cast<std::uint8_t*>(starts_[each]);
       for (const float sample : std::span(channel(each), period_)) {
-        const auto level =
-            static_cast<std::int32_t>(std::rint(std::clamp(sample * kFullScale, -kFullScale, kFullScale - 1)));
-        std::memcpy(to, &level, kBytes);
+        Samples::store(sample, to);
         to += stride;
       }
     }
   });
+  if (Level level; std::cmp_less(snd_pcm_avail_update(handle()), period_)) {
+    if (const int error = await_available(period_, level); error < 0) return error;
+  }
   return result_of(is_interleaved_ ? snd_pcm_writei(handle(), bytes_.data(), period_)
                                    : snd_pcm_writen(handle(), starts_.data(), period_));
 }

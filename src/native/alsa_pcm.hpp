@@ -16,6 +16,7 @@ namespace corvane::native {
 class AlsaPcm {
  public:
   /// With all the card's channels, its widest samples, and the rate and period that are nearest to 48 kHz and `period`.
+  /// The error is -ENOENT if the device has no such direction.
   static tl::expected<AlsaPcm, int> open(const std::string& device, snd_pcm_stream_t direction, std::size_t period);
 
   snd_pcm_t* handle() const { return pcm_.get(); }
@@ -33,13 +34,15 @@ class AlsaPcm {
   /// Until a period has been captured, or only one is left to play.
   int await_period(Level& level);
 
-  /// Between the card and channel().
+  /// Between the card and channel(). write() waits for room, since playback may run a little behind capture.
   int read();
   int write();
 
   void silence();
 
  private:
+  /// Until `frames` can be read or written.
+  int await_available(snd_pcm_uframes_t frames, Level& level);
   int choose_format();
   int set_thresholds() const;
   void make_buffers();

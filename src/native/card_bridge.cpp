@@ -123,7 +123,9 @@ void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
 }
 
 void CardBridge::play(std::span<float* const> out, std::size_t frames) {
-  for (std::size_t channel = 0; channel < out.size(); ++channel) join(*outputs_[channel]);
+  for (std::size_t channel = 0; channel < out.size(); ++channel) {
+    if (join(*outputs_[channel])) levels_.jump(channel, outputs_[channel]->level);
+  }
   const std::int64_t muted_until = muted_until_;  // before its start, which set_muted() writes first
   const std::int64_t muted_from = muted_from_;
   const double step =
@@ -135,14 +137,15 @@ void CardBridge::play(std::span<float* const> out, std::size_t frames) {
     for (std::size_t channel = 0; channel < out.size(); ++channel) {
       Channel& output = *outputs_[channel];
       std::array<float, Resampler::kMostIn> samples;
-      std::int64_t next = first + output.delay_in_use;
-      for (float& sample : std::span(samples).first(pass.read)) {
-        sample = static_cast<float>(output.ring.take({next}).value_or(0)) / kFullScale;
-        if (next < muted_until && next >= muted_from) sample = 0;
-        ++next;
-      }
+      const std::span taken = std::span(samples).first(pass.read);
+      const std::int64_t from = first + output.delay_in_use;
+      std::int64_t next = from;
+      for (float& sample : taken) sample = static_cast<float>(output.ring.take({next++}).value_or(0)) / kFullScale;
       levels_.update(channel, output.level);
-      output.level.stage.process(std::span(samples).first(pass.read));
+      output.level.stage.process(taken);
+      // After the stage, which adds any tone.
+      for (std::int64_t each = std::max(from, muted_from); each < std::min(next, muted_until); ++each)
+        taken[each - from] = 0;
       to_card_.run(output.history, samples.data(), out[channel] + done);
     }
     done += pass.written;
@@ -185,9 +188,11 @@ void CardBridge::drop_missed(media::SampleTime now) {
   }
 }
 
-void CardBridge::join(Channel& channel) const {
+bool CardBridge::join(Channel& channel) const {
   channel.delay_in_use.store(channel.delay, std::memory_order_relaxed);
-  if (std::exchange(channel.begun_in, starts_) != starts_) std::ranges::fill(channel.history, 0);
+  if (std::exchange(channel.begun_in, starts_) == starts_) return false;
+  std::ranges::fill(channel.history, 0);
+  return true;
 }
 
 void CardBridge::restart(TrueTime now, Duration ahead, std::size_t frames) {

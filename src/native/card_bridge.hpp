@@ -130,7 +130,8 @@ class CardBridge {
 
   void record(std::span<const float* const> in, std::size_t frames);
   void play(std::span<float* const> out, std::size_t frames);
-  void join(Channel& channel) const;
+  /// True in its first period after a start or a jump.
+  bool join(Channel& channel) const;
   void restart(TrueTime now, Duration ahead, std::size_t frames);
 
   std::atomic<double> card_rate_;

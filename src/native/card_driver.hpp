@@ -54,6 +54,7 @@ struct CardLink {
   WakeEvent wake;                                             ///< raised whenever a period's inputs can be captured
   std::atomic<Duration> quickest_callback = Duration::max();  ///< from a period's start until its inputs were ready
   std::array<std::atomic<bool>, CardBridge::kMostChannels> goes_nowhere{};  ///< outputs that the card lacks
+  std::array<std::atomic<bool>, CardBridge::kMostChannels> lacks_input{};   ///< ports whose zeros are no sound
 };
 
 /// Its methods are called by one thread at a time, and may block.

@@ -58,6 +58,12 @@ class CardLevels {
     }
   }
 
+  /// The same with no ramp, for a card that has been silent: a change that was made meanwhile has long been in force.
+  void jump(std::size_t index, Output& output) const {
+    update(index, output);
+    output.stage.set_level(output.level.level, false);
+  }
+
  private:
   std::vector<Relaxed<Level>> levels_;
   std::vector<Relaxed<Tone>> tones_;

@@ -1,4 +1,4 @@
-// What a JACK client's ports are joined to, remembered for when its server has restarted.
+// What a JACK client's ports are joined to, remembered for when its server or its card has returned.
 #pragma once
 
 #include <jack/jack.h>
@@ -14,25 +14,40 @@ namespace corvane::native {
 /// Of one port.
 class JackConnections {
  public:
-  /// Notes what the crew has joined or parted, and joins again what a restart has parted. `periods` counts those that
-  /// the server has run.
+  /// Notes what the crew has joined or parted, and joins again what a restart or an unplugging has parted. `periods`
+  /// counts those that the server has run.
   void check(jack_client_t* client, jack_port_t* port, const std::atomic<std::uint64_t>& periods);
 
   /// For a connection that the device makes or removes itself.
-  void note(const std::string& peer) { peers_[peer] = {}; }
+  void note(const std::string& peer) { peers_[peer] = {.is_card = true}; }
   void forget_all() { peers_.clear(); }
+
+  /// Unless the port has a peer already.
+  void await_card(const std::string& peer) {
+    if (!peers_.empty()) return;
+    peers_[peer] = {.is_awaited = true, .is_card = true};
+    has_lost_card_ = has_lost_peer_ = true;
+  }
 
   /// Each peer is then awaited, since its program may come back long after the server.
   void note_restart();
 
+  /// Whether the port is joined to nothing, though the crew has not parted it: from a card, or from any peer.
+  bool has_lost_card() const { return has_lost_card_; }
+  bool has_lost_peer() const { return has_lost_peer_; }
+
  private:
   struct Peer {
     bool is_awaited = false;
-    std::optional<std::uint64_t> parted_at;  ///< in periods
-    std::optional<std::uint64_t> found_at;   ///< likewise, when an awaited port appeared
+    bool is_card = false;
+    int checks_since_parted = 0;
+    std::optional<std::uint64_t> parted_at{};  ///< in periods
+    std::optional<std::uint64_t> found_at{};   ///< likewise, when an awaited port appeared
   };
 
   std::map<std::string, Peer> peers_;
+  bool has_lost_card_ = false;
+  bool has_lost_peer_ = false;
 };
 
 }  // namespace corvane::native

@@ -28,12 +28,36 @@ Result<> JackPorts::check() {
     input_connections_[input].check(client_.get(), inputs_[input], periods_);
   for (std::size_t output = 0; output < outputs_.size(); ++output)
     output_connections_[output].check(client_.get(), outputs_[output], periods_);
-  // Somebody may join an output that the card lacks to another card or program.
-  for (std::size_t output = 0; output < link_.bridge.outputs(); ++output) {
-    link_.goes_nowhere[output] =
-        output >= outputs_.size() || (output >= card_outputs_ && jack_port_connected(outputs_[output]) == 0);
-  }
+  join_late_ports();
+  note_unjoined_ports();
   return {};
+}
+
+/// A card may be plugged in after the device has started. A port that the crew has joined meanwhile stays as it is.
+void JackPorts::join_late_ports() {
+  if (!unjoined_inputs_.empty()) {
+    const std::vector<std::string> captures = ports_of_card(JackPortIsOutput);
+    std::erase_if(unjoined_inputs_, [&](std::size_t port) {
+      if (joined_[port] < captures.size()) input_connections_[port].await_card(captures[joined_[port]]);
+      return joined_[port] < captures.size();
+    });
+  }
+  if (card_outputs_ >= outputs_.size()) return;
+  const std::vector<std::string> playbacks = ports_of_card(JackPortIsInput);
+  for (; card_outputs_ < std::min(playbacks.size(), outputs_.size()); ++card_outputs_)
+    output_connections_[card_outputs_].await_card(playbacks[card_outputs_]);
+}
+
+/// Somebody may join a port that the card lacks to another card or program.
+void JackPorts::note_unjoined_ports() {
+  for (std::size_t input = 0; input < inputs_.size(); ++input) {
+    link_.lacks_input[input] = input_connections_[input].has_lost_peer() ||
+                               (unjoined_inputs_.contains(input) && jack_port_connected(inputs_[input]) == 0);
+  }
+  for (std::size_t output = 0; output < link_.bridge.outputs(); ++output) {
+    link_.goes_nowhere[output] = output >= outputs_.size() || output_connections_[output].has_lost_card() ||
+                                 (output >= card_outputs_ && jack_port_connected(outputs_[output]) == 0);
+  }
 }
 
 void JackPorts::close() {
@@ -45,6 +69,9 @@ void JackPorts::close() {
   labels_.clear();
   for (auto* side : {&input_connections_, &output_connections_}) {
     for (auto& [port, connections] : *side) connections.note_restart();
+  }
+  for (const auto& [port, connections] : input_connections_) {
+    if (connections.has_lost_peer()) link_.lacks_input[port] = true;
   }
 }
 
@@ -68,15 +95,16 @@ Result<> JackPorts::start() {
   return {};
 }
 
+std::vector<std::string> JackPorts::ports_of_card(JackPortFlags direction) const {
+  const std::unique_ptr<const char*[], decltype(&jack_free)> card(
+      jack_get_ports(client_.get(), nullptr, JACK_DEFAULT_AUDIO_TYPE, JackPortIsPhysical | direction), jack_free);
+  std::vector<std::string> names;
+  while (card && card[names.size()]) names.emplace_back(card[names.size()]);
+  return names;
+}
+
 void JackPorts::connect(const WantedPorts& wanted) {
   if (!options_.connect) return;
-  const auto ports_of_card = [this](JackPortFlags direction) {
-    const std::unique_ptr<const char*[], decltype(&jack_free)> card(
-        jack_get_ports(client_.get(), nullptr, JACK_DEFAULT_AUDIO_TYPE, JackPortIsPhysical | direction), jack_free);
-    std::vector<std::string> names;
-    while (card && card[names.size()]) names.emplace_back(card[names.size()]);
-    return names;
-  };
   const std::vector<std::string> captures = ports_of_card(JackPortIsOutput);
   for (std::size_t port = 0; port < inputs_.size(); ++port) {
     const std::optional<std::size_t> input = wanted.card_inputs[port];
@@ -87,7 +115,13 @@ void JackPorts::connect(const WantedPorts& wanted) {
       jack_disconnect(client_.get(), captures[old->second].c_str(), name);
     joined_[port] = *input;
     input_connections_[port].forget_all();
-    if (*input < captures.size()) input_connections_[port].note(captures[*input]);
+    link_.lacks_input[port] = *input >= captures.size();
+    if (*input < captures.size()) {
+      input_connections_[port].note(captures[*input]);
+      unjoined_inputs_.erase(port);
+    } else {
+      unjoined_inputs_.insert(port);
+    }
     if (*input >= captures.size() || jack_connect(client_.get(), captures[*input].c_str(), name) != 0)
       spdlog::warn("the sound card takes only {} inputs, and {} is not joined to input {}", captures.size(), name,
                    *input + 1);

@@ -3,6 +3,8 @@
 
 #include <jack/jack.h>
 
+#include <set>
+
 #include "native/card_driver.hpp"
 #include "native/jack_connections.hpp"
 
@@ -42,6 +44,9 @@ class JackPorts final : public CardDriver {
 
   Result<> add_port(const std::string& name, JackPortFlags direction);
   void label(jack_port_t* port, const std::string& text);
+  std::vector<std::string> ports_of_card(JackPortFlags direction) const;
+  void join_late_ports();
+  void note_unjoined_ports();
   void read_delays();
   void process(jack_nframes_t frames);
 
@@ -51,6 +56,7 @@ class JackPorts final : public CardDriver {
   std::map<std::size_t, std::size_t> joined_;             ///< the card's input that each port was last joined to
   std::size_t outputs_offered_ = 0;                       ///< those that connect() has dealt with
   std::size_t card_outputs_ = CardBridge::kMostChannels;  ///< the first output that could not be joined to the card
+  std::set<std::size_t> unjoined_inputs_;                 ///< the ports whose input the card has never had
   PortList inputs_;
   PortList outputs_;
   std::map<std::size_t, JackConnections> input_connections_;

@@ -172,6 +172,10 @@ bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::
     std::ranges::fill(content, 0);
     return true;
   }
+  const auto lacking =
+      std::ranges::count_if(found->second, [&](std::size_t it) { return link_.lacks_input[it].load(); });
+  if (lacking > 0) has_lacked_input_ = true;
+  if (lacking == audio->channels) return false;
   media::SampleTime stamp{packet * audio->samples_per_packet};
   // The card's thread may have stalled between two channels.
   bool is_whole = std::ranges::none_of(found->second, [&](std::size_t input) {
@@ -263,9 +267,11 @@ void SoundCard::report() {
     if (reports_until_exact_ > 0 && --reports_until_exact_ == 0)
       spdlog::warn("the sound card does not keep to show time at 48 kHz, so it is resampled; check its word clock");
   }
-  has_starved_inputs_ = lost_packets_ > 0;
-  if (has_starved_inputs_)
+  input_trouble_ = has_lacked_input_.exchange(false) ? "its sound card lacks an input that a stream is taken from" : "";
+  if (lost_packets_ > 0) {
+    input_trouble_ = "its sound server has stalled or gone";
     spdlog::warn("{} was late with {} packets, which were not sent", driver_->name(), lost_packets_.exchange(0));
+  }
   if (const std::uint64_t jumps = bridge_.jumps(); std::exchange(jumps_told_, jumps) != jumps) {
     spdlog::warn("the sound card lost time, and has jumped back into step");
   }

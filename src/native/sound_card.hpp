@@ -48,10 +48,11 @@ class SoundCard {
 
   /// Leaves a picture or a file as it is. A channel is silent until its port has been made. Safe in real time.
   /// False if the card gave no channel some sample of the packet, or has stopped short of its end on any.
+  /// Also if it lacks all of the stream's inputs. If it has some, those are sent.
   bool capture(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet, MutableBytes content);
 
-  /// Whether packets were lost between the last two calls of report().
-  bool has_starved_inputs() const { return has_starved_inputs_; }
+  /// What was wrong with its inputs between the last two calls of report(). Empty if nothing was.
+  std::string_view input_trouble() const { return input_trouble_; }
 
   control::SoundSystem sound_system() const { return {input_wait_, output_lead_}; }
   Duration capture_delay(const Feeds& feeds, const media::Stream& stream) const;
@@ -109,7 +110,8 @@ class SoundCard {
   std::array<std::atomic<bool>, CardBridge::kMostChannels> has_begun_{};  ///< the inputs that have given a sample
   std::atomic<int> reports_with_time_ = 0;                                ///< since the ports were last assigned
   std::atomic<std::uint64_t> lost_packets_ = 0;
-  bool has_starved_inputs_ = false;
+  std::atomic<bool> has_lacked_input_ = false;
+  std::string_view input_trouble_;
   std::uint64_t jumps_told_ = 0;
   bool exact_told_ = false;
   int reports_until_exact_ = 0;  ///< left for a card on word clock to prove it
@@ -140,9 +142,7 @@ class CardConverters final : public platform::Converters {
 
   bool has_lost_capture() const override { return has_lost_capture_; }
 
-  std::string_view source_trouble() const override {
-    return card_ && card_->has_starved_inputs() ? "its sound server has stalled or gone" : "";
-  }
+  std::string_view source_trouble() const override { return card_ ? card_->input_trouble() : ""; }
 
   control::SoundSystem sound_system() const override { return card_ ? card_->sound_system() : control::SoundSystem{}; }
   Duration capture_delay(const media::Stream& stream) const override {

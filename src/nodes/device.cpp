@@ -61,6 +61,7 @@ Device::~Device() {
 
 void Device::shut_down() {
   if (platform_.media_thread) platform_.media_thread->stop();
+  if (keeper_) keeper_->end_tones();
   receiver_.leave_all();
   announcer_.withdraw_all();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "control/table/route_client.hpp"
 #include "media/receiver.hpp"
@@ -32,6 +33,11 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   std::optional<control::Order> take_order() { return agent_.take_order(); }
   control::Outlet& outlet() { return outlet_; }
   control::IncidentLog& logbook() { return agent_.logbook(); }
+
+  /// A converter goes on with a tone by itself, and after this keeper nothing could stop it.
+  void end_tones() {
+    for (const media::OutputId output : std::exchange(toned_, {})) converters_.set_tone(output, {});
+  }
 
   bool watches_feeds() const { return feed_watch_.is_watching(); }
   void hear(std::span<const media::Reading> readings) {
@@ -64,7 +70,11 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
     converters_.set_level(output, settings.level(), is_ramped);
     feed_watch_.set(output, settings);
   }
-  void set_tone(media::OutputId output, const media::Tone& tone) override { converters_.set_tone(output, tone); }
+  void set_tone(media::OutputId output, const media::Tone& tone) override {
+    converters_.set_tone(output, tone);
+    toned_.erase(output);
+    if (tone.length > 0s) toned_.insert(output);
+  }
   Duration output_lead() const override { return converters_.sound_system().output; }
   Duration latency() const override { return receiver_.latency(); }
   void table_changed(const control::TableChange& change) override { reporter_.table_changed(change); }
@@ -76,6 +86,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   media::Receiver& receiver_;
   RouteOutlet outlet_;
   FeedWatch feed_watch_;
+  std::set<media::OutputId> toned_;
   control::RouteClient agent_;
   Duration renumbering_{};  ///< the agent works in show time, and the receiver in the sample clock's count
   std::optional<control::TableStatus> reported_;

@@ -57,6 +57,9 @@ def comes_back_exactly(hall):
     [
         pytest.param("format S24_3LE interleaved 0 only playback fifo 100", "format S24_LE only capture fifo 37", 3, id="24-bit"),
         pytest.param("format S16_LE only playback", "format S32_LE interleaved 0 only capture", 2, id="16-bit"),
+        pytest.param("format FLOAT_LE only playback", "format S24_3BE only capture", 3, id="float-out"),
+        pytest.param("format S24_3BE only playback", "format FLOAT_LE only capture", 3, id="float-in"),
+        pytest.param("late 48", "only capture", 3, id="playback-behind-capture"),
     ],
 )
 def test_every_bit_goes_out_of_one_card_and_into_another_at_its_time(hall, monkeypatch, speaker, microphone, sample_bytes):
@@ -116,3 +119,66 @@ def test_a_route_to_an_output_that_the_card_lacks_has_gaps_and_a_card_that_is_mi
     amp = machine.start_node("device", show, "--card", "speaker", "--period", 4096)
     amp.await_line("the sound card takes only 2 of its 4 outputs")
     amp.await_line("packets of noise were not played", times=5)
+
+
+@at_paces("deadlines")
+def test_a_plug_in_of_alsas_that_has_only_playback_plays(hall, monkeypatch):
+    plug_in(hall.folder, monkeypatch, card="", microphone="only capture")
+    with (hall.folder / "alsa.conf").open("a") as settings:
+        settings.write('\npcm.speaker { type asym playback.pcm "card" }')
+    start_loop(hall).await_that(lambda: comes_back_exactly(hall))
+
+
+@at_paces("deadlines")
+def test_a_card_that_returns_with_its_capture_busy_plays_and_captures_once_that_is_free(hall, monkeypatch):
+    cable = plug_in(hall.folder, monkeypatch, speaker="", card="")
+    with (hall.folder / "alsa.conf").open("a") as settings:
+        settings.write(f'\npcm.unheard {{ type model_card cable "{as_file("", hall.folder / "other")}" }}')
+        settings.write('\npcm.microphone { type asym capture.pcm "card" playback.pcm "unheard" }')
+    amp = start_loop(hall)
+    amp.await_that(lambda: comes_back_exactly(hall))
+    busy = as_file("", hall.folder / "cable.busy")
+    away = cable.rename(hall.folder / "away")
+    amp.await_line("the sound card has stopped")
+    hall.pace.sleep(1)
+    away.rename(cable)
+    amp.await_line("in periods of", times=2)
+    amp.await_that(lambda: not comes_back_exactly(hall))
+    busy.unlink()
+    amp.await_that(lambda: comes_back_exactly(hall))
+
+
+def start_controlled(hall, text):
+    """Returns the show, and a function that gives what a command prints."""
+    write_noise(hall.folder / "noise.wav")
+    show = as_file(hall.pace.show(text) + 'controller = [{ name = "control", switch = "core" }]\n', hall.folder / "show.toml")
+    hall.add_machine("gm", 3).start_node("grandmaster", show, "--disk", hall.folder / "gm")
+    hall.add_machine("recorder", 4).start_node("device", show, "--disk", hall.folder / "recorder")
+    control = hall.add_machine("control", 7)
+    control.start_node("controller", show, "--store", hall.folder / "control.db")
+    return show, lambda *words: control.run(CORVANE, *words).stdout
+
+
+def test_a_stream_whose_inputs_the_card_lacks_is_not_sent_and_its_sender_is_named(hall, monkeypatch):
+    plug_in(hall.folder, monkeypatch, microphone="only capture")
+    show, ask = start_controlled(hall, SHOW.replace('"2, 1"', '"3-4"').replace('{ stream = "noise", to = "amp" }, ', ""))
+    box = hall.add_machine("box", 5).start_node("device", show, "--card", "microphone", "--period", 4096, "--disk", hall.folder / "box")
+    box.await_that(lambda: "source cannot be read by box" in (status := ask("status")) and "1 failing" in status)
+
+
+def test_a_tone_ends_when_its_box_gives_its_place_to_a_spare(hall, monkeypatch):
+    cable = plug_in(hall.folder, monkeypatch, speaker="only playback")
+    show, ask = start_controlled(hall, SHOW.replace('{ stream = "noise", to = "amp" }, ', ""))
+    hall.add_machine("box", 5).start_node("device", show, "--disk", hall.folder / "box")
+    amp = hall.add_machine("amp", 6).start_node("device", show, "--card", "speaker", "--period", 4096, "--disk", hall.folder / "amp")
+    hall.add_machine("spare", 8).start(CORVANE, "device", "spare", "--red", "red", "--blue", "blue", "--disk", hall.folder / "spare")
+
+    def sounds():
+        frames = np.fromfile(cable, [("number", "<i8"), ("levels", "<i4", 2)])
+        return frames[np.argsort(frames["number"])[-4096:]]["levels"].any()
+
+    amp.await_that(lambda: "spare" in ask("box", "list"))
+    amp.await_that(lambda: "acknowledged" in ask("output", "tone", "amp:1", "--for", "10m"))
+    amp.await_that(sounds)
+    amp.await_that(lambda: "acknowledged" in ask("box", "replace", "amp", "spare", "--id", "swap"))
+    amp.await_that(lambda: not sounds())

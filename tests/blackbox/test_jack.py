@@ -42,9 +42,9 @@ def hall(tmp_path, pace, monkeypatch):
         yield opened
 
 
-def start_jackd(hall, *options, outputs=2):
+def start_jackd(hall, *options, inputs=2, outputs=2):
     timeout_ms = hall.pace.timeout(2) * 1000
-    card = ("-d", "dummy", "--rate", RATE, "--period", "2048", "--playback", outputs)
+    card = ("-d", "dummy", "--rate", RATE, "--period", "2048", "--capture", inputs, "--playback", outputs)
     server = hall.start("jackd", "--sync", "--timeout", timeout_ms, *options, *card)
     assert hall.run("jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0, server.log.read_text()
     return server
@@ -218,6 +218,25 @@ def test_an_output_that_the_returning_servers_card_lacks_has_gaps(hall, jackd):
     start_jackd(hall, outputs=1)
     amp.await_line("the sound card takes only 1 of its 2 outputs")
     amp.await_line("gap: ", times=amp.log.read_text().count("gap: ") + 5)
+
+
+@pytest.mark.parametrize("name, port, peer", [("amp", "amp:output_2", "card:out_2"), ("box", "box:tone_2", "card:in_2")])
+def test_a_card_is_joined_whenever_it_is_plugged_into_a_running_server_and_its_absence_is_a_gap(hall, name, port, peer):
+    start_jackd(hall, inputs=0, outputs=0)
+    show = as_file(hall.pace.show(SHOW), hall.folder / "show.toml")
+    hall.add_machine("gm", 3).start_node("grandmaster", show)
+    options = {"box": (), "amp": (), name: ("--jack", "--connect", "--verbose")}
+    devices = {each: hall.add_machine(each, HOSTS[each]).start_node("device", show, *options[each]) for each in options}
+    device, amp = devices[name], devices["amp"]
+    device.await_line("the sound card takes only 0")
+    for time in 1, 2:
+        card = hall.start(Path(CORVANE).with_name("jack_card"))
+        device.await_that(lambda: hall.run("jack_lsp", "-c", port).stdout.split() == [port, peer])
+        device.await_line(f"{port} has its sound card", times=time)
+        amp.await_line("plays tone")
+        card.interrupt()
+        device.await_line(f"{port} waits for its sound card", times=time)
+        amp.await_line("gap: ", times=amp.log.read_text().count("gap: ") + 3)
 
 
 def test_a_stream_whose_port_cannot_be_made_is_named_too(hall, jackd):

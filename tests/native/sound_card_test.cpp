@@ -91,6 +91,42 @@ TEST_F(ASoundCard, ThatStallsBetweenTwoChannelsSendsNoPacketWithOneOfThemSilent)
   EXPECT_FALSE(captures(15));
 }
 
+TEST_F(ASoundCard, SendsTheInputsThatItHasAndNamesThoseThatItLacks) {
+  Published<SoundCard::Feeds>& feeds = card->add_reader();
+  feeds.update();
+  run_period();
+  for (const int lacking : {1, 2, 0}) {
+    link->lacks_input[0] = lacking > 0;
+    link->lacks_input[1] = lacking > 1;
+    std::array<std::uint8_t, 288> content{};
+    EXPECT_EQ(card->capture(feeds.get(), show.streams[0].media, media::sample_at(kStart).n / 48 + 5, content),
+              lacking < 2);
+    card->report();
+    EXPECT_EQ(card->input_trouble().empty(), lacking == 0);
+  }
+}
+
+TEST_F(ASoundCard, ThatReturnsPlaysNoSampleOfAnOutputThatWasMutedMeanwhile) {
+  link->bridge.add_output();
+  std::vector<float> played(kPeriod);
+  const std::array out{played.data()};
+  card->levels().set_tone(0, {-2000, 1000, 60s});
+  link->process(now, kPeriod, {}, out);
+  ASSERT_THAT(played, testing::Contains(testing::Gt(0.01)));
+  card->levels().set_level(0, {.muted = true}, true);
+  link->process(now + 3s, kPeriod, {}, out);
+  EXPECT_THAT(played, testing::Each(0));
+}
+
+TEST_F(ASoundCard, ThatIsMutedBecauseItIsUnlockedSoundsNoTone) {
+  link->bridge.add_output();
+  std::vector<float> played(kPeriod);
+  card->levels().set_tone(0, {-2000, 1000, 60s});
+  card->set_muted(true, media::sample_at(kStart));
+  link->process(now, kPeriod, {}, std::array{played.data()});
+  EXPECT_THAT(played, testing::Each(0));
+}
+
 TEST_F(ASoundCard, ThatIsWronglySaidToBeOnWordClockIsNamedOnce) {
   ppm = 20;
   run_seconds(90);

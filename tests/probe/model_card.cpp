@@ -1,9 +1,10 @@
 // An ALSA plug-in that models a stereo sound card at 48 kHz, on the machine's crystal.
 //
-//   pcm.NAME { type model_card; cable FILE; format S24_3LE; interleaved 0; fifo 37; only playback }
+//   pcm.NAME { type model_card; cable FILE; format S24_3LE; interleaved 0; fifo 37; only playback; late 48 }
 //
 // The file is a cable: what one card plays at an instant, any card with that file captures at that instant. `fifo` is
 // the frames between the buffer and the socket, which the card reports. The card is unplugged while its file is away.
+// Playback begins `late` frames after it is started. Capture is busy while there is a FILE.busy.
 #include <alsa/asoundlib.h>
 #include <alsa/pcm_external.h>
 #include <sys/eventfd.h>
@@ -11,6 +12,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstring>
 #include <map>
 #include <memory>
@@ -49,7 +51,7 @@ struct Card {
   bool is_plugged_in() const { return access(file.c_str(), F_OK) == 0; }
 
   int start() {
-    started = frame_now();
+    started = frame_now() + (io.stream == SND_PCM_STREAM_PLAYBACK ? late : 0);
     interrupts = std::jthread([this](const std::stop_token& stop) {
       for (std::int64_t due = started; !stop.stop_requested(); eventfd_write(io.poll_fd, 1)) {
         due += static_cast<std::int64_t>(io.period_size);
@@ -66,24 +68,39 @@ struct Card {
 
   snd_pcm_sframes_t pointer() const {
     if (!interrupts.joinable()) return 0;
-    const std::int64_t passed = frame_now() - started;
+    const std::int64_t passed = std::max<std::int64_t>(frame_now() - started, 0);
     const std::size_t most = io.appl_ptr + (io.stream == SND_PCM_STREAM_CAPTURE ? io.buffer_size : 0);
     return is_plugged_in() && passed < static_cast<std::int64_t>(most) ? passed : -EPIPE;
   }
 
+  int spare_bits() const { return 32 - snd_pcm_format_width(io.format); }
+  std::size_t bytes() const { return std::min(4, snd_pcm_format_physical_width(io.format) / 8); }
+
+  void store(std::int32_t level, char* sample) const {
+    if (io.format == SND_PCM_FORMAT_FLOAT_LE) level = std::bit_cast<std::int32_t>(static_cast<float>(level) * 0x1p-31F);
+    level >>= spare_bits();
+    std::memcpy(sample, &level, bytes());
+    if (io.format == SND_PCM_FORMAT_S24_3BE) std::swap(sample[0], sample[2]);
+  }
+
+  std::int32_t load(const char* sample) const {
+    std::array<char, 4> own{};
+    std::memcpy(own.data(), sample, bytes());
+    if (io.format == SND_PCM_FORMAT_S24_3BE) std::swap(own[0], own[2]);
+    if (io.format != SND_PCM_FORMAT_FLOAT_LE) return std::bit_cast<std::int32_t>(own) << spare_bits();
+    return static_cast<std::int32_t>(std::min(std::bit_cast<float>(own) * 0x1p31, 0x1p31 - 1));
+  }
+
   snd_pcm_sframes_t transfer(const snd_pcm_channel_area_t* areas, std::size_t offset, std::size_t frames) const {
     const bool is_capture = io.stream == SND_PCM_STREAM_CAPTURE;
-    const int spare_bits = 32 - snd_pcm_format_width(io.format);
-    const std::size_t bytes = std::min(4, snd_pcm_format_physical_width(io.format) / 8);
     for (std::size_t each = 0; each < frames; ++each) {
       const std::int64_t number = started + static_cast<std::int64_t>(io.appl_ptr + each) + (is_capture ? -fifo : fifo);
       Frame& frame = (*cable)[number % cable->size()];
       for (std::size_t channel = 0; channel < kChannels; ++channel) {
         const snd_pcm_channel_area_t& area = areas[channel];
         char* sample = static_cast<char*>(area.addr) + (area.first + (offset + each) * area.step) / 8;
-        std::int32_t level = frame.number == number ? frame.levels[channel] >> spare_bits : 0;
-        is_capture ? std::memcpy(sample, &level, bytes) : std::memcpy(&level, sample, bytes);
-        if (!is_capture) frame.levels[channel] = level << spare_bits;
+        if (is_capture) store(frame.number == number ? frame.levels[channel] : 0, sample);
+        if (!is_capture) frame.levels[channel] = load(sample);
       }
       if (!is_capture) frame.number = number;
     }
@@ -106,6 +123,7 @@ struct Card {
   std::string file;
   Cable* cable = nullptr;
   std::int64_t fifo = 0;
+  std::int64_t late = 0;
   std::int64_t started = 0;
   std::jthread interrupts;
 };
@@ -130,7 +148,7 @@ const snd_pcm_ioplug_callback_t kCallbacks{
 };
 
 Settings settings_in(snd_config_t* config) {
-  Settings settings{{"format", "S32_LE"}, {"interleaved", "1"}, {"fifo", "0"}};
+  Settings settings{{"format", "S32_LE"}, {"interleaved", "1"}, {"fifo", "0"}, {"late", "0"}};
   for (auto at = snd_config_iterator_first(config); at != snd_config_iterator_end(config);
        at = snd_config_iterator_next(at)) {
     const char* name = nullptr;
@@ -151,6 +169,7 @@ int _snd_pcm_model_card_open(snd_pcm_t** pcm, const char* name, snd_config_t* /*
                              snd_pcm_stream_t stream, int mode) {
   Settings settings = settings_in(config);
   if (settings["only"] == (stream == SND_PCM_STREAM_CAPTURE ? "playback" : "capture")) return -ENOENT;
+  if (stream == SND_PCM_STREAM_CAPTURE && access((settings["cable"] + ".busy").c_str(), F_OK) == 0) return -EBUSY;
   const int file = open(settings["cable"].c_str(), O_RDWR | O_CLOEXEC);
   if (file < 0 || ftruncate(file, sizeof(Cable)) != 0) return -ENODEV;
   auto card = std::make_unique<Card>();
@@ -158,6 +177,7 @@ int _snd_pcm_model_card_open(snd_pcm_t** pcm, const char* name, snd_config_t* /*
   close(file);
   card->file = settings["cable"];
   card->fifo = std::stoi(settings["fifo"]);
+  card->late = std::stoi(settings["late"]);
   card->io = {.version = SND_PCM_IOPLUG_VERSION,
               .name = "model card",
               .flags = SND_PCM_IOPLUG_FLAG_BOUNDARY_WA,
