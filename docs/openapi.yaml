@@ -724,6 +724,7 @@ components:
         switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency or of the clocks' settings, nor save the apply; or *" }
         if_version: { type: integer, minimum: 0, description: It is refused unless this version is running }
         if_removals: { type: string, description: "A diff's removals_digest. It is refused if it would now remove another list of routes" }
+        if_sides: { type: string, description: "The sides_digest that came with the forks. It is unavailable while that is out of date" }
     NewStream:
       type: object
       required: [from]
@@ -788,6 +789,7 @@ components:
         side: { type: string, description: A node or a box that runs the side to keep. Else the side that most boxes run }
         may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove; or *" }
         switched_off: { type: array, items: *text, description: "Nodes that are off, and need not save it; or *" }
+        if_sides: { type: string, description: "The sides_digest that came with the forks. It is unavailable while that is out of date" }
     Adopt:
       type: object
       description: The keys of a [[device]] or [[grandmaster]] block in a show file
@@ -817,6 +819,7 @@ components:
       type: object
       required: [forks]
       properties:
+        sides_digest: { type: string, description: "Of the controller's show, its routes and these forks" }
         forks:
           type: array
           items:
@@ -825,6 +828,7 @@ components:
             properties:
               version: { type: integer }
               boxes: { type: array, items: *text, description: Those in reach that run it. One that has a place is listed as its node }
+              sides: { type: array, items: *text, description: The names of nodes and boxes that choose it as a keep's side }
               preferred: { type: boolean, description: More boxes run it than any other side }
               text: { type: [string, "null"], description: As a show file. Null if no copy of it can be fetched }
     Boxes:

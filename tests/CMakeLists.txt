@@ -33,7 +33,8 @@ target_sources(patch_files_test PRIVATE control/model.cpp)
 target_sources(nodes_test PRIVATE media/allocations.cpp)
 
 # Whole plants in the simulator, judged by the checker.
-add_suite(plant alarms checker sim)
+add_suite(plant alarms api checker sim)
+target_sources(plant_test PRIVATE control/model.cpp)
 
 # Random plants under random faults. blackbox/test_swarm.py runs it.
 file(GLOB swarm_sources CONFIGURE_DEPENDS swarm/*.cpp)

@@ -191,9 +191,9 @@ void serve_changes(Service& service) {
       service.in_background(
           call,
           [head = Call{.caller = call.caller}, text = std::string(body), kind](const show::Show& running) {
-            control::Request request = read_apply(head, text, running);
-            std::get<control::ApplyShow>(request.action).kind = kind;
-            return request;
+            ShowRequest asked = read_apply(head, text, running);
+            std::get<control::ApplyShow>(asked.request.action).kind = kind;
+            return asked;
           },
           [changes, call](auto request) { changes->submit(call, std::move(request)); });
     };

@@ -219,24 +219,30 @@ ShelfRequest read_shelving(const Call& call, std::string_view body, bool shelves
           length};
 }
 
-control::Request read_apply(const Call& call, std::string_view body, const show::Show& running) {
-  return read_request(call, body, [&](Object& object, control::Request& request) {
+ShowRequest read_apply(const Call& call, std::string_view body, const show::Show& running) {
+  ShowRequest asked;
+  asked.request = read_request(call, body, [&](Object& object, control::Request& request) {
     request.action = control::ApplyShow{.file = to_document(read_show(object, running)),
                                         .base = object.version("if_version"),
                                         .may_remove = object.names("may_remove"),
                                         .switched_off = object.names("switched_off"),
                                         .if_removals = object.text("if_removals").value_or("")};
+    asked.if_sides = object.text("if_sides");
   });
+  return asked;
 }
 
-control::Request read_keep(const Call& call, std::string_view body) {
-  return read_request(call, body, [&](Object& object, control::Request& request) {
+ShowRequest read_keep(const Call& call, std::string_view body) {
+  ShowRequest asked;
+  asked.request = read_request(call, body, [&](Object& object, control::Request& request) {
     request.action = control::ApplyShow{.may_remove = object.names("may_remove"),
                                         .purpose = "end a fork of the show",
                                         .switched_off = object.names("switched_off"),
                                         .kind = control::ApplyShow::Kind::keep,
                                         .side = object.text("side").value_or("")};
+    asked.if_sides = object.text("if_sides");
   });
+  return asked;
 }
 
 BoxRequest read_adoption(const Call& call, std::string_view body) {

@@ -3,6 +3,7 @@
 
 #include "api/boxes.hpp"
 #include "api/router.hpp"
+#include "api/sides.hpp"
 #include "control/request.hpp"
 #include "platform/panel.hpp"
 #include "show/show.hpp"
@@ -21,8 +22,8 @@ control::Request read_save(const Call& call, std::string_view body);
 control::Request read_recall(const Call& call, std::string_view body);
 control::Request read_deletion(const Call& call, std::string_view body);
 control::Request read_withdrawal(const Call& call, std::string_view body);
-control::Request read_apply(const Call& call, std::string_view body, const show::Show& running);
-control::Request read_keep(const Call& call, std::string_view body);
+ShowRequest read_apply(const Call& call, std::string_view body, const show::Show& running);
+ShowRequest read_keep(const Call& call, std::string_view body);
 BoxRequest read_adoption(const Call& call, std::string_view body);
 BoxRequest read_replacement(const Call& call, std::string_view body);
 show::Show read_show_file(std::string_view body, const show::Show& running);

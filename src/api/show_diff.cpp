@@ -52,17 +52,19 @@ void compare(Service& service, const Call& call, const File& file) {
 
 void get_forks(Service& service, const Call& call) {
   service.ask_leader(
-      call, [](control::ControllerApi& desk) { return desk.forks(); },
-      [call](const std::vector<control::Fork>& forks) {
+      call, [](control::ControllerApi& desk) { return std::pair(desk.forks(), digest_of_sides(desk)); },
+      [call](const auto& known) {
+        const auto& [forks, digest] = known;
         Json views = Json::array();
         for (const control::Fork& fork : forks) {
           const Result<std::string> text = show::from_document(fork.show.document).map(show::to_toml);
           views.push_back({{"version", fork.show.version},
                            {"boxes", fork.boxes},
+                           {"sides", fork.sides},
                            {"preferred", fork.is_preferred},
                            {"text", text ? Json(*text) : Json()}});
         }
-        call.answer({{"forks", std::move(views)}});
+        call.answer({{"forks", std::move(views)}, {"sides_digest", digest}});
       });
 }
 

@@ -15,6 +15,7 @@
 #include "show/addresses.hpp"
 #include "show/backups.hpp"
 #include "show/box_names.hpp"
+#include "show/boxes.hpp"
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
 #include "show/document.hpp"
@@ -351,9 +352,12 @@ Result<control::CompiledShow> compile_revision(bool is_reset, Bytes current_docu
 Result<control::CompiledShow> compile_kept(Bytes kept, const std::vector<Bytes>& sides,
                                            const control::Revision& revision) {
   return show::from_document(kept).map([&](show::Show&& next) {
+    std::vector<show::Show> shows;
     for (const Bytes side : sides) {
-      if (const Result<show::Show> other = show::from_document(side)) mark_changes(*other, revision, next);
+      if (Result<show::Show> show = show::from_document(side)) shows.push_back(std::move(*show));
     }
+    for (const show::Show& side : shows) show::keep_running_spares(side, revision.boxes_in_reach, next);
+    for (const show::Show& side : shows) mark_changes(side, revision, next);
     return compile(std::move(next));
   });
 }

@@ -132,7 +132,7 @@ bool ControllerClient::may_ask(const http::Address& leader, http::Client& standb
 }
 
 /// The first answer that is final; or when the time is up, the one that says most.
-Result<http::Response> ControllerClient::persist(http::Request request, Json* ticketed_body) {
+Result<http::Response> ControllerClient::persist(http::Request request, const Amend& amend) {
   if (const Result<> found = find_controllers(); !found) return tl::unexpected(found.error());
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
   const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
@@ -143,10 +143,9 @@ Result<http::Response> ControllerClient::persist(http::Request request, Json* ti
        tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
     const Clock::time_point sent = Clock::now();
     Result<http::Response> response = controllers_[next].send(request, patience);
-    if (response && ticketed_body && take_ticket(*response, *ticketed_body)) {
-      request.body = api::text_of(*ticketed_body);
-      if (response->status == 503) response = controllers_[next].send(request, patience);
-    }
+    const Result<bool> is_amended = response && amend ? amend(*response, request.body) : false;
+    if (!is_amended) return tl::unexpected(is_amended.error());
+    if (*is_amended && response->status == 503) response = controllers_[next].send(request, patience);
     const int status = response ? response->status : 0;
     if (status == 200 || status == 202) last_to_answer_ = next;
     if (response && status != 202 && status != 307 && status != 503) return response;
@@ -253,7 +252,7 @@ Result<Exit> ControllerClient::list(const std::string& target, const std::functi
 }
 
 Result<Exit> ControllerClient::change(const std::string& method, const std::string& path, Json body,
-                                      const std::function<void(const Json&)>& explain) {
+                                      const std::function<void(const Json&)>& explain, const Renew& renew) {
   const std::string id = id_.empty() ? api::fresh_request_id() : id_;
   if (const passwd* user = who_.empty() ? getpwuid(getuid()) : nullptr) who_ = user->pw_name;
   body.update({{"id", id}, {"who", who_}, {"emergency", emergency_}});
@@ -261,10 +260,18 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   // Under --id the request may have had its outcome long ago, which a ticket would deny.
   if (id_.empty()) body["ticket"] = "none";
   if (const Result<> found = find_controllers(); !found) return report(found.error());
+  const auto amend = [&](const http::Response& answer, std::string& text) -> Result<bool> {
+    const bool has_new_ticket = id_.empty() && take_ticket(answer, body);
+    const bool renews = renew && answer.status == 503;
+    return (renews ? renew(error_in(answer), body) : Result<>()).map([&] {
+      if (!has_new_ticket && !renews) return false;
+      const std::string before = std::exchange(text, api::text_of(body));
+      return text != before;
+    });
+  };
   const Clock::time_point began = Clock::now();
   const Result<http::Response> response =
-      persist({method, path + kHold, {{"content-type", "application/json"}}, api::text_of(body)},
-              id_.empty() ? &body : nullptr);
+      persist({method, path + kHold, {{"content-type", "application/json"}}, api::text_of(body)}, amend);
   if (!response || response->status == 503) {
     return unknown(id, fmt::format("{}. It may yet take effect: to be sure, send it again with --id {}",
                                    response ? error_in(*response) : response.error().message, id));

@@ -44,10 +44,12 @@ class ControllerClient {
   /// Prints the answer: as it is with --json, or else with `print`.
   Result<Exit> list(const std::string& target, const std::function<void(const Json&)>& print);
 
+  using Renew = std::function<Result<>(const std::string& reason, Json& body)>;
+
   /// Sends the same request, under one id, until its outcome is final or the time is up; and prints how it stands.
-  /// `explain` may print more about a refusal.
+  /// `explain` may print more about a refusal. `renew` may edit the body after a try that was `unavailable`.
   Result<Exit> change(const std::string& method, const std::string& path, Json body,
-                      const std::function<void(const Json&)>& explain = {});
+                      const std::function<void(const Json&)>& explain = {}, const Renew& renew = {});
 
   /// A POST that is to take effect `at` a time as kTimeHelp describes it, unless that is empty.
   /// Under the --id of an earlier try, a relative time means what it meant then.
@@ -74,7 +76,9 @@ class ControllerClient {
   Result<> find_controllers();
   std::size_t position_of(const http::Address& address);
   bool may_ask(const http::Address& leader, http::Client& standby, Duration patience) const;
-  Result<http::Response> persist(http::Request request, Json* ticketed_body = nullptr);
+  /// Given an answer, it may edit the request's body for the next try. True if it did.
+  using Amend = std::function<Result<bool>(const http::Response& answer, std::string& body)>;
+  Result<http::Response> persist(http::Request request, const Amend& amend = {});
   tl::unexpected<Error> report(Error error) const;
 
   Remote remote_;

@@ -2,7 +2,9 @@
 
 #include <fstream>
 #include <memory>
+#include <set>
 
+#include "api/sides.hpp"
 #include "cli/controller_client.hpp"
 #include "cli/patch_files.hpp"
 #include "cli/show_options.hpp"
@@ -23,6 +25,7 @@ struct Arguments {
   std::vector<std::string> switched_off;
   std::string side;
   std::filesystem::path export_to = ".";
+  std::set<std::filesystem::path> exported;
 
   /// The file is read here, where its sites and its WAV files are.
   Result<Json> body() const {
@@ -96,12 +99,14 @@ Result<Exit> diff(Arguments& arguments) {
   return Exit::ok;
 }
 
-Result<Exit> change(Arguments& arguments, const std::string& method, const std::string& path, Json body) {
+Result<Exit> change(Arguments& arguments, const std::string& method, const std::string& path, Json body,
+                    const ControllerClient::Renew& renew = {}) {
   body["may_remove"] = arguments.remove_routes ? std::vector<std::string>{"*"} : arguments.may_remove;
   if (!arguments.switched_off.empty()) body["switched_off"] = arguments.switched_off;
-  return arguments.client.change(method, path, std::move(body), [&](const Json& refusal) {
+  const auto explain = [&](const Json& refusal) {
     print_removals(arguments, refusal.value("removals", Json::array()));
-  });
+  };
+  return arguments.client.change(method, path, std::move(body), explain, renew);
 }
 
 Result<Exit> apply(Arguments& arguments) {
@@ -118,8 +123,9 @@ Result<Exit> apply(Arguments& arguments) {
 }
 
 /// Writes a show that is about to be given up. Its name follows from its text, so no other file is written over.
-Result<> set_aside(const Arguments& arguments, const std::string& text) {
+Result<> set_aside(Arguments& arguments, const std::string& text) {
   const auto path = arguments.export_to / fmt::format("set-aside-{:08x}.toml", show::uid_from(text, 0));
+  if (!arguments.exported.insert(path).second) return {};
   if (!(std::ofstream(path) << text).flush())
     return fail("cannot write {}; give another folder with --export-to", path.string());
   fmt::print(arguments.client.wants_json() ? stderr : stdout, "The show that this gives up is exported to {}\n",
@@ -127,35 +133,45 @@ Result<> set_aside(const Arguments& arguments, const std::string& text) {
   return {};
 }
 
-Result<> set_running_show_aside(Arguments& arguments) {
+/// Exports every side of the show but the one that a keep chooses, and makes `body` depend on those exports.
+Result<> set_losing_sides_aside(Arguments& arguments, bool is_keep, Json& body) {
+  const Result<Json> listed = arguments.client.get("/api/v1/show/forks");
+  if (!listed) return tl::unexpected(listed.error());
+  if (listed->contains("sides_digest")) body["if_sides"] = (*listed)["sides_digest"];
+  bool keeps_running_show = is_keep;
+  for (const Json& fork : (*listed)["forks"]) {
+    const bool is_chosen = arguments.side.empty()
+                               ? fork["preferred"] == true
+                               : std::ranges::count(fork.value("sides", fork["boxes"]), Json(arguments.side)) > 0;
+    if (is_keep && is_chosen) {
+      keeps_running_show = false;
+    } else if (fork["text"].is_string()) {
+      if (Result<> exported = set_aside(arguments, fork["text"]); !exported) return exported;
+    }
+  }
+  if (keeps_running_show) return {};
   return arguments.client.fetch("/api/v1/export?unconfirmed=true").and_then([&](const std::string& text) {
     return set_aside(arguments, text);
   });
 }
 
+/// A controller that is catching up may learn of a later show, or of a fork, while the request waits.
+Result<Exit> export_and_change(Arguments& arguments, bool is_keep, Json body) {
+  if (const Result<> exported = set_losing_sides_aside(arguments, is_keep, body); !exported)
+    return arguments.client.give_up(exported.error());
+  return change(arguments, "POST", is_keep ? "/api/v1/show/keep" : "/api/v1/show/reset", std::move(body),
+                [&](const std::string& reason, Json& next) {
+                  return reason == api::kSidesHaveChanged ? set_losing_sides_aside(arguments, is_keep, next)
+                                                          : Result<>();
+                });
+}
+
 Result<Exit> keep(Arguments& arguments) {
-  const Result<Json> listed = arguments.client.get("/api/v1/show/forks");
-  if (!listed) return arguments.client.give_up(listed.error());
-  bool keeps_a_fork = false;
-  Result<> exported;
-  for (const Json& fork : (*listed)["forks"]) {
-    const bool is_kept = arguments.side.empty() ? fork["preferred"] == true
-                                                : std::ranges::count(fork["boxes"], Json(arguments.side)) > 0;
-    keeps_a_fork |= is_kept;
-    if (exported && !is_kept && fork["text"].is_string()) exported = set_aside(arguments, fork["text"]);
-  }
-  if (exported && keeps_a_fork) exported = set_running_show_aside(arguments);
-  if (!exported) return arguments.client.give_up(exported.error());
-  return change(arguments, "POST", "/api/v1/show/keep",
-                arguments.side.empty() ? Json::object() : Json{{"side", arguments.side}});
+  return export_and_change(arguments, true, arguments.side.empty() ? Json::object() : Json{{"side", arguments.side}});
 }
 
 Result<Exit> reset(Arguments& arguments) {
-  Result<Json> body = arguments.body();
-  if (!body) return tl::unexpected(body.error());
-  if (const Result<> exported = set_running_show_aside(arguments); !exported)
-    return arguments.client.give_up(exported.error());
-  return change(arguments, "POST", "/api/v1/show/reset", std::move(*body));
+  return arguments.body().and_then([&](Json body) { return export_and_change(arguments, false, std::move(body)); });
 }
 
 std::shared_ptr<Arguments> declare_file(CLI::App& options) {

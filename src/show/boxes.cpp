@@ -36,6 +36,24 @@ Result<Show> with_spare(const Show& running, std::string_view node, std::string_
   });
 }
 
+void keep_running_spares(const Show& losing, const std::set<std::string>& boxes_in_reach, Show& kept) {
+  const auto is_in_reach = [&](const std::string& box) { return boxes_in_reach.contains(box); };
+  const auto boxes = box_names_of(kept);
+  std::set<std::string> placed;
+  for (NodeId id = 0; id < boxes.size(); ++id) {
+    if (!kept.nodes[id].removed) placed.insert(boxes[id].begin(), boxes[id].end());
+  }
+  for (const Node& theirs : losing.nodes) {
+    if (theirs.removed || !is_in_reach(theirs.box) || placed.contains(theirs.box)) continue;
+    const auto own = std::ranges::find(kept.nodes, theirs.uid, &Node::uid);
+    if (own == kept.nodes.end() || own->removed || !can_become(theirs, *own)) continue;
+    if (std::ranges::any_of(boxes[own - kept.nodes.begin()], is_in_reach)) continue;
+    if (!own->box.empty()) own->earlier_names.push_back(own->box);
+    own->box = theirs.box;
+    own->replacement = theirs.replacement;
+  }
+}
+
 Result<Show> with_adopted(const Show& running, const Adoption& adoption) {
   if (const Result<> unused = check_unused(without_removed(running), adoption.box); !unused)
     return tl::unexpected(unused.error());

@@ -100,7 +100,7 @@ TEST_F(InheritedScenes, AStragglerDoesNotPlayThemOneByOneWhileAVersionOfTheShowW
   model.node(0).cut = {true, true};
   for (int each = 0; each < 20; ++each) ask(RecallScene{"encore"}, 300ms);
   const Blob file = model.edited_file([](Plant& it) { it.devices[0].feeds.push_back(stereo(6, 7)); });
-  const Reply apply = ask(ApplyShow{file, 0, {"*"}});
+  const Reply apply = ask(ApplyShow{file, {}, {"*"}});
   model.controller().reboot();
   model.node(0).cut = {};
   EXPECT_EQ(outcome_after(2s, apply), Outcome::acknowledged) << desk().reply(apply.id)->reason;

@@ -1,8 +1,11 @@
 #include "control/leader/mailbox.hpp"
 
+#include <algorithm>
 #include "base/progress.hpp"
 #include "control/leader/op_size.hpp"
+
 #include "control/stored.hpp"
+#include "control/table/settings.hpp"
 
 namespace corvane::control {
 
@@ -39,6 +42,26 @@ void Mailbox::push(Entry entry, std::size_t outputs) {
   // Any leader can tell from the mirror that a cue is to be closed.
   if (!entry.op.has_close()) unsaved_.insert(end_);
   insert(end_++, std::move(entry), outputs);
+}
+
+std::vector<Mailbox::Entry> Mailbox::entries_for_any_show() const {
+  const auto is_setting = [](const proto::Edit& it) { return it.verb() == proto::Edit::SET; };
+  const auto mutes = [](const proto::Edit& it) { return it.value() != 0; };
+  std::vector<Entry> kept;
+  bool follows_a_lost_request = false;
+  for (const auto& [number, entry] : entries_) {
+    const proto::Op& op = entry.op;
+    const auto& edits = op.patch().edits();
+    const bool is_of_settings = op.has_patch() && !op.patch().restores() && std::ranges::all_of(edits, is_setting);
+    // An unmute or a gain may be meant for the routes that an earlier request was to bring.
+    if (op.has_withdraw() || op.has_end() || (is_of_settings && !follows_a_lost_request) ||
+        (is_of_mutes(op) && std::ranges::all_of(edits, mutes))) {
+      kept.push_back(entry);
+    } else {
+      follows_a_lost_request |= op.has_patch() || op.has_recall();
+    }
+  }
+  return kept;
 }
 
 std::optional<std::uint64_t> Mailbox::number_of(RequestKey request, std::uint64_t digest) const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "control/leader/leader.pb.h"
 #include "control/table/table.hpp"
@@ -41,6 +42,9 @@ class Mailbox {
   /// Whether any entry is a patch or a recall, or was queued as one.
   bool has_changes() const { return !changes_.empty(); }
   bool empty() const { return entries_.empty(); }
+
+  /// The entries that mean the same under any version of the show, and are safe to run without the others.
+  std::vector<Entry> entries_for_any_show() const;
   /// The other entries are versions of the show.
   std::size_t requests() const { return requests_; }
   std::size_t weight() const { return weight_; }

@@ -87,6 +87,7 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
   file_ = is_founded ? 0 : key_of(std::string(show.document.begin(), show.document.end()));
   is_crowded_ = plant_.has_crowded_trunk();
   bool has_forgotten = false;
+  std::map<Uid, std::vector<Mailbox::Entry>> to_queue_again;
   for (const Plant::Device& device : plant_.devices) {
     const auto [place, is_new] = mirrors_.try_emplace(device.uid, device, life_, Random(random_.next()));
     Mirror& mirror = place->second;
@@ -97,7 +98,9 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     });
     // A table from the other side of a fork would pass over the versions by which these entries were read.
     const bool may_have_forked = ends_a_fork && !mirror.is_live();
-    if (is_new || is_from_nodes || is_of_another_file || may_have_forked) has_forgotten |= mirror.forget_all();
+    const bool is_stale = is_new || is_from_nodes || is_of_another_file;
+    if (may_have_forked && !is_stale) to_queue_again[device.uid] = mirror.mailbox().entries_for_any_show();
+    if (is_stale || may_have_forked) has_forgotten |= mirror.forget_all();
     if (device.removed) leaving_.try_emplace(device.uid, mirror.streams());
     if (!device.removed) leaving_.erase(device.uid);
     mirror.follow(device);
@@ -108,6 +111,7 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
   admission_.reset();
   for (auto& [uid, mirror] : mirrors_) {
     queue_version(mirror, now);
+    for (Mailbox::Entry& entry : to_queue_again[uid]) mirror.push(std::move(entry));
     claim(mirror);
     touch(uid);
   }

@@ -137,7 +137,6 @@ Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
   return {};
 }
 
-/// Null for the leader's own.
 Result<const OtherVersion*> Applies::side_to_keep(const ApplyShow& apply, LocalTime now) const {
   if (context_.others.all().empty()) return fail("the show has no fork to end");
   if (apply.side.empty()) return context_.others.preferred(now);
@@ -171,6 +170,9 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
   const OtherVersion* kept = nullptr;
   const auto keep = [&](const OtherVersion* side) {
     kept = side;
+    for (const auto& [holder, box] : context_.boxes.all()) {
+      if (box.is_in_reach(now)) revision.boxes_in_reach.insert(box.report.box());
+    }
     return compiler.keep(side ? bytes_in(side->value->version().document()) : sides.front(), sides, revision);
   };
   Result<CompiledShow> next = apply.kind == Kind::keep ? side_to_keep(apply, now).and_then(keep)

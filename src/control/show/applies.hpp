@@ -76,6 +76,8 @@ class Applies {
   // ---- For the ShowLeader
 
   bool is_attached() const;
+  /// Null for the leader's own.
+  Result<const OtherVersion*> side_to_keep(const ApplyShow& apply, LocalTime now) const;
   std::string why_behind(LocalTime now) const;
   /// Whether the crew has said that this keeper is off, for the write in hand.
   bool excuses(const proto::Keeper& keeper) const;
@@ -106,7 +108,6 @@ class Applies {
   Verdict check_ready(const ApplyShow& apply, LocalTime now);
   Verdict check_keepers(const proto::ShowVersion& version, bool is_merge) const;
   Result<Proposal> propose(const ApplyShow& apply, std::uint64_t random, LocalTime now) const;
-  Result<const OtherVersion*> side_to_keep(const ApplyShow& apply, LocalTime now) const;
   tl::expected<Proposal, Reply> judge(const Request& request, LocalTime now);
   void write(const Request& request, std::uint64_t digest, Proposal proposal);
   void merge_receipts(const OtherVersion* kept);

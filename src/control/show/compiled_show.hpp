@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -68,6 +69,7 @@ struct Revision {
   ShowVersion number = 0;
   ShowTime latency_from{};  ///< the first stamp of a new latency
   std::uint64_t random = 0;
+  std::set<std::string> boxes_in_reach{};  ///< only for the end of a fork
 };
 
 /// The show's model is in a later layer, so a controller is handed the means to read it.

@@ -419,7 +419,14 @@ std::vector<Fork> ShowLeader::forks(LocalTime now) const {
       continue;
     Fork& fork = forks.emplace_back(Fork{{other.id.uid, other.id.version, {}, digest}, {}, &other == preferred});
     if (other.value) fork.show = stored_show(other.value->version());
-    for (const Box* box : other.boxes) fork.boxes.push_back(box->has_place() ? box->member->name : box->report.box());
+    for (const Box* box : other.boxes) {
+      const std::string& name = box->report.box();
+      fork.boxes.push_back(box->has_place() ? box->member->name : name);
+      if (box->has_place()) fork.sides.push_back(box->member->name);
+      // A box's own name may be that of a node which another box fills.
+      if ((!box->has_place() || name != box->member->name) && applies_.side_to_keep({.side = name}, now) == &other)
+        fork.sides.push_back(name);
+    }
   }
   return forks;
 }

@@ -40,7 +40,8 @@ struct StoredShow {
 struct Fork {
   StoredShow show;  ///< its document is empty if no copy can be fetched
   std::vector<std::string> boxes;
-  bool is_preferred = false;  ///< more boxes run it than any other side, so a plain `show keep` keeps it
+  bool is_preferred = false;         ///< more boxes run it than any other side, so a plain `show keep` keeps it
+  std::vector<std::string> sides{};  ///< the names by which `show keep --side` keeps it
 };
 
 /// A stream that a device sends.

@@ -1,0 +1,13 @@
+# `show keep` dropped the mutes and withdrawals that waited for it
+
+**Seen.** A forked amplifier was muted, with the mute `pending`. Three seconds after `show keep` it sounded again. A waiting withdrawal went likewise, so its cue fired.
+
+**Found by.** An independent test of applies, forks and resets, on installed nodes.
+
+**Cause.** The end of a fork emptied the mailbox of every receiver that was not live, since its entries were read by versions that the table passes over. That is true only of entries that depend on streams.
+
+**Fix.** Withdrawals, mutes and other settings are queued again behind the version that ends the fork. An unmute or a gain that follows a dropped patch is dropped too, as it may be meant for that patch.
+
+**Cost.** None. Waiting patches and recalls still end as `unavailable`.
+
+**Test.** `EndedFork.CompletesTheMuteAndTheGainThatWaitedForIt`, and the two after it.

@@ -1,0 +1,155 @@
+// What is left of the crew's work once a fork of the show has ended, or the show has begun afresh.
+#include "api/sides.hpp"
+#include "patch_files/running_plant.hpp"
+#include "show/box_names.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::patch_files::test {
+namespace {
+
+using control::ApplyShow;
+using control::Outcome;
+using control::Patch;
+using control::Setting;
+using control::Verb;
+using testing::ElementsAre;
+
+constexpr NodeId kDesk = 0;
+constexpr NodeId kAmp = 4;
+constexpr auto kMix = "{ stream = 'mix', to = 'amp' }";
+
+show::Show file_with(std::string_view label, std::string_view routes = kMix, std::string_view amp = "name = 'amp'") {
+  return parsed(fmt::format(R"(
+    switch = [{{ name = "core" }}]
+    grandmaster = [{{ name = "gm", switch = "core" }}]
+    controller = [{{ name = "control", switch = "core" }}]
+    device = [{{ name = "desk", kind = "console", switch = "core" }},
+              {{ name = ["a", "b", "c"], kind = "stage-box", switch = "core", keeper = true }},
+              {{ {}, kind = "amplifier", switch = "core", outputs = 6, labels = ["{}"] }}]
+    stream = [{{ name = ["mix", "mics"], from = "desk" }}]
+    route = [{}])",
+                            amp, label, routes));
+}
+
+Patch set(Setting setting, int value) { return {.settings = {{"amp", 0, 2, setting, value}}}; }
+
+class EndedFork : public testing::Test, public RunningPlant {
+ protected:
+  EndedFork() : RunningPlant(file_with("first")) {}
+
+  /// The desk and the amplifier go away with a copy of the store, and are given that file and that patch.
+  void fork(const show::Show& theirs = file_with("laptop"), const Patch& patch = {}) {
+    const auto store = model.store().contents;
+    reach([](NodeId id) { return id == kDesk || id == kAmp; });
+    ASSERT_THAT(ask(ApplyShow{.file = to_document(theirs), .may_remove = {"*"}, .switched_off = {"*"}}),
+                IsAcknowledged());
+    if (!patch.edits.empty()) {
+      ASSERT_THAT(ask(patch), IsAcknowledged());
+    }
+    model.run_for(1s);
+    model.controller().power_off();
+    model.store().contents = store;
+    reach([](NodeId id) { return id != kDesk && id != kAmp; });
+    model.controller().power_on();
+    model.run_for(5s);
+    show::Show ours = show();
+    ours.streams[0].labels.texts = {"main"};
+    ASSERT_THAT(apply(ours), IsAcknowledged());
+  }
+
+  void reach(const std::function<bool(NodeId)>& is_near = [](NodeId) { return true; }) {
+    for (NodeId id = 0; id <= kAmp; ++id) model.node(id).cut = {!is_near(id), !is_near(id)};
+    model.run_for(5s);
+  }
+
+  void keep(std::string side) {
+    reach();
+    ASSERT_EQ(desk().forks().size(), 1);
+    EXPECT_THAT(ask(ApplyShow{.kind = ApplyShow::Kind::keep, .side = std::move(side)}), IsAcknowledged());
+    model.run_for(5s);
+  }
+
+  void leave_pending(std::string id, control::Action action) {
+    EXPECT_EQ(desk().submit({std::move(id), "crew", std::move(action)}).outcome, Outcome::pending);
+    model.run_for(200ms);
+  }
+
+  Outcome outcome_of(std::string_view id) { return desk().reply(id).value().outcome; }
+  int setting(Setting which) { return model.node(kAmp).settings[0][which]; }
+
+  std::vector<std::string> playing() {
+    std::vector<std::string> routes;
+    for (const control::Feed& feed : model.node(kAmp).playing())
+      routes.push_back(fmt::format("{} on {}", show().streams[feed.stream].name, feed.outputs.first + 1));
+    return routes;
+  }
+};
+
+TEST_F(EndedFork, CompletesTheMuteAndTheGainThatWaitedForIt) {
+  fork();
+  leave_pending("mute", set(Setting::mute, 1));
+  leave_pending("gain", set(Setting::gain, -600));
+  keep("control");
+  EXPECT_EQ(setting(Setting::mute), 1);
+  EXPECT_EQ(setting(Setting::gain), -600);
+  EXPECT_EQ(outcome_of("mute"), Outcome::acknowledged);
+}
+
+TEST_F(EndedFork, DoesNotUnmuteWithoutThePatchThatCameFirst) {
+  fork();
+  leave_pending("patch", Patch{{{Verb::add, "amp", 0, "mics"}}});
+  leave_pending("mute", set(Setting::mute, 1));
+  leave_pending("unmute", set(Setting::mute, 0));
+  keep("control");
+  EXPECT_EQ(setting(Setting::mute), 1);
+  EXPECT_EQ(outcome_of("patch"), Outcome::unavailable);
+  EXPECT_EQ(outcome_of("unmute"), Outcome::unavailable);
+}
+
+TEST_F(EndedFork, CompletesAWithdrawalThatWaitedForIt) {
+  desk().submit({"cue", "crew", Patch{{{Verb::add, "amp", 0, "mics"}}}, model.show_time() + 60s});
+  model.run_for(1s);
+  fork();
+  leave_pending("withdrawal", control::Withdraw{"cue"});
+  keep("control");
+  model.run_for(40s);
+  EXPECT_THAT(playing(), ElementsAre("mix on 1"));
+  EXPECT_EQ(outcome_of("withdrawal"), Outcome::acknowledged);
+}
+
+TEST_F(EndedFork, IsListedByTheNamesOfItsNodesAndOfItsBoxes) {
+  ASSERT_THAT(apply(file_with("first", "", "name = 'pa', was = 'amp'")), IsAcknowledged());
+  fork(file_with("laptop", "", "name = 'pa', was = 'amp'"));
+  reach();
+  EXPECT_THAT(desk().forks().at(0).sides, testing::UnorderedElementsAre("desk", "pa", "amp"));
+}
+
+TEST_F(EndedFork, LeavesTheLosingSidesSpareOnlyWhereTheKeptSidesBoxIsAway) {
+  const show::Show file = file_with("first");
+  const auto compiler = assembly::controller_config(file, find_node(file, "control").value()).routing.compiler;
+  const Blob kept = to_document(file);
+  const Blob losing = to_document(file_with("first", kMix, "name = 'amp', box = 'spare'"));
+  const auto box_when = [&](std::set<std::string> heard) {
+    const control::Revision revision{.number = 3, .boxes_in_reach = std::move(heard)};
+    const show::Show next = sound(show::from_document(sound(compiler.keep(kept, {kept, losing}, revision)).document));
+    return box_names_of(next)[find_node(next, "amp").value()];
+  };
+  EXPECT_THAT(box_when({"spare"}), ElementsAre("spare"));
+  EXPECT_THAT(box_when({"spare", "amp"}), ElementsAre("amp"));
+}
+
+TEST_F(EndedFork, AResetWaitsForAnExportOfAllThatItGivesUp) {
+  const ApplyShow afresh{.file = to_document(file_with("first")), .kind = ApplyShow::Kind::reset};
+  api::ShowRequest reset{{"reset", "crew", afresh}, api::digest_of_sides(desk())};
+  ASSERT_THAT(ask(Patch{{{Verb::add, "amp", 2, "mics"}}}), IsAcknowledged());
+  EXPECT_EQ(api::submit(desk(), reset).reason, api::kSidesHaveChanged);
+  fork();
+  reset.if_sides = api::digest_of_sides(desk());
+  reach();
+  EXPECT_EQ(api::submit(desk(), reset).reason, api::kSidesHaveChanged);
+  reset.if_sides = api::digest_of_sides(desk());
+  EXPECT_THAT(until_final([&] { return api::submit(desk(), reset); }), IsAcknowledged());
+}
+
+}  // namespace
+}  // namespace corvane::patch_files::test
