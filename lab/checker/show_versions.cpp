@@ -73,79 +73,84 @@ bool ShowVersions::concerns(const evidence::Record& record) {
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
-  const show::Show& hardware = report_.manifest.show;
-  const auto is_node = [&](NodeId node) { return node < hardware.nodes.size(); };
-  const auto is_stream = [&](StreamId stream) { return stream < hardware.streams.size() || media::is_foreign(stream); };
-  const bool sound =
-      std::visit(Overloaded{[&](const evidence::ShowNode& it) {
-                              if (!is_node(it.node)) return false;
-                              versions_[it.show].nodes[it.node] = it;
-                              versions_[it.show].node_names[it.node] = it.name;
-                              return true;
-                            },
-                            [&](const evidence::ShowNodeName& it) {
-                              if (is_node(it.node)) versions_[it.show].node_names[it.node] = it.name;
-                              return is_node(it.node);
-                            },
-                            [&](const evidence::ShowRestored& it) {
-                              if (is_node(it.node)) versions_[it.show].restored[it.node] = it;
-                              return is_node(it.node);
-                            },
-                            [&](const evidence::AddedVoter& it) {
-                              if (is_node(it.node)) versions_[it.show].added_voters.insert(it.node);
-                              return is_node(it.node);
-                            },
-                            [&](const evidence::ShowStream& it) {
-                              if (!is_stream(it.stream) || !is_stream(it.original)) return false;
-                              versions_[it.show].streams[it.original] = it.stream;
-                              originals_[it.stream] = originals_[it.original] = it.original;
-                              return true;
-                            },
-                            [&](const evidence::ShowForm& it) {
-                              unforeseen_[it.stream] = it.channels;
-                              return media::is_foreign(it.stream);
-                            },
-                            [&](const evidence::ShowRoute& it) {
-                              if (!is_node(it.receiver) || !is_stream(it.stream)) return false;
-                              versions_[it.show].routes[it.receiver].insert(Feed::of(it, it.stream, other_source_));
-                              return true;
-                            },
-                            [&](const evidence::OtherSource& it) {
-                              if (is_stream(it.stream)) other_source_ = it;
-                              return is_stream(it.stream);
-                            },
-                            [&](const evidence::ShowStreamName& it) {
-                              versions_[it.show].names[it.original] = it.name;
-                              return true;
-                            },
-                            [&](const evidence::ShowDelay& it) {
-                              versions_[it.show].delays[it.node] = it.delay_samples;
-                              return true;
-                            },
-                            [&](const evidence::ShowMistake& it) {
-                              versions_[it.show].mistakes.insert(it.stream);
-                              return true;
-                            },
-                            [&](const evidence::ShowLatency& it) {
-                              if (it.latency < 0s || it.latency > media::kLongestLatency) return false;
-                              latencies_.insert(*(versions_[it.show].latency = it.latency));
-                              longest_show_latency_ = std::max(longest_show_latency_, it.latency);
-                              return true;
-                            },
-                            [&](const evidence::ShowNodeLatency& it) {
-                              if (it.latency < 0s || it.latency > media::kLongestLatency || !is_node(it.node))
-                                return false;
-                              set_own_latency(versions_[it.show], it.node, it.latency);
-                              return true;
-                            },
-                            [&](const evidence::BootsWith& it) {
-                              if (is_node(it.node)) boots_[it.node][record.at] = it;
-                              return is_node(it.node);
-                            },
-                            [](const auto&) { return true; }},
-                 record.fact);
+  if (!note(record)) report_.evidence.add({record.at, "a version of the show", "names something that there cannot be"});
   if (!holds_alternative<evidence::OtherSource>(record.fact)) other_source_.reset();
-  if (!sound) report_.evidence.add({record.at, "a version of the show", "names something that there cannot be"});
+}
+
+bool ShowVersions::is_node(NodeId node) const { return node < report_.manifest.show.nodes.size(); }
+
+bool ShowVersions::is_stream(StreamId stream) const {
+  return stream < report_.manifest.show.streams.size() || media::is_foreign(stream);
+}
+
+bool ShowVersions::note(const evidence::Record& record) {
+  return std::visit(Overloaded{[&](const evidence::ShowNode& it) {
+                                 if (!is_node(it.node)) return false;
+                                 versions_[it.show].nodes[it.node] = it;
+                                 versions_[it.show].node_names[it.node] = it.name;
+                                 return true;
+                               },
+                               [&](const evidence::ShowNodeName& it) {
+                                 if (is_node(it.node)) versions_[it.show].node_names[it.node] = it.name;
+                                 return is_node(it.node);
+                               },
+                               [&](const evidence::ShowRestored& it) {
+                                 if (is_node(it.node)) versions_[it.show].restored[it.node] = it;
+                                 return is_node(it.node);
+                               },
+                               [&](const evidence::AddedVoter& it) {
+                                 if (is_node(it.node)) versions_[it.show].added_voters.insert(it.node);
+                                 return is_node(it.node);
+                               },
+                               [&](const evidence::ShowStream& it) {
+                                 if (!is_stream(it.stream) || !is_stream(it.original)) return false;
+                                 versions_[it.show].streams[it.original] = it.stream;
+                                 originals_[it.stream] = originals_[it.original] = it.original;
+                                 return true;
+                               },
+                               [&](const evidence::ShowForm& it) {
+                                 unforeseen_[it.stream] = it.channels;
+                                 return media::is_foreign(it.stream);
+                               },
+                               [&](const evidence::ShowRoute& it) {
+                                 if (!is_node(it.receiver) || !is_stream(it.stream)) return false;
+                                 versions_[it.show].routes[it.receiver].insert(Feed::of(it, it.stream, other_source_));
+                                 return true;
+                               },
+                               [&](const evidence::OtherSource& it) {
+                                 if (is_stream(it.stream)) other_source_ = it;
+                                 return is_stream(it.stream);
+                               },
+                               [&](const evidence::ShowStreamName& it) {
+                                 versions_[it.show].names[it.original] = it.name;
+                                 return true;
+                               },
+                               [&](const evidence::ShowDelay& it) {
+                                 versions_[it.show].delays[it.node] = it.delay_samples;
+                                 return true;
+                               },
+                               [&](const evidence::ShowMistake& it) {
+                                 versions_[it.show].mistakes.insert(it.stream);
+                                 return true;
+                               },
+                               [&](const evidence::ShowLatency& it) {
+                                 if (it.latency < 0s || it.latency > media::kLongestLatency) return false;
+                                 latencies_.insert(*(versions_[it.show].latency = it.latency));
+                                 longest_show_latency_ = std::max(longest_show_latency_, it.latency);
+                                 return true;
+                               },
+                               [&](const evidence::ShowNodeLatency& it) {
+                                 if (it.latency < 0s || it.latency > media::kLongestLatency || !is_node(it.node))
+                                   return false;
+                                 set_own_latency(versions_[it.show], it.node, it.latency);
+                                 return true;
+                               },
+                               [&](const evidence::BootsWith& it) {
+                                 if (is_node(it.node)) boots_[it.node][record.at] = it;
+                                 return is_node(it.node);
+                               },
+                               [](const auto&) { return true; }},
+                    record.fact);
 }
 
 void ShowVersions::start_from_kept() {

@@ -79,6 +79,10 @@ class ShowVersions {
   evidence::BootsWith boot_at(NodeId node, TrueTime power_up) const;
 
  private:
+  bool is_node(NodeId node) const;
+  bool is_stream(StreamId stream) const;
+  /// False if it names something that there cannot be.
+  bool note(const evidence::Record& record);
   void set_own_latency(ShowVersion& version, NodeId node, Duration latency);
 
   Report& report_;
