@@ -13,4 +13,7 @@ inline constexpr std::size_t kMostPatterns = 100;
 inline constexpr std::size_t kMostOutputsCovered = 100'000;
 inline constexpr std::size_t kMostEditsOfAnOutput = 16;
 
+/// The reason of a large restore that is `unavailable` only because other requests are to come between its parts.
+inline constexpr char kBeingRead[] = "the controller is still reading its scenes: send it again";
+
 }  // namespace corvane::control

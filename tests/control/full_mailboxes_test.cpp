@@ -1,4 +1,5 @@
 // What waits for a receiver that is away is bounded, and never stops a mute.
+#include "base/progress.hpp"
 #include "control/desk_fixture.hpp"
 
 namespace corvane::control::test {
@@ -89,6 +90,16 @@ TEST_F(BesideADeadRack, LargeRequestsFillItsMailboxSoonerAndStopNoMute) {
   EXPECT_EQ(ask(gains(8000, rack(1)), 2s).outcome, Outcome::acknowledged);
   EXPECT_EQ(ask(mute("*"), 50ms).outcome, Outcome::pending);
   EXPECT_TRUE(is_muted(1));
+}
+
+TEST_F(BesideADeadRack, OpeningItsMailboxFeedsTheWatchdog) {
+  ask(gains(10, rack(0)));
+  has_progressed = false;
+  model.run_for(1s);
+  EXPECT_FALSE(has_progressed);
+  model.controller().reboot();
+  model.run_for(1s);
+  EXPECT_TRUE(has_progressed);
 }
 
 TEST_F(BesideADeadRack, ARequestThatCoversItsOutputsOverAndOverIsRefused) {

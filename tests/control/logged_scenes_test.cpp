@@ -20,6 +20,11 @@ TEST(TheLogOfAnEarlierBuild, StillNamesItsRecallsAndWithdrawals) {
 
 class LoggedScenes : public AtTheDesk {};
 
+TEST_F(LoggedScenes, EndWithARestore) {
+  const Reply restore = ask(Patch{.edits = {add(0, 0, 1)}, .restores = true});
+  EXPECT_EQ(desk().log(restore.order - 1, 1).at(0).recalls, kNoScene);
+}
+
 TEST_F(LoggedScenes, AndScheduledActivationsOutliveARestartButNotAStoreThatProvesOld) {
   ask(SaveScene{"one"});
   desk().keep_memo("nmos/receiver", "later");

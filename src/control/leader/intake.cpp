@@ -70,6 +70,15 @@ bool has_queued_share(const Mirror& mirror, const std::string& scene) {
   });
 }
 
+/// Whether a restore's scenes could be refused. Each route has been checked, but not against its backup source.
+bool has_doubtful_scenes(const Table& table, const proto::Op::Patch& patch) {
+  const auto has_backup = [](const auto& it) {
+    return std::ranges::any_of(it.routes().routes(), &proto::Route::backup);
+  };
+  return table.has_rows(Table::Kind::kCue) || std::cmp_greater(patch.scenes_size(), Table::kMostShares) ||
+         std::ranges::any_of(patch.scenes(), has_backup);
+}
+
 proto::Op erasure_of(const std::string& scene) {
   proto::Op op;
   op.set_erase(scene);
@@ -95,6 +104,7 @@ std::vector<Uid> receivers_in(const Parts& parts) {
 void Intake::index_names() {
   devices_.clear();
   streams_.clear();
+  readings_.clear();
   for (const Plant::Device& device : show_.plant.devices) {
     if (!device.removed) devices_[device.name] = device.uid;
   }
@@ -235,7 +245,7 @@ Checked<Parts> Intake::split(const Patch& patch) const {
   return parts;
 }
 
-Checked<Parts> Intake::split(const SaveScene& save, std::size_t most_edits) const {
+Checked<Parts> Intake::shares_of(const SaveScene& save, std::size_t most_edits) const {
   if (!is_name(save.name)) return reject(Refusal::invalid, "a scene's name has 1 to {} plain characters", kLongestName);
   const std::vector<Edit>& routes = save.routes.value_or(std::vector<Edit>{});
   if (!are_routes(routes)) return reject(Refusal::invalid, "a scene's routes can only be additions");
@@ -249,8 +259,6 @@ Checked<Parts> Intake::split(const SaveScene& save, std::size_t most_edits) cons
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
     if (!save.routes && save.receivers.empty() && mirror.device().outputs > 0) parts->try_emplace(uid);
   }
-  if (parts->empty()) return parts;
-
   for (auto& [uid, op] : *parts) {
     proto::Op::Save share;
     share.set_scene(save.name);
@@ -265,27 +273,13 @@ Checked<Parts> Intake::split(const SaveScene& save, std::size_t most_edits) cons
     }
     *op.mutable_save() = std::move(share);
   }
-  // The scene that it replaces may have had other receivers.
-  parts->merge(holders_of(save.name, erasure_of(save.name)));
   return parts;
 }
 
-/// Makes a restore of the `parts` of a patch.
-Checked<Parts> Intake::with_scenes(const std::vector<SaveScene>& scenes, Parts parts) const {
-  for (auto& [uid, op] : parts) op.mutable_patch()->set_restores(true);
-  for (const SaveScene& scene : scenes) {
-    Checked<Parts> saves = split(scene, kMostEditsOfARestore);
-    if (!saves) return saves;
-    for (auto& [uid, save] : *saves) {
-      if (!save.has_save()) continue;
-      const auto part = parts.find(uid);
-      if (part == parts.end() || !scene.routes)
-        return reject(Refusal::invalid, "a restore must give the routes of each scene, and patch its receivers");
-      for (const mapped::Source& source : save.sources())
-        name_source(part->second, show_.plant.stream(source.stream().id()).source);
-      *part->second.mutable_patch()->add_scenes() = std::move(*save.mutable_save());
-    }
-  }
+Checked<Parts> Intake::split(const SaveScene& save) const {
+  Checked<Parts> parts = shares_of(save, kMostEdits);
+  // The scene that it replaces may have had other receivers.
+  if (parts && !parts->empty()) parts->merge(holders_of(save.name, erasure_of(save.name)));
   return parts;
 }
 
@@ -353,7 +347,7 @@ Checked<Parts> Intake::split(const Request& request, LocalTime now) const {
                  },
                  request.action);
   if (const auto* patch = std::get_if<Patch>(&request.action); parts && patch && patch->restores)
-    parts = with_scenes(patch->scenes, std::move(*parts));
+    parts = with_scenes(*patch, std::move(*parts));
   if (parts && parts->empty()) return reject(Refusal::invalid, "the request names no receiver");
   if (const Checked<> fits = parts ? check_size(*parts) : Checked<>(); !fits) return tl::unexpected(fits.error());
   return parts;
@@ -409,11 +403,11 @@ Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
         return reject(Refusal::none, "{} has not been heard, and may no longer have that route", mirror.device().name);
     }
     // A draft costs as much as there are scenes, and the routes of a save have been checked already.
-    const Table& outlook = mirror.outlook();
+    const Table& outlook = part.has_patch() && !part.patch().restores() ? mirror.outlook_of_routes() : mirror.outlook();
     if (part.has_save() && !outlook.has_rows(Table::Kind::kCue) &&
         (outlook.share_count() < Table::kMostShares || outlook.share(part.save().scene())))
       continue;
-    proto::Op op = part;
+    proto::Op op = has_doubtful_scenes(outlook, part.patch()) ? part : without_scenes(part);
     if (time) op.set_accepted(media::sample_at(*time).n);
     Table draft = outlook.draft();
     foresee(draft, op);

@@ -30,6 +30,9 @@ class Intake {
   /// Call it when the show has changed.
   void index_names();
 
+  /// Reads a few more scenes of a large restore, so that other requests can come between. True once split() is quick.
+  bool read_ahead(const Patch& patch);
+
   Checked<Parts> split(const Request& request, LocalTime now) const;
   /// The same for a request that has begun, and can no longer be refused as a whole.
   Parts split_retry(const Request& request, LocalTime now) const;
@@ -56,6 +59,12 @@ class Intake {
     std::size_t edits = 0;
   };
 
+  /// The first so many scenes of a restore.
+  struct Reading {
+    std::size_t scenes = 0;
+    Parts parts{};
+  };
+
   Checked<Devices> receivers_matching(const std::string& text, Budget& budget) const;
   Checked<> add_settings(const Patch& patch, Parts& parts) const;
   Checked<> check_size(const Parts& parts) const;
@@ -64,16 +73,19 @@ class Intake {
   Checked<const Source*> stream_of(const Edit& edit) const;
   Checked<> add_edit(const Edit& edit, const Plant::Device& device, proto::Op& op) const;
   Checked<Parts> split(const std::vector<Edit>& edits, std::size_t most_edits) const;
-  Checked<Parts> split(const SaveScene& save, std::size_t most_edits = kMostEdits) const;
+  Checked<Parts> shares_of(const SaveScene& save, std::size_t most_edits) const;
+  Checked<Parts> split(const SaveScene& save) const;
   Checked<Parts> split(const std::string& scene, const proto::Op& op) const;
   Checked<Parts> split(const Withdraw& withdraw, LocalTime now) const;
-  Checked<Parts> with_scenes(const std::vector<SaveScene>& scenes, Parts parts) const;
+  Checked<> read_scene(const SaveScene& scene, Reading& reading) const;
+  Checked<Parts> with_scenes(const Patch& patch, Parts parts) const;
   Parts holders_of(const std::string& scene, const proto::Op& op) const;
 
   const CompiledShow& show_;
   const Receivers& receivers_;
   std::map<std::string, Uid, std::less<>> devices_;
   std::map<std::string, StreamId, std::less<>> streams_;
+  mutable std::map<std::string, Reading> readings_;  ///< by purpose, which has the backup's checksum
 };
 
 }  // namespace corvane::control

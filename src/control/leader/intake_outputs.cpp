@@ -59,8 +59,7 @@ Checked<> Intake::check_size(const Parts& parts) const {
   std::size_t most = kMostOutputsCovered;
   for (const auto& [uid, op] : parts) {
     const std::size_t outputs = receivers_.at(uid).device().outputs;
-    // The controller itself makes the edits of a restore, a few for each output.
-    if (!op.patch().restores()) covered += outputs_covered(op, outputs);
+    covered += outputs_covered(op, outputs);
     most += kMostEditsOfAnOutput * outputs;
   }
   if (covered <= most) return {};

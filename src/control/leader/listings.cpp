@@ -197,7 +197,7 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
   const StatusLink& link = mirror.link();
   const RouteLister lister(receivers, mirror, now);
   const std::optional<Table> draft = mirror.routes_at(link.device_time(now));
-  const Table& table = draft ? *draft : mirror.outlook();
+  const Table& table = draft ? *draft : mirror.outlook_of_routes();
 
   ListedDevice listed{mirror.device().node, mirror.device().name, mirror.is_live() && !mirror.may_have_changed_leader(),
                       mirror.table().head().version()};
@@ -309,7 +309,7 @@ std::vector<ArmedChange> list_armed(const Receivers& receivers, const RequestLog
   };
   for (const Mirror* mirror : present(receivers)) {
     const std::string& name = mirror->device().name;
-    for (const proto::Cue* cue : mirror->outlook().cues()) {
+    for (const proto::Cue* cue : mirror->outlook_of_routes().cues()) {
       // The outlook fires a cue ahead of its time if an entry waits behind it.
       const proto::Cue* known = time && cue->scheduled() ? mirror->table().cue(cue->request()) : cue;
       if ((known && known->fired() > 0) || (time && cue->at() <= media::sample_at(*time).n)) continue;

@@ -45,6 +45,12 @@ void foresee(Table& draft, const proto::Op& op) {
   note_progress();
 }
 
+proto::Op without_scenes(const proto::Op& op) {
+  proto::Op copy = op;
+  if (copy.has_patch()) copy.mutable_patch()->clear_scenes();
+  return copy;
+}
+
 Mirror::Mirror(Plant::Device device, Life leader, Random random)
     : device_(std::move(device)),
       leader_(leader),
@@ -96,20 +102,26 @@ std::size_t Mirror::unproved() const {
   });
 }
 
-const Table& Mirror::outlook() const {
+const Table& Mirror::outlook(bool needs_scenes) const {
   if (mailbox_.empty() && !table_.has_rows(Table::Kind::kCue)) return table_;
-  if (outlook_) return *outlook_;
+  if (outlook_ && !(needs_scenes && outlook_lacks_scenes_)) return *outlook_;
+  needs_scenes |= std::ranges::any_of(mailbox_.entries(), [](const auto& it) { return it.second.op.has_recall(); });
+  outlook_lacks_scenes_ = false;
   fire_imminent_cues(outlook_.emplace(table_.draft()));
-  for (const auto& [number, entry] : mailbox_.entries()) extend(*outlook_, entry.op);
+  for (const auto& [number, entry] : mailbox_.entries()) {
+    const bool skips_scenes = !needs_scenes && entry.op.patch().restores();
+    outlook_lacks_scenes_ |= skips_scenes;
+    skips_scenes ? extend(*outlook_, without_scenes(entry.op)) : extend(*outlook_, entry.op);
+  }
   return *outlook_;
 }
 
 std::optional<Table> Mirror::routes_at(std::optional<ShowTime> time) const {
-  if (!time || !outlook().has_rows(Table::Kind::kCue)) return std::nullopt;
+  if (!time || !outlook_of_routes().has_rows(Table::Kind::kCue)) return std::nullopt;
   const media::SampleTime sample = media::sample_at(*time);
   const auto is_early = [&](const proto::Cue* it) { return it->scheduled() && it->fired() > 0 && it->at() > sample.n; };
-  const bool has_run_ahead = std::ranges::any_of(outlook().cues(), is_early);
-  Table draft = (has_run_ahead ? table_ : outlook()).draft();
+  const bool has_run_ahead = std::ranges::any_of(outlook_of_routes().cues(), is_early);
+  Table draft = (has_run_ahead ? table_ : outlook_of_routes()).draft();
   for (auto each = mailbox_.entries().begin(); has_run_ahead && each != mailbox_.entries().end(); ++each) {
     fire_imminent_cues(draft);
     fire_cues(draft, std::min(sample, {each->second.op.accepted()}));
@@ -158,6 +170,7 @@ bool Mirror::is_responsive(LocalTime now) const {
 void Mirror::push(Mailbox::Entry entry) {
   if (const Mailbox::Entry* needless = needless_version(mailbox_, cleared_end_, entry.op))
     mailbox_.erase_if([&](const Mailbox::Entry& it) { return &it == needless; });
+  if (entry.op.patch().restores() || (entry.op.has_recall() && outlook_lacks_scenes_)) outlook_.reset();
   if (outlook_) extend(*outlook_, entry.op);
   mailbox_.push(std::move(entry), device_.outputs);
 }

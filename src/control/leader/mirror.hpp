@@ -17,6 +17,9 @@ namespace corvane::control {
 /// Runs `op` on a draft as its receiver will: after the cues that were due when it was accepted.
 void foresee(Table& draft, const proto::Op& op);
 
+/// A copy that, if `op` is a restore, leaves no shares. That is much quicker to run.
+proto::Op without_scenes(const proto::Op& op);
+
 class Mirror {
  public:
   Mirror(Plant::Device device, Life leader, Random random);
@@ -44,7 +47,9 @@ class Mirror {
   std::size_t unproved() const;
 
   /// What the table will be once its mailbox has run. It may lack the closed receipts.
-  const Table& outlook() const;
+  const Table& outlook() const { return outlook(true); }
+  /// The same, but it may lack the shares too.
+  const Table& outlook_of_routes() const { return outlook(false); }
   /// The same, with just those armed changes fired whose time has come. Empty if outlook() will do.
   std::optional<Table> routes_at(std::optional<ShowTime> time) const;
 
@@ -134,6 +139,7 @@ class Mirror {
   };
 
   bool is_attached() const { return session_ != 0 && link_.status() && link_.status()->session == session_; }
+  const Table& outlook(bool needs_scenes) const;
   bool is_granting(LocalTime now) const;
   void detach();
   void pair_copies(Leg leg, const proto::TableReport& report, LocalTime arrived);
@@ -146,6 +152,7 @@ class Mirror {
   Random random_;
   Table table_;
   mutable std::optional<Table> outlook_;
+  mutable bool outlook_lacks_scenes_ = false;
   Mailbox mailbox_;
   std::uint64_t cleared_end_ = 0;  ///< the entries before this number may be sent
   std::size_t cleared_bytes_ = 0;

@@ -29,6 +29,13 @@ bool is_of_a_scene(const Request& request) {
   return is_for_all(request) && !std::holds_alternative<Withdraw>(request.action);
 }
 
+/// Saves copying the routes of a restore, which play no part in its digest.
+std::uint64_t digest_of_try(const Request& it) {
+  const auto* patch = std::get_if<Patch>(&it.action);
+  if (!patch || patch->purpose.empty()) return digest_of_request(it);
+  return digest_of_request({it.id, {}, Patch{.purpose = patch->purpose}, it.at, it.emergency, it.offset});
+}
+
 /// The outputs that a request names.
 std::vector<ReceiverOutputs> outputs_patched(const Parts& parts, const Receivers& receivers) {
   constexpr int kMostListed = 16;
@@ -58,7 +65,7 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
             Refusal::invalid,
             fmt::format("a request's id and its author have 1 to {} plain characters", kLongestName)};
   }
-  const Try asked{request, key_of(request.id), digest_of_request(request), now};
+  const Try asked{request, key_of(request.id), digest_of_try(request), now};
   const bool is_apply = std::holds_alternative<ApplyShow>(request.action);
   const bool is_stale = request.ticket && request.ticket != outcomes_.ticket();
   const std::optional<Reply> logged = outcomes_.reply(asked.key, asked.digest, now);
@@ -131,6 +138,9 @@ RequestLog::Entry Requests::entry_for(const Try& asked) const {
   RequestLog::Entry entry{
       {.id = request.id}, receivers_.time().show_time(asked.now), request.who, describe(request), asked.digest};
   entry.is_half_done = request.is_half_done;
+  const auto* patch = std::get_if<Patch>(&request.action);
+  const auto* edit = std::get_if<ApplyShow>(&request.action);
+  if ((patch && patch->restores) || (edit && edit->kind == ApplyShow::Kind::reset)) entry.recalls = kNoScene;
   return entry;
 }
 
@@ -142,6 +152,7 @@ Reply Requests::apply(const Try& asked) {
 Reply Requests::begin(const Try& asked) {
   const auto* patch = std::get_if<Patch>(&asked.request.action);
   if (patch && patch->hold == Hold::before_checks) return unavailable(kHeld);
+  if (patch && !intake_.read_ahead(*patch)) return unavailable(kBeingRead);
   Checked<Parts> parts = intake_.split(asked.request, asked.now);
   const bool has_names =
       std::holds_alternative<Patch>(asked.request.action) || std::holds_alternative<SaveScene>(asked.request.action);
