@@ -7,6 +7,7 @@
 #include "api/transport.hpp"
 #include "api/views.hpp"
 #include "api/zone_limit.hpp"
+#include "control/limits.hpp"
 #include "control/table/settings.hpp"
 #include "show/names.hpp"
 
@@ -24,6 +25,9 @@ constexpr Duration kLeastWaitForRefusal = 300ms;
 
 /// The refusal of a reused id is told only to a retry, and only a retry starts a patch that was held.
 constexpr Duration kBetweenRetries = 20ms;
+
+/// In pauses between the parts of one restore. Its reading begins again whenever the show changes.
+constexpr Duration kLongestReading = 120s;
 
 /// Fewer than the server has connections. One more, and the oldest is answered at once: its client may well have gone.
 constexpr std::size_t kMostHeld = 384;
@@ -86,6 +90,8 @@ class Changes {
   void submit_with(const Call& call, const std::function<Reply(control::ControllerApi&)>& submission,
                    Urgency urgency = Urgency::usual, Duration waited = {}) {
     const auto use = [=, this, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
+      if (reply.reason == control::kBeingRead && waited < kLongestReading)
+        return service_.server->after(1ms, [=, this] { submit_with(call, submission, urgency, waited + 1ms); });
       const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
       const bool needs_retry = reply.refusal == control::Refusal::id_reused || reply.reason.starts_with(control::kHeld);
       if (reply.outcome != Outcome::unavailable || !needs_retry || waited >= patience)

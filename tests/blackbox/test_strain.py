@@ -54,6 +54,9 @@ def room(tmp_path_factory):
     with running("up", as_file(SHOW, tmp_path_factory.mktemp("strain") / "show.toml")) as plant:
         api = Strained(plant.status()["controllers"][0]["api"])
         eventually(api.is_settled)
+        for scene in range(5):
+            wide = [{"stream": "main", "receiver": "dead", "output": 1 + each} for each in range(1024)]
+            assert api.send("PUT", f"/scenes/{scene}?wait_ms=10000", {"routes": wide}).status == 200
         api.backup = api.send("GET", "/backup").body.decode()
         plant.fault("power-off", "node=dead")
         process = plant.node("control")["process"]
@@ -108,6 +111,16 @@ KINDS = {
 }
 
 
+def test_a_restore_with_large_scenes_is_taken_without_being_sent_for_each_part(api):
+    def restore():
+        status, said = api.raw("POST", "/restore", {"id": "restore", "text": api.backup})
+        assert "still reading" not in said
+        return status != 503 and (status, said)
+
+    status, said = eventually(restore)
+    assert status == 202 and json.loads(said)["order"] > 0, said[:500]
+
+
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_large_request_is_taken_and_one_past_its_limit_is_told_why_not(api, kind):
     method, path, body, large, too_large, words = KINDS[kind]
@@ -137,11 +150,6 @@ def test_clients_that_ask_to_wait_and_hang_up_keep_nobody_out(api):
     for _ in range(600):
         with api.head_only("POST", "/routes?wait_ms=60000", len(body)) as line:
             line.sendall(body)
-
-
-def test_a_restore_is_answered_beside_the_dead_box(api):
-    status, said = api.raw("POST", "/restore", {"text": api.backup})
-    assert "outcome" in json.loads(said), (status, said[:500])
 
 
 def test_a_dead_box_whose_mailbox_is_full_stops_no_mute_of_everything(api):
