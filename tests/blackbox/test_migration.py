@@ -128,20 +128,20 @@ def has_heard_every_device(api):
         return answer.status == 200 and all(route["standing"] != "unconfirmed" for route in answer.json["routes"])
 
 
-def check_listing(api, disks, parts=("routes", "scenes", "armed")):
+def check_listing(api, disks):
     wanted = json.loads((disks / "listing.json").read_text())
     eventually(lambda: has_heard_every_device(api), PATIENCE_S)
     # A save is queued behind the show's version, so each table has taken that in by the time that it is acknowledged.
     assert final(lambda: api.send("PUT", "/scenes/now?wait_ms=10000", {"id": "now"}))["outcome"] == "acknowledged"
     wanted["scenes"]["now"] = [row[:-1] for row in wanted["routes"]]
-    eventually(lambda: all(listing(api)[part] == wanted[part] for part in parts), PATIENCE_S, explain=lambda: (listing(api), wanted))
+    eventually(lambda: listing(api) == wanted, PATIENCE_S, explain=lambda: (listing(api), wanted))
 
 
 @pytest.mark.parametrize("lost", ["nothing", "store", "disks"])
 @pytest.mark.parametrize("name", ["format-3/random-1", "format-3/random-2", "format-3/random-3", "format-4/random-1"])
 def test_a_random_patch_with_video_and_a_foreign_route_lists_as_it_did(tmp_path, name, lost):
     with plant_from(tmp_path, name + ".tar.xz", lost, "random/tour.toml", has_heard_every_device) as (_, api, _):
-        check_listing(api, tmp_path / "disks", ("scenes", "armed") if lost == "store" else ("routes", "scenes", "armed"))
+        check_listing(api, tmp_path / "disks")
 
 
 def test_the_copies_give_back_what_an_earlier_build_lost_in_converting(tmp_path):

@@ -93,9 +93,11 @@ class RouteLister {
     const Status& status = *mirror_.link().status();
     if (!mirror_.mailbox().empty() && within(taken_, feed.outputs) != Feeds{feed})
       return {Standing::pending, receivers_.mailbox_waits_for(mirror_, now_)};
-    if (const proto::Receipt* receipt = change_of(feed))
-      return {Standing::pending, waits_for(mirror_.table(), *receipt, status, other(mirror_.link().last_leg()))};
     const auto playing = std::ranges::find(status.playing, feed, &Playing::feed);
+    const bool is_proved = playing != status.playing.end() && playing->proved_on_both > 0;
+    // A receipt from a disk of format 3 lists every routed output, whether or not its request set it.
+    if (const proto::Receipt* receipt = change_of(feed); receipt && !(receipt->has_legacy_parts() && is_proved))
+      return {Standing::pending, waits_for(mirror_.table(), *receipt, status, other(mirror_.link().last_leg()))};
     if (playing == status.playing.end())
       return {Standing::pending, status.time ? "it is switching" : "it has no show time yet"};
     const PerLeg<bool> arriving = playing->arriving;
