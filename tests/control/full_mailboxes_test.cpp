@@ -62,6 +62,12 @@ TEST_F(BesideADeadRack, ThousandsOfDifferentMutesLeaveRoomForTheNext) {
   expect_a_mute_to_work();
 }
 
+TEST_F(BesideADeadRack, RecallsGoOnWhileItsMailboxIsNearlyFullOfGains) {
+  ask(SaveScene{"act"});
+  for (int each = 0; each < 990; ++each) desk().submit(request(gains(1, rack(0))));
+  for (int each = 0; each < 30; ++each) ASSERT_EQ(ask(RecallScene{"act"}, 10ms).outcome, Outcome::pending) << each;
+}
+
 TEST_F(BesideADeadRack, AnOldMuteStaysIfNoLaterOneHasItsOutput) {
   const Reply old = ask(Patch{.settings = {{rack(0), 5, 1, Setting::mute, 1}}});
   for (int each = 0; each < 2100; ++each)

@@ -245,7 +245,6 @@ bool Mirror::forget_needless() {
   // An edit may have needed a recall's routes. Without the other kinds the outlook is the same.
   for (const Mailbox::Entry* entry : needless) {
     if (entry->op.has_recall()) outlook_.reset();
-    has_forgotten_mutes_ |= is_of_mutes(entry->op);
   }
   return mailbox_.erase_if([&](const Mailbox::Entry& it) { return needless.contains(&it); }) > 0;
 }
@@ -313,7 +312,6 @@ void Mirror::pair_copies(Leg leg, const proto::TableReport& report, LocalTime ar
 }
 
 Mirror::Reported Mirror::hear(Leg leg, const proto::TableReport& report, LocalTime arrived) {
-  if (std::exchange(has_forgotten_mutes_, false)) detach();
   if (session_ == 0 || report.session() != session_) return Reported::nothing;
   pair_copies(leg, report, arrived);
   owes_answer_ = true;

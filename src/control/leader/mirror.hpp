@@ -170,7 +170,6 @@ class Mirror {
   std::uint64_t session_ = 0;
   std::optional<Granting> granting_;
   bool is_new_ = false;
-  bool has_forgotten_mutes_ = false;  ///< the receiver may have had those early, and only a new session lets them lapse
   bool has_reported_ = false;
   bool has_been_live_ = false;
   bool may_have_changed_leader_ = false;

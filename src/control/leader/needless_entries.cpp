@@ -5,8 +5,9 @@
 namespace corvane::control {
 namespace {
 
-/// The clients of the newest entries may still be waiting, and would send them again, behind the later ones.
-constexpr std::size_t kNewestSpared = 128;
+/// The clients of the newest entries may still be waiting, and would send them again, behind the later ones. At
+/// most half of the needless ones are spared.
+constexpr std::ptrdiff_t kNewestSpared = 128;
 
 /// Marks the outputs that `op` sets. False if all were marked already.
 bool mark_outputs(const proto::Op& op, std::vector<bool>& marked) {
@@ -33,19 +34,18 @@ std::string contents_of_version(proto::Op op) {
 }  // namespace
 
 std::set<const Mailbox::Entry*> needless_requests(const Mailbox& mailbox, std::uint64_t unsent) {
-  std::set<const Mailbox::Entry*> needless;
+  std::vector<const Mailbox::Entry*> needless;
   std::set<std::pair<std::string_view, bool>> recalled;
   std::vector<bool> muted;
-  std::size_t seen = 0;
   for (auto each = mailbox.entries().rbegin(); each != mailbox.entries().rend() && each->first >= unsent; ++each) {
     const proto::Op& op = each->second.op;
     if (op.has_save() || op.has_erase() || op.patch().restores()) recalled.clear();
     const bool is_repeated = is_of_mutes(op) ? !mark_outputs(op, muted)
                                              : op.has_recall() && !op.scheduled() &&
                                                    !recalled.emplace(op.recall(), op.keeps_delays()).second;
-    if (++seen > kNewestSpared && (is_repeated || op.has_end())) needless.insert(&each->second);
+    if (is_repeated || op.has_end()) needless.push_back(&each->second);
   }
-  return needless;
+  return {needless.begin() + std::min(kNewestSpared, std::ssize(needless) / 2), needless.end()};
 }
 
 const Mailbox::Entry* needless_version(const Mailbox& mailbox, std::uint64_t unsent, const proto::Op& next) {
