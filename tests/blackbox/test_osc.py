@@ -86,7 +86,7 @@ def message(address, text):
 @pytest.mark.rig
 def test_only_commands_are_answered_and_to_the_program_that_sent_them(tmp_path):
     with Desk("127.0.0.1") as lights, Desk("127.0.0.1") as sound:
-        senders = "lights=127.0.0.1:%d,sound=127.0.0.1:%d" % (lights.getsockname()[1], sound.getsockname()[1])
+        senders = "lights=127.0.0.1:%d,sound=127.0.0.1:%d,video=127.0.0.1" % (lights.getsockname()[1], sound.getsockname()[1])
         with patchable(tmp_path, "--osc", "127.0.0.1:0", "--osc-senders", senders) as (_, api):
             eventually(lambda: sound.told("verdict"))
             for echo in ("/fail", "/corvane/reply", "/corvane/scene", "/corvane/verdict"):
@@ -99,4 +99,4 @@ def test_only_commands_are_answered_and_to_the_program_that_sent_them(tmp_path):
 
             sound.command("unmute", "s", "*")  # From a port that neither listens on.
             eventually(lambda: all((desk.told("reply") or [""])[0] == "/corvane/unmute" for desk in (lights, sound)))
-            assert api.get("/log")["entries"][-1]["who"] == "lights or sound"
+            assert api.get("/log")["entries"][-1]["who"] == "lights or sound or video"

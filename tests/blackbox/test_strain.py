@@ -124,9 +124,13 @@ def test_a_restore_with_large_scenes_is_taken_without_being_sent_for_each_part(a
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_large_request_is_taken_and_one_past_its_limit_is_told_why_not(api, kind):
     method, path, body, large, too_large, words = KINDS[kind]
-    status, said = eventually(lambda: (answer := api.raw(method, path, body(large)))[0] != 503 and answer)
+
+    def answer_to(count):
+        return eventually(lambda: (answer := api.raw(method, path, body(count)))[0] != 503 and answer)
+
+    status, said = answer_to(large)
     assert status in (200, 202) and "refus" not in json.loads(said).get("reason", ""), said[:500]
-    assert words in api.raw(method, path, body(too_large))[1]
+    assert words in answer_to(too_large)[1]
 
 
 def test_every_change_refuses_a_body_of_junk_at_the_limit_and_any_body_past_it(api):

@@ -46,8 +46,8 @@ class Controller:
     def stage(self, output, body):
         return self.send(f"{CONNECTION}/single/receivers/{self.id_of('receivers', f'amp:{output}')}/staged", body)[0]
 
-    def schedule(self, output, seconds):
-        sender = self.id_of("senders", "music")
+    def schedule(self, output, seconds, stream="music"):
+        sender = self.id_of("senders", stream)
         sdp = self.machine.run("curl", "-s", f"http://{API}{CONNECTION}/single/senders/{sender}/transportfile").stdout
         activation = {"mode": "activate_scheduled_relative", "requested_time": f"{seconds}:0"}
         return self.stage(output, {"master_enable": True, "activation": activation, "transport_file": {"type": "application/sdp", "data": sdp}})
@@ -61,7 +61,7 @@ class Controller:
 
 @pytest.fixture
 def pair(hall):
-    plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
+    plant = EditedPlant(hall, MUSIC + ', { name = "wide", from = "box", channels = 9 }', '{ stream = "music", to = "amp" }')
     first = Controller(plant, plant.machines["control"])
     plant.start_device("box")
     amp = plant.start_device("amp")
@@ -84,11 +84,38 @@ def test_a_scheduled_activation_is_at_its_receiver_where_a_successor_can_cancel_
     leader, standby = pair
     assert standby.machine.run(sys.executable, "-c", REPLIES_TO_OSC).stdout == "nothing\n"
 
+    assert leader.schedule(7, 3600, "wide") == 202  # It would take too much room for so long, and is not armed.
     assert [leader.schedule(output, 3600) for output in (3, 5)] == [202, 202]
     leader.program.await_that(lambda: len(leader.armed()) == 2)
     armed = leader.armed()
+    assert [each.split("-")[2] for each in armed] == ["3", "5"]
     leader.program.interrupt()
     standby.program.await_that(lambda: standby.has_heard_all() and standby.armed() == armed)
     assert standby.stage(3, {"master_enable": False}) == 423
     standby.program.await_that(lambda: standby.stage(3, {"activation": {"mode": None}}) == 200)
     assert standby.armed() == armed[1:]
+
+
+@at_paces("deadlines")
+def test_an_early_cue_follows_the_patch_there_and_back(pair):
+    leader, _ = pair
+    assert leader.schedule(3, 3600) == 202
+    for words in ("add", "music:2", "amp:3"), ("remove", "amp:3"):
+        before = leader.program.await_that(leader.armed)
+        assert leader.machine.run(CORVANE, "route", *words, "--controller", API).returncode == 0
+        leader.program.await_that(lambda: len(armed := leader.armed()) == 1 and armed != before)
+
+
+class StillOpen(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
+@at_paces("deadlines")
+def test_a_successor_knows_of_a_wide_activation_that_is_far_ahead(pair):
+    leader, standby = pair
+    assert leader.schedule(7, 3600, "wide") == 202
+    leader.program.interrupt()
+    standby.program.await_that(standby.has_heard_all)
+    if standby.stage(7, {"master_enable": False}) == 200:
+        raise StillOpen

@@ -10,7 +10,16 @@ using control::Outcome;
 constexpr Duration kPatience = 5s;
 constexpr Duration kGlance = 20ms;
 
+/// Half of the cues that a receiver can have waiting. The crew's recalls need the others.
+constexpr std::size_t kMostAtADevice = 128;
+/// A cue takes its stream's room on the links. So that of a picture, or of more channels, is armed only this early.
+constexpr int kMostLightChannels = 8;
+constexpr Duration kHeavyLead = 60s;
+
 std::string prefix_of(std::uint32_t output) { return fmt::format("nmos-early-{}-", output + 1); }
+
+/// Tells the activation and its edit. The rest of an id lets an edit that was withdrawn be armed again.
+std::string stem_of(const std::string& cue) { return cue.substr(0, cue.rfind('-')); }
 
 }  // namespace
 
@@ -22,6 +31,23 @@ std::vector<std::string> EarlyCues::of(const control::ListedDevice& device, std:
   return cues;
 }
 
+bool EarlyCues::is_light(const control::Edit& edit) const {
+  const auto is_narrow = [](const auto& format) {
+    const auto* audio = std::get_if<media::AudioFormat>(&format);
+    return audio && audio->channels <= kMostLightChannels;
+  };
+  if (edit.foreign) return is_narrow(edit.foreign->format);
+  const auto own = std::ranges::find(service_.listed.streams, edit.stream, &show::Stream::name);
+  return own == service_.listed.streams.end() || is_narrow(own->media.format);
+}
+
+bool EarlyCues::take_place(NodeId node, const control::Request& cue) {
+  std::map<std::string, ShowTime>& places = places_[node];
+  std::erase_if(places, [&](const auto& it) { return it.second < service_.lookout.survey().time; });
+  if (places.size() < kMostAtADevice) places.emplace(stem_of(cue.id), cue.at.value_or(ShowTime{}));
+  return places.contains(stem_of(cue.id));
+}
+
 std::string EarlyCues::keep(const control::ListedDevice& device, std::uint32_t output, const Diary::Entry& activation,
                             const std::optional<control::Edit>& edit) {
   std::vector<std::string> others = of(device, output);
@@ -30,12 +56,15 @@ std::string EarlyCues::keep(const control::ListedDevice& device, std::uint32_t o
     return {};
   }
   control::Request request{activation.request, activation.who, control::Patch{{*edit}}, activation.at};
-  request.id = fmt::format("{}{:016x}", prefix_of(output), digest_of_request(request));
-  const bool is_armed = std::erase(others, request.id) > 0;
+  request.id = fmt::format("{}{:016x}-{:x}", prefix_of(output), digest_of_request(request), device.same_routes_since);
+  const bool is_armed =
+      std::erase_if(others, [&](const std::string& it) { return stem_of(it) == stem_of(request.id); }) > 0;
   withdraw(others, activation.who);
   const std::vector<control::Trouble>& troubles = service_.lookout.survey().troubles;
   if (is_armed || std::ranges::count(troubles, control::Trouble::Kind::second_store, &control::Trouble::kind) == 0)
     return {};
+  const bool is_soon = activation.at - kHeavyLead < service_.lookout.survey().time;
+  if (!(is_soon || is_light(*edit)) || !take_place(device.node, request)) return {};
   service_.hatch.ask(
       [request, version = service_.version](control::ControllerApi& desk) mutable {
         request.ticket = desk.ticket();
@@ -62,6 +91,9 @@ void EarlyCues::withdraw(const std::vector<std::string>& cues, const std::string
   withdrawals.reserve(cues.size());
   for (const std::string& cue : cues)
     withdrawals.push_back({"nmos-" + fresh_request_id(), who, control::Withdraw{cue}});
+  for (auto& [node, places] : places_) {
+    for (const std::string& cue : cues) places.erase(stem_of(cue));
+  }
   if (!withdrawals.empty()) return submit(withdrawals, StatusPoller::now() + kPatience, then);
   if (then) then(true);
 }

@@ -14,7 +14,8 @@ class EarlyCues {
   /// The ids of those that `device` has for the receiver of that output.
   static std::vector<std::string> of(const control::ListedDevice& device, std::uint32_t output);
 
-  /// Arms one only while a controller with another store is running. Returns its id if it does so now.
+  /// Arms one only while a controller with another store is running, and it leaves the crew room. Returns its id if it
+  /// does so now.
   std::string keep(const control::ListedDevice& device, std::uint32_t output, const Diary::Entry& activation,
                    const std::optional<control::Edit>& edit);
 
@@ -26,10 +27,13 @@ class EarlyCues {
                 const std::function<void(bool)>& then = {});
 
  private:
+  bool is_light(const control::Edit& edit) const;
+  bool take_place(NodeId node, const control::Request& cue);
   void submit(const std::vector<control::Request>& withdrawals, Duration deadline,
               const std::function<void(bool)>& then);
 
   Service& service_;
+  std::map<NodeId, std::map<std::string, ShowTime>> places_;  ///< the cues that it has asked for, by their ids' stems
 };
 
 }  // namespace corvane::api::nmos

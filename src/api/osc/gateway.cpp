@@ -115,7 +115,7 @@ class UdpGateway final : public Gateway {
 
   Origin find_origin() {
     const auto closeness = [this](const Sender& it) {
-      return it.at.address() != from_.address() ? 0 : it.at == from_ ? 3 : it.has_fixed_port ? 1 : 2;
+      return it.at.address() != from_.address() ? 0 : it.has_fixed_port && it.at == from_ ? 2 : 1;
     };
     const int closest = closeness(*std::ranges::max_element(senders_, {}, closeness));
     Origin origin;
