@@ -8,9 +8,11 @@ The labels of renumbered inputs stayed where they were. An unchanged sheet split
 **Cause.** The separator decided which mark could part thousands. Punctuation was dropped from headings, and a row with no output was skipped unread. A quote may run over rows.
 A label that the output's last source had was always passed over. Every row that was not locked was patched again.
 
-**Fix.** The first three are refused, with their row. Labels move where one takes the place that another leaves, and otherwise the preview names the row.
-A row that changes nothing is left out if the rest of its route is.
+**Fix.** The first three are refused, with their row. A label that is passed over has its row named.
+
+**Tried and undone.** Moving labels where one took the place that another left also renamed channels when two outputs were merely repatched.
+Leaving out a row that seemed to change nothing lost that row at an unheard rack, and the request that stood in for it took a lock off. So the split is still open, as `sheet-splits-a-half-locked-route`.
 
 **Cost.** `12.500` is refused between commas too. Reading it as decimals wherever thousands would be out of range was considered, but would take `7,000` ms for 7 ms.
 
-**Test.** `Sheet.ThatCannotBeReadIsToldTheRowAndTheCause`, `Importing.MovesLabelsWithInputsThatAreRenumbered`, `Importing.NamesTheRowOfALabelThatItPassesOver`, `Importing.LeavesARouteWholeThatHasALockedSide`.
+**Test.** `Sheet.ThatCannotBeReadIsToldTheRowAndTheCause`, `Importing.LosesNoLabelWhenOutputsAreCrossed`, `Importing.NamesTheRowOfALabelThatItPassesOver`, `Importing.PatchesARowThatSeemsToBeSoAlreadyAndTouchesNoLock`.

@@ -104,6 +104,10 @@ Stream foreign_stream(const wire::Sdp& sdp) {
   // Which grandmaster it names is no matter: that changes during a show, and the timestamps tell the truth.
   stream.dialect = {media.payload_type, std::visit([](const auto& format) { return format.bits; }, media.format),
                     media.ptp ? media.clock_offset : std::nullopt, sdp.paths.back().payload_type};
+  if (sdp.paths.front().is_inactive != sdp.paths.back().is_inactive) {
+    const auto second = std::exchange(stream.dialect->second_payload_type, std::nullopt);
+    if (sdp.paths.front().is_inactive) stream.dialect->payload_type = second.value_or(media.payload_type);
+  }
   return stream;
 }
 

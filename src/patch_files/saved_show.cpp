@@ -38,6 +38,13 @@ std::vector<fs::path> wav_names_of(const Backup& backup, const std::string& stre
   return names;
 }
 
+/// Whether `wav` is in the folder from which the show took the WAV of `known`, or below it.
+bool lies_beside(const fs::path& wav, const show::Stream& known) {
+  const std::string whole = known.wav.string();
+  return whole.ends_with("/" + known.wav_name) &&
+         wav.string().starts_with(whole.substr(0, whole.size() - known.wav_name.size()));
+}
+
 /// The show's folder may have moved, so a WAV that the plant knows by the same name is the same file.
 void find_wav(const Backup& backup, const show::Show& running, show::Stream& saved) {
   const std::vector<fs::path> names = wav_names_of(backup, saved.name, saved.wav);
@@ -57,7 +64,8 @@ void find_wav(const Backup& backup, const show::Show& running, show::Stream& sav
   for (const fs::path& name : names) {
     const std::string deployed = show::deployed_name(name);
     const auto has_the_name = [&](const show::Stream& it) {
-      return it.wav_name == name.string() || it.wav_name == deployed;
+      const bool has_not_moved = !backup.as_written && lies_beside(saved.wav, it);
+      return !has_not_moved && (it.wav_name == name.string() || it.wav_name == deployed);
     };
     if (take_from(has_the_name)) return;
   }

@@ -12,7 +12,6 @@ namespace {
 using control::Edit;
 using control::Label;
 using control::Verb;
-using ChannelName = std::pair<std::string, int>;
 
 template <class Thing>
 std::map<std::string_view, const Thing*> by_name(const std::vector<Thing>& things) {
@@ -76,12 +75,12 @@ class Importer {
   Import finish() && {
     Import made{{.together = true}};
     for (const auto& [output, numbered] : rows_) {
-      if (!is_locked(numbered.first) && !would_only_split(numbered.first)) add_edit(numbered.first, made.patch.edits);
+      if (!is_locked(numbered.first)) add_edit(numbered.first, made.patch.edits);
     }
-    // A request needs a receiver, so a sheet that leaves no edit asks for what is so already.
+    // A request needs a receiver, so a sheet of locked outputs alone asks for what is so already.
     if (const SheetRow& first = rows_.begin()->second.first; made.patch.edits.empty())
-      made.patch.settings = {{first.receiver, first.output, 1, control::Setting::lock, is_locked(first) ? 1 : 0}};
-    made.notes = take_carried_labels();
+      made.patch.settings = {{first.receiver, first.output, 1, control::Setting::lock, 1}};
+    made.notes = notes_on_carried_labels();
     made.changes = differences(feeds_, feeds_after(made.patch.edits, feeds_));
     for (auto& [key, numbered] : labels_) {
       const Label& label = made.labels.emplace_back(std::move(numbered.first));
@@ -95,7 +94,6 @@ class Importer {
   /// A `channel label` that is the label of the row's last source.
   struct CarriedLabel {
     Label label;
-    Channel from;
     int row = 0;
   };
 
@@ -141,16 +139,6 @@ class Importer {
     return plays_already(row) && row.delay_samples.value_or(delay) == delay;
   }
 
-  /// To patch a part of a route again would make two routes of it.
-  bool would_only_split(const SheetRow& row) const {
-    const Edit* route = changes_nothing(row) ? live_route(row) : nullptr;
-    for (int each = 0; route && each < route->channels; ++each) {
-      const auto other = rows_.find({row.receiver, route->output + each});
-      if (other == rows_.end() || is_locked(other->second.first)) return true;
-    }
-    return false;
-  }
-
   Result<> check_lock(const SheetRow& row) const {
     if (!is_locked(row) || changes_nothing(row)) return {};
     return fail("output {} of {} is locked: unlock it first", row.output + 1, row.receiver);
@@ -167,10 +155,8 @@ class Importer {
     if (!row.channel_label.empty() && streams_.contains(row.stream)) {
       const Label label{row.stream, row.channel.value_or(0), row.channel_label, Label::Of::channel};
       const Channel& last = feeds_.at({row.receiver, row.output}).source;
-      if (label.text == label_of(label.of, label.name, label.index)) {
-        restated_.emplace(label.name, label.index);
-      } else if (label.text == label_of(label.of, last.stream, last.index)) {
-        carried_.push_back({label, last, number});
+      if (label.text == label_of(label.of, last.stream, last.index)) {
+        carried_.push_back({label, number});
       } else {
         asked.push_back(label);
       }
@@ -185,22 +171,14 @@ class Importer {
     return {};
   }
 
-  /// A row that was given another source may still have the label of the last, which is passed over. But where one
-  /// label takes the place that another leaves, the inputs have been renumbered. Returns a note of each that is left.
-  std::vector<std::string> take_carried_labels() {
-    std::set<ChannelName> left;
-    std::set<ChannelName> entered;
-    for (const CarriedLabel& each : carried_) {
-      left.emplace(each.from.stream, each.from.index);
-      entered.emplace(each.label.name, each.label.index);
-    }
+  /// A sheet cannot tell inputs that were renumbered from outputs that were repatched, so such labels are passed over.
+  std::vector<std::string> notes_on_carried_labels() const {
     std::vector<std::string> notes;
-    for (const auto& [label, from, row] : carried_) {
-      const bool has_moved = left.contains({label.name, label.index}) || entered.contains({from.stream, from.index}) ||
-                             labels_.contains({label.of, from.stream, from.index});
-      const std::tuple key(label.of, label.name, int{label.index});
-      if (has_moved && !restated_.contains({label.name, label.index})) labels_.try_emplace(key, label, row);
-      if (labels_.contains(key) && labels_.at(key).first.text == label.text) continue;
+    for (const auto& [label, row] : carried_) {
+      const auto given = labels_.find({label.of, label.name, label.index});
+      if (label.text ==
+          (given == labels_.end() ? label_of(label.of, label.name, label.index) : given->second.first.text))
+        continue;
       notes.push_back(
           fmt::format("Row {}: {}:{} is not labelled \"{}\", which is the label of the output's last source.", row,
                       label.name, label.index + 1, label.text));
@@ -239,7 +217,6 @@ class Importer {
   std::set<std::string> ambiguous_;
   std::map<OutputName, const Edit*> routes_;
   std::vector<CarriedLabel> carried_;
-  std::set<ChannelName> restated_;  ///< some row gives it the label that it has
   // These two keep the number of each one's row.
   std::map<OutputName, std::pair<SheetRow, int>> rows_;
   std::map<std::tuple<Label::Of, std::string, int>, std::pair<Label, int>> labels_;

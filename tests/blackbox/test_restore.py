@@ -62,6 +62,21 @@ def leave_half_done(api, output):
     eventually(lambda: f"wedge-1:{output}" in labels(api))
 
 
+def test_a_previewed_restore_with_scenes_goes_ahead_unless_a_scene_was_saved_since(tmp_path):
+    def restore_after(*meanwhile):
+        file = {"text": (tmp_path / "backup").read_text()}
+        digest = api.send("POST", "/restore/preview", file).json["digest"]
+        ask(plant, *meanwhile)
+        body = file | {"id": meanwhile[1], "if_changes": digest}
+        return eventually(lambda: {api.send("POST", "/restore", body).json["outcome"]} - {"pending", "unavailable"})
+
+    with patchable(tmp_path) as (plant, api):
+        ask(plant, "scene", "save", "act one")
+        ask(plant, "backup", tmp_path / "backup")
+        assert restore_after("scene", "list") == {"acknowledged"}
+        assert restore_after("scene", "save", "act two") == {"refused"}
+
+
 def test_a_restore_brings_everything_back_here_and_on_blank_boxes(tmp_path):
     backup, blank = tmp_path / "friday.backup", tmp_path / "blank"
     with patchable(tmp_path, "--out", tmp_path / "night") as (plant, api):

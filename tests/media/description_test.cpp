@@ -23,14 +23,17 @@ TEST(ForeignDescription, KeepsEachLegsPayloadType) {
 TEST(ForeignDescription, ALegThatTheSenderHasTurnedOffIsNotListenedTo) {
   const auto legs_with = [](const char* session, const char* first, const char* second) {
     const auto section = [](int number, const char* more) {
-      return fmt::format("m=audio 5004 RTP/AVP 97\nc=IN IP4 239.69.7.{0}\na=rtpmap:97 L24/48000\na=mid:{0}\n{1}\n",
-                         number, more);
+      return fmt::format(
+          "m=audio 5004 RTP/AVP 10{0}\nc=IN IP4 239.69.7.{0}\na=rtpmap:10{0} L24/48000\na=mid:{0}\n{1}\n", number,
+          more);
     };
     const std::string text = fmt::format("v=0\no=- 1 0 IN IP4 10.1.0.4\ns=dj\na=group:DUP 1 2\n{}\n{}{}", session,
                                          section(1, first), section(2, second));
     const wire::Sdp sdp = wire::parse_sdp(text).value();
     EXPECT_EQ(wire::parse_sdp(wire::write_sdp(sdp)).value(), sdp);
     const Stream stream = foreign_stream(sdp);
+    EXPECT_EQ(foreign_stream(wire::parse_sdp(wire::write_sdp(describe_foreign("dj", stream))).value()), stream);
+    EXPECT_EQ(stream.dialect->payload_type, stream.flows.red.exists() ? 101 : 102);
     return std::pair(stream.flows.red.exists(), stream.flows.blue.exists());
   };
   EXPECT_EQ(legs_with("", "", "a=inactive"), std::pair(true, false));

@@ -75,6 +75,13 @@ TEST(ARestore, KeepsTheWavsOfAShowWhoseFolderHasMoved) {
   }
 }
 
+TEST(ARestore, OfAnEarlierBackupDoesNotTakeAWavOfTheSameNameFromAnotherFolderOfTheShow) {
+  std::string friday = kGig;
+  friday.insert(friday.find("mix.wav"), "friday/");
+  const Backup backup = as_the_first_builds_wrote(backup_of(parsed(friday, "/anna"), {}));
+  EXPECT_EQ(restored(backup, parsed(kGig, "/anna")).streams[0].wav, "/anna/friday/mix.wav");
+}
+
 TEST(ARestore, OfAnEarlierBackupLeavesLabelsThatTheCrewsFileDoesNotTakeAway) {
   const show::Show labelled = sound(with_labels(parsed(kGig), std::array{control::Label{"mics", 0, "Kick"}}));
   const Backup backup = as_the_first_builds_wrote(backup_of(labelled, {}));
