@@ -226,3 +226,10 @@ add_test(NAME TheSwarmFound.ASwapMayWaitAgainOnceBothCopiesAreLost
          COMMAND swarm --edits --ranges --backups --armed --outputs --first 41600082 --seeds 1)
 add_test(NAME TheSwarmFound.ARackThatStartsInTheMiddleOfASwapJoinsTheOldStreamToo
          COMMAND swarm --harsh --edits --keys --armed --first 320001236 --seeds 1)
+add_test(NAME TheSwarmFound.AWaitAmongRefusedPacketsIsAGap
+         COMMAND swarm --edits --stores --copies --armed --first 61240097 --seeds 1)
+add_test(NAME TheSwarmFound.ARouteThatIsSoonToBeRemovedStaysJoined
+         COMMAND swarm --edits --latency --own-latencies --first 4410034 --seeds 1)
+add_test(NAME TheSwarmFound.TheWitnessReadsAStreamsSourceAddress
+         COMMAND swarm --edits --stores --names --copies --splits --first 8700661 --seeds 1)
+add_test(NAME TheSwarmFound.ReplayedChallengesDoNotMultiply COMMAND swarm --first 9000125 --seeds 1)

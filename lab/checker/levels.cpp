@@ -268,8 +268,8 @@ void LevelJudge::judge_tones(NodeId cables, std::int64_t output) {
     for_each_edit(context_, cables, output, Setting::tone, [&](const Request& request, const Adjusted& edit) {
       const TrueTime end =
           can_stall(context_.report.manifest) ? start_of(heard.time) + heard.tone.length : end_of(heard.time);
-      is_asked_for |= edit.tone.level == heard.tone.level && edit.tone.hertz == heard.tone.hertz &&
-                      request.accepted <= start_of(heard.time) &&
+      is_asked_for |= !request.was_refused() && edit.tone.level == heard.tone.level &&
+                      edit.tone.hertz == heard.tone.hertz && request.accepted <= start_of(heard.time) &&
                       end <= request.accepted + edit.tone.length + kCueDoubt;
     });
     if (!is_asked_for)

@@ -26,8 +26,10 @@ bool may_have_reverted(const CheckContext& context, NodeId receiver, Span time) 
   std::size_t changes = 0;
   for (const Request& request : context.requests.all()) {
     if (!intersects(between(request.first_asked, request.closed), time) || request.was_refused()) continue;
-    if (request.head.deed == evidence::Deed::withdraw || request.head.deed >= evidence::Deed::apply_removing)
-      return true;
+    if (request.head.deed == evidence::Deed::withdraw && request.is_acknowledged() &&
+        !request.settled.contains(receiver))
+      continue;
+    if (request.head.deed >= evidence::Deed::apply_removing) return true;
     changes += request.head.deed == evidence::Deed::recall || request.is_apply();
     if (request.head.deed != evidence::Deed::patch || !request.edits.contains(receiver)) continue;
     for (const evidence::Edited& edit : request.edits.at(receiver)) {

@@ -73,3 +73,18 @@ def test_an_outcome_may_change_only_if_one_of_its_own_receipts_was_lost_with_the
     forged.add("control", 12 * SECOND, *reply[1:4], "superseded", *reply[5:])
     run = forged.check()
     assert ("and then that it had failed" in run.stdout, "forgotten-outcome" in excused(run)) == (blank == "wedge", blank == "amp")
+
+
+def test_a_refused_tone_may_not_sound(tmp_path):
+    forgery = night(tmp_path, '{ at = "5s", do = "set-outputs", node = "amp", output = 1, tone = "1s" }')
+    end_as(forgery, id_at(forgery, 5), "refused")
+    assert "a tone that was not asked for" in forgery.check().stdout
+
+
+def test_a_withdrawal_at_another_receiver_excuses_no_revert(tmp_path):
+    show = TWO_DESKS.replace('route = [{ stream = "mix",', 'route = [{ stream = "mix", backup = "spare",').replace('["amp", "wedge"], ch', '"amp", ch')
+    events = (off(3, 1, "desk"), add(6, "click", ', in = "60s"', node="wedge"), '{ at = "7s", do = "withdraw" }')
+    forgery = night(tmp_path / "kept", *events, show=show)
+    reverted = night(tmp_path / "reverted", *events, '{ at = "11s", do = "revert-route", node = "amp" }', show=show)
+    forgery.records("amp")[:] = reverted.records("amp")
+    assert "nobody had reverted it" in forgery.check().stdout

@@ -49,6 +49,8 @@ def test_a_steady_delay_both_ways_keeps_the_lock(tmp_path):
     steady = night(tmp_path, PLAIN, 33, EVEN_DELAY, *turning_to(down="2us", up="2us"))
     steady.assert_holds("time", "status")
     assert states(steady, "amp", 14) == {"locked"}
+    hidden = night(tmp_path / "hidden", PLAIN, 33, EVEN_DELAY, *turning_to(down="0us", up="4us"), HEAT)
+    assert broken(hidden) <= {"time"}
 
 
 def test_either_of_the_two_alone_gives_holdover(tmp_path):

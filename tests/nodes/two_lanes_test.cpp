@@ -40,7 +40,7 @@ void run(TwoLaneDevice& device, std::uint64_t seed, const Night& night) {
 
 std::uint64_t seeds() {
   const char* asked = std::getenv("CORVANE_LANE_SEEDS");
-  return asked != nullptr ? std::stoull(asked) : 100;
+  return asked != nullptr ? std::stoull(asked) : 240;
 }
 
 TEST(SeededLanes, LoseNothingAndKeepEveryCueWhileEitherOneStalls) {

@@ -415,7 +415,7 @@ TEST(ADelayBothWays, ThatRampsInOnTwoLongChainsAndThenTurnsGivesNoFalseLock) {
         {{ {0}, link = "b?-*.up", direction = "down", by = "{1}ns" }},
       ])",
         R"(at = "15s", do = "delay", traffic = "timing", from = "2ms", ramp = "100s")", 2'000'000 + ns, 2'000'000 - ns);
-    for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    for (std::uint64_t seed = 1; seed <= (ns == 300 ? 40 : 12); ++seed) {
       const Rehearsal run(show, night, {.seed = seed, .threads = 1});
       EXPECT_TRUE(run.holds({time})) << ns << ", seed " << seed;
     }

@@ -364,6 +364,8 @@ TEST(TheSwarmFound, ACourseKeptThroughAPoorLeadersTermGivesNoHoldoverAtOnce) {
     const Rehearsal night(clocks, "tests/cases/swarm/poor-leader-scenario.toml", {.seed = seed});
     EXPECT_TRUE(stayed(night, amplifier, LockState::unlocked, from, until)) << seed;
     EXPECT_TRUE(stayed(night, amplifier, LockState::locked, 7s, 8s)) << seed;
+    EXPECT_TRUE(seed != 547 || stayed(night, "amp-5", LockState::holdover, from, until))
+        << "it follows the poor leader";
   }
 }
 
