@@ -1030,6 +1030,7 @@ components:
         show_confirmed: { type: boolean, description: "False while the controller's show may be older than the nodes'" }
         show: *text
         time: *time
+        time_of_day_offset_s: { type: integer, description: How far the time of day is ahead of show time }
         controller: { $ref: "#/components/schemas/Controller" }
         devices:
           type: array

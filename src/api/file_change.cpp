@@ -53,6 +53,7 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Work work
         if (device.may_have_more || (!device.reconciled && !device.outputs.empty()))
           plant.unheard.push_back(device.name);
       }
+      plant.time_zone = TimeZone::of(running.timing.time_zone_minutes, lists->devices);
       return work(plant);
     };
     service.in_background(call, work_on,

@@ -3,6 +3,7 @@
 
 #include "api/request_body.hpp"
 #include "api/service.hpp"
+#include "api/time_of_day.hpp"
 #include "patch_files/restored_show.hpp"
 #include "patch_files/snapshot.hpp"
 
@@ -25,6 +26,7 @@ struct LivePlant {
   std::vector<std::string> unheard;  ///< receivers that may hold more than the store has
   patch_files::HeardBoxes heard;
   std::map<std::string, std::string> armed_scenes;  ///< each with the id of a request that has armed it
+  TimeZone time_zone{};
 };
 
 /// Answers with what `write` makes of the plant, on another thread. It may throw BadRequest.

@@ -58,6 +58,7 @@ void get_show(Service& service, const Call& call) {
   const auto answer = [&service, call](std::pair<control::ShowVersion, ControllerApi::Backing> known) {
     if (known.second == ControllerApi::Backing::unheard) return Service::refuse_old_show(call);
     Json view = view_of(service.listed);
+    view["time_of_day_offset_s"] = service.lookout.time_zone().offset() / 1s;
     view["version"] = known.first;
     view["confirmed"] = known.second == ControllerApi::Backing::confirmed;
     call.answer(view);
@@ -81,11 +82,13 @@ void get_status(Service& service, const Call& call) {
         for (const control::ListedDevice& device : devices) {
           if (fits(call.text("device"), device.name)) views.push_back(view_of(service.show, device));
         }
-        call.answer({{"show", service.show.name},
-                     {"show_confirmed", !may_be_old && backing != ControllerApi::Backing::unheard},
-                     {"time", json_of(time)},
-                     {"controller", service.describe(leadership)},
-                     {"devices", std::move(views)}});
+        call.answer(
+            {{"show", service.show.name},
+             {"show_confirmed", !may_be_old && backing != ControllerApi::Backing::unheard},
+             {"time", json_of(time)},
+             {"time_of_day_offset_s", TimeZone::of(service.show.timing.time_zone_minutes, devices).offset() / 1s},
+             {"controller", service.describe(leadership)},
+             {"devices", std::move(views)}});
       });
 }
 

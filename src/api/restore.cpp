@@ -13,9 +13,7 @@ using patch_files::Backup;
 http::Response backup_file(const LivePlant& plant) {
   constexpr std::size_t kToTheSecond = 19;
   Backup backup = backup_of(plant.show, plant.tables);
-  backup.made = plant.time
-                    ? TimeZone{1min * plant.show.timing.time_zone_minutes}.format(*plant.time).substr(0, kToTheSecond)
-                    : "an unknown time";
+  backup.made = plant.time ? plant.time_zone.format(*plant.time).substr(0, kToTheSecond) : "an unknown time";
   backup.unheard = plant.unheard;
   if (!plant.is_show_confirmed && backup.unheard.empty()) backup.unheard = {"A keeper of the show"};
   Result<std::string> file = write_and_read_back(backup, plant.show);

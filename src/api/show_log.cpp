@@ -136,7 +136,7 @@ void serve_show_log(Service& service, ShowLog opened) {
     entry.update(details);
     const std::optional<ShowTime> time =
         entry["time"].is_string() ? parse_time(entry["time"].get<std::string>()) : std::nullopt;
-    entry["local_time"] = time ? Json(TimeZone{1min * service.show.timing.time_zone_minutes}.format(*time)) : Json();
+    entry["local_time"] = time ? Json(service.lookout.time_zone().format(*time)) : Json();
     log->add(entry);
   };
   const auto write = [&service](const auto& news) {

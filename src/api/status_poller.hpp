@@ -7,6 +7,7 @@
 #include "alarms/history.hpp"
 #include "alarms/monitor.hpp"
 #include "api/controller_queue.hpp"
+#include "api/time_of_day.hpp"
 
 namespace corvane::api {
 
@@ -29,6 +30,7 @@ class StatusPoller {
 
   /// What show time was at `when`, if it is known now.
   std::optional<ShowTime> show_time_at(Duration when) const;
+  TimeZone time_zone() const { return TimeZone::of(show_.timing.time_zone_minutes, survey_.devices); }
 
   /// The last grandmaster, if it has not been heard since the clocks left it. It has probably died.
   std::optional<NodeId> vanished_grandmaster() const { return vanished_; }

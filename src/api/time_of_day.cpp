@@ -5,11 +5,21 @@
 #include <regex>
 
 #include "api/json.hpp"
-#include "wire/ptp.hpp"
 
 namespace corvane::api {
 
-Duration TimeZone::offset() const { return ahead_of_utc - 1s * wire::ptp::TimeProperties{}.utc_offset; }
+TimeZone TimeZone::of(int time_zone_minutes, const std::vector<control::ListedDevice>& devices) {
+  const auto clock_of = [](const control::ListedDevice& it) {
+    return it.health ? it.health->clock : timing::ClockStatus{};
+  };
+  const auto best = std::ranges::max_element(devices, {}, [&](const control::ListedDevice& it) {
+    const timing::ClockStatus clock = clock_of(it);
+    return std::tuple(clock.reason != timing::Reason::no_show_time, it.reachable.red || it.reachable.blue, clock.state);
+  });
+  return {1min * time_zone_minutes, (best == devices.end() ? timing::ClockStatus{} : clock_of(*best)).utc_offset()};
+}
+
+Duration TimeZone::offset() const { return ahead_of_utc - utc_offset; }
 
 std::string TimeZone::format(ShowTime time) const {
   const auto minutes = std::abs(ahead_of_utc.count());
@@ -29,7 +39,7 @@ std::optional<ShowTime> TimeZone::parse(const std::string& text, ShowTime now) c
       parse_time(fmt::format("{}T{}{}Z", day, parts.str(minute), parts[second].matched ? parts.str(second) : ":00"));
   if (!written || !format_time(*written).starts_with(day)) return std::nullopt;
 
-  TimeZone meant = parts[zone].matched ? TimeZone{} : *this;
+  TimeZone meant = parts[zone].matched ? TimeZone{0min, utc_offset} : *this;
   if (parts[sign].matched) {
     meant.ahead_of_utc = 1h * std::stoi(parts[zone_hours]) + 1min * std::stoi(parts[zone_minutes]);
     if (parts[sign] == '-') meant.ahead_of_utc *= -1;

@@ -1,4 +1,4 @@
-// Times of day as the crew's watches show them: UTC, and the show's time zone. Show time itself is TAI.
+// Times of day as the crew's watches show them: UTC, and the show's time zone. Show time is usually TAI.
 #pragma once
 
 #include <optional>
@@ -6,11 +6,16 @@
 #include <string_view>
 
 #include "base/time.hpp"
+#include "control/controller_api.hpp"
 
 namespace corvane::api {
 
 struct TimeZone {
   std::chrono::minutes ahead_of_utc{};
+  std::chrono::seconds utc_offset = timing::ClockStatus{}.utc_offset();
+
+  /// With the UTC offset that the best of the devices' clocks has from its leader.
+  static TimeZone of(int time_zone_minutes, const std::vector<control::ListedDevice>& devices);
 
   /// What to add to show time.
   Duration offset() const;

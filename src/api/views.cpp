@@ -1,6 +1,5 @@
 #include "api/views.hpp"
 
-#include "api/time_of_day.hpp"
 #include "assembly/status_json.hpp"
 #include "base/overloaded.hpp"
 #include "show/latency.hpp"
@@ -198,7 +197,6 @@ Json view_of(const show::Show& show) {
   return {{"name", show.name},
           {"latency_ms", milliseconds(show.latency)},
           {"time_zone_minutes", show.timing.time_zone_minutes},
-          {"time_of_day_offset_s", TimeZone{1min * show.timing.time_zone_minutes}.offset() / 1s},
           {"devices", std::move(devices)},
           {"streams", std::move(streams)}};
 }

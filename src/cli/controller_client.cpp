@@ -60,6 +60,11 @@ void print_reply(ControllerClient& client, const Json& reply, Duration took) {
   }
 }
 
+api::TimeZone with_offset_of(const Json& answer, api::TimeZone zone) {
+  zone.utc_offset = zone.ahead_of_utc - 1s * answer.value("time_of_day_offset_s", zone.offset() / 1s);
+  return zone;
+}
+
 }  // namespace
 
 void ControllerClient::declare(CLI::App& options) {
@@ -355,7 +360,7 @@ Result<api::TimeZone> ControllerClient::time_zone() {
   const auto read = [](const http::Response& response) -> Result<api::TimeZone> {
     const Json show = Json::parse(response.body, nullptr, false);
     if (!show.contains("time_zone_minutes")) return fail("the controller does not give the show's time zone");
-    return api::TimeZone{1min * show["time_zone_minutes"].get<int>()};
+    return with_offset_of(show, {1min * show["time_zone_minutes"].get<int>()});
   };
   if (!time_zone_) time_zone_ = persist({"GET", "/api/v1/show?unconfirmed=true"}).and_then(read);
   return *time_zone_;
@@ -383,7 +388,8 @@ Result<std::string> ControllerClient::resolve_time(const std::string& text) {
   // A reply gives the time of a sample, so only such a time can be read back for a retry.
   if (ahead) return api::format_time(media::time_of(control::whole_millisecond_after(*now + *ahead)));
   is_unavailable_ = !time_zone();
-  return time_zone().map([&](api::TimeZone zone) { return api::format_time(*zone.parse(text, *now)); });
+  return time_zone().map(
+      [&](api::TimeZone zone) { return api::format_time(*with_offset_of(*status, zone).parse(text, *now)); });
 }
 
 }  // namespace corvane::cli

@@ -20,7 +20,8 @@ CORVANE_FIELDS(Feed, outputs, stream, first_channel, delay_samples, backup);
 
 // ---- Telemetry
 
-CORVANE_FIELDS(timing::ClockStatus, state, reason, bound, grandmaster, source, steps_removed, slew_left);
+CORVANE_FIELDS(timing::ClockStatus, state, reason, bound, grandmaster, source, steps_removed, slew_left,
+               unusual_utc_offset);
 CORVANE_FIELDS(media::LegStats, received, lost, late, duplicates, strays);
 CORVANE_FIELDS(media::RouteStats, output, stream, legs, played, gaps, damaged_frames, skew, margin, mean_skew,
                out_of_place);

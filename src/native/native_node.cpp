@@ -28,7 +28,6 @@
 #include "show/latency.hpp"
 #include "show/tree.hpp"
 #include "timing/segment.hpp"
-#include "wire/ptp.hpp"
 
 namespace corvane::native {
 namespace {
@@ -299,7 +298,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     wake_ = host_->run();
     if (options_.program) options_.program->set_clock_status(status_recorder_.last_status());
     if (options_.recorder && !status_recorder_.has_place()) options_.recorder->stand_by();
-    if (options_.recorder) options_.recorder->attend(1s * wire::ptp::TimeProperties{}.utc_offset);
+    if (options_.recorder) options_.recorder->attend(status_recorder_.last_status().utc_offset());
     if (requests_) requests_->record(witness_.now());
     for (const Leg leg : kLegs) legs_[leg].attend_lanes();
     for (const auto& lane : lanes_) lane->mark_progress_if_stopped();

@@ -64,6 +64,13 @@ Reason reason_for(const Election& election, double off_course_ns, LocalTime unti
   return off_course_ns > kLockedNs / 2 ? Reason::slewing : Reason::bound_too_wide;
 }
 
+/// A leader that does not claim TAI serves its machine's calendar, which is UTC. ptp4l with software stamps is one.
+std::optional<std::int16_t> unusual_utc_offset(const wire::ptp::TimeProperties& time) {
+  if ((time.flags & wire::ptp::kPtpTimescale) == 0) return 0;
+  const bool is_usual = time.utc_offset == wire::ptp::TimeProperties{}.utc_offset;
+  return is_usual || (time.flags & wire::ptp::kUtcOffsetValid) == 0 ? std::nullopt : std::optional(time.utc_offset);
+}
+
 }  // namespace
 
 LockState Hysteresis::apply(LockState deserved, double ahead, LocalTime pulse_at, LocalTime now) {
@@ -100,6 +107,7 @@ LockState Hysteresis::apply(LockState deserved, double ahead, LocalTime pulse_at
 Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, Standing standing,
                 const Profile& profile, Hysteresis& hysteresis, LocalTime now) {
   ClockStatus status{.grandmaster = election.grandmaster(now), .steps_removed = election.claim().steps_removed};
+  status.unusual_utc_offset = unusual_utc_offset(election.claim().time);
   if (election.source()) status.source = election.source()->neighbour->port();
   if (!clock && standing.has_time)
     status.reason = election.led_by_default() ? Reason::no_grandmaster : Reason::provisional_time;

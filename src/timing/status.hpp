@@ -6,6 +6,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "wire/ptp.hpp"
 
 namespace corvane::timing {
 
@@ -71,6 +72,12 @@ struct ClockStatus {
   std::optional<PortId> source;      ///< the port that it follows
   std::uint16_t steps_removed = 0;
   Duration slew_left{};  ///< until the clock has slewed onto show time, to the nearest second, and 30 years at most
+  std::optional<std::int16_t> unusual_utc_offset{};  ///< in seconds
+
+  /// By which show time is ahead of UTC.
+  std::chrono::seconds utc_offset() const {
+    return 1s * unusual_utc_offset.value_or(wire::ptp::TimeProperties{}.utc_offset);
+  }
 
   bool operator==(const ClockStatus&) const = default;
 };

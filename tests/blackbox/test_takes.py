@@ -17,6 +17,7 @@ from guests import API
 from namespaces import open_hall
 from product import CORVANE, as_file
 from sound import RATE, TAI_AHEAD_S, write_noise
+from stock_clocks import start_ptp4l
 
 SHOW = """
 name = "Virtual soundcheck"
@@ -283,3 +284,30 @@ def test_a_recorder_that_is_replaced_ends_its_take(tmp_path):
         hall.add_machine("spare", 20).start(CORVANE, "device", "spare", "--red", "red", "--blue", "blue", "--disk", tmp_path / "spare")
         studio.change("box", "replace", "rec", "spare")
         studio.recorder.await_line("take 1 is complete")
+
+
+def test_times_of_day_are_right_under_a_leader_that_serves_utc(tmp_path):
+    show = as_file("""name = "Guests"
+ptp_profile = "st2059-2"
+time_zone_minutes = 60
+controller = [{ name = "control" }]
+device = [{ name = "rec", kind = "console", outputs = 1 }]
+""", tmp_path / "show.toml")
+    with open_hall(tmp_path) as hall:
+        hall.add_bridges()
+        leader, control, rec = (hall.add_machine(name, 3 + n) for n, name in enumerate(("leader", "control", "rec")))
+        start_ptp4l(leader, "st2059-2", ("red", "blue"), priority1=1)
+        control.start_node("controller", show, "--store", tmp_path / "db", "--api", API)
+        recorder = rec.start_node("device", show, "--disk", tmp_path / "rec", "--record", tmp_path / "takes")
+
+        def ask(*words):
+            return control.run(CORVANE, *words, "--controller", API, "--json")
+
+        recorder.await_that(lambda: '"time": "' in ask("status").stdout)
+        recorder.await_that(lambda: ask("scene", "save", "cue").returncode == ACKNOWLEDGED)
+        due = int(time.time()) + 7200
+        at = time.strftime("%T", time.gmtime(due + 3600))
+        recorder.await_that(lambda: time.strftime("T%T.", time.gmtime(due)) in ask("scene", "recall", "cue", "--at", at, "--wait", 1, "--id", "cue").stdout)
+        recorder.await_that(lambda: ask("record", "start").returncode == ACKNOWLEDGED)
+        take = recorder.await_that(lambda: [it for it in tmp_path.glob("takes/*.wav") if it.stat().st_size > HEADER_BYTES])[0]
+        assert time.strftime("%F%T", time.gmtime(first_sample(take) // RATE + 3600)).encode() in take.read_bytes()[:HEADER_BYTES]
