@@ -131,7 +131,7 @@ class FileChange {
   void carry_out(const Call& call, std::string_view body) {
     const std::pair sent{call.caller.name, control::key_of(body)};
     if (last_ && last_sent_ == sent && last_->base == service_.version) return send(call, last_);
-    with_plant(service_, call, false, planner(call, body, false),
+    with_plant(service_, call, previews_scenes_, planner(call, body, false),
                [this, call, sent](Planned planned, control::ShowVersion version) {
                  // What is judged by the live patch must be judged again at each try.
                  const bool may_keep = planned.has_own_id && planned.plan && !planned.if_changes;
