@@ -183,7 +183,7 @@ Feeds TableModel::given_patch(const std::vector<Edit>& edits) {
 // ---- Versions of the show
 
 void TableModel::take_show(evidence::VersionId version, const ShowChange& change, std::size_t position,
-                           const IsLater& is_later) {
+                           const IsLater& is_later, bool keeps_routes) {
   const std::int64_t earlier_outputs = most_outputs_;
   std::vector<Outputs> results;
   for (std::size_t made = 1; made <= position; ++made) cut_outputs(change, results.emplace_back(outputs_at(made)));
@@ -195,7 +195,7 @@ void TableModel::take_show(evidence::VersionId version, const ShowChange& change
   const std::int64_t kept = earlier_outputs == kEveryOutput.upper() ? 0 : std::min(earlier_outputs, most_outputs_);
   if (earlier_default != default_delay_ && kept > std::ssize(base_))
     base_.resize(kept, {.delay_samples = earlier_default});
-  make({.key = version, .edits = edits_of_file(change, outputs_at(position), is_later)}, position);
+  make({.key = version, .edits = edits_of_file(change, outputs_at(position), is_later, keeps_routes)}, position);
 }
 
 /// A change that was made before a version stands, though the version removes the route that it altered.
@@ -265,7 +265,7 @@ void TableModel::cut_to_fit(const ShowChange& change) {
 }
 
 std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change, Outputs outputs,
-                                                        const IsLater& is_later) const {
+                                                        const IsLater& is_later, bool keeps_routes) const {
   std::vector<Edit> edits;
   const Outputs before = outputs;
   const auto add = [&](const Edit& edit) {
@@ -279,9 +279,13 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
     }
     return playing;
   };
+  const auto is_kept = [&](std::int64_t output) {
+    return keeps_routes && output < std::ssize(before) && before[output].stream;
+  };
   Spans later;
   for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
-    if (outputs[output].patched_by && is_later(*outputs[output].patched_by, output)) later += output;
+    if (is_kept(output) || (outputs[output].patched_by && is_later(*outputs[output].patched_by, output)))
+      later += output;
   }
   // Where both files have one source, the output keeps whatever it plays. So does a route that has only a new delay.
   Spans left = later;
@@ -303,12 +307,13 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
   }
   for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
     const Output& own = outputs[output];
-    if (own.delayed_by && is_later(*own.delayed_by, output)) continue;
+    if (is_kept(output) || (own.delayed_by && is_later(*own.delayed_by, output))) continue;
     if (const std::int32_t delay = change.delay_for(output, own.delay_samples, own.has_named_delay);
         delay != own.delay_samples)
       add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = delay});
   }
-  std::ranges::copy(backups_of_file(change, before, outputs), std::back_inserter(edits));
+  std::ranges::remove_copy_if(backups_of_file(change, before, outputs), std::back_inserter(edits), is_kept,
+                              &Edit::output);
   return edits;
 }
 

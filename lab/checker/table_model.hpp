@@ -114,8 +114,10 @@ class TableModel {
 
   /// Cuts what no longer fits out of routes, cues and scenes, and patches the difference between the files' routes.
   /// It leaves what a request has set if that `is_later` than the apply which changes the output.
+  /// The end of a fork `keeps_routes`, and patches only silent outputs.
   using IsLater = std::function<bool(const Request& request, std::int64_t output)>;
-  void take_show(evidence::VersionId version, const ShowChange& change, std::size_t position, const IsLater& is_later);
+  void take_show(evidence::VersionId version, const ShowChange& change, std::size_t position, const IsLater& is_later,
+                 bool keeps_routes);
 
   /// Returns what each change that was still kept apart comes to. Those that nothing can alter any more are merged.
   std::vector<Effect> settle();
@@ -148,7 +150,8 @@ class TableModel {
   static void cut_outputs(const ShowChange& change, Outputs& outputs);
   void cut_to_fit(const ShowChange& change);
   void keep_result(std::size_t change, const Outputs& result);
-  std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs, const IsLater& is_later) const;
+  std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs, const IsLater& is_later,
+                                  bool keeps_routes) const;
 
   // In table_model_backups.cpp.
   static Spans run_backup_edit(const Edit& edit, Outputs& outputs);

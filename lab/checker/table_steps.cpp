@@ -35,6 +35,16 @@ std::vector<Edit> with_settings(std::vector<Edit> edits, const Request& request,
   return edits;
 }
 
+std::vector<Edit> edits_that_give(const SettingsByOutput& all) {
+  std::vector<Edit> edits;
+  for (const auto& [output, settings] : all) {
+    for (std::size_t each = 0; each < control::kKeptSettings; ++each)
+      edits.push_back(
+          Edit::setting_of({output, output + 1}, static_cast<control::Setting>(each), settings.values[each]));
+  }
+  return edits;
+}
+
 }  // namespace
 
 TableSteps::TableSteps(const CheckContext& context, NodeId device) : context_(context), device_(device) {
@@ -49,11 +59,7 @@ TableStatePtr TableSteps::kept(const KeptTable& table) const {
   for (const auto& [output, delay] : table.delays)
     edits.push_back({.verb = control::Verb::remove, .output = output, .count = 1, .delay_samples = delay});
   std::ranges::copy(edits_between({}, state.routes), std::back_inserter(edits));
-  for (const auto& [output, settings] : state.settings = table.settings) {
-    for (std::size_t each = 0; each < control::kKeptSettings; ++each)
-      edits.push_back(
-          Edit::setting_of({output, output + 1}, static_cast<control::Setting>(each), settings.values[each]));
-  }
+  std::ranges::copy(edits_that_give(state.settings = table.settings), std::back_inserter(edits));
   state.model.make({.edits = edits}, 0);
   state.model.settle();
   for (const auto& [scene, feeds] : table.scenes) state.model.save(scene, {in_original_forms(context_, feeds).feeds});
@@ -187,6 +193,8 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
     const auto found = last_applies.find(output);
     if (found == last_applies.end()) return false;
     const Request& apply = *found->second;
+    // A keep gives way to every route, so there the box's word says nothing of the requests before it.
+    if (apply.head.deed == Deed::keep && request.accepted < apply.first_asked) return false;
     return (!has_merge && request.first_asked > context_.lineage.find(apply.version)->led) ||
            (gave_way && request.closed > apply.first_asked);
   };
@@ -199,19 +207,31 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
   next.is_blank = false;
   next.version = said.key;
   next.show = lineage.show_of(said.key);
+  const bool ends_a_fork = std::ranges::any_of(context_.requests.applies(), [&](const Request* it) {
+    const auto is_its = [&](const Lineage::Version* made) {
+      return it->version == made->id && lineage.includes(said.key, made->id) &&
+             !lineage.includes(state->version, made->id);
+    };
+    return it->head.deed == Deed::keep && std::ranges::any_of(lineage.all(), is_its);
+  });
   for (const Lineage::Version* each : lineage.all()) {
     if (lineage.includes(said.key, each->id)) next.steps += number_of(TableCause::took_show, each->id);
   }
 
   const bool is_new = state->is_blank || is_born_again(context_, state->version, said.key, {false, device_});
   if (is_new) next.model = TableModel();
+  if (is_new && !state->settings.empty()) {
+    next.model.make({.edits = edits_that_give(state->settings)}, 0);
+    next.model.settle();
+  }
   std::set<StreamId> born_again;
   for (const auto& [stream, form] : context_.versions.at(state->show).streams) {
     if (!is_new && is_born_again(context_, state->version, said.key, {true, stream})) born_again.insert(stream);
   }
   const ShowChange change(context_.versions, is_new ? std::nullopt : std::optional(state->show), next.show, device_,
                           born_again);
-  next.model.take_show(said.key, change, position_of(next, nullptr, said.accepted), later_than(*state, said));
+  next.model.take_show(said.key, change, position_of(next, nullptr, said.accepted), later_than(*state, said),
+                       ends_a_fork && !said.done);
   const bool is_first = !effects_.contains(said.key);
   TableStatePtr taken = finish(std::move(next));
   if (!is_first) return taken;

@@ -24,7 +24,7 @@ show::Show file_with(std::string_view label, std::string_view routes = kMix, std
     grandmaster = [{{ name = "gm", switch = "core" }}]
     controller = [{{ name = "control", switch = "core" }}]
     device = [{{ name = "desk", kind = "console", switch = "core" }},
-              {{ name = ["a", "b", "c"], kind = "stage-box", switch = "core", keeper = true }},
+              {{ name = ["a", "b", "c"], kind = "stage-box", switch = "core", keeper = true, outputs = 4 }},
               {{ {}, kind = "amplifier", switch = "core", outputs = 6, labels = ["{}"] }}]
     stream = [{{ name = ["mix", "mics"], from = "desk" }}]
     route = [{}])",
@@ -42,7 +42,7 @@ class EndedFork : public testing::Test, public RunningPlant {
     const auto store = model.store().contents;
     reach([](NodeId id) { return id == kDesk || id == kAmp; });
     ASSERT_THAT(ask(ApplyShow{.file = to_document(theirs), .may_remove = {"*"}, .switched_off = {"*"}}),
-                IsAcknowledged());
+                testing::Field(&control::Reply::outcome, testing::AnyOf(Outcome::acknowledged, Outcome::pending)));
     if (!patch.edits.empty()) {
       ASSERT_THAT(ask(patch), IsAcknowledged());
     }
@@ -77,9 +77,9 @@ class EndedFork : public testing::Test, public RunningPlant {
   Outcome outcome_of(std::string_view id) { return desk().reply(id).value().outcome; }
   int setting(Setting which) { return model.node(kAmp).settings[0][which]; }
 
-  std::vector<std::string> playing() {
+  std::vector<std::string> playing(NodeId node = kAmp) {
     std::vector<std::string> routes;
-    for (const control::Feed& feed : model.node(kAmp).playing())
+    for (const control::Feed& feed : model.node(node).playing())
       routes.push_back(fmt::format("{} on {}", show().streams[feed.stream].name, feed.outputs.first + 1));
     return routes;
   }
@@ -149,6 +149,28 @@ TEST_F(EndedFork, AResetWaitsForAnExportOfAllThatItGivesUp) {
   EXPECT_EQ(api::submit(desk(), reset).reason, api::kSidesHaveChanged);
   reset.if_sides = api::digest_of_sides(desk());
   EXPECT_THAT(until_final([&] { return api::submit(desk(), reset); }), IsAcknowledged());
+}
+
+TEST_F(EndedFork, LeavesTheRoutesOfAReceiverOnTheLosingSide) {
+  fork(file_with("laptop", "{ stream = 'mix', to = 'amp', output = 3 }"), Patch{{{Verb::add, "amp", 0, "mics"}}});
+  keep("control");
+  EXPECT_THAT(playing(), ElementsAre("mics on 1", "mix on 3"));
+}
+
+TEST_F(EndedFork, AResetLeavesTheOutputsSettings) {
+  ASSERT_THAT(ask(set(Setting::mute, 1)), IsAcknowledged());
+  ASSERT_THAT(ask(set(Setting::gain, -600)), IsAcknowledged());
+  ASSERT_THAT(ask(ApplyShow{.file = to_document(file_with("first")), .kind = ApplyShow::Kind::reset}),
+              IsAcknowledged());
+  EXPECT_EQ(setting(Setting::mute), 1);
+  EXPECT_EQ(setting(Setting::gain), -600);
+}
+
+TEST_F(EndedFork, LeavesTheRoutesOfTheControllersSideIfThatLoses) {
+  fork(file_with("laptop", "{ stream = 'mix', to = 'a' }, { stream = 'mix', to = 'a', output = 3 }"));
+  ASSERT_THAT(ask(Patch{{{Verb::add, "a", 0, "mics"}}}), IsAcknowledged());
+  keep("amp");
+  EXPECT_THAT(playing(1), ElementsAre("mics on 1", "mix on 3"));
 }
 
 }  // namespace

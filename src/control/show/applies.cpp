@@ -180,7 +180,12 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
                                                              context_.show.document, apply.file, revision);
   if (!next) return tl::unexpected(next.error());
 
-  ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving());
+  ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving(), apply.kind == Kind::keep);
+  // A merge is planned without the tables of the other side.
+  for (proto::ApplyPart& part : *plan.receipt.mutable_parts()) {
+    if (apply.kind != Kind::apply) part.clear_precedence();
+  }
+  if (kept) keep_routes_of(context_.show, *next, plan.receipt);
   proto::ShowVersion version = child_of(running, revision.number, next->document, random);
   set_keepers(version, *next);
   known.time ? version.set_accepted(media::sample_at(*known.time).n) : version.clear_accepted();
@@ -188,8 +193,10 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
     proto::ShowVersion parent = fork->value ? fork->value->version() : proto::ShowVersion{};
     *parent.mutable_id() = to_proto(fork->id);
     add_parent(version, parent);
-    if (const Result<CompiledShow> theirs = compiler.compile(bytes_in(parent.document())))
-      std::ranges::copy(losses_on_fork(known, fork->id, *theirs, *next), std::back_inserter(plan.losses));
+    const Result<CompiledShow> theirs = compiler.compile(bytes_in(parent.document()));
+    if (!theirs) continue;
+    if (apply.kind == Kind::keep) keep_routes_of(*theirs, *next, plan.receipt);
+    std::ranges::copy(losses_on_fork(known, fork->id, *theirs, *next), std::back_inserter(plan.losses));
   }
   return Proposal{std::move(*next), std::move(version), std::move(plan), kept};
 }
@@ -253,10 +260,6 @@ void Applies::write(const Request& request, std::uint64_t digest, Proposal propo
   proto::RegisterValue& value = context_.shared.edit();
   if (apply.kind != Kind::apply) merge_receipts(proposal.kept);
   proto::ShowReceipt& receipt = proposal.plan.receipt;
-  // A merge was planned without the tables of the other side.
-  for (proto::ApplyPart& part : *receipt.mutable_parts()) {
-    if (apply.kind != Kind::apply) part.clear_precedence();
-  }
   receipt.set_request(key_of(request.id));
   receipt.set_digest(digest);
   receipt.set_version(proposal.version.id().number());

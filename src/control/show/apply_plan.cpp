@@ -238,8 +238,8 @@ bool has_same_patch(const Plant& plant, const Plant::Device& device, const Plant
 
 /// Lists the receiver's losses, and the routes that the file adds in `part`. Returns the streams that it will play.
 /// Only what differs from the last file is patched, so the crew's own edits stay.
-Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& next, std::vector<Loss>& losses,
-                    proto::ApplyPart& part) {
+Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& next, bool ends_a_fork,
+                    std::vector<Loss>& losses, proto::ApplyPart& part) {
   // A cue that is due by now comes before the apply, though slow reports have not told of it yet.
   Table table = mirror.outlook().draft();
   if (const std::optional<ShowTime> time = mirror.link().device_time(facts.now))
@@ -272,6 +272,9 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
         part.mutable_precedence()->add_outputs(output);
     }
   }
+  for (const Use& use : ends_a_fork ? live : Uses{}) {
+    for (Uses* changed : {&dropped, &gained}) cut(*changed, use, false);
+  }
   Feeds playing_on;  // the file drops these, but they sound until their successors come
   for (const Use& old : only_in(dropped, gained)) {
     cut(live, old, true);
@@ -294,7 +297,8 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   for (const Use& use : after) {
     if (use.feed.backup) streams.insert(stream_key(next.stream(use.feed.backup->stream).source.stream));
   }
-  if (!has_same_patch(facts.show.plant, mirror.device(), next, *device)) note_altered(table, next, *device, part);
+  if (!ends_a_fork && !has_same_patch(facts.show.plant, mirror.device(), next, *device))
+    note_altered(table, next, *device, part);
   // What a pending request has removed, or an armed change is to bring, does not play in the outlook.
   Streams others = mirror.streams();
   for (const proto::Output& output : table.outputs()) others.erase(output.stream());
@@ -330,7 +334,7 @@ bool shrinks(const Plant::Stream& stream, const Plant& next) {
 }
 
 ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const std::vector<std::string>& switched_off,
-                     const Leaving& leaving) {
+                     const Leaving& leaving, bool ends_a_fork) {
   const Plant& current = facts.show.plant;
   next.plant.foreign.insert(current.foreign.begin(), current.foreign.end());
   ApplyPlan plan;
@@ -364,7 +368,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
     const bool is_unheard = old.outputs > 0 && !mirror.has_been_live();
 
     proto::ApplyPart part;
-    Streams streams = plan_routes(facts, mirror, next.plant, plan.losses, part);
+    Streams streams = plan_routes(facts, mirror, next.plant, ends_a_fork, plan.losses, part);
     const auto later = std::ranges::find(next.plant.devices, old.uid, &Plant::Device::uid);
     const bool is_removed = later == next.plant.devices.end() || later->removed;
     part.set_receiver(old.uid);
@@ -396,6 +400,19 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
   for (const Uid device : unheard) wanted.erase(device);
   plan.room_beside_unheard = meanwhile.admit_beside(unheard, wanted);
   return plan;
+}
+
+void keep_routes_of(const CompiledShow& side, const CompiledShow& next, proto::ShowReceipt& receipt) {
+  auto& parts = *receipt.mutable_parts();
+  for (const Plant::Device& device : side.plant.devices) {
+    const Plant::Device* later = device.removed ? nullptr : same_in(next.plant, device);
+    if (!later || has_same_patch(side.plant, device, next.plant, *later)) continue;
+    const auto found = std::ranges::find(parts, device.uid, &proto::ApplyPart::receiver);
+    proto::ApplyPart& part = found == parts.end() ? *parts.Add() : *found;
+    part.set_receiver(device.uid);
+    part.set_name(later->name);
+    part.mutable_precedence()->set_keeps_routes(true);
+  }
 }
 
 std::vector<Loss> losses_on_fork(const ApplyFacts& facts, const ShowId& fork, const CompiledShow& theirs,

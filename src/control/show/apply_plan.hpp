@@ -32,11 +32,15 @@ using Leaving = std::map<Uid, std::set<StreamKey>>;
 
 /// It changes nothing.
 ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next,
-                     const std::vector<std::string>& switched_off = {}, const Leaving& leaving = {});
+                     const std::vector<std::string>& switched_off = {}, const Leaving& leaving = {},
+                     bool ends_a_fork = false);
 
 /// What `next` takes from the routes that the receivers on another side of a fork say they play.
 std::vector<Loss> losses_on_fork(const ApplyFacts& facts, const ShowId& fork, const CompiledShow& theirs,
                                  const CompiledShow& next);
+
+/// Has each receiver keep its routes, if a `side` of the fork that `next` ends has a file that gives it others.
+void keep_routes_of(const CompiledShow& side, const CompiledShow& next, proto::ShowReceipt& receipt);
 
 /// The same thing in another version: null if that has removed it, or has given its uid to another.
 const Plant::Device* same_in(const Plant& plant, const Plant::Device& device);

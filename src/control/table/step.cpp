@@ -561,7 +561,7 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
 bool gives_way(const Table& table, const proto::Op& op) {
   if (!op.has_show() || !patches_file_routes(table.show(), op)) return false;
   const LaterChanges later = later_changes(table, table.show(), op, table.outputs_before(rank_of(table, op)));
-  return !later.patched.empty() || !later.delayed.empty();
+  return keeps_routes(op) || !later.patched.empty() || !later.delayed.empty();
 }
 
 void set_receivers(proto::Op& op, std::vector<Uid> receivers) {

@@ -245,6 +245,14 @@ class FileEdits {
         later_(std::move(later)),
         added_(outputs.size()) {}
 
+  void leave_playing_outputs() {
+    for (std::size_t index = 0; index < own_.size(); ++index) {
+      if (own_[index].stream() == 0) continue;
+      was_[index] = is_[index];
+      later_.delayed.insert(index);
+    }
+  }
+
   Edits make() && {
     for (std::uint32_t index = 0; index < own_.size(); ++index) {
       if (plays(own_[index], was_[index]) && is_[index].route.count == 0 && !later_.patched.contains(index))
@@ -316,7 +324,9 @@ class FileEdits {
 
 proto::ShowPart fit_to_show(Table& table, const proto::Op& op, std::uint64_t rank, Outputs& sounding) {
   const proto::ShowPart& next = op.show();
+  Outputs before_reset;
   if (next.birth() != table.show().birth()) {
+    before_reset = table.outputs();
     empty(table);
     sounding.clear();
   }
@@ -337,6 +347,9 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, std::uint64_t ran
   remains.cut(outputs);
   remains.cut(sounding);
   for (std::size_t index = old.outputs(); index < outputs.size(); ++index) outputs[index].set_delay(next.delay());
+  // Settings belong to the outputs, and no file has them. Without them a muted output would sound, at full level.
+  for (std::size_t index = 0; index < std::min(before_reset.size(), outputs.size()); ++index)
+    *outputs[index].mutable_settings() = before_reset[index].settings();
   table.put_pages(Kind::kOutputs, outputs);
   cut_cues_and_shares(table, remains, next.outputs() > 0);
   proto::Row row;
@@ -383,7 +396,13 @@ LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const
 }
 
 Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs) {
-  return FileEdits(old, op.show(), outputs, later_changes(table, old, op, outputs)).make();
+  FileEdits edits(old, op.show(), outputs, later_changes(table, old, op, outputs));
+  if (keeps_routes(op)) edits.leave_playing_outputs();
+  return std::move(edits).make();
+}
+
+bool keeps_routes(const proto::Op& op) {
+  return std::ranges::any_of(op.precedences(), &proto::Precedence::keeps_routes);
 }
 
 }  // namespace corvane::control

@@ -14,6 +14,9 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, std::uint64_t ran
 /// file has lost where they still play. So the crew's other edits stay.
 Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs);
 
+/// Whether the version ends a fork, and so leaves every route that still fits.
+bool keeps_routes(const proto::Op& op);
+
 /// The outputs whose routes differ between the two files, whatever they play now.
 std::vector<bool> outputs_between(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs);
 
