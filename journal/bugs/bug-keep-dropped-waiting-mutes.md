@@ -6,8 +6,8 @@
 
 **Cause.** The end of a fork emptied the mailbox of every receiver that was not live, since its entries were read by versions that the table passes over. That is true only of entries that depend on streams.
 
-**Fix.** Withdrawals, mutes and other settings are queued again behind the version that ends the fork. An unmute or a gain that follows a dropped patch is dropped too, as it may be meant for that patch.
+**Fix.** Withdrawals, mutes and other settings are queued again behind the version that ends the fork. An unmute or a gain that follows a dropped patch is dropped too, as it may be meant for that patch. The first version dropped even the unmute of a waiting mute, and so silenced a rack that was playing again; that unmute now stays.
 
 **Cost.** None. Waiting patches and recalls still end as `unavailable`.
 
-**Test.** `EndedFork.CompletesTheMuteAndTheGainThatWaitedForIt`, and the two after it.
+**Test.** `EndedFork.CompletesTheMuteAndTheGainThatWaitedForIt`, and the three after it.

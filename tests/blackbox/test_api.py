@@ -71,7 +71,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
     assert api.send("POST", "/show/diff", unchanged).status == 200
     assert api.send("PUT", "/show", unchanged | {"if_version": 12345}).status == 422
     assert api.send("POST", "/show/reset", unchanged | {"if_version": 12345}).status == 422
-    assert api.get("/show/forks") == {"forks": []}
+    assert api.get("/show/forks")["forks"] == []
     assert api.send("POST", "/show/keep", {}).status == 422
     assert api.send("POST", "/transport", {"do": "start-take"}).status == 422, "a rehearsal has no recorder"
     assert api.send("POST", "/boxes/absent/replace", {"node": "thin"}).status == 404

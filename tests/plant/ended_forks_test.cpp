@@ -95,10 +95,20 @@ TEST_F(EndedFork, CompletesTheMuteAndTheGainThatWaitedForIt) {
   EXPECT_EQ(outcome_of("mute"), Outcome::acknowledged);
 }
 
+TEST_F(EndedFork, DoesNotBringBackAMuteThatWasTakenBack) {
+  fork();
+  leave_pending("mute", set(Setting::mute, 1));
+  leave_pending("patch", Patch{{{Verb::add, "amp", 2, "mics"}}});
+  leave_pending("unmute", set(Setting::mute, 0));
+  keep("control");
+  EXPECT_EQ(setting(Setting::mute), 0);
+  EXPECT_EQ(outcome_of("unmute"), Outcome::acknowledged);
+}
+
 TEST_F(EndedFork, DoesNotUnmuteWithoutThePatchThatCameFirst) {
+  ASSERT_THAT(ask(set(Setting::mute, 1)), IsAcknowledged());
   fork();
   leave_pending("patch", Patch{{{Verb::add, "amp", 0, "mics"}}});
-  leave_pending("mute", set(Setting::mute, 1));
   leave_pending("unmute", set(Setting::mute, 0));
   keep("control");
   EXPECT_EQ(setting(Setting::mute), 1);

@@ -48,6 +48,17 @@ std::vector<Mailbox::Entry> Mailbox::entries_for_any_show() const {
   const auto is_setting = [](const proto::Edit& it) { return it.verb() == proto::Edit::SET; };
   const auto mutes = [](const proto::Edit& it) { return it.value() != 0; };
   std::vector<Entry> kept;
+  // Such an unmute has been heard already, as it ended an early mute.
+  const auto ends_a_kept_mute = [&](const proto::Edit& edit) {
+    const proto::Route& span = edit.route();
+    const auto is_under = [&](const proto::Edit& it) {
+      return mutes(it) && it.route().output() < span.output() + span.count() &&
+             span.output() < it.route().output() + it.route().count();
+    };
+    return std::ranges::any_of(kept, [&](const Entry& it) {
+      return is_of_mutes(it.op) && std::ranges::any_of(it.op.patch().edits(), is_under);
+    });
+  };
   bool follows_a_lost_request = false;
   for (const auto& [number, entry] : entries_) {
     const proto::Op& op = entry.op;
@@ -55,7 +66,7 @@ std::vector<Mailbox::Entry> Mailbox::entries_for_any_show() const {
     const bool is_of_settings = op.has_patch() && !op.patch().restores() && std::ranges::all_of(edits, is_setting);
     // An unmute or a gain may be meant for the routes that an earlier request was to bring.
     if (op.has_withdraw() || op.has_end() || (is_of_settings && !follows_a_lost_request) ||
-        (is_of_mutes(op) && std::ranges::all_of(edits, mutes))) {
+        (is_of_mutes(op) && (std::ranges::all_of(edits, mutes) || std::ranges::any_of(edits, ends_a_kept_mute)))) {
       kept.push_back(entry);
     } else {
       follows_a_lost_request |= op.has_patch() || op.has_recall();
