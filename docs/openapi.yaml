@@ -76,6 +76,10 @@ paths:
           in: query
           description: How long to hold the answer while it is pending. 2000 for a change, 0 for a look-up
           schema: { type: integer, minimum: 0, maximum: 60000 }
+        - name: may_have_ended
+          in: query
+          description: With a ticket. The request's id may have had its outcome already
+          schema: { type: boolean }
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Patch" } } } }
       responses: &outcomes
         "200": { description: Acknowledged, content: &reply { application/json: { schema: { $ref: "#/components/schemas/Reply" } } } }

@@ -44,6 +44,7 @@ control::Request read_request(const Call& call, std::string_view body,
   if (const std::optional<std::string> ticket = object.text("ticket")) {
     // Any other text is a stale ticket, with which a client can ask for its first.
     request.ticket = whole_number<control::Ticket>(*ticket).value_or(0);
+    request.may_have_ended = http::field(call.parameters, "may_have_ended") == "true";
   }
   read_rest(object, request);
   object.finish();

@@ -189,6 +189,11 @@ struct Request {
 
   /// The show has been edited for this request already, so it ends as `superseded` where another would be refused.
   bool is_half_done = false;
+
+  /// It may have had its outcome already, which a ticket otherwise denies.
+  bool may_have_ended = false;
+
+  bool is_known_to_be_open() const { return ticket && !may_have_ended; }
 };
 
 /// Of what is asked, to tell a retry from a reused id. It leaves out the author, so a colleague's retry is one too.

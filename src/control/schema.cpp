@@ -122,7 +122,7 @@ CORVANE_FIELDS(Label, name, index, text, of);
 CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals, kind, side,
                labels);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
-CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done);
+CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done, may_have_ended);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late, outputs);
 CORVANE_FIELDS(Loss, receiver, output, channels, stream, scene, armed, why);
 CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses, ticket);

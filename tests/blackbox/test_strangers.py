@@ -124,6 +124,8 @@ def serve(answer):
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 
+        do_POST = do_GET
+
     server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     return f"http://127.0.0.1:{server.server_port}"
@@ -139,6 +141,19 @@ def test_a_token_follows_a_redirection_only_to_a_controller_that_the_crew_named(
     wait = 0 if named_by == "nobody" else 120
     corvane("scene", "list", "--json", "--controller", named, "--token", "secret-0123456789", "--wait", wait)
     assert set(tokens) == (set() if named_by == "nobody" else {"Bearer secret-0123456789"})
+
+
+def test_a_command_with_an_id_sends_no_copy_without_a_ticket():
+    sent = []
+
+    def answer(request):
+        ticket = json.loads(request.rfile.read(int(request.headers["content-length"]))).get("ticket")
+        sent.append((ticket, "may_have_ended=true" in request.path))
+        status, outcome = (503, "unavailable") if ticket == "none" else (422, "refused")
+        return status, {}, {"outcome": outcome, "error": outcome, "ticket": "7"}
+
+    assert corvane("route", "add", "keys", "wedge-1", "--id", "mine", "--controller", serve(answer), "--wait", 120).returncode == 2
+    assert set(sent) == {("none", True), ("7", True)}
 
 
 def test_a_command_asks_every_controller_that_it_was_given_though_a_redirection_leads_nowhere():

@@ -38,6 +38,18 @@ TEST_F(Mailboxes, AStaleTicketStartsNothingAndItsReplyGivesTheNext) {
   EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged) << "the log answers under any ticket";
 }
 
+TEST_F(Mailboxes, ARequestThatMayHaveEndedIsNotRefusedForARackThatWasRemovedUnheard) {
+  Request patch = request(add(0, 4, 1));
+  ASSERT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  model.node(0).power_off();
+  restart_with({});
+  model.run_for(5s);
+  ASSERT_EQ(ask(removal_of_rack_0(), 3s).outcome, Outcome::acknowledged);
+  patch.ticket = desk().ticket();
+  patch.may_have_ended = true;
+  EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
+}
+
 TEST_F(Mailboxes, AnOldStoreForgetsItsEntriesAndNoLateCopyBringsThemBack) {
   model.node(0).power_off();
   Request given_up = request(add(0, 4, 1));
