@@ -262,11 +262,12 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   if (const passwd* user = who_.empty() ? getpwuid(getuid()) : nullptr) who_ = user->pw_name;
   body.update({{"id", id}, {"who", who_}, {"emergency", emergency_}});
   if (!switched_off_.empty()) body["switched_off"] = switched_off_;
-  // Under --id the request may have had its outcome long ago, which a ticket would deny.
-  if (id_.empty()) body["ticket"] = "none";
+  // Under --id the request may have had its outcome long ago, which a ticket alone would deny.
+  const std::string target = path + kHold + (id_.empty() ? "" : "&may_have_ended=true");
+  body["ticket"] = "none";
   if (const Result<> found = find_controllers(); !found) return report(found.error());
   const auto amend = [&](const http::Response& answer, std::string& text) -> Result<bool> {
-    const bool has_new_ticket = id_.empty() && take_ticket(answer, body);
+    const bool has_new_ticket = take_ticket(answer, body);
     const bool renews = renew && answer.status == 503;
     return (renews ? renew(error_in(answer), body) : Result<>()).map([&] {
       if (!has_new_ticket && !renews) return false;
@@ -276,7 +277,7 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   };
   const Clock::time_point began = Clock::now();
   const Result<http::Response> response =
-      persist({method, path + kHold, {{"content-type", "application/json"}}, api::text_of(body)}, amend);
+      persist({method, target, {{"content-type", "application/json"}}, api::text_of(body)}, amend);
   if (!response || response->status == 503) {
     return unknown(id, fmt::format("{}. It may yet take effect: to be sure, send it again with --id {}",
                                    response ? error_in(*response) : response.error().message, id));

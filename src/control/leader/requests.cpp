@@ -212,7 +212,7 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
     const Mirror& mirror = receivers_.at(uid);
     const Receipt* receipt = mirror.receipt(asked.key, asked.digest);
     // Only a client that is still waiting can be told that its request is lost with a receiver that was never heard.
-    if (mirror.device().removed && !mirror.has_been_live() && !asked.request.ticket &&
+    if (mirror.device().removed && !mirror.has_been_live() && !asked.request.is_known_to_be_open() &&
         !(receipt && is_closed(*receipt)))
       return unavailable(fmt::format("{} {}", mirror.device().name, kRemovedUnheard));
     if (receipt || mirror.mailbox().find(asked.key, asked.digest)) continue;
@@ -257,7 +257,8 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
   bool is_known_to_all = rejection.refusal == Refusal::id_reused;
   for (const Uid uid : intake_.named_in(asked.request)) {
     const Mirror& mirror = receivers_.at(uid);
-    if (!mirror.has_been_live() && !(mirror.device().removed && asked.request.ticket)) return wait_for(mirror);
+    if (!mirror.has_been_live() && !(mirror.device().removed && asked.request.is_known_to_be_open()))
+      return wait_for(mirror);
     if (!mirror.device().removed) *parts[uid].mutable_end() = refusal;
     const Receipt* other = mirror.table().receipt(asked.key);
     is_known_to_all &= other && !other->unsaved() && mirror.is_saved();
@@ -335,7 +336,7 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
 
   // Without a ticket, only a receipt can stop a late copy at a receiver that gains a part later.
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
-    if (!entry.awaits_all || (request.ticket && !listed.empty())) break;
+    if (!entry.awaits_all || (request.is_known_to_be_open() && !listed.empty())) break;
     if (mirror.device().outputs == 0 || !mirror.is_responsive(asked.now) || std::ranges::count(listed, uid) > 0)
       continue;
     if (mirror.receipt(asked.key, asked.digest) || mirror.mailbox().find(asked.key, asked.digest)) continue;
@@ -351,7 +352,7 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
     if (op.has_at()) entry.reply.at = {op.at()};
     receivers_.enqueue(uid, std::move(op), is_vetted && receivers_.at(uid).has_been_live(), asked.now);
   }
-  return outcomes_.add(std::move(entry), request.ticket.has_value(), asked.now);
+  return outcomes_.add(std::move(entry), request.is_known_to_be_open(), asked.now);
 }
 
 }  // namespace corvane::control
