@@ -9,6 +9,8 @@
 **Fix.** Every output that has the old delay takes the new one, unless an edit named it, and the apply waits for those routes.
 Going by `delayed_by` alone would not do, since a recall or a restore writes every delay. Those now leave an even tag, which does not count as naming. A new field was ruled out: earlier builds refuse a table that has one.
 
-**Cost.** Saved scenes keep the delays that they were saved with. An output whose delay an earlier build last recalled or restored counts as named, until the next recall or restore.
+**Cost.** Saved scenes keep the delays that they were saved with. A playing output whose delay an earlier build last recalled or restored counts as named, until the next recall or restore.
+Silent outputs go by value alone, as before: the first fix asked their tags too, and an independent test of upgrades found them left behind.
+A patch that is still pending ends `superseded` when the new delay reaches it, and the apply waits for its stream.
 
 **Test.** `NextVersion.ADevicesNewDelayReachesEveryOutputThatNoEditGaveOne`, `Editing.AnApplyOfADevicesDelayWaitsForTheCrewsRoutesToHaveIt`.

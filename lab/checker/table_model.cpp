@@ -308,8 +308,8 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
   for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
     const Output& own = outputs[output];
     if (is_kept(output) || (own.delayed_by && is_later(*own.delayed_by, output))) continue;
-    if (const std::int32_t delay = change.delay_for(output, own.delay_samples, own.has_named_delay);
-        delay != own.delay_samples)
+    const bool is_named = own.has_named_delay && output < std::ssize(before) && before[output].stream;
+    if (const std::int32_t delay = change.delay_for(output, own.delay_samples, is_named); delay != own.delay_samples)
       add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = delay});
   }
   std::ranges::remove_copy_if(backups_of_file(change, before, outputs), std::back_inserter(edits), is_kept,

@@ -81,6 +81,8 @@ struct Status {
   std::vector<Incident> open_gaps{};   ///< which follow `incidents`, and may still grow
   /// The outputs that only an earlier leader's early mute keeps silent.
   std::vector<media::OutputId> held_mutes{};
+  /// False from the builds that patch a file's changed routes whole, and refuse an Op with a `file_patching`.
+  bool patches_by_output = false;
 
   /// It may need several datagrams. If nothing has changed it is sent again as it was, so that its pieces add up.
   bool is_large() const { return playing.size() > 16; }

@@ -100,7 +100,7 @@ CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_str
 CORVANE_FIELDS(ShowSwitch, version, serial, from);
 CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
                incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up, open_gaps,
-               held_mutes);
+               held_mutes, patches_by_output);
 CORVANE_FIELDS(StatusReport, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo, inputs, build, card);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);

@@ -52,6 +52,7 @@ TEST_F(NextVersion, ADevicesNewDelayReachesEveryOutputThatNoEditGaveOne) {
   run(recall("one"));
   run(add({4, 2}, 2));
   run(delay({5, 1}, 100));
+  run(edit(proto::Edit::REMOVE, {6, 1}, {}, 100));  // as a restore by an earlier build left it
   apply({{{0, 2}, 0, 0, 200}}, 200);
   run(add({6, 1}, 3));
   EXPECT_THAT(feeds(), ElementsAre(Feed{{0, 2}, 0, 0, 200}, Feed{{2, 2}, 1, 0, 200}, Feed{{4, 1}, 2, 0, 200},

@@ -379,6 +379,7 @@ Message Mirror::next_message(std::uint64_t released, LocalTime now) {
     if (number >= cleared_end_) break;
     proto::Op& op = *ops.add_ops() = entry.op;
     if (table_.find(Table::Kind::kReceivers, op.receivers())) op.clear_list();
+    if (link_.status() && !link_.status()->patches_by_output) op.clear_file_patching();
   }
   return ops;
 }

@@ -275,15 +275,16 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   for (const Use& use : ends_a_fork ? live : Uses{}) {
     for (Uses* changed : {&dropped, &gained}) cut(*changed, use, false);
   }
+  const bool patches_whole_routes = mirror.link().status() && !mirror.link().status()->patches_by_output;
   Feeds playing_on;  // the file drops these, but they sound until their successors come
-  for (const Use& old : only_in(dropped, gained)) {
+  for (const Use& old : patches_whole_routes ? dropped : only_in(dropped, gained)) {
     cut(live, old, true);
     for (const Use& use : outgoing) {
       if (use.agrees_with(old)) std::ranges::copy(within({use.feed}, old.feed.outputs), std::back_inserter(playing_on));
     }
   }
   Streams streams;
-  for (const Use& added : only_in(gained, dropped)) {
+  for (const Use& added : patches_whole_routes ? gained : only_in(gained, dropped)) {
     for (const Use& use : live) finder.displace(use, added);
     note_added(added, part);
     streams.insert(stream_key(added.source->stream));

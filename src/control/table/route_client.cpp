@@ -74,6 +74,7 @@ RouteClient::RouteClient(const RouteClientSettings& settings, std::uint64_t entr
       driver_(playout),
       prover_(switcher_, driver_),
       health_(settings.node, settings.outputs, random_.uniform(), transport_, switcher_) {
+  status().patches_by_output = true;
   transport_.pace_long_messages();
   transport_.set_life(status().device = random_.next() | 1);
   reconfigure(settings);

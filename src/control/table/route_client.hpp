@@ -69,6 +69,9 @@ class RouteClient {
   /// What the routes in force leave to this device's senders. Zero until a controller has told it.
   media::CatchUpLimits catch_up() const { return health_.status().catch_up; }
 
+  /// What its next report will say.
+  Status& status() { return health_.status(); }
+
   IncidentLog& logbook() { return health_.incidents; }
   /// The logbook has news that should not wait for the next regular status.
   void hurry() {
@@ -105,7 +108,6 @@ class RouteClient {
   LocalTime save(LocalTime now);
   void mark_unsaved(std::uint64_t id, bool unsaved);
   LocalTime report(LocalTime now);
-  Status& status() { return health_.status(); }
 
   Random random_;
   Outlet& outlet_;

@@ -294,7 +294,7 @@ class FileEdits {
     const proto::Output& was = was_[index].output;
     const proto::Output& is = is_[index].output;
     if (own.delay() == is.delay() || later_.delayed.contains(index)) return false;
-    if (is_[index].route.count == 0) return own.delay() == old_.delay() && !has_named_delay(own);
+    if (is_[index].route.count == 0) return own.delay() == old_.delay() && (own.stream() == 0 || !has_named_delay(own));
     if (was_[index].route.count > 0 && was.delay() == is.delay()) return false;
     const bool is_edited = is.delay() != next_.delay() || (same_source(was, is) && was.delay() != old_.delay());
     return is_edited || own.delay() == was.delay();
