@@ -8,7 +8,7 @@
 
 **Fix.** `native::SampleMap` converts between the two, and the clock gives it to the program's ports and to the files. Rings and packets stay on the count. A recorder places each command in the count as soon as it hears of it, and begins a new part at a jump, so that every file's stamp is true. `corvane_time_jumps()` lets a program, or a pipeline's clock, run on through a jump.
 
-Files that are sounding keep their old map until the next command. To move them at once was tried first, but nothing may be heard when a whole plant is renumbered. They do move at once if both of the sender's networks have just been down, or if the last command came while it had another time.
+Files that are sounding keep their old map until the next command. To move them at once was tried first, but nothing may be heard when a whole plant is renumbered. They do move at once if the last command came while the sender had another time. To move them also after a loss of carrier was tried, and parted two decks of which only one had lost it.
 
 **Cost.** One more atomic load for each packet of a file. A sender that restarts after a jump is out of step with those that played through it, until the next command.
 

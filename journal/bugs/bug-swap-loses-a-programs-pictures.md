@@ -6,7 +6,7 @@
 
 **Cause.** A display had one ring, and a packet's place in it came from its own format and wait. New pictures were written over waiting ones.
 
-**Fix.** `DisplayRings` lends a ring to each format and wait of a display, until a second after its last picture. If none is free the packet is refused, which is a reported gap.
+**Fix.** `DisplayRings` lends a ring to each stream of a display and each number of pictures that wait, until a second after its last picture. If none is free the packet is refused, which is a reported gap.
 
 **Cost.** Up to 14 more rings of addresses. A ring that has been used keeps its memory.
 

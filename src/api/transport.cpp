@@ -2,6 +2,7 @@
 
 #include "api/service.hpp"
 #include "api/show_edit.hpp"
+#include "show/revise.hpp"
 #include "show/words.hpp"
 
 namespace corvane::api {
@@ -119,7 +120,8 @@ control::Reply submit(control::ControllerApi& desk, TransportRequest asked) {
   apply.purpose =
       fmt::format("transport {}{}{}", show::word_for(asked.verb, kVerbs), asked.take.empty() ? "" : " " + asked.take,
                   asked.position ? fmt::format(" at {:g} s", seconds(*asked.position)) : "");
-  const auto make_file = [&](show::Show show) -> Result<show::Show> {
+  const auto make_file = [&](const show::Show& running) -> Result<show::Show> {
+    show::Show show = without_removed(running);
     const std::optional<ShowTime> now = desk.show_time();
     if (!now) return fail("no device has show time yet");
     const media::SampleTime at = media::sample_at(*now + kLead);

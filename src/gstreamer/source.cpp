@@ -20,12 +20,14 @@ constexpr std::int64_t kLeastGap = CORVANE_SAMPLE_RATE / 5;
 constexpr guint kOutputProperty = 2;
 constexpr guint kChannelsProperty = 3;
 
-/// Whether every element downstream has only one input.
+/// Muxers and mixers are known by their inputs, which are made on request.
 bool feeds_no_muxer(GstElement* element) {
   const auto check = [](GstElement*, GstPad* pad, gpointer) {
     GstPad* peer = gst_pad_get_peer(pad);
     GstElement* next = peer != nullptr ? gst_pad_get_parent_element(peer) : nullptr;
-    const bool is_plain = next == nullptr || (next->numsinkpads == 1 && feeds_no_muxer(next));
+    const GstPadTemplate* kind = peer != nullptr ? peer->padtemplate : nullptr;
+    const bool is_plain =
+        next == nullptr || ((kind == nullptr || kind->presence != GST_PAD_REQUEST) && feeds_no_muxer(next));
     gst_clear_object(&peer);
     gst_clear_object(&next);
     return static_cast<gboolean>(is_plain);

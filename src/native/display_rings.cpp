@@ -21,10 +21,16 @@ std::uint16_t quarter_of(media::SampleTime sample) {
   return static_cast<std::uint16_t>(sample.n / (media::kSampleRate / 4));
 }
 
-std::uint32_t layout_of(const PictureRing::Picture& picture) {
+std::uint32_t layout_of(const PictureRing::Picture& picture, const media::Block& block) {
+  // A route's two sources fill in for each other, so they share a ring.
+  const Uid stream = block.precedence == media::Precedence::only ? block.route.stream.uid : 0;
   const media::VideoFormat& format = picture.format;
-  const std::array<std::int64_t, 5> facts{picture.shown - picture.captured, format.width, format.height,
-                                          format.rate_numerator, format.rate_denominator};
+  const std::array<std::int64_t, 6> facts{stream,
+                                          static_cast<std::int64_t>(picture.depth),
+                                          format.width,
+                                          format.height,
+                                          format.rate_numerator,
+                                          format.rate_denominator};
   return static_cast<std::uint32_t>(XXH3_64bits(facts.data(), sizeof facts)) | 1U;
 }
 
@@ -42,16 +48,15 @@ bool DisplayRings::put(const media::Block& block) {
   if (!picture) return false;
   picture->captured = picture->captured + (picture->shown - block.fire);  // see media::Displacement
   picture->output = block.route.output;
-  PictureRing* ring = ring_for(*picture);
+  PictureRing* ring = ring_for(*picture, layout_of(*picture, block));
   const auto position = static_cast<int>(block.packet % media::Cadence(format).packets_per_frame());
   return ring != nullptr && ring->put(*picture, position, block.content);
 }
 
-PictureRing* DisplayRings::ring_for(const PictureRing::Picture& picture) {
+PictureRing* DisplayRings::ring_for(const PictureRing::Picture& picture, std::uint32_t layout) {
   // A ring takes memory once it is used, and one that another display has left may hold its last pictures.
   enum class Choice : std::uint8_t { same, own_old, unused, any_old };
-  const Lease wanted{layout_of(picture), static_cast<std::uint16_t>(picture.output),
-                     quarter_of(picture.shown + kKeptFor)};
+  const Lease wanted{layout, static_cast<std::uint16_t>(picture.output), quarter_of(picture.shown + kKeptFor)};
   const auto suits = [&](Lease held, Choice choice) {
     if (held.layout == 0) return choice >= Choice::unused;
     const bool is_own = held.output == wanted.output;

@@ -26,7 +26,7 @@ class DisplayRings {
 
   /// One word, so that two lanes agree on a ring without waiting for each other.
   struct alignas(8) Lease {
-    std::uint32_t layout = 0;  ///< a digest of the format and the wait. Zero if the ring has never been lent
+    std::uint32_t layout = 0;  ///< a digest of the stream and the depth. Zero if the ring has never been lent
     std::uint16_t output = 0;
     std::uint16_t ends = 0;  ///< in quarters of a second, which wrap
   };
@@ -36,7 +36,7 @@ class DisplayRings {
     std::atomic<Lease> lease{};
   };
 
-  PictureRing* ring_for(const PictureRing::Picture& picture);
+  PictureRing* ring_for(const PictureRing::Picture& picture, std::uint32_t layout);
 
   GrowingList<Ring, kMostRings> rings_;
 };

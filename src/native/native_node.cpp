@@ -36,9 +36,6 @@ constexpr Duration kLinkCheckInterval = 50ms;
 constexpr Duration kDeadLinkCheckInterval = 5ms;
 constexpr Duration kCountersInterval = 1s;
 
-/// A node whose networks were both down has taken up the plant's time by this long after.
-constexpr Duration kTimeToRejoin = 10s;
-
 /// On a large segment and at a long latency, a device looks for timing and control this often, and no message wakes it.
 constexpr Duration kControlRest = 25ms;
 
@@ -157,7 +154,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
     clock_.on_steer = [this](const std::optional<Timeline>& count) {
       for (const auto& lane : lanes_) lane->set_sample_clock(count);
-      files_.set_map(clock_.sample_map(), !cut_off_at_ || clock_.now() - *cut_off_at_ > kTimeToRejoin);
+      files_.set_map(clock_.sample_map());
       if (options_.program) options_.program->set_map(clock_.sample_map());
     };
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
@@ -331,7 +328,6 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       if (joins_due && !changed) legs_[leg].repeat_silent_joins(may_have_lost_ptp());
       if (legs_[leg].is_silently_cut()) legs_[leg].report_quiet_streams();
     }
-    if (clock_.samples() && !legs_.red.counters().carrier && !legs_.blue.counters().carrier) cut_off_at_ = clock_.now();
     const bool both_up = std::ranges::all_of(
         kLegs, [&](Leg leg) { return legs_[leg].counters().carrier && !legs_[leg].is_silently_cut(); });
     links_due_ = clock_.now() + (both_up ? kLinkCheckInterval : kDeadLinkCheckInterval);
@@ -409,7 +405,6 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   bool rests_ = false;
   LocalTime wake_;
   LocalTime links_due_;
-  std::optional<LocalTime> cut_off_at_;
   LocalTime joins_due_;
   LocalTime tick_due_;
   LocalTime counters_due_;

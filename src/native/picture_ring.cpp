@@ -80,6 +80,7 @@ std::optional<PictureRing::Picture> PictureRing::picture_of(const media::VideoFo
   const std::size_t depth = waiting + 1 + std::clamp<std::size_t>(kSpareBytes / picture.bytes(), 4, 256);
   if (depth > kMostPictures || depth * cadence.packets_per_frame() > kPacketSlots) return std::nullopt;
   picture.place = static_cast<std::size_t>(packet / cadence.packets_per_frame()) % depth;
+  picture.depth = depth;
   return picture;
 }
 

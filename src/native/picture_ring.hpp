@@ -18,6 +18,7 @@ class PictureRing {
     media::SampleTime captured;
     media::VideoFormat format;
     std::size_t place = 0;   ///< in the ring
+    std::size_t depth = 0;   ///< how many places such pictures go round
     std::size_t output = 0;  ///< that shows it
 
     std::size_t bytes() const;

@@ -25,7 +25,7 @@ class PortsSink final : public evidence::Sink {
 
 void ProgramPorts::follow(const control::NodeSettings& settings) {
   latency = settings.own_latency.value.value_or(settings.latency);
-  shortest_latency = settings.own_latencies.with(settings.latency).shortest;
+  longest_latency = settings.own_latencies.with(settings.latency).longest;
   if (supplies_inputs()) inputs.follow(settings.inputs);
   outputs.grow_to(settings.outputs, user_ == User::program);
 }
@@ -65,7 +65,7 @@ bool ProgramConverters::capture(const media::Stream& stream, media::PacketNumber
   ProgramInput::Captured captured = input->capture(packet, content);
   if (captured == ProgramInput::Captured::awaited) {
     ports_->is_awaited = true;
-    input->pad_if_overdue(packet, ports_->count(), media::samples_in(ports_->shortest_latency) * 3 / 4);
+    input->pad_if_overdue(packet, ports_->count(), media::samples_in(ports_->longest_latency) * 3 / 4);
     captured = input->capture(packet, content);
   }
   has_lost_capture_ = captured == ProgramInput::Captured::lost;

@@ -70,6 +70,7 @@ void InputFiles::follow(const control::NodeSettings& settings) {
   const std::vector<media::Playback>& commands = files_.schedule.transport.playback;
   const bool is_new_command = commands != before.schedule.transport.playback;
   files_.map = is_new_command || before.by_ssrc.empty() ? map_ : before.map;
+  if (is_new_command) commanded_at_ = count_;
   if (is_new_command)
     was_command_timely_ =
         !commands.empty() && std::abs(commands.back().from - map_.show_time(count_)) < media::kSampleRate;
@@ -101,11 +102,14 @@ void InputFiles::follow(const control::NodeSettings& settings) {
   for (Published<Files>& reader : readers_) reader.publish(files_);
 }
 
-void InputFiles::set_map(SampleMap map, bool may_be_heard) {
+void InputFiles::set_map(SampleMap map) {
+  constexpr std::int64_t kTimeToJoin = media::samples_in(10s);
+  if (commanded_at_ == media::SampleTime{}) commanded_at_ = count_;
   if (std::exchange(map_, map) == map) return;
-  const std::vector<media::Playback>& commands = files_.schedule.transport.playback;
-  const bool loops = commands.empty() || commands.back().mode == media::Playback::Mode::loop;
-  if (may_be_heard && (loops || was_command_timely_)) return;
+  const media::Transport& transport = files_.schedule.transport;
+  const bool loops = transport.playback.empty() || transport.playback.back().mode == media::Playback::Mode::loop;
+  const bool is_in_doubt = !was_command_timely_ && count_.load() < commanded_at_ + kTimeToJoin;
+  if (loops || !(is_in_doubt || watch_.is_outdated(transport))) return;
   files_.map = map;
   was_command_timely_ = false;
   for (Published<Files>& reader : readers_) reader.publish(files_);

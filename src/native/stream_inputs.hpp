@@ -62,9 +62,9 @@ class InputFiles {
 
   void follow(const control::NodeSettings& settings);
 
-  /// Nothing may be heard of a jump of show time. So files that `may_be_heard` keep their place until the next command,
-  /// if that place is known to be right.
-  void set_map(SampleMap map, bool may_be_heard);
+  /// Nothing may be heard of a jump of show time, so files keep their place until the next command. They move only if
+  /// the last one seems to have come while this device had a wrong time.
+  void set_map(SampleMap map);
 
   /// See platform::Converters::source_trouble().
   std::string_view trouble() const;
@@ -97,6 +97,7 @@ class InputFiles {
   std::atomic<media::SampleTime> count_{};
   SampleMap map_;                    ///< the clock's
   bool was_command_timely_ = false;  ///< the last one came near its sample, so this device had the controller's time
+  media::SampleTime commanded_at_;   ///< the count when the last command came, or the first count after that
   PlaybackWatch watch_;
   std::jthread thread_;  ///< once there is a file to read
 };

@@ -311,3 +311,12 @@ device = [{ name = "rec", kind = "console", outputs = 1 }]
         recorder.await_that(lambda: ask("record", "start").returncode == ACKNOWLEDGED)
         take = recorder.await_that(lambda: [it for it in tmp_path.glob("takes/*.wav") if it.stat().st_size > HEADER_BYTES])[0]
         assert time.strftime("%F%T", time.gmtime(first_sample(take) // RATE + 3600)).encode() in take.read_bytes()[:HEADER_BYTES]
+
+
+def test_a_take_starts_after_a_stream_was_removed_and_put_back(tmp_path):
+    fewer = re.sub(r', \{ (name|stream) = "click"[^}]*\}', "", SHOW)
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        studio.change("show", "apply", as_file(fewer, tmp_path / "fewer.toml"), "--remove-routes")
+        studio.change("show", "apply", studio.show)
+        assert len(studio.change("record", "start")["takes"]) == 1

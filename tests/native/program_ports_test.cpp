@@ -7,6 +7,7 @@
 #include <map>
 
 #include "media/cadence.hpp"
+#include "native/host_clock.hpp"
 
 namespace corvane::native {
 namespace {
@@ -114,6 +115,33 @@ TEST(DisplayRings, KeepEveryWaitingPictureThroughSwapsOfFormatAndChangesOfDelay)
       ASSERT_EQ(content.back(), waiting[now]);
     }
   }
+}
+
+TEST(DisplayRings, AreNotUsedUpByAFaderOnTheDelay) {
+  const media::VideoFormat format{64, 36};
+  const std::vector<std::uint8_t> content(PictureRing::offset_and_size(format, 0).second);
+  DisplayRings displays;
+  displays.grow_for(1);
+  for (std::int64_t number = 0; number < 100; ++number) {
+    const media::SampleTime now = kNow + number * 960;
+    ASSERT_TRUE(displays.put(
+        {{{.format = format}}, media::Cadence(format).first_from(now), now, now + 24'000 - number * 48, content}));
+  }
+}
+
+TEST(ProgramPorts, WaitForTheRestOfAPacketThatSomeReceiverCouldStillPlay) {
+  struct Rest : platform::Converters {
+    bool capture(const media::Stream& /*stream*/, media::PacketNumber /*packet*/, MutableBytes /*content*/) override {
+      return true;
+    }
+    bool play(const media::Block& /*block*/) override { return true; }
+  } rest;
+  const auto ports = std::make_unique<ProgramPorts>(ProgramPorts::User::program);
+  ports->follow({.latency = 1ms, .own_latencies = {1h, 1h}, .inputs = {{{"mono", kMono}}}});
+  ports->set_time({machine_now(), media::time_of(kNow + 4800)});
+  ASSERT_EQ(ports->inputs.at(0)->write_audio(kNow, std::vector<std::int32_t>(20), kNow), Written::done);
+  std::array<std::uint8_t, 144> content{};
+  EXPECT_FALSE(ProgramConverters(rest, ports.get()).capture(kMono, kPacket, content));
 }
 
 TEST(ProgramOutputs, RefusesABlockThatTheProgramHasPassedAndAppliesAMute) {

@@ -59,7 +59,7 @@ class OldCommands : public testing::Test {
     while (files_.is_opening()) std::this_thread::sleep_for(1ms);
   }
 
-  void renumber(Duration by, bool may_be_heard = true) { files_.set_map({media::samples_in(by)}, may_be_heard); }
+  void renumber(Duration by) { files_.set_map({media::samples_in(by)}); }
 
   /// For how long the file sounds while the sample count runs on so.
   Duration sound_in(Duration from, Duration until) {
@@ -112,14 +112,14 @@ TEST_F(OldCommands, GoByShowTimeAtADeviceThatWasRenumbered) {
   EXPECT_EQ(sound_in(100s, 110s), 5s);
 }
 
-TEST_F(OldCommands, PlayOnThroughAJumpOfShowTimeUnlessNobodyCouldHearThem) {
+TEST_F(OldCommands, PlayOnThroughAJumpOfShowTime) {
   command(1s, Mode::loop);
   EXPECT_EQ(sound_in(999s, 1000s), 1s);
   command(1000s, Mode::play);
   renumber(900s);
   EXPECT_EQ(sound_in(1000s, 1001s), 1s);
-  renumber(3s, false);
-  EXPECT_EQ(sound_in(1001s, 1010s), 1s);
+  renumber(3s);
+  EXPECT_EQ(sound_in(1001s, 1010s), 4s);
 }
 
 TEST_F(OldCommands, ThatCameWhileTheDeviceHadAnotherTimeTakeTheirPlaceAsItIsRenumbered) {
