@@ -6,7 +6,7 @@
 
 **Cause.** Zero stood for "not given".
 
-**Fix.** The condition is optional, and zero is a version like any other.
+**Fix.** The API reads 0 as a version that no show has. Making the field optional was tried first, but that changed a recorded schema.
 
 **Cost.** None.
 

@@ -23,6 +23,12 @@ control::Verb read_verb(Object& object) {
   return static_cast<control::Verb>(found - kVerbWords);
 }
 
+/// No show runs as version 0, but a base of zero would allow any.
+control::ShowVersion read_base(Object& object) {
+  const std::optional<control::ShowVersion> version = object.version("if_version");
+  return version == 0U ? ~control::ShowVersion{} : version.value_or(0);
+}
+
 control::Edit read_edit(Object& object, bool has_verb) {
   using enum control::Verb;
   control::Edit edit{has_verb ? read_verb(object) : add, object.need("receiver", object.text("receiver"))};
@@ -223,7 +229,7 @@ ShowRequest read_apply(const Call& call, std::string_view body, const show::Show
   ShowRequest asked;
   asked.request = read_request(call, body, [&](Object& object, control::Request& request) {
     request.action = control::ApplyShow{.file = to_document(read_show(object, running)),
-                                        .base = object.version("if_version"),
+                                        .base = read_base(object),
                                         .may_remove = object.names("may_remove"),
                                         .switched_off = object.names("switched_off"),
                                         .if_removals = object.text("if_removals").value_or("")};

@@ -125,7 +125,7 @@ struct ApplyShow {
   static constexpr std::string_view kEverything = "*";
 
   Blob file;                              ///< from show::to_document()
-  std::optional<ShowVersion> base{};      ///< it is refused if the show is at another version
+  ShowVersion base = 0;                   ///< unless this is zero, it is refused if the show is at another version
   std::vector<std::string> may_remove{};  ///< streams and receivers, by their present names, whose routes may go
 
   /// For the log, if `file` was made from the running show. A retry is then known by this, since its file differs.
