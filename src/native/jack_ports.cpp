@@ -33,17 +33,28 @@ Result<> JackPorts::check() {
   return {};
 }
 
+/// JACK may list a new card's ports before the others', so a place in the whole list does not keep its meaning.
+std::vector<std::string> JackPorts::ports_of_first_card(JackPortFlags direction) {
+  std::vector<std::string> ports = ports_of_card(direction);
+  if (ports.empty()) return {};
+  const std::string& first = first_card_ports_.try_emplace(direction, ports.front()).first->second;
+  const std::string card = first.substr(0, first.rfind(':') + 1);
+  std::erase_if(ports, [&](const std::string& it) { return !it.starts_with(card); });
+  if (ports.empty() || ports.front() != first) return {};
+  return ports;
+}
+
 /// A card may be plugged in after the device has started. A port that the crew has joined meanwhile stays as it is.
 void JackPorts::join_late_ports() {
   if (!unjoined_inputs_.empty()) {
-    const std::vector<std::string> captures = ports_of_card(JackPortIsOutput);
+    const std::vector<std::string> captures = ports_of_first_card(JackPortIsOutput);
     std::erase_if(unjoined_inputs_, [&](std::size_t port) {
       if (joined_[port] < captures.size()) input_connections_[port].await_card(captures[joined_[port]]);
       return joined_[port] < captures.size();
     });
   }
   if (card_outputs_ >= outputs_.size()) return;
-  const std::vector<std::string> playbacks = ports_of_card(JackPortIsInput);
+  const std::vector<std::string> playbacks = ports_of_first_card(JackPortIsInput);
   for (; card_outputs_ < std::min(playbacks.size(), outputs_.size()); ++card_outputs_)
     output_connections_[card_outputs_].await_card(playbacks[card_outputs_]);
 }

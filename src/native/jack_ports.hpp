@@ -45,6 +45,7 @@ class JackPorts final : public CardDriver {
   Result<> add_port(const std::string& name, JackPortFlags direction);
   void label(jack_port_t* port, const std::string& text);
   std::vector<std::string> ports_of_card(JackPortFlags direction) const;
+  std::vector<std::string> ports_of_first_card(JackPortFlags direction);
   void join_late_ports();
   void note_unjoined_ports();
   void read_delays();
@@ -53,10 +54,11 @@ class JackPorts final : public CardDriver {
   std::string client_name_;
   CardOptions options_;
   CardLink& link_;
-  std::map<std::size_t, std::size_t> joined_;             ///< the card's input that each port was last joined to
-  std::size_t outputs_offered_ = 0;                       ///< those that connect() has dealt with
-  std::size_t card_outputs_ = CardBridge::kMostChannels;  ///< the first output that could not be joined to the card
-  std::set<std::size_t> unjoined_inputs_;                 ///< the ports whose input the card has never had
+  std::map<std::size_t, std::size_t> joined_;              ///< the card's input that each port was last joined to
+  std::size_t outputs_offered_ = 0;                        ///< those that connect() has dealt with
+  std::size_t card_outputs_ = CardBridge::kMostChannels;   ///< the first output that could not be joined to the card
+  std::set<std::size_t> unjoined_inputs_;                  ///< the ports whose input the card has never had
+  std::map<JackPortFlags, std::string> first_card_ports_;  ///< the first that was seen in each direction
   PortList inputs_;
   PortList outputs_;
   std::map<std::size_t, JackConnections> input_connections_;

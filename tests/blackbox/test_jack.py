@@ -239,6 +239,33 @@ def test_a_card_is_joined_whenever_it_is_plugged_into_a_running_server_and_its_a
         amp.await_line("gap: ", times=amp.log.read_text().count("gap: ") + 3)
 
 
+def test_a_second_card_that_is_listed_first_brings_no_other_output_to_the_first_card(hall):
+    def plug(name):
+        card = hall.start(Path(CORVANE).with_name("jack_card"), name)
+        card.await_line("plugged in")
+        return card
+
+    def peers(port):
+        return hall.run("jack_lsp", "-c", port).stdout.split()[1:]
+
+    start_jackd(hall, inputs=0, outputs=0)
+    earlier, card = plug("earlier"), plug("card")
+    earlier.interrupt()  # which frees the first slots
+    show = as_file(hall.pace.show(SHOW).replace("outputs = 2", "outputs = 4"), hall.folder / "show.toml")
+    amp = hall.add_machine("amp", 5).start_node("device", show, "--jack", "--connect")
+    amp.await_line("the sound card takes only 2 of its 4 outputs")
+    plug("headset")
+
+    # By the time that the device has joined the first card again, it has seen the second.
+    card.interrupt()
+    for output in 1, 2:
+        amp.await_line(f"amp:output_{output} waits for its sound card")
+    plug("card")
+    for output in 1, 2:
+        amp.await_line(f"amp:output_{output} has its sound card")
+    assert [peers(f"amp:output_{output}") for output in (1, 2, 3, 4)] == [["card:out_1"], ["card:out_2"], [], []]
+
+
 def test_a_stream_whose_port_cannot_be_made_is_named_too(hall, jackd):
     before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
     after = before.replace('from = "box" }', 'from = "box" }, { name = "talk", from = "amp" }')
