@@ -57,7 +57,8 @@ using Names = std::vector<std::string>;
 struct Service {
   std::string name;
   std::string machine;
-  Names former_names;  ///< of its node, oldest first
+  Names former_names;        ///< of its node, oldest first
+  bool has_history = false;  ///< false if the index is too old to list former names
 };
 using Services = std::map<std::string, Service>;  ///< by their nodes' names
 
@@ -68,13 +69,13 @@ struct Earlier {
   std::vector<Names> former_names;  ///< by node
 };
 
-/// A `was` stays in the file long after its rename, and that name may have gone to another node since.
-bool is_newly_renamed(const show::Node& node, const show::Show& show, const Services& services) {
+/// A `was` stays in the file long after its rename, and that name may have gone to another node since. As in
+/// show::revise(), it renames unless the node of this name has it already, which is assumed where there is no history.
+bool is_newly_renamed(const show::Node& node, const Services& services) {
   if (node.was == node.name || !services.contains(node.was)) return false;
   if (!services.contains(node.name)) return true;
-  const Names& former = services.at(node.name).former_names;
-  if (!former.empty() && former.back() == node.was) return false;
-  return !show::find_node(show, node.was) || std::ranges::count(show.nodes, node.name, &show::Node::was) > 0;
+  const Service& namesake = services.at(node.name);
+  return namesake.has_history && (namesake.former_names.empty() || namesake.former_names.back() != node.was);
 }
 
 /// Those whose nodes are still in the show, by the names that it gives them now.
@@ -83,14 +84,14 @@ Services kept_services(const Json& index, const show::Show& show) {
   for (const Json& machine : index.at("machines")) {
     for (const Json& node : machine.at("nodes")) {
       const std::string name = node.at("name");
-      services[node.value("renamed_to", name)] = {name, machine.at("name"), node.value("former_names", Names{})};
+      services[node.value("renamed_to", name)] = {name, machine.at("name"), node.value("former_names", Names{}),
+                                                  node.contains("former_names")};
     }
   }
   Services unclaimed = services;
   Services kept;
   for (const show::Node& node : show.nodes) {
-    if (is_newly_renamed(node, show, services) && unclaimed.erase(node.was) > 0)
-      kept[node.name] = services.at(node.was);
+    if (is_newly_renamed(node, services) && unclaimed.erase(node.was) > 0) kept[node.name] = services.at(node.was);
   }
   for (const show::Node& node : show.nodes) kept.insert(unclaimed.extract(node.name));
   return kept;
@@ -135,7 +136,7 @@ Json index_of(const show::Show& original, const std::vector<Names>& former_names
       const show::Node& node = deployment.show.nodes[id];
       nodes.push_back({{"name", node.name}, {"role", show::word_for(node.role, show::kRoleWords)}});
       if (original.nodes[id].name != node.name) nodes.back()["renamed_to"] = original.nodes[id].name;
-      if (!former_names[id].empty()) nodes.back()["former_names"] = former_names[id];
+      nodes.back()["former_names"] = former_names[id];
       const std::optional<std::string> space = namespace_of(node);
       if (space && needs_overlays(deployment.machines)) nodes.back()["namespace"] = *space;
     }

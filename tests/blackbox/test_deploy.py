@@ -184,6 +184,28 @@ def test_two_nodes_that_swap_names_keep_their_boxes(tmp_path):
         assert [settings_on(tmp_path, rack)["name"] for rack in ("rack-0", "rack-1")] == ["left", "right"]
 
 
+def test_a_node_that_takes_a_removed_nodes_name_keeps_its_own_box(tmp_path):
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill"', 'name = "side"'), racks_for("fill", "side"))
+    renamed, racks = 'name = "side", was = "fill"', racks_for("side", "fill")
+    assert "would take the place of side" in deploy(tmp_path, with_amplifiers(tmp_path, 'name = "fill"', renamed), racks).stderr
+    for _ in range(2):
+        deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill", box = "hired"', renamed), racks)
+        assert [settings_on(tmp_path, rack)["name"] for rack in ("rack-0", "rack-1")] == ["fill", "hired"]
+
+
+@pytest.mark.parametrize("staying", [("left", "right"), ("left",)])
+def test_an_old_swap_moves_no_box_in_a_folder_that_lists_no_former_names(tmp_path, staying):
+    nodes = {"left": 'name = "left", was = "right"', "right": 'name = "right", was = "left"'}
+    index = deployed(tmp_path, with_amplifiers(tmp_path, *nodes.values()), racks_for(*nodes))
+    for machine in index["machines"]:
+        for node in machine["nodes"]:
+            node.pop("former_names", None)
+    as_file(json.dumps(index), tmp_path / "out/deployment.json")
+    for _ in range(2):
+        deployed(tmp_path, with_amplifiers(tmp_path, *map(nodes.get, staying)), racks_for(*staying))
+        assert tuple(settings_on(tmp_path, f"rack-{n}")["name"] for n in range(len(staying))) == staying
+
+
 def test_a_cards_name_reaches_its_rack_as_it_was_written(tmp_path):
     deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill"'), racks_for("fill", card="hw:USB\u00a0Audio"))
     assert settings_on(tmp_path, "rack-0")["card"] == "hw:USB\u00a0Audio"
