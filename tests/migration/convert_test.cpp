@@ -73,7 +73,7 @@ TEST(Converting, RecordsWithRightChecksumsAndRandomlyChangedFieldsAreRefusedOrLe
     EXPECT_TRUE(result ? !needs_converting(*result)
                        : result.error().message.find("left as it is") != std::string::npos);
   }
-  EXPECT_GT(taken, 200);
+  EXPECT_GT(taken, 1000);
 }
 
 constexpr char kPrefix[] = "00000001/00000002/";
