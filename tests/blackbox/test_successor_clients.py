@@ -59,15 +59,13 @@ class Controller:
         return {each["reconciled"] for each in self.get("status").get("devices", [])} == {True}
 
 
-@pytest.fixture
-def pair(hall):
-    plant = EditedPlant(hall, MUSIC + ', { name = "wide", from = "box", channels = 9 }', '{ stream = "music", to = "amp" }')
+def leader_and_standby(plant):
     first = Controller(plant, plant.machines["control"])
     plant.start_device("box")
     amp = plant.start_device("amp")
     plant.await_noise(amp, "amp", plant.noise)
     first.program.await_that(first.has_heard_all)
-    laptop = Controller(plant, hall.add_machine("laptop", 7))
+    laptop = Controller(plant, plant.hall.add_machine("laptop", 7))
     both = (first, laptop)
 
     def agreed():
@@ -77,6 +75,12 @@ def pair(hall):
                 return both[leader], both[1 - leader]
 
     return laptop.program.await_that(agreed)
+
+
+@pytest.fixture
+def pair(hall):
+    plant = EditedPlant(hall, MUSIC + ', { name = "wide", from = "box", channels = 9 }', '{ stream = "music", to = "amp" }')
+    return leader_and_standby(plant)
 
 
 @at_paces("deadlines")
