@@ -183,7 +183,7 @@ Feeds TableModel::given_patch(const std::vector<Edit>& edits) {
 // ---- Versions of the show
 
 void TableModel::take_show(evidence::VersionId version, const ShowChange& change, std::size_t position,
-                           const IsLater& is_later, bool keeps_routes) {
+                           const IsLater& is_later, const Spans& keeping) {
   const std::int64_t earlier_outputs = most_outputs_;
   std::vector<Outputs> results;
   for (std::size_t made = 1; made <= position; ++made) cut_outputs(change, results.emplace_back(outputs_at(made)));
@@ -195,7 +195,7 @@ void TableModel::take_show(evidence::VersionId version, const ShowChange& change
   const std::int64_t kept = earlier_outputs == kEveryOutput.upper() ? 0 : std::min(earlier_outputs, most_outputs_);
   if (earlier_default != default_delay_ && kept > std::ssize(base_))
     base_.resize(kept, {.delay_samples = earlier_default});
-  make({.key = version, .edits = edits_of_file(change, outputs_at(position), is_later, keeps_routes)}, position);
+  make({.key = version, .edits = edits_of_file(change, outputs_at(position), is_later, keeping)}, position);
 }
 
 /// A change that was made before a version stands, though the version removes the route that it altered.
@@ -265,7 +265,7 @@ void TableModel::cut_to_fit(const ShowChange& change) {
 }
 
 std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change, Outputs outputs,
-                                                        const IsLater& is_later, bool keeps_routes) const {
+                                                        const IsLater& is_later, const Spans& keeping) const {
   std::vector<Edit> edits;
   const Outputs before = outputs;
   const auto add = [&](const Edit& edit) {
@@ -280,7 +280,7 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
     return playing;
   };
   const auto is_kept = [&](std::int64_t output) {
-    return keeps_routes && output < std::ssize(before) && before[output].stream;
+    return boost::icl::contains(keeping, output) && output < std::ssize(before) && before[output].stream;
   };
   Spans later;
   for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {

@@ -114,10 +114,10 @@ class TableModel {
 
   /// Cuts what no longer fits out of routes, cues and scenes, and patches the difference between the files' routes.
   /// It leaves what a request has set if that `is_later` than the apply which changes the output.
-  /// The end of a fork `keeps_routes`, and patches only silent outputs.
+  /// Of the outputs that the end of a fork is `keeping`, it patches only the silent ones.
   using IsLater = std::function<bool(const Request& request, std::int64_t output)>;
   void take_show(evidence::VersionId version, const ShowChange& change, std::size_t position, const IsLater& is_later,
-                 bool keeps_routes);
+                 const Spans& keeping);
 
   /// Returns what each change that was still kept apart comes to. Those that nothing can alter any more are merged.
   std::vector<Effect> settle();
@@ -151,7 +151,7 @@ class TableModel {
   void cut_to_fit(const ShowChange& change);
   void keep_result(std::size_t change, const Outputs& result);
   std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs, const IsLater& is_later,
-                                  bool keeps_routes) const;
+                                  const Spans& keeping) const;
 
   // In table_model_backups.cpp.
   static Spans run_backup_edit(const Edit& edit, Outputs& outputs);

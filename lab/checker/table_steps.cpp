@@ -45,6 +45,35 @@ std::vector<Edit> edits_that_give(const SettingsByOutput& all) {
   return edits;
 }
 
+/// The outputs whose routes stay for a keep between two versions: all but those that an apply has changed since.
+Spans left_by_keeps(const CheckContext& context, NodeId device, evidence::VersionId from, evidence::VersionId to) {
+  const Lineage& lineage = context.lineage;
+  std::optional<evidence::VersionId> keep;
+  Spans left;
+  for (const Lineage::Version* version : lineage.all()) {
+    if (!lineage.includes(to, version->id) || lineage.includes(from, version->id)) continue;
+    const auto is_its_keep = [&](const Request* it) {
+      return it->version == version->id && it->head.deed == Deed::keep;
+    };
+    if (std::ranges::any_of(context.requests.applies(), is_its_keep)) {
+      keep = version->id;
+      left += kEveryOutput;
+    } else if (keep && lineage.includes(version->id, *keep)) {
+      const ShowChange change(context.versions, show_before(context, version->id), version->show, device);
+      for (const Feed& feed : change.added()) left -= feed.outputs();
+      for (const Feed& feed : change.dropped()) left -= feed.outputs();
+      const auto& routes = context.versions.at(version->show).routes;
+      if (!routes.contains(device)) continue;
+      for (const Feed& feed : routes.at(device)) {
+        const StreamId stream = context.versions.original_of(feed.stream);
+        const auto backups = change.backups_in_files(feed.first, stream, feed.first + feed.shift);
+        if (backups && backups->first != backups->second) left -= feed.outputs();
+      }
+    }
+  }
+  return left;
+}
+
 }  // namespace
 
 TableSteps::TableSteps(const CheckContext& context, NodeId device) : context_(context), device_(device) {
@@ -207,13 +236,6 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
   next.is_blank = false;
   next.version = said.key;
   next.show = lineage.show_of(said.key);
-  const bool ends_a_fork = std::ranges::any_of(context_.requests.applies(), [&](const Request* it) {
-    const auto is_its = [&](const Lineage::Version* made) {
-      return it->version == made->id && lineage.includes(said.key, made->id) &&
-             !lineage.includes(state->version, made->id);
-    };
-    return it->head.deed == Deed::keep && std::ranges::any_of(lineage.all(), is_its);
-  });
   for (const Lineage::Version* each : lineage.all()) {
     if (lineage.includes(said.key, each->id)) next.steps += number_of(TableCause::took_show, each->id);
   }
@@ -231,7 +253,7 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
   const ShowChange change(context_.versions, is_new ? std::nullopt : std::optional(state->show), next.show, device_,
                           born_again);
   next.model.take_show(said.key, change, position_of(next, nullptr, said.accepted), later_than(*state, said),
-                       ends_a_fork && !said.done);
+                       said.done ? Spans{} : left_by_keeps(context_, device_, state->version, said.key));
   const bool is_first = !effects_.contains(said.key);
   TableStatePtr taken = finish(std::move(next));
   if (!is_first) return taken;

@@ -167,6 +167,38 @@ TEST_F(EndedFork, LeavesTheRoutesOfAReceiverOnTheLosingSide) {
   EXPECT_THAT(playing(), ElementsAre("mics on 1", "mix on 3"));
 }
 
+TEST_F(EndedFork, SupersedesAWaitingApplyWhoseDroppedRouteItLeaves) {
+  fork();
+  leave_pending("drop", ApplyShow{.file = to_document(file_with("first", "")), .may_remove = {"*"}});
+  keep("control");
+  EXPECT_THAT(playing(), ElementsAre("mix on 1"));
+  EXPECT_EQ(outcome_of("drop"), Outcome::superseded);
+}
+
+TEST_F(EndedFork, CompletesAWaitingApplyWhoseDroppedRouteIsGone) {
+  fork(file_with("laptop", "{ stream = 'mics', to = 'amp', output = 3 }"));
+  leave_pending("drop", ApplyShow{.file = to_document(file_with("first", "")), .may_remove = {"*"}});
+  keep("control");
+  EXPECT_THAT(playing(), ElementsAre("mics on 3"));
+  EXPECT_EQ(outcome_of("drop"), Outcome::acknowledged);
+}
+
+TEST_F(EndedFork, DoesNotHideALaterApplyFromAReceiverThatMissedBoth) {
+  fork(file_with("laptop", "{ stream = 'mix', to = 'amp' }, { stream = 'mics', to = 'amp', output = 3 }"));
+  reach();
+  reach([](NodeId id) { return id != kAmp; });
+  leave_pending("keep", ApplyShow{.kind = ApplyShow::Kind::keep, .side = "control"});
+  model.run_for(5s);
+  leave_pending("drop", ApplyShow{.file = to_document(file_with("first", "")), .may_remove = {"*"}});
+  model.run_for(5s);
+  model.controller().power_off();
+  model.store().contents.clear();
+  model.controller().power_on();
+  model.run_for(10s);
+  reach();
+  EXPECT_THAT(playing(), ElementsAre("mics on 3"));
+}
+
 TEST_F(EndedFork, AResetLeavesTheOutputsSettings) {
   ASSERT_THAT(ask(set(Setting::mute, 1)), IsAcknowledged());
   ASSERT_THAT(ask(set(Setting::gain, -600)), IsAcknowledged());

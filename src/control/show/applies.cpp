@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace corvane::control {
 namespace {
@@ -10,6 +11,27 @@ namespace {
 using Kind = ApplyShow::Kind;
 
 constexpr Duration kPoll = 5ms;
+
+/// The part's precedence, with the outputs that get only a new backup too.
+proto::Precedence with_all_outputs(const proto::ApplyPart& part) {
+  proto::Precedence precedence = part.precedence();
+  std::set<std::uint32_t> outputs(precedence.outputs().begin(), precedence.outputs().end());
+  for (const proto::ApplyPart::Route& route : part.added()) {
+    for (std::uint32_t each = 0; each < route.count(); ++each) outputs.insert(route.output() + each);
+  }
+  precedence.mutable_outputs()->Assign(outputs.begin(), outputs.end());
+  return precedence;
+}
+
+/// A pending apply reaches a receiver as a part of the `keep` that follows it, so it leaves the same routes.
+void give_way_to(const proto::ShowReceipt& keep, proto::ShowReceipt& pending) {
+  for (proto::ApplyPart& part : *pending.mutable_parts()) {
+    const auto keeps = std::ranges::find(keep.parts(), part.receiver(), &proto::ApplyPart::receiver);
+    if (keeps == keep.parts().end() || !keeps->precedence().keeps_routes()) continue;
+    *part.mutable_precedence() = with_all_outputs(part);
+    part.mutable_precedence()->set_keeps_routes(true);
+  }
+}
 constexpr Duration kLongestRetry = 60s;
 
 Reply reply_of(const proto::ShowReceipt& receipt) {
@@ -267,6 +289,9 @@ void Applies::write(const Request& request, std::uint64_t digest, Proposal propo
   if (const media::LatencyChange& change = proposal.next.latency_change;
       change.version == receipt.version() && change.from > ShowTime{})
     receipt.set_at(media::sample_at(change.from).n);
+  for (proto::ShowReceipt& each : *value.mutable_receipts()) {
+    if (apply.kind == Kind::keep) give_way_to(receipt, each);
+  }
   put_receipt(value, receipt);
   // What is off is off for the earlier applies too.
   for (proto::ShowReceipt& each : *value.mutable_receipts()) {
@@ -404,10 +429,16 @@ Leaving Applies::leaving() const {
 }
 
 void Applies::add_precedences(Uid receiver, std::uint64_t after, proto::Op& version) const {
+  bool follows_a_keep = false;
   for (const proto::ShowReceipt& receipt : context_.shared.running().receipts()) {
     for (const proto::ApplyPart& part : receipt.parts()) {
-      if (part.receiver() == receiver && receipt.version() > after && part.has_precedence())
+      if (part.receiver() != receiver || receipt.version() <= after) continue;
+      follows_a_keep |= part.precedence().keeps_routes();
+      if (follows_a_keep && !part.precedence().keeps_routes()) {
+        *version.add_precedences() = with_all_outputs(part);
+      } else if (part.has_precedence()) {
         *version.add_precedences() = part.precedence();
+      }
     }
   }
 }

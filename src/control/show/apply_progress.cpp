@@ -70,6 +70,21 @@ std::string save_waits_for(const proto::ShowReceipt& apply, const proto::ApplyPa
   return "it must learn that a name has a new meaning; " + if_it_is_off(part);
 }
 
+/// Whether a keep has left one of the apply's outputs playing something other than the `file` gives it.
+bool has_given_way_to_a_keep(const proto::Precedence& apply, const proto::ShowPart& file, const Outputs& outputs) {
+  return apply.keeps_routes() && std::ranges::any_of(apply.outputs(), [&](std::uint32_t index) {
+           if (index >= outputs.size() || outputs[index].stream() == 0) return false;
+           const proto::Output& own = outputs[index];
+           return std::ranges::none_of(file.routes(), [&](const proto::Route& route) {
+             const std::uint32_t offset = index - route.output();
+             return index >= route.output() && offset < route.count() && own.stream() == route.stream() &&
+                    own.channel() == route.channel() + offset && own.delay() == route.delay() &&
+                    own.backup() == route.backup() &&
+                    (own.backup() == 0 || own.backup_channel() == route.backup_channel() + offset);
+           });
+         });
+}
+
 std::string_view missing_legs(PerLeg<bool> arriving) {
   return arriving.red == arriving.blue ? "red and blue" : name(arriving.red ? Leg::blue : Leg::red);
 }
@@ -123,7 +138,7 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
   const auto switched = first_switched_.try_emplace({part.receiver(), status->device}, status->sequence).first;
 
   std::vector<bool> is_added(outputs.size());
-  bool was_overtaken = false;
+  bool was_overtaken = has_given_way_to_a_keep(part.precedence(), table.show(), outputs);
   for (const proto::ApplyPart::Route& route : part.added()) {
     for (std::uint32_t output = route.output(); output < route.output() + route.count(); ++output) {
       const bool stands = output < outputs.size() && outputs[output].stream() == route.stream() &&

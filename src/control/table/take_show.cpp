@@ -233,6 +233,14 @@ bool came_after(const Table& table, std::uint32_t tag, const proto::Precedence& 
   });
 }
 
+/// The outputs that were changed by the applies which followed the last keep.
+std::set<std::uint32_t> applied_since_keep(const proto::Op& op) {
+  std::set<std::uint32_t> outputs;
+  for (const proto::Precedence& apply : op.precedences())
+    apply.keeps_routes() ? outputs.clear() : outputs.insert(apply.outputs().begin(), apply.outputs().end());
+  return outputs;
+}
+
 /// Compares two files output by output and field by field. What they agree on keeps the value that the crew gave it.
 class FileEdits {
  public:
@@ -245,9 +253,9 @@ class FileEdits {
         later_(std::move(later)),
         added_(outputs.size()) {}
 
-  void leave_playing_outputs() {
+  void leave_playing_outputs(const std::set<std::uint32_t>& except) {
     for (std::size_t index = 0; index < own_.size(); ++index) {
-      if (own_[index].stream() == 0) continue;
+      if (own_[index].stream() == 0 || except.contains(index)) continue;
       was_[index] = is_[index];
       later_.delayed.insert(index);
     }
@@ -397,7 +405,7 @@ LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const
 
 Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs) {
   FileEdits edits(old, op.show(), outputs, later_changes(table, old, op, outputs));
-  if (keeps_routes(op)) edits.leave_playing_outputs();
+  if (keeps_routes(op)) edits.leave_playing_outputs(applied_since_keep(op));
   return std::move(edits).make();
 }
 
