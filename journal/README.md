@@ -53,6 +53,9 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
 | [retries](retries.md) | Both disks remember a receiver's last 4,096 requests, in pages that are sent once. |
 | [migration](migration.md) | Format 3 is converted once, where a disk or a store is opened. |
+| [fresh-nights](fresh-nights.md) | Every failing night of the large swarm, with its cause and its fix. |
+| [waits](waits.md) | The silence before a route begins is a gap with a cause of its own. |
+| [files-and-programs](files-and-programs.md) | Files, takes and pipelines follow an apply, a mute and a step of show time. |
 | [control-plane-nights](control-plane-nights.md) | What the swarm found in the rebuilt control plane, and how an apply tells later changes from earlier ones. |
 | [show-register](show-register.md) | A version of the show is committed before it acts. What cannot be ordered is a fork, which the crew ends. |
 | [ids-fixed-at-birth](ids-fixed-at-birth.md) | An SSRC follows from the version that added its stream, and a name stays with the box that had it first. |
@@ -168,6 +171,12 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [promise-check-5](promise-check-5.md) | Promise check 5 |
 | [promise-check-6](promise-check-6.md) | Promise check 6 |
 | [promise-check-7](promise-check-7.md) | Promise check 7 |
+| [verdicts](verdicts.md) | What became of each bug that was known at `f7a7247f`, or found since |
+| [saved-fixes](saved-fixes.md) | Taking the fixes out of work that failed CI |
+| [costs-of-the-fixes](costs-of-the-fixes.md) | What the fixes after `f7a7247f` cost |
+| [exemptions](exemptions.md) | Everything that the checker excuses has a name and a count |
+| [test-review-4](test-review-4.md), [5](test-review-5.md), [6](test-review-6.md) | Three more reviews of changed tests |
+| [promise-check-9](promise-check-9.md), [10](promise-check-10.md) | Promise checks 9 and 10 |
 | [promise-check-8](promise-check-8.md) | Promise check 8 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
 | [stalled-starts](stalled-starts.md) | Two tests failed while new processes could not start |

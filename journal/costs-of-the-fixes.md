@@ -1,0 +1,20 @@
+# What the fixes after `f7a7247f` cost
+
+Each bug's page has its own cost. These were measured for all of them together, so no one fix has a figure of its own.
+
+`bench/sending streams:100 heard:64 small --seconds 5`, on an otherwise idle virtual machine of 32 cores. `f7a7247f` alternated three times with `7b93e94c`. Each figure is the share of one core, run by run.
+
+| Trial | Before | After |
+|---|---|---|
+| Sending 100 streams | 56.4, 64.0, 67.0% | 62.7, 63.8, **79.0**% |
+| Sending 64 that are heard | 39.3, 43.6, 46.9% | 40.2, 41.2, 46.8% |
+| Receiving those 64 | 36.9, 39.7, 38.5% | 32.4, 37.2, 40.8% |
+| A small amplifier, playing | 3.2, 3.4, 4.4% | 3.8, 4.0, **4.9**% |
+
+No run had a gap or a wrong sample. Every median lies within the old range, but the small amplifier took about 0.6 points more in each of the three pairs. That is not traced.
+Cards, takes, programs and the controller were not timed.
+
+**Memory.** Rings and queues now hold a whole latency. In one run each, a receiver of 20 mono streams at 2 s with `--listen` took 545 MiB, against 92. With two lanes it took 1,043 MiB, against 135.
+
+**Kept, though they cost availability.** With a rack off, a controller that has been cut off gives no confirmed backup until that rack is back, since another may have patched it.
+A scheduled NMOS activation takes its room on the links early while a standby has its own store, so a live patch can be refused. Losing the activation was worse.
