@@ -11,3 +11,5 @@
 **Cost.** None. Waiting patches and recalls still end as `unavailable`.
 
 **Test.** `EndedFork.CompletesTheMuteAndTheGainThatWaitedForIt`, and the three after it.
+
+An independent test then found that an unmute which ended an early mute also lifted saved ones, so an output sounded the feed that had been patched away. Such an unmute is no longer kept: `AMailbox.KeepsNoUnmuteOfASavedMute…`.

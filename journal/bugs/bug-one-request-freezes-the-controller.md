@@ -12,3 +12,5 @@ Each entry that is loaded or run feeds the watchdog, so a store that is already 
 **Cost.** Such requests are refused. A start with a full mailbox for 1,024 outputs still takes about a second for each such receiver.
 
 **Test.** `BesideADeadRack.ARequestThatCoversItsOutputsOverAndOverIsRefused` and `LargeRequestsFillItsMailboxSoonerAndStopNoMute`.
+
+The limit for all receivers was 512 MiB at first. That refused the 112th of Stenholt's 256 scenes while its racks were off, as [an earlier case](bug-R12-big-etcd-store-never-opens.md) showed, so it is 2 GiB. No test in the suite reaches it.

@@ -44,7 +44,7 @@ void Mailbox::push(Entry entry, std::size_t outputs) {
   insert(end_++, std::move(entry), outputs);
 }
 
-std::vector<Mailbox::Entry> Mailbox::entries_for_any_show() const {
+std::vector<Mailbox::Entry> Mailbox::entries_for_any_show(std::span<const proto::Output> saved) const {
   const auto is_setting = [](const proto::Edit& it) { return it.verb() == proto::Edit::SET; };
   const auto mutes = [](const proto::Edit& it) { return it.value() != 0; };
   std::vector<Entry> kept;
@@ -59,14 +59,23 @@ std::vector<Mailbox::Entry> Mailbox::entries_for_any_show() const {
       return is_of_mutes(it.op) && std::ranges::any_of(it.op.patch().edits(), is_under);
     });
   };
+  const auto lifts_a_saved_mute = [&](const proto::Edit& edit) {
+    const std::size_t end = std::min<std::size_t>(edit.route().output() + edit.route().count(), saved.size());
+    for (std::size_t output = edit.route().output(); output < end && !mutes(edit); ++output) {
+      if (settings_of(saved[output])[Setting::mute] != 0) return true;
+    }
+    return false;
+  };
   bool follows_a_lost_request = false;
   for (const auto& [number, entry] : entries_) {
     const proto::Op& op = entry.op;
     const auto& edits = op.patch().edits();
     const bool is_of_settings = op.has_patch() && !op.patch().restores() && std::ranges::all_of(edits, is_setting);
+    const bool was_heard = is_of_mutes(op) && std::ranges::any_of(edits, ends_a_kept_mute) &&
+                           std::ranges::none_of(edits, lifts_a_saved_mute);
     // An unmute or a gain may be meant for the routes that an earlier request was to bring.
     if (op.has_withdraw() || op.has_end() || (is_of_settings && !follows_a_lost_request) ||
-        (is_of_mutes(op) && (std::ranges::all_of(edits, mutes) || std::ranges::any_of(edits, ends_a_kept_mute)))) {
+        (is_of_mutes(op) && (std::ranges::all_of(edits, mutes) || was_heard))) {
       kept.push_back(entry);
     } else {
       follows_a_lost_request |= op.has_patch() || op.has_recall();

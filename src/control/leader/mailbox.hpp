@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,7 @@ class Mailbox {
   static constexpr std::size_t kCapacity = 1000;
   /// Of one mailbox, and of all together. See weight_of().
   static constexpr std::size_t kMostWeight = 32 << 20;
-  static constexpr std::size_t kMostWeightOfAll = 512 << 20;
+  static constexpr std::size_t kMostWeightOfAll = std::size_t{2} << 30;  ///< a festival's 256 scenes take over half
 
   struct Entry {
     proto::Op op;
@@ -44,7 +45,7 @@ class Mailbox {
   bool empty() const { return entries_.empty(); }
 
   /// The entries that mean the same under any version of the show, and are safe to run without the others.
-  std::vector<Entry> entries_for_any_show() const;
+  std::vector<Entry> entries_for_any_show(std::span<const proto::Output> saved) const;
   /// The other entries are versions of the show.
   std::size_t requests() const { return requests_; }
   std::size_t weight() const { return weight_; }

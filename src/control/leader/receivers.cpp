@@ -99,7 +99,8 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     // A table from the other side of a fork would pass over the versions by which these entries were read.
     const bool may_have_forked = ends_a_fork && !mirror.is_live();
     const bool is_stale = is_new || is_from_nodes || is_of_another_file;
-    if (may_have_forked && !is_stale) to_queue_again[device.uid] = mirror.mailbox().entries_for_any_show();
+    if (may_have_forked && !is_stale)
+      to_queue_again[device.uid] = mirror.mailbox().entries_for_any_show(mirror.table().outputs());
     if (is_stale || may_have_forked) has_forgotten |= mirror.forget_all();
     if (device.removed) leaving_.try_emplace(device.uid, mirror.streams());
     if (!device.removed) leaving_.erase(device.uid);

@@ -1,0 +1,32 @@
+// Which of a receiver's waiting requests outlive the end of a fork.
+#include "control/leader/mailbox.hpp"
+
+#include <gtest/gtest.h>
+
+#include "control/table/settings.hpp"
+
+namespace corvane::control {
+namespace {
+
+TEST(AMailbox, KeepsNoUnmuteOfASavedMuteWithoutThePatchThatCameFirst) {
+  Mailbox mailbox("mail/");
+  RequestKey request = 0;
+  for (const auto& [verb, value] : {std::pair(proto::Edit::SET, 1), {proto::Edit::ADD, 0}, {proto::Edit::SET, 0}}) {
+    proto::Op op;
+    op.set_request(++request);
+    proto::Edit& edit = *op.mutable_patch()->add_edits();
+    edit.set_verb(verb);
+    edit.set_setting(static_cast<std::uint32_t>(Setting::mute));
+    edit.set_value(value);
+    edit.mutable_route()->set_count(2);
+    mailbox.push({op}, 2);
+  }
+  Outputs outputs(2);
+  EXPECT_EQ(mailbox.entries_for_any_show(outputs).size(), 2);
+  outputs[1].mutable_settings()->Resize(static_cast<int>(Setting::mute), 0);
+  outputs[1].add_settings(1);
+  EXPECT_EQ(mailbox.entries_for_any_show(outputs).size(), 1);
+}
+
+}  // namespace
+}  // namespace corvane::control
