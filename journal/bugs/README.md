@@ -121,17 +121,29 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-W7-keys-retired-without-a-switch](bug-W7-keys-retired-without-a-switch.md) | Keys were retired without a switch that was away |
 | [bug-W8-gap-after-a-thaw](bug-W8-gap-after-a-thaw.md) | A thawed receiver played out of place, and then dropped packets |
 | [bug-W9-lock-lost-when-noise-ends](bug-W9-lock-lost-when-noise-ends.md) | The lock was lost for 15 s when noise ended |
+| [bug-a-dead-box-stops-the-mute](bug-a-dead-box-stops-the-mute.md) | Labels beside a dead box stopped every recall and every mute |
 | [bug-a-rehearsal-leaked-into-real-gear](bug-a-rehearsal-leaked-into-real-gear.md) | A rehearsal's addresses and latency reached real gear, by its store and by its export |
+| [bug-a-reset-evicted-a-spare](bug-a-reset-evicted-a-spare.md) | A reset with other groups took a spare out of its place |
+| [bug-a-reset-unmuted-outputs](bug-a-reset-unmuted-outputs.md) | `show reset` cleared mutes and gains |
+| [bug-a-restore-holds-up-a-mute](bug-a-restore-holds-up-a-mute.md) | A restore held up every other request, a mute too |
+| [bug-abandoned-changes-lock-out-the-mute](bug-abandoned-changes-lock-out-the-mute.md) | Changes whose clients had gone kept everybody else out |
 | [bug-accept-cable-for-an-absent-box](bug-accept-cable-for-an-absent-box.md) | `accept-cable` accepted whatever round trip came next |
 | [bug-acknowledged-before-its-receipt](bug-acknowledged-before-its-receipt.md) | An acknowledged patch became superseded |
+| [bug-acknowledged-patch-is-pending-again](bug-acknowledged-patch-is-pending-again.md) | The log called an acknowledged patch pending again |
 | [bug-acknowledged-take-over-is-lost](bug-acknowledged-take-over-is-lost.md) | An order to hand the lead straight back was lost |
+| [bug-add-with-backup-covers-one-output](bug-add-with-backup-covers-one-output.md) | An add with a backup backed up only one output |
 | [bug-added-receiver-not-in-doubt](bug-added-receiver-not-in-doubt.md) | After a lost store, a receiver that an apply had added was taken to hold nothing |
 | [bug-added-voters-ignored](bug-added-voters-ignored.md) | An apply that added voters was acknowledged, and added none |
 | [bug-added-voters-lost-with-the-disks](bug-added-voters-lost-with-the-disks.md) | Added voters lost their votes with the clocks' disks |
+| [bug-address-change-on-red-drops-blue](bug-address-change-on-red-drops-blue.md) | A change of red's address dropped packets on blue |
+| [bug-advice-named-a-missing-option](bug-advice-named-a-missing-option.md) | `record`, `playback` and `label` advised an option that they lacked |
 | [bug-aes67-founding-starts-over](bug-aes67-founding-starts-over.md) | Under AES67, one fault at power-up kept the plant silent for 16 s |
 | [bug-aes67-late-grandmaster-held-up-founding](bug-aes67-late-grandmaster-held-up-founding.md) | Under AES67, a main grandmaster that came on late kept the plant silent for 14 s |
 | [bug-aes67-two-late-grandmasters-found-late](bug-aes67-two-late-grandmasters-found-late.md) | Under AES67, two grandmasters that start late found late |
+| [bug-alarm-test-lost-the-pages-poll](bug-alarm-test-lost-the-pages-poll.md) | The console's test of two seconds hung as it set up its page |
 | [bug-alarm-test-timed-the-host](bug-alarm-test-timed-the-host.md) | The console's test of two seconds timed the host |
+| [bug-alsa-cards-that-never-played](bug-alsa-cards-that-never-played.md) | Several kinds of ALSA card never played |
+| [bug-an-apply-undid-the-crews-labels](bug-an-apply-undid-the-crews-labels.md) | An apply undid the crew's labels |
 | [bug-announcement-moves-a-playing-foreign-route](bug-announcement-moves-a-playing-foreign-route.md) | One SAP announcement moved a foreign route that was playing well |
 | [bug-another-box-answers-for-a-removal](bug-another-box-answers-for-a-removal.md) | Another box that had its name answered for a removed receiver |
 | [bug-apply-acknowledged-on-a-full-disk](bug-apply-acknowledged-on-a-full-disk.md) | An apply was acknowledged though a node in reach could not save it |
@@ -185,6 +197,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-checker-ignores-a-pending-show](bug-checker-ignores-a-pending-show.md) | The checker blamed a receiver whose controller was waiting for a pending apply |
 | [bug-command-followed-a-standby-back-to-itself](bug-command-followed-a-standby-back-to-itself.md) | A command followed a standby's redirection back to that standby |
 | [bug-command-never-asked-the-named-leader](bug-command-never-asked-the-named-leader.md) | A command never asked a leader that `--controller` named |
+| [bug-command-with-an-id-sends-no-ticket](bug-command-with-an-id-sends-no-ticket.md) | A command with `--id` sent no ticket |
 | [bug-common-course-parts-sound-neighbours](bug-common-course-parts-sound-neighbours.md) | The common course parted neighbours that a sound path joined |
 | [bug-consent-undoes-a-later-version](bug-consent-undoes-a-later-version.md) | An apply made by consent undid an acknowledged version |
 | [bug-console-consent-covers-unlisted-routes](bug-console-consent-covers-unlisted-routes.md) | A yes to one listed route removed others too |
@@ -198,6 +211,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-control-traffic-starved-a-trunk](bug-control-traffic-starved-a-trunk.md) | Control traffic starved the audio on a shared trunk |
 | [bug-controllers-own-trunk-is-not-paced](bug-controllers-own-trunk-is-not-paced.md) | Tables starve the trunk that the controller itself is behind |
 | [bug-course-kept-from-an-earlier-leader](bug-course-kept-from-an-earlier-leader.md) | A device kept to an earlier leader's course, and echoed beside its neighbours |
+| [bug-cue-is-37-s-late](bug-cue-is-37-s-late.md) | A cue fired 37 s late under a leader that serves UTC |
 | [bug-cut-cable-has-no-foreign-victims](bug-cut-cable-has-no-foreign-victims.md) | A receiver's cut cable was said to carry no route, though it played a foreign stream |
 | [bug-dead-input-card-is-protected](bug-dead-input-card-is-protected.md) | A sender whose sound server had died sent silence, and the show was protected |
 | [bug-deaf-receiver-is-protected](bug-deaf-receiver-is-protected.md) | A receiver that could not hear the controller was protected while it was silent |
@@ -206,6 +220,9 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-delay-acts-on-a-later-route](bug-delay-acts-on-a-later-route.md) | A delay was given to the route that a later apply put on its output |
 | [bug-delay-hides-under-kernel-stamps](bug-delay-hides-under-kernel-stamps.md) | A delay one way hid in what a quick kernel left of its allowance |
 | [bug-delay-turns-after-a-ramp](bug-delay-turns-after-a-ramp.md) | A delay that turns after a ramp gives a false lock (partly open) |
+| [bug-deploy-again-destroys-a-changed-key](bug-deploy-again-destroys-a-changed-key.md) | Deploying again overwrote the only copy of the keys in use |
+| [bug-deploy-reuses-a-boxs-name](bug-deploy-reuses-a-boxs-name.md) | Deploy gave a new rack the name and key of a renamed rack's box |
+| [bug-deposed-controller-answered-stale](bug-deposed-controller-answered-stale.md) | A controller that had been cut off gave old scenes, exports and backups with no warning |
 | [bug-doubt-of-a-file-is-forgotten](bug-doubt-of-a-file-is-forgotten.md) | A receiver forgot that its file's stream was another, and played it |
 | [bug-draft-wins-by-reporting-first](bug-draft-wins-by-reporting-first.md) | A draft replaced the show because its nodes reported first |
 | [bug-dropped-apply-acknowledged-with-a-spare](bug-dropped-apply-acknowledged-with-a-spare.md) | An apply that had been dropped was acknowledged, because a spare's followed it |
@@ -215,10 +232,12 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-equal-latencies-retry-refused](bug-equal-latencies-retry-refused.md) | The retry of an apply was refused across an upgrade, if the file's two latencies were equal |
 | [bug-etcd-history-fills-its-quota](bug-etcd-history-fills-its-quota.md) | Large scenes filled etcd's quota with history |
 | [bug-export-clashes-with-a-foreign-route](bug-export-clashes-with-a-foreign-route.md) | An export did not load after an apply had taken a foreign stream's name or group |
+| [bug-export-destroyed-the-earlier-file](bug-export-destroyed-the-earlier-file.md) | `route export FILE` on a full disk destroyed the earlier export |
 | [bug-export-forgot-a-twice-renamed-box](bug-export-forgot-a-twice-renamed-box.md) | An export forgot the box of a node that was renamed twice |
 | [bug-export-has-a-pending-route](bug-export-has-a-pending-route.md) | The export gave a pending route as the live patch |
 | [bug-export-loses-a-routes-leg](bug-export-loses-a-routes-leg.md) | An export with an NMOS route on one leg could not be applied |
 | [bug-export-to-a-full-disk](bug-export-to-a-full-disk.md) | `route export` aborted when its output could not be written |
+| [bug-exports-starve-an-apply](bug-exports-starve-an-apply.md) | A viewer's exports had every apply turned away |
 | [bug-fake-clock-runs-ahead](bug-fake-clock-runs-ahead.md) | The fake clock could run on while a thread still had work |
 | [bug-false-rate-outlasts-a-turning-delay](bug-false-rate-outlasts-a-turning-delay.md) | A false lock just after a delay that had changed direction |
 | [bug-file-island-echoed-in-holdover](bug-file-island-echoed-in-holdover.md) | An island on a file with other voters echoed the locked half, unmarked |
@@ -243,23 +262,35 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-fresh-key-file-shut-out-a-returning-box](bug-fresh-key-file-shut-out-a-returning-box.md) | A grandmaster with a fresh key file gave no time to a box that had been away |
 | [bug-frozen-route-hides-its-wait](bug-frozen-route-hides-its-wait.md) | A route that was frozen before its first packet left the freeze unreported |
 | [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
+| [bug-full-disk-drops-gaps-from-the-show-log](bug-full-disk-drops-gaps-from-the-show-log.md) | The show log lost what happened while its disk was full |
+| [bug-full-store-unmutes-a-blank-rack](bug-full-store-unmutes-a-blank-rack.md) | A full store let a rack with an empty disk sound a muted output |
 | [bug-gap-reports-died-with-the-power](bug-gap-reports-died-with-the-power.md) | Gaps that a device had reported never reached the show log |
 | [bug-gentle-slew-after-two-times-meet](bug-gentle-slew-after-two-times-meet.md) | A gentle slew parted outputs when two times met |
+| [bug-going-back-replays-the-journal](bug-going-back-replays-the-journal.md) | Going back to 0.1.0 failed after an unclean stop |
+| [bug-good-backup-was-refused](bug-good-backup-was-refused.md) | A good backup was refused, with advice to edit it |
+| [bug-gstreamer-moves-sound](bug-gstreamer-moves-sound.md) | GStreamer's elements moved sound, and stretched pictures |
 | [bug-guessing-grandmaster-parts-outputs](bug-guessing-grandmaster-parts-outputs.md) | A grandmaster that led with a guess put outputs apart |
+| [bug-half-done-sheet-had-two-outcomes](bug-half-done-sheet-had-two-outcomes.md) | A half-done sheet was `superseded` to its client, and `refused` to whoever looked it up |
 | [bug-heat-hides-a-turning-delay](bug-heat-hides-a-turning-delay.md) | Heat can hide a delay that changes direction (a limit) |
-| [bug-two-false-holdovers](bug-two-false-holdovers.md) | Two clocks said holdover while over a sample out |
 | [bug-histories-that-numbers-cannot-order](bug-histories-that-numbers-cannot-order.md) | Of two histories the older won, because it had the higher number or was heard first |
 | [bug-id-in-use-refusal-plays-later](bug-id-in-use-refusal-plays-later.md) | A patch that was refused because a waiting refusal had its id played later |
+| [bug-if-version-0-was-ignored](bug-if-version-0-was-ignored.md) | An apply with `if_version: 0` was never refused |
 | [bug-ignored-box-line-undoes-a-replacement](bug-ignored-box-line-undoes-a-replacement.md) | A `box` line threw out a running box |
+| [bug-inactive-leg-is-awaited](bug-inactive-leg-is-awaited.md) | A route waited for ever for a leg that its sender had turned off |
+| [bug-inactive-leg-stopped-every-backup](bug-inactive-leg-stopped-every-backup.md) | A foreign route with an inactive leg stopped every backup |
 | [bug-island-confirmed-by-switches](bug-island-confirmed-by-switches.md) | Switches confirmed a file's voters for good, and a missing switch cost a first night its lock |
 | [bug-island-forgets-its-rival](bug-island-forgets-its-rival.md) | An island forgot its rival when its leader was sent the show |
 | [bug-island-with-only-a-file](bug-island-with-only-a-file.md) | An island that restarted from an earlier file locked by itself |
 | [bug-islands-behind-stock-switches](bug-islands-behind-stock-switches.md) | Behind other makers' boundary clocks, two islands both said locked |
 | [bug-jack-missing-port-is-protected](bug-jack-missing-port-is-protected.md) | An output with no JACK port was silent, and protected |
+| [bug-keep-and-the-losing-sides-spare](bug-keep-and-the-losing-sides-spare.md) | `show keep` was refused if only the losing side had placed a spare |
+| [bug-keep-dropped-waiting-mutes](bug-keep-dropped-waiting-mutes.md) | `show keep` dropped the mutes and withdrawals that waited for it |
+| [bug-keep-overwrote-live-routes](bug-keep-overwrote-live-routes.md) | `show keep` overwrote acknowledged routes |
 | [bug-key-change-through-a-link](bug-key-change-through-a-link.md) | A change of keys through a symbolic link left the real file as it was |
 | [bug-key-change-waits-for-silent-switches](bug-key-change-waits-for-silent-switches.md) | A change of keys never ended in a show with transparent switches |
 | [bug-keys-withheld-for-good](bug-keys-withheld-for-good.md) | A controller withheld new keys for good, and the plant had no time |
 | [bug-laboratory-misreads-an-applied-file](bug-laboratory-misreads-an-applied-file.md) | The laboratory called right sound wrong, after a refused apply |
+| [bug-large-backup-was-refused](bug-large-backup-was-refused.md) | A large plant's backup could not be restored |
 | [bug-late-copy-of-a-save-is-superseded-after-a-restart](bug-late-copy-of-a-save-is-superseded-after-a-restart.md) | A late copy of an acknowledged save is superseded after a restart (open) |
 | [bug-late-leg-refused-after-a-burst](bug-late-leg-refused-after-a-burst.md) | A leg that came late was refused for 200 ms or more, while the other lost bursts |
 | [bug-late-leg-was-refused](bug-late-leg-was-refused.md) | A leg that came late was refused under loss in turns |
@@ -277,6 +308,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-long-delay-on-one-leg-costs-the-lock](bug-long-delay-on-one-leg-costs-the-lock.md) | A delay of 50 ms on one leg cost the lock over the other, for good |
 | [bug-long-foreign-packets-never-acknowledged](bug-long-foreign-packets-never-acknowledged.md) | A foreign stream with long packets was never acknowledged |
 | [bug-long-lockstep-latency-spoils-the-export](bug-long-lockstep-latency-spoils-the-export.md) | A latency above `rehearsal_latency` spoilt the export |
+| [bug-long-open-request-runs-twice](bug-long-open-request-runs-twice.md) | A request that had been open for long ran twice |
 | [bug-long-tables-starve-a-slow-trunk](bug-long-tables-starve-a-slow-trunk.md) | Long tables put gaps in every route behind a slow trunk |
 | [bug-longer-claim-moves-a-figure](bug-longer-claim-moves-a-figure.md) | Four more bytes in a claim failed two tests of the filters |
 | [bug-longer-headers-overfilled-a-link](bug-longer-headers-overfilled-a-link.md) | Longer headers overfilled a link that admission had accepted |
@@ -284,14 +316,19 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-lost-store-overloads-a-trunk](bug-lost-store-overloads-a-trunk.md) | After a lost store, a patch can overload a trunk that an unheard receiver is using |
 | [bug-lucky-filter-behind-a-long-trunk](bug-lucky-filter-behind-a-long-trunk.md) | The `lucky` filter gave no lock behind a long transparent trunk, and a false one under bad stamps |
 | [bug-mean-of-two-paths-widens-the-bound](bug-mean-of-two-paths-widens-the-bound.md) | Averaging two good paths widened the bound, and cost a long chain its lock |
+| [bug-misread-sound-files](bug-misread-sound-files.md) | Some sound files played as noise, or ended early |
+| [bug-missing-input-is-sent-as-silence](bug-missing-input-is-sent-as-silence.md) | An input that the card lacked was sent as silence |
 | [bug-missing-wav-stopped-every-node](bug-missing-wav-stopped-every-node.md) | A missing WAV stopped every node that had the show file |
+| [bug-muted-output-pops](bug-muted-output-pops.md) | A muted output sounded for 10 ms when its card returned |
 | [bug-namesake-disk-replaces-the-show](bug-namesake-disk-replaces-the-show.md) | After a lost store, one disk from another show of the same name replaced the plant's show |
 | [bug-narrowed-save-becomes-superseded](bug-narrowed-save-becomes-superseded.md) | An acknowledged save became superseded after three lost stores |
+| [bug-narrower-backup-strips-a-scene](bug-narrower-backup-strips-a-scene.md) | A narrower backup source left a scene's whole route without one |
 | [bug-native-tests-fail-on-a-starved-sender](bug-native-tests-fail-on-a-starved-sender.md) | Two tests of native nodes failed when the host starved their sender |
 | [bug-native-trunk-flap-cost-packets](bug-native-trunk-flap-cost-packets.md) | Native nodes lost packets after a trunk's carrier had returned |
 | [bug-neighbours-echo-behind-transparent-switches](bug-neighbours-echo-behind-transparent-switches.md) | Neighbours on a transparent switch echoed when its trunk was faulty |
 | [bug-neighbours-leave-outlasts-a-silent-cut](bug-neighbours-leave-outlasts-a-silent-cut.md) | A neighbour's leave makes a silent cut last longer |
 | [bug-network-test-missed-a-blocked-ptp-port](bug-network-test-missed-a-blocked-ptp-port.md) | `network-test` passed a network that blocked one of PTP's ports |
+| [bug-new-device-delay-misses-live-routes](bug-new-device-delay-misses-live-routes.md) | A device's new delay missed the crew's routes |
 | [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
 | [bug-new-election-steps-every-clock](bug-new-election-steps-every-clock.md) | A new `election` stepped every clock, and left a silence that was not reported |
 | [bug-new-key-file-revived-a-retired-key](bug-new-key-file-revived-a-retired-key.md) | A new key file gave a box a retired key again |
@@ -305,6 +342,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-nmos-activation-lost-with-the-lead](bug-nmos-activation-lost-with-the-lead.md) | Scheduled NMOS activations were lost when etcd paused as they fell due |
 | [bug-nmos-activation-undoes-a-late-delay](bug-nmos-activation-undoes-a-late-delay.md) | A scheduled NMOS activation undid a delay that was set in its last second |
 | [bug-nmos-active-names-the-old-sender](bug-nmos-active-names-the-old-sender.md) | `/active` and IS-04 named the sender that had played before |
+| [bug-nmos-and-backup-sources](bug-nmos-and-backup-sources.md) | NMOS dropped backup sources, named a dead sender, and never heard blue |
 | [bug-nmos-big-salvo-splits](bug-nmos-big-salvo-splits.md) | A big NMOS salvo switched over half a second |
 | [bug-nmos-cancelled-activation-fires](bug-nmos-cancelled-activation-fires.md) | An NMOS activation fired after its cancellation was answered 200 |
 | [bug-nmos-cancelled-after-restart-fires](bug-nmos-cancelled-after-restart-fires.md) | An NMOS cancellation was confirmed after a restart, and the activation fired |
@@ -330,9 +368,11 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-nmos-unmute-after-an-apply-takes-neighbours](bug-nmos-unmute-after-an-apply-takes-neighbours.md) | An NMOS receiver that was enabled after an apply played the wrong channel, over its neighbours |
 | [bug-no-hardening](bug-no-hardening.md) | The program was built with no protection against overflows |
 | [bug-noisy-grandmaster-takes-the-lead-back](bug-noisy-grandmaster-takes-the-lead-back.md) | A grandmaster took the lead back while its copy of show time was still noisy |
+| [bug-old-backup-restored-a-namesake-wav](bug-old-backup-restored-a-namesake-wav.md) | An earlier backup restored a WAV of the same name from another folder |
 | [bug-old-export-renames-another-stream](bug-old-export-renames-another-stream.md) | Going back to an export moved a route to another stream |
 | [bug-old-export-swaps-two-racks](bug-old-export-swaps-two-racks.md) | Going back past a swap of two racks' names swapped their sound |
 | [bug-old-file-gives-a-place-to-a-dead-box](bug-old-file-gives-a-place-to-a-dead-box.md) | An old file gave a spare's place to a box that had gone |
+| [bug-old-pending-request-marks-every-route](bug-old-pending-request-marks-every-route.md) | A request left pending under 0.1.0 made all its receiver's routes pending |
 | [bug-old-rehearsal-store-keeps-its-latency](bug-old-rehearsal-store-keeps-its-latency.md) | An earlier build's rehearsal gave real gear its latency |
 | [bug-old-spare-takes-a-fresh-plants-place](bug-old-spare-takes-a-fresh-plants-place.md) | A spare from an earlier plant took the place of a box that was merely off |
 | [bug-old-store-acknowledges-an-old-name](bug-old-store-acknowledges-an-old-name.md) | An older store acknowledges a patch under a former name (open) |
@@ -342,13 +382,17 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-old-store-takes-back-an-apply](bug-old-store-takes-back-an-apply.md) | An old store called an acknowledged apply `superseded` |
 | [bug-older-take-over-undoes-a-later-one](bug-older-take-over-undoes-a-later-one.md) | An older take-over undid a later one |
 | [bug-one-box-in-two-places](bug-one-box-in-two-places.md) | An apply gave one spare two places |
+| [bug-one-controller-alone-knew](bug-one-controller-alone-knew.md) | Scheduled activations and the active scene were wrong after a change of store |
 | [bug-one-old-disk-reverts-a-new-plant](bug-one-old-disk-reverts-a-new-plant.md) | One old disk took a new plant back to an old show |
+| [bug-one-request-freezes-the-controller](bug-one-request-freezes-the-controller.md) | A guest's gains froze the controller, and then looped its watchdog |
 | [bug-only-voter-founds-a-second-time](bug-only-voter-founds-a-second-time.md) | A grandmaster that was the only voter forced a new time on a playing plant |
+| [bug-open-succeeds-without-a-device](bug-open-succeeds-without-a-device.md) | corvane_open() gave a device that could not start |
 | [bug-opposite-delays-pass-as-wander](bug-opposite-delays-pass-as-wander.md) | Two delays that pass in opposite directions give a false lock |
 | [bug-order-blamed-the-controller](bug-order-blamed-the-controller.md) | An order for a node that was off said that no controller answers |
 | [bug-order-for-a-renamed-node](bug-order-for-a-renamed-node.md) | The rig refused an order for a renamed node |
 | [bug-order-log-named-the-dead-grandmaster](bug-order-log-named-the-dead-grandmaster.md) | The show log named only the dead grandmaster for an order that the backup took |
 | [bug-order-taken-by-a-dead-clock](bug-order-taken-by-a-dead-clock.md) | In the rig, a clock with no power "took the order" |
+| [bug-osc-replies](bug-osc-replies.md) | OSC replies looped, came twice, or went to the wrong program |
 | [bug-other-offset-passes-for-a-retry](bug-other-offset-passes-for-a-retry.md) | Another offset under the same id passed for a retry |
 | [bug-other-request-drops-the-route-under-a-swap](bug-other-request-drops-the-route-under-a-swap.md) | A request for another output dropped the route under a pending swap |
 | [bug-out-deleted-the-disks](bug-out-deleted-the-disks.md) | `--out` deleted the disks that `--disks` was to keep |
@@ -359,7 +403,9 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-outputs-wait-for-a-sender-that-had-sent-nothing](bug-outputs-wait-for-a-sender-that-had-sent-nothing.md) | Outputs waited for a renumbering that came before the sender's first packet |
 | [bug-overdue-activation-undid-a-patch](bug-overdue-activation-undid-a-patch.md) | An overdue NMOS activation undid a later patch |
 | [bug-overlapped-apply-changed-its-word](bug-overlapped-apply-changed-its-word.md) | An acknowledged apply became superseded |
+| [bug-overwritten-wav-keeps-its-length](bug-overwritten-wav-keeps-its-length.md) | A long WAV that was written over kept its old length |
 | [bug-paced-tables-split-a-scene](bug-paced-tables-split-a-scene.md) | A scene switches late where its tables are paced by a slow trunk |
+| [bug-parts-keep-the-old-show-time](bug-parts-keep-the-old-show-time.md) | Programs, takes and files kept the old show time |
 | [bug-pending-removal-frees-a-trunk](bug-pending-removal-frees-a-trunk.md) | A pending removal's room on a trunk was given away |
 | [bug-pending-swap-hides-gaps](bug-pending-swap-hides-gaps.md) | While a swap was pending, the verdict ignored the route that was playing |
 | [bug-pi-locks-on-wild-stamps](bug-pi-locks-on-wild-stamps.md) | Under the PI servo, wild stamps from power-up gave a false lock |
@@ -367,6 +413,8 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-pi-servo-jumps-to-a-bad-stamp](bug-pi-servo-jumps-to-a-bad-stamp.md) | The PI servo jumped to a bad stamp, and said locked |
 | [bug-pi-servo-lock-flickers](bug-pi-servo-lock-flickers.md) | With the PI servo, a lock flickers after a cold start |
 | [bug-pi-servo-slow-to-lock](bug-pi-servo-slow-to-lock.md) | The PI servo lost its lock under heat, and took 15 s to lock after a fault |
+| [bug-previewed-restore-was-always-stale](bug-previewed-restore-was-always-stale.md) | A previewed restore with scenes was always refused as stale |
+| [bug-program-loses-the-ends-of-its-sound](bug-program-loses-the-ends-of-its-sound.md) | A program's first and last samples never sounded |
 | [bug-ptp-join-lost-beside-another-clock](bug-ptp-join-lost-beside-another-clock.md) | Native nodes stayed without their grandmaster after a trunk had blinked |
 | [bug-ptp-join-lost-where-the-leader-is](bug-ptp-join-lost-where-the-leader-is.md) | The rest of a native plant had no time source after the leader's trunk had blinked |
 | [bug-ptp4l-times-out-on-the-fake-clock](bug-ptp4l-times-out-on-the-fake-clock.md) | ptp4l timed out in real time while the plant kept the fake clock |
@@ -381,6 +429,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-real-stamps-test-fails-on-a-busy-host](bug-real-stamps-test-fails-on-a-busy-host.md) | The test of real stamps between machines failed on a busy host |
 | [bug-recall-names-the-stragglers-sample](bug-recall-names-the-stragglers-sample.md) | After a lost store, a recall's reply gave a late receiver's sample as its own |
 | [bug-receipt-keeps-too-few-bits](bug-receipt-keeps-too-few-bits.md) | After a lost store, another request could pass for a retry |
+| [bug-record-is-refused-after-a-device-is-put-back](bug-record-is-refused-after-a-device-is-put-back.md) | `record` and `playback` were refused once a device or stream had been put back |
 | [bug-recorded-bulletins](bug-recorded-bulletins.md) | A recording made a dead node seem alive, and could divert a living one |
 | [bug-recording-revives-a-retired-key](bug-recording-revives-a-retired-key.md) | A recording, or a lost store, made a retired key work again |
 | [bug-recording-wraps-at-4-gib](bug-recording-wraps-at-4-gib.md) | A recording over 4 GiB had a wrong length |
@@ -397,7 +446,9 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-removal-acknowledged-while-it-plays](bug-removal-acknowledged-while-it-plays.md) | The removal of a receiver that could not be heard was acknowledged while it played |
 | [bug-removal-on-an-old-store-changes-a-word](bug-removal-on-an-old-store-changes-a-word.md) | A removal on an old store changes a last word |
 | [bug-removal-supersedes-an-acknowledged-request](bug-removal-supersedes-an-acknowledged-request.md) | An apply that removed a receiver turned an acknowledged request into a superseded one |
+| [bug-removed-backup-source-spoiled-backups](bug-removed-backup-source-spoiled-backups.md) | After `stream remove`, no backup could be restored |
 | [bug-removed-box-takes-a-renamed-node](bug-removed-box-takes-a-renamed-node.md) | A removed rack took over the rack that was renamed to its name |
+| [bug-removed-stream-undoes-a-fired-swap](bug-removed-stream-undoes-a-fired-swap.md) | Removing the old stream undid a swap that had switched |
 | [bug-rename-moves-the-crews-files](bug-rename-moves-the-crews-files.md) | A rig renamed the crew's own files, and the store that `--store` named |
 | [bug-renamed-node-lost-its-box](bug-renamed-node-lost-its-box.md) | A file that gave a renamed node's name as its `box` silenced it |
 | [bug-renamed-nodes-lost-their-disks](bug-renamed-nodes-lost-their-disks.md) | A rig gave renamed nodes empty disks the next day |
@@ -406,15 +457,22 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-renumbered-box-takes-its-neighbours-place](bug-renumbered-box-takes-its-neighbours-place.md) | After racks were renumbered, a box that lost its disk took its neighbour's place |
 | [bug-replace-waits-for-a-foreign-sender](bug-replace-waits-for-a-foreign-sender.md) | `box replace` stayed pending while a foreign sender was off |
 | [bug-replaced-box-stays-locked](bug-replaced-box-stays-locked.md) | A replaced box that stayed on its cables broke `election` and `play` |
+| [bug-replaced-recorder-records-for-ever](bug-replaced-recorder-records-for-ever.md) | A recorder that was replaced during a take recorded silence for ever |
 | [bug-replacement-acknowledged-on-one-network](bug-replacement-acknowledged-on-one-network.md) | `box replace` was acknowledged before the spare played, and with one cable out |
 | [bug-replacement-goes-by-its-routes](bug-replacement-goes-by-its-routes.md) | `box replace` had the wrong word, for reasons that were not the spare's |
 | [bug-replayed-follow-ups-cost-the-lock](bug-replayed-follow-ups-cost-the-lock.md) | Replayed timing cost the lock behind transparent switches |
+| [bug-replugged-card-under-jack](bug-replugged-card-under-jack.md) | A card that was replugged under a running JACK server stayed silent |
 | [bug-requests-that-stayed-pending](bug-requests-that-stayed-pending.md) | Requests stayed pending after every fault had ended |
 | [bug-requests-wait-for-a-box-with-a-retired-key](bug-requests-wait-for-a-box-with-a-retired-key.md) | Requests waited for ever for a removed box whose key had been retired |
 | [bug-restart-acknowledges-a-one-legged-spare](bug-restart-acknowledges-a-one-legged-spare.md) | A restart of the controller acknowledged a spare whose route had never arrived on blue |
 | [bug-restart-drops-a-same-stream-route-under-a-wide-add](bug-restart-drops-a-same-stream-route-under-a-wide-add.md) | A restart drops the route under a wide add of its own stream |
 | [bug-restart-drops-the-route-under-a-pending-swap](bug-restart-drops-the-route-under-a-pending-swap.md) | A receiver that restarted during a pending swap lost its acknowledged route |
 | [bug-restarted-controller-splits-a-scene](bug-restarted-controller-splits-a-scene.md) | An overdue scene split when the only controller restarted |
+| [bug-restarted-rack-sticks-to-the-standby](bug-restarted-rack-sticks-to-the-standby.md) | A restarted rack reported only to a controller that stood by |
+| [bug-restore-forgot-the-spare](bug-restore-forgot-the-spare.md) | A restore onto blank boxes waited for a dead box, and left its spare silent |
+| [bug-restore-left-the-wrong-microphone](bug-restore-left-the-wrong-microphone.md) | A restore said "no change", and left the wrong microphone on the PA |
+| [bug-restore-lost-a-latin-1-scene](bug-restore-lost-a-latin-1-scene.md) | A restore lost scenes whose names were not UTF-8 |
+| [bug-restore-pointed-wavs-at-the-old-folder](bug-restore-pointed-wavs-at-the-old-folder.md) | A restore on another laptop silenced the WAV streams |
 | [bug-retries-across-the-upgrade-from-1477d47](bug-retries-across-the-upgrade-from-1477d47.md) | After an upgrade from 1477d47, the retry of an apply was refused, and that of a scene's save took effect again |
 | [bug-retries-after-a-lost-store](bug-retries-after-a-lost-store.md) | Two retries got wrong answers after a lost store |
 | [bug-retry-forgets-a-pending-removal](bug-retry-forgets-a-pending-removal.md) | A retry after a lost store made the next restart give a removed receiver's room away |
@@ -435,6 +493,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-rolling-upgrade-loses-time](bug-rolling-upgrade-loses-time.md) | A rolling upgrade from 1477d47 left every device without a grandmaster |
 | [bug-route-begins-between-two-renumberings](bug-route-begins-between-two-renumberings.md) | A route that began between its two ends' renumberings lost its first packets |
 | [bug-route-wider-than-the-card-had-no-meters](bug-route-wider-than-the-card-had-no-meters.md) | A route that was wider than the sound card had no meters |
+| [bug-same-file-undid-a-restore](bug-same-file-undid-a-restore.md) | After a restore, the crew's unchanged file sounded a removed route and deleted labels |
 | [bug-sap-name-plays-own-stream](bug-sap-name-plays-own-stream.md) | `route add NAME --sap` played the show's own stream of that name |
 | [bug-sap-retry-exits-refused](bug-sap-retry-exits-refused.md) | The retry of an acknowledged `route add --sap` exited as refused |
 | [bug-sap-retry-refused-across-an-upgrade](bug-sap-retry-refused-across-an-upgrade.md) | The retry of `route add --sap` was refused after an upgrade, though its route played |
@@ -442,26 +501,34 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-scene-listed-without-a-receiver](bug-scene-listed-without-a-receiver.md) | A scene was listed without a receiver that was away |
 | [bug-scene-waits-behind-a-slow-trunks-tables](bug-scene-waits-behind-a-slow-trunks-tables.md) | A scene on fast links waited behind the tables for a slow trunk |
 | [bug-second-controller-stopped-the-first](bug-second-controller-stopped-the-first.md) | An apply of a second controller stopped one on SQLite from starting again |
+| [bug-second-lane-skips-what-a-recorder-could-play](bug-second-lane-skips-what-a-recorder-could-play.md) | What the second lane skipped was never sent to a recorder |
 | [bug-second-night-after-an-apply](bug-second-night-after-an-apply.md) | The night after an apply was judged broken |
 | [bug-second-night-is-judged-broken](bug-second-night-is-judged-broken.md) | A second night on the same disks was judged broken |
 | [bug-second-night-with-a-lost-disk](bug-second-night-with-a-lost-disk.md) | A second night was judged broken if a device had lost its disk |
 | [bug-second-scene-splits](bug-second-scene-splits.md) | The second of two scenes split when the leader died |
+| [bug-sheet-was-misread](bug-sheet-was-misread.md) | A sheet was misread with no word, in five ways |
 | [bug-short-pause-after-a-long-one](bug-short-pause-after-a-long-one.md) | A short pause loses sound if it follows a long one |
+| [bug-short-stall-overflows-a-recorders-ring](bug-short-stall-overflows-a-recorders-ring.md) | A recorder lost sound in a stall far shorter than its latency |
 | [bug-show-log-turning-over-crashed](bug-show-log-turning-over-crashed.md) | The controller crashed if its show log could not turn over |
 | [bug-silent-output-repeats-samples-in-a-later-place](bug-silent-output-repeats-samples-in-a-later-place.md) | An output that fell silent played samples again in a later place |
+| [bug-slow-etcd-never-commits](bug-slow-etcd-never-commits.md) | No request ended while etcd took half a second over each write |
 | [bug-slow-link-after-a-long-wait](bug-slow-link-after-a-long-wait.md) | After a long wait on slow links, an armed change that had switched still overwrote a later patch |
 | [bug-slow-link-lets-a-fired-cue-win](bug-slow-link-lets-a-fired-cue-win.md) | With slow links at the controller, an armed change that had switched overwrote a later patch |
 | [bug-slow-link-lets-an-apply-cut-a-cue](bug-slow-link-lets-an-apply-cut-a-cue.md) | With slow links, an apply removed the route of an armed change that had just switched |
 | [bug-slow-pictures-are-failing](bug-slow-pictures-are-failing.md) | Slow pictures in bursts kept a faultless show failing |
 | [bug-slow-report-looked-fresh](bug-slow-report-looked-fresh.md) | A slow report looked fresh |
+| [bug-slow-syncs-broke-lockstep](bug-slow-syncs-broke-lockstep.md) | A busy disk changed the verdict of a run in lockstep |
 | [bug-small-delays-hide-in-default-cables](bug-small-delays-hide-in-default-cables.md) | Small delays one way hid in the allowances for cables, and added up to a false lock |
 | [bug-snapshot-reads-a-bad-flag](bug-snapshot-reads-a-bad-flag.md) | A snapshot from another build could put any byte in a flag |
+| [bug-spare-wipes-the-kept-store](bug-spare-wipes-the-kept-store.md) | A spare that a laptop placed wiped the kept store's table |
+| [bug-stale-preview-undid-newer-work](bug-stale-preview-undid-newer-work.md) | "Restore now" undid work that its preview had not shown |
 | [bug-stall-across-a-kill-fails-the-real-stamps-test](bug-stall-across-a-kill-fails-the-real-stamps-test.md) | A stall across a scripted power cut failed the test of real stamps |
 | [bug-stalled-show-log](bug-stalled-show-log.md) | A stalled disk under the show log stopped the API |
 | [bug-standby-answers-for-itself](bug-standby-answers-for-itself.md) | A standby refused orders, and said that nodes do not exist |
 | [bug-starved-sender-sent-only-late-packets](bug-starved-sender-sent-only-late-packets.md) | A starved sender spent its time on packets that were already too late |
 | [bug-stock-election-is-slow](bug-stock-election-is-slow.md) | A stock election is slower than its promise |
 | [bug-stock-handover-costs-the-lock](bug-stock-handover-costs-the-lock.md) | In a stock election, the best grandmaster took over just as the plant locked |
+| [bug-stopped-loop-resumes-from-the-top](bug-stopped-loop-resumes-from-the-top.md) | Looping files that were stopped went on from their start |
 | [bug-store-file-alone-is-empty](bug-store-file-alone-is-empty.md) | After a clean stop the store's file held nothing |
 | [bug-store-revives-a-route-that-has-given-way](bug-store-revives-a-route-that-has-given-way.md) | The store brought back a route that had given way |
 | [bug-stored-settings-outlive-an-upgrade](bug-stored-settings-outlive-an-upgrade.md) | Settings that an earlier build had stored held no cable to its length |
@@ -470,12 +537,16 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-superseded-at-a-removed-receiver](bug-superseded-at-a-removed-receiver.md) | A superseded recall became acknowledged |
 | [bug-swap-back-after-two-seconds-has-a-gap](bug-swap-back-after-two-seconds-has-a-gap.md) | A swap back after 2 s has a gap |
 | [bug-swap-behind-an-armed-change](bug-swap-behind-an-armed-change.md) | Edits that were to switch together were made only in part |
+| [bug-swap-loses-a-programs-pictures](bug-swap-loses-a-programs-pictures.md) | A swap destroyed pictures that a program had yet to show |
 | [bug-swap-of-a-removed-stream-is-lost](bug-swap-of-a-removed-stream-is-lost.md) | A cue that added a route and then swapped it fell silent when the first stream was removed |
+| [bug-swap-on-backup-silences](bug-swap-on-backup-silences.md) | A pending swap silenced an output that was on its backup |
 | [bug-swap-split-after-lost-store](bug-swap-split-after-lost-store.md) | A swap was made at one receiver, and was impossible at the other |
 | [bug-swapped-boxes-cannot-be-swapped-back](bug-swapped-boxes-cannot-be-swapped-back.md) | Two boxes that a file had swapped could not be swapped back |
 | [bug-switch-added-again-gets-no-keys](bug-switch-added-again-gets-no-keys.md) | A switch that was removed and added again got no new keys |
 | [bug-switch-misses-calibration-of-added-neighbour](bug-switch-misses-calibration-of-added-neighbour.md) | A switch missed the calibration of a neighbour that was removed and added again |
 | [bug-table-waits-for-a-dead-stream-again-and-again](bug-table-waits-for-a-dead-stream-again-and-again.md) | An output was silent, with no route to report it, while its table waited |
+| [bug-take-is-lost-without-a-word](bug-take-is-lost-without-a-word.md) | Takes lost sound, and nothing said so |
+| [bug-take-omits-a-tone](bug-take-omits-a-tone.md) | A take had the route's sound where its output played a tone |
 | [bug-take-over-did-nothing-on-software-stamps](bug-take-over-did-nothing-on-software-stamps.md) | With software stamps, `order take-over` was acknowledged and did nothing |
 | [bug-take-over-lapses-after-a-start](bug-take-over-lapses-after-a-start.md) | A take-over for a grandmaster that had just started was acknowledged, and lapsed |
 | [bug-take-over-spent-on-an-old-estimate](bug-take-over-spent-on-an-old-estimate.md) | An order to take over was lost just after a long cut |
@@ -485,34 +556,45 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-test-waits-for-the-hosts-stamps](bug-test-waits-for-the-hosts-stamps.md) | A test of orders waited for the host's stamps to be good |
 | [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
 | [bug-thawed-sender-overflowed-a-port](bug-thawed-sender-overflowed-a-port.md) | A thawed sender knocked packets out of another's stream |
+| [bug-the-wrong-show-was-set-aside](bug-the-wrong-show-was-set-aside.md) | `show keep` and `show reset` exported the wrong show |
 | [bug-tidied-was-swaps-the-disks](bug-tidied-was-swaps-the-disks.md) | Deleting a renumbering's `was` lines gives a rack its neighbour's disk (open) |
 | [bug-tomorrows-rig-was-silent](bug-tomorrows-rig-was-silent.md) | Tomorrow's rig was silent with the file that was applied tonight |
+| [bug-tone-outlives-its-box](bug-tone-outlives-its-box.md) | A tone went on after its box had been replaced |
 | [bug-too-many-neighbours-for-linux](bug-too-many-neighbours-for-linux.md) | A big plant has more neighbours than Linux keeps |
 | [bug-transparent-switch-drops-the-masters-answer](bug-transparent-switch-drops-the-masters-answer.md) | A transparent switch dropped the master's answer, and a device had no time |
 | [bug-twice-lost-store-drops-an-apply](bug-twice-lost-store-drops-an-apply.md) | A receiver that was away missed an apply for good, if the store was lost twice |
 | [bug-twice-renamed-controller-does-not-start](bug-twice-renamed-controller-does-not-start.md) | A controller that was renamed twice did not start with the file that was applied |
 | [bug-two-boxes-cast-one-vote](bug-two-boxes-cast-one-vote.md) | Two boxes cast one vote, and a spare that was safe cast none |
 | [bug-two-exchanges-bore-out-a-bad-one](bug-two-exchanges-bore-out-a-bad-one.md) | Two exchanges that came together bore out a bad one |
+| [bug-two-false-holdovers](bug-two-false-holdovers.md) | Two clocks said holdover while over a sample out |
 | [bug-two-nights-with-edits-and-latencies](bug-two-nights-with-edits-and-latencies.md) | Two nights of `--edits --latency --armed` |
 | [bug-typo-stops-a-controller-on-etcd](bug-typo-stops-a-controller-on-etcd.md) | A typo in the show file stopped a controller on etcd |
 | [bug-typo-stops-a-controller](bug-typo-stops-a-controller.md) | A typo in the show file stopped a controller whose store was good |
 | [bug-unavailable-exits-as-refused](bug-unavailable-exits-as-refused.md) | A change that found no controller exited as refused |
 | [bug-unaware-switches-echo-in-the-rig](bug-unaware-switches-echo-in-the-rig.md) | In the rig, outputs behind unaware switches echoed with no fault |
+| [bug-unchanged-sheet-swapped-a-foreign-stream](bug-unchanged-sheet-swapped-a-foreign-stream.md) | An unchanged sheet put another guest's stream on an output |
 | [bug-undated-edit-follows-a-cue](bug-undated-edit-follows-a-cue.md) | An edit that was taken before the controller knew the time came after a later armed change (partly open) |
 | [bug-undescribed-network-hides-a-delay](bug-undescribed-network-hides-a-delay.md) | Behind undescribed transparent clocks, a delay from power-up gave a false lock |
 | [bug-uneven-foreign-packets-lost-in-turns](bug-uneven-foreign-packets-lost-in-turns.md) | A foreign stream of uneven packets lost samples that one network had delivered |
 | [bug-unheard-controller-lists-an-old-show](bug-unheard-controller-lists-an-old-show.md) | A controller that had heard no node listed an old show as the show |
 | [bug-unprotected-apply-is-superseded](bug-unprotected-apply-is-superseded.md) | An emergency apply that was `unprotected` was `superseded` on a retry |
 | [bug-unrelated-edit-drops-a-recovered-apply](bug-unrelated-edit-drops-a-recovered-apply.md) | After a lost store, any request at a receiver dropped the apply that it had missed |
+| [bug-unsaved-mute-lapses-or-sticks](bug-unsaved-mute-lapses-or-sticks.md) | An unsaved mute either lapsed by itself or could not be taken back |
 | [bug-unsigned-sync-taken](bug-unsigned-sync-taken.md) | A Sync with no signature was taken in the name of our own grandmaster |
 | [bug-upgrade-drops-the-route-under-a-swap](bug-upgrade-drops-the-route-under-a-swap.md) | An upgrade dropped the old route under a waiting swap |
+| [bug-upgrade-drops-video-routes](bug-upgrade-drops-video-routes.md) | An upgrade from 0.1.0 deleted every video route of a patched receiver |
 | [bug-upgrade-rehearsal-aborts](bug-upgrade-rehearsal-aborts.md) | A node of another build aborted as it read the rig's shared memory |
+| [bug-upgrade-repatches-another-show](bug-upgrade-repatches-another-show.md) | An upgrade undid the patch of each show but a rack's last |
 | [bug-upgrade-trial-passed-a-build-that-crashed](bug-upgrade-trial-passed-a-build-that-crashed.md) | The trial of `--upgrade-to` passed a build that then crashed |
 | [bug-voter-loses-its-vote-with-a-card](bug-voter-loses-its-vote-with-a-card.md) | A native voter lost its vote with one network card |
+| [bug-wait-blinds-an-older-controller](bug-wait-blinds-an-older-controller.md) | A rack that had waited for its table could not be muted by an older controller |
 | [bug-waiting-delay-undoes-a-cue](bug-waiting-delay-undoes-a-cue.md) | A delay that waited for its sample undid an armed patch that had fired meanwhile |
 | [bug-waiting-refusal-has-no-record](bug-waiting-refusal-has-no-record.md) | A refusal that waited through a change of leader was missing from the evidence |
 | [bug-waiting-route-falls-silent](bug-waiting-route-falls-silent.md) | An old route that waited for its successor fell silent at an apply |
 | [bug-wav-ignored-behind-transparent-switches](bug-wav-ignored-behind-transparent-switches.md) | A rehearsal with no boundary switch acknowledged a new `wav`, and ignored it |
+| [bug-what-if-forgets-an-outgoing-route](bug-what-if-forgets-an-outgoing-route.md) | `what-if` forgot the route that played behind a pending patch |
+| [bug-what-if-gives-a-controller-its-own-cables](bug-what-if-gives-a-controller-its-own-cables.md) | `what-if` gave a controller cables of its own, though it ran on the desk |
+| [bug-wider-stream-undoes-edits](bug-wider-stream-undoes-edits.md) | A wider stream undid the crew's edits |
 | [bug-withdrawal-forgets-a-restarted-receiver](bug-withdrawal-forgets-a-restarted-receiver.md) | After a blackout and one more restart, a withdrawal did not name the receiver that had switched |
 | [bug-withdrawal-late-after-time-went-back](bug-withdrawal-late-after-time-went-back.md) | A withdrawal did not name a receiver that had switched |
 | [bug-withdrawal-refused-where-nothing-was-armed](bug-withdrawal-refused-where-nothing-was-armed.md) | An acknowledged withdrawal became superseded |
