@@ -26,3 +26,4 @@ A saved copy of each night would need the swarm's late copies and rounds of boxe
 Of 29 seeds that failed on `f7a7247f` with options combined, 21 passed once these fixes were in. We did not trace them, and any change of timing gives a seed another night, so **that does not show them mended**.
 Night 32 passed too, but the same files still fail with seed 63, which took its place.
 Seed 8000057 of `--edits --stores --forks` is off the list: it draws a file that moves a cable, so it cannot be played and gives no verdict.
+Seed 320002893 passed after the fixes to applies, and left the list untraced.
