@@ -56,7 +56,12 @@ Result<> change_takes(std::vector<media::Take>& takes, const TransportRequest& a
   return {};
 }
 
-/// The last command, as the senders follow it.
+/// Files play on through a jump of show time, so this holds even if that has gone back.
+Mode last_mode(const media::Transport& transport) {
+  return transport.playback.empty() ? Mode::loop : transport.playback.back().mode;
+}
+
+/// The last command, held at its position if show time has gone back behind it.
 media::Playback last_command(const media::Transport& transport, std::optional<media::SampleTime> now) {
   const media::Playback last = transport.playback.empty() ? media::Playback{} : transport.playback.back();
   return now && media::has_time_gone_back(last.from, *now) ? last.after_time_went_back() : last;
@@ -68,7 +73,7 @@ Result<> change_playback(const show::Show& show, media::Transport& transport, co
     return fail("no stream of the show has a `wav`");
   }
   const media::Playback before = last_command(transport, at - media::samples_in(kLead));
-  const bool plays = asked.verb == Verb::play || (asked.verb == Verb::seek && before.mode != Mode::stop);
+  const bool plays = asked.verb == Verb::play || (asked.verb == Verb::seek && last_mode(transport) != Mode::stop);
   media::Playback after = plays ? before.resumed_at(at) : before.stopped_at(at);
   if (asked.position) after = {at, plays ? Mode::play : Mode::stop, media::samples_in(*asked.position)};
   add(transport.playback, asked.verb == Verb::loop ? media::Playback{at} : after);
@@ -83,7 +88,7 @@ Json describe(const media::Transport& transport, std::optional<ShowTime> time) {
     takes.push_back({{"number", take.number}, {"name", take.name}, {"from_sample", take.from.n}});
     if (take.until != media::SampleTime{}) takes.back()["until_sample"] = take.until.n;
   }
-  return {{"playback", show::word_for(last.mode, kModes)},
+  return {{"playback", show::word_for(last_mode(transport), kModes)},
           {"from_sample", last.from.n},
           {"now_sample", media::sample_at(time.value_or(ShowTime{})).n},
           {"position_ms", position / media::samples_in(1ms)},

@@ -70,10 +70,12 @@ void InputFiles::follow(const control::NodeSettings& settings) {
   const std::vector<media::Playback>& commands = files_.schedule.transport.playback;
   const bool is_new_command = commands != before.schedule.transport.playback;
   files_.map = is_new_command || before.by_ssrc.empty() ? map_ : before.map;
-  if (is_new_command) commanded_at_ = count_;
-  if (is_new_command)
-    was_command_timely_ =
+  if (is_new_command) {
+    commanded_at_ = count_;
+    const bool is_timely =
         !commands.empty() && std::abs(commands.back().from - map_.show_time(count_)) < media::kSampleRate;
+    was_command_untimely_ = has_time_ && !is_timely;
+  }
   files_.if_outdated = {start, PlaybackWatch::instead_of(files_.schedule.transport)};
   const bool loops_as_at_start = start == start_ && files_.schedule.transport.playback.empty();
   for (const control::Input& input : settings.inputs) {
@@ -104,14 +106,15 @@ void InputFiles::follow(const control::NodeSettings& settings) {
 
 void InputFiles::set_map(SampleMap map) {
   constexpr std::int64_t kTimeToJoin = media::samples_in(10s);
+  has_time_ = true;
   if (commanded_at_ == media::SampleTime{}) commanded_at_ = count_;
   if (std::exchange(map_, map) == map) return;
   const media::Transport& transport = files_.schedule.transport;
   const bool loops = transport.playback.empty() || transport.playback.back().mode == media::Playback::Mode::loop;
-  const bool is_in_doubt = !was_command_timely_ && count_.load() < commanded_at_ + kTimeToJoin;
+  const bool is_in_doubt = was_command_untimely_ && count_.load() < commanded_at_ + kTimeToJoin;
   if (loops || !(is_in_doubt || watch_.is_outdated(transport))) return;
   files_.map = map;
-  was_command_timely_ = false;
+  was_command_untimely_ = true;
   for (Published<Files>& reader : readers_) reader.publish(files_);
 }
 

@@ -95,9 +95,10 @@ class InputFiles {
   std::list<Published<Files>> readers_;
   Published<Files>& to_read_ = add_reader();
   std::atomic<media::SampleTime> count_{};
-  SampleMap map_;                    ///< the clock's
-  bool was_command_timely_ = false;  ///< the last one came near its sample, so this device had the controller's time
-  media::SampleTime commanded_at_;   ///< the count when the last command came, or the first count after that
+  SampleMap map_;                      ///< the clock's
+  bool has_time_ = false;              ///< a saved command comes before this, and so says nothing of the device's time
+  bool was_command_untimely_ = false;  ///< the last one came far from its sample, so the time may have been wrong
+  media::SampleTime commanded_at_;     ///< the count when the last command came, or the first count after that
   PlaybackWatch watch_;
   std::jthread thread_;  ///< once there is a file to read
 };

@@ -198,6 +198,19 @@ def test_after_a_cold_start_at_an_earlier_time_files_stay_stopped_and_a_take_beg
         assert not read_take(take)[1].any()
 
 
+def test_a_seek_does_not_stop_the_files_because_show_time_has_gone_back(tmp_path):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        began = studio.change("playback", "play", "0s")["from_sample"]
+        for node in (*studio.nodes, studio.recorder):
+            node.process.kill()
+            node.process.wait()
+        studio.start("--error-seconds=-3600")
+        state = studio.change("playback", "seek", "5s")
+        assert state["from_sample"] < began
+        assert state["playback"] == "playing"
+
+
 def test_a_full_disk_ends_the_take_with_an_alarm_and_the_device_plays_on(tmp_path):
     with open_hall(tmp_path, own_mounts=True) as hall:
         (tmp_path / "takes").mkdir()

@@ -131,6 +131,26 @@ TEST_F(OldCommands, ThatCameWhileTheDeviceHadAnotherTimeTakeTheirPlaceAsItIsRenu
   EXPECT_EQ(sound_in(101s, 110s), 4s);
 }
 
+TEST_F(OldCommands, ThatWereSavedPlayOnThroughAJumpJustAfterARestart) {
+  command(1000s, Mode::play);
+  renumber(0s);
+  EXPECT_EQ(sound_in(1002s, 1003s), 1s);
+  renumber(-37s);
+  EXPECT_EQ(sound_in(1003s, 1004s), 1s);
+  renumber(10s);
+  EXPECT_EQ(sound_in(1004s, 1010s), 1s);
+}
+
+TEST_F(OldCommands, ThatWereMissedTakeTheirPlaceAsTheDeviceRejoins) {
+  command(1s, Mode::loop);
+  renumber(0s);
+  EXPECT_EQ(sound_in(1099s, 1100s), 1s);
+  command(1000s, Mode::play);
+  EXPECT_EQ(sound_in(1100s, 1101s), 0s);
+  renumber(-100s);
+  EXPECT_EQ(sound_in(1101s, 1110s), 4s);
+}
+
 TEST(Playback, ALoopThatWasStoppedGoesOnFromThere) {
   const media::Playback first = media::Playback{}.stopped_at({1000}).stopped_at({1200}).resumed_at({1500});
   EXPECT_EQ(first.mode, media::Playback::Mode::loop);
