@@ -18,3 +18,6 @@ Cards, takes, programs and the controller were not timed.
 
 **Kept, though they cost availability.** With a rack off, a controller that has been cut off gives no confirmed backup until that rack is back, since another may have patched it.
 A scheduled NMOS activation takes its room on the links early while a standby has its own store, so a live patch can be refused. Losing the activation was worse.
+
+**The swarm.** With `--edits --ranges --backups --armed --outputs --restores`, 500 fresh nights from 903000000 failed 19 times on `f7a7247f`, and 10 times on `4d4c9efa`. Each build had its own checker.
+At `6e738dea`, 45 of about 3,100 from 901000000 failed, before we stopped that run.

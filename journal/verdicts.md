@@ -133,7 +133,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `gst-seek-cuts-the-start-of-the-cue` | open | No time |
 | `idle-short-latency-rack-silences-a-late-program` | open | No time. Not traced |
 | `inactive-leg-stops-every-backup` | mended | [inactive-leg-stopped-every-backup](bugs/bug-inactive-leg-stopped-every-backup.md) |
-| `jump-silences-a-deck-that-just-restarted` | mended | [parts-keep-the-old-show-time](bugs/bug-parts-keep-the-old-show-time.md) |
+| `jump-silences-a-deck-that-just-restarted` | mended | [jump-silences-playing-files](bugs/bug-jump-silences-playing-files.md) |
 | `keep-acknowledges-an-apply-that-it-ignores` | mended | [keep-overwrote-live-routes](bugs/bug-keep-overwrote-live-routes.md) |
 | `longer-delay-loses-a-programs-pictures` | mended | [swap-loses-a-programs-pictures](bugs/bug-swap-loses-a-programs-pictures.md) |
 | `narrow-nmos-cues-still-refuse-a-patch` | open | Made by arming activations early. Limits on their width and number did not end it |
@@ -152,7 +152,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `older-controller-misjudges-a-new-rack` | open | Made by patching by output. It needs racks to be upgraded before controllers |
 | `osc-desk-is-taken-for-its-neighbour` | mended | [osc-replies](bugs/bug-osc-replies.md) |
 | `pipewire-rate-change-leaves-the-pitch-wrong` | open | No time. After a live change of rate, 1000 Hz sounded at 919 Hz |
-| `playing-files-are-called-stopped-after-a-jump` | mended | [parts-keep-the-old-show-time](bugs/bug-parts-keep-the-old-show-time.md) |
+| `playing-files-are-called-stopped-after-a-jump` | mended | [jump-silences-playing-files](bugs/bug-jump-silences-playing-files.md) |
 | `quick-delays-use-up-a-programs-picture-rings` | mended | [swap-loses-a-programs-pictures](bugs/bug-swap-loses-a-programs-pictures.md) |
 | `record-is-refused-after-a-device-is-put-back` | mended | [record-is-refused-after-a-device-is-put-back](bugs/bug-record-is-refused-after-a-device-is-put-back.md) |
 | `removing-the-old-stream-undoes-an-armed-swap` | mended | [removed-stream-undoes-a-fired-swap](bugs/bug-removed-stream-undoes-a-fired-swap.md) |

@@ -283,6 +283,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-island-with-only-a-file](bug-island-with-only-a-file.md) | An island that restarted from an earlier file locked by itself |
 | [bug-islands-behind-stock-switches](bug-islands-behind-stock-switches.md) | Behind other makers' boundary clocks, two islands both said locked |
 | [bug-jack-missing-port-is-protected](bug-jack-missing-port-is-protected.md) | An output with no JACK port was silent, and protected |
+| [bug-jump-silences-playing-files](bug-jump-silences-playing-files.md) | A jump of show time silenced files that were playing |
 | [bug-keep-and-the-losing-sides-spare](bug-keep-and-the-losing-sides-spare.md) | `show keep` was refused if only the losing side had placed a spare |
 | [bug-keep-dropped-waiting-mutes](bug-keep-dropped-waiting-mutes.md) | `show keep` dropped the mutes and withdrawals that waited for it |
 | [bug-keep-overwrote-live-routes](bug-keep-overwrote-live-routes.md) | `show keep` overwrote acknowledged routes |
