@@ -12,7 +12,7 @@ Each bug's page has its own cost. These were measured for all of them together, 
 | A small amplifier, playing | 3.2, 3.4, 4.4% | 3.8, 4.0, **4.9**% |
 
 No run had a gap or a wrong sample. Every median lies within the old range, but the small amplifier took about 0.6 points more in each of the three pairs. That is not traced.
-Cards, takes, programs and the controller were not timed.
+Cards, takes and programs were not timed.
 
 **Memory.** Rings and queues now hold a whole latency. In one run each, a receiver of 20 mono streams at 2 s with `--listen` took 545 MiB, against 92. With two lanes it took 1,043 MiB, against 135.
 
@@ -21,3 +21,5 @@ A scheduled NMOS activation takes its room on the links early while a standby ha
 
 **The swarm.** With `--edits --ranges --backups --armed --outputs --restores`, 500 fresh nights from 903000000 failed 19 times on `f7a7247f`, and 10 times on `4d4c9efa`. Each build had its own checker.
 At `6e738dea`, 45 of about 3,100 from 901000000 failed, before we stopped that run.
+
+**A very large apply.** Patching by output made an edit wait 1.9 to 2.4 s beside an apply that adds 6,000 devices of 1,024 outputs, against 1.4 s. A receiver with no routes in either file is now passed over. In one run each, the edit then waited 0.9 s, and 1.1 s on `f7a7247f`.

@@ -404,6 +404,7 @@ LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const
 }
 
 Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs) {
+  if (old.routes().empty() && op.show().routes().empty() && old.delay() == op.show().delay()) return {};
   FileEdits edits(old, op.show(), outputs, later_changes(table, old, op, outputs));
   if (keeps_routes(op)) edits.leave_playing_outputs(applied_since_keep(op));
   return std::move(edits).make();
