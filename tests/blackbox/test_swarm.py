@@ -58,6 +58,14 @@ def test_nor_does_one_whose_crew_labels_backs_up_and_restores(first, seeds):
     assert_all_hold(first, seeds, "--restores", voters=())
 
 
+def test_a_mixed_night_is_the_one_that_its_seed_has_with_the_options_that_it_drew(tmp_path):
+    def night(*options):
+        subprocess.run([SWARM, "--replay=550000083", f"--out={tmp_path}", *options], capture_output=True)
+        return (tmp_path / "swarm-550000083" / "scenario.toml").read_text()
+
+    assert night("--mixed") == night("--own-latencies", "--outputs", "--restores")
+
+
 @pytest.mark.parametrize("more", [(), ("--outputs",)], ids=["lost", "taken up again"])
 def test_a_restores_edit_of_the_show_that_a_power_cut_interrupts_is_no_false_alarm(more):
     assert_all_hold(23, 1, "--restores", *more, voters=())

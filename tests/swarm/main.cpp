@@ -1,10 +1,12 @@
 // Runs many seeds of the swarm and sums them up, or replays one and keeps its files.
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <thread>
 
 #include "checker/publish.hpp"
+#include "swarm/options.hpp"
 #include "swarm/recabling.hpp"
 #include "swarm/trial.hpp"
 #include "worlds/scratch.hpp"
@@ -27,12 +29,12 @@ class Tally {
  public:
   explicit Tally(std::string program) : program_(std::move(program)) {}
 
-  void add(std::uint64_t seed, const Result<checker::Report>& report) {
+  void add(std::uint64_t seed, const Draws& draws, const Result<checker::Report>& report) {
     const std::lock_guard lock(mutex_);
     ++trials_;
     if (!report || !passed(*report)) {
       ++failures_;
-      fmt::print("{} --replay {}    # {}\n", program_, seed, complaint(report));
+      fmt::print("{}{} --replay {}    # {}\n", program_, flags_of(draws), seed, complaint(report));
       std::fflush(stdout);
     }
     if (!report) return;
@@ -79,25 +81,16 @@ class Tally {
   std::map<checker::Promise, std::uint64_t> held_;
 };
 
-int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uint64_t count, unsigned jobs) {
-  Tally tally(
-      program + (draws.temper == Temper::harsh ? " --harsh" : "") +
-      (draws.all_devices_vote ? " --all-devices-vote" : "") + (draws.edits ? " --edits" : "") +
-      (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") + (draws.splits ? " --splits" : "") +
-      (draws.copies ? " --copies" : "") + (draws.forks ? " --forks" : "") + (draws.two_stores ? " --two-stores" : "") +
-      (draws.ranges ? " --ranges" : "") + (draws.backups ? " --backups" : "") + (draws.latency ? " --latency" : "") +
-      (draws.own_latencies ? " --own-latencies" : "") + (draws.keys ? " --keys" : "") +
-      (draws.armed ? " --armed" : "") + (draws.unseen_delays ? " --unseen-delays" : "") +
-      (draws.asymmetry ? " --asymmetry" : "") + (draws.venues ? " --venues" : "") + (draws.voters ? " --voters" : "") +
-      (draws.sick_leaders ? " --sick-leaders" : "") + (draws.stock_election ? " --stock" : "") +
-      (draws.outputs ? " --outputs" : "") + (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
-      (draws.restores ? " --restores" : "") + (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
+int sweep(const std::string& program, const std::function<Draws(std::uint64_t)>& draws_of, std::uint64_t first,
+          std::uint64_t count, unsigned jobs) {
+  Tally tally(program);
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
   while (workers.size() < jobs) {
     workers.emplace_back([&] {
       for (std::uint64_t seed = next++; seed < first + count; seed = next++) {
-        tally.add(seed, run_trial(seed, draws, evidence::Scratch().path()));
+        const Draws draws = draws_of(seed);
+        tally.add(seed, draws, run_trial(seed, draws, evidence::Scratch().path()));
       }
     });
   }
@@ -156,34 +149,15 @@ int main(int count, char** arguments) {
   options.add_option("--replay", replay, "Run this seed alone, and keep its files");
   options.add_option("--out", out, "Where to keep them");
   options.add_flag("--harsh", harsh, "Deeper and odder plants, under more faults at once");
-  options.add_flag("--restores", draws.restores, "The crew also labels, backs up and restores");
-  options.add_flag("--armed", draws.armed, "The crew also arms changes for a given time, and withdraws some");
-  options.add_flag("--all-devices-vote", draws.all_devices_vote, "Draw no plant with few voters, and none partly off");
+  for (const corvane::swarm::Option& option : corvane::swarm::kOptions) {
+    CLI::Option* const flag = options.add_flag(std::string(option.flag), draws.*option.is_on, std::string(option.help));
+    if (!option.needs.empty()) flag->needs(std::string(option.needs));
+  }
+  bool is_mixed = false;
+  options.add_flag("--mixed", is_mixed, "Each seed draws more of these options for itself");
   std::string meet;
   options.add_option("--meet", meet, "Two times meet in every night, after a blackout or an hour apart")
       ->check(CLI::IsMember({"blackout", "hour"}));
-  options.add_flag("--backups", draws.backups, "Also routes with a backup source, whose desks fail");
-  options.add_flag("--keys", draws.keys, "Also changes of keys");
-  options.add_flag("--unseen-delays", draws.unseen_delays, "Also delays that neither end of a link saw come");
-  options.add_flag("--asymmetry", draws.asymmetry, "Also delays one way that are there from power-up");
-  options.add_flag("--voters", draws.voters, "Also declarations that some clocks miss, and files with other voters");
-  options.add_flag("--sick-leaders", draws.sick_leaders, "Also grandmasters whose stamps or cables go bad");
-  options.add_flag("--stock", draws.stock_election, "The clocks hold a stock election");
-  options.add_flag("--edits", draws.edits, "Also applies, spares, and boots with other files and disks");
-  options.add_flag("--names", draws.names, "Files lose their `was` lines, and reuse names")->needs("--edits");
-  options.add_flag("--latency", draws.latency, "Files have other latencies")->needs("--edits");
-  options.add_flag("--own-latencies", draws.own_latencies, "Devices have latencies of their own, which --edits change");
-  options.add_flag("--venues", draws.venues, "Files name other venues")->needs("--edits");
-  options.add_flag("--stores", draws.stores, "Controllers too boot with any file, on any store")->needs("--edits");
-  options.add_flag("--splits", draws.splits, "An apply reaches some nodes, and the next store hears the others")
-      ->needs("--stores");
-  options.add_flag("--copies", draws.copies, "Late copies of requests, and armed swaps, delays and removals");
-  options.add_flag("--forks", draws.forks, "Parts of the plant are founded apart; the crew keeps a side, or resets")
-      ->needs("--stores");
-  options.add_flag("--two-stores", draws.two_stores, "A second controller has a store of its own");
-  options.add_flag("--outputs", draws.outputs,
-                   "The crew also mutes, trims, inverts and locks outputs, and sounds tones");
-  options.add_flag("--ranges", draws.ranges, "The crew also swaps, delays and removes parts of routes");
   bool recabling = false;
   options.add_flag("--recabling", recabling, "Instead: applies that move, change and remove switches, and restarts");
   CLI11_PARSE(options, count, arguments);
@@ -192,6 +166,7 @@ int main(int count, char** arguments) {
   using corvane::swarm::Meeting;
   if (!meet.empty()) draws.meeting = meet == "hour" ? Meeting::after_an_hour_apart : Meeting::after_a_blackout;
   draws.temper = harsh ? corvane::swarm::Temper::harsh : corvane::swarm::Temper::usual;
-  return replay ? corvane::swarm::replay(*replay, draws, out)
-                : corvane::swarm::sweep(arguments[0], draws, first, seeds, jobs);
+  const auto draws_of = [&](std::uint64_t seed) { return is_mixed ? mixed(draws, seed) : draws; };
+  return replay ? corvane::swarm::replay(*replay, draws_of(*replay), out)
+                : corvane::swarm::sweep(arguments[0], draws_of, first, seeds, jobs);
 }
