@@ -159,7 +159,7 @@ std::string operator_token(const std::filesystem::path& tokens) {
 ApiIntercom::ApiIntercom(const rig::Settings& settings, const ControllerArguments& office)
     : call_sign_("crew-" + api::fresh_request_id().substr(0, 6)),
       token_(operator_token(office.tokens)),
-      certificate_(office.tls_certificate) {
+      certificate_{office.tls_certificate} {
   for (const auto& [node, post] : settings.controllers) {
     if (const auto address = http::Address::parse(post.api)) controllers_.push_back(*address);
   }

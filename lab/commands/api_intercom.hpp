@@ -42,7 +42,7 @@ class ApiIntercom final : public worlds::Intercom {
   std::string call_sign_;
   std::atomic<control::Ticket> ticket_ = 0;  ///< the latest that a leader has given
   std::string token_;
-  std::filesystem::path certificate_;
+  http::Credentials certificate_;
   std::vector<http::Address> controllers_;
   std::size_t unanswered_ = 0;
 

@@ -122,7 +122,7 @@ Result<> ControllerClient::find_controllers() {
 std::size_t ControllerClient::position_of(const http::Address& address) {
   const auto known = std::ranges::find(controllers_, address, &http::Client::address);
   const auto position = static_cast<std::size_t>(known - controllers_.begin());
-  if (known == controllers_.end()) controllers_.emplace_back(address, authority_);
+  if (known == controllers_.end()) controllers_.emplace_back(address, http::Credentials{authority_});
   return position;
 }
 
@@ -211,7 +211,7 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses)
   for (std::size_t next = 0; next < to_ask.size(); ++next) {
     const Result<http::Address> address = http::Address::parse(to_ask[next]);
     if (!address) return fail("--controller: {}", address.error().message);
-    const Result<http::Response> response = http::Client(*address, authority_).send(request, kFirstPatience);
+    const Result<http::Response> response = http::Client(*address, {authority_}).send(request, kFirstPatience);
     if (!response) continue;
     const Json answer = Json::parse(response->body, nullptr, false);
     if (!answer.contains("verdict")) return fail("{}", error_in(*response));

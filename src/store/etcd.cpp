@@ -32,7 +32,7 @@ class EtcdKeeper final : public Store::Keeper {
       : settings_(std::move(settings)),
         folder_(settings_.folder.empty() ? "" : path_of(settings_.folder)),
         has_aliases_(settings_.folder.empty()),
-        etcd_(settings_.members, settings_.controller),
+        etcd_(settings_.members, settings_.controller, settings_.credentials),
         lease_(etcd_) {}
 
   void keep(Store& store, const std::stop_token& stop) override {

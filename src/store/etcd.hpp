@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "api/http/message.hpp"
+#include "api/http/client.hpp"
 #include "store/store.hpp"
 
 namespace corvane::store {
@@ -19,6 +19,8 @@ struct EtcdSettings {
   /// the show by one of its `aliases`.
   std::vector<std::string> names{};
   std::vector<std::string> aliases{};  ///< the most telling first
+
+  http::Credentials credentials{};  ///< for members that speak TLS
 
   static constexpr std::string_view kScheme = "etcd://";
 

@@ -29,10 +29,12 @@ std::uint64_t cluster_in(const Json& reply) {
 
 }  // namespace
 
-EtcdGateway::EtcdGateway(const std::vector<http::Address>& members, std::string caller) : caller_(std::move(caller)) {
+EtcdGateway::EtcdGateway(const std::vector<http::Address>& members, std::string caller,
+                         const http::Credentials& credentials)
+    : caller_(std::move(caller)) {
   for (const http::Address& member : members) {
-    members_.emplace_back(member);
-    renewers_.emplace_back(member);
+    members_.emplace_back(member, credentials);
+    renewers_.emplace_back(member, credentials);
   }
 }
 

@@ -22,7 +22,7 @@ class EtcdGateway {
   };
 
   /// `caller` names this controller in etcd's logs.
-  EtcdGateway(const std::vector<http::Address>& members, std::string caller);
+  EtcdGateway(const std::vector<http::Address>& members, std::string caller, const http::Credentials& credentials = {});
 
   /// One try. After a failure that is no refusal the call may have taken effect, or may yet.
   tl::expected<Json, Failure> call(std::string_view method, const Json& request, Duration extra_patience = {});

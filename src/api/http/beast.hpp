@@ -13,6 +13,7 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <filesystem>
 #include <optional>
 
 #include "api/http/message.hpp"
@@ -54,6 +55,17 @@ class Wire {
   beast::tcp_stream plain;
   std::optional<asio::ssl::stream<beast::tcp_stream&>> secure;
 };
+
+inline Result<asio::ssl::context> with_certificate(asio::ssl::context context, const std::filesystem::path& chain,
+                                                   const std::filesystem::path& key) {
+  error_code error;
+  context.use_certificate_chain_file(chain, error);
+  if (error) return fail("{} is not a PEM certificate that can be read", chain.string());
+  context.use_private_key_file(key, asio::ssl::context::pem, error);
+  if (error || SSL_CTX_check_private_key(context.native_handle()) != 1)
+    return fail("{} is not the PEM key of that certificate", key.string());
+  return context;
+}
 
 inline Fields fields_of(const beast::http::fields& headers) {
   Fields fields;

@@ -5,17 +5,32 @@
 #include "api/http/beast.hpp"
 
 namespace corvane::http {
+namespace {
+
+Result<asio::ssl::context> tls_with(const Credentials& credentials) {
+  asio::ssl::context context(asio::ssl::context::tls_client);
+  context.set_verify_mode(asio::ssl::verify_peer);
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
+  if (credentials.authority.empty() || credentials.trusts_system_too) context.set_default_verify_paths();
+  error_code error;
+  if (!credentials.authority.empty()) context.load_verify_file(credentials.authority, error);
+  if (error) return fail("{} is not a PEM certificate that can be read", credentials.authority.string());
+  if (credentials.certificate.empty()) return context;
+  return with_certificate(std::move(context), credentials.certificate, credentials.key);
+}
+
+}  // namespace
+
+Result<> Credentials::check() const {
+  return tls_with(*this).map([](const asio::ssl::context&) {});
+}
 
 /// Its methods throw.
 class Client::Connection {
  public:
-  Connection(const Address& address, const std::filesystem::path& authority) : address_(address) {
-    if (address.tls) {
-      tls_.emplace(asio::ssl::context::tls_client);
-      authority.empty() ? tls_->set_default_verify_paths() : tls_->load_verify_file(authority);
-      tls_->set_verify_mode(asio::ssl::verify_peer);
-      tls_->set_verify_callback(asio::ssl::host_name_verification(address.host));
-    }
+  Connection(const Address& address, std::optional<asio::ssl::context> tls) : address_(address), tls_(std::move(tls)) {
+    if (tls_)
+      tls_->set_verify_callback(asio::ssl::host_name_verification(address.is_any() ? "127.0.0.1" : address.host));
     wire_.emplace(tcp::socket(context_), tls_ ? &*tls_ : nullptr);
   }
 
@@ -82,14 +97,19 @@ class Client::Connection {
   beast::flat_buffer buffer_;
 };
 
-Client::Client(Address address, std::filesystem::path authority)
-    : address_(std::move(address)), authority_(std::move(authority)) {}
+Client::Client(Address address, Credentials credentials)
+    : address_(std::move(address)), credentials_(std::move(credentials)) {}
 Client::Client(Client&&) noexcept = default;
 Client::~Client() = default;
 
 Result<Response> Client::send(const Request& request, Duration timeout, const std::function<bool()>& keeps_waiting) {
   try {
-    if (!connection_) connection_ = std::make_unique<Connection>(address_, authority_);
+    if (!connection_ && address_.tls) {
+      Result<asio::ssl::context> tls = tls_with(credentials_);
+      if (!tls) return fail("{}: {}", address_.authority(), tls.error().message);
+      connection_ = std::make_unique<Connection>(address_, std::move(*tls));
+    }
+    if (!connection_) connection_ = std::make_unique<Connection>(address_, std::nullopt);
     Response response = connection_->send(request, timeout, keeps_waiting);
     if (field(response.headers, "connection") == "close") connection_.reset();
     return response;

@@ -10,11 +10,21 @@
 
 namespace corvane::http {
 
+/// PEM files, for TLS.
+struct Credentials {
+  std::filesystem::path authority;    ///< the server's certificate or its signer. If empty, the system's signers
+  std::filesystem::path certificate;  ///< the client's own, for a server that asks
+  std::filesystem::path key;
+  bool trusts_system_too = false;
+
+  /// Whether a client could use them.
+  Result<> check() const;
+};
+
 class Client {
  public:
-  /// With TLS, the server's certificate must be signed by `authority`, or if that is empty by one of the system's.
   /// A host that begins with a slash means the Unix socket at the path HOST:PORT, as etcd names them.
-  explicit Client(Address address, std::filesystem::path authority = {});
+  explicit Client(Address address, Credentials credentials = {});
   Client(Client&&) noexcept;
   ~Client();
 
@@ -28,7 +38,7 @@ class Client {
   class Connection;
 
   Address address_;
-  std::filesystem::path authority_;
+  Credentials credentials_;
   std::unique_ptr<Connection> connection_;
 };
 

@@ -1,8 +1,11 @@
 // HTTP requests, responses and addresses as plain values, so that only two files need to compile Beast.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -16,11 +19,18 @@ using Fields = std::map<std::string, std::string, std::less<>>;
 /// Empty if it is absent.
 std::string_view field(const Fields& fields, std::string_view name);
 
+/// Where a server got a request from.
+struct Source {
+  std::string address;        ///< empty for loopback, where a program can take any address
+  std::optional<uid_t> user;  ///< of a program on loopback, if the kernel says
+};
+
 struct Request {
   std::string method;
   std::string target;  ///< the path and the query, as sent
   Fields headers;
   std::string body;
+  std::optional<Source> source{};  ///< empty for a request that this program made
 };
 
 struct Response {
@@ -40,6 +50,8 @@ struct Address {
   std::string authority() const;
   std::string url() const { return (tls ? "https://" : "http://") + authority(); }
   bool is_loopback() const;
+  /// A server listens there on every address, and a client reaches its own machine.
+  bool is_any() const { return host == "0.0.0.0" || host == "::"; }
 
   bool operator==(const Address&) const = default;
 };

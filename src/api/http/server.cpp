@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/http/beast.hpp"
+#include "os/local_user.hpp"
 
 namespace corvane::http {
 namespace {
@@ -24,6 +25,21 @@ constexpr std::size_t kShortBody = 64 << 10;
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongestAnswer = 120s;
 constexpr Duration kLinger = 2s;
+constexpr Duration kBetweenScreenings = 250ms;
+/// The first byte that a TLS client sends (RFC 8446, 5.1).
+constexpr char kTlsHandshake = 22;
+
+/// A server that listens on IPv6 sees IPv4 addresses in IPv6's form.
+tcp::endpoint unmapped(const tcp::endpoint& end) {
+  if (!end.address().is_v6() || !end.address().to_v6().is_v4_mapped()) return end;
+  return {make_address_v4(asio::ip::v4_mapped, end.address().to_v6()), end.port()};
+}
+
+Source source_of(const tcp::socket& socket) {
+  const tcp::endpoint client = unmapped(socket.remote_endpoint());
+  if (!client.address().is_loopback()) return {client.address().to_string()};
+  return {"", os::user_of_socket(client.data(), unmapped(socket.local_endpoint()).data())};
+}
 
 /// What the site has said to one request, for its connection to send.
 class Answer final : public Responder {
@@ -88,13 +104,33 @@ class Connection {
   awaitable<void> serve() {
     wire_.plain.socket().set_option(tcp::no_delay(true));
     wire_.plain.expires_after(kPatience);
-    if (wire_.secure) co_await wire_.secure->async_handshake(asio::ssl::stream_base::server, use_awaitable);
+    source_ = source_of(wire_.plain.socket());
+    if (wire_.secure) co_await begin_tls();
     for (bool more = true; more; claim(Claim::none)) more = co_await exchange();
     co_await linger();
   }
 
  private:
   using Parser = beast::http::request_parser<beast::http::string_body>;
+
+  /// Plain HTTP is served from loopback all the same, where it crosses no network. Any other is told to use HTTPS.
+  awaitable<void> begin_tls() {
+    buffer_.commit(co_await wire_.plain.async_read_some(buffer_.prepare(1), use_awaitable));
+    if (*static_cast<const char*>(buffer_.data().data()) == kTlsHandshake) {
+      buffer_.consume(
+          co_await wire_.secure->async_handshake(asio::ssl::stream_base::server, buffer_.data(), use_awaitable));
+    } else {
+      wire_.secure.reset();
+      lacks_tls_ = !source_.address.empty();
+    }
+  }
+
+  /// Only the console's address is redirected. A script that followed would go on sending its token in the clear.
+  Response ask_for_tls(const Request& head) {
+    const std::string url = fmt::format("https://{}/", field(head.headers, "host"));
+    if (head.target == "/" && !head.headers.contains("authorization")) return {307, {{"location", url}}};
+    return site_.error(400, "this controller takes only HTTPS; use " + url);
+  }
 
   void claim(Claim claim) {
     claim_ = claim;
@@ -123,12 +159,13 @@ class Connection {
     }
     const auto answer = std::make_shared<Answer>(wire_.get_executor());
     awaited_ = answer;
+    const Request head{request.method, request.target, request.headers, {}, source_};
     site_.handle(std::move(request), answer);
     claim(std::max(claim_, Claim::looking));
     if (!answer->response) co_await answer->news();
     answer->respond(site_.error(503, "the controller did not answer"));
     if (answer->streaming) {
-      co_await stream(*answer);
+      co_await stream(*answer, head);
       co_return false;
     }
     claim(Claim::none);
@@ -148,8 +185,9 @@ class Connection {
 
     if (!has_plain_framing(parser))
       co_return site_.error(400, "the only Transfer-Encoding here is HTTP/1.1's `chunked`");
-    request = {parser.get().method_string(), parser.get().target(), fields_of(parser.get())};
+    request = {parser.get().method_string(), parser.get().target(), fields_of(parser.get()), {}, source_};
     keep_alive_ = parser.keep_alive();
+    if (lacks_tls_) co_return ask_for_tls(request);
     if (std::optional<Response> refusal = site_.screen(request)) co_return refusal;
     if (only_looks(request) && (parser.chunked() || parser.content_length().value_or(0) > kLongestIdleBody)) {
       co_return site_.error(413, "that method takes no body");
@@ -212,11 +250,16 @@ class Connection {
                              headless_ ? std::string_view() : response.body));
   }
 
-  awaitable<void> stream(Answer& answer) {
+  /// It ends once the site would turn its request away, as when a token is revoked.
+  awaitable<void> stream(Answer& answer, const Request& head) {
     answer.unsent.insert(0, head_of(*answer.response) + "connection: close\r\n\r\n" + answer.response->body);
     try {
-      while (!answer.over && !headless_) {
+      for (Clock::time_point screened = Clock::now(); !answer.over && !headless_;) {
         if (answer.unsent.empty()) co_await answer.news();
+        if (Clock::now() - screened >= kBetweenScreenings) {
+          if (site_.screen(head)) break;
+          screened = Clock::now();
+        }
         co_await write(std::exchange(answer.unsent, {}));
       }
     } catch (const system_error& /*the client has gone*/) {
@@ -239,6 +282,7 @@ class Connection {
   Wire wire_;
   Site& site_;
   const std::set<Connection*>& all_;
+  Source source_;
   std::string caller_;
   std::size_t body_bytes_ = 0;
   beast::flat_buffer buffer_{kMostUnparsed};
@@ -247,17 +291,13 @@ class Connection {
   Clock::time_point claimed_at_ = Clock::now();
   bool keep_alive_ = false;
   bool headless_ = false;
+  bool lacks_tls_ = false;
 };
 
 Result<asio::ssl::context> tls_with(const Certificate& certificate) {
   asio::ssl::context context(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  error_code error;
-  context.use_certificate_chain_file(certificate.chain, error);
-  if (error) return fail("{} is not a PEM certificate that can be read", certificate.chain.string());
-  context.use_private_key_file(certificate.key, asio::ssl::context::pem, error);
-  if (error) return fail("{} is not the PEM key of that certificate", certificate.key.string());
-  return context;
+  return with_certificate(std::move(context), certificate.chain, certificate.key);
 }
 
 class AsioServer final : public Server {
