@@ -128,6 +128,10 @@ bool Outcomes::is_taken(RequestKey request, std::uint64_t digest) const {
   });
 }
 
+bool Outcomes::may_yet_be_heard(const Mirror& removed, LocalTime now) const {
+  return removed.link().reachable(now) || (!removed.is_live() && now - opened_ <= kTimeToBeHeard);
+}
+
 // ---- Adding
 
 Reply Outcomes::add(Entry entry, bool has_ticket, LocalTime now) {
@@ -343,7 +347,7 @@ std::string Outcomes::review_parts(Key key, const Found& found, LocalTime now) {
     if (is_missing) {
       // The table that is about to be reported may have its receipt.
       if (mirror.is_live() || !is_near || found.entry->reply.outcome == Outcome::unavailable) lost = kForgotten;
-    } else if (mirror.device().removed && !is_near && (mirror.is_live() || now - opened_ > kTimeToBeHeard)) {
+    } else if (mirror.device().removed && !may_yet_be_heard(mirror, now)) {
       if (mirror.has_been_live() || ticketed_.contains(key)) {
         found.edit().reply.receivers[part] = {mirror.device().name, Outcome::superseded, std::string(kRemoved)};
       } else {

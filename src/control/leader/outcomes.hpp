@@ -36,6 +36,9 @@ class Outcomes final : public Receivers::Listener {
   /// Whether the id stands for other contents. A refusal leaves it free, once that has been told.
   bool is_taken(RequestKey request, std::uint64_t digest) const;
 
+  /// Whether a removed receiver is still worth waiting for.
+  bool may_yet_be_heard(const Mirror& removed, LocalTime now) const;
+
   /// For a request that is in its receivers' mailboxes or receipts.
   Reply add(RequestLog::Entry entry, bool has_ticket, LocalTime now);
 

@@ -68,6 +68,7 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
   const Try asked{request, key_of(request.id), digest_of_try(request), now};
   const bool is_apply = std::holds_alternative<ApplyShow>(request.action);
   const bool is_stale = request.ticket && request.ticket != outcomes_.ticket();
+  if (is_stale && request.ticket != Ticket{}) note_retry(asked.key);
   const std::optional<Reply> logged = outcomes_.reply(asked.key, asked.digest, now);
   const bool is_logged = logged && logged->outcome != Outcome::unavailable;
   // The retry of an apply renews the crew's word on who is switched off.
@@ -88,6 +89,15 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
   if (is_apply) return apply(asked);
   if (std::string why = show_.why_no_requests(now); !why.empty()) return unavailable(std::move(why));
   return begin(asked);
+}
+
+void Requests::note_retry(RequestKey request) {
+  constexpr std::size_t kMostRemembered = 20'000;
+  if (!retried_.insert(request).second) return;
+  retried_in_order_.push_back(request);
+  if (retried_.size() <= kMostRemembered) return;
+  retried_.erase(retried_in_order_.front());
+  retried_in_order_.pop_front();
 }
 
 Requests::Traces Requests::trace(const Try& asked) const {
@@ -255,10 +265,15 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
   const proto::Op::End refusal = refusal_of(rejection.refusal, rejection.reason);
   Parts parts;
   bool is_known_to_all = rejection.refusal == Refusal::id_reused;
+  const Mirror* gone = nullptr;
   for (const Uid uid : intake_.named_in(asked.request)) {
     const Mirror& mirror = receivers_.at(uid);
     if (!mirror.has_been_live() && !(mirror.device().removed && asked.request.is_known_to_be_open()))
       return wait_for(mirror);
+    if (!mirror.has_been_live() && retried_.contains(asked.key) && rejection.refusal != Refusal::id_reused) {
+      if (outcomes_.may_yet_be_heard(mirror, asked.now)) return wait_for(mirror);
+      gone = &mirror;
+    }
     if (!mirror.device().removed) *parts[uid].mutable_end() = refusal;
     const Receipt* other = mirror.table().receipt(asked.key);
     is_known_to_all &= other && !other->unsaved() && mirror.is_saved();
@@ -266,24 +281,28 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
   if (is_by_the_show && !show_.is_attached())
     return unavailable(rejection.reason +
                        ", unless the keepers have a later version, and too few of them have been heard");
+  if (gone) {
+    const std::string reason = fmt::format("{}; {} {}", rejection.reason, gone->device().name, kRemovedUnheard);
+    return record(asked, {.outcome = Outcome::superseded, .reason = reason});
+  }
+  Reply refused{{}, Outcome::refused, rejection.refusal, rejection.reason};
   // Each of its receivers would refuse it unasked, since the id has another request's receipt there.
-  if (is_known_to_all && !parts.empty()) return {{}, Outcome::refused, rejection.refusal, rejection.reason};
+  if (is_known_to_all && !parts.empty()) return refused;
 
   const auto is_witness = [&](const auto& each) {
     return each.second.device().outputs > 0 && each.second.is_responsive(asked.now);
   };
   const bool has_witness = is_for_all(asked.request) && std::ranges::any_of(receivers_.mirrors(), is_witness);
-  if (parts.empty() && (!has_witness || is_by_the_show)) return record(asked, rejection);
+  if (parts.empty() && (!has_witness || is_by_the_show)) return record(asked, refused);
   const std::vector<Uid> listed = receivers_in(parts);
   // A receiver that is given the name later would know nothing of the refusal.
-  if (is_by_the_show && intake_.has_unknown_receiver(asked.request)) return record(asked, rejection);
+  if (is_by_the_show && intake_.has_unknown_receiver(asked.request)) return record(asked, refused);
   return queue(asked, listed, std::move(parts), true, refusal);
 }
 
-Reply Requests::record(const Try& asked, const Rejection& rejection) {
-  const Reply refusal{asked.request.id, Outcome::refused, rejection.refusal, rejection.reason};
-  Reply reply = show_.applies().record(refusal, asked.digest);
-  if (reply.outcome == Outcome::pending) reply.refusal = rejection.refusal;
+Reply Requests::record(const Try& asked, Reply outcome) {
+  outcome.id = asked.request.id;
+  Reply reply = show_.applies().record(std::move(outcome), asked.digest);
   return outcomes_.add_recorded(entry_for(asked), std::move(reply), asked.now);
 }
 

@@ -1,6 +1,7 @@
 // The one path of every request: look its id up, else queue it or its refusal, and answer from the receipts.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <vector>
@@ -41,12 +42,13 @@ class Requests {
     bool is_converted = false;      ///< its receipts count more receivers than are known
   };
 
+  void note_retry(RequestKey request);
   Traces trace(const Try& asked) const;
   Reply apply(const Try& asked);
   Reply begin(const Try& asked);
   Reply resume(const Try& asked, const Traces& traces);
   Reply reject(const Try& asked, const Rejection& rejection, bool is_by_the_show);
-  Reply record(const Try& asked, const Rejection& rejection);
+  Reply record(const Try& asked, Reply outcome);
   Checked<> make_room(const Parts& parts, LocalTime now);
   std::string obstacle_to(const Parts& parts) const;
   RequestLog::Entry entry_for(const Try& asked) const;
@@ -57,6 +59,8 @@ class Requests {
   ShowLeader& show_;
   Outcomes& outcomes_;
   Intake intake_;
+  std::set<RequestKey> retried_;  ///< these came with an earlier ticket, under which they may have run
+  std::deque<RequestKey> retried_in_order_;
 };
 
 }  // namespace corvane::control

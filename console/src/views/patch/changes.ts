@@ -117,10 +117,12 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
   const turn = ++desk.sending;
   const report = (outcome: string, reason?: string) =>
     (turn === desk.sending || outcome !== "pending") && tell(label, outcome, reason);
+  // It keeps its ticket until that is turned away, so that a new leader knows it for a retry.
+  let sentUnder = ticket;
   for (report("pending"); ; ) {
     try {
       await awaitTurn(mine);
-      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: { ...request, ticket }, patienceMs });
+      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: { ...request, ticket: sentUnder }, patienceMs });
       await onAccepted?.(reply);
       onAccepted = undefined;
       mine.accepted = true;
@@ -131,6 +133,7 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
         return report("not acknowledged", error.message);
       for (const each of [...ahead(mine), mine]) each.accepted = false;
       mine.isPutOff = error instanceof Refusal && error.status === 503;
+      if (mine.isPutOff) sentUnder = ticket;
       const why = mine.isPutOff && isApply(mine.change) ? (error as Refusal).message : "the controller is not answering";
       report("pending", `${why}; it will be sent again`);
       await pause(500);

@@ -1,0 +1,58 @@
+// Retries of requests whose rack has left the show, by a controller whose store never had their receipts.
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+/// Its client has not heard that the patch was acknowledged.
+class APatchAtARemovedRack : public AtTheDesk {
+ protected:
+  APatchAtARemovedRack() {
+    patch.ticket = desk().ticket();
+    EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+    const Blob file = model.edited_file([](Plant& plant) {
+      plant.devices[0].removed = true;
+      plant.devices[0].outputs = 0;
+      plant.devices[0].feeds.clear();
+    });
+    EXPECT_EQ(ask(ApplyShow{.file = file, .may_remove = {"*"}}, 3s).outcome, Outcome::acknowledged);
+    model.node(0).cut = {true, true};
+    reboot_with(model.controller(), {});
+  }
+
+  Outcome retry(Request& asked) {
+    asked.ticket = desk().submit(asked).ticket;
+    return ask(asked).outcome;
+  }
+
+  Request patch = request(add(0, 4, 1));
+};
+
+TEST_F(APatchAtARemovedRack, KeepsItsOutcomeIfTheRackIsHeardAfterTheKeepers) {
+  model.run_for(2s);
+  EXPECT_EQ(retry(patch), Outcome::unavailable);
+  model.node(0).cut = {};
+  model.run_for(2s);
+  EXPECT_EQ(retry(patch), Outcome::acknowledged);
+}
+
+TEST_F(APatchAtARemovedRack, IsNotSaidNeverToHaveRunIfTheRackHasGoneForGood) {
+  model.run_for(5s);
+  EXPECT_EQ(retry(patch), Outcome::superseded);
+  EXPECT_THAT(ask(patch).reason, HasSubstr("may have taken an earlier try"));
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  EXPECT_EQ(retry(patch), Outcome::superseded);
+}
+
+TEST_F(APatchAtARemovedRack, IsRefusedAtItsFirstTry) {
+  model.run_for(5s);
+  for (const Ticket ticket : {Ticket{}, desk().ticket()}) {
+    Request fresh = request(add(0, 4, 1));
+    fresh.ticket = ticket;
+    EXPECT_EQ(retry(fresh), Outcome::refused);
+  }
+}
+
+}  // namespace
+}  // namespace corvane::control::test
