@@ -226,6 +226,9 @@ add_test(NAME TheSwarmFound.ASwapMayWaitAgainOnceBothCopiesAreLost
          COMMAND swarm --edits --ranges --backups --armed --outputs --first 41600082 --seeds 1)
 add_test(NAME TheSwarmFound.ARackThatStartsInTheMiddleOfASwapJoinsTheOldStreamToo
          COMMAND swarm --harsh --edits --keys --armed --first 320001236 --seeds 1)
+add_test(NAME TheSwarmFound.ARetryWaitsForARemovedRack COMMAND swarm --edits --keys --first 330002383 --seeds 1)
+add_test(NAME TheSwarmFound.AForcedApplyThatNoBoxHasMakesNoFork
+         COMMAND swarm --edits --latency --own-latencies --first 4410011 --seeds 1)
 add_test(NAME TheSwarmFound.AWaitAmongRefusedPacketsIsAGap
          COMMAND swarm --edits --stores --copies --armed --first 61240097 --seeds 1)
 add_test(NAME TheSwarmFound.ARouteThatIsSoonToBeRemovedStaysJoined

@@ -392,6 +392,8 @@ std::string Applies::show_waits_for(const proto::ShowReceipt& receipt, LocalTime
     const Verdict enough = check_keepers(context_.shared.latest().version(), false);
     return enough ? "its keepers have not saved it yet" : enough.error().reason;
   }
+  if (!receipt.switched_off().empty() && !has_most_keepers() && !context_.distributor.is_on_a_disk())
+    return "only the controller's store has it so far; it completes when a box with a disk is on";
   if (std::string reason = context_.distributor.waits_for(now); !reason.empty()) return reason;
   if (std::string reason = context_.switches.waits_for(now); !reason.empty()) return reason;
   return latency_is_changing(facts(now)) ? "the change of latency waits for its sample" : "";

@@ -62,6 +62,17 @@ bool Distributor::has_enough_copies() const {
                                 std::min(kCopiesNeeded, copy_holders_.size()));
 }
 
+bool Distributor::is_on_a_disk() const {
+  return std::ranges::any_of(boxes_.all(), [&](const auto& each) {
+    const proto::ShowReport& report = each.second.report;
+    return report.disk_works() && id_of(report.copy().version()) == id_of(register_.running());
+  });
+}
+
+void Distributor::hold_back(bool is_held, LocalTime now) {
+  if (std::exchange(is_held_, is_held) && !is_held) schedule_all(now);
+}
+
 void Distributor::fetch(const std::optional<Register::Fetch>& wanted, LocalTime now) {
   if (wanted && (!fetch_ || fetch_->box != wanted->box || fetch_->copy.digest() != wanted->copy.digest())) {
     fetched_at_ = now;
@@ -131,6 +142,7 @@ std::optional<proto::ShowDirective> Distributor::directive_for(const Box& box) c
       directive.mutable_fetch()->set_offset(static_cast<std::uint32_t>(fetched_.bytes().size()));
     return directive;
   }
+  if (is_held_) return std::nullopt;
   bool has_news = register_.direct(box.signer.holder, box.report, directive);
   if (register_.is_founded() && published() == id_of(register_.running()) &&
       may_follow(box, register_.running().version()))

@@ -37,6 +37,12 @@ class Distributor {
   /// Which box in reach has yet to save the published version, for people. Empty if none has.
   std::string waits_for(LocalTime now) const;
 
+  /// Whether a box has said that its disk holds a copy of the running version.
+  bool is_on_a_disk() const;
+
+  /// While it is held back, boxes are only asked for their copies.
+  void hold_back(bool is_held, LocalTime now);
+
   /// The clocks' seats that applies have added. The leader passes them from box to box.
   timing::AddedSeats& added_seats() { return added_seats_; }
 
@@ -63,6 +69,7 @@ class Distributor {
   proto::Copy copy_;
   std::set<Holder> copy_holders_;
   bool is_copied_ = false;
+  bool is_held_ = false;
   timing::AddedSeats added_seats_;
 
   std::optional<Register::Fetch> fetch_;

@@ -33,6 +33,12 @@ void Register::start_from(const proto::RegisterValue& value) {
   begin_round(0);
 }
 
+void Register::forget_writes() {
+  is_edited_ = false;
+  record_.clear_open();
+  record_.clear_stamp();
+}
+
 void Register::begin_round(std::uint64_t highest_promise) {
   if (is_edited_) begin_write();
   record_.set_promise(std::max(record_.promise(), highest_promise) + 1);

@@ -45,6 +45,9 @@ class Register {
   /// Runs a first version, or one that is known to have committed, and attaches again.
   void start_from(const proto::RegisterValue& value);
 
+  /// For writes that no keeper has, and that must not outrank what the keepers do have. Call start_from() next.
+  void forget_writes();
+
   /// Takes the next step that the keepers' answers allow.
   void update();
 

@@ -50,6 +50,14 @@ bool is_outvoted(Uid show, const BoxDirectory& boxes, LocalTime now) {
   return members.value_or(strangers.value_or(0)) < 0;
 }
 
+bool is_forced_and_open(const proto::ShowReceipt& apply) { return is_open(apply) && !apply.switched_off().empty(); }
+
+bool is_made_by_force(const proto::RegisterValue& value) {
+  return std::ranges::any_of(value.receipts(), [&](const proto::ShowReceipt& it) {
+    return it.version() == id_of(value).version && is_forced_and_open(it);
+  });
+}
+
 }  // namespace
 
 Result<CompiledShow> ShowLeader::open(const Contents& store, const ShowCompiler& compiler, const StoredShow& file,
@@ -167,6 +175,38 @@ void ShowLeader::find_a_show(LocalTime now) {
     found();
 }
 
+/// Whether the running version has more than `other` only by forced applies that are pending, and that no box is known
+/// to have. Nothing that was acknowledged then rests on those.
+bool ShowLeader::is_only_in_store(const proto::RegisterValue& other) const {
+  const proto::RegisterValue& own = register_.running();
+  const auto is_only_own = [&](const ShowId& it) {
+    return includes(own.version(), it) && !includes(other.version(), it);
+  };
+  const auto may_go = [&](const proto::ShowReceipt& it) {
+    return find_receipt(other, it.request(), it.digest()) || it.version() == 0 || is_forced_and_open(it);
+  };
+  const auto box_has_it = [&](const auto& each) {
+    const proto::ShowReport& report = each.second.report;
+    return is_only_own(each.second.runs()) || is_only_own(id_of(report.copy().version())) ||
+           is_only_own(id_of(report.keeper().value().version()));
+  };
+  const auto table_has_it = [&](const auto& each) { return is_only_own({.digest = each.second.table().show().id()}); };
+  return is_made_by_force(own) && std::ranges::none_of(boxes_.all(), box_has_it) &&
+         std::ranges::none_of(host_.mirrors(), table_has_it) && std::ranges::all_of(own.receipts(), may_go) &&
+         own.version().key_generation() <= other.version().key_generation() &&
+         own.version().oldest_key_generation() <= other.version().oldest_key_generation();
+}
+
+/// To give one box a version that only the store has would make a fork, if the store is old. So all are heard first.
+bool ShowLeader::must_listen_first(LocalTime now) const {
+  const auto is_coming = [&](const auto& each) { return each.second.is_being_fetched(now); };
+  if (boxes_.has_listened(now) && std::ranges::none_of(others_.all(), is_coming)) return false;
+  const auto runs_it = [&](const auto& each) { return each.second.runs() == id(); };
+  const auto has_taken_it = [&](const auto& each) { return each.second.table().show().id() == id().digest; };
+  return is_made_by_force(register_.running()) && std::ranges::none_of(boxes_.all(), runs_it) &&
+         std::ranges::none_of(host_.mirrors(), has_taken_it);
+}
+
 /// Follows a descendant of the running version, if that is safe.
 void ShowLeader::weigh(LocalTime now) {
   const ShowId running = id_of(register_.running());
@@ -187,10 +227,14 @@ void ShowLeader::weigh(LocalTime now) {
     was_vouched_for_ = false;
     return start_from(*other.value, true);
   }
+  const OtherVersion* preferred = others_.preferred(now);
+  if (!preferred || std::ranges::count(register_.record().disputed(), preferred->id.digest) > 0) return;
+  if (!was_vouched_for_ && !includes(preferred->value->version(), running) && is_only_in_store(*preferred->value)) {
+    register_.forget_writes();
+    return start_from(*preferred->value, true);
+  }
   // A store that has neither committed nor served anything is as good as empty, and may choose again.
-  const OtherVersion* preferred = register_.record().was_committed() ? nullptr : others_.preferred(now);
-  if (!preferred || host_.has_requests() || std::ranges::count(register_.record().disputed(), preferred->id.digest) > 0)
-    return;
+  if (register_.record().was_committed() || host_.has_requests()) return;
   if (running.version == kFirstShowVersion) register_.abandon_first_version();
   start_from(*preferred->value, true);
 }
@@ -323,6 +367,7 @@ void ShowLeader::review(LocalTime now) {
   const std::shared_ptr<const StoredShow> before = stored_;
   is_founded() ? weigh(now) : find_a_show(now);
   if (stored_ != before) survey(now);
+  distributor_.hold_back(must_listen_first(now), now);
 
   register_.update();
   was_vouched_for_ |= others_.all().empty() && is_attached();

@@ -101,6 +101,8 @@ class ShowLeader {
   void review(LocalTime now);
   void find_a_show(LocalTime now);
   void found();
+  bool is_only_in_store(const proto::RegisterValue& other) const;
+  bool must_listen_first(LocalTime now) const;
   void weigh(LocalTime now);
   void maintain(LocalTime now);
   void start_from(proto::RegisterValue value, bool is_from_nodes);
