@@ -9,6 +9,8 @@ import pytest
 os.environ["CORVANE_VOTERS"] = "devices"
 # Installed nodes send the test signal, so that what they play can be checked.
 os.environ["CORVANE_TEST_SIGNAL"] = "1"
+# Most tests give their nodes no keys. A test of what is refused without them takes `safe_defaults`.
+os.environ["CORVANE_INSECURE"] = "1"
 
 LONGEST = [line for line in Path(__file__).with_name("longest.txt").read_text().splitlines() if not line.startswith("#")]
 
@@ -20,3 +22,8 @@ def pytest_collection_modifyitems(config, items):
 
     if hasattr(config, "workerinput"):  # one at a time, the order gains nothing
         items.sort(key=rank)
+
+
+@pytest.fixture
+def safe_defaults(monkeypatch):
+    monkeypatch.delenv("CORVANE_INSECURE")

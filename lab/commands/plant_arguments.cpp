@@ -131,6 +131,9 @@ Result<rig::Settings> PlantArguments::rig_settings(show::Show& loaded, const std
   const std::string alike = fmt::format("{} {}", seed, timestamps);
   const Result<control::Keyring> keys = load_keys();
   if (!keys) return tl::unexpected(keys.error());
+  if (!berth.machines.empty() && !keys->is_secret() && !office.insecure)
+    return fail(
+        "--machines: anyone who knows the show's name could join its cables; add --key FILE, or else --insecure");
   return berth.find(loaded, *keys, scenario, alike).map([&](std::optional<fleet::MachineSlot> found) {
     for (show::Link& link : loaded.links) {
       link.tunnelled =

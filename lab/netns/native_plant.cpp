@@ -133,7 +133,7 @@ std::vector<std::string> NativePlant::arguments_for(NodeId id, const assembly::B
   add("--error-ppm", parts_.show.nodes[id].oscillator.error_ppm.value_or(drawn_ppm));
   add("--error-seconds", seconds(calendar - native::machine_calendar()));
   add("--probe", nodes_[id].channel.descriptor());
-  if (parts_.options.keys.is_secret()) add("--key", file_of(id, "key").string());
+  words.push_back(parts_.options.keys.is_secret() ? "--key=" + file_of(id, "key").string() : "--insecure");
   const std::vector<show::Inventory::File>& files = parts_.scenario.inventory.files;
   const auto file = std::ranges::find(files, boot.file, [](const auto& each) { return &each.show; });
   if (boot.file) add("--show", show_file(static_cast<std::size_t>(file - files.begin())).string());

@@ -46,8 +46,8 @@ class StoreAndServer final : public assembly::ControllerServices {
 
   void fold_at_the_end(const std::filesystem::path& file) { folded_.file = file; }
 
-  Result<> take_osc(std::string_view at, std::string_view senders) {
-    return api::osc::Gateway::open(service_, at, senders).map([this](auto gateway) { osc_ = std::move(gateway); });
+  Result<> take_osc(const api::osc::Settings& settings) {
+    return api::osc::Gateway::open(service_, settings).map([this](auto gateway) { osc_ = std::move(gateway); });
   }
 
   void start() { service_.start(); }
@@ -96,6 +96,10 @@ Result<api::Access> access_of(const ControllerArguments& arguments) {
   Result<api::Access> access = arguments.tokens.empty() ? api::Access() : api::Access::load(arguments.tokens);
   if (access) access->set_peers(std::move(peers));
   return access;
+}
+
+api::osc::Settings osc_of(const ControllerArguments& arguments) {
+  return {arguments.osc, arguments.osc_senders, arguments.osc_passcode, arguments.insecure};
 }
 
 std::optional<http::Certificate> certificate_of(const ControllerArguments& arguments) {
@@ -153,6 +157,11 @@ std::vector<NodeId> controllers_of(const show::Show& show) {
   return controllers;
 }
 
+void ControllerArguments::declare_insecure(CLI::App& options) {
+  options.add_flag("--insecure", insecure, "Start though a key or another guard against strangers is missing")
+      ->envname("CORVANE_INSECURE");
+}
+
 void ControllerArguments::declare(CLI::App& options, bool one_controller) {
   const auto add = [&](const char* name, std::string& value, const char* type, const std::string& help) {
     return options.add_option(name, value, help)->type_name(type)->group("The controller's");
@@ -175,6 +184,9 @@ void ControllerArguments::declare(CLI::App& options, bool one_controller) {
   CLI::Option* listens = add("--osc", osc, "ADDRESS:PORT", "Take OSC here, to recall scenes and to mute");
   add("--osc-senders", osc_senders, "NAME=ADDRESS[:PORT],...", "Who may send OSC, and the port on which each listens")
       ->needs(listens);
+  add("--osc-passcode", osc_passcode, "FILE", "The word that begins each OSC address. Needed for other machines")
+      ->needs(listens);
+  declare_insecure(options);
   add("--tokens", tokens, "FILE",
       "Lines of `viewer|operator NAME TOKEN [zone=ZONE,...]`. Needed to listen beyond loopback");
   CLI::Option* certificate = add("--tls-cert", tls_certificate, "FILE", "Serve HTTPS with this PEM certificate");
@@ -189,7 +201,7 @@ Result<http::Address> ControllerArguments::check(const show::Show& show, std::op
     return fail("--api {}: anyone on that network could patch the show; add --tokens FILE", api);
   }
   if (const auto how = api::nmos::Discovery::parse(nmos); !how) return fail("--nmos: {}", how.error().message);
-  if (const Result<> sound = osc.empty() ? Result<>() : api::osc::Gateway::check(osc, osc_senders); !sound)
+  if (const Result<> sound = osc.empty() ? Result<>() : api::osc::Gateway::check(osc_of(*this)); !sound)
     return tl::unexpected(sound.error());
   if (const auto access = access_of(*this); !access) return tl::unexpected(access.error());
   const std::optional<http::Certificate> certificate = certificate_of(*this);
@@ -211,11 +223,13 @@ std::vector<std::string> ControllerArguments::words() const {
                                     {"--nmos", nmos},
                                     {"--osc", osc},
                                     {"--osc-senders", osc_senders},
+                                    {"--osc-passcode", osc_passcode},
                                     {"--tokens", tokens},
                                     {"--tls-cert", tls_certificate},
                                     {"--tls-key", tls_key}}) {
     if (!value.empty()) words.insert(words.end(), {name, value});
   }
+  if (insecure && !words.empty()) words.emplace_back("--insecure");
   return words;
 }
 
@@ -243,7 +257,7 @@ Result<std::unique_ptr<assembly::ControllerServices>> ControllerArguments::open(
   auto office = std::make_unique<StoreAndServer>(show, node, std::move(kept), std::move(*server), *access,
                                                  std::move(*log), launcher);
   if (!is_etcd(store)) office->fold_at_the_end(store);
-  if (const Result<> taken = osc.empty() ? Result<>() : office->take_osc(osc, osc_senders); !taken)
+  if (const Result<> taken = osc.empty() ? Result<>() : office->take_osc(osc_of(*this)); !taken)
     return tl::unexpected(taken.error());
   if (nmos.empty()) {
     office->start();

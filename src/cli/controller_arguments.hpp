@@ -22,21 +22,29 @@ struct ControllerArguments {
   /// second way to change routes, whose answer is not an acknowledgement. Turn it on where the venue uses NMOS. See
   /// journal/nmos.md.
   std::string nmos;
-  /// Lets a show-control desk recall scenes and mute; that gain has no figure. Off, because OSC has no password, and a
-  /// sender is known only by its address. Turn it on for a network that only the crew can reach. See
+  /// Lets a show-control desk recall scenes and mute; that gain has no figure. Off, because OSC is not encrypted, so
+  /// whoever can read its network learns the passcode. Turn it on for a network that only the crew can reach. See
   /// journal/show-control.md.
   std::string osc;
   std::string osc_senders;
+  std::string osc_passcode;  ///< its file
   /// Tokens say who may look and who may patch, and TLS hides them on the wire; neither's cost was measured. Both are
   /// off, because by default the API listens only on loopback. Turn both on to listen beyond it, which is refused
   /// without tokens. See journal/hostile-input.md.
   std::string tokens;
   std::string tls_certificate;
   std::string tls_key;
+  /// Lets a node start without the secrets that keep strangers out; that gain has no figure. Off, because anybody on
+  /// its networks could then change the show. Turn it on for a bench, or until an open plant can be restarted with
+  /// keys. See journal/bugs/bug-a-node-with-no-key-obeyed-anybody.md.
+  bool insecure = false;
   std::optional<pid_t> launcher;  ///< of the rig, if this controller is part of one
 
   /// For `corvane controller`, or else for a command that starts a show's controllers.
   void declare(CLI::App& options, bool one_controller);
+
+  /// The one option that other nodes take too.
+  void declare_insecure(CLI::App& options);
 
   /// For a service: the store and the log go in this folder, unless they were given.
   void keep_files_in(const std::filesystem::path& folder) {

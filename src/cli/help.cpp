@@ -118,7 +118,7 @@ corvane fault power-off role=grandmaster for=20s
 corvane fault edit-routes edits=20
 corvane device bar-amp --show shows/club.toml --red eth0 --blue eth1 --key bar-amp.key --disk routes --jack
 corvane device --config /etc/corvane/device.toml
-corvane grandmaster gm-main --show shows/club.toml --red eth0 --blue eth1
+corvane grandmaster gm-main --show shows/club.toml --red eth0 --blue eth1 --key gm-main.key
 corvane controller controller --show shows/club.toml --red eth0 --blue eth1 --key show.key --store routes.db)";
 
 constexpr std::string_view kStandIn = "Only the rig runs this stand-in. Example:\n  corvane up shows/club.toml";

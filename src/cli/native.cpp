@@ -56,34 +56,51 @@ Result<NodeId> find_node(const show::Show& show, const std::string& name, const 
   return *node;
 }
 
-/// A box that is given the show's keys uses only its own.
-Result<> load_keys(const std::string& name, const Arguments& arguments, native::Options& options) {
-  const bool is_controller = arguments.command == "controller";
+Result<> read_keys(const Arguments& arguments, native::Options& options) {
   if (!arguments.keys.empty()) {
     if (arguments.config.empty()) return fail("other users could read --keys; put it in a --config file of mode 600");
     const Result<control::Keyring> given = os::parse_keys(arguments.keys, arguments.config);
     if (!given) return fail("keys: {}", given.error().message);
     options.keys = *given;
     options.key_file = arguments.config;
-  } else if (options.key_file.empty()) {
-    spdlog::warn("it has no --key, so anyone on these networks can patch the show, or set its time");
-  } else if (const Result<control::Keyring> read = os::read_key_file(options.key_file); read) {
+  } else if (!options.key_file.empty()) {
+    const Result<control::Keyring> read = os::read_key_file(options.key_file);
+    if (!read) return fail("--key: {}", read.error().message);
     options.keys = *read;
-  } else {
-    return fail("--key: {}", read.error().message);
+  }
+  return {};
+}
+
+Result<> check_that_keys_guard(const std::string& name, bool may_control, const native::Options& options) {
+  if (!options.keys.is_secret()) {
+    return fail(
+        "it has no --key, so anyone on these networks could patch the show, or set its time. {}",
+        may_control
+            ? "Run `corvane key new show.key`, and add `--key show.key`"
+            : fmt::format("Run `corvane key box show.key {0}` at the controller, and add `--key {0}.key`", name));
+  }
+  if (may_control || !options.keys.box.empty()) return {};
+  return fail("{0} can command every device. Give this box only its own key, from `corvane key box {0} {1}`",
+              options.key_file.string(), name);
+}
+
+/// A box that is given the show's keys uses only its own.
+Result<> load_keys(const assembly::Boot& boot, const Arguments& arguments, bool insecure, native::Options& options) {
+  if (Result<> read = read_keys(arguments, options); !read) return read;
+  const bool is_controller = boot.role == show::Role::controller;
+  // Without its file, a whole box cannot tell whether the controller is its to run.
+  const bool may_control = is_controller || options.controller || (arguments.is_whole_box && !boot.file);
+  if (const Result<> guarded = check_that_keys_guard(boot.name, may_control, options); !guarded) {
+    if (!insecure) return fail("{}. To start as it is, add --insecure", guarded.error().message);
+    spdlog::warn("{}", guarded.error().message);
   }
   if ((is_controller || options.controller) && !options.keys.box.empty()) {
     return fail("--key: {} has the keys of {}; a controller needs the show's", options.key_file.string(),
                 options.keys.box);
   }
   if (is_controller || !options.keys.box.empty()) return {};
-  if (options.controller) {
-    options.controller->keys = options.keys;
-  } else if (options.keys.is_secret()) {
-    spdlog::warn("{} can command every device; give this box its own, from `corvane key box`",
-                 options.key_file.string());
-  }
-  options.keys = options.keys.for_box(name);
+  if (options.controller) options.controller->keys = options.keys;
+  options.keys = options.keys.for_box(boot.name);
   return {};
 }
 
@@ -205,7 +222,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
   if (arguments.is_whole_box && !boot.file) spdlog::warn("without its file, it starts no controller");
   const Result<> keyed =
       (arguments.is_whole_box && boot.file ? add_controller(boot, office, options) : Result<>()).and_then([&] {
-        return load_keys(name, arguments, options);
+        return load_keys(boot, arguments, office.insecure, options);
       });
   if (!keyed) return tl::unexpected(keyed.error());
   place_evidence(arguments, office.state_file(name), options);

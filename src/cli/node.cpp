@@ -21,7 +21,11 @@ Action declare_node_with(CLI::App& options, const NodeHooks& hooks) {
   auto name = std::make_shared<std::string>();
   options.add_option("NAME", *name, "The node's name in its show");
   auto controller = std::make_shared<ControllerArguments>();
-  if (options.get_name() == "controller" || options.get_name() == "run") controller->declare(options, true);
+  if (options.get_name() == "controller" || options.get_name() == "run") {
+    controller->declare(options, true);
+  } else if (hooks.run_native) {
+    controller->declare_insecure(options);
+  }
   const assembly::OpenServices open_services = std::bind_front(&ControllerArguments::open, controller);
   const NativeAction native =
       hooks.run_native ? declare_native(options, open_services, hooks.run_native, hooks.owns_process) : nullptr;

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import os
 import signal
 import subprocess
 from pathlib import Path
@@ -9,6 +10,9 @@ from pathlib import Path
 import pytest
 from pace import CONTENT, TETHER
 from product import CORVANE, Run
+
+# No stranger can reach these machines, so a bench gives its nodes keys only to measure them.
+os.environ["CORVANE_INSECURE"] = "1"
 
 LEGS = ("red", "blue")
 UNSHARE = ("unshare", "--user", "--map-root-user", "--net")

@@ -56,9 +56,35 @@ def test_a_new_key_file_for_a_box_has_no_generation_that_the_plant_may_have_reti
     assert [words[1] for words in lines if words[0] == "box"] == ["2"]
 
 
-def test_a_node_without_a_key_warns(tmp_path):
-    done = corvane("device", "array", "--show", show_file(tmp_path), "--red", "absent0", "--blue", "absent1")
-    assert "it has no --key" in done.stdout + done.stderr
+def test_a_rig_on_several_machines_needs_a_key(tmp_path, safe_defaults):
+    machines = tmp_path / "machines.toml"
+    machines.write_text("")
+    done = corvane("up", show_file(tmp_path), "--machines", machines, "--machine", "a")
+    assert done.returncode == 2 and "add --key" in done.stderr
+
+
+def start_with_no_interfaces(folder, role, name, *options):
+    """It names the missing interface if it gets past its keys."""
+    store = ("--store", folder / "store.db") * (role == "controller")
+    done = corvane(role, name, "--show", show_file(folder), "--red", "absent0", "--blue", "absent1", *store, *options)
+    assert done.returncode == 2
+    return done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("node", [("device", "array"), ("run", "array"), ("grandmaster", "gm"), ("controller", "control")], ids="-".join)
+def test_a_node_with_no_key_starts_only_if_told_to_and_then_warns(tmp_path, safe_defaults, node):
+    said = start_with_no_interfaces(tmp_path, *node)
+    assert "it has no --key" in said and "--insecure" in said and "absent0" not in said
+    said = start_with_no_interfaces(tmp_path, *node, "--insecure")
+    assert "it has no --key" in said and "absent0" in said
+
+
+@pytest.mark.parametrize("node", [("device", "array"), ("run", "array"), ("grandmaster", "gm")], ids="-".join)
+def test_a_box_refuses_the_shows_key_and_says_how_to_make_its_own(tmp_path, safe_defaults, node):
+    said = start_with_no_interfaces(tmp_path, *node, "--key", key_file(tmp_path))
+    assert "can command every device" in said and "absent0" not in said
+    assert corvane(*said.split("`")[1].split()[1:], "--out", tmp_path).returncode == 0
+    assert "absent0" in start_with_no_interfaces(tmp_path, *node, "--key", tmp_path / f"{node[1]}.key")
 
 
 @pytest.mark.rig

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 from live import eventually
 from patching import add, patchable, playing, remove, show_file
-from product import corvane
+from product import CORVANE, corvane, key_file
 
 
 @pytest.mark.parametrize(
@@ -16,11 +16,24 @@ from product import corvane
         (["--osc-senders", "desk=127.0.0.1"], "requires --osc"),
         (["--osc", "9000", "--osc-senders", "desk=127.0.0.1"], "write ADDRESS:PORT"),
         (["--osc", "127.0.0.1:0", "--osc-senders", "127.0.0.1"], "write NAME=ADDRESS"),
+        (["--osc", "127.0.0.1:0", "--osc-senders", "desk=127.0.0.1", "--osc-passcode", "no-such-file"], "no-such-file"),
     ],
 )
 def test_osc_needs_an_address_and_named_senders(tmp_path, options, words):
     done = corvane("up", show_file(tmp_path), *options)
     assert done.returncode == 2 and words in done.stderr, done.stderr
+
+
+def test_a_desk_on_another_machine_needs_a_passcode_that_cannot_be_guessed(hall, safe_defaults):
+    def said(*more):
+        node = "controller", "control", "--show", show_file(hall.folder), "--key", key, "--red", "red", "--blue", "blue"
+        osc = "--osc", "10.1.0.1:9000", "--osc-senders", "desk=10.1.0.2"
+        return control.start(CORVANE, *node, "--store", hall.folder / "store.db", *osc, *more)
+
+    control, key = hall.add_machine("control", 1), key_file(hall.folder)
+    said().await_line("add --osc-passcode")
+    (hall.folder / "short").write_text("1234\n")
+    said("--osc-passcode", hall.folder / "short").await_line("16 or more")
 
 
 class Desk(socket.socket):
@@ -100,3 +113,25 @@ def test_only_commands_are_answered_and_to_the_program_that_sent_them(tmp_path):
             sound.command("unmute", "s", "*")  # From a port that neither listens on.
             eventually(lambda: all((desk.told("reply") or [""])[0] == "/corvane/unmute" for desk in (lights, sound)))
             assert api.get("/log")["entries"][-1]["who"] == "lights or sound or video"
+
+
+@pytest.mark.rig
+def test_a_packet_from_the_desks_address_without_the_passcode_changes_nothing(tmp_path):
+    (tmp_path / "passcode").write_bytes("5f0c9a17d3b86e42\r\n".encode("utf-8-sig"))
+    with Desk("127.0.0.1") as lights, Desk("127.0.0.2") as desk, Desk("127.0.0.2") as forger:
+        senders = "lights=127.0.0.1:%d,desk=127.0.0.2" % lights.getsockname()[1]
+        with patchable(tmp_path, "--osc", "127.0.0.1:0", "--osc-senders", senders, "--osc-passcode", tmp_path / "passcode") as (_, api):
+            eventually(lambda: lights.told("verdict"))
+            desk.sendto(message("/5f0c9a17d3b86e42/corvane/mute", "wedge-1:1"), lights.controller)
+            eventually(lambda: desk.told("reply"))
+            for guess in ("", "/5f0c9a17d3b86e43", "/5f0c", "/*"):
+                forger.sendto(message(guess + "/corvane/mute", "*"), lights.controller)
+            eventually(lambda: forger.told("reply") and len(forger.replies) == 4)
+            assert forger.replies == [["/corvane/mute", "refused"]] * 4
+            assert len(api.get("/log")["entries"]) == 1
+            eventually(lambda: [each["receiver"] for each in api.get("/outputs")["outputs"] if each["muted"]] == ["wedge-1"])
+
+            desk.told("verdict")
+            desk.latest.clear()
+            eventually(lambda: desk.told("verdict"))
+            assert forger.told("verdict") is None

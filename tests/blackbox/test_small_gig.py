@@ -8,7 +8,7 @@ import pytest
 from model_card import plug_in
 from namespaces import Machine, open_hall
 from pace import at_paces
-from product import CORVANE, REPOSITORY, as_file, corvane, key_file, rehearse
+from product import CORVANE, REPOSITORY, as_file, corvane, rehearse
 from sound import RATE, assert_unbroken, from_first_sound, read_so_far, write_noise
 
 GIG = REPOSITORY / "shows" / "gig.toml"
@@ -22,6 +22,7 @@ def commands_of_step(number):
     for heading, lines in re.findall(r"# (\w+)\n([^#]*)", block):
         for line in lines.splitlines():
             for box in ("desk", "amp") if heading == "both" else (heading,):
+                line = line.replace("scp ", "cp ").replace("10.1.0.2:", "../amp")
                 yield box, line.removeprefix("sudo ").replace("/usr/share/corvane", str(REPOSITORY))
 
 
@@ -56,6 +57,14 @@ class Gig:
         self.programs[box] = self.boxes[box].start(*self.words(box, dict(commands_of_step(4))[box]), *options)
         return self.programs[box]
 
+    def play_a_file(self):
+        folder = self.hall.folder
+        music = write_noise(folder / "music.wav")
+        for box in self.boxes:
+            shutil.copy(folder / "music.wav", folder / box)
+            as_file(GIG.read_text().replace("[[stream]]", '[[stream]]\nwav = "music.wav"'), folder / box / "gig.toml")
+        return music
+
     def health(self):
         return json.loads(self.boxes["desk"].run(CORVANE, "status", "--json").stdout or "{}")
 
@@ -64,20 +73,16 @@ class Gig:
 
 
 @at_paces("deadlines")
-@pytest.mark.parametrize("has_switches", [False, True], ids=["direct-cables", "plain-switches-and-keys"])
-def test_a_desk_and_an_amplifier_alone_play_and_serve_the_console(tmp_path, pace, monkeypatch, has_switches):
+@pytest.mark.parametrize("has_switches", [False, True], ids=["direct-cables", "plain-switches"])
+def test_a_desk_and_an_amplifier_alone_play_and_serve_the_console(tmp_path, pace, monkeypatch, safe_defaults, has_switches):
     plug_in(tmp_path, monkeypatch, desk="only capture", amp="only playback")
     with open_hall(tmp_path, pace) as hall:
         gig = Gig(hall, has_switches)
         for box, line in (*commands_of_step(2), *commands_of_step(3)):
             gig.type(box, line)
-        music = write_noise(tmp_path / "music.wav")
-        for box in gig.boxes:
-            shutil.copy(tmp_path / "music.wav", tmp_path / box)
-            as_file(GIG.read_text().replace("[[stream]]", '[[stream]]\nwav = "music.wav"'), tmp_path / box / "gig.toml")
-        keys = ("--key", key_file(tmp_path)) if has_switches else ()
-        amp = gig.start("amp", "--listen", tmp_path, "--error-ppm", 15, *keys)
-        desk = gig.start("desk", *keys)
+        music = gig.play_a_file()
+        amp = gig.start("amp", "--listen", tmp_path, "--error-ppm", 15)
+        desk = gig.start("desk")
         desk.await_that(lambda: len(gig.heard()) > 0, 10)
 
         desk.await_that(lambda: gig.health().get("verdict") == "protected")
@@ -95,10 +100,32 @@ def test_a_desk_and_an_amplifier_alone_play_and_serve_the_console(tmp_path, pace
 
         desk.process.kill()
         desk.wait()
-        gig.start("desk", *keys).await_that(lambda: gig.health().get("verdict") == "protected")
+        gig.start("desk").await_that(lambda: gig.health().get("verdict") == "protected")
         assert "10.00 ms" in gig.type("desk", "corvane route list")
         assert_unbroken(gig.heard()[-RATE:], music, 1)
         assert "clock locked" not in amp.log.read_text()
+
+
+def test_a_plant_that_ran_open_takes_keys_and_keeps_its_patch(tmp_path, pace, safe_defaults):
+    with open_hall(tmp_path, pace) as hall:
+        gig = Gig(hall, has_switches=False)
+        for box, line in (*commands_of_step(2), *commands_of_step(3)):
+            gig.type(box, line)
+        gig.play_a_file()
+
+        def start(box, option):
+            return gig.boxes[box].start(*gig.words(box, f"corvane run {box} gig.toml eth0 eth1 {option}"))
+
+        programs = start("desk", "--insecure"), start("amp", "--insecure")
+        programs[0].await_that(lambda: gig.health().get("verdict") == "protected")
+        assert "acknowledged" in gig.type("desk", "corvane route delay amp 10ms")
+        for program in programs:
+            program.process.kill()
+            program.wait()
+
+        start("amp", f"--key amp.key --listen {tmp_path}")
+        start("desk", "--key show.key").await_that(lambda: gig.health().get("verdict") == "protected" and len(gig.heard()) > 0)
+        assert "10.00 ms" in gig.type("desk", "corvane route list")
 
 
 # A switch that keeps time lets them lock, so that the checker can hold each to its word.

@@ -1,5 +1,8 @@
 #include "api/osc/gateway.hpp"
 
+#include <sodium.h>
+
+#include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <boost/asio/post.hpp>
@@ -8,6 +11,8 @@
 #include "api/osc/commands.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "patch_files/csv.hpp"
+#include "show/file/parse.hpp"
 
 namespace corvane::api::osc {
 namespace {
@@ -21,6 +26,7 @@ constexpr Duration kBetweenReports = 1s;
 constexpr Duration kBetweenComplaints = 10s;
 /// Between two reports. A peer may answer each refusal with another packet that cannot be read.
 constexpr int kMostUnreadable = 10;
+constexpr std::size_t kShortestPasscode = 16;
 
 constexpr char kScene[] = "/corvane/scene";
 constexpr char kVerdict[] = "/corvane/verdict";
@@ -68,6 +74,49 @@ Result<std::vector<Sender>> senders_in(std::string_view list, const Udp::endpoin
   return senders;
 }
 
+/// What each command's address begins with: "/PASSCODE", or nothing.
+Result<std::string> prefix_of(const Settings& settings, const std::vector<Sender>& senders) {
+  if (settings.passcode_file.empty()) {
+    if (settings.insecure ||
+        std::ranges::all_of(senders, [](const Sender& it) { return it.at.address().is_loopback(); }))
+      return "";
+    return fail(
+        "--osc-senders: anyone on that network could forge those addresses; add --osc-passcode FILE, made by "
+        "`openssl rand -hex 8`, and have the desks send /PASSCODE/corvane/... Or add --insecure");
+  }
+  const Result<std::string> text = show::read_text(settings.passcode_file).and_then(patch_files::decode_text);
+  if (!text) return fail("--osc-passcode: {}", text.error().message);
+  const std::string passcode = boost::trim_copy(*text);
+  if (passcode.size() < kShortestPasscode || !std::ranges::all_of(passcode, boost::is_alnum()))
+    return fail("--osc-passcode: {} must hold one word of {} or more letters and digits",
+                settings.passcode_file.string(), kShortestPasscode);
+  return "/" + passcode;
+}
+
+/// Where OSC comes in, and who may.
+struct Door {
+  Udp::endpoint at;
+  std::vector<Sender> senders;
+  std::string prefix;
+};
+
+Result<Door> door_of(const Settings& settings) {
+  const std::optional<Udp::endpoint> at = http::Address::parse(settings.at) ? endpoint_of(settings.at) : std::nullopt;
+  if (!at) return fail("--osc {}: write ADDRESS:PORT, such as 192.168.1.10:9000", settings.at);
+  const Result<std::vector<Sender>> senders = senders_in(settings.senders, *at);
+  if (!senders) return tl::unexpected(senders.error());
+  const Result<std::string> prefix = prefix_of(settings, *senders);
+  if (!prefix) return tl::unexpected(prefix.error());
+  return Door{*at, *senders, *prefix};
+}
+
+/// Takes a time that says nothing about the passcode.
+bool take_prefix(std::string& address, const std::string& prefix) {
+  if (address.size() < prefix.size() || sodium_memcmp(address.data(), prefix.data(), prefix.size()) != 0) return false;
+  address.erase(0, prefix.size());
+  return true;
+}
+
 class Answer final : public http::Responder {
  public:
   explicit Answer(std::function<void(const http::Response&)> use) : use_(std::move(use)) {}
@@ -85,8 +134,8 @@ class Answer final : public http::Responder {
 /// The socket has a thread of its own. All else is done on the server's.
 class UdpGateway final : public Gateway {
  public:
-  UdpGateway(Service& service, const Udp::endpoint& at, std::vector<Sender> senders)
-      : service_(service), senders_(std::move(senders)), socket_(io_, at) {
+  UdpGateway(Service& service, Door door)
+      : service_(service), senders_(std::move(door.senders)), prefix_(std::move(door.prefix)), socket_(io_, door.at) {
     socket_.non_blocking(true);
     receive();
     thread_ = std::thread([this] {
@@ -113,7 +162,8 @@ class UdpGateway final : public Gateway {
     });
   }
 
-  Origin find_origin() {
+  /// Only a packet that `is_proved` moves where its sender gets the reports.
+  Origin find_origin(bool is_proved) {
     const auto closeness = [this](const Sender& it) {
       return it.at.address() != from_.address() ? 0 : it.has_fixed_port && it.at == from_ ? 2 : 1;
     };
@@ -121,21 +171,31 @@ class UdpGateway final : public Gateway {
     Origin origin;
     for (Sender& sender : senders_) {
       if (closest == 0 || closeness(sender) < closest) continue;
-      if (!sender.has_fixed_port) sender.at = from_;
+      const Udp::endpoint at = sender.has_fixed_port ? sender.at : from_;
+      if (is_proved) sender.at = at;
       const std::string both = origin.name.empty() ? sender.name : origin.name + " or " + sender.name;
       if (control::is_name(both)) origin.name = both;
-      if (std::ranges::count(origin.listeners, sender.at) == 0) origin.listeners.push_back(sender.at);
+      if (std::ranges::count(origin.listeners, at) == 0) origin.listeners.push_back(at);
     }
     return origin;
   }
 
   void serve(Bytes packet) {
-    const Origin origin = find_origin();
-    if (origin.listeners.empty()) return complain();
-    if (const Result<std::vector<Message>> messages = parse(packet)) {
-      for (const Message& message : *messages) obey(origin, message);
-    } else if (++unreadable_ <= kMostUnreadable) {
-      refuse(origin, "", messages.error());
+    const Origin claimed = find_origin(prefix_.empty());
+    if (claimed.listeners.empty()) return complain();
+    const auto turn_away = [&](const std::string& address, const Error& error) {
+      if (++unreadable_ <= kMostUnreadable) refuse(claimed, address, error);
+    };
+    Result<std::vector<Message>> messages = parse(packet);
+    if (!messages) return turn_away("", messages.error());
+    for (Message& message : *messages) {
+      if (take_prefix(message.address, prefix_)) {
+        obey(find_origin(true), message);
+        continue;
+      }
+      message.address.erase(0, message.address.find("/corvane/"));
+      if (is_meant_as_command(message.address))
+        turn_away(message.address, {"the address must begin with the passcode: /PASSCODE/corvane/..."});
     }
   }
 
@@ -201,6 +261,7 @@ class UdpGateway final : public Gateway {
 
   Service& service_;
   std::vector<Sender> senders_;
+  std::string prefix_;
   std::vector<Message> reported_;
   Duration next_report_{};
   Duration next_complaint_{};
@@ -214,19 +275,17 @@ class UdpGateway final : public Gateway {
 
 }  // namespace
 
-Result<> Gateway::check(std::string_view at, std::string_view senders) {
-  const std::optional<Udp::endpoint> own = http::Address::parse(at) ? endpoint_of(at) : std::nullopt;
-  if (!own) return fail("--osc {}: write ADDRESS:PORT, such as 192.168.1.10:9000", at);
-  return senders_in(senders, *own).map([](const auto&) {});
+Result<> Gateway::check(const Settings& settings) {
+  return door_of(settings).map([](const Door&) {});
 }
 
-Result<std::unique_ptr<Gateway>> Gateway::open(Service& service, std::string_view at, std::string_view senders) {
-  if (const Result<> sound = check(at, senders); !sound) return tl::unexpected(sound.error());
-  const Udp::endpoint own = endpoint_of(at).value_or(Udp::endpoint());
+Result<std::unique_ptr<Gateway>> Gateway::open(Service& service, const Settings& settings) {
+  Result<Door> door = door_of(settings);
+  if (!door) return tl::unexpected(door.error());
   try {
-    return std::make_unique<UdpGateway>(service, own, *senders_in(senders, own));
+    return std::make_unique<UdpGateway>(service, std::move(*door));
   } catch (const boost::system::system_error& error) {
-    return fail("--osc {}: {}", at, error.code().message());
+    return fail("--osc {}: {}", settings.at, error.code().message());
   }
 }
 

@@ -1,19 +1,27 @@
 // Show control: takes OSC over UDP from named senders, and tells them the active scene and the verdict.
 #pragma once
 
+#include <filesystem>
 #include <memory>
+#include <string>
 
 #include "api/service.hpp"
 
 namespace corvane::api::osc {
 
+struct Settings {
+  std::string at;       ///< ADDRESS:PORT
+  std::string senders;  ///< NAME=ADDRESS or NAME=ADDRESS:PORT for each, with commas between
+  std::filesystem::path passcode_file;
+  bool insecure = false;  ///< other machines may send with no passcode
+};
+
 class Gateway {
  public:
-  /// `at` is ADDRESS:PORT. `senders` is NAME=ADDRESS or NAME=ADDRESS:PORT for each, with commas between.
-  static Result<> check(std::string_view at, std::string_view senders);
+  static Result<> check(const Settings& settings);
 
   /// Before `service` starts. Its server is stopped when the gateway goes.
-  static Result<std::unique_ptr<Gateway>> open(Service& service, std::string_view at, std::string_view senders);
+  static Result<std::unique_ptr<Gateway>> open(Service& service, const Settings& settings);
 
   virtual ~Gateway() = default;
 };

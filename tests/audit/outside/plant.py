@@ -11,6 +11,7 @@ import numpy as np
 
 ROOT = pathlib.Path(__file__).resolve().parents[3]
 CORVANE = os.environ.get("CORVANE", str(ROOT / "build/corvane"))
+os.environ["CORVANE_INSECURE"] = "1"  # Some nights are played without keys.
 SHOWS = {"club": [ROOT / "shows/club.toml"], "hall": [pathlib.Path(__file__).with_name("hall.toml")],
          "stenholt": [ROOT / "shows/stenholt.toml"], "narrow": [ROOT / "shows/stenholt.toml", "--narrow"]}
 LOOP, MARKS = 2**16, 2**8
