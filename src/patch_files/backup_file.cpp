@@ -33,7 +33,10 @@ Json json_of(const std::string& name) {
 Json json_of(const AsWritten& written) {
   Json wavs = Json::object();
   for (const auto& [stream, name] : written.wavs) wavs[stream] = json_of(name);
-  return {{"output_labels", written.output_labels}, {"channel_labels", written.channel_labels}, {"wavs", wavs}};
+  Json object{{"output_labels", written.output_labels}, {"channel_labels", written.channel_labels}, {"wavs", wavs}};
+  if (!written.crews_outputs.empty()) object["crews_outputs"] = written.crews_outputs;
+  if (!written.crews_channels.empty()) object["crews_channels"] = written.crews_channels;
+  return object;
 }
 
 /// A route is a list and not an object, since a large show's scenes have hundreds of thousands.
@@ -77,6 +80,8 @@ AsWritten as_written_in(const Json& object) {
   AsWritten written{object.at("output_labels"), object.at("channel_labels")};
   for (const auto& [stream, name] : object.at("wavs").get_ref<const Json::object_t&>())
     written.wavs[stream] = name_in(name);
+  written.crews_outputs = object.value("crews_outputs", CrewsLabels{});
+  written.crews_channels = object.value("crews_channels", CrewsLabels{});
   return written;
 }
 

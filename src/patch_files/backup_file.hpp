@@ -14,12 +14,16 @@ inline constexpr std::size_t kMostBackupBytes = 28 << 20;
 
 /// By the name of a device or a stream.
 using FileLabels = std::map<std::string, std::vector<std::string>>;
+/// Likewise, the places whose labels are the crew's though the file has them too.
+using CrewsLabels = std::map<std::string, std::vector<std::uint16_t>>;
 
 /// What the crew's last show file said, where the running show has something else.
 struct AsWritten {
   FileLabels output_labels;
   FileLabels channel_labels;
   std::map<std::string, std::string> wavs{};  ///< by stream
+  CrewsLabels crews_outputs{};
+  CrewsLabels crews_channels{};
 };
 
 struct Backup {

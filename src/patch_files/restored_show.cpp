@@ -55,7 +55,9 @@ void presume_file_labels(show::Labels& saved, const show::Labels& running) {
 /// `next` has the positions of `running`.
 template <class Thing>
 bool have_other_file_labels(const std::vector<Thing>& running, const std::vector<Thing>& next) {
-  const auto in_file = [](const Thing& it) { return it.labels.in_file.value_or(it.labels.texts); };
+  const auto in_file = [](const Thing& it) {
+    return std::pair(it.labels.in_file.value_or(it.labels.texts), it.labels.set_by_crew);
+  };
   return std::ranges::mismatch(running, next, {}, in_file, in_file).in1 != running.end();
 }
 

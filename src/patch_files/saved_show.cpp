@@ -12,18 +12,20 @@ namespace {
 namespace fs = std::filesystem;
 
 template <class Thing>
-FileLabels file_labels_of(const std::vector<Thing>& things) {
-  FileLabels labels;
+void save_file_labels(const std::vector<Thing>& things, FileLabels& labels, CrewsLabels& crews) {
   for (const Thing& thing : things) {
-    if (!thing.removed && thing.labels.in_file) labels[thing.name] = *thing.labels.in_file;
+    if (thing.removed || !thing.labels.in_file) continue;
+    labels[thing.name] = *thing.labels.in_file;
+    if (!thing.labels.set_by_crew.empty()) crews[thing.name] = thing.labels.set_by_crew;
   }
-  return labels;
 }
 
 template <class Thing>
-void set_file_labels(const FileLabels& labels, std::vector<Thing>& things) {
-  for (Thing& thing : things)
+void set_file_labels(const FileLabels& labels, const CrewsLabels& crews, std::vector<Thing>& things) {
+  for (Thing& thing : things) {
     thing.labels.in_file = labels.contains(thing.name) ? labels.at(thing.name) : thing.labels.texts;
+    if (crews.contains(thing.name)) thing.labels.set_by_crew = crews.at(thing.name);
+  }
 }
 
 /// What the crew's file may have called the WAV at `whole`. If the backup does not say: each end of that path, the
@@ -76,7 +78,9 @@ void find_wav(const Backup& backup, const show::Show& running, show::Stream& sav
 
 Backup backup_of(show::Show running, Snapshot tables) {
   running.latency = running.written_latency.value_or(running.latency);
-  AsWritten written{file_labels_of(running.nodes), file_labels_of(running.streams)};
+  AsWritten written;
+  save_file_labels(running.nodes, written.output_labels, written.crews_outputs);
+  save_file_labels(running.streams, written.channel_labels, written.crews_channels);
   for (const show::Stream& stream : running.streams) {
     if (!stream.removed && !stream.wav_name.empty()) written.wavs[stream.name] = stream.wav_name;
   }
@@ -99,8 +103,8 @@ Result<show::Show> show_in(const Backup& backup, const show::Show& running) {
     if (!stream.wav.empty()) find_wav(backup, running, stream);
   }
   if (backup.as_written) {
-    set_file_labels(backup.as_written->output_labels, saved->nodes);
-    set_file_labels(backup.as_written->channel_labels, saved->streams);
+    set_file_labels(backup.as_written->output_labels, backup.as_written->crews_outputs, saved->nodes);
+    set_file_labels(backup.as_written->channel_labels, backup.as_written->crews_channels, saved->streams);
   }
   // A backup that was made under kernel stamps allows for them already.
   const bool needs_allowance = running.has_kernel_stamps && saved->stamp_noise != running.stamp_noise;

@@ -93,8 +93,9 @@ Labels merged(const Labels& running, const Labels& file, std::size_t count) {
     const std::string& written = label_at(file, index);
     const bool is_listed = std::ranges::count(running.set_by_crew, index) > 0;
     const bool is_new = !written.empty() && written != label_at(last_file, index) && written != own;
-    const bool is_the_crews =
-        is_edit ? is_listed && written == own : (is_listed || own != label_at(last_file, index)) && !is_new;
+    const bool is_restored = std::ranges::count(file.set_by_crew, index) > 0;
+    const bool is_the_crews = is_edit ? (is_listed && written == own) || is_restored
+                                      : (is_listed || own != label_at(last_file, index)) && !is_new;
     const std::string& text = next.texts.emplace_back(is_the_crews && !is_edit ? own : written);
     if (is_the_crews && !text.empty() && text == label_at(next_file, index))
       next.set_by_crew.push_back(static_cast<std::uint16_t>(index));
