@@ -13,5 +13,4 @@ A restore that would change an armed scene is refused before it edits the show.
 
 **Test.** `HalfDone.*`, `test_an_import_whose_client_has_gone_gets_its_routes_as_well_as_its_labels`.
 
-Still open: if the controller dies between the steps, or another request comes between, and no client asks again, the patch is never sent (`test_so_does_one_whose_controller_dies_too`).
-To mend that, the keepers would have to hold the patch, of up to 28 MiB, with the version. That was not tried.
+[A later fix](bug-half-done-restore-never-ended.md) covers a controller that dies between the steps.

@@ -104,13 +104,16 @@ Planned plan(Reader read, const Caller& caller, std::string_view body, const Liv
   return planned;
 }
 
-ShowThenPatch steps_of(Planned planned, control::ShowVersion version) {
+ShowThenPatch steps_of(Planned planned) {
   FilePlan plan = planned.plan ? std::move(*planned.plan) : FilePlan{};
   plan.patch.purpose = planned.purpose;
   planned.request.action = std::move(plan.patch);
   const bool is_stale = planned.if_changes && *planned.if_changes != digest_of(plan.changes);
-  return {std::move(planned.request), std::move(plan.edit), version, planned.plan ? "" : planned.plan.error().message,
-          is_stale ? "the plant has changed since the preview; preview the file again" : ""};
+  ShowThenPatch steps{std::move(planned.request), std::move(plan.edit), 0,
+                      planned.plan ? "" : planned.plan.error().message,
+                      is_stale ? "the plant has changed since the preview; preview the file again" : ""};
+  if (steps.edit) steps.encoded = patch_files::encoded(steps.request);
+  return steps;
 }
 
 /// A client sends its whole file again for as long as the request is open, so the last plan is kept for a while.
@@ -131,11 +134,16 @@ class FileChange {
   void carry_out(const Call& call, std::string_view body) {
     const std::pair sent{call.caller.name, control::key_of(body)};
     if (last_ && last_sent_ == sent && last_->base == service_.version) return send(call, last_);
-    with_plant(service_, call, previews_scenes_, planner(call, body, false),
-               [this, call, sent](Planned planned, control::ShowVersion version) {
-                 // What is judged by the live patch must be judged again at each try.
-                 const bool may_keep = planned.has_own_id && planned.plan && !planned.if_changes;
-                 const auto steps = std::make_shared<ShowThenPatch>(steps_of(std::move(planned), version));
+    const auto work = [make_plan = planner(call, body, false)](const LivePlant& plant) {
+      Planned planned = make_plan(plant);
+      // What is judged by the live patch must be judged again at each try.
+      const bool may_keep = planned.has_own_id && planned.plan && !planned.if_changes;
+      return std::pair(std::make_shared<ShowThenPatch>(steps_of(std::move(planned))), may_keep);
+    };
+    with_plant(service_, call, previews_scenes_, work,
+               [this, call, sent](const auto& made, control::ShowVersion version) {
+                 const auto& [steps, may_keep] = made;
+                 steps->base = version;
                  if (may_keep) keep(sent, steps);
                  send(call, steps);
                });

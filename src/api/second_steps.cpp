@@ -2,25 +2,35 @@
 
 namespace corvane::api {
 
+SecondSteps::SecondSteps(Service& service) : service_(service) {
+  const auto look = [this] {
+    service_.hatch.ask([this](control::ControllerApi& desk) { return go_on(desk), true; }, [](bool) {});
+  };
+  service.hatch.subscribe([look](const control::Event& event) {
+    if (std::holds_alternative<control::Leadership>(event)) look();
+  });
+  look();
+}
+
 control::Reply SecondSteps::submit(control::ControllerApi& desk,
                                    const std::shared_ptr<patch_files::ShowThenPatch>& steps) {
-  control::Reply reply = patch_files::submit(desk, *steps);
-  const bool waits = reply.outcome == control::Outcome::unavailable && steps->edit_order != 0;
-  if (!waits || (waiting_ && waiting_->edit_order > steps->edit_order)) return reply;
-  if (!std::exchange(waiting_, steps)) service_.server->post([this] { try_again_soon(); });
+  control::Reply reply = waiting_.submit(desk, steps);
+  if (!waiting_.empty()) go_on_after(50ms);
   return reply;
 }
 
-void SecondSteps::try_again_soon() {
-  const auto go_on = [this](control::ControllerApi& desk) {
-    if (!go_on_unasked(desk, *waiting_)) waiting_.reset();
-    return waiting_ != nullptr;
+void SecondSteps::go_on(control::ControllerApi& desk) {
+  if (const std::optional<Duration> wait = waiting_.go_on(desk)) go_on_after(*wait);
+}
+
+void SecondSteps::go_on_after(Duration wait) {
+  if (std::exchange(is_due_, true)) return;
+  const auto question = [this](control::ControllerApi& desk) {
+    is_due_ = false;
+    return go_on(desk), true;
   };
-  service_.server->after(50ms, [this, go_on] {
-    service_.hatch.ask(go_on, [this](bool still_waits) {
-      if (still_waits) try_again_soon();
-    });
-  });
+  service_.server->post(
+      [=, this] { service_.server->after(wait, [=, this] { service_.hatch.ask(question, [](bool) {}); }); });
 }
 
 }  // namespace corvane::api

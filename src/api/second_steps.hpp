@@ -2,23 +2,25 @@
 #pragma once
 
 #include "api/service.hpp"
-#include "patch_files/show_then_patch.hpp"
+#include "patch_files/waiting_patches.hpp"
 
 namespace corvane::api {
 
 class SecondSteps {
  public:
-  explicit SecondSteps(Service& service) : service_(service) {}
+  explicit SecondSteps(Service& service);
 
   /// One try of a client, on the controller's thread.
   control::Reply submit(control::ControllerApi& desk, const std::shared_ptr<patch_files::ShowThenPatch>& steps);
 
  private:
-  void try_again_soon();
+  void go_on(control::ControllerApi& desk);
+  void go_on_after(Duration wait);
 
   Service& service_;
-  /// Only the controller's thread uses this. There is one at most, since a later edit of the show ends the wait.
-  std::shared_ptr<patch_files::ShowThenPatch> waiting_;
+  // Only the controller's thread uses these.
+  patch_files::WaitingPatches waiting_;
+  bool is_due_ = false;
 };
 
 }  // namespace corvane::api

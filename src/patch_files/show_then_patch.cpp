@@ -7,13 +7,6 @@ using control::Hold;
 using control::Outcome;
 using control::Reply;
 
-/// It may still wait for receivers to prove their routes, and the patch will too.
-bool is_in_force(const Reply& edit) {
-  if (edit.outcome == Outcome::pending)
-    return !edit.receivers.empty() && edit.receivers.front().outcome != Outcome::pending;
-  return edit.outcome != Outcome::refused && edit.outcome != Outcome::unavailable;
-}
-
 /// Every final answer follows from what the keepers or the receivers have saved, so no retry gets another.
 class Steps {
  public:
@@ -34,14 +27,28 @@ class Steps {
     return is_being_refused ? told(Outcome::unavailable, control::kHeld) : std::move(reply);
   }
 
+  std::optional<Reply> taken_edit() const { return is_half_done() ? edit_ : std::nullopt; }
+
  private:
+  /// An edit is superseded too if it never committed, or was on the side of a fork that lost.
+  bool may_have_lost_edit() const {
+    return edit_ && edit_->outcome == Outcome::superseded && desk_.show()->request != control::key_of(edit_id_) &&
+           (asked_.edit || !is_current_);
+  }
+
+  std::string why_not() const {
+    if (!asked_.mistake.empty()) return asked_.mistake;
+    if (may_have_lost_edit()) return "another version of the show has taken the place of its own; send the file again";
+    return edit_ ? "" : asked_.why_not_to_begin;
+  }
+
   bool is_half_done() const {
     return edit_ && edit_->outcome != Outcome::refused && edit_->outcome != Outcome::unavailable;
   }
 
   Reply next_step() {
     if (std::optional<Reply> refusal = look_up(asked_.request.id)) return std::move(*refusal);
-    const std::string& mistake = asked_.mistake.empty() && !edit_ ? asked_.why_not_to_begin : asked_.mistake;
+    const std::string mistake = why_not();
     const bool is_ready = edit_ ? is_in_force(*edit_) : !asked_.edit && is_current_;
     if (is_ready && mistake.empty()) return send(Hold::none);
     if (!is_ready && edit_ && edit_->outcome == Outcome::pending) return held();
@@ -113,10 +120,14 @@ class Steps {
 
 Reply submit(control::ControllerApi& desk, ShowThenPatch& steps) { return Steps(desk, steps).run(); }
 
-bool go_on_unasked(control::ControllerApi& desk, ShowThenPatch& steps) {
-  if (!steps.request.ticket) steps.request.ticket = desk.ticket();
-  return desk.leadership().leading && steps.request.ticket == desk.ticket() && steps.edit_order != 0 &&
-         desk.log(steps.edit_order, 1).empty() && submit(desk, steps).outcome == Outcome::unavailable;
+std::optional<Reply> look_up_edit(control::ControllerApi& desk, ShowThenPatch& steps) {
+  return Steps(desk, steps).taken_edit();
+}
+
+bool is_in_force(const Reply& edit) {
+  if (edit.outcome == Outcome::pending)
+    return !edit.receivers.empty() && edit.receivers.front().outcome != Outcome::pending;
+  return edit.outcome != Outcome::refused && edit.outcome != Outcome::unavailable;
 }
 
 }  // namespace corvane::patch_files

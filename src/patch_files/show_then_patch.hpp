@@ -15,14 +15,17 @@ struct ShowThenPatch {
   std::string mistake{};                   ///< why neither could be. It is refused for that, unless it is a retry
   std::string why_not_to_begin{};          ///< likewise, but only until the edit has been taken
   std::uint64_t edit_order = 0;            ///< set by submit(): the edit's place in the log, once it has been taken
+  std::string encoded{};                   ///< `request`, if it has been encoded ahead to spare the controller's thread
 };
 
 /// On the controller's thread. Until the edit is in force the reply is `unavailable`, with a reason that begins with
 /// control::kHeld: call it again. A retry of a patch that has been taken never edits the show again.
 control::Reply submit(control::ControllerApi& desk, ShowThenPatch& steps);
 
-/// Tries again for a client that has gone. False once that is needless, or would undo a request that came after the
-/// edit.
-bool go_on_unasked(control::ControllerApi& desk, ShowThenPatch& steps);
+/// How the edit stands. Empty if it has not been taken.
+std::optional<control::Reply> look_up_edit(control::ControllerApi& desk, ShowThenPatch& steps);
+
+/// It may still wait for receivers to prove their routes, and the patch will too.
+bool is_in_force(const control::Reply& edit);
 
 }  // namespace corvane::patch_files

@@ -252,11 +252,6 @@ def test_an_import_whose_client_has_gone_gets_its_routes_as_well_as_its_labels(t
         eventually(lambda: playing(plant, "wedge-1"))
 
 
-class StillOpen(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=StillOpen, strict=True, reason="the patch is not saved before the edit of the show is in force")
 def test_so_does_one_whose_controller_dies_too(tmp_path):
     with patchable(tmp_path) as (plant, api):
         for output in range(1, 9):
@@ -266,8 +261,7 @@ def test_so_does_one_whose_controller_dies_too(tmp_path):
             plant.fault("power-off", "node=control")
             plant.fault("power-on", "node={control,wedge-3}")
             ask(plant, "route", "add", "vocal", f"wedge-3:{output}")
-            if ("wedge-1", output, "vocal") not in api.routes():
-                raise StillOpen
+            eventually(lambda: ("wedge-1", output, "vocal") in api.routes())
 
 
 def test_a_file_that_cannot_be_written_whole_leaves_the_earlier_one(tmp_path):

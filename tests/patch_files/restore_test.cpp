@@ -1,6 +1,7 @@
 // What a restore makes of votes, boxes, WAV files and earlier backups, and how it ends if it is left half done.
 #include "assembly/timing_settings.hpp"
 #include "patch_files/running_plant.hpp"
+#include "patch_files/waiting_patches.hpp"
 #include "show/boxes.hpp"
 #include "show/labels.hpp"
 #include "show/revise.hpp"
@@ -153,15 +154,53 @@ TEST(ARestore, MayHoldMoreEditsThanAClientsRequest) {
 }
 
 /// A sheet whose label has been taken, and whose patch has not.
+TEST(ARestore, OnBlankBoxesKnowsThatALabelIsTheCrewsThoughTheFileHasItToo) {
+  const std::array kick{control::Label{"mics", 0, "Kick"}};
+  const show::Show file_with_it =
+      parsed(std::string(kGig).insert(kGig.find(R"(name = "mics")"), "labels = ['Kick'], "));
+  show::Show running = sound(revise(parsed(kGig), sound(with_labels(parsed(kGig), kick))));
+  running = sound(revise(running, file_with_it));
+  const Backup backup = sound(read_backup(write_backup(backup_of(running, {}))));
+  EXPECT_FALSE(sound(restore_of(backup, running, {})).edit);
+  for (const show::Show& blank : {parsed(kGig), file_with_it}) {
+    const show::Show later = sound(revise(restored(backup, blank), parsed(kGig)));
+    EXPECT_THAT(later.streams[find_stream(later, "mics").value()].labels.texts, ElementsAre("Kick"));
+  }
+}
+
 class HalfDone : public testing::Test {
  protected:
-  HalfDone() { EXPECT_EQ(submit(plant.desk(), steps).outcome, Outcome::unavailable); }
+  HalfDone() {
+    EXPECT_EQ(waiting.submit(plant.desk(), std::make_shared<ShowThenPatch>(steps)).outcome, Outcome::unavailable);
+  }
+
+  void restart(const std::optional<Contents>& store = {}) {
+    plant.model.run_for(1s);
+    plant.model.controller().power_off();
+    if (store) plant.model.store().contents = *store;
+    waiting = {};
+    plant.model.controller().power_on();
+    while (!plant.desk().leadership().leading) plant.model.run_for(1ms);
+  }
+  void leave_it() {
+    for (int tries = 0; tries < 500 && waiting.go_on(plant.desk()); ++tries) plant.model.run_for(50ms);
+    plant.model.run_for(1s);
+    EXPECT_THAT(plant.desk().memos(), testing::IsEmpty());
+  }
+  std::string on_its_output() {
+    for (const control::Edit& route : snapshot_of(plant.desk().devices(), {}).routes) {
+      if (route.receiver == "amp" && route.output == 2 && route.verb == Verb::add) return route.stream;
+    }
+    return {};
+  }
 
   void lock() {
     ASSERT_THAT(plant.ask(Patch{.settings = {{"amp", 2, 1, control::Setting::lock, 1}}}), IsAcknowledged());
   }
 
-  RunningPlant plant{parsed(kGig)};
+  RunningPlant plant{parsed(std::string(kGig).insert(kGig.find(R"({ name = "amp")"),
+                                                     R"({ name = "wedge", kind = "amplifier", outputs = 2 }, )"))};
+  WaitingPatches waiting;
   ShowThenPatch steps{
       {"sheet", "crew", Patch{.edits = {{Verb::add, "amp", 2, "mics"}}, .purpose = "import"}},
       {{.file = to_document(sound(with_labels(plant.show(), std::array{control::Label{"mics", 0, "Kick"}})))}},
@@ -181,15 +220,53 @@ TEST_F(HalfDone, IsSupersededForWhoeverAsksIfItsPatchIsRefused) {
 }
 
 TEST_F(HalfDone, IsFinishedWithoutItsClient) {
-  while (go_on_unasked(plant.desk(), steps)) plant.model.run_for(50ms);
-  plant.model.run_for(1s);
+  leave_it();
   EXPECT_THAT(plant.desk().reply("sheet").value(), IsAcknowledged());
 }
 
-TEST_F(HalfDone, IsNotFinishedOverSomebodysLaterWork) {
+TEST_F(HalfDone, IsFinishedAfterARestart) {
+  restart();
+  leave_it();
+  EXPECT_THAT(plant.desk().reply("sheet").value(), IsAcknowledged());
+  EXPECT_EQ(on_its_output(), "mics");
+}
+
+TEST_F(HalfDone, IsFinishedThoughAnotherRackWasPatchedFirst) {
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "wedge", 0, "mics", 0, 1}}}), IsAcknowledged());
+  leave_it();
+  EXPECT_EQ(on_its_output(), "mics");
+}
+
+TEST_F(HalfDone, IsNotFinishedOverSomebodysLaterWorkAndSaysSo) {
   ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 2, "mix"}}}), IsAcknowledged());
-  EXPECT_FALSE(go_on_unasked(plant.desk(), steps));
-  EXPECT_FALSE(plant.desk().reply("sheet"));
+  restart();
+  leave_it();
+  EXPECT_EQ(on_its_output(), "mix");
+  EXPECT_THAT(plant.desk().reply("sheet").value().reason, testing::HasSubstr("would undo a later change"));
+  EXPECT_EQ(submit(plant.desk(), steps).outcome, Outcome::superseded);
+}
+
+TEST_F(HalfDone, IsNotFinishedByAnOldStoreThatLacksTheLaterWork) {
+  plant.model.run_for(1s);
+  const Contents old = plant.model.store().contents;
+  restart();
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 2, "mix"}}}), IsAcknowledged());
+  restart(old);
+  leave_it();
+  EXPECT_EQ(on_its_output(), "mix");
+}
+
+TEST_F(HalfDone, IsNotAcknowledgedWithoutItsLabel) {
+  for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).cut = {true, true};
+  plant.model.run_for(1s);
+  const Contents uncommitted = plant.model.store().contents;
+  restart(Contents{});
+  for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).cut = {};
+  ASSERT_THAT(plant.apply(parsed(kGig)), IsAcknowledged());
+  restart(uncommitted);
+  plant.model.run_for(3s);
+  steps.base = plant.desk().show()->version;
+  EXPECT_EQ(plant.until_final([&] { return submit(plant.desk(), steps); }).outcome, Outcome::superseded);
 }
 
 }  // namespace
