@@ -1,5 +1,7 @@
 # A delay both ways
 
+The lock that this page argues for [could be false, and is withdrawn](bugs/bug-heat-hides-a-turning-delay.md#the-fix).
+
 ## The problem
 
 `status` excuses a path with faulted *asymmetry*. The checker excused any delay, and the product needed that: a step cost

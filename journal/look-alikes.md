@@ -57,4 +57,8 @@ Model-labelled, by a reader who wrote none of that work. Two of the six argument
 | Two chains of nine: that ramp on the trunks | 0 of 60; and 2 of 60 at 19 ns a second | 1.01 µs |
 | The same, and on the amplifiers' cables | 23 of 60 | 1.43 µs |
 
-[Its page](bugs/bug-delay-turns-after-a-ramp.md) has the causes, the fix and what is still open.
+[Its page](bugs/bug-delay-turns-after-a-ramp.md) has the causes and the fix.
+
+## What `holdover` cost
+
+Both nights of the turning delay [now give `holdover`](bugs/bug-heat-hides-a-turning-delay.md#the-fix).

@@ -1,4 +1,4 @@
-# A delay that turns after a ramp gives a false lock (partly open)
+# A delay that turns after a ramp gives a false lock
 
 **Seen.** 2 ms both ways ramped in on two chains of nine switches, and then passed to opposite directions at 27 ns a second. Locked amplifiers were up to 1.43 µs apart, with no heat.
 
@@ -44,5 +44,5 @@ So it never needed a deep plant.
 
 **Cost.** The towers lose such a lock early more often: the first table's last column. After a step, 2 nights of 16 broke `status`, as before.
 
-**Open** (`wander-hides-a-turning-delay`). The rows that still break. Where a device's own cables turn, no switch sees it, and the device cannot tell it from its wander.
-`holdover` soon after any ramp would be safe. That withdraws [the lock after a ramp](bug-K20-even-ramp-on-a-long-chain.md), and has not been done.
+**What was left.** The rows that still broke. Where a device's own cables turn, no switch sees it, and the device cannot tell it from its wander.
+`holdover` soon after any ramp would be safe. That withdraws [the lock after a ramp](bug-K20-even-ramp-on-a-long-chain.md), and [has now been done](bug-heat-hides-a-turning-delay.md#the-fix).

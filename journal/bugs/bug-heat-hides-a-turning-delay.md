@@ -1,4 +1,6 @@
-# Heat can hide a delay that changes direction ([open](../look-alikes.md#checked))
+# Heat can hide a delay that changes direction
+
+[Mended](#the-fix) at the third attempt. The first two come first.
 
 **Seen.** Two locked clocks were 1.03 µs apart in one night of twelve, with heat and a turning delay in a plant's first 6 s.
 
@@ -25,7 +27,7 @@ None of 500 fresh nights of that kind broke `time`. But it does nothing for the 
 
 **Cost.** A delay that comes to a young or warming link gives no lock until it ends or is accepted. With 25 µs on every link of the towers, 3 nights of 60 broke `status`, against 2.
 
-**Open** (`heat-hides-a-turning-delay`). The third cause. Take two nights behind boundary clocks, with 2 µs both ways on an amplifier's cables from 10 s on.
+**Left open then.** The third cause. Take two nights behind boundary clocks, with 2 µs both ways on an amplifier's cables from 10 s on.
 
 | Night | From 14 s | Asked for |
 |---|---|---|
@@ -70,4 +72,20 @@ The test is `ADelayBothWays.BehindTransparentSwitchesGivesHoldoverSinceHeatMayHi
 Advance a clock by x(t), shorten the way to it by x(t) and lengthen the way back alike, and every stamp at both ends stays the same. So the link's own recent rate shows nothing.
 The other network and the neighbours are reached only over the amplifier's two cables, and B does the same to both.
 
-**The assumption that B breaks** is in [timing.md](../../docs/design/timing.md#limits) and [even-delays](../even-delays.md#what-can-be-known): heat does not mirror a change of asymmetry, in rate and in its start, on every path of a clock at once.
+**The assumption that B breaks** is in [even-delays](../even-delays.md#what-can-be-known): heat does not mirror a change of asymmetry, in rate and in its start, on every path of a clock at once.
+
+## The fix
+
+**Fix.** That assumption is gone. Under a longer round trip a link claims only what holds whichever way the delay lies: the lesser of half the excess plus the skew that it takes out,
+and the bound of its model from before the delay, grown by `drift_ppb`. The skew is still taken out of the estimate, so clocks stay as close as they did. A delay one way had the same credit, and has lost it too.
+When the delay ends, the offset that comes to light also widens the doubt of the rate.
+
+That deleted the detector of even delays, the watch for a passage, the twin filter, the straying and coasting that a claim carried, and their TLV: about 400 lines. It also mends [the turning after a ramp](bug-delay-turns-after-a-ramp.md).
+
+Half the excess alone would be simpler. But a device would then go from `locked` to `unlocked` at once under 11 µs, and one that is set to mute would fall silent while it is provably in step.
+
+**Cost.** A clock whose every path is delayed keeps its lock for under 1 s, and not 25. If the delay is over 10 µs it is `unlocked` after 7 s. [The lock under a ramp](bug-K20-even-ramp-on-a-long-chain.md) is withdrawn.
+The checker asks for no lock through such a link until `accept-cable`, and still asks for everything else. [The figures](../look-alikes.md#what-holdover-cost) are for whole nights.
+A switch of an earlier build still takes the credit on its own links.
+
+**Test.** `ADelayBothWays.WhoseTurningHeatHasCancelledGivesNoFalseLockAsItEnds`, `ADelayBothWays.ThatRampsInAndThenTurnsOnTheAmplifiersOwnCablesGivesNoFalseLock`, and both nights in `test_limits.py`.

@@ -55,7 +55,7 @@ Spans unwitnessed_by(const History& history, NodeId node, Span comes) {
 
 }  // namespace
 
-Spans evenly_delayed(const show::Show& show, const History& history, LinkId link, const LinkEpisode& episode) {
+EvenSpans evenly_delayed(const show::Show& show, const History& history, LinkId link, const LinkEpisode& episode) {
   if (!delays_timing(episode, episode.fault.direction.value_or(Direction::up))) return {};
   const auto& delay = std::get<show::Delay>(episode.fault.impairment);
   const LinkEpisode* twin = other_half(history.link(link), episode);
@@ -82,15 +82,16 @@ Spans evenly_delayed(const show::Show& show, const History& history, LinkId link
   };
 
   // It is sound for a while if the ends watched it come, and for good once the crew has accepted it.
-  Spans sound;
+  EvenSpans sound;
   const bool watched = start >= TrueTime{} + kFirstMeasured && stands_out_of_the_noise(delay);
   if (watched) {
-    sound += sound_from(steady, between(start - kWitnessing, steady + kWitnessing));
-    sound &= between(steady, steady + kLongestWitnessed);
+    sound.watched += sound_from(steady, between(start - kWitnessing, steady + kWitnessing));
+    sound.watched &= between(steady, steady + kLongestWitnessed);
   }
   for (const TrueTime at : acceptances_of(show, history, link)) {
-    if (at >= steady + kShortestUptime) sound += sound_from(at, between(at, at + kWitnessing));
+    if (at >= steady + kShortestUptime) sound.accepted += sound_from(at, between(at, at + kWitnessing));
   }
+  sound.watched -= sound.accepted;
   return sound;
 }
 

@@ -5,11 +5,14 @@
 
 namespace corvane::checker {
 
-/// The part of `episode` in which it leaves the link sound. Empty for anything but such a delay.
-///
-/// A longer round trip is told from an asymmetry only by the oscillators, which keep their course through it. Where
-/// they cannot bear witness, two nights look the same, and a lock that `status` asks for on one breaks `time` on the
-/// other.
-Spans evenly_delayed(const show::Show& show, const History& history, LinkId link, const LinkEpisode& episode);
+/// The parts of an episode in which it leaves its link sound. Both are empty for anything but such a delay.
+struct EvenSpans {
+  /// The oscillators kept their course as it came, so outputs must stay together. No lock is owed: the same stamps come
+  /// of a delay that passes to one direction while an oscillator warms.
+  Spans watched;
+  Spans accepted;  ///< by the crew, so a lock is owed too
+};
+
+EvenSpans evenly_delayed(const show::Show& show, const History& history, LinkId link, const LinkEpisode& episode);
 
 }  // namespace corvane::checker

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "checker/even_delays.hpp"
 #include "checker/limits.hpp"
 
 namespace corvane::checker {
@@ -37,7 +36,7 @@ Reach::Reach(const show::Show& show, const History& history, bool faults_only)
   for (LinkId link = 0; link < ways_.size(); ++link) {
     ways_[link][0].unsound = !faults_only && is_built_unsound(show, show.links[link]);
     for (const LinkEpisode& episode : history.link(link)) {
-      const Spans even = evenly_delayed(show, history, link, episode);
+      const EvenSpans even = evenly_delayed(show, history, link, episode);
       for (const Direction direction : {Direction::down, Direction::up}) plan(link, direction, episode, even);
     }
   }
@@ -54,17 +53,18 @@ Reach::Reach(const show::Show& show, const History& history, bool faults_only)
   std::ranges::stable_sort(changes_, {}, &Change::at);
 }
 
-void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode, const Spans& even) {
+void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode, const EvenSpans& even) {
   const NodeId node = show_.links[link].lower.node;
   if (!episode.touches(direction, wire::Traffic::timing) || !episode.troubles_timing()) return;
   Way& way = ways_[link][index_of(direction)];
   const auto* flap = std::get_if<show::Flap>(&episode.fault.impairment);
   if (episode.loss() < 1 || (flap != nullptr && flap->up < kShortestUptime)) {
-    for (const Span span : Spans(episode.span) - even) {
+    for (const Span span : Spans(episode.span) - even.watched - even.accepted) {
       plan(episode.is_light_loss() ? way.lossy : way.unsound, span, node);
       plan(fitful_, span, node);
     }
-    for (const Span span : even) plan(way.evenly_delayed, span, node);
+    for (const Span span : even.watched) plan(way.evenly_delayed, span, node);
+    for (const Span span : even.accepted) plan(way.accepted_delay, span, node);
     return;
   }
   for (const Span cut : episode.bites()) {
@@ -89,34 +89,7 @@ void Reach::plan(int& counter, Span span, NodeId node) {
   changes_.push_back({end_of(span), &counter, -1, node});
 }
 
-void Reach::advance() {
-  only_devices_ = true;
-  faulted_ = false;
-  orders_ = 0;
-  for (const TrueTime now = next_change(); next_ < changes_.size() && changes_[next_].at == now; ++next_) {
-    const Change& change = changes_[next_];
-    faulted_ |= change.counter != &orders_;
-    if (change.counter == nullptr) continue;  // the start of the run
-    *change.counter += change.step;
-    only_devices_ &= show_.nodes[change.node].role == show::Role::device;
-  }
-  possible_ = parts_joined_by([](const Way& down, const Way& up) { return down.dead == 0 || up.dead == 0; });
-  usable_ = parts_joined_by([](const Way& down, const Way& up) {
-    return down.dead + up.dead + down.unsound + up.unsound == 0 && down.lossy <= 1 && up.lossy <= 1;
-  });
-  sound_ = parts_joined_by([](const Way& down, const Way& up) {
-    return down.dead + up.dead + down.unsound + up.unsound + down.lossy + up.lossy == 0;
-  });
-  spread_from_grandmasters();
-}
-
-bool Reach::is_cut_off(NodeId node) const {
-  return std::ranges::all_of(show_.nodes[node].ports, [&](LinkId link) {
-    return ways_[link][index_of(Direction::down)].dead_to_audio_too > 0 || !is_awake(show_.links[link].upper.node);
-  });
-}
-
-Parts Reach::parts_joined_by(bool (*passes)(const Way&, const Way&)) const {
+Parts Reach::parts_joined_by(const auto& passes) const {
   Parts parts(nodes_.size());
   std::iota(parts.begin(), parts.end(), 0);
   const auto root_of = [&](NodeId node) {
@@ -132,6 +105,42 @@ Parts Reach::parts_joined_by(bool (*passes)(const Way&, const Way&)) const {
   }
   for (NodeId node = 0; node < parts.size(); ++node) parts[node] = root_of(node);
   return parts;
+}
+
+void Reach::advance() {
+  only_devices_ = true;
+  faulted_ = false;
+  orders_ = 0;
+  for (const TrueTime now = next_change(); next_ < changes_.size() && changes_[next_].at == now; ++next_) {
+    const Change& change = changes_[next_];
+    faulted_ |= change.counter != &orders_;
+    if (change.counter == nullptr) continue;  // the start of the run
+    *change.counter += change.step;
+    only_devices_ &= show_.nodes[change.node].role == show::Role::device;
+  }
+  possible_ = parts_joined_by([](const Way& down, const Way& up) { return down.dead == 0 || up.dead == 0; });
+  const auto is_usable = [](const Way& down, const Way& up) {
+    return down.dead + up.dead + down.unsound + up.unsound == 0 && down.lossy <= 1 && up.lossy <= 1;
+  };
+  const auto is_sound = [&](const Way& down, const Way& up) {
+    return is_usable(down, up) && down.lossy + up.lossy == 0;
+  };
+  const auto undelayed = [](const auto& passes) {
+    return [&](const Way& down, const Way& up) {
+      return passes(down, up) && down.evenly_delayed + up.evenly_delayed == 0;
+    };
+  };
+  usable_ = parts_joined_by(is_usable);
+  sound_ = parts_joined_by(is_sound);
+  usable_for_a_lock_ = parts_joined_by(undelayed(is_usable));
+  sound_for_a_lock_ = parts_joined_by(undelayed(is_sound));
+  spread_from_grandmasters();
+}
+
+bool Reach::is_cut_off(NodeId node) const {
+  return std::ranges::all_of(show_.nodes[node].ports, [&](LinkId link) {
+    return ways_[link][index_of(Direction::down)].dead_to_audio_too > 0 || !is_awake(show_.links[link].upper.node);
+  });
 }
 
 void Reach::spread_from_grandmasters() {

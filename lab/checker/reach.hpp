@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "checker/even_delays.hpp"
 #include "checker/history.hpp"
 
 namespace corvane::checker {
@@ -36,6 +37,10 @@ class Reach {
   /// Joined by links that pass all timing both ways alike.
   const Parts& sound() const { return sound_; }
 
+  /// The same two, less the links with a delay both ways that the crew has not accepted.
+  const Parts& usable_for_a_lock() const { return usable_for_a_lock_; }
+  const Parts& sound_for_a_lock() const { return sound_for_a_lock_; }
+
   /// Whether anything that a running grandmaster sends can come to `node`.
   bool may_hear_grandmaster(NodeId node) const { return hears_[node]; }
 
@@ -57,7 +62,8 @@ class Reach {
   struct Way {
     int lossy = 0;
     int unsound = 0;
-    int evenly_delayed = 0;  ///< which is sound, but its coming and going are faults like any other
+    int evenly_delayed = 0;  ///< which is sound, but for a lock
+    int accepted_delay = 0;  ///< which is sound, but its coming and going are faults like any other
     int dead = 0;
     int dead_to_audio_too = 0;
   };
@@ -72,10 +78,10 @@ class Reach {
     NodeId node;  ///< or a link's lower end
   };
 
-  void plan(LinkId link, show::Direction direction, const LinkEpisode& episode, const Spans& even);
+  void plan(LinkId link, show::Direction direction, const LinkEpisode& episode, const EvenSpans& even);
   void plan(const BadStampsEpisode& episode);
   void plan(int& counter, Span span, NodeId node);
-  Parts parts_joined_by(bool (*passes)(const Way& down, const Way& up)) const;
+  Parts parts_joined_by(const auto& passes) const;
   void spread_from_grandmasters();
 
   const show::Show& show_;
@@ -86,6 +92,8 @@ class Reach {
   Parts possible_;
   Parts usable_;
   Parts sound_;
+  Parts usable_for_a_lock_;
+  Parts sound_for_a_lock_;
   std::vector<bool> hears_;
   int fitful_ = 0;
   int orders_ = 0;

@@ -54,6 +54,8 @@ void StatusJudge::judge(const Moment& moment) {
   const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound(), quorate);
   const std::vector<bool> usable =
       parts_that_must_lock(moment, moment.reach.usable(), parts_with_a_quorum(moment, moment.reach.usable()));
+  const std::vector<bool> has_sound_source = nodes_with_a_source(moment, moment.reach.sound_for_a_lock());
+  const std::vector<bool> has_usable_source = nodes_with_a_source(moment, moment.reach.usable_for_a_lock());
   std::vector<bool> served(devices_.size());
   for (NodeId node = 0; node < served.size(); ++node) {
     if (context_.is_grandmaster(node) && moment.reach.is_awake(node)) served[moment.reach.sound()[node]] = true;
@@ -71,8 +73,9 @@ void StatusJudge::judge(const Moment& moment) {
     if (!context_.is_device(node)) continue;
     Device& device = devices_[node];
     const Claim& claim = moment.claims[node];
-    device.could_lock = sound[moment.reach.sound()[node]];
-    if (claim.locked() || !usable[moment.reach.usable()[node]]) device.locked_or_unable = moment.until;
+    device.could_lock = sound[moment.reach.sound()[node]] && has_sound_source[node];
+    if (claim.locked() || !usable[moment.reach.usable()[node]] || !has_usable_source[node])
+      device.locked_or_unable = moment.until;
 
     // Once the plant is calm it must stay locked. Amid faults elsewhere, or light loss, it must lock now and then.
     TrueTime due = std::max(device.locked_or_unable, moment.slewed_by[node]) + kLockLimit;
@@ -82,7 +85,7 @@ void StatusJudge::judge(const Moment& moment) {
       due = std::min(due, std::max(settled, handed_over_by_));
       if (!claim.locked())
         excuse(context_.report, "handover", std::min(due, moment.until) - std::max(settled, moment.from));
-    } else if (quorate[moment.reach.sound()[node]]) {
+    } else if (quorate[moment.reach.sound()[node]] && has_sound_source[node]) {
       excuse(context_.report, "unknown-voters", moment.until - moment.from);
     }
 
@@ -124,6 +127,13 @@ std::vector<bool> StatusJudge::parts_with_a_source(const Moment& moment, const P
   std::vector<bool> served(parts.size());
   for (const NodeId node : grandmasters) served[parts[node]] = led[parts[node]] || !possibly_led[possible[node]];
   return served;
+}
+
+std::vector<bool> StatusJudge::nodes_with_a_source(const Moment& moment, const Parts& parts) const {
+  const std::vector<bool> served = parts_with_a_source(moment, parts);
+  std::vector<bool> nodes(parts.size());
+  for (NodeId node = 0; node < parts.size(); ++node) nodes[node] = served[parts[node]];
+  return nodes;
 }
 
 std::vector<bool> StatusJudge::parts_with_a_quorum(const Moment& moment, const Parts& parts) const {

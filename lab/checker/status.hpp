@@ -38,6 +38,7 @@ class StatusJudge {
   };
 
   std::vector<bool> parts_with_a_source(const Moment& moment, const Parts& parts) const;
+  std::vector<bool> nodes_with_a_source(const Moment& moment, const Parts& parts) const;
   std::vector<bool> parts_with_a_quorum(const Moment& moment, const Parts& parts) const;
   std::vector<bool> parts_that_must_lock(const Moment& moment, const Parts& parts, std::vector<bool> with_quorum) const;
   std::vector<bool> parts_that_know_the_voters(const Moment& moment, const Parts& parts) const;

@@ -11,9 +11,6 @@ constexpr double kDeviations = 5;
 /// The fastest drift that a show declares stands out of the stamps' noise after about this long.
 constexpr Duration kUnnoticed = 400ms;
 
-/// Two clocks that have followed so much of opposite passages leave over half of 1 µs for what wander hides.
-constexpr double kMostFollowed = 180;
-
 /// What a leader can have done to show time, unheard, in `age`. It changes its rate once in each interval.
 double steering(const Uncertainty& error, Duration age) {
   const double span = seconds(std::max(age, Duration{}));
@@ -32,24 +29,12 @@ double drift(Duration age, double drift_ppb) {
   return drift_ppb * square(seconds(std::max(age, Duration{}) + kUnnoticed)) / 2;
 }
 
-double Uncertainty::unfollowed() const {
-  if (doubt >= kLockedNs) return 0;  // there is no lock to keep, and a young link strays fast from a poor first rate
-  return strayed - std::clamp<double>(strayed, -kMostFollowed, kMostFollowed);
-}
-
 double Uncertainty::distance(Duration age) const {
   return doubt + kDeviations * (std::sqrt(offset_variance) + std::sqrt(rate_variance) * std::abs(seconds(age)));
 }
 
 double Uncertainty::distance_at(LocalTime time, double drift_ppb) const {
   return distance(time - as_of) + drift(time - as_of, drift_ppb) + steering(*this, time - as_of);
-}
-
-Estimate Estimate::as_followed() const {
-  Estimate followed = *this;
-  followed.timeline.reading += from_nanoseconds(-uncertainty.unfollowed());
-  followed.uncertainty.strayed -= static_cast<float>(uncertainty.unfollowed());
-  return followed;
 }
 
 double Estimate::rival_margin(LocalTime time, Duration grace) const {

@@ -7,14 +7,6 @@
 
 namespace corvane::timing {
 
-/// A time for which a link's model ran on without measurements, while a delay came both ways.
-struct Coast {
-  LocalTime from;
-  LocalTime until;
-
-  bool exists() const { return until > from; }
-};
-
 /// Gathered link by link from the leader. In nanoseconds: noise adds as variances, and everything else in full.
 struct Uncertainty {
   double inherited = 0;       ///< how far the leader itself may be from show time
@@ -24,15 +16,9 @@ struct Uncertainty {
   float offset_variance = 0;  ///< ns²
   float rate_variance = 0;    ///< ppb²
   float reach = 0;            ///< the path's whole delay: no asymmetry could cause an error beyond this
-  float strayed = 0;          ///< how far the offsets of lengthened links have left their courses, with signs
   bool steered = false;       ///< the leader may be changing its rate, to follow a reference
   LocalTime as_of;            ///< the oldest measurement on the path
   LocalTime linked_at;        ///< the same, leaving out those that the leader came into office with
-  Coast coast;                ///< of the last link on the path
-
-  /// The part of `strayed` that a clock is not steered by. It may be a delay that passes to one direction, or wander. A
-  /// clock that stops short of it is not far out either way, and its bound allows for the distance to its estimate.
-  double unfollowed() const;
 
   /// From the leader's time, `age` after the measurements, if no oscillator is warming or cooling.
   double distance(Duration age = {}) const;
@@ -50,9 +36,6 @@ struct Estimate {
   LocalTime heard_at;         ///< when the leader sent the latest pulse to come this way
   LocalTime confirmed_at;     ///< when it sent the latest that most voters answered
   std::int32_t pull_ppb = 0;  ///< while it is steered: how far the leader has taken the rate from its baseline
-
-  /// Less what is unfollowed().
-  Estimate as_followed() const;
 
   /// How far another leader, elected since, may have moved show time away from ours.
   double rival_margin(LocalTime time, Duration grace) const;

@@ -29,14 +29,12 @@ ExchangeClassifier::ExchangeClassifier(Duration noise, int switches_between, Fil
       stamp_error_(declared_error_),
       variance_(declared_variance_),
       drift_ppb_(drift_ppb),
-      crosses_switches_(switches_between > 0),
       noise_(declared_variance_, drift_ppb),
       delay_(declared_error_, filter) {}
 
 void ExchangeClassifier::declare_noise(Duration noise, int switches_between) {
   stamp_error_ = declared_error_ = error_of_stamp(noise, switches_between);
   variance_ = declared_variance_ = offset_variance(noise, switches_between);
-  crosses_switches_ = switches_between > 0;
   restart_noise_meter();
 }
 

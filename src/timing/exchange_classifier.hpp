@@ -63,8 +63,6 @@ class ExchangeClassifier {
   double scatter() const { return scatter_; }
   /// How much longer heat can hide in the learned noise than in the declared noise.
   Duration heat_lag() const { return heat_lag_; }
-  /// True if the link passes through switches that forward PTP.
-  bool crosses_switches() const { return crosses_switches_; }
 
   const NoiseMeter& noise() const { return noise_; }
   const DelayFilter& delay() const { return delay_; }
@@ -81,7 +79,6 @@ class ExchangeClassifier {
   double ratio_told_ = 1;  ///< the noise that learn_noise() last told of
   Duration heat_lag_{};
   double drift_ppb_;
-  bool crosses_switches_;
   NoiseMeter noise_;
   DelayFilter delay_;
 };

@@ -21,8 +21,7 @@ enum class Tag : std::uint64_t {
   serving,
   course,
   seats,
-  vote,
-  coast
+  vote  // The next number is taken: earlier builds send it.
 };
 constexpr std::size_t kTagSize = 6;
 
@@ -177,14 +176,6 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into, std::uint16_t& declar
     case Tag::vote:
       vote_fields(in, into.vote.emplace());
       return in_range(ShowTime{into.vote->cast_at.ns / 2});
-    case Tag::coast: {
-      Coast coast;
-      std::int16_t strayed = 0;
-      in(coast.from, coast.until, strayed);
-      if (into.claim) into.claim->estimate.uncertainty.coast = coast;
-      if (into.claim) into.claim->estimate.uncertainty.strayed = strayed;
-      return in_range(coast.from, coast.until);
-    }
     case Tag::echo: {
       echo_fields(in, into.echo.emplace());
       const Exchange& exchange = into.echo->exchange;
@@ -289,12 +280,6 @@ void write(ByteWriter& out, const Course& course) {
     course_fields(out, course);
     slew_fields(out, course);
   });
-}
-
-void write_detours(ByteWriter& out, const Uncertainty& error) {
-  if (!error.coast.exists() && error.strayed == 0) return;
-  const auto strayed = static_cast<std::int16_t>(std::clamp(error.strayed, -30'000.0F, 30'000.0F));
-  write_ours(out, Tag::coast, [&] { out(error.coast.from, error.coast.until, strayed); });
 }
 
 void write(ByteWriter& out, const Echo& echo) {

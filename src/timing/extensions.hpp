@@ -81,9 +81,6 @@ struct Extensions {
   std::optional<wire::ptp::TimeProperties> serving;
 };
 
-/// What write_detours() adds to a message.
-inline constexpr std::size_t kDetoursSize = 28;
-
 /// The most that a SeatTable adds to a message.
 inline constexpr std::size_t kLongestSeatTable = 16 + 17 * kMostHeldSeats;
 
@@ -107,8 +104,5 @@ void write(ByteWriter& out, const wire::ptp::TimeProperties& serving);
 /// where an earlier build does not look.
 void write_in_first_layout(ByteWriter& out, Reading reading, const AnnounceData& claim, const Declaration& declaration,
                            LocalTime now);
-
-/// What a claim leaves out about the lengthened links on its path, if there are any. It follows that claim.
-void write_detours(ByteWriter& out, const Uncertainty& error);
 
 }  // namespace corvane::timing

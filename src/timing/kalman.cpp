@@ -19,7 +19,6 @@ constexpr double kCertainInnovation = 5;
 
 void Kalman::restart(const Measurement& first) {
   state_ = {{first.at, first.offset, 0, first.variance, kUnknownRateVariance}};
-  unloosened_.reset();
   wander_ = calm_wander_;
 }
 
@@ -27,31 +26,19 @@ void Kalman::restart(const Measurement& first) {
 void Kalman::add(const Measurement& measurement) {
   const double elapsed = seconds(measurement.at - fit().at);
   const double deviations = state_.predict(measurement, wander_);
-  if (unloosened_) unloosened_->predict(measurement, calm_wander_);
   if (std::abs(deviations) > kCertainInnovation || std::abs(state_.trend) > kCertainTrend) {
     let_go(measurement.offset - fit().offset, elapsed);
   } else if (std::abs(state_.trend) > kSuspectTrend) {
-    if (!unloosened_ && wander_ <= calm_wander_) unloosened_ = state_;
     wander_ = std::max({calm_wander_, 0.85 * wander_, std::min(3 * wander_, loosest_wander_)});
   } else {
     wander_ = std::max(calm_wander_, 0.85 * wander_);
   }
   state_.correct(measurement);
-  if (!unloosened_) return;
-  unloosened_->correct(measurement);
-  const bool has_settled = wander_ <= calm_wander_ && fit().rate_variance < 1.1 * unloosened_->fit.rate_variance;
-  if (has_settled || std::abs(unloosened_->trend) > kCertainTrend) unloosened_.reset();
 }
 
-void Kalman::expect_shift(double shift) {
-  state_.fit.offset_variance += square(shift);
-  if (unloosened_) unloosened_->fit.offset_variance += square(shift);
-}
+void Kalman::expect_shift(double shift) { state_.fit.offset_variance += square(shift); }
 
-void Kalman::doubt_rate(double ppb) {
-  state_.fit.rate_variance += square(ppb);
-  unloosened_.reset();
-}
+void Kalman::doubt_rate(double ppb) { state_.fit.rate_variance += square(ppb); }
 
 void Kalman::expect_noise(double ratio) {
   const double scale = std::min(ratio, kUnknownRateVariance / std::max(fit().rate_variance, 1.0));
@@ -59,18 +46,10 @@ void Kalman::expect_noise(double ratio) {
   state_.fit.rate_variance *= scale;
   state_.covariance *= scale;
   state_.trend = 0;
-  unloosened_.reset();
   wander_ = calm_wander_;
 }
 
 double Kalman::lag() const { return std::max(std::abs(state_.trend) - kUsualTrend, 0.0); }
-
-void Kalman::dismiss_suspicion_of_heat() {
-  if (!unloosened_) return;
-  state_ = *unloosened_;
-  unloosened_.reset();
-  wander_ = calm_wander_;
-}
 
 void Kalman::let_go(double innovation, double elapsed) {
   const double span = std::max(elapsed / 2, 2 * seconds(kInterval));
@@ -79,7 +58,6 @@ void Kalman::let_go(double innovation, double elapsed) {
   state_.covariance += std::abs(innovation) * std::sqrt(rate_variance);
   state_.fit.rate_variance += rate_variance;
   state_.trend = 0;
-  unloosened_.reset();
   wander_ = std::max(wander_, std::min(rate_variance, square(1000)));
 }
 

@@ -32,10 +32,6 @@ class Kalman {
   /// How far the latest measurements have kept to one side, in standard deviations, beyond what chance often does.
   double lag() const;
 
-  /// Chance alone loosens the filter for a few seconds in every minute. This undoes that, if a filter that never
-  /// loosened has fitted the measurements too. Under a delay, a loose filter's swings would cost the lock for good.
-  void dismiss_suspicion_of_heat();
-
   const Fit& fit() const { return state_.fit; }
 
  private:
@@ -52,8 +48,7 @@ class Kalman {
   void let_go(double innovation, double elapsed);
 
   State state_;
-  std::optional<State> unloosened_;  ///< while heat is only suspected: the state if it were not
-  double calm_wander_;               ///< ppb² a second
+  double calm_wander_;  ///< ppb² a second
   double loosest_wander_;
   double wander_;
 };

@@ -149,20 +149,16 @@ void Link::accept(LocalTime now) {
 
 void Link::change_venue(LocalTime now) {
   facts_.acceptances = 0;
-  // A cable that has been measured ever since a delay came both ways is the same cable, unless its length now says not.
-  const bool watched =
-      estimator_.has_started() && now - estimator_.last().at < kLinkTimeout && estimator_.has_even_delay();
-  if (is_at_shortest(now) ||
-      (watched && budget().unexplained(estimator_.last().round_trip - classifier_.delay().tolerance()) > 0))
-    return;
+  if (is_at_shortest(now)) return;
   conviction_ = {};
   forget_delay(0);
 }
 
 Duration Link::untrusted_growth() const {
   const double grown = estimator_.has_started() ? budget().growth() : 0;
-  const bool costly = grown > 2 * classifier_.delay().tolerance() && !is_blind() &&
-                      estimator_.doubt() + budget().unexplained(classifier_.delay().least()) / 2 > grown / 4;
+  const bool costly =
+      grown > 2 * classifier_.delay().tolerance() && !is_blind() &&
+      estimator_.doubt() + budget().unexplained(classifier_.delay().least()) / 2 > std::min(grown / 4, kLockedNs);
   return from_nanoseconds(costly ? grown : 0);
 }
 
@@ -244,7 +240,7 @@ bool Link::is_credible() const {
   const Fit& fit = estimator_.fit();
   const double their_reading = static_cast<double>(fit.at.ns + origin_) + fit.offset;
   // A claim with a wider variance would be refused as malformed, and with it the Delay_Req that could narrow it.
-  if (fit.offset_variance + estimator_.skew_variance() > square(kUnknownNs / 10)) return false;
+  if (fit.offset_variance > square(kUnknownNs / 10)) return false;
   return std::abs(fit.rate) < kWildRatePpb && their_reading > kEarliestNs && their_reading < kLatestNs;
 }
 
@@ -258,9 +254,7 @@ Estimate Link::translate(const Estimate& theirs) const {
                    theirs.timeline.rate + fit.rate * 1e-9 * (1 + theirs.timeline.rate)};
   ours.heard_at = local(theirs.heard_at);
   ours.confirmed_at = local(theirs.confirmed_at);
-  const Coast& coast = theirs.uncertainty.coast;
-  budget().add_to(ours.uncertainty,
-                  coast.exists() ? std::optional(Coast{local(coast.from), local(coast.until)}) : std::nullopt);
+  budget().add_to(ours.uncertainty);
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), estimator_.as_of());
   ours.uncertainty.linked_at = std::min(local(theirs.uncertainty.linked_at), estimator_.as_of());
   return ours;

@@ -12,12 +12,13 @@ constexpr double kIdleMargin = 0.7;
 
 }  // namespace
 
-void LinkErrorBudget::add_to(Uncertainty& path, const std::optional<Coast>& upstream) const {
+void LinkErrorBudget::add_to(Uncertainty& path) const {
   const double unmeasured = delay_.kind() == FilterKind::levels ? classifier_.noise().unmeasured() : 0;
   path.doubt += estimator_.doubt() + hidden_in_shortest() + unmeasured + facts_.uncalibrated / 2 +
                 nanoseconds(facts_.stamps.bias);
   path.surprise += static_cast<float>(estimator_.surprise());
-  estimator_.add_noise(path, upstream);
+  path.offset_variance += static_cast<float>(estimator_.fit().offset_variance);
+  path.rate_variance += static_cast<float>(estimator_.fit().rate_variance);
   path.reach += static_cast<float>(std::max(one_way(), 0.0) + std::abs(estimator_.residual(estimator_.last())));
 }
 

@@ -31,8 +31,8 @@ class LinkErrorBudget {
   LinkErrorBudget(const LinkFacts& facts, const ExchangeClassifier& classifier, const LinkEstimator& estimator)
       : facts_(facts), classifier_(classifier), delay_(classifier.delay()), estimator_(estimator) {}
 
-  /// Adds all of the link's errors to `path`. `upstream` is the coast of the path's last link, in our time.
-  void add_to(Uncertainty& path, const std::optional<Coast>& upstream) const;
+  /// Adds all of the link's errors to `path`.
+  void add_to(Uncertainty& path) const;
 
   /// How much of `round_trip` may be a delay that is all one way.
   double unexplained(double round_trip) const;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace corvane::timing {
 namespace {
@@ -11,13 +10,6 @@ constexpr double kMostRateDoubtPpb = 1000;
 constexpr Duration kYouth = 2s;
 constexpr int kDetourProof = 3;
 constexpr int kJumpProof = 3;
-
-/// A bound has five deviations of the noise, which is drawn afresh all night. A skew's error is drawn once, and has
-/// three.
-constexpr double kOneDraw = square(3.0 / 5);
-
-/// Of the variance of a settled model's rate, a quarter is the stamps' noise, and the rest is two oscillators' wander.
-constexpr double kWanderShare = 3.0 / 8;
 
 /// How late a kernel stamp is when nothing has gone wrong, over the very best, and how much that varies.
 constexpr double kUsualLateNs = 25;
@@ -28,16 +20,6 @@ double beyond_noise(const Fit& fit, const Measurement& measurement) {
   const double coasted = fit.offset_variance + fit.rate_variance * square(seconds(measurement.at - fit.at));
   const double distance = std::abs(measurement.offset - fit.offset_at(measurement.at));
   return std::max(distance - 5 * std::sqrt(coasted + measurement.variance), 0.0);
-}
-
-/// Of a model's offset after it has coasted with no heat. Only the stamps' share of any looseness is then a real error.
-double calm_coasting_variance(const Fit& fit, double calm_rate_variance, double wander_ppb, LocalTime time) {
-  constexpr double kCorrelation = 0.71;  // of the errors of a settled model's offset and rate
-  const double age = seconds(time - fit.at);
-  const double looseness = std::max(fit.rate_variance - calm_rate_variance, 0.0);
-  const double by_rate = (fit.rate_variance - 2 * kWanderShare * looseness) * square(age);
-  return fit.offset_variance + 2 * kCorrelation * std::sqrt(fit.offset_variance * by_rate) + by_rate +
-         2 * square(wander_ppb) * age * age * age / 3;
 }
 
 Kalman kalman_for(FilterKind filter, double wander_ppb, double drift_ppb) {
@@ -107,12 +89,10 @@ void LinkEstimator::start(const LinkSample& sample, double excess) {
   started_ = true;
   started_at_ = measured_at_ = sample.at;
   doubt_ = excess / 2;
-  lately_ = lasting_ = surprise_ = skew_variance_ = 0;
-  coast_ = {};
-  watch_.reset();
+  lately_ = lasting_ = surprise_ = 0;
+  undelayed_.reset();
   detour_.reset();
   jump_.reset();
-  passage_ = PathChangeDetector(sample.round_trip, 0, doubt_);
 }
 
 /// One that is too short is a bad stamp. If it repeats, it may be that the exchanges before it were all delayed.
@@ -124,15 +104,16 @@ void LinkEstimator::take_short(const LinkSample& sample, bool afresh) {
 
 void LinkEstimator::take_direct(const LinkSample& sample, double excess) {
   if (doubt_ > delay().tolerance()) kalman_.expect_shift(doubt_);
-  kalman_.expect_shift(std::sqrt(std::exchange(skew_variance_, 0)));
   // Among delayed exchanges, one with a bad stamp can look direct. If it moves the model far, the next must confirm it.
   const double alone = detour_ && std::abs(residual(sample)) > kLockedNs ? 2 * std::abs(residual(sample)) : 0;
-  if (detour_ && detour_->even) lately_ = 0;
   // Any change of rate under a delay may have been that delay passing to one direction, and then it has ended too.
-  if (watch_ && watch_->first()) kalman_.doubt_rate(std::abs(fit().rate - watch_->first()->rate));
+  // If heat cancelled such a passage, the offset that now comes to light was gained at a rate that the model lacks.
+  if (undelayed_) {
+    const double unseen = std::abs(residual(sample)) / seconds(sample.at - undelayed_->fit.at);
+    kalman_.doubt_rate(std::abs(fit().rate - undelayed_->fit.rate) + std::min(unseen, kMostRateDoubtPpb));
+  }
   detour_.reset();
-  watch_.reset();
-  coast_ = {};
+  undelayed_.reset();
   lately_ += (excess - lately_) / 4;
   // Delays that each hide in the noise add up along a path, so what outlasts the noise counts in full.
   const double over =
@@ -154,7 +135,6 @@ void LinkEstimator::take_delayed(const LinkSample& sample, double excess) {
   // A young model takes its rate from whatever the offset does. If a delay was creeping in meanwhile, that rate is
   // false.
   if (!detour_ && lately_ > delay().tolerance() / 4 && sample.at - started_at_ < kYouth) return start(sample, excess);
-  kalman_.dismiss_suspicion_of_heat();
   follow_detour(sample);
   if (detour_->samples < kDetourProof) {
     // An early stamp can cancel most of a steady delay, and is then out by more than its round trip allows.
@@ -163,23 +143,19 @@ void LinkEstimator::take_delayed(const LinkSample& sample, double excess) {
     return;
   }
 
-  // The doubt of an even one has no room for a round trip that creeps on.
-  if (detour_->even) lately_ += (sample.round_trip - detour_->round_trip - lately_) / 4;
-  const double crept = detour_->even ? std::max(std::abs(lately_) - delay().tolerance() / 2, 0.0) / 2 : 0;
-
   // No skew can be more than half the excess. If the model says otherwise, it is the model that is wrong.
   const double skew =
       std::clamp(detour_->skew, -excess / 2 - classifier_.stamp_error(), excess / 2 + classifier_.stamp_error());
   kalman_.expect_shift(detour_->skew - skew);
   detour_->skew = skew;
-  if (!watch_) {
-    watch_.emplace(fit(), wander_ppb_);
-    // In the noise of so many stamps, heat need only roughly cancel a passage to hide it. So no lock is claimed.
-    if (classifier_.crosses_switches()) detour_->doubt += kLockedNs;
-  }
-  detour_->doubt += watch_->further_shift(fit(), fit().at == last_.at);
-  measure(sample, skew, classifier_.variance(),
-          std::min(detour_->doubt + crept, excess / 2 + std::abs(skew) + classifier_.stamp_error()));
+  // The delay can pass from one direction to the other, and heat can cancel that in every stamp. So the skew improves
+  // the estimate, but is no evidence: the truth is known only from the whole excess, or from the model before the
+  // delay.
+  if (!undelayed_) undelayed_ = Undelayed{fit(), uncertainty()};
+  const double by_excess = excess / 2 + std::abs(skew) + classifier_.stamp_error();
+  const double by_coasting = std::abs(sample.offset - skew - undelayed_->fit.offset_at(sample.at)) +
+                             undelayed_->uncertainty.distance_at(sample.at + kInterval, drift_ppb_);
+  measure(sample, skew, classifier_.variance(), std::min(by_excess, by_coasting));
 }
 
 void LinkEstimator::follow_detour(const LinkSample& sample) {
@@ -187,30 +163,11 @@ void LinkEstimator::follow_detour(const LinkSample& sample) {
   const double leeway = trusted ? delay().tolerance() + drift({}, drift_ppb_) : delay().tolerance() * 3 / 4;
   const bool agrees = detour_ && std::abs(sample.round_trip - detour_->round_trip) <= delay().tolerance() * 3 / 2 &&
                       std::abs(residual(sample) - detour_->skew) <= leeway;
-  const double coasted = fit().coasting_variance(sample.at, wander_ppb_);
-  passage_.note({sample.at - last_.at, sample.round_trip, residual(sample), std::sqrt(coasted + classifier_.variance()),
-                 !agrees});
-  if (!agrees) {
-    const double doubt = error_at(sample.at) - drift({}, drift_ppb_) + delay().tolerance();
-    detour_ = Detour{sample.round_trip, residual(sample), doubt};
-  }
+  if (!agrees) detour_ = Detour{sample.round_trip, residual(sample)};
   if (!agrees || trusted || ++detour_->samples < kDetourProof) return;
-
-  // Chance may have loosened the servo for heat just before. If the offset then kept its course, there was no heat.
-  const double calm = calm_coasting_variance(fit(), calm_rate_variance(), wander_ppb_, sample.at);
-  const double wandered = std::min(coasted, std::max(square(passage_.skew() / 2), calm));
-
   // The skew was found by the model's own rate, so these exchanges are no proof of that rate.
+  const double coasted = fit().coasting_variance(sample.at, wander_ppb_);
   kalman_.expect_shift(std::max(10 * std::sqrt(coasted) - delay().tolerance(), 0.0));
-  if (!passage_.was_even(delay().tolerance())) {
-    skew_variance_ = 0;  // the detour's doubt has taken it in
-    coast_ = {};
-    return;
-  }
-  detour_ = Detour{sample.round_trip, passage_.skew(), passage_.doubt(), kDetourProof, true};
-  skew_variance_ += wandered + classifier_.variance() / kDetourProof;
-  coast_ = {fit().at, sample.at};
-  lately_ = 0;
 }
 
 /// The lucky samples outweigh the rest. If there are none for long, the model may have drifted towards the unlucky.
@@ -233,7 +190,7 @@ void LinkEstimator::take_stray(const LinkSample& sample, double excess) {
   const double hidden = excess / 2 + sample.slack + delay().tolerance();
   if (hidden < error_at(sample.at) / 2) {
     update({sample.at, sample.offset, classifier_.variance() + square(2 * hidden)});
-    if (detour_) *detour_ = {detour_->round_trip, residual(sample), kUnknownNs, detour_->samples};
+    if (detour_) detour_->skew = residual(sample);
   }
   const double furthest = std::abs(residual(sample)) + hidden;
   if (furthest + drift({}, drift_ppb_) >= error_at(sample.at)) return;
@@ -253,7 +210,6 @@ void LinkEstimator::measure(const LinkSample& sample, double skew, double varian
   doubt_ = doubt;
   update(measurement);
   measured_at_ = sample.at;
-  passage_ = PathChangeDetector(sample.round_trip, skew, doubt);
 }
 
 /// The model follows a jump at once, in case it is heat. It may be noise that has just begun, so the course before it
@@ -288,38 +244,11 @@ double LinkEstimator::unconfirmed_jump() const {
   return std::max(std::abs(fit().offset_at(next) - jump_->from.offset_at(next)) - allowed, 0.0);
 }
 
-/// What the variance of the rate settles to, in a Kalman filter that has every exchange and sees no heat.
-double LinkEstimator::calm_rate_variance() const {
-  return std::sqrt(2.0) * std::pow(classifier_.declared_variance() * seconds(kInterval), 0.25) *
-         std::pow(2 * square(wander_ppb_), 0.75);
-}
-
-/// The neighbour's oscillator is at one end of this link and at the other end of its own last link. Whatever it
-/// wandered while both coasted is in the two skews with opposite signs. Returns the variance of that.
-double LinkEstimator::shared_wander(const Coast& theirs) const {
-  if (!coast_.exists()) return 0;
-  const auto [from, until] = theirs;
-  const double span = std::max(seconds(std::min(until, coast_.until) - std::max(from, coast_.from)), 0.0);
-  // Models that began to coast together also lagged alike behind its earlier wander.
-  const double before = abs(from - coast_.from) < kLeaderTimeout ? kWanderShare * calm_rate_variance() : 0;
-  return square(span) * (before + square(wander_ppb_) * span / 3);
-}
-
-double LinkEstimator::error_at(LocalTime time) const {
-  const Fit& fit = kalman_.fit();
-  const Uncertainty own{.doubt = doubt_,
-                        .offset_variance = static_cast<float>(fit.offset_variance + kOneDraw * skew_variance_),
-                        .rate_variance = static_cast<float>(fit.rate_variance),
-                        .as_of = as_of()};
-  return own.distance_at(time, drift_ppb_);
-}
-
-void LinkEstimator::add_noise(Uncertainty& path, const std::optional<Coast>& upstream) const {
-  const double shared = std::min<double>(upstream ? kOneDraw * shared_wander(*upstream) : 0, path.offset_variance);
-  path.offset_variance += static_cast<float>(fit().offset_variance + kOneDraw * skew_variance_ - 2 * shared);
-  path.coast = coast_;
-  if (watch_) watch_->add_straying(path, fit().at);
-  path.rate_variance += static_cast<float>(fit().rate_variance);
+Uncertainty LinkEstimator::uncertainty() const {
+  return {.doubt = doubt_,
+          .offset_variance = static_cast<float>(fit().offset_variance),
+          .rate_variance = static_cast<float>(fit().rate_variance),
+          .as_of = as_of()};
 }
 
 }  // namespace corvane::timing

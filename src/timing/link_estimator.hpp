@@ -3,10 +3,9 @@
 
 #include <optional>
 
-#include "timing/asymmetry_watch.hpp"
+#include "timing/estimate.hpp"
 #include "timing/exchange_classifier.hpp"
 #include "timing/kalman.hpp"
-#include "timing/path_change_detector.hpp"
 
 namespace corvane::timing {
 
@@ -41,13 +40,7 @@ class LinkEstimator {
   /// The latest time up to which heat would have been seen.
   LocalTime as_of() const { return measured_at_ - classifier_.heat_lag(); }
   /// The bound on the model's own error.
-  double error_at(LocalTime time) const;
-  double skew_variance() const { return skew_variance_; }
-  /// True while the round trip holds still at a delay that was seen to come the same both ways.
-  bool has_even_delay() const { return detour_ && detour_->even; }
-
-  /// Adds the model's variances and straying to `path`. `upstream` is the coast of the path's last link, in our time.
-  void add_noise(Uncertainty& path, const std::optional<Coast>& upstream) const;
+  double error_at(LocalTime time) const { return uncertainty().distance_at(time, drift_ppb_); }
 
  private:
   void start(const LinkSample& sample, double excess);
@@ -62,8 +55,7 @@ class LinkEstimator {
   void update(const Measurement& measurement);
   double hidden_by_noise() const;
   double unconfirmed_jump() const;
-  double calm_rate_variance() const;
-  double shared_wander(const Coast& theirs) const;
+  Uncertainty uncertainty() const;
   const DelayFilter& delay() const { return classifier_.delay(); }
 
   const ExchangeClassifier& classifier_;
@@ -78,24 +70,25 @@ class LinkEstimator {
   LocalTime measured_at_;
 
   double doubt_ = 0;
-  double surprise_ = 0;       ///< of the latest measurement
-  double lag_ = 0;            ///< of the model behind the latest measurement, as far as heat could explain that
-  double lately_ = 0;         ///< a short average of the small excesses, which no single sample shows
-  double lasting_ = 0;        ///< a long average of the same, in which noise has cancelled
-  double skew_variance_ = 0;  ///< of the skews that even passages have left in the model
-  Coast coast_;               ///< through the latest of those
-  PathChangeDetector passage_;
+  double surprise_ = 0;  ///< of the latest measurement
+  double lag_ = 0;       ///< of the model behind the latest measurement, as far as heat could explain that
+  double lately_ = 0;    ///< a short average of the small excesses, which no single sample shows
+  double lasting_ = 0;   ///< a long average of the same, in which noise has cancelled
 
-  /// A longer round trip that holds still: what it does to the offset, and how well that is known.
+  /// A longer round trip that holds still, and what it did to the offset as it came.
   struct Detour {
     double round_trip = 0;
     double skew = 0;
-    double doubt = 0;
-    int samples = 1;    ///< that have agreed with it, one after the other
-    bool even = false;  ///< it came the same both ways
+    int samples = 1;  ///< that have agreed with it, one after the other
   };
   std::optional<Detour> detour_;
-  std::optional<AsymmetryWatch> watch_;  ///< since the round trip was last at its shortest
+
+  /// The model as it was before it took in any exchange of a detour. It is kept until the next direct exchange.
+  struct Undelayed {
+    Fit fit;
+    Uncertainty uncertainty;
+  };
+  std::optional<Undelayed> undelayed_;
 
   /// A change of course that the model has followed, and that too few measurements have confirmed yet.
   struct Jump {

@@ -26,15 +26,14 @@ LockState state_of(double bound) {
 }
 
 double off_course(const Timeline& clock, const Estimate& estimate, LocalTime time) {
-  return std::abs(nanoseconds(clock.show_time(time) - estimate.as_followed().timeline.show_time(time)));
+  return std::abs(nanoseconds(clock.show_time(time) - estimate.timeline.show_time(time)));
 }
 
 /// A new leader's error is counted along its old path and then along ours. Our own old path is the shorter way round.
 double bound_until(const Election& election, const Timeline& clock, const Profile& profile, bool pledged, LocalTime now,
                    LocalTime until) {
   const auto stray = [&](const Estimate& from) {
-    return std::max(off_course(clock, from, now), off_course(clock, from, until)) +
-           std::abs(from.uncertainty.unfollowed());
+    return std::max(off_course(clock, from, now), off_course(clock, from, until));
   };
   const Estimate& estimate = *election.estimate();
   double by_leader = estimate.bound(until, profile) + stray(estimate);

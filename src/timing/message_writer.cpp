@@ -26,7 +26,6 @@ void MessageWriter::announce(PortId port, std::uint16_t sequence, const Announce
   announce.steps_removed = leader.steps_removed;
   ByteWriter out = begin(announce);
   write_stance(out, port, now, {});
-  write_detours(out, claim().estimate.uncertainty);
   write(out, stamps_[port]);
   write_seats(out, !settings_.ports[port].unaware_between, now);
   send(out, announce);
@@ -37,7 +36,6 @@ void MessageWriter::announce_privately(PortId port, std::uint16_t sequence, Loca
   signal.target = ptp::kEveryPort;
   ByteWriter out = begin(signal);
   write_stance(out, port, now, {});
-  write_detours(out, claim().estimate.uncertainty);
   write(out, claim().time);
   write(out, stamps_[port]);
   write_seats(out, true, now);
@@ -68,7 +66,6 @@ void MessageWriter::delay_req(PortId port, std::uint16_t sequence, LocalTime now
   write_stance(out, port, now, round_trip);
   write_ballot(out, layout(port, now));
   if (echo) write(out, *echo);
-  write_straying(out);
   write_seats(out, false, now);
   send(out, request, to);
 }
@@ -94,7 +91,6 @@ void MessageWriter::signal(PortId port, std::uint16_t sequence, LocalTime now) {
   write_stance(out, port, now, {});
   write_ballot(out, layout(port, now));
   write(out, stamps_[port]);
-  write_straying(out);
   write_seats(out, false, now);
   send(out, signal);
 }
@@ -134,7 +130,6 @@ void MessageWriter::prove(PortId port, const ptp::Message& challenge, const Read
   write_ballot(out, layout(port, now));
   write(out, Answer{asked.life, {asked.oscillator.ns}});
   write(out, stamps_[port]);
-  write_straying(out);
   write_seats(out, true, now);
   send(out, proof);
 }
@@ -176,13 +171,6 @@ void MessageWriter::write_ballot(ByteWriter& out, Layout layout) const {
   constexpr std::size_t kHeadAndEcho = 30 + 50;
   const std::size_t rest = kHeadAndEcho + stance_.ballot.voters.bits().size() + kLongestSignature;
   if (layout == Layout::present || out.written().size() + rest <= buffer_.size()) write(out, stance_.ballot, layout);
-}
-
-/// A follower's claim is a path too. Without this it would pass for one that has not strayed, and be preferred.
-void MessageWriter::write_straying(ByteWriter& out) const {
-  const Uncertainty& error = claim().estimate.uncertainty;
-  if (error.strayed != 0 && out.written().size() + kDetoursSize + kLongestSignature <= buffer_.size())
-    write_detours(out, error);
 }
 
 /// Only a ballot of thousands of devices, at the end of a very long path, leaves no room.

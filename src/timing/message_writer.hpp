@@ -98,7 +98,6 @@ class MessageWriter {
   Layout layout(PortId port, LocalTime now) const;
   void write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip round_trip) const;
   void write_ballot(ByteWriter& out, Layout layout) const;
-  void write_straying(ByteWriter& out) const;
   void write_seats(ByteWriter& out, bool always, LocalTime now) const;
   void send(ByteWriter& out, const wire::ptp::Message& message, wire::Ipv4 to = wire::ptp::kGroup);
   ShowTime served(LocalTime time) const { return claim().estimate.timeline.show_time(time); }

@@ -443,7 +443,7 @@ bool PtpClock::steer(LocalTime now) {
   // one.
   if (nanoseconds(abs(opinion)) <= 2 * target.uncertainty.distance(kInterval) && !holdover_.better_than(target, now))
     target.timeline.reading += opinion;
-  best_time_ = holdover_.course(target.as_followed(), now);
+  best_time_ = holdover_.course(target, now);
   if (!usable || election_.provisional()) return false;
   if (!timeline() && !election_.may_set_clock(now)) return false;
   // A clock that is set drives the converters, so it waits for neighbours that are agreeing on their first course.

@@ -7,15 +7,14 @@ namespace corvane::timing {
 
 QuorumLease::QuorumLease(const Estimate& inherited, double drift_ppb, Duration grace,
                          std::optional<LocalTime> rivals_end)
-    : estimate_(inherited.as_followed()), drift_ppb_(drift_ppb), grace_(grace) {
+    : estimate_(inherited), drift_ppb_(drift_ppb), grace_(grace) {
   Uncertainty& error = estimate_.uncertainty;
   // At most four handovers fit in a holdover's warrant, and together they must stay within its rival margin.
   const bool faithful = inherited.bound_from_leader(inherited.heard_at + kLockWarrant, drift_ppb) <= kAdoptedNs / 2;
   if (error.inherited > kHoldoverNs && faithful) rivals_end_ = rivals_end;
-  error.doubt += std::abs(inherited.uncertainty.unfollowed());
   error.inherited = std::min(error.inherited + error.doubt + error.dispute + error.surprise, kUnknownNs);
   error.doubt = error.dispute = 0;
-  error.surprise = error.reach = error.strayed = 0;
+  error.surprise = error.reach = 0;
   if (error.inherited > 0) pledges_ = error.inherited > kAdoptedNs ? Pledge::no_holdover : Pledge::no_lock;
 }
 

@@ -45,8 +45,8 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
       const LeaderTerm& reign = neighbour->claim().reign;
       if (!estimate || deposed.bars(reign, now)) continue;
       // What the leader came into office with is common to every path, and would make them all look alike.
-      const double distance = estimate->bound_from_leader(now, settings_.profile.drift_ppb) -
-                              estimate->uncertainty.dispute + std::abs(estimate->uncertainty.unfollowed());
+      const double distance =
+          estimate->bound_from_leader(now, settings_.profile.drift_ppb) - estimate->uncertainty.dispute;
       offers_.push_back(
           {neighbour.get(), *estimate, distance, neighbour->cost(now), now - estimate->heard_at < kFresh});
       // Two clocks on one segment may each prefer the other, and would swap at every message.
@@ -127,9 +127,7 @@ Source Selection::cross_check(const Offer& chosen, LocalTime now) const {
   Source source{chosen.neighbour, chosen.estimate, chosen.cost};
   double& dispute = source.estimate.uncertainty.dispute;
   const Uncertainty& own = chosen.estimate.uncertainty;
-  const auto width = [now](const Uncertainty& error) {
-    return error.distance(now - error.linked_at) + error.surprise + std::abs(error.unfollowed());
-  };
+  const auto width = [now](const Uncertainty& error) { return error.distance(now - error.linked_at) + error.surprise; };
   for (const Offer& other : offers_) {
     if (&other == &chosen || other.convicted || !other.fresh) continue;
     const double difference = apart(chosen.estimate, other.estimate, now);

@@ -44,13 +44,12 @@ def turning_to(**delays):
             for way, by in delays.items()]
 
 
-def test_a_steady_delay_both_ways_keeps_the_lock(tmp_path):
-    """Its look-alike is the open bug `heat-hides-a-turning-delay`."""
-    steady = night(tmp_path, PLAIN, 33, EVEN_DELAY, *turning_to(down="2us", up="2us"))
-    steady.assert_holds("time", "status")
-    assert states(steady, "amp", 14) == {"locked"}
-    hidden = night(tmp_path / "hidden", PLAIN, 33, EVEN_DELAY, *turning_to(down="0us", up="4us"), HEAT)
-    assert broken(hidden) <= {"time"}
+def test_a_steady_delay_both_ways_gives_holdover_as_does_one_whose_turning_heat_hides(tmp_path):
+    nights = {"steady": turning_to(down="2us", up="2us"), "hidden": [*turning_to(down="0us", up="4us"), HEAT]}
+    for name, events in nights.items():
+        run = night(tmp_path / name, PLAIN, 33, EVEN_DELAY, *events)
+        run.assert_holds("time", "status")
+        assert states(run, "amp", 12) == {"holdover"} and states(run, "near", 12) == {"locked"}
 
 
 def test_either_of_the_two_alone_gives_holdover(tmp_path):
@@ -165,9 +164,9 @@ def test_a_standby_with_another_shows_file_founds_nothing_in_an_empty_shared_sto
     assert run.report["requests_acknowledged"] > 0 and run.report["requests_pending"] == 0
 
 
-def test_a_delay_both_ways_on_every_link_of_a_deep_plant_gives_holdover_at_worst(tmp_path):
+def test_a_delay_both_ways_on_every_link_of_a_deep_plant_costs_the_lock_and_breaks_nothing(tmp_path):
     tables = (REPOSITORY / "shows" / "towers.toml").read_text().split("\n[")
     show = "\n[".join(table for table in tables if not table.startswith(("[stream", "[route", "[scene")))
     run = night(tmp_path, show, 38, '{ at = "5s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" }')
-    assert broken(run) <= {"status"} and run.report["clock_spread_ns"] < 1000
-    assert {"locked"} <= states(run, "amp-10-01", 16) <= {"locked", "holdover"}
+    assert not broken(run) and run.report["clock_spread_ns"] < 1000
+    assert states(run, "amp-10-01", 16) == {"unlocked"}

@@ -58,13 +58,14 @@ TEST(StampsThatAreUselessForAWhile, CostTheLockButLeaveNoFalseMemory) {
 }
 
 // Found by the swarm. The first leg's delay was near the size at which an exchange counts as delayed.
-TEST(ASmallDelayOneWay, OnOneLegCostsNoLockBesideADelayBothWaysOnTheOther) {
+TEST(ASmallDelayOneWay, OnOneLegCostsNoLockBesideAnAcceptedDelayBothWaysOnTheOther) {
   for (int by = 140; by <= 260; by += 15) {
     const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(
       duration = "24s"
       event = [
         {{ at = "5.3s", do = "delay", link = "far-1.blue", traffic = "timing", by = "17us" }},
         {{ at = "5.46s", do = "delay", link = "far-1.red", traffic = "timing", direction = "down", by = "{}ns" }},
+        {{ at = "6.4s", do = "accept-cable", node = "far-blue" }},
       ])",
                                                                     by));
     EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 24s)) << by;

@@ -138,11 +138,11 @@ INSTANTIATE_TEST_SUITE_P(OfEachShape, ANewAsymmetry,
                                          R"(do = "delay", by = "4us", ramp = "12s")",
                                          R"(do = "delay", by = "2ms", ramp = "3s")", R"(do = "jitter", by = "30us")"));
 
-TEST(ASuddenDelay, IsMeasuredAgainstTheOscillatorsSoThatTheOnlyPathStaysLocked) {
+TEST(ASuddenDelay, IsMeasuredAgainstTheOscillatorsSoThatTheOnlyPathStaysInStepWithNoLock) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "20s"
     event = [{ at = "6s", do = "delay", link = "far-*.up", direction = "down", traffic = "timing", by = "2ms" }])");
-  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 7s, 20s));
+  EXPECT_TRUE(never_locked(run, "far-1", 7s, 20s));
   EXPECT_LT(spread(run, kAmplifiers, 19s), 150ns);
 }
 

@@ -27,25 +27,30 @@ TEST(Heat, ThatIsAJumpIsAdmittedOnePulseLaterAndCostsNoSound) {
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }
 
-TEST(ASuddenDelay, BothWaysOnBothLegsCostsNoMoreThanAMomentsLock) {
-  for (const char* by : {"300ns", "50us", "2ms"}) {
+TEST(ASuddenDelay, BothWaysOnBothLegsGivesTheStateThatItWouldIfItWereAllOneWay) {
+  using enum LockState;
+  for (const auto& [by, state] :
+       {std::pair("150ns", locked), {"2us", holdover}, {"50us", unlocked}, {"2ms", unlocked}}) {
     const Rehearsal run(kTwoRooms, fmt::format(R"(
       duration = "30s"
       event = [{{ at = "8s", do = "delay", node = "far-1", traffic = "timing", by = "{}" }}])",
                                                by));
-    EXPECT_TRUE(run.holds({time})) << by;
-    EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 10s, 30s)) << by;
+    EXPECT_TRUE(run.holds({play, time, align})) << by;
+    EXPECT_TRUE(stayed(run, "far-1", std::max(state, holdover), 10s, 13s)) << by;
+    EXPECT_TRUE(stayed(run, "far-1", state, 16s, 30s)) << by;
+    EXPECT_EQ(run.report().media.gaps_true, 0) << by;
   }
 }
 
-TEST(ADelayBothWays, OnEveryLinkIsSoundAndThePlantLocksThroughIt) {
+TEST(ADelayBothWays, OnEveryLinkKeepsThePlantInStepAndItLocksAgainAfterwards) {
   for (const char* shape : {R"("260ns")", R"("2ms")", R"("25us", ramp = "2s")", R"("2ms", ramp = "5s")"}) {
     const Rehearsal run(silenced(load_show("shows/club.toml")), fmt::format(R"(
-      duration = "25s"
-      event = [{{ at = "6s", do = "delay", link = "*", by = {} }}])",
+      duration = "32s"
+      event = [{{ at = "6s", for = "19s", do = "delay", link = "*", by = {} }}])",
                                                                             shape));
     EXPECT_TRUE(run.holds({time, status})) << shape;
-    EXPECT_TRUE(stayed(run, "field-array", LockState::locked, 12s, 25s)) << shape;
+    EXPECT_LT(spread(run, {"field-array", "bar-amp"}, 24s), 1us) << shape;
+    EXPECT_TRUE(stayed(run, "field-array", LockState::locked, 30s, 32s)) << shape;
     EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << shape;
   }
 }
@@ -230,7 +235,7 @@ TEST(ADelayBothWays, ThatPassesToOneDirectionUnderASteadyRoundTripCostsTheLock) 
       ])",
                                                                     half, whole));
     EXPECT_TRUE(run.holds({time})) << half;
-    EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 16s)) << half;
+    EXPECT_TRUE(never_locked(run, "far-1", 8s, 80s)) << half;
   }
 }
 
@@ -287,24 +292,12 @@ TEST(ADelayBothWays, BehindTransparentSwitchesGivesHoldoverSinceHeatMayHideItsTu
   EXPECT_TRUE(stayed(run, "amp-1", LockState::holdover, 14s, 22s));
 }
 
-TEST(ADelayBothWays, KeepsTheLockOnOneNetworkThoughChanceLoosensAServo) {
-  const show::Show show = silenced(load_show("shows/club.toml", 4ms, show::Voters::few));
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
-    const Rehearsal run(show, R"(
-      duration = "25s"
-      event = [{ at = "0s", do = "cut", link = ["*.blue", "*-blue.up"] },
-               { at = "10s", do = "delay", link = "*", traffic = "timing", by = "25us" }])",
-                        {.seed = seed, .threads = 1});
-    EXPECT_TRUE(run.holds({time, status})) << seed;
-  }
-}
-
-TEST(ADelayBothWays, KeepsTheLockForAWhileAndForGoodOnceItIsAccepted) {
+TEST(ADelayBothWays, GivesNoLockUntilItIsAccepted) {
   const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "600s"
     event = [{ at = "6s", do = "delay", link = "*", by = "25us" }, { at = "40s", do = "accept-cable", node = "*" }])");
   EXPECT_TRUE(run.holds({time, status}));
-  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 31s));
+  EXPECT_TRUE(never_locked(run, "far-1", 8s, 40s));
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 42s, 600s));
 }
 
@@ -422,18 +415,6 @@ TEST(ADelayBothWays, ThatRampsInOnTwoLongChainsAndThenTurnsGivesNoFalseLock) {
   }
 }
 
-TEST(ADelayBothWays, OnEveryLinkKeepsTheLockFor25SecondsThoughOscillatorsWander) {
-  const show::Show show = load_show(kTwoChains, 4ms, show::Voters::few);
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
-    const Rehearsal run(show, R"(
-      duration = "34s"
-      event = [{ at = "6s", do = "delay", link = "*", by = "25us" }])",
-                        {.seed = seed, .threads = 1});
-    EXPECT_TRUE(run.holds({time, status})) << seed;
-    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << seed;
-  }
-}
-
 TEST(ADelayBothWays, OnOneLegCostsNoLockHoweverLongItLasts) {
   const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "120s"
@@ -441,23 +422,58 @@ TEST(ADelayBothWays, OnOneLegCostsNoLockHoweverLongItLasts) {
   for (const std::string& node : kAmplifiers) EXPECT_TRUE(stayed(run, node, LockState::locked, 4s, 120s)) << node;
 }
 
-TEST(ADelayBothWays, ThatRampsInOnEveryLinkOfALongChainLeavesItLocked) {
-  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
-    duration = "30s"
-    event = [{ at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" }])");
-  EXPECT_TRUE(run.holds({time, status}));
-  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+TEST(ADelayBothWays, ThatRampsInOnEveryLinkOfALongChainLeavesItInStepAndLockedOnceItEnds) {
+  for (const std::uint64_t seed : {1, 143}) {
+    const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
+      duration = "42s"
+      event = [{ at = "8s", for = "22s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" }])",
+                        {.seed = seed});
+    EXPECT_TRUE(run.holds({time, status})) << seed;
+    EXPECT_TRUE(never_locked(run, "amp-10-01", 10s, 30s)) << seed;
+    EXPECT_LT(spread(run, {"amp-01-01", "amp-10-01"}, 29s), 1us) << seed;
+    EXPECT_TRUE(run.report().clocks.all_locked_at_end) << seed;
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << seed;
+  }
 }
 
-TEST(ADelayBothWays, ThatLeavesTheTwoLegsOfALongChainALittleApartLeavesItLocked) {
-  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
-    duration = "30s"
+TEST(ADelayBothWays, ThatRampsInAndThenTurnsOnTheAmplifiersOwnCablesGivesNoFalseLock) {
+  const show::Show show = load_show(R"(
+    name = "Two chains"
+    switch = [{ name = "core" }, { name = ["a1", "b1"], uplink = "core" }, { name = "{a,b}2", uplink = "{a,b}1" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    device = [{ name = "amp-a{1..12}", kind = "amplifier", switch = "a2" },
+              { name = "amp-b{1..12}", kind = "amplifier", switch = "b2" }])",
+                                    4ms, show::Voters::few);
+  const std::string night = fmt::format(R"(
+    duration = "41s"
     event = [
-      { at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" },
+      {{ at = "5s", do = "delay", traffic = "timing", link = "{{a,b}}?-*.up", by = "2ms", ramp = "10s" }},
+      {{ at = "5s", for = "10s", do = "delay", traffic = "timing", node = "amp-*", by = "2ms", ramp = "10s" }},
+      {{ {0}, node = "amp-a*", direction = "up", by = "2002.5us" }},
+      {{ {0}, node = "amp-a*", direction = "down", by = "1997.5us" }},
+      {{ {0}, node = "amp-b*", direction = "up", by = "1997.5us" }},
+      {{ {0}, node = "amp-b*", direction = "down", by = "2002.5us" }},
     ])",
-                      {.seed = 143});
-  EXPECT_TRUE(run.holds({time, status}));
-  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+                                        R"(at = "15s", do = "delay", traffic = "timing", from = "2ms", ramp = "100s")");
+  for (std::uint64_t seed = 1; seed <= 20; ++seed)
+    EXPECT_TRUE(Rehearsal(show, night, {.seed = seed, .threads = 1}).holds({time})) << seed;
+}
+
+TEST(ADelayBothWays, WhoseTurningHeatHasCancelledGivesNoFalseLockAsItEnds) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
+      duration = "40s"
+      event = [
+        { at = "10s", for = "4s", do = "delay", node = "far-1", by = "2us" },
+        { at = "13.8s", do = "heat", node = "far-1", ppm = 0.1, ramp = "0.4s" },
+        { at = "14s", for = "20s", do = "delay", node = "far-1", direction = "down", from = "2us", by = "0us", ramp = "20s" },
+        { at = "14s", for = "20s", do = "delay", node = "far-1", direction = "up", from = "2us", by = "4us", ramp = "20s" },
+      ])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_TRUE(run.holds({time})) << seed;
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << seed;
+    EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 37s, 40s)) << seed;
+  }
 }
 
 TEST(ADelayBothWays, OnALongChainHidesNoSmallDifferenceBetweenItsDirections) {

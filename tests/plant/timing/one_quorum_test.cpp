@@ -40,10 +40,6 @@ class ShowFile {
   evidence::Scratch folder_;
 };
 
-bool never_locked(const Rehearsal& run, const std::string& node, Duration from, Duration until) {
-  return std::ranges::count(statuses(run, node, from, until), LockState::locked, &ClockStatus::state) == 0;
-}
-
 TEST(ADeclaration, ThatAnUnpluggedBoxKeptGivesNoQuorumOnceTheVotersHaveBeenBack) {
   for (const char* away : {"do = 'cut', carrier_down = true", "do = 'freeze'"}) {
     const Rehearsal run(plant(), fmt::format(R"(

@@ -187,7 +187,7 @@ TEST(ANetworkOfUndescribedTransparentClocks, HidesNoDelayAndLocksOverALongWayOnc
 const std::string kWithController =
     "name = 'Tour'\ncontroller = [{ name = 'controller', switch = 'near' }]\n" + kTwoRooms;
 
-TEST(ANewVenue, KeepsTheLockUnderADelayBothWaysThatBothEndsWatchedCome) {
+TEST(ANewVenue, DoesNotAcceptADelayBothWaysThatCameAtTheLastOne) {
   const evidence::Scratch folder;
   const std::string saturday = folder.path() / "saturday.toml";
   std::ofstream(saturday) << "latency = '4ms'\nvenue = 'Saturday'\n" << kWithController;
@@ -195,7 +195,8 @@ TEST(ANewVenue, KeepsTheLockUnderADelayBothWaysThatBothEndsWatchedCome) {
     duration = "12s"
     event = [{{ at = "4s", do = "delay", link = "far-*.up", by = "50us" }}, {{ at = "6s", do = "apply-show", file = "{}" }}])",
                                                                    saturday));
-  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5500ms, 12s));
+  EXPECT_TRUE(never_locked(run, "far-1", 5500ms, 12s));
+  EXPECT_LT(spread(run, kAmplifiers, 11s), 1us);
 }
 
 TEST(ACableOfNoStatedLength, MayBeAHundredMetresLongOnceItIsAccepted) {

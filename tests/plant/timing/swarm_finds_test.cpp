@@ -308,7 +308,7 @@ TEST(TheSwarmFound, AGrandmasterWithAnOldCourseKeepsTheLeadThatItTakesFromASwitc
   for (const std::uint64_t seed : {31410160, 77400233}) EXPECT_TRUE(replayed(seed).holds({election})) << seed;
 }
 
-TEST(TheSwarmFound, ADelayBothWaysThatMeetsAServoWhichChanceHasLoosenedCostsNoLock) {
+TEST(TheSwarmFound, ADelayBothWaysCostsNoLockOnOtherPaths) {
   EXPECT_TRUE(replayed(1301200202, show::Voters::few).holds({status}));
 }
 

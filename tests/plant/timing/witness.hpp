@@ -59,6 +59,10 @@ inline bool stayed(const Rehearsal& run, const std::string& node, LockState stat
   return std::ranges::all_of(statuses(run, node, from, until), [&](const auto& said) { return said.state == state; });
 }
 
+inline bool never_locked(const Rehearsal& run, const std::string& node, Duration from, Duration until) {
+  return std::ranges::count(statuses(run, node, from, until), LockState::locked, &ClockStatus::state) == 0;
+}
+
 /// The grandmasters that a node followed, one after the other.
 inline std::vector<timing::ClockIdentity> leaders(const Rehearsal& run, const std::string& node, Duration from,
                                                   Duration until) {
