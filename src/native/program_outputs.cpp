@@ -66,20 +66,23 @@ std::size_t ProgramOutputs::take_audio(std::size_t output, media::SampleTime fir
   Output& own = *outputs_.all()[output];
   own.taken_until.exchange(first.n + static_cast<std::int64_t>(frames));
   const media::SampleSpan muted{{muted_from_}, {muted_until_}};
+  const auto is_muted = [&](media::SampleTime sample) { return sample >= muted.from && sample < muted.until; };
   std::size_t missing = 0;
   std::array<float, 256> buffer;
   for (std::size_t done = 0; done < frames;) {
     const std::span<float> piece = std::span(buffer).first(std::min(buffer.size(), frames - done));
     for (float& level : piece) {
       const std::optional<std::int32_t> held = own.sound.take_late(first);
-      const bool sounds = held && (first < muted.from || first >= muted.until);
+      const bool sounds = held && !is_muted(first);
       missing += sounds ? 0 : 1;
       if (is_missing != nullptr) *is_missing++ = sounds ? 0 : 1;
       level = sounds ? static_cast<float>(*held) / kFullScale : 0;
       ++first.n;
     }
-    own.levels.process(first - std::ssize(piece), piece);
-    for (const float level : piece) {
+    media::SampleTime sample = first - std::ssize(piece);
+    own.levels.process(sample, piece);
+    for (float level : piece) {
+      if (is_muted({sample.n++})) level = 0;  // the levels may have added a tone
       samples[done++ * stride] =
           static_cast<std::int32_t>(std::lrint(std::min(level * kFullScale, kFullScale - 1))) * 256;
     }

@@ -51,11 +51,16 @@ void SoundRecorder::load(const evidence::Tapped& piece) {
 }
 
 void SoundRecorder::drop(media::SampleSpan samples) {
-  for (auto each = loaded_.lower_bound(samples.from.n / kSamples); each != loaded_.end(); ++each) {
-    const media::SampleTime start{each->first * kSamples};
-    if (start >= samples.until) return;
-    for (std::int64_t n = std::max(samples.from, start) - start; n < std::min(samples.until - start, kSamples); ++n)
-      std::fill_n(&each->second[static_cast<std::size_t>(n) * outputs_], outputs_, 0);
+  if (!dropped_.empty() && dropped_.back().from == samples.from) dropped_.pop_back();
+  dropped_.push_back(samples);
+}
+
+void SoundRecorder::silence_dropped(Millisecond millisecond, std::vector<int>& samples) {
+  const media::SampleTime start{millisecond * kSamples};
+  std::erase_if(dropped_, [&](const media::SampleSpan& it) { return it.until <= start; });
+  for (const auto& [from, until] : dropped_) {
+    for (std::int64_t n = std::max(from, start) - start; n < std::min(until - start, kSamples); ++n)
+      std::fill_n(&samples[static_cast<std::size_t>(n) * outputs_], outputs_, 0);
   }
 }
 
@@ -82,6 +87,7 @@ void SoundRecorder::lose_power() {
   levels_.clear();
   tones_.clear();
   stages_.clear();
+  dropped_.clear();
   has_fired_ = false;
   firing_.reset();
 }
@@ -110,6 +116,7 @@ void SoundRecorder::write(const Firing& firing) {
   const auto samples = loaded_.try_emplace(firing.millisecond, kSamples * outputs_).first;
   for (int& sample : samples->second) sample &= ~kLoaded;
   apply_levels(firing.millisecond, samples->second);
+  silence_dropped(firing.millisecond, samples->second);
   if (!has_failed_ && samples_written_ > 0 && samples_written_ % samples_per_file_ == 0)
     open_wav(fmt::format("{}.{}.wav", stem_, samples_written_ / samples_per_file_ + 1));
   // Nothing is written after a failure, since a hole would put every later sample out of place.

@@ -29,6 +29,7 @@ class SoundRecorder {
   /// These act from the millisecond in which they begin.
   void load(const evidence::LevelSet& level) { levels_.push_back(level); }
   void load(const evidence::ToneSet& tone) { tones_.push_back(tone); }
+  /// The outputs fire nothing for those samples, not even a tone.
   void drop(media::SampleSpan samples);
 
   /// Afterwards both files are whole, so a kill leaves them readable.
@@ -47,6 +48,7 @@ class SoundRecorder {
 
   void open_wav(const std::string& path);
   void apply_levels(Millisecond millisecond, std::vector<int>& samples);
+  void silence_dropped(Millisecond millisecond, std::vector<int>& samples);
   void write(const Firing& firing);
   void flush();
 
@@ -60,6 +62,7 @@ class SoundRecorder {
   std::deque<evidence::LevelSet> levels_;
   std::deque<evidence::ToneSet> tones_;
   std::map<media::OutputId, media::OutputStage> stages_;
+  std::vector<media::SampleSpan> dropped_;
   bool has_fired_ = false;  ///< since power-up
   std::optional<Firing> firing_;
   std::int64_t samples_per_file_ = 0;

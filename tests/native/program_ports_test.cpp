@@ -179,6 +179,18 @@ TEST(ProgramOutputs, ATakeBeginsWithNoToneOrRampThatIsLongOver) {
   EXPECT_THAT(take_at(kNow + media::samples_in(1h)), Each(0));
 }
 
+TEST(ProgramOutputs, GiveNoToneWhileTheirDeviceIsMutedForWantOfLock) {
+  ProgramOutputs outputs;
+  outputs.grow_to(1, false);
+  outputs.set_tone(0, media::kUsualTone, kNow);
+  outputs.set_muted(true, kNow + 1000);
+  outputs.set_muted(false, kNow + 2000);
+  std::vector<std::int32_t> taken(3000);
+  outputs.take_audio(0, kNow, taken.size(), taken.data(), 1);
+  EXPECT_EQ(std::count(&taken[1000], &taken[2000], 0), 1000);
+  EXPECT_TRUE(taken[999] != 0 && taken[2000] != 0);
+}
+
 /// A second of one value has been played, and none of it taken.
 class LateReader : public testing::Test {
  protected:

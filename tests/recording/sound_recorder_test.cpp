@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 namespace corvane::recording {
@@ -47,6 +48,17 @@ TEST_F(SoundRecorderTest, KeepsBothFilesWholeBeforeItIsClosed) {
   std::ifstream table(folder_ / "amp.csv");
   const std::string rows(std::istreambuf_iterator<char>(table), {});
   EXPECT_TRUE(rows.ends_with("\n119952,2500000000\n"));
+}
+
+TEST_F(SoundRecorderTest, HasNoToneWhereItsDeviceWasMutedForWantOfLock) {
+  SoundRecorder recorder = *SoundRecorder::open(folder_ / "amp", 1);
+  recorder.load(evidence::ToneSet{0, media::kUsualTone, {}});
+  recorder.drop({{1048}, {2048}});
+  record(recorder, 100ms);
+  std::vector<int> heard(3000);  // from sample 48 on
+  ASSERT_EQ(SndfileHandle(folder_ / "amp.wav").read(heard.data(), std::ssize(heard)), 3000);
+  EXPECT_EQ(std::count(&heard[1000], &heard[2000], 0), 1000);
+  EXPECT_TRUE(heard[999] != 0 && heard[2000] != 0);
 }
 
 }  // namespace
