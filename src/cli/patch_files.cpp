@@ -84,6 +84,7 @@ auto read_with(const std::string& path, std::size_t most, std::string& bytes, Re
 Result<Exit> tell_of(const Arguments& arguments, const char* what, const std::string& file,
                      const std::string& contents) {
   return write_file(file, contents).map([&] {
+    if (is_standard_output(file)) return Exit::ok;
     fmt::print("{}\n", arguments.client.wants_json() ? api::text_of({{"file", file}})
                                                      : fmt::format("{} is in {}.", what, file));
     return Exit::ok;

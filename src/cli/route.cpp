@@ -211,6 +211,7 @@ Action declare_export(CLI::App& options) {
     const std::string& file = arguments->file;
     if (const Result<> written = file.empty() ? Result<>() : write_file(file, *show); !written)
       return tl::unexpected(written.error());
+    if (is_standard_output(file)) return Exit::ok;
     if (arguments->client.wants_json()) {
       fmt::print("{}\n", (file.empty() ? Json{{is_sheet ? "sheet" : "show", *show}} : Json{{"file", file}}).dump(2));
     } else {

@@ -1,6 +1,7 @@
 #include "cli/write_file.hpp"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -18,6 +19,13 @@ fs::perms permissions_of_a_new_file() {
 }
 
 }  // namespace
+
+bool is_standard_output(const std::string& path) {
+  struct stat named {};
+  struct stat output {};
+  return stat(path.c_str(), &named) == 0 && fstat(STDOUT_FILENO, &output) == 0 && named.st_dev == output.st_dev &&
+         named.st_ino == output.st_ino;
+}
 
 Result<> write_file(const std::string& path, const std::string& contents) {
   std::error_code unknown;

@@ -276,6 +276,17 @@ def test_a_file_that_cannot_be_written_whole_leaves_the_earlier_one(tmp_path):
             assert "array" in file.read_text() and file.stat().st_mode & 0o777 == 0o640
 
 
+def test_a_file_that_goes_to_standard_output_has_nothing_added(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        ask(plant, "route", "export", tmp_path / "export")
+        for onward in (">", "| cat >"):
+            for name, *words in (("backup", "backup"), ("show", "route", "export")):
+                shell = ("sh", "-c", f'"$@" {onward} "$0"', str(tmp_path / name))
+                corvane(*words, "/dev/stdout", "--controller", api.address.geturl(), "--wait", PATIENCE_S, prefix=shell)
+            assert "makes no change" in ask(plant, "restore", tmp_path / "backup", "--preview")
+            assert (tmp_path / "show").read_text() == (tmp_path / "export").read_text()
+
+
 def test_show_diff_tells_of_a_live_patch_that_an_apply_would_leave_wrong(tmp_path):
     with patchable(tmp_path) as (plant, api):
         assert "makes no change" in ask(plant, "show", "diff", show_file(tmp_path))
