@@ -34,6 +34,8 @@ Json json_of(const AsWritten& written) {
   Json wavs = Json::object();
   for (const auto& [stream, name] : written.wavs) wavs[stream] = json_of(name);
   Json object{{"output_labels", written.output_labels}, {"channel_labels", written.channel_labels}, {"wavs", wavs}};
+  if (!written.nodes_were.empty()) object["nodes_were"] = written.nodes_were;
+  if (!written.streams_were.empty()) object["streams_were"] = written.streams_were;
   if (!written.crews_outputs.empty()) object["crews_outputs"] = written.crews_outputs;
   if (!written.crews_channels.empty()) object["crews_channels"] = written.crews_channels;
   return object;
@@ -80,6 +82,8 @@ AsWritten as_written_in(const Json& object) {
   AsWritten written{object.at("output_labels"), object.at("channel_labels")};
   for (const auto& [stream, name] : object.at("wavs").get_ref<const Json::object_t&>())
     written.wavs[stream] = name_in(name);
+  written.nodes_were = object.value("nodes_were", written.nodes_were);
+  written.streams_were = object.value("streams_were", written.streams_were);
   written.crews_outputs = object.value("crews_outputs", CrewsLabels{});
   written.crews_channels = object.value("crews_channels", CrewsLabels{});
   return written;

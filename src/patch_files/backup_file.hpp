@@ -21,7 +21,9 @@ using CrewsLabels = std::map<std::string, std::vector<std::uint16_t>>;
 struct AsWritten {
   FileLabels output_labels;
   FileLabels channel_labels;
-  std::map<std::string, std::string> wavs{};  ///< by stream
+  std::map<std::string, std::string> wavs{};        ///< by stream
+  std::map<std::string, std::string> nodes_were{};  ///< the `was` lines that a restore has left in force, by name
+  std::map<std::string, std::string> streams_were{};
   CrewsLabels crews_outputs{};
   CrewsLabels crews_channels{};
 };

@@ -28,6 +28,20 @@ void set_file_labels(const FileLabels& labels, const CrewsLabels& crews, std::ve
   }
 }
 
+template <class Thing>
+std::map<std::string, std::string> restored_renames(const std::vector<Thing>& things) {
+  std::map<std::string, std::string> were;
+  for (const Thing& thing : things) {
+    if (!thing.removed && thing.restored_was) were[thing.name] = *thing.restored_was;
+  }
+  return were;
+}
+
+template <class Thing>
+void restore_renames(const std::map<std::string, std::string>& were, std::vector<Thing>& things) {
+  for (Thing& thing : things) thing.restored_was = were.contains(thing.name) ? were.at(thing.name) : thing.was;
+}
+
 /// What the crew's file may have called the WAV at `whole`. If the backup does not say: each end of that path, the
 /// longest first.
 std::vector<fs::path> wav_names_of(const Backup& backup, const std::string& stream, const fs::path& whole) {
@@ -78,7 +92,7 @@ void find_wav(const Backup& backup, const show::Show& running, show::Stream& sav
 
 Backup backup_of(show::Show running, Snapshot tables) {
   running.latency = running.written_latency.value_or(running.latency);
-  AsWritten written;
+  AsWritten written{.nodes_were = restored_renames(running.nodes), .streams_were = restored_renames(running.streams)};
   save_file_labels(running.nodes, written.output_labels, written.crews_outputs);
   save_file_labels(running.streams, written.channel_labels, written.crews_channels);
   for (const show::Stream& stream : running.streams) {
@@ -106,6 +120,9 @@ Result<show::Show> show_in(const Backup& backup, const show::Show& running) {
     set_file_labels(backup.as_written->output_labels, backup.as_written->crews_outputs, saved->nodes);
     set_file_labels(backup.as_written->channel_labels, backup.as_written->crews_channels, saved->streams);
   }
+  const AsWritten written = backup.as_written.value_or(AsWritten{});
+  restore_renames(written.nodes_were, saved->nodes);
+  restore_renames(written.streams_were, saved->streams);
   // A backup that was made under kernel stamps allows for them already.
   const bool needs_allowance = running.has_kernel_stamps && saved->stamp_noise != running.stamp_noise;
   return needs_allowance ? std::move(saved).map(assembly::with_kernel_stamps) : saved;

@@ -50,7 +50,9 @@ Positions match(const std::vector<Thing>& current, const std::vector<Thing>& fil
       const auto found = unclaimed.find(next.*name);
       if (positions[each] != kUnmatched || found == unclaimed.end()) continue;
       const Thing& old = current[found->second];
-      if (!can_become(old, next) || (only_if_renamed_already && (next.was.empty() || next.was != old.was))) continue;
+      const bool is_used =
+          !next.was.empty() && next.restored_was.value_or(next.was) == old.restored_was.value_or(old.was);
+      if (!can_become(old, next) || (only_if_renamed_already && !is_used)) continue;
       positions[each] = found->second;
       unclaimed.erase(found);
     }
@@ -82,6 +84,13 @@ Positions match(const std::vector<Thing>& current, const std::vector<Thing>& fil
     if (position == kUnmatched) position = end++;
   }
   return positions;
+}
+
+template <class Thing>
+void note_rename(const Thing& old, Thing& next) {
+  next.was = old.name == next.name ? old.was : old.name;
+  if (!next.restored_was && old.name == next.name) next.restored_was = old.restored_was;
+  if (next.restored_was == next.was) next.restored_was.reset();
 }
 
 template <class Thing>
@@ -142,7 +151,7 @@ void revise_nodes(const Show& file, const Positions& positions, std::uint32_t bi
       next.birth = old.birth;
       next.placed = old.placed;
       next.keeper = old.keeper;
-      next.was = old.name == next.name ? old.was : old.name;
+      note_rename(old, next);
       next.earlier_names = old.earlier_names;
       if (next.was != old.was && !old.was.empty()) next.earlier_names.push_back(old.was);
       if (keeps_box[each]) next.box = old.box;
@@ -216,7 +225,7 @@ void revise_streams(const Show& file, const Positions& positions, const Position
       next.ssrc_offset = old.ssrc_offset;
       next.media.flows = old.media.flows;
       next.labels = merged(old.labels, next.labels, control::channels_of(next.media));
-      next.was = old.name == next.name ? old.was : old.name;
+      note_rename(old, next);
       next.earlier_names = old.earlier_names;
       if (next.was != old.was && !old.was.empty() && std::ranges::count(next.earlier_names, old.was) == 0)
         next.earlier_names.push_back(old.was);

@@ -11,12 +11,12 @@ CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, p
                delay_samples, mute_when_unlocked, voter_in_file, voter, is_added_voter, seat, ptp, timing_priority,
                refuse_clock, uid, was, earlier_names, box, removed, first_display, displays, addresses, undescribed,
                replacement, birth, has_written_id, box_names, placed, keeper_in_file, keeper, may_lead, runs_on, labels,
-               own_latency, skew_window, restored);
+               own_latency, skew_window, restored, restored_was);
 CORVANE_FIELDS(show::LinkEnd, node, port);
 CORVANE_FIELDS(show::Link, name, network, upper, lower, length_m, bits_per_second, buffer_bytes, asymmetry, calibration,
                tunnelled, removed);
 CORVANE_FIELDS(show::Stream, name, sender, media, wav, was, removed, wav_name, card_inputs, earlier_names,
-               has_written_id, ssrc_offset, labels);
+               has_written_id, ssrc_offset, labels, restored_was);
 CORVANE_FIELDS(show::Route, receiver, media, foreign_backup);
 CORVANE_FIELDS(show::ForeignRoute, name, route);
 CORVANE_FIELDS(show::Show, transport, groups, name, start, latency, rehearsal_latency, skew_window, stamp_noise, venue,

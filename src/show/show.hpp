@@ -101,6 +101,8 @@ struct Node {
   std::string runs_on{};  ///< of a controller: the device on whose box `corvane run` starts it
   Labels labels{};        ///< of its outputs
   Restored restored = Restored::no;
+  /// If a restore has renamed it: the `was` that it had in the backup, which is the one that a file may still have.
+  std::optional<std::string> restored_was{};
 
   bool is_grandmaster() const { return role == Role::grandmaster || may_lead; }
   bool is_display(int output) const { return output >= first_display && output < first_display + displays; }
@@ -146,8 +148,9 @@ struct Stream {
   std::vector<std::uint16_t> card_inputs{};  ///< those that are fixed. See card_inputs_of()
   std::vector<std::string> earlier_names{};  ///< before `was`
   bool has_written_id = false;
-  std::uint32_t ssrc_offset = 0;  ///< keeps the SSRC that it had in stored format 3
-  Labels labels{};                ///< of its channels
+  std::uint32_t ssrc_offset = 0;              ///< keeps the SSRC that it had in stored format 3
+  Labels labels{};                            ///< of its channels
+  std::optional<std::string> restored_was{};  ///< as for a node
 };
 
 struct Route {

@@ -168,6 +168,32 @@ TEST(ARestore, OnBlankBoxesKnowsThatALabelIsTheCrewsThoughTheFileHasItToo) {
   }
 }
 
+TEST(ARestore, BringsBackWhichRenamesOfTheCrewsFileHaveBeenUsed) {
+  const auto file = [](std::string_view first, std::string_view second) {
+    return parsed(fmt::format(R"(name = "Gig"
+      controller = [{{ name = "control" }}]
+      device = [{{ {0}, kind = "amplifier", outputs = 2 }}, {{ {1}, kind = "amplifier", outputs = 4 }},
+                {{ name = "desk", kind = "console", grandmaster = true }}]
+      stream = [{{ {0}, from = "desk", channels = 1 }}, {{ {1}, from = "desk" }}])",
+                              first, second));
+  };
+  const auto saved = [](const show::Show& it) { return sound(read_backup(write_backup(backup_of(it, {})))); };
+  const show::Show before = file("name = 'a'", "name = 'b'");
+  const show::Show swap = file("name = 'b', was = 'a'", "name = 'a', was = 'b'");
+  const show::Show swapped = sound(revise(before, swap));
+  const auto moved_on = [&](const show::Show& it) {
+    return sound(revise(it, file("name = 'left', was = 'b'", "name = 'right', was = 'a'")));
+  };
+  const show::Show back = restored(saved(swapped), moved_on(swapped));
+  const show::Show undone = restored(saved(before), swapped);
+  for (const show::Show& running : {back, restored(saved(back), moved_on(back)), undone}) {
+    EXPECT_THAT(differences(running, sound(revise(running, without_removed(running)))), testing::IsEmpty());
+    const show::Show next = sound(revise(running, swap));
+    EXPECT_THAT(differences(swapped, next), testing::IsEmpty());
+    EXPECT_THAT(differences(swapped, sound(revise(next, swap))), testing::IsEmpty());
+  }
+}
+
 class HalfDone : public testing::Test {
  protected:
   HalfDone() {
