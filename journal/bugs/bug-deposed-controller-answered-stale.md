@@ -13,5 +13,4 @@ An export or a backup goes on doubting that receiver until it is heard again, as
 
 **Test.** `ALeaderThatMayHaveARival.DoubtsItsListsWhileItIsCutOff`.
 
-Not covered: a leader needs 2.2 s or more to notice a cut, and a rival can lead a little sooner. A leader that still hears most keepers takes a silent rack to be off,
-though a rival beyond a split may lead it.
+[A later fix](bug-leader-was-stale-beyond-a-split.md) covers the first seconds, and a leader that still hears most keepers.

@@ -13,3 +13,4 @@
 **Test.** `EndedFork.CompletesTheMuteAndTheGainThatWaitedForIt`, and the three after it.
 
 An independent test then found that an unmute which ended an early mute also lifted saved ones, so an output sounded the feed that had been patched away. Such an unmute is no longer kept: `AMailbox.KeepsNoUnmuteOfASavedMute…`.
+Nor is one that is wider than the waiting mutes, since the other side may have muted the rest: `AMailbox.KeepsNoUnmuteThatIsWider…`.

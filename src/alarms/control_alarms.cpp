@@ -52,7 +52,7 @@ Wording wording_of(Kind kind) {
               "Find what sends from that stream's addresses, and turn on source guard at the edge ports."};
     case Kind::second_store:
       return {"store", Cause::duplicate, "A second controller is running, with a store of its own",
-              "It stands by, and would take over without this controller's log or its pending requests.",
+              "It lacks this controller's log and its pending requests.",
               "Stop one of the two, or give both the same etcd."};
     case Kind::recording:
       return {"recording", Cause::disk, "The take has ended early at {}",

@@ -1,11 +1,11 @@
 // The endpoints that compare the running show with a file, and list its forks. changes.cpp has those that change it.
+#include "api/fork_export.hpp"
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
 #include "control/show/losses.hpp"
 #include "patch_files/snapshot.hpp"
 #include "show/document.hpp"
-#include "show/export.hpp"
 #include "show/revise.hpp"
 
 namespace corvane::api {
@@ -57,7 +57,7 @@ void get_forks(Service& service, const Call& call) {
         const auto& [forks, digest] = known;
         Json views = Json::array();
         for (const control::Fork& fork : forks) {
-          const Result<std::string> text = show::from_document(fork.show.document).map(show::to_toml);
+          const Result<std::string> text = export_of(fork);
           views.push_back({{"version", fork.show.version},
                            {"boxes", fork.boxes},
                            {"sides", fork.sides},

@@ -7,8 +7,8 @@ namespace corvane::api {
 std::string digest_of_sides(control::ControllerApi& desk) {
   std::string text = fmt::format("{}", desk.show()->digest);
   for (const control::Fork& fork : desk.forks())
-    text +=
-        fmt::format(" {} {} {} {}", fork.show.digest, fork.show.document.size(), fork.is_preferred, fork.sides.size());
+    text += fmt::format(" {} {} {} {} {}", fork.show.digest, fork.show.document.size(), fork.is_preferred,
+                        fork.sides.size(), fork.playing.size());
   for (const control::ListedDevice& device : desk.devices())
     text += fmt::format(" {} {}", device.reconciled, device.same_routes_since);
   return fmt::format("{:016x}", control::key_of(text));

@@ -216,7 +216,7 @@ class ControllerApi {
   /// Whether the nodes may yet prove show() to be old, as after the loss of the store.
   virtual bool may_have_old_show() const = 0;
 
-  /// How far the nodes bear show() out. `unheard` is for a store that has served a plant, of which no node is heard.
+  /// How far the nodes bear show() out. It is `unheard` until this leader has heard a box.
   enum class Backing : std::uint8_t { unheard, partial, confirmed };
   virtual Backing show_backing() const = 0;
 

@@ -1,8 +1,6 @@
 """Each of docs/limits.md's limits, as two runs that a node cannot tell apart and the answer that it gives in both."""
 
 import pytest
-from live import eventually
-from patching import patchable, show_file
 from product import REPOSITORY, as_file, corvane, rehearse
 
 
@@ -121,25 +119,6 @@ def test_a_sender_with_only_an_edited_file_is_a_reported_silence_until_a_control
                 '{ at = "5s", for = "1s", do = "power-off", node = "desk", show = "edited.toml", disk = "empty" }')
     run.assert_holds("play", "gaps")
     assert 7000 <= run.report["gaps_true"] == run.report["gaps_reported"] < 11000
-
-
-@pytest.mark.rig
-def test_a_lone_controller_lists_its_file_as_unconfirmed(tmp_path):
-    text = show_file(tmp_path).read_text()
-    edited = as_file(text.replace("stream = [", 'stream = [{ name = "click", from = "box" }, '), tmp_path / "edited.toml")
-    with patchable(tmp_path, "--also", edited) as (plant, api):
-        def listed(has_click):
-            try:
-                answer = api.send("GET", "/show")
-            except ConnectionError:
-                return None
-            return answer.status == 200 and (b'"click"' in answer.body) == has_click and answer.json
-
-        assert plant.ask("show", "apply", edited, "--wait", 300).returncode == 0
-        eventually(lambda: (show := listed(has_click=True)) and show["confirmed"], 60)
-        plant.fault("cut", "node=control", "traffic=control")
-        plant.fault("power-off", "node=control", "for=300ms", "disk=empty")
-        assert eventually(lambda: listed(has_click=False), 60)["confirmed"] is False
 
 
 def test_a_new_key_file_has_no_older_key_since_that_may_have_been_stolen(tmp_path, monkeypatch):

@@ -65,6 +65,20 @@ def test_after_a_lost_store_a_receiver_that_an_apply_added_is_in_doubt_too(tmp_p
         assert client.send("GET", client.path("receivers", "late:1") + "/active").status == 503
 
 
+def test_a_lone_controller_with_an_empty_store_gives_its_file_only_as_the_unconfirmed_show(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        fault(plant, "cut", "node=control", "traffic=control")
+        fault(plant, "power-off", "node=control", "for=300ms", "disk=empty")
+
+        def has_stopped_waiting_for_boxes():
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                return api.get("/show?unconfirmed=true")["version"] == 0 and api.send("GET", "/status?device=array").status == 200
+
+        eventually(has_stopped_waiting_for_boxes, 60)
+        assert api.send("GET", "/show").status == 503
+        assert not api.get("/status")["show_confirmed"] and not api.get("/show?unconfirmed=true")["confirmed"]
+
+
 def test_the_export_never_passes_a_pending_route_for_the_live_one(tmp_path):
     def on_the_wedge(answer):
         return [each["stream"] for each in tomllib.loads(answer.body.decode())["route"] if each["to"] == "wedge-1"]

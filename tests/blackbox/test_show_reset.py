@@ -1,6 +1,7 @@
 """`corvane show reset` and `corvane show keep`, as the crew runs them."""
 
 import subprocess
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -70,6 +71,10 @@ def test_keep_ends_a_real_fork_and_takes_no_route_without_consent(tmp_path, choi
         eventually(lambda: ("wedge-1", 1, "click") in playing(plant), 60)
         eventually(lambda: [len(fork["boxes"]) for fork in api.get("/show/forks")["forks"]] == [6], 60)
 
+        def exported():
+            return [(route["stream"], route["to"]) for route in tomllib.loads(api.get("/show/forks")["forks"][0]["text"])["route"]]
+
+        eventually(lambda: ("click", "wedge-1") in exported(), 60)
         said = eventually(lambda: "would remove click" in (done := keep("--side", "control", "--wait", 1)).stderr and done.stderr, 60)
         assert "--remove-routes" in said and "cannot be reached" not in said
         done = keep(*choice, "--wait", 300)

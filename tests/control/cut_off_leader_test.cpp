@@ -35,5 +35,72 @@ TEST_F(ALeaderThatMayHaveARival, HasNoDoubtOfARackThatIsSwitchedOffWhileItLeads)
   EXPECT_FALSE(desk().devices()[0].may_have_more);
 }
 
+/// The second controller stands by.
+class ALeaderWithARival : public testing::Test {
+ protected:
+  ALeaderWithARival() {
+    model.learns_addresses = true;
+    model.controller(1).power_off();
+    model.controller(0).reboot();
+    model.run_for(3s);
+    model.controller(1).power_on();
+    model.run_for(3s);
+    EXPECT_FALSE(desk(1).leadership().leading);
+  }
+
+  Controller& desk(std::size_t which) { return model.controller(which).desk.value(); }
+  /// The first controller must be in doubt of rack 0 before the second has patched it.
+  void expect_doubt_beyond_a_split(const std::set<NodeId>& near) {
+    model.is_lost = [&](const Model::Datagram& it) { return near.contains(it.from) != near.contains(it.to); };
+    const Request patch{"patch", "crew", Patch{{remove(0, 0)}}};
+    for (int ms = 0; desk(1).submit(patch).outcome != Outcome::acknowledged; ++ms) {
+      ASSERT_LT(ms, 10'000);
+      model.run_for(1ms);
+    }
+    for (const Duration later : {0s, 20s}) {
+      model.run_for(later);
+      EXPECT_FALSE(desk(0).devices()[0].reconciled);
+      EXPECT_TRUE(desk(0).devices()[0].may_have_more);
+    }
+  }
+
+  Model model{small_plant(3), 2, 1, /*has_two_stores=*/true};
+};
+
+TEST_F(ALeaderWithARival, IsInDoubtBeforeThatCanTakeOver) { expect_doubt_beyond_a_split({model.controller(0).id}); }
+
+TEST_F(ALeaderWithARival, DoubtsARackBeyondASplitThoughItHearsAllKeepers) {
+  expect_doubt_beyond_a_split({1, 2, 3, model.controller(0).id});
+  EXPECT_TRUE(desk(0).devices()[1].reconciled);
+}
+
+TEST_F(ALeaderWithARival, HasNoDoubtOnceThatHasBeenStopped) {
+  model.controller(1).power_off();
+  model.on_tick = [&] { ASSERT_EQ(desk(0).show_backing(), ControllerApi::Backing::confirmed); };
+  model.run_for(10s);
+  model.node(0).power_off();
+  model.run_for(10s);
+  EXPECT_TRUE(desk(0).devices()[0].reconciled);
+}
+
+TEST_F(ALeaderWithARival, ThatSharesNoNetworkWithItSaysSoAndEndsItsRequestsOnceThatIsStopped) {
+  model.controller(0).cut.blue = model.controller(1).cut.red = true;
+  model.run_for(10s);
+  const Request patch{"patch", "crew", Patch{{remove(0, 0)}}};
+  const std::uint64_t promise = desk(0).leadership().epoch;
+  desk(0).submit(patch);
+  model.run_for(3s);
+  EXPECT_LT(desk(0).leadership().epoch, promise + 10) << "each round is a write at every keeper";
+  EXPECT_NE(desk(0).show_backing(), ControllerApi::Backing::confirmed);
+  EXPECT_THAT(desk(0).submit(patch).reason, HasSubstr("stop one of the two"));
+  for (const std::size_t which : {0, 1})
+    EXPECT_EQ(std::ranges::count(desk(which).troubles(), Trouble::Kind::second_store, &Trouble::kind), 1);
+  model.controller(1).power_off();
+  model.controller(0).cut = {};
+  for (int tries = 0; tries < 10; ++tries) desk(0).submit(patch), model.run_for(1s);
+  EXPECT_EQ(desk(0).submit(patch).outcome, Outcome::acknowledged);
+  EXPECT_THAT(desk(0).troubles(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace corvane::control::test

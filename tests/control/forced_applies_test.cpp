@@ -84,6 +84,7 @@ TEST_F(AForcedApply, ThatABoxHasIsLeftForTheCrewToChooseThoughThatBoxIsOff) {
   switch_the_plant(true);
   EXPECT_THAT(desk().forks(), testing::SizeIs(1));
   EXPECT_NE(desk().show()->digest, acknowledged);
+  EXPECT_THAT(ask(add(1, 4, 1)).reason, HasSubstr("run `corvane show keep`"));
 }
 
 }  // namespace

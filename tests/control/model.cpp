@@ -81,11 +81,13 @@ Plant small_plant(std::size_t racks, std::uint16_t outputs) {
   return plant;
 }
 
-Model::Model(Plant plant, std::size_t controllers, std::uint64_t seed) : plant_(std::move(plant)), random_(seed) {
+Model::Model(Plant plant, std::size_t controllers, std::uint64_t seed, bool has_two_stores)
+    : plant_(std::move(plant)), random_(seed) {
   for (NodeId id = 0; id < plant_.devices.size() + controllers; ++id) {
     const bool controls = id >= plant_.devices.size();
     if (controls) controllers_.push_back(uid_of(id));
-    nodes_.push_back(std::make_unique<Node>(*this, id, controls ? &store_ : nullptr));
+    Storage& store = has_two_stores && id > plant_.devices.size() ? second_store_ : store_;
+    nodes_.push_back(std::make_unique<Node>(*this, id, controls ? &store : nullptr));
   }
   for (const auto& each : nodes_) each->power_on();
 }
@@ -265,6 +267,7 @@ void Model::Node::commit(Transaction transaction) {
 bool Model::Node::is_addressed_by(Uid to) const {
   const bool is_box = id < model_.plant_.devices.size();
   if (is_box && (to == ControlTransport::kEveryone || to == holder_of(key_store.ring().box))) return true;
+  if (to == ControlTransport::kAllControllers && &model_.nodes_.back()->disk == &model_.second_store_) return !is_box;
   if (!model_.real_) return to == uid_of(id);
   return is_box ? box && box->settings() && to == box->settings()->uid : to == model_.real_->controller.uid;
 }

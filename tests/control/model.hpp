@@ -37,7 +37,7 @@ class Model {
  public:
   /// Its nodes are the plant's devices and then the controllers, which share one store. All have power. The
   /// last three devices are the keepers.
-  explicit Model(Plant plant, std::size_t controllers = 1, std::uint64_t seed = 1);
+  explicit Model(Plant plant, std::size_t controllers = 1, std::uint64_t seed = 1, bool has_two_stores = false);
 
   /// In place of the made-up show: one controller with a real compiler, and the first settings of each box.
   struct RealShow {
@@ -74,7 +74,8 @@ class Model {
 
   Duration refounded_by{};  ///< no node is told when it changes
   std::set<StreamId> silent_streams;
-  bool learns_addresses = false;  ///< what a controller is told as it powers up
+  bool learns_addresses = false;        ///< what a controller is told as it powers up
+  std::map<Uid, wire::Ipv4> addresses;  ///< that a controller has learnt
   double loss = 0;
   double duplication = 0;
   Duration jitter{};
@@ -100,6 +101,7 @@ class Model {
   std::map<std::string, Reply> replies_;
 
   Storage store_;
+  Storage second_store_;
   const Node* holder_ = nullptr;
   Duration lease_ends_{};
 };
@@ -158,6 +160,7 @@ struct Model::Node final : private Outlet, private Playout {
   void send(Leg leg, Uid to, Bytes datagram) override;
   void commit(Transaction transaction) override;
   KeyStore& keys() override { return key_store; }
+  wire::Ipv4 address_of(Uid node, Leg) const override { return model_.addresses[node]; }
   void prepare(std::span<const media::Route> routes) override;
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override;
   void begin_regardless(const media::Route&) override {}

@@ -53,6 +53,22 @@ TEST_F(AnApply, ThatPlacesASpareWaitsUntilThatHasTriedItsFiles) {
   EXPECT_EQ(reply_while("", false).outcome, Outcome::acknowledged);
 }
 
+TEST_F(AnApply, IsRefusedIfASendersSpareLacksTheAddressThatTheShowGivesIt) {
+  const auto replace_by_one_at = [&](const std::string& id, wire::Ipv4 address) {
+    model.addresses[holder_of("desk")] = address;
+    const Request request{id, "", ApplyShow{model.edited_file([](Plant& it) {
+                            it.devices[4].placed = 2;
+                            it.streams[7].source.stream.flows.red.source = wire::Ipv4::of(10, 1, 0, 5);
+                          })}};
+    leader().submit(request);
+    model.run_for(2s);
+    return leader().submit(request);
+  };
+  EXPECT_THAT(replace_by_one_at("one", wire::Ipv4::of(10, 1, 0, 9)).reason,
+              HasSubstr("`red_address` of desk is 10.1.0.5"));
+  EXPECT_EQ(replace_by_one_at("two", wire::Ipv4::of(10, 1, 0, 5)).outcome, Outcome::acknowledged);
+}
+
 TEST_F(AnApply, DoesNotActUntilMostKeepersHaveSavedIt) {
   for (const NodeId keeper : {2, 3}) model.node(keeper).power_off();
   EXPECT_EQ(apply("one").outcome, Outcome::pending);

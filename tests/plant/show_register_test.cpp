@@ -70,6 +70,15 @@ TEST_F(ShowRegister, AControllerWithAnotherShowsFileLeavesItsEmptyStoreForTheRig
   EXPECT_TRUE(played_throughout(run, "amp"));
 }
 
+TEST_F(ShowRegister, BoxesWithNoFileDoNotVoteForAControllerThatHasTheWrongOne) {
+  write("other.toml", {{R"(name = "Gig")", R"(name = "Other")"}, {R"(name = "gm")", R"(name = "clock")"}});
+  const Rehearsal run = play(R"({ at = "0s", for = "50ms", do = "power-off", node = "control", show = "other.toml" },
+    { at = "0s", for = "10ms", do = "power-off", node = "desk", spare = "one" },
+    { at = "0s", for = "10ms", do = "power-off", node = "amp", spare = "two" },
+    { at = "0s", for = "10ms", do = "power-off", node = "wedge", spare = "three" })");
+  EXPECT_THAT(run.facts<evidence::Leads>("control"), testing::IsEmpty());
+}
+
 TEST_F(ShowRegister, OneBoxWithAnotherShowsFileDoesNotPreventTheFounding) {
   write("other.toml", {{R"(name = "Gig")", R"(name = "Other")"}});
   const Rehearsal run = play(R"({ at = "0s", for = "10ms", do = "power-off", node = "wedge", show = "other.toml" },

@@ -255,6 +255,7 @@ LocalTime Controller::lead() {
   }
   if (!term_) return next;
 
+  if (rivals_->has_just_lost_rival(now_())) term_->receivers().note_lost_rival(now_());
   next = std::min(next, term_->run(rivals_->state() == Rivals::State::working, !rivals_->is_alone(), now_()));
   follow_term();
   if (std::optional<Transaction> transaction = term_->begin_commit(unsaved_id_ || rivals_->wants_commit(), now_())) {
@@ -348,7 +349,11 @@ std::vector<Fork> Controller::forks() const { return term_ ? term_->show().forks
 std::vector<Trouble> Controller::troubles() const {
   std::vector<Trouble> troubles = troubles_.list(nodes_, now_());
   if (term_) std::ranges::copy(term_->show().troubles(now_()), std::back_inserter(troubles));
-  if (term_ && rivals_->has_rival(now_())) troubles.push_back({Trouble::Kind::second_store, {}, 1});
+  if (term_ && rivals_->has_rival(now_())) {
+    troubles.push_back({Trouble::Kind::second_store, {}, 1});
+  } else if (term_ && term_->show().has_unheard_rival(now_())) {
+    troubles.push_back({Trouble::Kind::second_store, {}, 1, "The two cannot hear each other, so both are leading"});
+  }
   return troubles;
 }
 

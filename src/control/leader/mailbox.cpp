@@ -50,14 +50,19 @@ std::vector<Mailbox::Entry> Mailbox::entries_for_any_show(std::span<const proto:
   std::vector<Entry> kept;
   // Such an unmute has been heard already, as it ended an early mute.
   const auto ends_a_kept_mute = [&](const proto::Edit& edit) {
+    std::set<std::size_t> open;
     const proto::Route& span = edit.route();
-    const auto is_under = [&](const proto::Edit& it) {
-      return mutes(it) && it.route().output() < span.output() + span.count() &&
-             span.output() < it.route().output() + it.route().count();
-    };
-    return std::ranges::any_of(kept, [&](const Entry& it) {
-      return is_of_mutes(it.op) && std::ranges::any_of(it.op.patch().edits(), is_under);
-    });
+    for (std::size_t output = span.output(); output < std::min<std::size_t>(span.output() + span.count(), saved.size());
+         ++output)
+      open.insert(output);
+    for (const Entry& earlier : kept) {
+      if (mutes(edit) || !is_of_mutes(earlier.op)) continue;
+      for (const proto::Edit& it : earlier.op.patch().edits()) {
+        if (mutes(it))
+          open.erase(open.lower_bound(it.route().output()), open.lower_bound(it.route().output() + it.route().count()));
+      }
+    }
+    return mutes(edit) || (open.empty() && span.output() < saved.size());
   };
   const auto lifts_a_saved_mute = [&](const proto::Edit& edit) {
     const std::size_t end = std::min<std::size_t>(edit.route().output() + edit.route().count(), saved.size());
@@ -71,7 +76,7 @@ std::vector<Mailbox::Entry> Mailbox::entries_for_any_show(std::span<const proto:
     const proto::Op& op = entry.op;
     const auto& edits = op.patch().edits();
     const bool is_of_settings = op.has_patch() && !op.patch().restores() && std::ranges::all_of(edits, is_setting);
-    const bool was_heard = is_of_mutes(op) && std::ranges::any_of(edits, ends_a_kept_mute) &&
+    const bool was_heard = is_of_mutes(op) && std::ranges::all_of(edits, ends_a_kept_mute) &&
                            std::ranges::none_of(edits, lifts_a_saved_mute);
     // An unmute or a gain may be meant for the routes that an earlier request was to bring.
     if (op.has_withdraw() || op.has_end() || (is_of_settings && !follows_a_lost_request) ||

@@ -190,14 +190,26 @@ const Mirror* Receivers::unheard() const {
 }
 
 void Receivers::note_cut_off(bool is_cut_off, LocalTime now) {
+  std::erase_if(beyond_a_split_,
+                [this](Uid uid) { return !at(uid).may_have_changed_leader() || at(uid).device().removed; });
+  is_cut_off_ = is_cut_off || !beyond_a_split_.empty();
+  if (is_cut_off) doubt_the_silent(now);
+}
+
+void Receivers::note_lost_rival(LocalTime now) { beyond_a_split_.merge(doubt_the_silent(now)); }
+
+std::set<Uid> Receivers::doubt_the_silent(LocalTime now) {
   constexpr Duration kBetweenReviews = 100ms;
   constexpr Duration kSoonestTakeover = 1700ms;
-  is_cut_off_ = is_cut_off;
-  if (!is_cut_off || now < contact_review_at_) return;
+  std::set<Uid> silent;
+  if (now < contact_review_at_) return silent;
   contact_review_at_ = now + kBetweenReviews;
   for (auto& [uid, mirror] : mirrors_) {
-    if (!mirror.link().heard_since(now - kSoonestTakeover)) mirror.note_lost_contact();
+    if (mirror.link().heard_since(contact_review_at_ - kSoonestTakeover)) continue;
+    mirror.note_lost_contact();
+    silent.insert(uid);
   }
+  return silent;
 }
 
 Receivers::Room Receivers::room_for(const std::map<Uid, Streams>& more) const {

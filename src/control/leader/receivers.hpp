@@ -63,6 +63,8 @@ class Receivers {
 
   /// This leader is cut off while it does not hear most keepers, in a plant that another controller could lead.
   void note_cut_off(bool is_cut_off, LocalTime now);
+  /// It is cut off too from then until it hears the receivers that are silent meanwhile.
+  void note_lost_rival(LocalTime now);
   bool is_cut_off() const { return is_cut_off_; }
   /// Whether that receiver may hold more than its mirror.
   bool may_have_more(const Mirror& mirror) const {
@@ -127,6 +129,7 @@ class Receivers {
   void hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now);
   void tell(const Mirror& mirror, const std::vector<Incident>& incidents, LocalTime now);
   void note_old_store();
+  std::set<Uid> doubt_the_silent(LocalTime now);
   void touch(Uid receiver);
   void learn_sources(const Mirror& mirror) const;
   void claim(const Mirror& mirror);
@@ -159,6 +162,7 @@ class Receivers {
   bool is_founded_ = false;
   bool is_cut_off_ = false;
   LocalTime contact_review_at_;
+  std::set<Uid> beyond_a_split_;  ///< these may be with a controller that has another store
   bool may_lead_ = false;
   bool is_crowded_ = false;
   GapPace gap_pace_;

@@ -105,6 +105,15 @@ std::vector<const RequestLog::Entry*> RequestLog::pending() const {
   return pending;
 }
 
+std::vector<const RequestLog::Entry*> RequestLog::unticketed(const std::string& scene) const {
+  constexpr std::size_t kMost = 32;
+  std::vector<const Entry*> found;
+  for (auto each = entries_.rbegin(); each != entries_.rend() && found.size() < kMost; ++each) {
+    if (each->second.unticketed_scene == scene) found.push_back(&each->second);
+  }
+  return found;
+}
+
 Reply RequestLog::as_told(const Entry& entry) const {
   const Reply& reply = entry.reply;
   if (reply.outcome == Outcome::pending || !is_unsaved(number_of(entry))) return reply;

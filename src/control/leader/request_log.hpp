@@ -31,7 +31,8 @@ class RequestLog {
     bool awaits_all = false;                 ///< no answer until every receiver has been live under this leader
     std::string recalls{};                   ///< as in LogEntry
     std::string withdraws{};
-    bool is_half_done = false;  ///< as in Request
+    bool is_half_done = false;       ///< as in Request
+    std::string unticketed_scene{};  ///< that it is for, if no ticket would stop a late copy
   };
 
   explicit RequestLog(Kind kind) : kind_(kind) {}
@@ -53,6 +54,9 @@ class RequestLog {
 
   /// Those that have no outcome yet, oldest first.
   std::vector<const Entry*> pending() const;
+
+  /// The last few with that `unticketed_scene`.
+  std::vector<const Entry*> unticketed(const std::string& scene) const;
 
   /// An outcome is told only once the store holds it. Until then the request reads as pending.
   Reply as_told(const Entry& entry) const;

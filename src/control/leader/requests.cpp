@@ -29,6 +29,13 @@ bool is_of_a_scene(const Request& request) {
   return is_for_all(request) && !std::holds_alternative<Withdraw>(request.action);
 }
 
+std::string scene_of(const Action& action) {
+  if (const auto* save = std::get_if<SaveScene>(&action)) return save->name;
+  if (const auto* recall = std::get_if<RecallScene>(&action)) return recall->name;
+  const auto* deletion = std::get_if<DeleteScene>(&action);
+  return deletion ? deletion->name : "";
+}
+
 /// Saves copying the routes of a restore, which play no part in its digest.
 std::uint64_t digest_of_try(const Request& it) {
   const auto* patch = std::get_if<Patch>(&it.action);
@@ -337,6 +344,35 @@ Checked<> Requests::make_room(const Parts& parts, LocalTime now) {
   return {};
 }
 
+/// A receiver that joins a scene may have missed earlier requests for it. It gets their receipts first, since nothing
+/// else would stop a late copy that has no ticket, once the store is lost.
+void Requests::pass_on_receipts(const std::string& scene, const Parts& parts, LocalTime now) {
+  std::vector<const RequestLog::Entry*> earlier = outcomes_.log().unticketed(scene);
+  std::ranges::copy(outcomes_.refusals().unticketed(scene), std::back_inserter(earlier));
+  for (const RequestLog::Entry* entry : earlier) {
+    const RequestKey key = key_of(entry->reply.id);
+    const auto has_it = [&](const auto& each) { return each.second.receipt(key, entry->digest) != nullptr; };
+    const auto witness = std::ranges::find_if(receivers_.mirrors(), has_it);
+    const Outcome outcome = entry->reply.outcome;
+    if (witness == receivers_.mirrors().end() || outcome == Outcome::pending || outcome == Outcome::unavailable)
+      continue;
+    const std::span<const Uid> list = witness->second.table().receivers(*witness->second.receipt(key, entry->digest));
+    proto::Op op;
+    op.set_request(key);
+    op.set_digest(entry->digest);
+    set_receivers(op, {list.begin(), list.end()});
+    *op.mutable_end() = outcome == Outcome::refused ? refusal_of(entry->reply.refusal, entry->reply.reason)
+                                                    : ending_of(Receipt::NO_PART);
+    for (const auto& [uid, part] : parts) {
+      const Mirror& mirror = receivers_.at(uid);
+      const bool lacks_it = !mirror.table().receipt(key) && !mirror.mailbox().find(key, entry->digest);
+      const bool has_room = mirror.mailbox().requests() < Mailbox::kCapacity / 4;
+      if (part.has_save() && lacks_it && has_room && !std::ranges::binary_search(list, uid))
+        receivers_.enqueue(uid, op, true, now);
+    }
+  }
+}
+
 Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts parts, bool is_vetted,
                       const std::optional<proto::Op::End>& refusal) {
   if (const Checked<> room = make_room(parts, asked.now); !room) return unavailable(room.error().reason);
@@ -346,6 +382,9 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   entry.patched_at = request.at ? request.at : entry.time;
   if (const auto* recall = std::get_if<RecallScene>(&request.action)) entry.recalls = recall->name;
   if (const auto* withdrawal = std::get_if<Withdraw>(&request.action)) entry.withdraws = withdrawal->request;
+  if (!request.ticket) entry.unticketed_scene = scene_of(request.action).substr(0, kLongestName);
+  if (const auto* save = std::get_if<SaveScene>(&request.action); save && !refusal)
+    pass_on_receipts(save->name, parts, asked.now);
   entry.receivers = listed;
   std::ranges::sort(entry.receivers, {}, [&](Uid uid) { return receivers_.at(uid).device().node; });
   for (const Uid uid : entry.receivers) entry.reply.receivers.push_back({.receiver = receivers_.at(uid).device().name});

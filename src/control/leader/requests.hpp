@@ -52,6 +52,7 @@ class Requests {
   Checked<> make_room(const Parts& parts, LocalTime now);
   std::string obstacle_to(const Parts& parts) const;
   RequestLog::Entry entry_for(const Try& asked) const;
+  void pass_on_receipts(const std::string& scene, const Parts& parts, LocalTime now);
   Reply queue(const Try& asked, const std::vector<Uid>& listed, Parts parts, bool is_vetted,
               const std::optional<proto::Op::End>& refusal = {});
 

@@ -33,6 +33,10 @@ bool Rivals::has_rival(LocalTime now) const {
   return std::ranges::any_of(others_, [&](const auto& each) { return is_rival(each.second, now); });
 }
 
+bool Rivals::has_just_lost_rival(LocalTime now) const {
+  return rival_heard_ && now - *rival_heard_ > kSilence / 2 && now - *rival_heard_ < 2 * kSilence;
+}
+
 void Rivals::note_node(LocalTime now) {
   if (!hearing_since_ || now - node_heard_ > kSilence) hearing_since_ = now;
   node_heard_ = now;
@@ -58,7 +62,7 @@ void Rivals::hear(const proto::Claim& claim, LocalTime now) {
   const auto echo = std::ranges::find(claim.echoes(), own_.life(), &proto::Claim::Echo::life);
   is_urgent_ |= is_news || claim.listens();
   if (echo == claim.echoes().end() || own_.sequence() - echo->sequence() >= claimed_.size()) return;
-  if (claim.store() != own_.store() || echo->has_committed_since()) other.rival_at = now;
+  if (claim.store() != own_.store() || echo->has_committed_since()) rival_heard_ = other.rival_at = now;
 }
 
 bool Rivals::wants_commit() const {

@@ -27,6 +27,9 @@ class Rivals {
   /// Whether a controller with another store is running.
   bool has_rival(LocalTime now) const;
 
+  /// Whether one has just fallen silent. It may have stopped, or be about to lead beyond a split.
+  bool has_just_lost_rival(LocalTime now) const;
+
   void note_node(LocalTime now);
   void note_promise(std::uint64_t promise);
   void hear(const proto::Claim& claim, LocalTime now);
@@ -63,6 +66,7 @@ class Rivals {
   std::map<Life, Other> others_;
   std::optional<LocalTime> hearing_since_;
   LocalTime node_heard_;
+  std::optional<LocalTime> rival_heard_;
   bool is_urgent_ = true;
 };
 

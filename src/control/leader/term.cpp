@@ -68,6 +68,10 @@ Reply Term::completed(Reply reply, std::string_view id) const {
   reply.id = id;
   reply.ticket = outcomes_.ticket();
   if (reply.outcome == Outcome::pending && !failure_.empty()) reply.reason = kCannotSave + failure_;
+  if (reply.outcome == Outcome::pending && reply.order > 0 &&
+      reply.reason.find("`corvane show keep`") == std::string::npos) {
+    if (const std::string advice = show_.advice(now_); !advice.empty()) reply.reason += "; " + advice;
+  }
   // The id stands for another request, which `pending` would seem to be about.
   if (reply.outcome == Outcome::pending && reply.refusal == Refusal::id_reused) reply.outcome = Outcome::unavailable;
   return reply;
@@ -86,7 +90,7 @@ std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {
 LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   now_ = now;
   LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
-  receivers_.note_cut_off(may_have_rival && !(may_lead && show_.is_attached()), now);
+  receivers_.note_cut_off(may_have_rival && !(may_lead && show_.is_attached() && !show_.has_unheard_rival(now)), now);
   receivers_.keep_room_of([this] { return std::as_const(show_).applies().leaving(); });
   if (receivers_.knows_store_is_old() && !std::exchange(has_old_store_, true)) {
     memos_.drop_inherited_schedules();

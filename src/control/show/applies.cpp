@@ -253,7 +253,7 @@ tl::expected<Applies::Proposal, Reply> Applies::judge(const Request& request, Lo
   std::erase_if(first_asked_, [&](const auto& each) { return now - each.second > kLongestRetry; });
   const LocalTime first_asked = first_asked_.try_emplace(key_of(request.id), now).first->second;
   return check_apply(facts(now), {request, proposal->next, proposal->plan, first_asked, context_.own_uid,
-                                  context_.compiler.is_rehearsal})
+                                  context_.compiler.is_rehearsal, context_.outlet})
       .and_then([&] { return check_keepers(proposal->version, apply.kind != Kind::apply); })
       .map([&] { return std::move(*proposal); });
 }
@@ -411,11 +411,6 @@ Reply Applies::progress_of(const proto::ShowReceipt& receipt, LocalTime now) con
     reply.receivers.push_back(has_committed ? progress.of(receipt, part, known, context_.outlet)
                                             : Progress{part.name()});
   sum_up(reply);
-  const auto is_fork = [&](const auto& each) {
-    return !each.second.boxes.empty() && !each.second.is_being_fetched(now);
-  };
-  if (reply.outcome == Outcome::pending && has_committed && std::ranges::any_of(context_.others.all(), is_fork))
-    reply.reason += "; the show has forked, so run `corvane show keep`";
   return reply;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "media/description.hpp"
+#include "wire/address_text.hpp"
 
 namespace corvane::control {
 namespace {
@@ -183,6 +184,29 @@ Verdict check_boxes(const ApplyFacts& facts, const ApplyCase& asked) {
   return {};
 }
 
+/// Receivers take a sender's streams only from the addresses that the show gives it, if it gives any.
+Verdict check_addresses(const ApplyFacts& facts, const ApplyCase& asked) {
+  for (const Plant::Stream& stream : asked.next.plant.streams) {
+    if (stream.removed || asked.is_rehearsal) continue;
+    const Plant::Device& sender = asked.next.plant.devices[stream.sender.value()];
+    const auto before = facts.mirrors.find(sender.uid);
+    if (before == facts.mirrors.end() || before->second.device().placed == sender.placed) continue;
+    for (const std::string& box : std::ranges::find(asked.next.members, sender.uid, &Member::uid)->boxes) {
+      for (const Leg leg : kLegs) {
+        const wire::Ipv4 given = stream.source.stream.flows[leg].source;
+        const wire::Ipv4 own = asked.outlet.address_of(holder_of(box), leg);
+        if (given == wire::Ipv4{} || own == wire::Ipv4{} || own == given) continue;
+        return must_refuse(
+            Refusal::invalid,
+            fmt::format("nobody would take the streams of {0}, as the `{2}_address` of {1} is {3}, and {0} has {4}; "
+                        "give {0} the addresses of {1}, or first apply a file with its own",
+                        box, sender.name, name(leg), wire::dotted(given), wire::dotted(own)));
+      }
+    }
+  }
+  return {};
+}
+
 /// A sender changes its stream at once, but a table takes the version only after the scenes before it have switched.
 Verdict check_scenes(const ApplyFacts& facts, const ApplyCase& asked) {
   const auto ends = [&](const Plant::Stream& it) { return shrinks(it, asked.next.plant); };
@@ -269,8 +293,9 @@ tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vect
 }
 
 Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked) {
-  for (const auto check : {check_leader, check_foreign_streams, check_rehearsal, check_clocks, check_consent,
-                           check_unheard, check_room, check_boxes, check_latency, check_recorders, check_scenes}) {
+  for (const auto check :
+       {check_leader, check_foreign_streams, check_rehearsal, check_clocks, check_consent, check_unheard, check_room,
+        check_boxes, check_addresses, check_latency, check_recorders, check_scenes}) {
     if (Verdict verdict = check(facts, asked); !verdict) return verdict;
   }
   return {};

@@ -18,6 +18,7 @@ struct ApplyCase {
   LocalTime first_asked;
   Uid leader = 0;
   bool is_rehearsal = false;
+  const Outlet& outlet;
 };
 
 Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked);

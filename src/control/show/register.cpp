@@ -205,7 +205,7 @@ std::vector<ShowId> Register::forked_values() const {
 }
 
 bool Register::direct(Holder box, const proto::ShowReport& report, proto::ShowDirective& directive) const {
-  if (!is_founded() || saved_revision_ < sendable_from_ || !report.disk_works()) return false;
+  if (!is_founded() || is_held_ || saved_revision_ < sendable_from_ || !report.disk_works()) return false;
   KeeperView keeper;
   for_each_keeper([&](const KeeperView& it) {
     if (it.box == box) keeper = it;

@@ -91,6 +91,9 @@ class Register {
   /// Adds a Prepare or an Accept, if that box is a keeper and lacks one. `report` is the box's last.
   bool direct(Holder box, const proto::ShowReport& report, proto::ShowDirective& directive) const;
 
+  /// While it is held back, direct() adds nothing.
+  void hold_back(bool is_held) { choices_ += std::exchange(is_held_, is_held) != is_held ? 1 : 0; }
+
   /// Changes whenever direct() may have something new to say.
   std::uint64_t revision() const { return saved_revision_ + choices_; }
 
@@ -129,6 +132,7 @@ class Register {
   bool has_chosen_ = false;
   bool has_committed_ = false;
   bool is_edited_ = false;
+  bool is_held_ = false;
   std::optional<Fetch> wanted_;
   proto::RegisterStamp wanted_stamp_;
   std::map<std::uint64_t, ShowId> forked_values_;  ///< by the digest of the version

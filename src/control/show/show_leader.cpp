@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kReviewInterval = 100ms;
 /// A review reads every box, so a large plant's routine news is gathered for this long for each thousand boxes.
 constexpr Duration kGathering = 2ms;
+/// A leader that is alone begins a round for each keeper with a higher promise, and for each version that it fetches.
+constexpr int kMostRoundsAlone = 16;
+constexpr Duration kRivalsTurn = 1s;
 
 proto::RegisterRecord record_in(const Contents& store) {
   const auto found = store.find(ShowLeader::kRegisterKey);
@@ -37,7 +40,7 @@ StoredShow stored_show(const proto::ShowVersion& version) {
           version.has_accepted() ? std::optional(media::SampleTime{version.accepted()}) : std::nullopt};
 }
 
-/// Whether most boxes in reach were started with another show's file. Those that `show` does not name count only if
+/// Whether most boxes in reach that have a file have another show's. Those that `show` does not name count only if
 /// no other is heard, since they may be a neighbour's.
 bool is_outvoted(Uid show, const BoxDirectory& boxes, LocalTime now) {
   std::optional<int> members;
@@ -45,9 +48,24 @@ bool is_outvoted(Uid show, const BoxDirectory& boxes, LocalTime now) {
   for (const auto& [holder, box] : boxes.all()) {
     if (!box.is_in_reach(now)) continue;
     std::optional<int>& lead = box.member ? members : strangers;
-    lead = lead.value_or(0) + (box.report.file_show() == 0 || box.report.file_show() == show ? 1 : -1);
+    lead = lead.value_or(0) + (box.report.file_show() == 0 ? 0 : box.report.file_show() == show ? 1 : -1);
   }
   return members.value_or(strangers.value_or(0)) < 0;
+}
+
+/// A forked receiver is not attached, so only its status tells of its routes.
+void list_playing(const Mirrors& mirrors, const Plant& plant, Fork& fork) {
+  for (const auto& [uid, mirror] : mirrors) {
+    const std::optional<Status>& status = mirror.link().status();
+    if (!status || status->show != fork.show.id() || (status->playing.empty() && !status->confirmed)) continue;
+    Feeds& feeds = fork.playing[uid];
+    for (const Playing& each : status->playing) {
+      const Feed& feed = feeds.emplace_back(each.feed);
+      for (const StreamId id : {feed.stream, feed.backup ? feed.backup->stream : feed.stream}) {
+        if (media::is_foreign(id) && plant.knows(id)) fork.foreign[id] = plant.stream(id).source;
+      }
+    }
+  }
 }
 
 bool is_forced_and_open(const proto::ShowReceipt& apply) { return is_open(apply) && !apply.switched_off().empty(); }
@@ -360,6 +378,19 @@ LocalTime ShowLeader::stand_by(LocalTime now) {
   return review_at_ = now + kReviewInterval;
 }
 
+/// Two leaders that cannot hear each other would outbid each other as fast as the disks allow, and neither commit.
+void ShowLeader::pace_rounds(LocalTime now) {
+  if (std::exchange(paced_promise_, promise()) != promise()) {
+    rounds_in_a_row_ = now - round_began_ < 3 * kRivalsTurn ? rounds_in_a_row_ + 1 : 1;
+    round_began_ = now;
+  }
+  register_.hold_back(has_unheard_rival(now) && now - round_began_ < kRivalsTurn);
+}
+
+bool ShowLeader::has_unheard_rival(LocalTime now) const {
+  return rounds_in_a_row_ > kMostRoundsAlone && now - round_began_ < 3 * kRivalsTurn;
+}
+
 void ShowLeader::review(LocalTime now) {
   const bool lacks_keepers = register_.running().version().keepers().empty() && boxes_.places() > 0;
   if (is_founded() && (context_.show.is_from_elsewhere || lacks_keepers)) start_from(register_.running(), false);
@@ -388,6 +419,7 @@ void ShowLeader::review(LocalTime now) {
 LocalTime ShowLeader::run(LocalTime now) {
   now_ = now;
   if (std::exchange(is_stirred_, false) || now >= review_at_) review(now);
+  pace_rounds(now);
   if (std::exchange(sent_revision_, register_.revision()) != register_.revision()) distributor_.schedule_all(now);
 
   LocalTime next = review_at_;
@@ -452,8 +484,22 @@ bool ShowLeader::may_be_old(LocalTime now) const {
 
 ControllerApi::Backing ShowLeader::backing(LocalTime now) const {
   using enum ControllerApi::Backing;
-  if (is_founded() && boxes_.all().empty()) return unheard;
+  if (boxes_.all().empty()) return unheard;
   return (was_vouched_for_ || is_attached()) && !may_be_old(now) ? confirmed : partial;
+}
+
+std::string ShowLeader::advice(LocalTime now) const {
+  const auto is_fork = [&](const auto& each) {
+    return !each.second.boxes.empty() && !each.second.is_being_fetched(now) &&
+           !includes(register_.latest().version(), each.second.id);
+  };
+  if (has_unheard_rival(now)) return "another controller is leading the same plant, so stop one of the two";
+  if (is_founded())
+    return std::ranges::any_of(others_.all(), is_fork) ? "the show has forked, so run `corvane show keep`" : "";
+  if (boxes_.has_listened(now) && is_outvoted(first_.uid, boxes_, now))
+    return "the boxes have another show's file, so start the controller with that, or run `corvane show keep`";
+  const bool is_alone = boxes_.all().empty() && !boxes_.has_just_opened(now);
+  return is_alone ? "the store is empty, so switch on a box that has the show, or any box of a new plant" : "";
 }
 
 std::vector<Fork> ShowLeader::forks(LocalTime now) const {
@@ -464,6 +510,7 @@ std::vector<Fork> ShowLeader::forks(LocalTime now) const {
       continue;
     Fork& fork = forks.emplace_back(Fork{{other.id.uid, other.id.version, {}, digest}, {}, &other == preferred});
     if (other.value) fork.show = stored_show(other.value->version());
+    list_playing(host_.mirrors(), context_.show.plant, fork);
     for (const Box* box : other.boxes) {
       const std::string& name = box->report.box();
       fork.boxes.push_back(box->has_place() ? box->member->name : name);

@@ -73,6 +73,8 @@ class ShowLeader {
   /// Whether most keepers vouch that no later version exists. Only then may a request be refused on the show's word.
   bool is_attached() const { return applies_.is_attached(); }
   std::uint64_t promise() const { return register_.record().promise(); }
+  /// Whether another leader keeps outbidding this one, as it does if the two share neither a store nor a network.
+  bool has_unheard_rival(LocalTime now) const;
 
   /// False while a pending apply that the store lacks may have given the names of this sender's streams to others.
   bool vouches_for_names(Uid sender, LocalTime now) const;
@@ -80,6 +82,8 @@ class ShowLeader {
   /// Whether a box that is running may yet show that the version is an old one.
   bool may_be_old(LocalTime now) const;
   ControllerApi::Backing backing(LocalTime now) const;
+  /// What the crew must do about the show before requests can end. Empty if there is nothing.
+  std::string advice(LocalTime now) const;
   std::vector<Fork> forks(LocalTime now) const;
   /// Those that end at once with their cause. The others go to the TroubleLog.
   std::vector<Trouble> troubles(LocalTime now) const;
@@ -98,6 +102,7 @@ class ShowLeader {
   KeeperView view_of(const proto::Keeper& keeper) const;
   void note_troubles(const Box& box, LocalTime now);
   void survey(LocalTime now);
+  void pace_rounds(LocalTime now);
   void review(LocalTime now);
   void find_a_show(LocalTime now);
   void found();
@@ -134,6 +139,9 @@ class ShowLeader {
   bool is_stirred_ = true;
   LocalTime review_at_;
   std::uint64_t sent_revision_ = 0;
+  std::uint64_t paced_promise_ = 0;
+  int rounds_in_a_row_ = 0;
+  LocalTime round_began_;
 };
 
 }  // namespace corvane::control

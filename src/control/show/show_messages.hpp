@@ -1,6 +1,7 @@
 // What a version of the show is called, and each node's part of it.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,8 +41,10 @@ struct StoredShow {
 struct Fork {
   StoredShow show;  ///< its document is empty if no copy can be fetched
   std::vector<std::string> boxes;
-  bool is_preferred = false;         ///< more boxes run it than any other side, so a plain `show keep` keeps it
-  std::vector<std::string> sides{};  ///< the names by which `show keep --side` keeps it
+  bool is_preferred = false;             ///< more boxes run it than any other side, so a plain `show keep` keeps it
+  std::vector<std::string> sides{};      ///< the names by which `show keep --side` keeps it
+  std::map<Uid, Feeds> playing{};        ///< by receiver, for those that have said
+  std::map<StreamId, Source> foreign{};  ///< those of their foreign streams that the leader knows
 };
 
 /// A stream that a device sends.
