@@ -119,6 +119,8 @@ struct CheckContext {
   std::map<NodeId, std::map<TrueTime, Run>> runs;     ///< what each box is held to, from each time on
   std::map<NodeId, Spans> with_another_show;          ///< when each controller had the file of another show
   std::map<evidence::VersionId, Spans> version_lost;  ///< when no controller need have had a version that a box ran
+  /// By the run's start, and each loss of the store: when a controller must have fetched a show from the boxes.
+  std::map<TrueTime, TrueTime> show_fetched;
   std::vector<Stay> stays;
   std::map<NodeId, Spans> cut_off;  ///< when faults kept each device out of touch, whether or not the show had it
   std::map<NodeId, VersionTimes> running;  ///< whose forms and latency each node may use. Empty with one show

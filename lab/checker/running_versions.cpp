@@ -149,11 +149,13 @@ VersionTimes times_in_use(const CheckContext& context, NodeId node, const Spans&
   if (!context.has_table_steps()) {
     for (const evidence::NameKey show : context.versions.keys()) running[show] += between({}, TrueTime::never());
   }
+  std::vector<std::pair<const Request*, TrueTime>> applies;
+  for (const Request* apply : context.requests.applies())
+    applies.emplace_back(apply, surely_applied_on(context, *apply, node));
   const auto add = [&](evidence::NameKey show, TrueTime from) {
     TrueTime until = TrueTime::never();
-    for (const Request* apply : context.requests.applies()) {
-      if (context.lineage.find(apply->version)->led > from && apply->closed < until)
-        until = std::min(until, surely_applied_on(context, *apply, node));
+    for (const auto& [apply, applied] : applies) {
+      if (context.lineage.find(apply->version)->led > from && apply->closed < until) until = std::min(until, applied);
     }
     running[show] += between(from, until);
   };
@@ -222,6 +224,10 @@ void work_out_running_versions(CheckContext& context) {
   for (NodeId node = 0; node < context.node_count(); ++node) {
     if (context.show.nodes[node].role != show::Role::controller) context.cut_off[node] = out_of_touch(context, node);
   }
+  std::vector<TrueTime> starts = store_losses(context);
+  starts.emplace_back();
+  for (const TrueTime at : starts)
+    context.show_fetched[at] = first_heard(context, at, [&](VersionId it) { return !is_of_another_show(context, it); });
   for (const Request* apply : context.requests.applies())
     context.apply_lost[apply] = times_lost(context, apply->version);
   for (NodeId node = 0; node < context.node_count(); ++node) context.runs[node] = runs_by_its_word(context, node);
@@ -281,12 +287,8 @@ evidence::NameKey show_before(const CheckContext& context, evidence::VersionId v
 Spans without_a_version_for(const CheckContext& context, NodeId cables) {
   if (!context.cut_off.contains(cables)) return {};
   Spans times;
-  std::vector<TrueTime> starts = store_losses(context);
-  starts.emplace_back();
-  for (const TrueTime at : starts) {
-    const TrueTime fetched = first_heard(context, at, [&](VersionId it) { return !is_of_another_show(context, it); });
+  for (const auto& [at, fetched] : context.show_fetched)
     times += between(at, std::min(first_clear(context.cut_off.at(cables), at, kFounding), fetched));
-  }
   // A store that has heard of a version founds no other.
   for (const auto& [version, lost] : context.version_lost) times += lost;
   times -= context.lineage.times_with(0);

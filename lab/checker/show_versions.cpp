@@ -248,7 +248,8 @@ std::int64_t ShowChange::outputs() const {
   return versions_.empty() ? kEveryOutput.upper() : at_or_empty(to_.nodes, receiver_).outputs;
 }
 
-std::int32_t ShowChange::delay_for(std::int64_t output, std::int32_t own, bool is_named) const {
+std::int32_t ShowChange::delay_for(std::int64_t output, std::int32_t own, bool is_named,
+                                   bool is_a_dropped_routes) const {
   if (patches_nothing_) return own;
   const auto route_in = [&](const ShowVersion& file) -> std::optional<Feed> {
     for (const Feed& feed : at_or_empty(file.routes, receiver_)) {
@@ -261,7 +262,7 @@ std::int32_t ShowChange::delay_for(std::int64_t output, std::int32_t own, bool i
   const std::int32_t earlier_default = from_.delay_of(receiver_);
   if (!is) return own == earlier_default && !is_named ? default_delay() : own;
   if (was && was->delay_samples == is->delay_samples) return own;
-  if (is->delay_samples != default_delay()) return is->delay_samples;
+  if (is->delay_samples != default_delay() || (!was && is_a_dropped_routes)) return is->delay_samples;
   // A route with the device's default names no delay, so it leaves the crew's, unless it has lost a delay of its own.
   const std::int32_t earlier = was ? was->delay_samples : earlier_default;
   const bool is_same = was && was->stream == is->stream && was->shift == is->shift && channels_left(is->stream) > 0;

@@ -115,7 +115,7 @@ class ShowChange {
   std::int64_t outputs() const;
   std::int32_t default_delay() const { return to_.delay_of(receiver_); }
   /// What becomes of an output's delay. It `is_named` if an edit gave it.
-  std::int32_t delay_for(std::int64_t output, std::int32_t own, bool is_named) const;
+  std::int32_t delay_for(std::int64_t output, std::int32_t own, bool is_named, bool is_a_dropped_routes) const;
 
   /// How many of a stream's channels its routes can keep.
   std::int64_t channels_left(StreamId original) const;

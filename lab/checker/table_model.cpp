@@ -237,6 +237,7 @@ void TableModel::cut_outputs(const ShowChange& change, Outputs& outputs) {
 void TableModel::cut_to_fit(const ShowChange& change) {
   most_outputs_ = change.outputs();
   cut_outputs(change, base_);
+  for (Change& each : made_) std::erase_if(each.edits, [&](const Edit& it) { return it.output >= most_outputs_; });
   for (std::vector<Change>* changes : {&armed_, &made_}) {
     for (Change& each : *changes) {
       for (Edit& edit : each.edits) {
@@ -308,9 +309,10 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
   for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
     const Output& own = outputs[output];
     if (is_kept(output) || (own.delayed_by && is_later(*own.delayed_by, output))) continue;
-    const bool is_named = own.has_named_delay && output < std::ssize(before) && before[output].stream;
-    if (const std::int32_t delay = change.delay_for(output, own.delay_samples, is_named); delay != own.delay_samples)
-      add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = delay});
+    const bool was_playing = output < std::ssize(before) && before[output].stream;
+    const std::int32_t delay = change.delay_for(output, own.delay_samples, was_playing && own.has_named_delay,
+                                                !was_playing && !own.delayed_by);
+    if (delay != own.delay_samples) add({.verb = Verb::delay, .output = output, .count = 1, .delay_samples = delay});
   }
   std::ranges::remove_copy_if(backups_of_file(change, before, outputs), std::back_inserter(edits), is_kept,
                               &Edit::output);

@@ -91,6 +91,7 @@ class TableModel {
 
   AllowedRoutes routes() const;
   SettingsByOutput settings() const;
+  std::int64_t most_outputs() const { return most_outputs_; }
   /// The same, once the cues up to that sample have fired.
   AllowedRoutes routes_at(std::optional<std::int64_t> sample) const;
   const std::map<evidence::NameKey, std::shared_ptr<const Share>>& scenes() const { return scenes_; }

@@ -188,8 +188,11 @@ class Replay {
       if (tenure->held->model.armed().empty() && tenure->stepped_at < now_) tenure->unarmed_at = now_;
       if (said.cause == TableCause::took_show) racks_.at(cables).behind_cues += between(tenure->unarmed_at, now_);
       tenure->stepped_at = now_;
-      const bool is_same = tenure->held == tenure->owed;
+      const bool is_new_node = said.cause == TableCause::took_show && is_added_again(*tenure, said.key);
+      const bool is_same = is_new_node || tenure->held == tenure->owed;
       tenure->held = stepped(*tenure, tenure->held, request, said);
+      device.made += tenure->held->steps;
+      if (is_new_node) device.promised &= tenure->held->steps;
       owe(*tenure, is_same ? tenure->held : stepped(*tenure, tenure->owed, request, said),
           earliest(cables, request, said));
     }
@@ -198,6 +201,16 @@ class Replay {
     if (said.table != 0) name_table(*tenure, said);
     if (is_current(*tenure, *tenure->held)) return owe(*tenure, tenure->held, before_switch(cables));
     if (said.cause != TableCause::other) racks_.at(cables).expected.note_stale(now_, tenure->held->routes);
+  }
+
+  /// The store keeps no table of a node that has been removed, so only its own box can bring its settings back.
+  bool is_added_again(const Tenure& tenure, evidence::VersionId version) const {
+    const Lineage& lineage = context_.lineage;
+    return std::ranges::any_of(context_.requests.applies(), [&](const Request* it) {
+      return it->version != version && lineage.includes(version, it->version) &&
+             !lineage.includes(tenure.owed->version, it->version) &&
+             !context_.versions.at(it->head.scene).nodes.contains(tenure.device);
+    });
   }
 
   void name_table(Tenure& tenure, const TableChange& said) {
@@ -234,12 +247,18 @@ class Replay {
       const Duration age = later - it.accepted + kCueDoubt / 5;
       return date && context_.show_times.reached(tenure.cables, media::time_of({*date}) + age, later) <= later;
     };
+    const auto answered = [&](const Request& it) {
+      return it.closed >= now_ && it.settled.contains(tenure.device) ? it.closed : TrueTime::never();
+    };
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
       const Request& it = *each->second;
       if (it.accepted > now_ || !may_take_effect(it, tenure.device)) continue;
-      // The other store's try may have waited at a controller that never led.
-      if (latest && context_.has_separate_stores && latest->settled.size() > it.settled.size()) continue;
+      // The other store's try may have waited at a controller that did not lead. The leader is the first to answer.
+      if (latest && context_.has_separate_stores && answered(*latest) != answered(it)) {
+        if (answered(it) < answered(*latest)) latest = &it;
+        continue;
+      }
       if (latest && is_after_date(it) && !is_after_date(*latest)) continue;
       const evidence::VersionId read_by = lineage.latest_at(it.accepted);
       const bool is_ahead = tenure.held->version != 0 && !lineage.includes(tenure.held->version, read_by) &&
@@ -344,8 +363,8 @@ class Replay {
       state = device.steps.take(state, request, {.cue = request.reply.stamp});
     }
     if (fires) state = fired(tenure, state, request.head.request, false);
-    // If the box makes this step later, that is one too many.
-    if (tenure.held == tenure.owed) tenure.held = state;
+    // If the box makes this step later, that is one too many, unless it has made the step once and lost its disk.
+    if (tenure.held == tenure.owed && !intersects(state->steps - tenure.owed->steps, device.made)) tenure.held = state;
     owe(tenure, state, step.may);
   }
 
@@ -471,6 +490,7 @@ class Replay {
       if (!changed.empty()) tenure.replaced.push_back({now_, last->routes.within(changed), last->steps});
     }
     if (last != next && !last->model.armed().empty()) allow_prepared_cues(tenure, *next);
+    if (last->version != next->version) cut_replaced_backups(tenure, *next, from);
     if (last->show != next->show) {
       note_forms(tenure, switched(tenure.cables, now_));
       tenure.show_since = now_;
@@ -486,6 +506,20 @@ class Replay {
     }
     if (last != next && last->settings != next->settings) tenure.settings.emplace_back(now_, last->settings);
     tenure.owed = next;
+  }
+
+  /// A route that plays on until its successor's stream comes loses its backup to a version, as any other route does.
+  void cut_replaced_backups(Tenure& tenure, const TableState& next, TrueTime from) const {
+    const ShowChange change(context_.versions, tenure.owed->show, next.show, tenure.device);
+    for (const Replaced& each : std::vector(tenure.replaced)) {
+      for (Feed feed : each.routes.feeds) {
+        if (!feed.backup) continue;
+        if (!is_born_again(context_, tenure.owed->version, next.version, {true, feed.backup->stream}))
+          feed.first = change.end_of_backup(feed.backup, feed.outputs());
+        feed.backup.reset();
+        if (feed.first < feed.end) tenure.replaced.push_back({from, {{feed}, {}}, each.steps});
+      }
+    }
   }
 
   void note_settings(Tenure& tenure) {

@@ -243,7 +243,7 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
   const bool is_new = state->is_blank || is_born_again(context_, state->version, said.key, {false, device_});
   if (is_new) next.model = TableModel();
   if (is_new && !state->settings.empty()) {
-    next.model.make({.edits = edits_that_give(state->settings)}, 0);
+    next.model.make({.edits = edits_that_give(state->model.settings())}, 0);
     next.model.settle();
   }
   std::set<StreamId> born_again;
@@ -288,7 +288,9 @@ TableStatePtr TableSteps::finish(TableState next) {
     known->second.after += each.after;
   }
   next.routes = next.model.routes();
-  next.settings = next.model.settings();
+  // An output that a version has removed keeps its level, while its route plays out.
+  next.settings.erase(next.settings.begin(), next.settings.lower_bound(next.model.most_outputs()));
+  next.settings.merge(next.model.settings());
   return std::make_shared<TableState>(std::move(next));
 }
 

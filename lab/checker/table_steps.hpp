@@ -17,7 +17,7 @@ struct TableState {
   bool is_blank = true;  ///< it has taken in no version of the show
   evidence::VersionId version = 0;
   evidence::NameKey show = evidence::kFirstShow;
-  SettingsByOutput settings{};  ///< the model's
+  SettingsByOutput settings{};  ///< the model's, and the last that each removed output had
 };
 using TableStatePtr = std::shared_ptr<const TableState>;
 

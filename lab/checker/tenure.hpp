@@ -62,6 +62,7 @@ struct TableHistory {
   Tenure* latest = nullptr;                            ///< of the box that the leader last dealt with
   std::map<std::uint64_t, NamedTable> named{};         ///< by the digests that the boxes gave them
   Spans promised{};                                    ///< the steps that clients have been told of
+  Spans made{};                                        ///< those that a box has said that it made
   std::vector<const ExpectedRoutes::Step*> awaited{};  ///< accepted, and going to be acknowledged
   TrueTime both_lost{-kForever};
 };
