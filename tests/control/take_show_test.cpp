@@ -59,6 +59,29 @@ TEST_F(NextVersion, ADevicesNewDelayReachesEveryOutputThatNoEditGaveOne) {
                                    Feed{{5, 1}, 2, 1, 100}, Feed{{6, 1}, 3, 0, 200}));
 }
 
+TEST_F(NextVersion, ANewRouteKeepsTheCrewsDelayButNotThatOfARouteWhichAnEarlierFileDropped) {
+  apply({{{0, 2}, 0, 0, 4800}});
+  run(delay({1, 1}, 100));
+  apply({});
+  apply({{{0, 2}, 1}});
+  EXPECT_THAT(feeds(), ElementsAre(Feed{{0, 1}, 1}, Feed{{1, 1}, 1, 1, 100}));
+}
+
+TEST_F(NextVersion, AnOutputThatIsRemovedAndAddedAgainIsNewThoughACueIsStillOpen) {
+  run(armed(add({0, 1}, 1), 1000));
+  fire_cues(table, {1000});
+  proto::Op louder = edit(proto::Edit::SET, {7, 1}, {});
+  louder.mutable_patch()->mutable_edits(0)->set_setting(static_cast<std::uint32_t>(Setting::gain));
+  louder.mutable_patch()->mutable_edits(0)->set_value(600);
+  run(louder);
+  ASSERT_FALSE(table.outputs()[7].settings().empty());
+  for (const std::uint16_t outputs : {4, 8}) {
+    device.outputs = outputs;
+    take_show();
+  }
+  EXPECT_TRUE(table.outputs()[7].settings().empty());
+}
+
 TEST_F(NextVersion, ANarrowerBackupStaysOnTheOutputsThatItStillHasChannelsFor) {
   run(edit(proto::Edit::BACKUP, {0, 2}, 1));
   run(save("one"));

@@ -151,6 +151,11 @@ void fit_backups(const Table& table, const Plant& next, LossFinder& finder) {
   };
   const Outputs live = table.outputs();
   fit(live, {});
+  Outputs outgoing = table.outgoing();
+  for (std::size_t index = 0; index < outgoing.size(); ++index) {
+    if (same_backup(outgoing[index], live[index])) set_backup(outgoing[index]);
+  }
+  fit(outgoing, {});
   for (const proto::Share* share : table.shares()) {
     if (std::ranges::any_of(share->routes(), &proto::Route::backup))
       fit(outputs_of(table, *share), {.scene = share->scene()});

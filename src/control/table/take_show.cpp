@@ -66,6 +66,8 @@ class Remains {
 
   void cut(proto::Cue& cue) const {
     for (proto::Edit edit : std::exchange(*cue.mutable_edits(), {})) {
+      // An output that a later version brings back is a new one, so what has been done to this one is forgotten.
+      if (cue.fired() > 0 && edit.route().output() >= show_.outputs()) continue;
       cut(edit);
       for (const proto::Route& part : split_at_lost_backup(edit.route())) {
         *edit.mutable_route() = part;
@@ -305,7 +307,8 @@ class FileEdits {
     if (is_[index].route.count == 0) return own.delay() == old_.delay() && (own.stream() == 0 || !has_named_delay(own));
     if (was_[index].route.count > 0 && was.delay() == is.delay()) return false;
     const bool is_edited = is.delay() != next_.delay() || (same_source(was, is) && was.delay() != old_.delay());
-    return is_edited || own.delay() == was.delay();
+    const bool is_a_dropped_routes = was_[index].route.count == 0 && own.stream() == 0 && own.delayed_by() == 0;
+    return is_edited || own.delay() == was.delay() || is_a_dropped_routes;
   }
 
   /// A backup that the crew has set stays, unless the file has a new one.
