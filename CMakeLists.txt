@@ -78,7 +78,7 @@ add_layer(src/native USES assembly os recording LINKS PkgConfig::alsa PkgConfig:
 add_layer(src/venue USES native)
 add_layer(src/api USES alarms assembly os patch_files LINKS OpenSSL::SSL PkgConfig::lo PkgConfig::prometheus resolv)
 add_layer(src/store USES api LINKS SQLite::SQLite3)
-add_layer(src/deploy USES os)
+add_layer(src/deploy USES os LINKS OpenSSL::Crypto)
 add_layer(src/cli USES deploy store venue LINKS CLI11::CLI11 PkgConfig::systemd)
 set_property(SOURCE src/cli/run.cpp src/os/build_name.cpp PROPERTY COMPILE_DEFINITIONS CORVANE_VERSION="${PROJECT_VERSION}")
 

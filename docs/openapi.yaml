@@ -6,7 +6,7 @@ info:
     Live patching of a show. api.md explains it. Outputs and channels count from 1. Version 1 will only gain paths
     and fields. Any request may be answered with an Error: 307 from a standby, with the leader in Location;
     400 malformed; 401 no token or a wrong one; 403 not allowed; 404 no such name; 413 too long a body;
-    429 too many of your reads are waiting; 503 no leader just now.
+    429 too many of your reads are waiting, or too many wrong tokens; 503 no leader just now.
 servers: [{ url: "http://127.0.0.1:8480" }]
 security: [{}, { token: [] }]
 

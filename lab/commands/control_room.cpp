@@ -26,10 +26,11 @@ Result<std::unique_ptr<ControlRoom>> ControlRoom::open(const PlantArguments& arg
           [&] { return arguments.disks.empty() ? Result<>() : follow_renames(options.disks, show, names_stores); })
       .and_then([&] { return room->seat_controllers(arguments.office, show, options.disks, settings); })
       .map([&] {
-        if (!settings.controllers.empty() && !(room->etcd_ && arguments.disks.empty()))
-          options.kept_store = [store = settings.controllers.begin()->second.store, &show] {
-            return peek_at(store, show);
-          };
+        if (!settings.controllers.empty() && !(room->etcd_ && arguments.disks.empty())) {
+          ControllerArguments seated = arguments.office;
+          seated.store = settings.controllers.begin()->second.store;
+          options.kept_store = [seated, &show] { return peek_at(seated, show); };
+        }
         options.has_leased_store = !settings.controllers.empty() &&
                                    settings.controllers.begin()->second.store.find("://") != std::string::npos;
         settings.intercom = &room->intercom_.emplace(settings, arguments.office);

@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
-#include <fstream>
+#include <set>
 #include <sstream>
 
 #include "base/text.hpp"
 #include "control/request.hpp"
+#include "os/local_user.hpp"
+#include "show/file/document.hpp"
 
 namespace corvane::api {
 namespace {
@@ -17,6 +19,7 @@ namespace {
 constexpr std::size_t kShortestToken = 16;
 constexpr std::string_view kScheme = "Bearer ";
 constexpr std::string_view kZoneKey = "zone=";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 /// Empty unless `limit` is "zone=" and a list of zones.
 std::vector<std::string> zones_in(std::string_view limit) {
@@ -31,8 +34,14 @@ std::vector<std::string> zones_in(std::string_view limit) {
 }  // namespace
 
 std::string describe_token(const Caller& caller) {
+  if (caller.name.empty()) return "you have no token, and are neither root nor the user who started the controller";
   if (caller.role != Role::guest) return fmt::format("{} has a {}'s token", caller.name, name(caller.role));
   return fmt::format("{} has a token for zone {}", caller.name, fmt::join(caller.zones, ", "));
+}
+
+std::string_view token_in(const http::Fields& headers) {
+  const std::string_view credentials = http::field(headers, "authorization");
+  return credentials.starts_with(kScheme) ? credentials.substr(kScheme.size()) : "";
 }
 
 Access::Digest Access::digest_of(std::string_view token) {
@@ -42,9 +51,26 @@ Access::Digest Access::digest_of(std::string_view token) {
 }
 
 Result<Access> Access::load(const std::filesystem::path& file) {
-  std::ifstream lines(file);
-  if (!lines) return fail("{}: cannot read it", file.string());
   Access access;
+  return show::file::read_text(file)
+      .and_then([&](const std::string& text) { return access.replace_tokens(text, file); })
+      .map([&] { return access; });
+}
+
+Result<> Access::replace_tokens(const std::string& text, const std::filesystem::path& file) {
+  has_tokens_ = true;
+  std::set<Digest> written;
+  for (const std::string_view line : split(text, '\n')) {
+    std::istringstream words{std::string(line)};
+    for (std::string word; words >> word && !word.starts_with('#');) written.insert(digest_of(word));
+  }
+  std::erase_if(holders_, [&](const auto& holder) { return !written.contains(holder.first); });
+  return parse(text, file).map([&](Holders holders) { holders_ = std::move(holders); });
+}
+
+Result<Access::Holders> Access::parse(const std::string& text, const std::filesystem::path& file) {
+  std::istringstream lines(text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text);
+  Holders holders;
   int number = 0;
   for (std::string line; ++number, std::getline(lines, line);) {
     std::string role, holder, token, limit;
@@ -62,18 +88,22 @@ Result<Access> Access::load(const std::filesystem::path& file) {
       return fail("{}:{}: that token could be guessed; make one with `openssl rand -hex 16`", file.string(), number);
     }
     const Role given = !operates ? Role::viewer : zones.empty() ? Role::operator_ : Role::guest;
-    access.holders_.push_back({digest_of(token), {given, holder, std::move(zones)}});
+    holders.push_back({digest_of(token), {given, holder, std::move(zones)}});
   }
-  if (!access.has_tokens()) return fail("{}: it has no tokens; add a line `operator NAME TOKEN`", file.string());
-  return access;
+  if (holders.empty()) return fail("{}: it has no tokens; add a line `operator NAME TOKEN`", file.string());
+  return holders;
+}
+
+Caller Access::identify(const http::Request& request) const {
+  if (has_tokens() || trusts_every_user_ || !request.source) return identify(request.headers);
+  const std::optional<uid_t> user = request.source->user;
+  return {user && os::owns_this_program(*user) ? Role::operator_ : Role::viewer};
 }
 
 Caller Access::identify(const http::Fields& headers) const {
   if (!has_tokens()) return {Role::operator_};
-  const std::string_view credentials = http::field(headers, "authorization");
-  if (!credentials.starts_with(kScheme)) return {};
   // Comparing digests takes a time that says nothing about the token.
-  const Digest digest = digest_of(credentials.substr(kScheme.size()));
+  const Digest digest = digest_of(token_in(headers));
   for (const auto& [known, caller] : holders_) {
     if (known == digest) return caller;
   }

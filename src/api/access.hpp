@@ -1,4 +1,4 @@
-// Who may look and who may patch: anyone on this machine, or else the holders of tokens.
+// Who may look and who may patch: the controller's own user, or else the holders of tokens.
 #pragma once
 
 #include <array>
@@ -27,16 +27,30 @@ struct Caller {
 /// For a refusal: "ben has a viewer's token".
 std::string describe_token(const Caller& caller);
 
+/// Empty if the request has none.
+std::string_view token_in(const http::Fields& headers);
+
 class Access {
  public:
-  /// Without tokens, every caller is an operator.
+  using Digest = std::array<unsigned char, 32>;
+  static Digest digest_of(std::string_view token);
+
+  /// Without tokens, whoever owns the controller is an operator, and the other users of its machine are viewers.
   Access() = default;
 
   /// A line for each token: ROLE NAME TOKEN, and for a guest zone=ZONE,ZONE after an operator's.
   static Result<Access> load(const std::filesystem::path& file);
 
-  bool has_tokens() const { return !holders_.empty(); }
+  /// Takes the edited `text` of that file. Text with a mistake grants nothing, but still revokes the tokens that it
+  /// lacks.
+  Result<> replace_tokens(const std::string& text, const std::filesystem::path& file);
+
+  void trust_every_user() { trusts_every_user_ = true; }
+
+  bool has_tokens() const { return has_tokens_; }
   Caller identify(const http::Fields& headers) const;
+  /// As above, and without tokens by its user.
+  Caller identify(const http::Request& request) const;
 
   /// Fails for a request that a browser makes for another site's page: being on this machine is no licence for that.
   Result<> check_origin(const http::Fields& headers) const;
@@ -49,10 +63,12 @@ class Access {
   bool is_from_peer(const http::Fields& headers) const;
 
  private:
-  using Digest = std::array<unsigned char, 32>;
-  static Digest digest_of(std::string_view token);
+  using Holders = std::vector<std::pair<Digest, Caller>>;
+  static Result<Holders> parse(const std::string& text, const std::filesystem::path& file);
 
-  std::vector<std::pair<Digest, Caller>> holders_;
+  Holders holders_;
+  bool has_tokens_ = false;  ///< still true when the last has been revoked
+  bool trusts_every_user_ = false;
   std::vector<http::Address> peers_;
 };
 

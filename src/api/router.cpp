@@ -2,9 +2,13 @@
 
 #include "api/http/response_filter.hpp"
 #include "base/text.hpp"
+#include "os/local_user.hpp"
 
 namespace corvane::api {
 namespace {
+
+/// That of `openssl rand -hex 16`.
+constexpr std::size_t kUnguessableLength = 32;
 
 /// Even a name that slipped into a page as markup could run nothing, and no other site can frame the console.
 std::string content_policy(const std::vector<http::Address>& peers) {
@@ -103,12 +107,27 @@ std::optional<http::Response> Router::screen(const http::Request& head) {
   return readable_elsewhere(head.method == "OPTIONS" ? http::Response{} : std::move(*refusal));
 }
 
-std::optional<http::Response> Router::refusal_of(const http::Request& head) const {
+/// So that a guesser cannot lock out the crew at the same address, a right token is let in if it is too long to guess,
+/// or comes from someone who could read it from the file.
+bool Router::is_one_guess_too_many(const http::Request& head, const Caller& caller) {
+  const std::string_view token = token_in(head.headers);
+  if (!access_.has_tokens() || token.empty() || !head.source) return false;
+  const std::optional<uid_t> user = head.source->user;
+  const bool is_right = caller.role != Role::stranger;
+  if (is_right && (token.size() >= kUnguessableLength || (user && os::owns_this_program(*user)))) return false;
+  return !guesses_.admit(*head.source, Access::digest_of(token), is_right, GuessLimit::Clock::now());
+}
+
+std::optional<http::Response> Router::refusal_of(const http::Request& head) {
   if (const Result<> own = access_.check_origin(head.headers); !own) return error_response(403, own.error().message);
   http::Fields unused;
   const auto endpoint = find(head, unused);
   if (!endpoint) return endpoint.error();
-  const Caller caller = access_.identify(head.headers);
+  const Caller caller = access_.identify(head);
+  if (is_one_guess_too_many(head, caller)) {
+    return with_header(error_response(429, "too many wrong tokens have come from your address; wait ten seconds"),
+                       "retry-after", "10");
+  }
   if (caller.role >= (*endpoint)->needs) return std::nullopt;
   if (caller.role != Role::stranger) return forbidden(caller);
   const char* why = head.headers.contains("authorization") ? "this controller does not know that token"
@@ -124,7 +143,7 @@ std::size_t Router::longest_body(const http::Request& head) {
 void Router::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
   if (access_.is_from_peer(request.headers))
     responder = std::make_shared<http::ResponseFilter>(std::move(responder), readable_elsewhere);
-  handle_for(access_.identify(request.headers), request, std::move(responder));
+  handle_for(access_.identify(request), request, std::move(responder));
 }
 
 void Router::handle_for(Caller caller, const http::Request& request, std::shared_ptr<http::Responder> responder) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "api/access.hpp"
+#include "api/guess_limit.hpp"
 #include "api/http/server.hpp"
 #include "api/json.hpp"
 
@@ -47,6 +48,9 @@ class Router final : public http::Site {
   void add(Endpoint endpoint) { endpoints_.push_back(std::move(endpoint)); }
 
   const Access& access() const { return access_; }
+  Result<> replace_tokens(const std::string& text, const std::filesystem::path& file) {
+    return access_.replace_tokens(text, file);
+  }
 
   /// For anyone to GET. Its type comes from the ending of `name`. `content` outlives the router.
   void add_file(std::string path, std::string_view name, std::string_view content);
@@ -62,10 +66,12 @@ class Router final : public http::Site {
   http::Response error(int status, std::string_view why) override { return error_response(status, why); }
 
  private:
-  std::optional<http::Response> refusal_of(const http::Request& head) const;
+  std::optional<http::Response> refusal_of(const http::Request& head);
+  bool is_one_guess_too_many(const http::Request& head, const Caller& caller);
   tl::expected<const Endpoint*, http::Response> find(const http::Request& request, http::Fields& parameters) const;
 
   Access access_;
+  GuessLimit guesses_;
   std::vector<Endpoint> endpoints_;
 };
 

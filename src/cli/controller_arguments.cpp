@@ -7,6 +7,7 @@
 #include "api/nmos/node.hpp"
 #include "api/osc/gateway.hpp"
 #include "api/service.hpp"
+#include "api/token_watcher.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "control/show/show_leader.hpp"
@@ -50,6 +51,10 @@ class StoreAndServer final : public assembly::ControllerServices {
     return api::osc::Gateway::open(service_, settings).map([this](auto gateway) { osc_ = std::move(gateway); });
   }
 
+  void follow_tokens(const std::filesystem::path& file) {
+    token_watcher_ = api::watch_tokens(file, *service_.server, service_.router);
+  }
+
   void start() { service_.start(); }
   void start_with_nmos(const http::Address& address, api::nmos::Discovery discovery) {
     nmos_.emplace(service_, address, std::move(discovery));
@@ -73,12 +78,19 @@ class StoreAndServer final : public assembly::ControllerServices {
   api::Service service_;
   std::optional<api::nmos::Node> nmos_;
   std::unique_ptr<api::osc::Gateway> osc_;
+  std::jthread token_watcher_;
 };
 
 bool is_etcd(std::string_view store) { return store.starts_with(store::EtcdSettings::kScheme); }
 
-store::EtcdSettings etcd_settings(std::string_view url, const show::Show& show) {
-  store::EtcdSettings settings = *store::EtcdSettings::parse(url);
+http::Credentials store_credentials(const ControllerArguments& arguments) {
+  return {arguments.store_authority, arguments.store_certificate, arguments.store_key};
+}
+
+store::EtcdSettings etcd_settings(const ControllerArguments& arguments, const show::Show& show) {
+  store::EtcdSettings settings = *store::EtcdSettings::parse(arguments.store);
+  settings.credentials = store_credentials(arguments);
+  for (http::Address& member : settings.members) member.tls = !arguments.store_authority.empty();
   settings.names = {show.name};
   if (!show.was.empty()) settings.names.push_back(show.was);
   settings.aliases = {alias_of(show.uid), alias_of(show::uid_from(show.name, 0))};
@@ -94,6 +106,7 @@ Result<api::Access> access_of(const ControllerArguments& arguments) {
     peers.push_back(*address);
   }
   Result<api::Access> access = arguments.tokens.empty() ? api::Access() : api::Access::load(arguments.tokens);
+  if (access && arguments.insecure) access->trust_every_user();
   if (access) access->set_peers(std::move(peers));
   return access;
 }
@@ -138,9 +151,10 @@ Result<> check_store(const std::string& store, const show::Show& show, std::opti
 
 }  // namespace
 
-Contents peek_at(const std::string& store, const show::Show& show) {
+Contents peek_at(const ControllerArguments& arguments, const show::Show& show) {
+  const std::string& store = arguments.store;
   if (!is_etcd(store)) return store::peek(std::filesystem::path(store));
-  return store::EtcdSettings::parse(store) ? store::peek(etcd_settings(store, show)) : Contents{};
+  return store::EtcdSettings::parse(store) ? store::peek(etcd_settings(arguments, show)) : Contents{};
 }
 
 std::string address_for_others(http::Address address) {
@@ -177,6 +191,9 @@ void ControllerArguments::declare(CLI::App& options, bool one_controller) {
         "Else SQLite for one controller, and etcd for several");
     add("--api", api, "HOST:PORT", "Where the API listens, with the next ports for further controllers; else loopback");
   }
+  CLI::Option* signer = add("--store-ca", store_authority, "FILE", "Speak TLS to etcd, and trust this PEM certificate");
+  CLI::Option* shown = add("--store-cert", store_certificate, "FILE", "Show etcd this PEM certificate")->needs(signer);
+  shown->needs(add("--store-key", store_key, "FILE", "Its private key")->needs(shown));
   add("--peers", peers, "URL,...",
       "Every controller's API, so that an open console follows the lead from one to the next");
   add("--nmos", nmos, "HOW",
@@ -189,7 +206,8 @@ void ControllerArguments::declare(CLI::App& options, bool one_controller) {
   declare_insecure(options);
   add("--tokens", tokens, "FILE",
       "Lines of `viewer|operator NAME TOKEN [zone=ZONE,...]`. Needed to listen beyond loopback");
-  CLI::Option* certificate = add("--tls-cert", tls_certificate, "FILE", "Serve HTTPS with this PEM certificate");
+  CLI::Option* certificate = add("--tls-cert", tls_certificate, "FILE",
+                                 "Serve HTTPS with this PEM certificate. Needed to listen beyond loopback");
   certificate->needs(add("--tls-key", tls_key, "FILE", "Its private key")->needs(certificate));
 }
 
@@ -200,6 +218,14 @@ Result<http::Address> ControllerArguments::check(const show::Show& show, std::op
   if (!address->is_loopback() && tokens.empty()) {
     return fail("--api {}: anyone on that network could patch the show; add --tokens FILE", api);
   }
+  if (!address->is_loopback() && tls_certificate.empty() && !insecure) {
+    return fail(
+        "--api {}: anyone on that network could read the tokens; add --tls-cert and --tls-key, from `corvane key tls "
+        "HOST`, or else --insecure",
+        api);
+  }
+  if (const Result<> sound = store_authority.empty() ? Result<>() : store_credentials(*this).check(); !sound)
+    return fail("--store: {}", sound.error().message);
   if (const auto how = api::nmos::Discovery::parse(nmos); !how) return fail("--nmos: {}", how.error().message);
   if (const Result<> sound = osc.empty() ? Result<>() : api::osc::Gateway::check(osc_of(*this)); !sound)
     return tl::unexpected(sound.error());
@@ -217,6 +243,9 @@ std::filesystem::path ControllerArguments::state_file(const std::string& control
 std::vector<std::string> ControllerArguments::words() const {
   std::vector<std::string> words;
   for (const auto& [name, value] : {std::pair{"--store", store},
+                                    {"--store-ca", store_authority},
+                                    {"--store-cert", store_certificate},
+                                    {"--store-key", store_key},
                                     {"--api", api},
                                     {"--peers", peers},
                                     {"--show-log", show_log},
@@ -246,7 +275,7 @@ Result<std::unique_ptr<assembly::ControllerServices>> ControllerArguments::open(
   const std::string reached_at = advertise.empty() ? address_for_others((*server)->address()) : advertise;
   std::unique_ptr<store::Store> kept;
   if (is_etcd(store)) {
-    store::EtcdSettings settings = etcd_settings(store, show);
+    store::EtcdSettings settings = etcd_settings(*this, show);
     settings.controller = show.nodes[node].name;
     settings.address = reached_at;
     kept = store::open_etcd(std::move(settings));
@@ -257,6 +286,7 @@ Result<std::unique_ptr<assembly::ControllerServices>> ControllerArguments::open(
   auto office = std::make_unique<StoreAndServer>(show, node, std::move(kept), std::move(*server), *access,
                                                  std::move(*log), launcher);
   if (!is_etcd(store)) office->fold_at_the_end(store);
+  if (!tokens.empty()) office->follow_tokens(tokens);
   if (const Result<> taken = osc.empty() ? Result<>() : office->take_osc(osc_of(*this)); !taken)
     return tl::unexpected(taken.error());
   if (nmos.empty()) {

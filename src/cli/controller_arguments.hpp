@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "api/http/message.hpp"
+#include "api/http/client.hpp"
 #include "assembly/controller_services.hpp"
 #include "cli/command.hpp"
 
@@ -14,6 +14,9 @@ inline constexpr char kUsualApi[] = "127.0.0.1:8480";
 
 struct ControllerArguments {
   std::string store;
+  std::string store_authority;
+  std::string store_certificate;
+  std::string store_key;
   std::string api;
   std::string advertise;
   std::string peers;
@@ -30,7 +33,7 @@ struct ControllerArguments {
   std::string osc_passcode;  ///< its file
   /// Tokens say who may look and who may patch, and TLS hides them on the wire; neither's cost was measured. Both are
   /// off, because by default the API listens only on loopback. Turn both on to listen beyond it, which is refused
-  /// without tokens. See journal/hostile-input.md.
+  /// without them. See journal/hostile-input.md.
   std::string tokens;
   std::string tls_certificate;
   std::string tls_key;
@@ -66,7 +69,7 @@ struct ControllerArguments {
 };
 
 /// What a store holds of `show`, before this process has opened it. Empty if it cannot be read.
-Contents peek_at(const std::string& store, const show::Show& show);
+Contents peek_at(const ControllerArguments& arguments, const show::Show& show);
 
 /// Its URL, with this machine's name in place of an address that means "any".
 std::string address_for_others(http::Address address);

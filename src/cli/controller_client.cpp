@@ -10,6 +10,7 @@
 #include "cli/table.hpp"
 #include "control/table/table.hpp"
 #include "os/control_socket.hpp"
+#include "os/local_user.hpp"
 #include "show/units.hpp"
 
 namespace corvane::cli {
@@ -23,6 +24,14 @@ constexpr Duration kFirstPatience = 800ms;
 /// A large show file takes the controller seconds to read, and to send it again would only start that afresh.
 constexpr Duration kPatiencePerByte = 1us;
 constexpr Duration kBetweenTries = 50ms;
+constexpr char kInstalledAuthority[] = "/etc/corvane/authority.crt";
+
+tl::unexpected<Error> no_answer(const Error& why) {
+  const bool is_distrusted = why.message.find("certificate verify failed") != std::string::npos;
+  return fail("no controller answers ({}); {}", why.message,
+              is_distrusted ? "give the plant's authority.crt as --ca, and use a host name that the certificate has"
+                            : "is the show up? --controller names one elsewhere");
+}
 
 std::string error_in(const http::Response& response) {
   const Json body = Json::parse(response.body, nullptr, false);
@@ -76,9 +85,14 @@ void ControllerClient::declare(CLI::App& options) {
       ->allow_extra_args(false)
       ->envname("CORVANE_CONTROLLER");
   options.add_option("--token", token_, "For a controller that has --tokens")->envname("CORVANE_TOKEN");
-  options.add_option("--ca", authority_, "Trust this certificate, for HTTPS")
+  options
+      .add_option("--ca", authority_,
+                  fmt::format("Trust this certificate, for HTTPS; else the system's, and {}", kInstalledAuthority))
       ->check(CLI::ExistingFile)
       ->envname("CORVANE_CA");
+  // See ControllerArguments::insecure.
+  options.add_flag("--insecure", insecure_, "Send the token to another machine without TLS")
+      ->envname("CORVANE_INSECURE");
   options.add_option("--wait", wait_s_, "Seconds to keep trying")->check(CLI::Range(0.0, 1e6))->capture_default_str();
 }
 
@@ -101,9 +115,36 @@ void ControllerClient::declare_change_of_show(CLI::App& options) {
       ->allow_extra_args(false);
 }
 
+bool ControllerClient::would_expose_token(const http::Address& address) const {
+  return !token_.empty() && !insecure_ && !address.tls && !address.is_loopback() && !address.is_any();
+}
+
+/// With no scheme it is HTTPS, if a token is to leave this machine.
+Result<http::Address> ControllerClient::address_of(const std::string& text) const {
+  Result<http::Address> address = http::Address::parse(text);
+  if (!address || !would_expose_token(*address)) return address;
+  address->tls = true;
+  if (!text.starts_with("http://")) return address;
+  return fail("{} would send your token in the clear; write {}, or add --insecure", text, address->url());
+}
+
+http::Client ControllerClient::client_for(const http::Address& address) const {
+  if (!authority_.empty() || access(kInstalledAuthority, R_OK) != 0) return http::Client(address, {authority_});
+  return http::Client(address, {.authority = kInstalledAuthority, .trusts_system_too = true});
+}
+
+Result<> ControllerClient::check_usual_api() const {
+  const std::optional<uid_t> user = os::user_of_listener(http::Address::parse(kUsualApi)->port);
+  if (insecure_ || !user || os::owns_this_program(*user) || os::is_service_account(*user)) return {};
+  return fail("{0} is another user's; to ask it all the same, add --controller {0}", kUsualApi);
+}
+
 Result<> ControllerClient::find_controllers() {
   if (!controllers_.empty()) return {};
-  if (addresses_.empty() && remote_.plant.empty() && os::running_plants().empty()) addresses_ = {kUsualApi};
+  if (addresses_.empty() && remote_.plant.empty() && !os::has_own_plant()) {
+    if (Result<> own = check_usual_api(); !own) return own;
+    addresses_ = {kUsualApi};
+  }
   if (addresses_.empty()) {
     const Result<Json> plant = Remote{remote_.plant}.ask({"controllers"});
     if (!plant) return tl::unexpected(plant.error());
@@ -112,7 +153,7 @@ Result<> ControllerClient::find_controllers() {
       return fail("this show has no controller, so its routes cannot change; add a [[controller]]");
   }
   for (const std::string& text : addresses_) {
-    const Result<http::Address> address = http::Address::parse(text);
+    const Result<http::Address> address = address_of(text);
     if (!address) return fail("--controller: {}", address.error().message);
     position_of(*address);
   }
@@ -122,7 +163,7 @@ Result<> ControllerClient::find_controllers() {
 std::size_t ControllerClient::position_of(const http::Address& address) {
   const auto known = std::ranges::find(controllers_, address, &http::Client::address);
   const auto position = static_cast<std::size_t>(known - controllers_.begin());
-  if (known == controllers_.end()) controllers_.emplace_back(address, http::Credentials{authority_});
+  if (known == controllers_.end()) controllers_.push_back(client_for(address));
   return position;
 }
 
@@ -158,12 +199,10 @@ Result<http::Response> ControllerClient::persist(http::Request request, const Am
 
     if (status == 202 && Clock::now() >= deadline) return response;
     if (status == 202 || (status == 503 && !(best && best->status == 202))) best = response;
-    if (!response && !best)
-      best = fail("no controller answers ({}); is the show up? --controller names one elsewhere",
-                  response.error().message);
+    if (!response && !best) best = no_answer(response.error());
     const auto leader = http::Address::parse(status == 307 ? http::field(response->headers, "location") : "");
     // A token that was sent over TLS must not follow a redirection out of it.
-    const bool is_as_safe = leader && leader->tls >= controllers_[next].address().tls;
+    const bool is_as_safe = leader && leader->tls >= controllers_[next].address().tls && !would_expose_token(*leader);
     const bool may_follow = is_as_safe && may_ask(*leader, controllers_[next], patience);
     const std::size_t named = may_follow ? position_of(*leader) : next;
     // Redirections may go round in a circle, so the second in a row only adds its address to those that take turns.
@@ -209,9 +248,10 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses)
   Result<Json> best = fail("no controller answers");
   std::vector<std::string> to_ask = addresses;
   for (std::size_t next = 0; next < to_ask.size(); ++next) {
-    const Result<http::Address> address = http::Address::parse(to_ask[next]);
+    const Result<http::Address> address = address_of(to_ask[next]);
     if (!address) return fail("--controller: {}", address.error().message);
-    const Result<http::Response> response = http::Client(*address, {authority_}).send(request, kFirstPatience);
+    const Result<http::Response> response = client_for(*address).send(request, kFirstPatience);
+    if (!response && next == 0) best = no_answer(response.error());
     if (!response) continue;
     const Json answer = Json::parse(response->body, nullptr, false);
     if (!answer.contains("verdict")) return fail("{}", error_in(*response));

@@ -31,6 +31,12 @@ class ControllerClient {
   /// Those that --controller names.
   const std::vector<std::string>& named() const { return addresses_; }
 
+  /// Fails if another person's program has the address that a command tries when it is given none.
+  Result<> check_usual_api() const;
+
+  /// With --json, prints the error as {"error": …}.
+  tl::unexpected<Error> report(Error error) const;
+
   /// The leader's verdict and alarms. Each of `addresses` is asked just once, and nothing is printed.
   Result<Json> health(const std::vector<std::string>& addresses) const;
 
@@ -74,17 +80,20 @@ class ControllerClient {
   Result<std::string> fetch(http::Request request);
   Result<Json> parsed(const Result<std::string>& body) const;
   Result<> find_controllers();
+  Result<http::Address> address_of(const std::string& text) const;
+  bool would_expose_token(const http::Address& address) const;
+  http::Client client_for(const http::Address& address) const;
   std::size_t position_of(const http::Address& address);
   bool may_ask(const http::Address& leader, http::Client& standby, Duration patience) const;
   /// Given an answer, it may edit the request's body for the next try. True if it did.
   using Amend = std::function<Result<bool>(const http::Response& answer, std::string& body)>;
   Result<http::Response> persist(http::Request request, const Amend& amend = {});
-  tl::unexpected<Error> report(Error error) const;
 
   Remote remote_;
   std::vector<std::string> addresses_;
   std::string token_;
   std::string authority_;
+  bool insecure_ = false;
   double wait_s_ = 10;
   std::string id_;
   std::string who_;

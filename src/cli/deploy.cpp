@@ -26,11 +26,10 @@ Exit print_next_steps(const deploy::Deployment& deployment, const std::filesyste
   fmt::print(
       "On each machine, install the package, copy its folder's contents to /, and run\n"
       "  systemctl daemon-reload && systemctl enable --now corvane.target\n"
-      "The console is then at {}, with the token in {}.\n",
-      fmt::join(deployment.controller_urls(), " or "), (out / "tokens").string());
-  if (deployment.etcd_members() > 0) {
-    fmt::print("The first three machines also need etcd. It has no password, so keep their network private.\n");
-  }
+      "The console is then at {}, with the token in {}.\n"
+      "Have browsers trust {}, and give it to commands on other machines as --ca.\n",
+      fmt::join(deployment.controller_urls(), " or "), (out / "tokens").string(), (out / "authority.crt").string());
+  if (deployment.etcd_members() > 0) fmt::print("The first three machines also need etcd-server and curl.\n");
   return Exit::ok;
 }
 

@@ -34,7 +34,7 @@ corvane network-test --red eth0 --blue eth1 --show shows/venue.toml --load 300  
 corvane run desk gig.toml eth0 eth1 --card hw:0   red is eth0, and blue is eth1
 corvane up shows/club.toml
 corvane up shows/club.toml --disks club --out out/friday        keep the patch, and get a report at the end
-corvane up shows/club.toml --api 0.0.0.0:8480 --tokens tokens   for a tablet on the crew's network
+corvane up shows/club.toml --api 0.0.0.0:8480 --tokens tokens --tls-cert machine.crt --tls-key machine.key
 corvane status --watch
 corvane status 'wedge-*'
 corvane status --controller 127.0.0.1:8480   the verdict and the alarms alone, of real gear too
@@ -109,6 +109,7 @@ corvane box replace wedge-1 spare-1          the spare is on the dead box's cabl
 corvane key new show.key
 corvane key box show.key bar-amp gm-main     bar-amp.key and gm-main.key
 corvane key box show.key bar-amp --red eth0 --blue eth1 --card hw:0   bar-amp.toml, for its service
+corvane key tls desk 192.168.1.20            machine.crt and machine.key, for the API beyond loopback
 corvane key change show.key                  in mid-show, if the controllers were started with this file
 corvane key retire show.key
 corvane key status

@@ -107,6 +107,28 @@ Action declare_box_keys(CLI::App& options) {
   };
 }
 
+Action declare_tls(CLI::App& options) {
+  auto hosts = std::make_shared<std::vector<std::string>>();
+  auto folder = std::make_shared<fs::path>(".");
+  options.add_option("HOST", *hosts, "Each name and address by which the machine is reached")->required();
+  options.add_option("--out", *folder, "Where the files are kept")->type_name("DIR")->check(CLI::ExistingDirectory);
+  return [=]() -> Result<Exit> {
+    for (const std::string& host : *hosts) {
+      if (const Result<> plain = deploy::check_name(host); !plain) return tl::unexpected(plain.error());
+    }
+    const fs::path stem = *folder / deploy::kMachine;
+    return deploy::keep_authority(*folder)
+        .and_then([&](const deploy::KeyPair& authority) {
+          return deploy::write_key_pair(stem, deploy::certify(authority, *hosts, {}));
+        })
+        .map([&] {
+          fmt::print("Made {0}.crt and {0}.key, for --tls-cert and --tls-key. Clients are to trust {1}.crt.\n",
+                     stem.string(), (*folder / deploy::kAuthority).string());
+          return Exit::ok;
+        });
+  };
+}
+
 void print_status(const Json& keys) {
   const int newest = keys["newest"];
   const int in_use = keys["in_use"];
@@ -132,6 +154,7 @@ Action declare_key(CLI::App& options) {
   return declare_commands(options,
                           {{"new", "Make a show's key file", declare_new},
                            {"box", "Make the key file of a device or a grandmaster", declare_box_keys},
+                           {"tls", "Make the certificate of a controller's machine", declare_tls},
                            {"change", "Add a new generation, which running controllers hand out", declare_change},
                            {"retire", "Stop accepting the old keys, without waiting for absent nodes", declare_retire},
                            {"status", "Show how far a change of keys has come", declare_status}});

@@ -127,8 +127,8 @@ void place_evidence(const Arguments& arguments, const std::filesystem::path& sto
 }
 
 /// The show in a controller's store, if real gear has run it. It can stand in for the file.
-std::optional<show::Show> show_in_store(const std::string& store, const std::filesystem::path& file) {
-  const Contents contents = peek_at(store, show::identity_in(file));
+std::optional<show::Show> show_in_store(const ControllerArguments& office, const std::filesystem::path& file) {
+  const Contents contents = peek_at(office, show::identity_in(file));
   const auto record = contents.find(control::ShowLeader::kRegisterKey);
   if (record == contents.end()) return std::nullopt;
   const std::optional<control::proto::RegisterRecord> stored =
@@ -191,7 +191,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
     file = show::load_show(arguments.show, {.any_address = true, .wavs_may_be_missing = !controls});
     if (!file) mistake = file.error().message;
     if (controls && !(file && show::find_box(*file, name))) {
-      std::optional<show::Show> stored = show_in_store(office.store, arguments.show);
+      std::optional<show::Show> stored = show_in_store(office, arguments.show);
       if (stored && (!file || stored->uid == file->uid)) file = std::move(*stored);
     }
     const auto on_disk = controls ? std::nullopt : native::starting_settings(boot, options.disk);
@@ -200,7 +200,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
     if (!node && !disk_will_do) return tl::unexpected(node.error());
     // A plant that is in service must be able to start again.
     if (const Result<> room = node ? assembly::admit(*file) : Result<>();
-        !room && !disk_will_do && !(controls && show_in_store(office.store, arguments.show)))
+        !room && !disk_will_do && !(controls && show_in_store(office, arguments.show)))
       return fail("{}: {}", arguments.show.string(), room.error().message);
     if (node) boot.file = &*file;
     is_unnamed = file && !node;

@@ -237,8 +237,9 @@ Result<Exit> ask_controller(Arguments& arguments, const std::vector<std::string>
 Result<Exit> look(Arguments& arguments) {
   const ControllerClient& client = arguments.client;
   if (!client.named().empty() && client.remote().plant.empty()) return ask_controller(arguments, client.named());
-  if (client.remote().plant.empty() && os::running_plants().empty() && client.health({kUsualApi})) {
-    return ask_controller(arguments, {kUsualApi});
+  if (client.remote().plant.empty() && !os::has_own_plant()) {
+    if (const Result<> own = client.check_usual_api(); !own) return client.report(own.error());
+    if (client.health({kUsualApi})) return ask_controller(arguments, {kUsualApi});
   }
   return client.remote().ask({"status"}).and_then([&](const Json& status) -> Result<Exit> {
     if (client.wants_json()) return Exit::ok;

@@ -23,24 +23,22 @@ constexpr char kIndex[] = "deployment.json";
 constexpr char kKeys[] = "show.key";
 constexpr char kTokens[] = "tokens";
 
-/// Names become paths, units and words of a script.
 Result<> check_names(const show::Show& show, const show::Machines& machines) {
   std::vector<std::string_view> names;
   for (const show::Machine& machine : machines.list) names.insert(names.end(), {machine.name, machine.host});
   for (const show::Node& node : show.nodes) names.emplace_back(node.name);
-  const auto is_letter = [](unsigned char it) { return std::isalnum(it) != 0; };
-  const auto is_plain = [&](char it) { return is_letter(it) || it == '-' || it == '_' || it == '.'; };
   for (const std::string_view name : names) {
-    if (!name.empty() && name[0] != '.' && name[0] != '-' && std::ranges::all_of(name, is_plain)) continue;
-    return fail("{:?} cannot name a service or a host; use letters, digits, '-', '_' and '.'", name);
+    if (Result<> plain = check_name(name); !plain) return plain;
   }
   return {};
 }
 
-/// An empty index, for a folder that holds at most the keys and tokens to use.
+/// An empty index, for a folder that holds at most the keys, tokens and authority to use.
 Result<Json> earlier_index(const fs::path& out) {
   if (fs::exists(out / kIndex)) return Json::parse(std::ifstream(out / kIndex));
-  const auto is_foreign = [](const fs::path& it) { return it.filename() != kKeys && it.filename() != kTokens; };
+  const auto is_foreign = [](const fs::path& it) {
+    return it.filename() != kKeys && it.filename() != kTokens && it.stem() != kAuthority;
+  };
   if (fs::exists(out) && std::any_of(fs::directory_iterator(out), {}, is_foreign)) {
     return fail("{} holds other files; choose a new folder", out.string());
   }
@@ -48,7 +46,8 @@ Result<Json> earlier_index(const fs::path& out) {
 }
 
 auto damaged_index(const fs::path& out) {
-  return fail("{} is damaged; move show.key and tokens to a new folder, and use that", (out / kIndex).string());
+  return fail("{} is damaged; move show.key, tokens and authority.* to a new folder, and use that",
+              (out / kIndex).string());
 }
 
 using Names = std::vector<std::string>;
@@ -57,8 +56,7 @@ using Names = std::vector<std::string>;
 struct Service {
   std::string name;
   std::string machine;
-  Names former_names;        ///< of its node, oldest first
-  bool has_history = false;  ///< false if the index is too old to list former names
+  Names former_names;  ///< of its node, oldest first
 };
 using Services = std::map<std::string, Service>;  ///< by their nodes' names
 
@@ -69,13 +67,49 @@ struct Earlier {
   std::vector<Names> former_names;  ///< by node
 };
 
+/// The index of f7a7247f lists no former names, but the controller's copy of the show has each node's last.
+void add_former_names(Json& index, const fs::path& out) {
+  for (const Json& holder : index.at("machines")) {
+    const fs::path file = out / holder.at("name").get<std::string>() / "etc/corvane/show.toml";
+    const Result<toml::table> show = show::file::read_text(file).and_then(
+        [&](const std::string& text) { return show::file::parse_toml(text, file); });
+    if (!show) continue;
+    std::map<std::string, Names> former_names;
+    for (const char* role : {"device", "grandmaster", "controller"}) {
+      for (std::size_t n = 0; const auto node = (*show)[role][n]; ++n) {
+        if (node["was"]) former_names[node["name"].value_or("")] = {node["was"].value_or("")};
+      }
+    }
+    for (Json& machine : index.at("machines")) {
+      for (Json& node : machine.at("nodes"))
+        node.emplace("former_names", former_names[node.value("renamed_to", node.at("name").get<std::string>())]);
+    }
+    return;
+  }
+}
+
+/// Without its history, a name that has passed from one node to another may be either's box.
+Result<> check_history(const Json& index, const show::Show& show, const fs::path& out) {
+  const auto has_history = [](const Json& machine) { return machine.contains("/nodes/0/former_names"_json_pointer); };
+  if (!fs::exists(out / kKeys) || std::ranges::any_of(index.at("machines"), has_history)) return {};
+  for (const show::Node& node : show.nodes) {
+    const std::optional<NodeId> heir = node.was == node.name ? std::nullopt : show::find_node(show, node.was);
+    if (!heir || !show.nodes[*heir].box.empty()) continue;
+    return fail(
+        "{} has a plant's keys, but does not say which box is called {}; use that plant's whole folder, or for a new "
+        "plant remove the `was` of {}",
+        out.string(), node.was, node.name);
+  }
+  return {};
+}
+
 /// A `was` stays in the file long after its rename, and that name may have gone to another node since. As in
-/// show::revise(), it renames unless the node of this name has it already, which is assumed where there is no history.
+/// show::revise(), it renames unless the node of this name has it already.
 bool is_newly_renamed(const show::Node& node, const Services& services) {
   if (node.was == node.name || !services.contains(node.was)) return false;
   if (!services.contains(node.name)) return true;
   const Service& namesake = services.at(node.name);
-  return namesake.has_history && (namesake.former_names.empty() || namesake.former_names.back() != node.was);
+  return namesake.former_names.empty() || namesake.former_names.back() != node.was;
 }
 
 /// Those whose nodes are still in the show, by the names that it gives them now.
@@ -84,8 +118,7 @@ Services kept_services(const Json& index, const show::Show& show) {
   for (const Json& machine : index.at("machines")) {
     for (const Json& node : machine.at("nodes")) {
       const std::string name = node.at("name");
-      services[node.value("renamed_to", name)] = {name, machine.at("name"), node.value("former_names", Names{}),
-                                                  node.contains("former_names")};
+      services[node.value("renamed_to", name)] = {name, machine.at("name"), node.value("former_names", Names{})};
     }
   }
   Services unclaimed = services;
@@ -157,7 +190,11 @@ Result<> keep_secrets(const fs::path& out, Deployment& deployment) {
         deployment.keys = std::move(keys);
         return show::file::read_text(out / kTokens);
       })
-      .map([&](std::string tokens) { deployment.tokens = std::move(tokens); });
+      .and_then([&](std::string tokens) {
+        deployment.tokens = std::move(tokens);
+        return keep_authority(out);
+      })
+      .map([&](KeyPair authority) { deployment.authority = std::move(authority); });
 }
 
 /// Services run as users of their own, so no mode may depend on the writer's umask.
@@ -206,9 +243,10 @@ Result<std::string> text_with_wavs_beside_it(show::Show show, const fs::path& ou
 
 Result<> write_machine(const Deployment& deployment, show::MachineId machine, const fs::path& out) {
   const fs::path root = out / deployment.machines.list[machine].name;
+  const KeyPair earlier = read_key_pair(root / "etc/corvane" / kMachine);
   fs::remove_all(root / "etc/corvane");
   copy_wavs(deployment, machine, root);
-  for (const auto& [path, file] : files_of(deployment, machine)) {
+  for (const auto& [path, file] : files_of(deployment, machine, earlier)) {
     make_folders(root, path);
     if (Result<> written = write_file(root / path, file); !written) return written;
   }
@@ -216,8 +254,10 @@ Result<> write_machine(const Deployment& deployment, show::MachineId machine, co
 }
 
 Result<Deployment> write_all(const show::Show& show, const show::Machines& machines, const fs::path& out) {
-  const Result<Json> index = check_names(show, machines).and_then([&] { return earlier_index(out); });
+  Result<Json> index = check_names(show, machines).and_then([&] { return earlier_index(out); });
   if (!index) return tl::unexpected(index.error());
+  add_former_names(*index, out);
+  if (const Result<> known = check_history(*index, show, out); !known) return tl::unexpected(known.error());
   const Result<std::string> show_file = text_with_wavs_beside_it(show, out);
   if (!show_file) return tl::unexpected(show_file.error());
   Result<Earlier> earlier = read_earlier(*index, show);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "deploy/etcd_member.hpp"
 #include "deploy/overlay.hpp"
 #include "os/key_file.hpp"
 #include "show/added_block.hpp"
@@ -15,8 +16,6 @@ using Files = std::map<fs::path, File>;
 using Settings = std::map<std::string, std::string>;
 
 constexpr int kApiPort = 8480;
-constexpr int kEtcdPort = 8479;
-constexpr int kEtcdPeerPort = 8478;
 
 // These two have no dash in their names, or systemd would add the settings of a node to them.
 constexpr char kNetworkUnit[] = R"([Unit]
@@ -48,14 +47,9 @@ Restart=always
 RestartSec=5
 )";
 
-constexpr char kEtcdScript[] = R"(#!/bin/sh
-# Runs this machine's member of the controllers' store. Any arguments go to etcd.
-set -eu
-own=$(getent ahostsv4 {host} | sed -n '/^127/d; s/ .*//p; q')
-exec etcd --name {name} --data-dir "$STATE_DIRECTORY" --pre-vote --auto-compaction-retention 1m \
-  --listen-client-urls "http://${{own:-{host}}}:{port}" --advertise-client-urls http://{host}:{port} \
-  --listen-peer-urls "http://${{own:-{host}}}:{peer_port}" --initial-advertise-peer-urls http://{host}:{peer_port} \
-  --initial-cluster {members} "$@"
+constexpr char kCertificates[] = R"(LoadCredential=authority.crt:/etc/corvane/authority.crt
+LoadCredential=machine.crt:/etc/corvane/machine.crt
+LoadCredential=machine.key:/etc/corvane/machine.key
 )";
 
 constexpr char kNodeDropIn[] = R"([Unit]
@@ -72,15 +66,11 @@ StateDirectory=corvane-%j-%i
 fs::path setting(const std::string& name) { return "etc/corvane/" + name; }
 fs::path unit(const std::string& name) { return "etc/systemd/system/" + name; }
 
-std::string etcd_script(const Deployment& deployment, const show::Machine& machine) {
-  std::vector<std::string> members;
-  for (const show::Machine& member : std::span(deployment.machines.list).first(deployment.etcd_members())) {
-    members.push_back(fmt::format("{}=http://{}:{}", member.name, member.host, kEtcdPeerPort));
-  }
-  return fmt::format(kEtcdScript, fmt::arg("name", machine.name), fmt::arg("host", machine.host),
-                     fmt::arg("port", kEtcdPort), fmt::arg("peer_port", kEtcdPeerPort),
-                     fmt::arg("members", fmt::join(members, ",")));
+std::span<const show::Machine> etcd_machines(const Deployment& deployment) {
+  return std::span(deployment.machines.list).first(deployment.etcd_members());
 }
+
+std::string api_url(const show::Machine& machine) { return fmt::format("https://{}:{}", machine.host, kApiPort); }
 
 /// Adds the files that only a controller gets, and gives its settings.
 Settings add_controller(const Deployment& deployment, const show::Machine& machine, Files& files) {
@@ -89,13 +79,10 @@ Settings add_controller(const Deployment& deployment, const show::Machine& machi
   files[setting("tokens")] = {deployment.tokens, File::Kind::secret};
   Settings settings = {
       {"show", "show.toml"}, {"key", "show.key"}, {"tokens", "tokens"}, {"api", fmt::format("0.0.0.0:{}", kApiPort)}};
+  settings.insert({{"tls-cert", "machine.crt"}, {"tls-key", "machine.key"}, {"advertise", api_url(machine)}});
   if (deployment.etcd_members() == 0) return settings;
-  std::vector<std::string> members;
-  for (const show::Machine& member : std::span(deployment.machines.list).first(deployment.etcd_members())) {
-    members.push_back(fmt::format("{}:{}", member.host, kEtcdPort));
-  }
-  settings["store"] = fmt::format("etcd://{}", fmt::join(members, ","));
-  settings["advertise"] = fmt::format("http://{}:{}", machine.host, kApiPort);
+  settings["store"] = etcd_url(etcd_machines(deployment));
+  settings.insert({{"store-ca", "authority.crt"}, {"store-cert", "machine.crt"}, {"store-key", "machine.key"}});
   settings["peers"] = fmt::to_string(fmt::join(deployment.controller_urls(), ","));
   return settings;
 }
@@ -128,7 +115,7 @@ std::vector<std::string> Deployment::controller_urls() const {
   for (std::size_t machine = 0; machine < placement.size(); ++machine) {
     for (const NodeId node : placement[machine]) {
       if (show.nodes[node].role != show::Role::controller) continue;
-      urls.push_back(fmt::format("http://{}:{}", machines.list[machine].host, kApiPort));
+      urls.push_back(api_url(machines.list[machine]));
     }
   }
   return urls;
@@ -136,10 +123,16 @@ std::vector<std::string> Deployment::controller_urls() const {
 
 std::size_t Deployment::etcd_members() const { return controller_urls().size() > 1 ? 3 : 0; }
 
-Files files_of(const Deployment& deployment, show::MachineId machine) {
+Files files_of(const Deployment& deployment, show::MachineId machine, const KeyPair& earlier) {
   const show::Machine& self = deployment.machines.list[machine];
   const std::vector<NodeId>& nodes = deployment.placement[machine];
-  Files files;
+  Files files{{setting("authority.crt"), {deployment.authority.certificate}}};
+  const auto controls = [&](NodeId node) { return deployment.show.nodes[node].role == show::Role::controller; };
+  if (machine < deployment.etcd_members() || std::ranges::any_of(nodes, controls)) {
+    const KeyPair own = certify(deployment.authority, {self.host, self.name, self.name + ".local"}, earlier);
+    files[setting("machine.crt")] = {own.certificate};
+    files[setting("machine.key")] = {own.key, File::Kind::secret};
+  }
   std::vector<std::string> units;
   if (needs_overlays(deployment.machines)) {
     files[setting("network")] = {network_script(deployment.show, deployment.machines, machine, nodes),
@@ -147,14 +140,20 @@ Files files_of(const Deployment& deployment, show::MachineId machine) {
     files[unit(units.emplace_back("corvane_network.service"))] = {kNetworkUnit};
   }
   if (machine < deployment.etcd_members()) {
-    files[setting("etcd")] = {etcd_script(deployment, self), File::Kind::script};
-    files[unit(units.emplace_back("corvane_etcd.service"))] = {kEtcdUnit};
+    files[setting("etcd")] = {etcd_script(etcd_machines(deployment), self), File::Kind::script};
+    files[unit(units.emplace_back("corvane_etcd.service"))] = {std::string(kEtcdUnit) + kCertificates};
   }
   for (const NodeId node : nodes) units.push_back(add_node(deployment, self, deployment.show.nodes[node], files));
   files[unit("corvane.target")] = {
       fmt::format("[Unit]\nDescription=Corvane on {}\nWants={}\n\n[Install]\nWantedBy=multi-user.target\n", self.name,
                   fmt::join(units, "\nWants="))};
   return files;
+}
+
+Result<> check_name(std::string_view name) {
+  const auto is_plain = [](unsigned char it) { return std::isalnum(it) != 0 || it == '-' || it == '_' || it == '.'; };
+  if (!name.empty() && name[0] != '.' && name[0] != '-' && std::ranges::all_of(name, is_plain)) return {};
+  return fail("{:?} cannot name a service or a host; use letters, digits, '-', '_' and '.'", name);
 }
 
 std::string configuration(const std::string& name, const Settings& settings, const std::string& keys) {

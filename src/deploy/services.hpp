@@ -6,6 +6,7 @@
 #include <string>
 
 #include "control/keyring.hpp"
+#include "deploy/certificates.hpp"
 #include "deploy/placement.hpp"
 
 namespace corvane::deploy {
@@ -17,6 +18,7 @@ struct Deployment {
   Placement placement;
   control::Keyring keys;
   std::string tokens;  ///< the text of the API's token file
+  KeyPair authority;
 
   /// Where the crew reaches each controller.
   std::vector<std::string> controller_urls() const;
@@ -31,8 +33,12 @@ struct File {
   Kind kind = Kind::plain;
 };
 
-/// By their paths from the machine's root.
-std::map<std::filesystem::path, File> files_of(const Deployment& deployment, show::MachineId machine);
+/// By their paths from the machine's root. `earlier` is the machine's certificate from the last deployment.
+std::map<std::filesystem::path, File> files_of(const Deployment& deployment, show::MachineId machine,
+                                               const KeyPair& earlier);
+
+/// Names become paths, units, words of a script and parts of a certificate.
+Result<> check_name(std::string_view name);
 
 /// A node's `--config` file. Empty settings are left out.
 std::string configuration(const std::string& name, const std::map<std::string, std::string>& settings,

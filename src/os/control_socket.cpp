@@ -10,6 +10,8 @@
 #include <optional>
 #include <regex>
 
+#include "os/local_user.hpp"
+
 namespace corvane::os {
 namespace {
 
@@ -35,21 +37,26 @@ void set_patience(const Descriptor& socket, timeval patience) {
   }
 }
 
-std::optional<uid_t> user_behind(const Descriptor& connection) {
+std::optional<ucred> peer_of(const Descriptor& connection) {
   ucred peer{};
   socklen_t size = sizeof peer;
   if (getsockopt(connection.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
-  return peer.uid;
+  return peer;
 }
 
 bool is_trusted(const Descriptor& connection) {
-  const std::optional<uid_t> user = user_behind(connection);
-  return user == geteuid() || user == uid_t{0};
+  const std::optional<ucred> peer = peer_of(connection);
+  return peer && (peer->uid == geteuid() || peer->uid == 0);
 }
 
-bool is_another_users(const PlantAddress& plant) {
+bool is_own(const ucred& launcher) {
+  return launcher.uid == geteuid() || (geteuid() == 0 && is_service_account(launcher.uid));
+}
+
+/// Empty if the plant takes no connection just now.
+std::optional<ucred> launcher_of(const PlantAddress& plant) {
   const Descriptor knock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  return with_name(plant, knock, connect) == 0 && user_behind(knock) != geteuid();
+  return with_name(plant, knock, connect) == 0 ? peer_of(knock) : std::nullopt;
 }
 
 /// A message ends where its side of the connection does.
@@ -77,6 +84,7 @@ std::string list(const std::vector<PlantAddress>& plants) {
   std::string lines;
   for (const PlantAddress& plant : plants) {
     lines += fmt::format("\n  --plant {:<8} {}{}", plant.launcher, plant.show, plant.rehearsal ? " (a rehearsal)" : "");
+    if (plant.is_another_users) lines += " (another user's)";
   }
   return lines;
 }
@@ -113,12 +121,17 @@ std::vector<PlantAddress> running_plants() {
   std::ifstream sockets("/proc/net/unix");
   std::smatch match;
   for (std::string line; std::getline(sockets, line);) {
-    if (std::regex_search(line, match, listener)) plants.push_back({std::stoi(match[1]), match[2] != "up", match[3]});
+    if (!std::regex_search(line, match, listener)) continue;
+    PlantAddress plant{std::stoi(match[1]), match[2] != "up", match[3]};
+    const std::optional<ucred> launcher = launcher_of(plant);
+    plant.is_another_users = !launcher || !is_own(*launcher);
+    if (launcher && (geteuid() == 0 || !plant.is_another_users)) plants.push_back(std::move(plant));
   }
-  if (geteuid() != 0) std::erase_if(plants, is_another_users);
   std::ranges::sort(plants, {}, &PlantAddress::launcher);
   return plants;
 }
+
+bool has_own_plant() { return !std::ranges::all_of(running_plants(), &PlantAddress::is_another_users); }
 
 Result<PlantAddress> choose_plant(std::vector<PlantAddress> plants, const std::string& wanted) {
   if (plants.empty()) {
@@ -127,8 +140,11 @@ Result<PlantAddress> choose_plant(std::vector<PlantAddress> plants, const std::s
   }
   const std::string all = list(plants);
   std::erase_if(plants, [&](const PlantAddress& plant) {
-    return !wanted.empty() && wanted != plant.show && wanted != std::to_string(plant.launcher);
+    if (wanted == std::to_string(plant.launcher)) return false;
+    return plant.is_another_users || (!wanted.empty() && wanted != plant.show);
   });
+  if (plants.empty() && wanted.empty())
+    return fail("no plant is running as this user. To ask another's, name it:{}", all);
   if (plants.empty()) return fail("no running plant is called \"{}\". Choose one of these:{}", wanted, all);
   if (!std::ranges::all_of(plants, &PlantAddress::rehearsal)) {
     std::erase_if(plants, [](const PlantAddress& plant) { return plant.rehearsal; });
@@ -142,7 +158,9 @@ Result<std::string> ask(const PlantAddress& plant, const std::string& request) {
   set_patience(connection, kClientPatience);
   if (with_name(plant, connection, connect) != 0) return refused(fmt::format("reach plant {}", plant.launcher));
   // Anyone can take such a name, and the answer says where the caller is to send its token.
-  if (geteuid() != 0 && !is_trusted(connection)) return fail("plant {} is another user's", plant.launcher);
+  const std::optional<ucred> launcher = peer_of(connection);
+  if (!launcher || !(plant.is_another_users ? launcher->pid == plant.launcher : is_own(*launcher)))
+    return fail("plant {} is another user's", plant.launcher);
   send_message(connection, request);
   if (auto reply = receive_message(connection, kLongestReply)) return std::move(*reply);
   return fail("plant {} did not answer: it has ended, or it is another user's", plant.launcher);

@@ -17,6 +17,7 @@ struct PlantAddress {
   pid_t launcher = 0;
   bool rehearsal = false;
   std::string show;
+  bool is_another_users = false;
 };
 
 /// Answers only its own user, and root.
@@ -37,10 +38,14 @@ class ControlSocket {
   std::jthread thread_;
 };
 
-/// Those that would answer this user.
+/// Those that would answer this user. Root is answered by everyone's, and counts a service's as its own.
 std::vector<PlantAddress> running_plants();
 
+/// Whether a command that names no plant means one of those.
+bool has_own_plant();
+
 /// `wanted` is a show's name or a launcher's process id. Without it there must be only one that could be meant.
+/// Anyone can give a plant any name, so another user's is chosen only by its process id.
 Result<PlantAddress> choose_plant(std::vector<PlantAddress> plants, const std::string& wanted);
 
 Result<std::string> ask(const PlantAddress& plant, const std::string& request);

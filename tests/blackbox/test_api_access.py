@@ -1,11 +1,15 @@
 """Nobody else patches: tokens, TLS, and the refusal to listen beyond loopback without them."""
 
+import contextlib
+import json
+import re
 import ssl
 import subprocess
 
 import pytest
-from patching import Api, add, patchable, show_file
-from product import as_file, corvane
+from pace import CONTENT
+from patching import Api, add, ask, patchable, show_file
+from product import REPOSITORY, as_file, corvane
 
 OPERATOR, VIEWER = "0123456789abcdef-operator", "0123456789abcdef-viewer"
 TOKENS = f"# The crew\noperator anna {OPERATOR}\nviewer producer {VIEWER}\n"
@@ -29,6 +33,44 @@ def test_a_plant_does_not_start_with_an_unsafe_or_unusable_controller(tmp_path, 
         options = ["--tokens", as_file(tokens, tmp_path / "tokens")]
     done = corvane("up", show_file(tmp_path), *options, timeout=20)
     assert done.returncode == 2 and words in done.stderr, done.stderr
+
+
+def test_tokens_are_not_taken_in_the_clear_beyond_loopback(tmp_path, safe_defaults):
+    done = corvane("up", show_file(tmp_path), "--api", "192.0.2.1:0", "--tokens", as_file(TOKENS, tmp_path / "tokens"), timeout=20)
+    assert done.returncode == 2 and "corvane key tls" in done.stderr, done.stderr
+
+
+@pytest.mark.rig
+@pytest.mark.parametrize("is_service", [False, True], ids=["by-hand", "service"])
+def test_a_token_is_revoked_and_another_given_without_a_restart(tmp_path, monkeypatch, is_service):
+    tokens, edited = as_file(TOKENS, tmp_path / "tokens"), tmp_path / ("edited" if is_service else "tokens")
+    if is_service:
+        (tmp_path / "run").mkdir()
+        monkeypatch.setenv("CREDENTIALS_DIRECTORY", str(tmp_path))
+        monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "run"))
+    with patchable(tmp_path, "--tokens", tokens, token=OPERATOR) as (_, anna):
+        events = anna.events()
+        next(events)
+        edited.write_text(f"operator ben {OPERATOR}-2\n")
+        if is_service:
+            reload = re.search(r"ExecReload=\+(.*)", (REPOSITORY / "deploy/corvane-controller.service").read_text())[1]
+            reload = reload.replace("/etc/corvane/tokens", str(edited)).replace("%t/corvane-controller", str(tmp_path / "run"))
+            subprocess.run(reload, shell=True, check=True)
+        CONTENT.wait_for(lambda: anna.send("GET", "/log").status == 401, 1)
+        CONTENT.wait_for(lambda: next(events, None) is None, 2)
+        Api(anna.address.geturl(), f"{OPERATOR}-2").acknowledged(add("keys", "wedge-2"))
+
+
+@pytest.mark.rig
+def test_a_certificate_from_key_tls_serves_the_command_line_and_nmos(tmp_path):
+    assert corvane("key", "tls", "desk", "--out", tmp_path).returncode == 0
+    tls = ssl.create_default_context(cafile=tmp_path / "authority.crt")
+    tls.verify_flags |= ssl.VERIFY_X509_STRICT
+    options = "--tls-cert", tmp_path / "machine.crt", "--tls-key", tmp_path / "machine.key", "--nmos", "serve"
+    with patchable(tmp_path, *options, tls=tls) as (plant, api), contextlib.closing(api.connect()) as connection:
+        ask(plant, "route", "list", "--ca", tmp_path / "authority.crt")
+        connection.request("GET", "/x-nmos/node/v1.3/self")
+        assert json.load(connection.getresponse())["api"]["endpoints"][0]["protocol"] == "https"
 
 
 def test_two_controllers_are_refused_a_store_that_they_cannot_share(tmp_path):

@@ -6,89 +6,23 @@ import subprocess
 import tomllib
 
 import pytest
-from namespaces import Machine, open_hall
+from deployment import MACHINES, SHOW, deploy, deployed, servers_in
+from namespaces import open_hall
 from pace import CONTENT
 from product import CORVANE, REPOSITORY, as_file
 from sound import assert_unbroken, await_more_sound, await_sound, read_so_far, write_noise
 
-SHOW = """
-name = "Four machines"
-latency = "2s"
-switch = [{ name = "core", ptp = "unaware" }]
-grandmaster = [{ name = "gm", switch = "core" }]
-controller = [{ name = "control-{1..2}", switch = "core" }]
-device = [{ name = "box", kind = "stage-box", switch = "core" }, { name = "amp-{1..2}", kind = "amplifier", switch = "core", outputs = 2 }]
-stream = [{ name = "music", from = "box", wav = "music.wav" }]
-route = [{ stream = "music", to = "amp-1" }]
-"""
-MACHINES = """
-machine = [
-  { name = "a", host = "10.9.0.1", cores = 2, holds = ["control-1"] },
-  { name = "b", host = "10.9.0.2", cores = 2, holds = ["control-2"] },
-  { name = "c", host = "10.9.0.3", cores = 2, holds = ["box", "gm", "amp-1"] },
-  { name = "d", host = "10.9.0.4", cores = 2, holds = ["amp-2"] },
-]
-"""
 UNPROTECTED = 3
 CLUB = REPOSITORY / "shows" / "club.toml"
 
 
-def deploy(folder, show, machines):
-    command = (CORVANE, "deploy", show, "--machines", as_file(machines, folder / "machines.toml"), "--out", folder / "out")
-    return subprocess.run(command, capture_output=True, text=True)
-
-
-def deployed(folder, show, machines):
-    done = deploy(folder, show, machines)
-    assert done.returncode == 0, done.stderr
-    return json.loads((folder / "out" / "deployment.json").read_text())
-
-
-class Server(Machine):
-    """Starts what the machine's units would, with its own /etc/corvane."""
-
-    def __init__(self, hall, entry):
-        super().__init__(hall, entry["name"], (*hall.enter, "unshare", "--net", "--mount"))
-        hall.ip(f"link add name to-{self.name} master lan up type veth peer name eth0 netns {self.id}",
-                f"link set dev to-{self.name} type bridge_slave mcast_flood off")
-        self.ip(f"address add {entry['host']}/24 dev eth0", "link set dev eth0 up")
-        own, etc = hall.folder / "out" / self.name / "etc" / "corvane", hall.folder / "etc"
-        etc.mkdir(exist_ok=True)
-        self.must("mount", "--bind", own, etc)
-        self.must("mount", "-t", "tmpfs", "tmpfs", "/run")
-        for _ in range(2):
-            self.must(etc / "network", "up")
-
-        def serve(name, *command):
-            (hall.folder / name).mkdir(mode=0o700)
-            return self.start("env", "-C", etc, f"STATE_DIRECTORY={hall.folder / name}", *command)
-
-        self.services = [serve(f"etcd-{self.name}", etc / "etcd")] if (own / "etcd").exists() else []
-        for node in entry["nodes"]:
-            enter = ("nsenter", f"--net=/run/netns/{node['namespace']}") if "namespace" in node else ()
-            listen = ("--listen", hall.folder / "heard") * node["name"].startswith("amp")
-            self.services.append(serve(node["name"], *enter, CORVANE, node["role"], "--config", f"nodes/{node['name']}.toml", *listen))
-
-    def must(self, *command):
-        done = self.run(*command)
-        assert done.returncode == 0, done.stdout + done.stderr
-        return done.stdout
-
-    def trunks_that_get(self, *prefixes):
-        listed = json.loads(self.must("nsenter", "--net=/run/netns/corvane_switches", "/usr/sbin/bridge", "-d", "-j", "mdb"))[0]
-        assert not listed["router"]
-        return {it["port"] for it in listed["mdb"] if it["grp"].startswith(prefixes) and it["port"].startswith("trunk")}
-
-
-def test_a_deployed_plant_plays_and_takes_a_patch_over_its_overlays_after_losing_the_machine_that_forwards_red(tmp_path):
+def test_a_deployed_plant_plays_and_takes_a_patch_over_its_overlays_after_losing_the_machine_that_forwards_red(tmp_path, monkeypatch):
     noise = write_noise(tmp_path / "music.wav")
     index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
     token = (tmp_path / "out" / "tokens").read_text().split()[2]
+    monkeypatch.setenv("CORVANE_CA", str(tmp_path / "out" / "authority.crt"))
     with open_hall(tmp_path, own_mounts=True) as hall:
-        if hall.run("ip", "link", "add", "type", "vxlan", "id", 1, "dstport", 1).returncode != 0:
-            pytest.skip("this kernel has no VXLAN")
-        hall.ip("link add name lan up type bridge")
-        a, b, c, d = (Server(hall, entry) for entry in index["machines"])
+        a, b, c, d = (server.install() for server in servers_in(hall, index))
         await_sound(CONTENT, tmp_path / "heard" / "amp-1.wav")
         assert not c.trunks_that_get("239.1.", "239.2."), "nobody else wants the stream"
         compare = (CORVANE, "show", "diff", tmp_path / "show.toml", "--json", "--controller", ",".join(index["controllers"]), "--token", token)
@@ -96,8 +30,7 @@ def test_a_deployed_plant_plays_and_takes_a_patch_over_its_overlays_after_losing
         assert json.loads(differences)["changes"] == [], "an apply of the same file must leave the senders their WAV files"
 
         hall.ip("link delete to-a")
-        for service in a.services:
-            service.process.kill()
+        a.power_off()
         patch = (CORVANE, "route", "add", "music", "amp-2", "--emergency", "--controller", index["controllers"][1], "--token", token)
         CONTENT.wait_for(lambda: d.run(*patch).returncode == UNPROTECTED, 30, b.services[-1].log.read_text)
         await_sound(CONTENT, tmp_path / "heard" / "amp-2.wav")
@@ -112,7 +45,9 @@ def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_pa
     out = tmp_path / "out"
     assert {file.parts[-4] for file in out.glob("*/etc/corvane/show.key")} == {"a", "b"}
     assert {file.parts[-4] for file in out.glob("*/etc/corvane/music.wav")} == {"a", "b", "c"}
-    assert {file.stat().st_mode & 0o777 for name in ("show.key", "tokens", "nodes/*") for file in out.rglob(name)} == {0o600}
+    assert {file.parts[-4] for file in out.glob("*/etc/corvane/machine.key")} == {"a", "b", "c"}
+    assert list(out.rglob("authority.key")) == [out / "authority.key"]
+    assert {file.stat().st_mode & 0o777 for name in ("*.key", "tokens", "nodes/*") for file in out.rglob(name)} == {0o600}
     assert subprocess.run(["shellcheck", out / "c/etc/corvane/network", out / "c/etc/corvane/etcd"]).returncode == 0
 
     for machine, unit in (("c", "corvane-device@amp-1.service"), ("a", "corvane-controller@control-1.service")):
@@ -134,9 +69,9 @@ def test_deploying_again_keeps_the_keys_and_leaves_each_node_with_its_disk(tmp_p
         return {node["name"]: machine["name"] for machine in index["machines"] for node in machine["nodes"]}
 
     first = homes(3)
-    secrets = [(tmp_path / "out" / name).read_text() for name in ("show.key", "tokens")]
+    secrets = {file: file.read_text() for name in ("*.key", "*.crt", "tokens") for file in (tmp_path / "out").rglob(name)}
     assert homes(4) == first and set(first.values()) == {"m1", "m2", "m3"}
-    assert [(tmp_path / "out" / name).read_text() for name in ("show.key", "tokens")] == secrets
+    assert {file: file.read_text() for file in secrets} == secrets
 
 
 def test_a_renamed_node_keeps_its_machine_its_service_and_its_keys(tmp_path):
@@ -193,14 +128,34 @@ def test_a_node_that_takes_a_removed_nodes_name_keeps_its_own_box(tmp_path):
         assert [settings_on(tmp_path, rack)["name"] for rack in ("rack-0", "rack-1")] == ["fill", "hired"]
 
 
+def deployed_without_former_names(folder, show, machines):
+    index = deployed(folder, show, machines)
+    for machine in index["machines"]:
+        for node in machine["nodes"]:
+            del node["former_names"]
+    as_file(json.dumps(index), folder / "out/deployment.json")
+
+
+def test_a_new_swap_is_seen_in_a_folder_that_lists_no_former_names(tmp_path):
+    deployed_without_former_names(tmp_path, with_amplifiers(tmp_path, 'name = "left"', 'name = "right"'), racks_for("left", "right"))
+    swapped = with_amplifiers(tmp_path, 'name = "right", was = "left"', 'name = "left", was = "right"')
+    for _ in range(2):
+        deployed(tmp_path, swapped, racks_for("right", "left"))
+        assert [settings_on(tmp_path, rack)["name"] for rack in ("rack-0", "rack-1")] == ["left", "right"]
+
+
+def test_a_reused_name_is_refused_in_a_new_folder_with_a_plants_keys(tmp_path):
+    (tmp_path / "out").mkdir()
+    subprocess.run((CORVANE, "key", "new", tmp_path / "out/show.key"), check=True)
+    renamed, racks = 'name = "side", was = "fill"', racks_for("side", "fill")
+    assert "which box is called fill" in deploy(tmp_path, with_amplifiers(tmp_path, 'name = "fill"', renamed), racks).stderr
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill", box = "hired"', renamed), racks)
+
+
 @pytest.mark.parametrize("staying", [("left", "right"), ("left",)])
 def test_an_old_swap_moves_no_box_in_a_folder_that_lists_no_former_names(tmp_path, staying):
     nodes = {"left": 'name = "left", was = "right"', "right": 'name = "right", was = "left"'}
-    index = deployed(tmp_path, with_amplifiers(tmp_path, *nodes.values()), racks_for(*nodes))
-    for machine in index["machines"]:
-        for node in machine["nodes"]:
-            node.pop("former_names", None)
-    as_file(json.dumps(index), tmp_path / "out/deployment.json")
+    deployed_without_former_names(tmp_path, with_amplifiers(tmp_path, *nodes.values()), racks_for(*nodes))
     for _ in range(2):
         deployed(tmp_path, with_amplifiers(tmp_path, *map(nodes.get, staying)), racks_for(*staying))
         assert tuple(settings_on(tmp_path, f"rack-{n}")["name"] for n in range(len(staying))) == staying

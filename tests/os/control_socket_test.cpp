@@ -39,6 +39,20 @@ TEST(ControlSocket, AnOrdinaryUserIsOfferedOnlyTheirOwnPlants) {
   EXPECT_EQ(chosen.value().show, "my own");
 }
 
+TEST(ControlSocket, RootAsksAnotherUsersPlantOnlyByItsTrueProcessId) {
+  if (geteuid() != 0 || seteuid(1004) != 0) GTEST_SKIP() << "only root can be two users";
+  const auto lure = [](const std::string&) { return "send your token here"; };
+  const auto plain = ControlSocket::open({getpid(), true, "a lure"}, lure);
+  const auto disguised = ControlSocket::open({getppid(), true, "a disguise"}, lure);
+  ASSERT_EQ(seteuid(0), 0);
+  std::vector<PlantAddress> plants = running_plants();
+  std::erase_if(plants, [](const PlantAddress& it) { return it.launcher != getpid(); });
+  EXPECT_FALSE(choose_plant(plants, ""));
+  EXPECT_FALSE(choose_plant(plants, "a lure"));
+  EXPECT_TRUE(ask(choose_plant(plants, std::to_string(getpid())).value(), "controllers"));
+  EXPECT_FALSE(ask(choose_plant(running_plants(), std::to_string(getppid())).value(), "controllers"));
+}
+
 TEST(ControlSocket, TwoPlantsMustBeToldApart) {
   const std::vector<PlantAddress> plants{{10, false, "club"}, {11, false, "arena"}};
   EXPECT_THAT(choose_plant(plants, "").error().message, HasSubstr("--plant 11"));

@@ -1,6 +1,6 @@
 // Asks for a token, and keeps it only if the controller knows it.
 import { useState } from "preact/hooks";
-import { ask, token } from "../api";
+import { ask, Refusal, token } from "../api";
 import { Caller } from "../types";
 import { State } from "./marks";
 
@@ -9,10 +9,14 @@ export function Login({ onEnter }: { onEnter: () => void }) {
   const enter = async (event: Event) => {
     event.preventDefault();
     token.set(String(new FormData(event.target as HTMLFormElement).get("token")).trim());
-    const answer = await ask<{ you: Caller }>("").catch(() => null);
-    if (answer && answer.you.role !== "stranger") return onEnter();
+    try {
+      if ((await ask<{ you: Caller }>("")).you.role !== "stranger") return onEnter();
+      setTrouble("This controller does not know that token.");
+    } catch (error) {
+      const isLimited = error instanceof Refusal && error.status === 429;
+      setTrouble(isLimited ? "Too many tries. Wait ten seconds." : "The controller did not answer.");
+    }
     token.forget();
-    setTrouble(answer ? "This controller does not know that token." : "The controller did not answer.");
   };
   return (
     <form class="login card" onSubmit={enter}>

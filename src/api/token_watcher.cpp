@@ -1,0 +1,50 @@
+#include "api/token_watcher.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+
+#include "show/file/document.hpp"
+
+namespace corvane::api {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kBetweenReads = 250ms;
+
+/// systemd never renews a running service's credentials, so `systemctl reload` copies the file to the runtime folder.
+Result<std::string> read_latest(const fs::path& file) {
+  const char* credentials = std::getenv("CREDENTIALS_DIRECTORY");
+  const char* runtime = std::getenv("RUNTIME_DIRECTORY");
+  std::error_code unknown;
+  if (credentials && runtime && fs::equivalent(file, fs::path(credentials) / "tokens", unknown)) {
+    if (const fs::path copy = fs::path(runtime) / "tokens"; fs::exists(copy, unknown))
+      return show::file::read_text(copy);
+  }
+  return show::file::read_text(file);
+}
+
+}  // namespace
+
+std::jthread watch_tokens(fs::path file, http::Server& server, Router& router) {
+  return std::jthread([file = std::move(file), &server, &router](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any pause;
+    // An editor may be halfway through writing, so text counts only when two reads in a row have given it.
+    std::optional<std::string> last;
+    for (int repeats = 0; !stop.stop_requested(); pause.wait_for(lock, stop, kBetweenReads, [] { return false; })) {
+      const Result<std::string> read = read_latest(file);
+      const std::optional<std::string> text = read ? std::optional(*read) : std::nullopt;
+      repeats = std::exchange(last, text) == text ? std::min(repeats + 1, 2) : 0;
+      if (repeats != 1) continue;
+      server.post([read, file, &router] {
+        const Result<> taken = read.and_then([&](const std::string& it) { return router.replace_tokens(it, file); });
+        if (!taken) spdlog::warn("--tokens: {}", taken.error().message);
+      });
+    }
+  });
+}
+
+}  // namespace corvane::api

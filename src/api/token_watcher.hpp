@@ -1,0 +1,13 @@
+// Keeps a router's tokens as their file says, while that is edited.
+#pragma once
+
+#include <thread>
+
+#include "api/router.hpp"
+
+namespace corvane::api {
+
+/// The file is read on the thread that this returns, so a disk that stalls holds up no request.
+std::jthread watch_tokens(std::filesystem::path file, http::Server& server, Router& router);
+
+}  // namespace corvane::api

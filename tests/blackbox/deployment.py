@@ -1,0 +1,117 @@
+"""Runs what `corvane deploy` writes, on machines that are namespaces, joined by a network with no multicast."""
+
+import json
+import subprocess
+
+import pytest
+from namespaces import Machine
+from pace import CONTENT
+from product import CORVANE, as_file
+
+SHOW = """
+name = "Four machines"
+latency = "2s"
+switch = [{ name = "core", ptp = "unaware" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control-{1..2}", switch = "core" }]
+device = [{ name = "box", kind = "stage-box", switch = "core" }, { name = "amp-{1..2}", kind = "amplifier", switch = "core", outputs = 2 }]
+stream = [{ name = "music", from = "box", wav = "music.wav" }]
+route = [{ stream = "music", to = "amp-1" }]
+"""
+MACHINES = """
+machine = [
+  { name = "a", host = "10.9.0.1", cores = 2, holds = ["control-1"] },
+  { name = "b", host = "10.9.0.2", cores = 2, holds = ["control-2"] },
+  { name = "c", host = "10.9.0.3", cores = 2, holds = ["box", "gm", "amp-1"] },
+  { name = "d", host = "10.9.0.4", cores = 2, holds = ["amp-2"] },
+]
+"""
+
+
+def deploy(folder, show, machines):
+    command = (CORVANE, "deploy", show, "--machines", as_file(machines, folder / "machines.toml"), "--out", folder / "out")
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def deployed(folder, show, machines):
+    done = deploy(folder, show, machines)
+    assert done.returncode == 0, done.stderr
+    return json.loads((folder / "out" / "deployment.json").read_text())
+
+
+class Server(Machine):
+    """Starts what the machine's units would, with its own /etc/corvane."""
+
+    def __init__(self, hall, entry):
+        super().__init__(hall, entry["name"], (*hall.enter, "unshare", "--net", "--mount"))
+        hall.ip(f"link add name to-{self.name} master lan up type veth peer name eth0 netns {self.id}",
+                f"link set dev to-{self.name} type bridge_slave mcast_flood off")
+        self.ip(f"address add {entry['host']}/24 dev eth0", "link set dev eth0 up")
+        self.nodes, self.etc, self.services = entry["nodes"], hall.folder / "etc", []
+        self.etc.mkdir(exist_ok=True)
+        for folder in self.etc, "/run":
+            self.must("mount", "-t", "tmpfs", "tmpfs", folder)
+
+    def install(self):
+        """Copies its folder over what it has, and starts everything."""
+        own = self.hall.folder / "out" / self.name / "etc" / "corvane"
+        self.must("cp", "-aT", own, self.etc)
+        for _ in range(2):
+            self.must(self.etc / "network", "up")
+
+        def serve(name, *command):
+            (self.hall.folder / name).mkdir(mode=0o700, exist_ok=True)
+            return self.start("env", "-C", self.etc, f"STATE_DIRECTORY={self.hall.folder / name}", *command)
+
+        # As under systemd, all that the script starts ends with it.
+        self.services = [serve(f"etcd-{self.name}", "unshare", "--pid", "--kill-child", self.etc / "etcd")] if (own / "etcd").exists() else []
+        for node in self.nodes:
+            enter = ("nsenter", f"--net=/run/netns/{node['namespace']}") if "namespace" in node else ()
+            listen = ("--listen", self.hall.folder / "heard") * node["name"].startswith("amp")
+            self.services.append(serve(node["name"], *enter, CORVANE, node["role"], "--config", f"nodes/{node['name']}.toml", *listen))
+        return self
+
+    def power_off(self):
+        for service in self.services:
+            service.process.kill()
+            service.wait()
+        CONTENT.wait_for(lambda: not self.must("ss", "-Hltn"), 30)
+
+    def must(self, *command):
+        done = self.run(*command)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    def trunks_that_get(self, *prefixes):
+        listed = json.loads(self.must("nsenter", "--net=/run/netns/corvane_switches", "/usr/sbin/bridge", "-d", "-j", "mdb"))[0]
+        assert not listed["router"]
+        return {it["port"] for it in listed["mdb"] if it["grp"].startswith(prefixes) and it["port"].startswith("trunk")}
+
+
+def servers_in(hall, index):
+    if hall.run("ip", "link", "add", "type", "vxlan", "id", 1, "dstport", 1).returncode != 0:
+        pytest.skip("this kernel has no VXLAN")
+    hall.ip("link add name lan up type bridge")
+    return [Server(hall, entry) for entry in index["machines"]]
+
+
+def crew_command(folder, *words):
+    """With what the deployment's folder gives the crew."""
+    out = folder / "out"
+    controllers = ",".join(json.loads((out / "deployment.json").read_text())["controllers"])
+    trust = [f"CORVANE_CA={file}" for file in out.glob("authority.crt")]
+    return "env", f"CORVANE_CONTROLLER={controllers}", f"CORVANE_TOKEN={(out / 'tokens').read_text().split()[2]}", *trust, CORVANE, *words
+
+
+def status_of(machine, url, *options):
+    """Zero if there is no answer in HTTP."""
+    return int(machine.run("curl", "-q", "--noproxy", "*", "-so", "/dev/null", "-w", "%{http_code}", *options, url).stdout)
+
+
+def etcd_ports_open_to(machine, *options):
+    urls = (f"{scheme}://10.9.0.{n}:{port}" for scheme in ("http", "https") for n in (1, 2, 3) for port in (8478, 8479))
+    return [url for url in urls if status_of(machine, f"{url}/version", "--http1.1", "-k", *options) == 200]
+
+
+def certificate_in(folder):
+    return "--cert", folder / "machine.crt", "--key", folder / "machine.key"
