@@ -275,9 +275,12 @@ void OutputAccount::judge_missing(const Delivery& delivery, const Spans& gaps, c
   Spans excused = books_.excuses.excused(delivery) + muted;
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
   excused -= (gaps & owed_by_other_sources(delivery)) - muted - counted_twice_;
+  const Spans withheld = (gaps & withheld_) - excused;
+  excuse(books_.context.report, "lost-table", withheld);
+  excused += withheld;
   const Spans avoidable = gaps - excused;
   excuse(books_.context.report, "muted-while-unlocked", gaps & muted);
-  books_.excuses.count_excused(delivery, gaps - avoidable - muted);
+  books_.excuses.count_excused(delivery, gaps - avoidable - muted - withheld);
   MediaFigures& figures = books_.context.report.media;
   figures.gaps_true += count(gaps);
   figures.avoidable_gaps += count(avoidable);

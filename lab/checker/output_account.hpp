@@ -58,6 +58,8 @@ class OutputAccount {
   std::optional<std::int64_t> play(TrueTime at, const evidence::Played& played);
   void show(TrueTime at, const evidence::Shown& shown);
   void report(TrueTime at, const media::Gap& gap);
+  /// The receiver was right not to play these packets.
+  void withhold(const media::Gap& gap) { withheld_ += Span{gap.first, gap.first + gap.packets}; }
   /// Of the route that has this stamp.
   Duration latency_at(media::SampleTime stamp) const;
 
@@ -146,6 +148,7 @@ class OutputAccount {
   std::vector<Spell> spells_;
   Spans played_;                                 ///< in units, and not judged yet
   Spans late_;                                   ///< in packets
+  Spans withheld_;                               ///< in packets
   std::map<std::int64_t, std::int64_t> shifts_;  ///< in packets, from each unit at which the output's shift changed
   Spans moves_;  ///< the packets that the output was allowed to lose as it moved, which do not count as breaks
   std::deque<SingledOut> singled_out_;

@@ -103,6 +103,25 @@ void PatchJudge::hear(TrueTime at, const control::TableStatus& table) {
   table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());
 }
 
+void PatchJudge::hear(TrueTime at, const control::TableChange& step) {
+  using enum control::TableCause;
+  if (step.cause != loaded && step.cause != restored && step.cause != took_show) return;
+  // A table is stamped as it attaches, and may be saved or mirrored before it has taken in a version.
+  const bool has_had_a_show =
+      step.cause == took_show || context_.confirmed.contains(rack_.node) || context_.kept_tables.contains(rack_.node);
+  const Span rest = between(at, TrueTime::never());
+  step.table != 0 && has_had_a_show ? blank_ -= rest : blank_ += rest;
+}
+
+bool PatchJudge::may_lack_table(TrueTime at) const {
+  const Duration until_reported = kSwitchOver + 2 * context_.versions.longest_latency_of(rack_.node) + kGapReport;
+  return std::ranges::any_of(blank_, [&](Span span) {
+    const TrueTime given =
+        std::min(end_of(span), first_clear(rack_.expected.unconfirmable(), start_of(span), kCatchingUp));
+    return start_of(span) <= at && at < first_clear(context_.history.node(rack_.node).frozen, given, until_reported);
+  });
+}
+
 void PatchJudge::hear_wait(TrueTime at, const media::Gap& gap) {
   const auto is_past = [&](const media::Cadence& cadence) {
     return gap.first + gap.packets <= cadence.first_from({stamp_at(at + 1s)});

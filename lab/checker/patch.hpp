@@ -19,6 +19,10 @@ class PatchJudge {
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
   void set_latency(Duration latency);
   void hear(TrueTime at, const control::TableStatus& table);
+  void hear(TrueTime at, const control::TableChange& step);
+
+  /// Whether a gap that is reported then may be for want of a table: the disk had none, and no controller gave one.
+  bool may_lack_table(TrueTime at) const;
   /// A gap before a route began. It answers for that silence under `gaps`, and excuses nothing under `play`.
   void hear_wait(TrueTime at, const media::Gap& gap);
   void hear_clock_reading(TrueTime at) {
@@ -99,6 +103,7 @@ class PatchJudge {
   std::optional<std::int64_t> next_;  ///< the stamp to be judged, once the receiver has a clock
   std::vector<Spell*> spells_;        ///< those that may still matter
   std::vector<Wait> waits_;
+  Spans blank_;  ///< its table had taken in no version of the show
   Spans unconfirmed_;
   Spans joining_;  ///< after each new table
   TrueTime has_time_ = TrueTime::never();

@@ -37,6 +37,7 @@ void PlayJudge::hear_patch(const ReportedStatus& testimony) {
       other_sources_[testimony.node] = *other;
   } else if (const auto* step = testimony.as<control::TableChange>()) {
     if (step->cause != control::TableCause::other) table_changed_[testimony.node] = testimony.at;
+    with_patch([&](PatchJudge& it) { it.hear(testimony.at, *step); });
   } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
   } else if (const auto* gap = testimony.as<media::Gap>()) {
@@ -100,7 +101,12 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
                  [&](const media::Gap& gap) {
                    if (gap.cause == media::GapCause::waiting) return;
                    if (OutputAccount* former = ledger_before_move(testimony, gap)) return former->report(at, gap);
-                   with_ledger(gap, [&](OutputAccount& to) { to.report(at, gap); });
+                   with_ledger(gap, [&](OutputAccount& to) {
+                     to.report(at, gap);
+                     if (!may_withhold(testimony, gap)) return;
+                     to.withhold(gap);
+                     withheld_until_[testimony.node] = at;
+                   });
                  },
                  [&](const media::RouteStats& stats) {
                    with_ledger(stats, [&](OutputAccount& to) { to.count_deliveries(stats); });
@@ -109,6 +115,12 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
                  [&](const auto&) { books_.excuses.hear(testimony); },
              },
              testimony.fact);
+}
+
+bool PlayJudge::may_withhold(const ReportedStatus& testimony, const media::Gap& gap) const {
+  const auto patch = patches_.find({testimony.node, testimony.life});
+  return gap.cause == media::GapCause::no_table && patch != patches_.end() &&
+         patch->second.may_lack_table(testimony.at);
 }
 
 void PlayJudge::learn(const evidence::Described& described) {
@@ -280,6 +292,7 @@ void PlayJudge::judge_silent_routes() {
     const NodeId sender = context_.show.streams[stream].sender;
     // The crew may take a route away before the plant has ever had a time, or before its sender has had the stream.
     Spans unready = with_other_ids(context_, stream, sender, route.receiver);
+    if (withheld_until_.contains(route.receiver)) unready += between({}, withheld_until_.at(route.receiver));
     if (until < context_.history.end()) {
       unready += racks_.at(route.receiver).without_time;
       if (racks_.contains(sender)) unready += racks_.at(sender).without_time;

@@ -25,20 +25,23 @@ CORVANE_FIELDS(timing::ClockStatus, state, reason, bound, grandmaster, source, s
 CORVANE_FIELDS(media::LegStats, received, lost, late, duplicates, strays);
 CORVANE_FIELDS(media::RouteStats, output, stream, legs, played, gaps, damaged_frames, skew, margin, mean_skew,
                out_of_place);
-/// A wait is a flag, since a build drops the whole of a status that has an enum value which it does not know.
+/// Later causes are flags, since a build drops the whole of a status that has an enum value which it does not know.
 template <>
 struct mapping::Schema<media::Gap> {
   static_assert(boost::pfr::tuple_size_v<media::Gap> == 5);
   template <class Gap>
   static void members(Gap& gap, auto visit) {
     bool is_wait = gap.cause == media::GapCause::waiting;
-    media::GapCause cause = is_wait ? media::GapCause::lost : gap.cause;
+    bool lacked_table = gap.cause == media::GapCause::no_table;
+    media::GapCause cause = is_wait ? media::GapCause::lost : lacked_table ? media::GapCause::muted : gap.cause;
     visit(gap.output, CORVANE_FIELD(output));
     visit(gap.stream, CORVANE_FIELD(stream));
     visit(gap.first, CORVANE_FIELD(first));
     visit(gap.packets, CORVANE_FIELD(packets));
     visit(cause, CORVANE_FIELD(cause));
     visit(is_wait, CORVANE_FIELD(is_wait));
+    visit(lacked_table, CORVANE_FIELD(lacked_table));
+    if (lacked_table) cause = media::GapCause::no_table;
     if constexpr (!std::is_const_v<Gap>) gap.cause = is_wait ? media::GapCause::waiting : cause;
   }
 };

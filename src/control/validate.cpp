@@ -47,7 +47,7 @@ bool makes_sense(Outcome outcome) {
 
 bool makes_sense(media::GapCause cause) {
   using enum media::GapCause;
-  switch (cause) { case lost: case late: case overrun: case muted: case wrong_stream: case realigned: case waiting: return true; }
+  switch (cause) { case lost: case late: case overrun: case muted: case wrong_stream: case realigned: case waiting: case no_table: return true; }
   return false;
 }
 

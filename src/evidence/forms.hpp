@@ -143,7 +143,7 @@ constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show
                                                              "bound-too-wide", "slewing", "no-grandmaster",
                                                              "legs-disagree", "provisional-time"}; }
 constexpr auto words(platform::Button)   { return platform::kButtonWords; }
-constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream", "realigned", "waiting"}; }
+constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream", "realigned", "waiting", "no-table"}; }
 constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete",
                                                              "apply", "apply-removing", "withdraw", "keep", "reset"}; }
 constexpr auto words(control::TableCause){ return std::array{"loaded", "restored", "took", "took-show", "fired", "folded",

@@ -33,6 +33,9 @@ class LatencyListener {
   /// It is negative if they may have any.
   Duration hear(const LatencyClaim& claim, ShowTime stamp, LocalTime now);
 
+  /// True once the settings, a sender or a neighbour has had its latency from a controller. Either thread may set it.
+  const Relaxed<bool>& has_controller_run() const { return has_controller_run_; }
+
   // For control.
 
   template <class Visit>
@@ -56,6 +59,7 @@ class LatencyListener {
   Published<OfDevice> of_device_;
   Relaxed<std::uint16_t> agreed_offset_;
   Relaxed<Duration> files_latency_;  ///< while another file overrules it
+  Relaxed<bool> has_controller_run_;
   PlayerActions& actions_;
   std::optional<LatencyClaim> last_taken_;  ///< by control
   std::array<Heard, 4> passed_on_{};        ///< lately

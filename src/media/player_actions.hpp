@@ -9,7 +9,7 @@
 
 namespace corvane::media {
 
-enum class HandOver : std::uint8_t { played, too_late, muted };
+enum class HandOver : std::uint8_t { played, too_late, muted, no_table };
 
 class PlayerActions {
  public:

@@ -21,6 +21,11 @@ std::optional<PacketNumber> about_to_be_forgotten(const Claims& claims, PacketNu
   return end - kept * 3 / 4 > unsettled ? std::optional(unsettled + kept / 2) : std::nullopt;
 }
 
+GapCause cause_of(HandOver outcome) {
+  if (outcome == HandOver::no_table) return GapCause::no_table;
+  return outcome == HandOver::muted ? GapCause::muted : GapCause::overrun;
+}
+
 }  // namespace
 
 Gap gap_before(const Route& route, SampleSpan stamps) {
@@ -191,9 +196,18 @@ SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
   return cadence_.is_video() ? std::min(copy.stamp, sample_at(now)) : copy.stamp;
 }
 
+inline bool Playout::is_withheld(const Copy& copy) {
+  if (copy.stamp >= whole_->in_table_from.get()) [[likely]]
+    return false;
+  if (whole_->has_controller_run->get()) return true;
+  whole_->in_table_from.set({});
+  return false;
+}
+
 inline HandOver Playout::hand_over(const Copy& copy, bool is_astray, Precedence precedence) {
   if (copy.packet < noticed_until_) [[unlikely]]
     return HandOver::too_late;
+  if (is_withheld(copy)) return HandOver::no_table;
   const SampleTime stamp = copy.stamp;
   Block block{route_, copy.packet, stamp, stamp + fire_offset(), copy.content, is_astray || copy.unsettled};
   if (copy.packet == first_ || copy.packet == end_ - 1) [[unlikely]]
@@ -298,8 +312,7 @@ void Playout::for_each_gap(const Merge::Run& run, const Visit& visit) {
   for (PacketNumber first = run.first, end = first; first < last_end; first = end) {
     const HandOver outcome = misses_.of(first);
     while (end < last_end && misses_.of(end) == outcome) ++end;
-    if (outcome != HandOver::played)
-      found(first, end, outcome == HandOver::muted ? GapCause::muted : GapCause::overrun);
+    if (outcome != HandOver::played) found(first, end, cause_of(outcome));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/published.hpp"
+#include "base/relaxed.hpp"
 #include "media/claims.hpp"
 #include "media/copy.hpp"
 #include "media/merge.hpp"
@@ -124,6 +125,7 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   void begin_with(const Copy& copy, ShowTime now);
   bool has_waited(const Copy& copy, ShowTime now) const;
   SampleTime first_owed(const Copy& copy, ShowTime now) const;
+  bool is_withheld(const Copy& copy);
   HandOver hand_over(const Copy& copy, bool is_astray, Precedence precedence);
   HandOver hand_over_unless_claimed(const Copy& copy, bool is_astray, Precedence precedence);
   std::size_t part() const;
@@ -211,6 +213,11 @@ struct PatchedRoute {
   std::vector<Published<RouteStats>> stats;  ///< of each part, for control
 
   SourcePair* pair = nullptr;  ///< if it is one of a route's two sources
+
+  /// Before this stamp only the show file asks for the route. That is enough only while no controller has run, since
+  /// the crew may since have muted, turned down or removed the route. One that has sounded plays on.
+  Shared<SampleTime> in_table_from{SampleTime{}};
+  const Relaxed<bool>* has_controller_run = nullptr;
 
   // Only with two lanes, or in a pair.
   std::vector<Claims> claims;                  ///< of each part

@@ -71,6 +71,7 @@ void Receiver::prepare(std::span<const Route> routes) {
 
 SampleTime Receiver::patch(std::span<const Route> routes, SampleTime from) {
   if (now_) follow_latency(std::max(*now_, time_of(from)));
+  has_file_routes_ = lacks_table_;
   last_patch_ = compile(routes, from, false);
   collect_routes();
   return patch_stamp();
@@ -120,6 +121,8 @@ void Receiver::make_route(const Route& route, const std::shared_ptr<PatchHeader>
   const auto add = [&](const std::shared_ptr<PatchedRoute>& made) {
     Joined& joined = subscribe(made->route.stream);
     ++joined.routes;
+    made->has_controller_run = &player_.intake_.latency_listener().has_controller_run();
+    if (has_file_routes_) made->in_table_from.set(kNoStamp);
     added.push_back(&routes_.emplace(route.output, Patched{{made, header, nullptr}, &joined})->second);
   };
   if (!route.backup) return add(std::make_shared<PatchedRoute>(route, latency_, merged(route.stream), player_actions_));
@@ -161,6 +164,10 @@ void Receiver::post_patch(const std::shared_ptr<PatchHeader>& header, std::multi
     if (standby_ != nullptr) share_with_standby(*each);
     steps.add([&patcher, route = each->route.get(), subscription = each->joined->subscription.get(),
                is_prepared = each->joined->is_prepared] { patcher.add(*route, *subscription, is_prepared); });
+  }
+  for (const auto& [output, kept] : routes_) {
+    if (has_file_routes_ || kept.route->in_table_from.get() != kNoStamp) continue;
+    steps.add([&patcher, &from = kept.route->in_table_from] { from.set(std::min(from.get(), patcher.stamp())); });
   }
   steps.add([&patcher, header] { patcher.end(*header); });
   if (standby_ == nullptr) return publish();

@@ -66,6 +66,9 @@ class Receiver {
   /// A route whose stream was not prepared begins with the first packet to arrive. Before show time, `from` is ignored.
   SampleTime patch(std::span<const Route> routes, SampleTime from = {});
 
+  /// Says whether the routes of the next patches are only the show file's. See PatchedRoute::in_table_from.
+  void set_lacks_table(bool lacks) { lacks_table_ = lacks; }
+
   /// The stamp that the player chose for the last patch (see PatchHeader::agree()), or the wanted one until it has.
   SampleTime patch_stamp() const;
 
@@ -101,7 +104,10 @@ class Receiver {
   /// What another device has on a controller's word. Only a device that has nothing but its file follows it.
   void hear_neighbour(const LatencyClaim& theirs, LocalTime now);
 
-  /// Whether a sender's file or a neighbour's older settings have given another latency since the last call.
+  bool has_controller_run() { return player_.intake_.latency_listener().has_controller_run().get(); }
+
+  /// Whether, since the last call, a sender's file or a neighbour's older settings have given another latency, or a
+  /// neighbour has said that it has only a file.
   bool take_dispute() { return std::exchange(is_disputed_, false); }
 
   /// See IntakeRules.
@@ -192,6 +198,8 @@ class Receiver {
   bool is_disputed_ = false;
 
   IntakeRules rules_;
+  bool lacks_table_ = false;
+  bool has_file_routes_ = false;  ///< the last patch was made without a table
 
   std::multimap<StreamId, Joined> joined_;
   bool is_index_stale_ = false;

@@ -31,7 +31,12 @@ void Receiver::hear_senders() {
 }
 
 void Receiver::hear_neighbour(const LatencyClaim& theirs, LocalTime now) {
-  if (tracker_.own().version != LatencyClaim::kFromFile) return note_dispute(theirs);
+  const bool has_only_a_file = tracker_.own().version == LatencyClaim::kFromFile;
+  if (theirs.version == LatencyClaim::kFromFile) {
+    is_disputed_ |= !has_only_a_file;
+    return;
+  }
+  if (!has_only_a_file) return note_dispute(theirs);
   if (tracker_.hear(theirs, now)) follow_latency({});
 }
 

@@ -82,6 +82,7 @@ bool StandbyPlayer::play(Subscription& subscription, const Packet& packet) {
     const SampleSpan span = span_of(entry, cadence);
     const SampleTime stamp = cadence.stamp(packet.number);
     if (span.from >= span.until || stamp >= span.until || packet.number < cadence.first_heard(span.from)) continue;
+    if (stamp < route.in_table_from.get()) continue;
     if (cadence.deadline(packet.number, route.latency) - cadence.excess_over(packet.shift) <=
         clock_.show_time_of(packet.arrived))
       continue;

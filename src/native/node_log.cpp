@@ -54,6 +54,16 @@ void tell_latency(const evidence::LatencyChanged& change) {
   spdlog::warn("the latency is now {:g} ms, as a sender's packets say; this node's file or disk has another", ms);
 }
 
+std::string_view reason_for(media::GapCause cause) {
+  if (cause == media::GapCause::wrong_stream) {
+    return ", because its group carries another stream, sender or format, or one end has only a show file that is "
+           "neither the show's first nor an export";
+  }
+  if (cause == media::GapCause::no_table)
+    return ", because this device has no saved routes, and cannot tell whether it was muted; start a controller";
+  return "";
+}
+
 }  // namespace
 
 NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
@@ -131,7 +141,7 @@ void NodeLog::tell(const evidence::Record& record) {
           },
           [&](const evidence::Shown& shown) { fired_.add(shown); },
           [&](const media::Gap& gap) {
-            gap_packets_[{gap.stream, gap.cause == media::GapCause::wrong_stream}] += gap.packets;
+            gap_packets_[{gap.stream, reason_for(gap.cause)}] += gap.packets;
           },
           [&](const media::RouteStats& stats) {
             spdlog::debug("output {}: played {}, gaps {}, lost on red {}, lost on blue {}", stats.output + 1,
@@ -175,11 +185,7 @@ void NodeLog::tell_gaps() {
   if (fired_.packets_shown > 0)
     spdlog::debug("displays: {} packets shown, {} wrong", fired_.packets_shown, fired_.wrong_packets);
   for (const auto& [gap, packets] : std::exchange(gap_packets_, {})) {
-    spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(gap.first),
-                 gap.second
-                     ? ", because its group carries another stream, sender or format, or one end has only a show file "
-                       "that is neither the show's first nor an export"
-                     : "");
+    spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(gap.first), gap.second);
   }
 }
 

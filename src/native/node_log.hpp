@@ -60,8 +60,8 @@ class NodeLog final : private evidence::Sink {
   evidence::RecordMerger merger_;
   std::optional<timing::ClockStatus> clock_;
   PerLeg<std::optional<bool>> carrier_;
-  /// Since they were last told, by stream and by whether a wrong one came in its place.
-  std::map<std::pair<StreamId, bool>, std::uint64_t> gap_packets_;
+  /// Since they were last told, by stream and by what the log gives as the reason.
+  std::map<std::pair<StreamId, std::string_view>, std::uint64_t> gap_packets_;
   evidence::PrecedenceFilter pairs_;
   FiredTally fired_;
   TrueTime told_until_;

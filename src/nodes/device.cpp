@@ -21,6 +21,8 @@ constexpr std::uint64_t kReadingsToAPicture = 4;
 /// A device that has only its file waits for several of these before it plays.
 constexpr Duration kNoticeInterval = 200ms;
 
+Duration notice_delay(Uid device) { return 10ms + device % 100'000 * 1us; }
+
 void pace_catching_up(std::vector<MediaEngine::Sending>& senders, media::CatchUpLimits limits) {
   double audio = 0;
   double video = 0;
@@ -154,12 +156,22 @@ void Device::hear_notice(const wire::Datagram& datagram) {
   begin_turn();
   receiver_.hear_neighbour(*claim, now);
   // One device speaks for all that know no better. The others wait for different times, should it stop.
-  if (claim->version >= receiver_.latency_tracker().own().version)
-    next_notice_ = now + kNoticeInterval + (10 + uid_ % 100) * 1ms;
+  if (claim->version < receiver_.latency_tracker().own().version) return;
+  next_notice_ = now + kNoticeInterval + notice_delay(uid_);
+  owes_notice_ = false;
 }
 
-void Device::answer_dispute(LocalTime now) {
-  if (!receiver_.take_dispute() || now < next_notice_) return;
+void Device::send_notice(LocalTime now) {
+  const bool asks = has_controller_ && !receiver_.has_controller_run();
+  if (asks && next_notice_ == LocalTime{}) next_notice_ = now + kNoticeInterval + notice_delay(uid_);
+  if (receiver_.take_dispute() && !std::exchange(owes_notice_, true))
+    next_notice_ = std::max(next_notice_, now + notice_delay(uid_));
+  if (!asks && !owes_notice_) return;
+  if (now < next_notice_) {
+    time_due_ = std::min(time_due_, next_notice_);
+    return;
+  }
+  owes_notice_ = false;
   next_notice_ = now + kNoticeInterval;
   const wire::Endpoint group{control::kBeaconGroup, control::kUdpPort};
   for (const Leg leg : kLegs) {
@@ -246,9 +258,7 @@ LocalTime Device::run_media() {
     pace_catching_up(senders_, live_catch_up_);
     publish_senders();
   }
-  if (clock) {
-    answer_dispute(now);
-  }
+  if (clock) send_notice(now);
   const LocalTime engine_due = platform_.media_thread ? LocalTime::never() : engine_.run();
   const ShowTime receiver_due = receiver_.run();
   if (clock && receiver_due != ShowTime::never())

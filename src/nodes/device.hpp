@@ -68,7 +68,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   void publish_senders();
   bool follow_keys();
   void hear_notice(const wire::Datagram& datagram);
-  void answer_dispute(LocalTime now);
+  void send_notice(LocalTime now);
   wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
   void begin_turn();
   LocalTime keep_time();
@@ -110,6 +110,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   Uid uid_;
   Uid show_;
   LocalTime next_notice_;  ///< of its latency, at the earliest
+  bool owes_notice_ = false;
   media::LatencyRange own_latencies_;
   bool has_controller_;
   std::optional<bool> was_unlocked_;  ///< when a media thread was last woken for that

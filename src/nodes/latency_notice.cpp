@@ -58,8 +58,8 @@ std::optional<media::LatencyClaim> open_latency_notice(const wire::Datagram& dat
   media::LatencyClaim claim{Duration{number(24)}, load_be<std::uint64_t>(&notice[8]), ShowTime{number(16)}};
   if (number(32) != 0) claim.before = Duration{number(32)};
   const auto is_possible = [](Duration latency) { return latency > 0ns && latency <= media::kLongestLatency; };
-  if (claim.version == media::LatencyClaim::kFromFile || claim.from < ShowTime{} || claim.from > kLastStamp ||
-      !is_possible(claim.latency) || !is_possible(claim.before.value_or(claim.latency)))
+  if (claim.from < ShowTime{} || claim.from > kLastStamp || !is_possible(claim.latency) ||
+      !is_possible(claim.before.value_or(claim.latency)))
     return std::nullopt;
   return claim;
 }

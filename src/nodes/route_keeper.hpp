@@ -50,6 +50,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
     const std::int64_t renumbering = media::samples_in(renumbering_);
     return receiver_.patch(routes, from - renumbering) + renumbering;
   }
+  void set_lacks_table(bool lacks) override { receiver_.set_lacks_table(lacks); }
   void begin_regardless(const media::Route& route) override { receiver_.begin_regardless(route); }
   void report_wait(const media::Route& route, media::SampleSpan stamps) override;
   bool patched() const override { return receiver_.patched(); }

@@ -25,6 +25,11 @@ class OutputDriver {
   void note_grant(const Status& status);
   /// The table's settings may have changed.
   void note_change() { is_stale_ = true; }
+  /// The next levels are set with no ramp, as at power-up, so that an output which has been silent does not sound one.
+  void forget_levels() {
+    settings_.clear();
+    note_change();
+  }
 
   /// Shortens the tones of `op` by the time that it has waited. False if that leaves nothing of one, or if the outputs
   /// are not playing yet. It has been `held` here by local time, which never goes back.

@@ -16,6 +16,7 @@ class Playout {
 
   virtual void prepare(std::span<const media::Route> routes) = 0;
   virtual media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) = 0;
+  virtual void set_lacks_table(bool /*lacks*/) {}
   virtual void begin_regardless(const media::Route& route) = 0;
   virtual bool patched() const = 0;
   /// Once patched(). It is later than patch() said if the engine had played past that. Empty if that cannot happen.

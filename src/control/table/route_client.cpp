@@ -66,6 +66,7 @@ RouteClient::RouteClient(const RouteClientSettings& settings, std::uint64_t entr
                          Observer* observer)
     : random_(entropy),
       outlet_(outlet),
+      playout_(playout),
       observer_(observer),
       transport_(settings.node, outlet, settings.show.uid),
       attachment_(table_, random_.next()),
@@ -375,6 +376,8 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
   if (observer_ && (&played == &file_table_ || std::exchange(must_name_, false))) {
     for (const auto& [key, source] : played.sources()) observer_->stream_named(source);
   }
+  if (std::exchange(follows_file_, &played == &file_table_) && !follows_file_) driver_.forget_levels();
+  playout_.set_lacks_table(follows_file_);
   switcher_.follow(played);
   must_prove_ = true;
   return LocalTime::never();

@@ -111,6 +111,7 @@ class RouteClient {
 
   Random random_;
   Outlet& outlet_;
+  Playout& playout_;
   Observer* observer_;
   ControlTransport transport_;
   Table table_;
@@ -139,6 +140,7 @@ class RouteClient {
   Table file_table_;
   std::vector<media::Route> failovers_;  ///< that the table does not have yet
   bool has_outputs_ = false;
+  bool follows_file_ = false;
   bool must_follow_ = true;  ///< the switcher has yet to be told of a change
   bool must_prove_ = false;
   bool must_name_ = true;  ///< the observer has yet to be told of the table's streams
