@@ -58,8 +58,8 @@ class OutputAccount {
   std::optional<std::int64_t> play(TrueTime at, const evidence::Played& played);
   void show(TrueTime at, const evidence::Shown& shown);
   void report(TrueTime at, const media::Gap& gap);
-  /// The receiver was right not to play these packets.
-  void withhold(const media::Gap& gap) { withheld_ += Span{gap.first, gap.first + gap.packets}; }
+  /// The receiver reported a gap for want of a table, and may lack one at those `times`.
+  void withhold(TrueTime at, const media::Gap& gap, const Spans& times);
   /// Of the route that has this stamp.
   Duration latency_at(media::SampleTime stamp) const;
 

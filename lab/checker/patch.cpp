@@ -113,12 +113,10 @@ void PatchJudge::hear(TrueTime at, const control::TableChange& step) {
   step.table != 0 && has_had_a_show ? blank_ -= rest : blank_ += rest;
 }
 
-bool PatchJudge::may_lack_table(TrueTime at) const {
-  const Duration until_reported = kSwitchOver + 2 * context_.versions.longest_latency_of(rack_.node) + kGapReport;
-  return std::ranges::any_of(blank_, [&](Span span) {
-    const TrueTime given =
-        std::min(end_of(span), first_clear(rack_.expected.unconfirmable(), start_of(span), kCatchingUp));
-    return start_of(span) <= at && at < first_clear(context_.history.node(rack_.node).frozen, given, until_reported);
+Spans PatchJudge::may_lack_table() const {
+  return mapped(blank_, [&](Span span) {
+    const TrueTime due = first_clear(rack_.expected.unconfirmable(), start_of(span), kCatchingUp);
+    return between(start_of(span), first_clear(context_.history.node(rack_.node).frozen, std::min(end_of(span), due), kSwitchOver));
   });
 }
 

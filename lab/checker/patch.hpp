@@ -21,8 +21,8 @@ class PatchJudge {
   void hear(TrueTime at, const control::TableStatus& table);
   void hear(TrueTime at, const control::TableChange& step);
 
-  /// Whether a gap that is reported then may be for want of a table: the disk had none, and no controller gave one.
-  bool may_lack_table(TrueTime at) const;
+  /// When the disk had held no table, and no controller had had time to give it one.
+  Spans may_lack_table() const;
   /// A gap before a route began. It answers for that silence under `gaps`, and excuses nothing under `play`.
   void hear_wait(TrueTime at, const media::Gap& gap);
   void hear_clock_reading(TrueTime at) {

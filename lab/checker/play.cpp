@@ -101,12 +101,8 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
                  [&](const media::Gap& gap) {
                    if (gap.cause == media::GapCause::waiting) return;
                    if (OutputAccount* former = ledger_before_move(testimony, gap)) return former->report(at, gap);
-                   with_ledger(gap, [&](OutputAccount& to) {
-                     to.report(at, gap);
-                     if (!may_withhold(testimony, gap)) return;
-                     to.withhold(gap);
-                     withheld_until_[testimony.node] = at;
-                   });
+                   with_ledger(gap, [&](OutputAccount& to) { to.report(at, gap); });
+                   if (gap.cause == media::GapCause::no_table) withhold(testimony, gap);
                  },
                  [&](const media::RouteStats& stats) {
                    with_ledger(stats, [&](OutputAccount& to) { to.count_deliveries(stats); });
@@ -117,10 +113,13 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
              testimony.fact);
 }
 
-bool PlayJudge::may_withhold(const ReportedStatus& testimony, const media::Gap& gap) const {
+void PlayJudge::withhold(const ReportedStatus& testimony, const media::Gap& gap) {
   const auto patch = patches_.find({testimony.node, testimony.life});
-  return gap.cause == media::GapCause::no_table && patch != patches_.end() &&
-         patch->second.may_lack_table(testimony.at);
+  OutputAccount* ledger = ledger_of(testimony, gap.output, gap.stream);
+  if (patch == patches_.end() || !ledger) return;
+  const Spans times = patch->second.may_lack_table();
+  ledger->withhold(testimony.at, gap, times);
+  withheld_[testimony.node] += times & context_.history.node(testimony.node).lives[testimony.life];
 }
 
 void PlayJudge::learn(const evidence::Described& described) {
@@ -249,7 +248,7 @@ void PlayJudge::close(const Key& key, OutputAccount& ledger) {
   TrueTime possible = sending ? std::max(powered, start_of(sender.lives[*sending])) : powered;
   note_worst(context_.report.power_on_to_last_route, *ledger.first_played() - possible);
   // Nor, for a route that its disk may have lost, the time until a controller could be reached.
-  if (contains(expected.behind(), powered.ns) && !is_on_every_disk(expected.during({}, powered), output)) {
+  if (intersects(withheld_[node], waiting) || (contains(expected.behind(), powered.ns) && !is_on_every_disk(expected.during({}, powered), output))) {
     const TrueTime met = first_clear(expected.out_of_touch(), powered, 1ns);
     if (met - kRelearning < *ledger.first_played()) possible = std::max(possible, met - kRelearning);
   }
@@ -292,7 +291,7 @@ void PlayJudge::judge_silent_routes() {
     const NodeId sender = context_.show.streams[stream].sender;
     // The crew may take a route away before the plant has ever had a time, or before its sender has had the stream.
     Spans unready = with_other_ids(context_, stream, sender, route.receiver);
-    if (withheld_until_.contains(route.receiver)) unready += between({}, withheld_until_.at(route.receiver));
+    unready += withheld_[route.receiver];
     if (until < context_.history.end()) {
       unready += racks_.at(route.receiver).without_time;
       if (racks_.contains(sender)) unready += racks_.at(sender).without_time;

@@ -33,7 +33,7 @@ class PlayJudge {
   using Key = std::tuple<NodeId, std::size_t, media::OutputId, StreamId>;  ///< the second is the life
 
   OutputAccount* ledger_of(const ReportedStatus& testimony, media::OutputId output, StreamId stream);
-  bool may_withhold(const ReportedStatus& testimony, const media::Gap& gap) const;
+  void withhold(const ReportedStatus& testimony, const media::Gap& gap);
   void learn(const evidence::Described& described);
   void hear_patch(const ReportedStatus& testimony);
   void start(const ReportedStatus& testimony, const evidence::RouteStarted& started);
@@ -57,7 +57,7 @@ class PlayJudge {
   std::map<Key, OutputAccount> ledgers_;
   std::map<NodeId, std::optional<evidence::OtherSource>> other_sources_;  ///< of the next route to start
   std::map<NodeId, TrueTime> table_changed_;
-  std::map<NodeId, TrueTime> withheld_until_;            ///< a receiver's last gap for want of a table
+  std::map<NodeId, Spans> withheld_;  ///< when a receiver was silent for want of a table
   std::list<std::pair<Key, OutputAccount>> superseded_;  ///< by a later ledger, when their routes were renumbered
   std::set<Key> remnants_;  ///< began as what was left of a wider route, so their outputs were playing already
   std::map<std::pair<NodeId, media::OutputId>, TrueTime> first_played_;

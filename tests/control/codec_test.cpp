@@ -114,6 +114,12 @@ TEST(Codec, ANumberTooLargeForItsMemberIsRefused) {
   EXPECT_FALSE(decode<Message>(reading_of_output(4)));
 }
 
+TEST(Codec, AGapForWantOfATableIsSentWithACauseThatEveryBuildOfThisFormatKnows) {
+  const Blob bytes = encode(SavedGaps{1, {{{}, media::Gap{.packets = 2, .cause = media::GapCause::no_table}}}});
+  EXPECT_EQ(decode<mapped::SavedGaps>(bytes).value().gaps(0).what().gap().cause(), mapped::GAP_CAUSE_MUTED);
+  EXPECT_EQ(std::get<media::Gap>(decode<SavedGaps>(bytes).value().gaps.at(0).what).cause, media::GapCause::no_table);
+}
+
 TEST(Codec, AWaitIsSentWithACauseThatEveryBuildOfThisFormatKnows) {
   Blob bytes;
   encode(SavedGaps{1, {{{}, media::Gap{.first = 5, .packets = 2, .cause = media::GapCause::waiting}}}}, bytes);

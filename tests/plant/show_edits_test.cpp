@@ -403,6 +403,14 @@ std::string boots_alone(std::string_view node, std::string_view file) {
                      node, file);
 }
 
+/// A rack that has lost its table withholds the packets that it takes for its route's, and refuses any others.
+bool ends_taking_the_mix(const Rehearsal& run, std::string_view booted) {
+  if (booted != "amp") return ends_playing(run, "amp") == Names{"mix"};
+  const auto gap = run.facts<media::Gap>("amp").back();
+  return gap.cause == media::GapCause::no_table && run.show().streams[gap.stream].name == "mix" &&
+         gap.when > TrueTime{} + 11500ms;
+}
+
 constexpr auto kApplied = R"({ at = "3s", do = "apply-show", file = "applied.toml" },)";
 
 TEST_F(ShowEdits, AFileThatHasLostItsWasNeverPlaysTheNewStreamForTheOld) {
@@ -531,8 +539,8 @@ TEST_F(ShowEdits, AnEndWithTheFirstFileOrAnExportPlaysThoughItsSenderHasOtherStr
   for (const char* file : {"first.toml", "export.toml"}) {
     for (const char* node : {"desk", "amp"}) {
       const Rehearsal run = play(applies + boots_alone(node, file));
-      EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << node << " " << file;
-      for (const auto& gap : run.facts<media::Gap>("amp")) EXPECT_LT(gap.when, TrueTime{} + 9s) << node << " " << file;
+      EXPECT_TRUE(ends_taking_the_mix(run, node)) << node << " " << file;
+      for (const auto& gap : run.facts<media::Gap>("amp")) EXPECT_TRUE(gap.when < TrueTime{} + 9s || gap.cause == media::GapCause::no_table) << node << " " << file;
     }
   }
 }
@@ -572,7 +580,7 @@ TEST_F(ShowEdits, AnEndWithTheFirstFileStillPlaysARenamedStream) {
     for (const char* node : {"desk", "amp"}) {
       const Rehearsal run = play(kApplied + boots_alone(node, "booted.toml"));
       EXPECT_TRUE(run.holds({Promise::play}));
-      EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << node;
+      EXPECT_TRUE(ends_taking_the_mix(run, node)) << node;
     }
   }
 }
@@ -688,8 +696,9 @@ TEST_F(LatencyEdits, AnAmplifierWithOnlyAWrongFileTakesTheLatencyFromItsSender) 
   for (const std::string& first : {std::string(), never_a_controller}) {
     const Rehearsal run = play(first + boots_alone("amp", "slow.toml"));
     EXPECT_TRUE(run.holds({Promise::play}));
-    EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+    EXPECT_EQ(ends_playing(run, "amp"), first.empty() ? Names{} : Names{"mix"});
     for (const auto& played : run.facts<evidence::Played>("amp")) EXPECT_EQ(played.fire - played.stamp, 192);
+    EXPECT_EQ(run.facts<evidence::LatencyChanged>("amp").back().latency, 4ms);
     EXPECT_TRUE(run.facts<evidence::LatencyChanged>("amp").back().by_sender);
   }
 }
@@ -712,7 +721,7 @@ TEST_F(LatencyEdits, ASenderWithOnlyAWrongFileMovesNobodyWhomAControllerHasTold)
   EXPECT_EQ(last_latency(run, "amp"), 4ms);
 }
 
-TEST_F(LatencyEdits, AnAmplifierAndItsSenderThatHaveOnlyFilesPlayWithANeighbourThatWasTold) {
+TEST_F(LatencyEdits, AnAmplifierAndItsSenderThatHaveOnlyFilesFollowANeighbourThatWasTold) {
   start_with("same.toml", with_latency("\n"));
   write("wrong.toml", with_latency("latency = '9ms'\n"));
   for (const char* file : {"slow.toml", "same.toml", "wrong.toml"}) {
@@ -722,8 +731,8 @@ TEST_F(LatencyEdits, AnAmplifierAndItsSenderThatHaveOnlyFilesPlayWithANeighbourT
       {{ at = "7s", for = "0.3s", do = "power-off", node = "amp", show = "{}", disk = "empty" }})",
                                            kSlower, file));
     EXPECT_TRUE(run.holds({Promise::play, Promise::align})) << file;
-    EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << file;
-    EXPECT_EQ(last_latency(run, "amp"), 54ms) << file;
+    EXPECT_TRUE(ends_taking_the_mix(run, "amp")) << file;
+    EXPECT_EQ(run.facts<evidence::LatencyChanged>("amp").back().latency, 54ms) << file;
     EXPECT_EQ(run.report().clocks.echo, 0ns) << file;
   }
 }
@@ -1627,7 +1636,7 @@ TEST_F(ShowEdits, TheRouteUnderAPendingSwapOutlivesItsReceiversDisk) {
     { at = "7s", do = "power-off", node = "guest" },
     { at = "7.5s", do = "swap-route", node = "amp", stream = "dj" },
     { at = "8s", for = "100ms", do = "power-off", node = "amp", disk = "empty" })");
-  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+  EXPECT_TRUE(ends_taking_the_mix(run, "amp"));
 }
 
 TEST_F(ShowEdits, TheRouteUnderAPendingSwapOutlivesThatDiskAndTheControllerAndGivesWayWhenTheSenderComes) {

@@ -171,7 +171,7 @@ INSTANTIATE_TEST_SUITE_P(Keys, ClockSetting,
 
 TEST(ADeviceWhoseFileHasOtherClockSettings, PlaysOnWhileItsClockStartsAgain) {
   const Rehearsal run = play(edited({}), {edited({on_top("drift_ppb = 400")})}, 14, R"(
-    { at = "2s", for = "6s", do = "power-off", node = "control" },
+    { at = "0s", for = "8s", do = "power-off", node = "control" },
     { at = "3s", for = "100ms", do = "power-off", node = "amp", show = "1.toml", disk = "empty" })");
   EXPECT_TRUE(played_unbroken(run, "amp", 7s, 13s));
   EXPECT_TRUE(run.holds({Promise::slew, Promise::align}));
@@ -180,7 +180,7 @@ TEST(ADeviceWhoseFileHasOtherClockSettings, PlaysOnWhileItsClockStartsAgain) {
 
 TEST(ADeviceWhoseFileHasAnotherElection, PlaysOnAndStepsNoClockWhenItHearsTheController) {
   const Rehearsal run = play(edited({}), {edited({on_top("election = 'stock'")})}, 14, R"(
-    { at = "2s", for = "6s", do = "power-off", node = "control" },
+    { at = "0s", for = "8s", do = "power-off", node = "control" },
     { at = "3s", for = "100ms", do = "power-off", node = "amp", show = "1.toml", disk = "empty" })");
   EXPECT_TRUE(played_unbroken(run, "amp", 7s, 13s));
   EXPECT_TRUE(run.holds({Promise::slew, Promise::align}));
