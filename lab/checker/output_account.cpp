@@ -181,7 +181,9 @@ void OutputAccount::report(TrueTime at, const media::Gap& gap) {
 void OutputAccount::withhold(TrueTime at, const media::Gap& gap, const Spans& times) {
   const std::optional<Duration> offset = clock_offset(at);
   if (!offset) return;
-  const auto packet_at = [&](TrueTime time) { return cadence_.first_from(media::sample_at(ShowTime{time.ns} + *offset)); };
+  const auto packet_at = [&](TrueTime time) {
+    return cadence_.first_from(media::sample_at(ShowTime{time.ns} + *offset));
+  };
   const auto packets = [&](Span span) { return Span{packet_at(start_of(span)), packet_at(end_of(span))}; };
   // The power or the run may end before the next report.
   const Span reported{gap.first, gap.first + gap.packets + cadence_.packets_in(kGapReport)};

@@ -116,7 +116,8 @@ void PatchJudge::hear(TrueTime at, const control::TableChange& step) {
 Spans PatchJudge::may_lack_table() const {
   return mapped(blank_, [&](Span span) {
     const TrueTime due = first_clear(rack_.expected.unconfirmable(), start_of(span), kCatchingUp);
-    return between(start_of(span), first_clear(context_.history.node(rack_.node).frozen, std::min(end_of(span), due), kSwitchOver));
+    return between(start_of(span),
+                   first_clear(context_.history.node(rack_.node).frozen, std::min(end_of(span), due), kSwitchOver));
   });
 }
 

@@ -248,7 +248,8 @@ void PlayJudge::close(const Key& key, OutputAccount& ledger) {
   TrueTime possible = sending ? std::max(powered, start_of(sender.lives[*sending])) : powered;
   note_worst(context_.report.power_on_to_last_route, *ledger.first_played() - possible);
   // Nor, for a route that its disk may have lost, the time until a controller could be reached.
-  if (intersects(withheld_[node], waiting) || (contains(expected.behind(), powered.ns) && !is_on_every_disk(expected.during({}, powered), output))) {
+  if (intersects(withheld_[node], waiting) ||
+      (contains(expected.behind(), powered.ns) && !is_on_every_disk(expected.during({}, powered), output))) {
     const TrueTime met = first_clear(expected.out_of_touch(), powered, 1ns);
     if (met - kRelearning < *ledger.first_played()) possible = std::max(possible, met - kRelearning);
   }

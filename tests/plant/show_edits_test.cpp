@@ -540,7 +540,8 @@ TEST_F(ShowEdits, AnEndWithTheFirstFileOrAnExportPlaysThoughItsSenderHasOtherStr
     for (const char* node : {"desk", "amp"}) {
       const Rehearsal run = play(applies + boots_alone(node, file));
       EXPECT_TRUE(ends_taking_the_mix(run, node)) << node << " " << file;
-      for (const auto& gap : run.facts<media::Gap>("amp")) EXPECT_TRUE(gap.when < TrueTime{} + 9s || gap.cause == media::GapCause::no_table) << node << " " << file;
+      for (const auto& gap : run.facts<media::Gap>("amp"))
+        EXPECT_TRUE(gap.when < TrueTime{} + 9s || gap.cause == media::GapCause::no_table) << node << " " << file;
     }
   }
 }
@@ -1636,7 +1637,7 @@ TEST_F(ShowEdits, TheRouteUnderAPendingSwapOutlivesItsReceiversDisk) {
     { at = "7s", do = "power-off", node = "guest" },
     { at = "7.5s", do = "swap-route", node = "amp", stream = "dj" },
     { at = "8s", for = "100ms", do = "power-off", node = "amp", disk = "empty" })");
-  EXPECT_TRUE(ends_taking_the_mix(run, "amp"));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
 TEST_F(ShowEdits, TheRouteUnderAPendingSwapOutlivesThatDiskAndTheControllerAndGivesWayWhenTheSenderComes) {
@@ -1819,7 +1820,7 @@ TEST_F(ShowEdits, AControllerWithTheFileOfAnotherShowTakesNoNodeOfARunningPlant)
   const Rehearsal run =
       play(R"({ at = "5s", for = "1s", do = "power-off", node = "control", disk = "empty", show = "other.toml" },
     { at = "7s", for = "100ms", do = "power-off", node = "amp", disk = "empty" })");
-  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+  EXPECT_TRUE(ends_taking_the_mix(run, "amp"));
 }
 
 TEST_F(ShowEdits, NodesThatSuchAControllerTookReturnToTheShowOfTheirOwnFile) {
