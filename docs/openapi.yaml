@@ -1268,5 +1268,5 @@ components:
         stream: *maybe
         first_packet: { type: integer }
         packets: *count
-        cause: { enum: [lost, late, overrun, muted, wrong-stream, realigned, waiting] }
+        cause: { enum: [lost, late, overrun, muted, wrong-stream, realigned, waiting, no-table] }
         count: *count
