@@ -9,7 +9,7 @@ namespace {
 /// For news to cross a sound part, and for a lock that rested on older news to run out.
 constexpr Duration kSpreading = 2s;
 
-/// A grandmaster that restarts must hear a declaration within 2 s of the last quorum.
+/// A declaration lapses 2 s after the last quorum.
 constexpr Duration kLongestOutage = 1500ms;
 
 /// By part: twice the votes that are cast there, less the seats that `counts`. A majority is over zero.
@@ -44,7 +44,6 @@ void Declarations::update(const Reach& reach, TrueTime now) {
     if (!reach.has_power(node)) continue;
     informed_.assign(reach.sound().size(), false);
     informed_[node] = true;
-    saved_.assign(informed_.size(), false);
     outages_.assign(informed_.size(), {});
     parts_.clear();
     for (Voter& voter : voters_) {
@@ -60,17 +59,15 @@ void Declarations::update(const Reach& reach, TrueTime now) {
   lapse(reach, now);
 }
 
-/// A clock that starts during an outage takes no declaration, unless it is a grandmaster or a voter whose disk has it.
-std::vector<bool> Declarations::parts_with_a_forgetful_start(const Reach& reach, TrueTime now) {
+/// A clock that starts during an outage takes no declaration.
+std::vector<bool> Declarations::parts_with_a_forgetful_start(const Reach& reach, TrueTime now) const {
   std::vector<bool> forgetful(informed_.size());
   for (NodeId node = 0; node < informed_.size(); ++node) {
     const NodeHistory& history = history_.node(node);
-    saved_[node] = (saved_[node] && !history.disks.contains(now)) || informed_[node];
     const std::optional<std::size_t> life = history.life_at(now);
     if (!life || start_of(history.lives[*life]) != now) continue;
     const show::Node& it = show_.nodes[node];
-    const bool goes_by_disk = it.is_grandmaster() || it.votes();
-    if (goes_by_disk ? !saved_[node] : it.role == show::Role::network_switch && !it.forwards_ptp())
+    if (it.is_grandmaster() || it.votes() || (it.role == show::Role::network_switch && !it.forwards_ptp()))
       forgetful[reach.sound()[node]] = true;
   }
   return forgetful;

@@ -47,7 +47,7 @@ class Declarations {
   void spread(const Reach& reach, TrueTime now);
   void lapse(const Reach& reach, TrueTime now);
 
-  std::vector<bool> parts_with_a_forgetful_start(const Reach& reach, TrueTime now);
+  std::vector<bool> parts_with_a_forgetful_start(const Reach& reach, TrueTime now) const;
 
   const show::Show& show_;
   const History& history_;
@@ -56,7 +56,6 @@ class Declarations {
   std::vector<NodeId> grandmasters_;
   std::vector<Voter> voters_;
   std::vector<bool> informed_;  ///< by node: it has certainly heard the latest declaration. Empty before the first
-  std::vector<bool> saved_;     ///< by node: it has had that declaration, and so has it on its disk
   Parts parts_;                 ///< the sound ones, as they have been since `parts_since_`
   TrueTime parts_since_;
   std::vector<Outage> outages_;  ///< by node

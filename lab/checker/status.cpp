@@ -1,6 +1,5 @@
 #include "checker/status.hpp"
 
-#include <map>
 #include <optional>
 #include <set>
 
@@ -22,27 +21,6 @@ Spans times_untold(const CheckContext& context, NodeId node) {
   Spans untold(until_told({}));
   for (const TrueTime lost : context.history.node(node).lost_disks) untold += until_told(lost);
   return untold;
-}
-
-/// The part that has every switch with devices, if one has. A switch that keeps no time is seen only through a host.
-std::optional<NodeId> part_with_every_switch(const CheckContext& context, const Moment& moment, const Parts& parts) {
-  std::map<NodeId, bool> is_seen;
-  std::set<NodeId> with_devices;
-  for (LinkId id = 0; id < context.show.links.size(); ++id) {
-    const show::Link& link = context.show.links[id];
-    const NodeId host = link.lower.node;
-    const show::Node& above = context.show.nodes[link.upper.node];
-    if (context.is_device(host) && above.undescribed) return std::nullopt;
-    if (context.is_device(host)) with_devices.insert(link.upper.node);
-    const auto is_in_force = [&](const LinkEpisode& it) { return contains(it.span, moment.from.ns); };
-    is_seen[link.upper.node] |=
-        !above.forwards_ptp() || (context.is_device(host) && parts[host] == parts[link.upper.node] &&
-                                  std::ranges::none_of(context.history.link(id), is_in_force));
-  }
-  if (with_devices.empty()) return std::nullopt;
-  const NodeId part = parts[*with_devices.begin()];
-  const auto is_there = [&](NodeId node) { return is_seen[node] && parts[node] == part; };
-  return std::ranges::all_of(with_devices, is_there) ? std::optional(part) : std::nullopt;
 }
 
 }  // namespace
@@ -151,21 +129,14 @@ std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const 
   return with_quorum;
 }
 
-// By part. One that has only files may be an island of a show with other voters, unless it holds every device
-// or all their switches.
+// By part. One that has only files may be an island of a show with other voters.
 std::vector<bool> StatusJudge::parts_that_know_the_voters(const Moment& moment, const Parts& parts) const {
   std::vector<bool> knowing(parts.size());
-  std::set<NodeId> with_devices;
   for (NodeId node = 0; node < parts.size(); ++node) {
-    if (context_.is_device(node)) with_devices.insert(parts[node]);
     if (!contains(untold_[node], moment.from.ns) || (moment.claims[node].locked() && !moment.leads(node)) ||
         moment.declarations.has_reached(node))
       knowing[parts[node]] = true;
   }
-  if (with_devices.size() == 1) knowing[*with_devices.begin()] = true;
-  if (std::ranges::all_of(with_devices, [&](NodeId part) { return knowing[part] || !moment.reach.is_awake(part); }))
-    return knowing;
-  if (const std::optional<NodeId> part = part_with_every_switch(context_, moment, parts)) knowing[*part] = true;
   return knowing;
 }
 

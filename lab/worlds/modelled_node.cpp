@@ -49,7 +49,7 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
   const nodes::Peers controllers = assembly::controllers_of(show);
   return {show::address_of(node, show.nodes[node].network),
           kinds,
-          assembly::timing_settings_from_file(show, node),
+          assembly::timing_settings(show, node),
           show::latencies(show).longest,
           show.nodes[node].ptp,
           assembly::neighbours_of(show, node),

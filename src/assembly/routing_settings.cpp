@@ -382,7 +382,6 @@ control::CompiledShow compile(show::Show show) {
 
 control::NodeSettings node_settings(const show::Show& show, NodeId node) {
   control::NodeSettings settings = SettingsSource(show).of(node);
-  settings.timing = timing_settings_from_file(show, node);
   // These cost a pass over every route, so each node leaves that to a controller if there is one.
   if (!settings.has_controller && !settings.inputs.empty())
     settings.catch_up = control::admission_of_file(plant_of(show)).catch_up_limits()[settings.uid];

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 
 #include "base/random.hpp"
 #include "show/identity.hpp"
@@ -112,27 +111,6 @@ timing::Pledgers pledgers_of(const show::Show& show, const show::Node& self, int
   return 2 * voters + pledgers.count <= 2 * timing::kMostVotersToDeclare ? pledgers : timing::Pledgers{};
 }
 
-/// Gives a place in the ballot to each switch that has devices, in the order of their identities.
-void place_switches(const show::Show& show, NodeId node, timing::Settings& settings) {
-  std::set<timing::ClockIdentity> switches;
-  for (NodeId id = 0; id < show.nodes.size(); ++id) {
-    if (!is_device(show.nodes[id])) continue;
-    for (const LinkId link : show.nodes[id].ports)
-      switches.insert(show::identity_of(show.nodes[far_end(show.links[link], id)]));
-  }
-  const int places = 2 * settings.voters + settings.pledgers.count + 8 + static_cast<int>(switches.size());
-  if (settings.pledgers.count == 0 || places > 2 * timing::kMostVotersToDeclare) return;
-  settings.pledgers.switches = static_cast<std::uint16_t>(switches.size());
-  if (const auto own = switches.find(settings.identity); own != switches.end())
-    settings.pledgers.own_switch = static_cast<std::uint16_t>(std::distance(switches.begin(), own));
-  for (std::size_t port = 0; port < settings.ports.size(); ++port) {
-    const show::Node& far = show.nodes[far_end(show.links[show.nodes[node].ports[port]], node)];
-    // A network that the show does not describe may be split within.
-    if (const auto found = switches.find(show::identity_of(far)); found != switches.end() && !far.undescribed)
-      settings.ports[port].far_switch = static_cast<std::uint16_t>(std::distance(switches.begin(), found));
-  }
-}
-
 /// By position, which an edit keeps. No count is given while a grandmaster could be doubled by a box with no seat.
 void count_grandmasters(const show::Show& show, NodeId node, timing::Settings& settings) {
   bool is_complete = true;
@@ -187,12 +165,6 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
   }
   if (self.votes() || self.is_grandmaster()) count_grandmasters(show, node, settings);
   settings.pledgers = pledgers_of(show, self, settings.voters);
-  return settings;
-}
-
-timing::Settings timing_settings_from_file(const show::Show& show, NodeId node) {
-  timing::Settings settings = timing_settings(show, node);
-  place_switches(show, node, settings);
   return settings;
 }
 

@@ -8,9 +8,6 @@ namespace corvane::assembly {
 
 timing::Settings timing_settings(const show::Show& show, NodeId node);
 
-/// With the places of the switches, which only a clock that no controller has told needs.
-timing::Settings timing_settings_from_file(const show::Show& show, NodeId node);
-
 /// The uid of the node at the far end of each of a switch's ports, or zero where the cable has been removed.
 std::vector<Uid> neighbours_of(const show::Show& show, NodeId node);
 

@@ -78,9 +78,8 @@ CORVANE_FIELDS(KeyState, oldest, newest, saved, retired_before);
 // ---- The show
 
 CORVANE_FIELDS(timing::Cabling, to, round_trip, further_calibration, allowance);
-CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_between, cabling, tie, far_clock, far_port,
-               far_switch);
-CORVANE_FIELDS(timing::Pledgers, own, count, list, switches, own_switch);
+CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_between, cabling, tie, far_clock, far_port);
+CORVANE_FIELDS(timing::Pledgers, own, count, list);
 CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters,
                added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
                is_catching_up, has_devices, pledgers, stamp_noise, profile);

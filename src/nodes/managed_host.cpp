@@ -151,7 +151,8 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
 void ManagedHost::follow(control::NodeSettings settings) {
   network_.set_marks(settings.dscp.value_or(wire::kDefaultMarks));
   if (settings.retired) return stop();
-  settings.timing.is_from_file = settings.has_controller && settings.show.version == 0;
+  settings.timing.is_from_file =
+      settings.has_controller ? settings.show.version == 0 : client_.may_have_had_other_voters();
   settings.timing.is_catching_up = settings.timing.added_voters > 0 && !has_been_in_steady_touch_;
   if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
     if (on_settings_) on_settings_(settings);

@@ -380,7 +380,6 @@ void Election::lead(LocalTime now, TermId predecessor) {
     claim_.reign.office = settings_.role == ClockRole::candidate ? LeaderKind::grandmaster : LeaderKind::acting;
     claim_.reign.seniority = seniority_;
     claim_.reign.provisional = last_reign_.provisional;
-    claim_.reign.has_every_switch = last_reign_.has_every_switch;
     claim_.reign.has_rival = last_reign_.has_rival;
     // After an acting leader nobody is locked, and a lock taken before the votes are in might not last until then.
     if (!had_grandmaster()) estimate_->uncertainty.inherited = std::max(estimate_->uncertainty.inherited, kLockedNs);
@@ -423,7 +422,6 @@ void Election::pulse(LocalTime now) {
   claim_.reign.is_guess = claim_.reign.office == LeaderKind::acting && has_a_guess();
   claim_.reign.held = quorum_lease_->held(now);
   claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
-  if (!claim_.reign.backed) note_switches(false);
 }
 
 // A time is founded only for a device to play by. Grandmasters that come up before their trunks would otherwise found
@@ -447,7 +445,6 @@ void Election::take_votes(const VoteCollector::Result& votes, LocalTime now) {
   if (provisional() && *votes.confirmed < since_) return;  // those votes were for the proposal
   if (votes.unanimous && *votes.unanimous >= since_) end_provisional();
   confirm(*votes.confirmed, now);
-  note_switches(votes.has_every_switch);
   if (votes.pledged && quorum_lease_->acclaim(*votes.pledged, now)) pulse(now);
 }
 

@@ -99,9 +99,6 @@ class Election {
   /// True while no quorum has confirmed estimate(). Devices play by such a time, but no clock is set by it.
   bool provisional() const { return last_reign_.provisional; }
 
-  /// Whether the quorum behind estimate() had every switch with devices on its side.
-  bool had_every_switch() const { return last_reign_.has_every_switch; }
-
   /// Whether the leader behind estimate() knew of another, with a quorum of other voters.
   bool had_rival() const { return last_reign_.has_rival; }
 
@@ -148,7 +145,6 @@ class Election {
   void found(LocalTime now);
   void confirm(LocalTime sent, LocalTime now);
   void end_provisional() { last_reign_.provisional = claim_.reign.provisional = false; }
-  void note_switches(bool has_all) { last_reign_.has_every_switch = claim_.reign.has_every_switch = has_all; }
   std::uint16_t relay_cost() const;
 
   const Settings& settings_;

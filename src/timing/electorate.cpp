@@ -76,10 +76,9 @@ void Electorate::add_own_seat() {
 void Electorate::hear(const DeclarationView& heard, bool is_live, LocalTime now) {
   const Duration oldest = kOldestToTake + 2 * settings_.profile.grace;
   const Duration age = std::chrono::milliseconds(heard.age_ms);
-  // This clock may have seen voters come back in an earlier life, while that neighbour was out of touch. Only its disk
-  // can say that it did not, and that is worth the risk of an old disk only to a grandmaster or a voter.
-  const bool is_current =
-      now - age >= boot_ || ((settings_.role == ClockRole::candidate || settings_.voter) && heard.serial == known_);
+  // This clock may have seen voters come back in an earlier life, while that neighbour was out of touch. Its disk
+  // cannot say that it did not, since the disk may be an old one.
+  const bool is_current = now - age >= boot_;
   if (heard.serial > declaration_.serial && is_live && age < oldest && is_current) open(heard.serial, now - age, now);
   if (heard.serial == 0 || heard.serial != declaration_.serial) return;
   const std::uint16_t before = declaration_.on.size();

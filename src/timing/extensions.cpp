@@ -62,10 +62,10 @@ void wide_field(ByteReader& in, float& value) {
 
 void claim_fields(auto& field, auto& claim, Layout layout) {
   auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader,
-         predecessor, released, failing, is_guess, has_every_switch, has_rival, replaced_seats, pulsed_at] =
-      claim.reign;
+         predecessor, released, failing, is_guess, has_rival, replaced_seats, pulsed_at] = claim.reign;
+  bool unused = false;
   if (layout == Layout::present)
-    flag_fields(field, has_rival, is_guess, has_every_switch, backed, held, provisional, released, failing);
+    flag_fields(field, has_rival, is_guess, unused, backed, held, provisional, released, failing);
   field(id, office);
   if (layout == Layout::first) field(backed, held, provisional);
   field(seniority, rivals_end, support, voter_list, pledger_list);
@@ -82,7 +82,8 @@ void claim_fields(auto& field, auto& claim, Layout layout) {
 
 /// What a later build adds to a claim in the first layout.
 void later_fields(auto& field, auto& reign, auto& venue, auto& declaration_age_ms) {
-  flag_fields(field, reign.is_guess, reign.has_every_switch, reign.released, reign.failing);
+  bool unused = false;
+  flag_fields(field, reign.is_guess, unused, reign.released, reign.failing);
   field(reign.predecessor, reign.replaced_seats, venue, declaration_age_ms);
 }
 

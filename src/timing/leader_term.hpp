@@ -46,8 +46,7 @@ struct LeaderTerm {
   bool released = false;   ///< that reign's leader has stood down, so votes for it no longer bind against this one
   bool failing = false;    ///< none of its leader's links is good enough for a lock, so a backup should take over
   bool is_guess = false;   ///< its acting leader's own time is only a guess, so no follower's can be more
-  bool has_every_switch = false;  ///< of those with devices, as a quorum last answered. Only a file needs that
-  bool has_rival = false;         ///< its leader has only a file, and a leader with a quorum of other voters is heard
+  bool has_rival = false;  ///< its leader has only a file, and a leader with a quorum of other voters is heard
   std::uint32_t replaced_seats = 0;  ///< as in its leader's settings
   ShowTime pulsed_at{};  ///< when its latest pulse was sent. It is not on the wire, as a claim's estimate gives it
 

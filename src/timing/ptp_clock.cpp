@@ -403,8 +403,6 @@ void PtpClock::count_votes(LocalTime now) {
   }
   VoteCollector::Result votes = poll_.count(election_.claim(), electorate_, ports_, now);
   if (electorate_.stands_alone()) votes.confirmed = now;
-  // With all its devices on this side, a file leaves nobody to lock on another.
-  if (votes.pledged) electorate_.seats().confirm_list();
   election_.take_votes(votes, now);
 }
 
@@ -468,10 +466,8 @@ Duration PtpClock::time_waited(LocalTime now) const {
 /// A switch hears no vote that is sent outside PTP, and so no table under a stock leader.
 bool PtpClock::lacks_quorum() const {
   if (settings_.role == ClockRole::boundary && election_.led_by_stock_clock()) return false;
-  // A leader has no outputs, and is in step with its own time whoever else may vote. Switches stand for missing devices
-  // only while they are in reach, as those may come back beyond a cut and know of other voters.
-  return lacks_stock_quorum_ ||
-         (electorate_.seats().has_only_a_file() && !election_.leading() && !election_.had_every_switch());
+  // A leader has no outputs, and is in step with its own time whoever else may vote.
+  return lacks_stock_quorum_ || (electorate_.seats().has_only_a_file() && !election_.leading());
 }
 
 /// News of a rival ends when the leader is given the rival's voters. The quorum that it had until then warrants
@@ -494,7 +490,6 @@ PtpClock::Gist PtpClock::gist() const {
           .released = claim.reign.released,
           .provisional = claim.reign.provisional,
           .failing = claim.reign.failing,
-          .has_every_switch = claim.reign.has_every_switch,
           .has_rival = claim.reign.has_rival,
           .inherits = error.inherited > 0,
           .disputed = error.dispute > 0,

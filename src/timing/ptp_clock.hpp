@@ -117,7 +117,6 @@ class PtpClock {
     bool released = false;
     bool provisional = false;
     bool failing = false;
-    bool has_every_switch = false;
     bool has_rival = false;
     bool inherits = false;
     bool disputed = false;

@@ -48,8 +48,6 @@ struct PortSettings {
   // For a voter: the clock at the far end of that place's cable, and its PTP port number.
   ClockIdentity far_clock = 0;
   std::uint16_t far_port = 0;
-
-  std::optional<std::uint16_t> far_switch;  ///< the place of the switch at the cable's far end, if that has devices
 };
 
 /// As many as one datagram can name, beside the longest path trace.
@@ -77,8 +75,6 @@ struct Pledgers {
   std::optional<std::uint16_t> own;  ///< this clock's place among them
   std::uint16_t count = 0;           ///< zero if a ballot has no room for them
   std::uint32_t list = 0;            ///< a digest of who has which place
-  std::uint16_t switches = 0;        ///< that have devices. Their places follow the pledges. Zero if there is no room
-  std::optional<std::uint16_t> own_switch;  ///< this clock's place among those
 };
 
 struct Settings {
@@ -97,7 +93,7 @@ struct Settings {
   std::uint32_t replaced_seats = 0;    ///< seat_mark() of each voter's replacement, together
   std::optional<std::uint16_t> grandmaster;  ///< this clock's place among the grandmasters
   std::uint16_t grandmasters = 0;            ///< how many there are. Zero if a replaced box may still lead unnoticed
-  bool is_from_file = false;                 ///< the show has a controller, and none has confirmed these settings
+  bool is_from_file = false;                 ///< a controller may have given the show other voters than these
   bool is_catching_up = false;               ///< they came before this life had been in steady touch with a controller
   bool has_devices = false;
   Pledgers pledgers;

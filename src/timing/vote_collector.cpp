@@ -16,16 +16,9 @@ constexpr Duration kSecondThoughts = 3 * kInterval;
 /// A grandmaster that is a device too founds a time for itself alone, once no running time has shown in this long.
 constexpr Duration kAlone = 3s;
 
-/// After power-up, a controller that is running confirms the show sooner than this.
-constexpr Duration kControllersTurn = 1500ms;
-
-/// Where the switches begin in a ballot, in bytes.
-std::size_t switches_at(const Settings& settings) {
+/// Where the pledges end in a ballot, in bytes.
+std::size_t pledges_end(const Settings& settings) {
   return pledges_at(settings.voters) + (settings.pledgers.count + 7u) / 8;
-}
-
-std::uint16_t place_of_switch(const Settings& settings, std::uint16_t each) {
-  return static_cast<std::uint16_t>(8 * switches_at(settings) + each);
 }
 
 }  // namespace
@@ -48,18 +41,14 @@ VoteCollector::VoteCollector(const Settings& settings, LocalTime boot)
       no_lock_until_(lease_.free_at() + kLockWarrant - kLease),
       no_holdover_until_(lease_.free_at() + kHoldoverWarrant - kLease),
       leader_heard_at_(boot - kLongAgo),
-      names_switches_from_(boot + kControllersTurn),
-      lacked_a_switch_at_(boot),
       ballot_{.voters = ballot_places(settings)} {}
 
 void VoteCollector::vote(const AnnounceData& claim, LocalTime now) {
   const double inherited = claim.estimate.uncertainty.inherited;
   const bool has_same_voters = claim.reign.voter_list == settings_.voter_list;
   const bool votes = settings_.voter && may_vote_ && has_same_voters && !has_been_replaced(settings_, claim.reign);
-  // Every device's pledge confirms a file's voters, so none comes from a device that has others.
   const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list &&
-                       has_same_voters && (inherited > 0 || has_only_a_file_) &&
-                       (claim.reign.id == pledged_to_ || now >= pledged_until_);
+                       has_same_voters && inherited > 0 && (claim.reign.id == pledged_to_ || now >= pledged_until_);
   if (claim.reign.released) {
     lease_.release(claim.reign.predecessor, now);
     if (std::exchange(released_, claim.reign.id) != claim.reign.id) release_heard_at_ = now;
@@ -80,35 +69,6 @@ void VoteCollector::vote(const AnnounceData& claim, LocalTime now) {
   if (inherited > kAdoptedNs) no_holdover_until_ = lease_.free_at() + kHoldoverWarrant - kLease;
 }
 
-/// A switch is on the leader's side if a clock on that side is answered through it. A device that is missing although
-/// both its switches are on that side has no path to any other leader. A host names its own switches even if they do
-/// not answer, or the failure of one would cost the lock. It would pass on any leader that it heard through that one.
-void VoteCollector::name_switches(const AnnounceData& claim, std::span<const Port> ports, LocalTime now) {
-  if (!has_only_a_file_ || now < names_switches_from_ || claim.reign.pledger_list != settings_.pledgers.list) return;
-  // No cable need lead straight to it from another clock, if its uplink is a switch that forwards PTP.
-  if (const std::optional<std::uint16_t> own = settings_.pledgers.own_switch) {
-    ballot_.voters.insert(place_of_switch(settings_, *own));
-    ballot_.pulse = claim.pulse;
-  }
-  const auto is_on_this_side = [&](const auto& it) {
-    return it->answers(now) && it->claim().reign.id == claim.reign.id;
-  };
-  for (PortId id = 0; id < ports.size(); ++id) {
-    const std::optional<std::uint16_t> far_switch = settings_.ports[id].far_switch;
-    const bool is_host = settings_.role != ClockRole::boundary;
-    if (!far_switch || !(is_host || std::ranges::any_of(ports[id].neighbours(), is_on_this_side))) continue;
-    ballot_.voters.insert(place_of_switch(settings_, *far_switch));
-    ballot_.pulse = claim.pulse;
-  }
-}
-
-bool VoteCollector::names_every_switch() const {
-  for (std::uint16_t each = 0; each < settings_.pledgers.switches; ++each) {
-    if (!ballot_.voters.contains(place_of_switch(settings_, each))) return false;
-  }
-  return settings_.pledgers.switches > 0;
-}
-
 bool VoteCollector::is_pledged_against(TermId reign, LocalTime now) const {
   return may_have_pledged() && (now < no_lock_until_ || (reign != pledged_to_ && now < pledged_until_));
 }
@@ -125,7 +85,6 @@ void VoteCollector::collect(const AnnounceData& claim, std::span<const Port> por
   ballot_.hears_rival = has_only_a_file_ && claim.reign.has_time() && std::ranges::any_of(ports, hears_rival);
   ballot_.has_listened = has_listened_ && !claim.reign.has_time();
   if (!abstaining_) vote(claim, now);
-  name_switches(claim, ports, now);
   for (const Port& port : ports) {
     if (!port.serving()) continue;
     for (const auto& neighbour : port.neighbours()) {
@@ -153,17 +112,16 @@ void VoteCollector::note_sent() {
 VoteCollector::Result VoteCollector::count(const AnnounceData& claim, const Electorate& electorate,
                                            std::span<const Port> ports, LocalTime now) {
   abstaining_ = false;
-  if (std::exchange(last_led_, claim.reign.id) != claim.reign.id) led_since_ = lacked_a_switch_at_ = now;
+  if (std::exchange(last_led_, claim.reign.id) != claim.reign.id) led_since_ = now;
   const bool has_no_vote = settings_.profile.election == ElectionKind::stock && serves_only_stock_clocks(ports, now);
   if (has_no_vote || (settings_.voters == 0 && !settings_.has_devices))
     return {.confirmed = now, .unanimous = now, .has_device = true};
   Result result;
   result.has_device = settings_.pledgers.own && !claim.reign.has_time() && now - led_since_ >= kAlone;
-  bool has_every_switch = false;
   for (Duration age = kLease + settings_.profile.grace - 1ms; age > Duration{}; age -= kInterval) {
     collect(claim, ports, Pulse{now.ns} - age, now);
     const std::uint16_t voters = ballot_.voters.size_before(pledges_at(settings_.voters));
-    const int pledges = ballot_.voters.size_before(switches_at(settings_)) - voters;
+    const int pledges = ballot_.voters.size_before(pledges_end(settings_)) - voters;
     result.support = std::max(result.support, voters);
     result.has_device |= ballot_.has_device;
     result.released |= ballot_.released;
@@ -171,14 +129,10 @@ VoteCollector::Result VoteCollector::count(const AnnounceData& claim, const Elec
     result.has_listened |= ballot_.has_listened;
     if (!electorate.is_quorum(ballot_.voters) || ballot_.pulse > claim.pulse) break;
     result.confirmed = LocalTime{ballot_.pulse.ns};
-    has_every_switch |= names_every_switch();
     if (voters >= electorate.seats().count()) result.unanimous = result.confirmed;
     if (pledges > 0 && pledges == settings_.pledgers.count && claim.reign.pledger_list == settings_.pledgers.list)
       result.pledged = result.confirmed;
   }
-  if (!has_every_switch) lacked_a_switch_at_ = now;
-  result.has_every_switch = has_every_switch && (claim.reign.has_every_switch ||
-                                                 now - lacked_a_switch_at_ > kLockWarrant + settings_.profile.grace);
   ballot_.open(0);
   return result;
 }

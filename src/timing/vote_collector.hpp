@@ -53,7 +53,6 @@ class VoteCollector {
     bool released = false;
     bool has_rival = false;
     bool has_listened = false;
-    bool has_every_switch = false;  ///< of those with devices, and for so long that no device can be locked elsewhere
   };
 
   /// A leader's count.
@@ -62,8 +61,6 @@ class VoteCollector {
  private:
   bool may_have_pledged() const { return settings_.pledgers.own.has_value(); }
   void vote(const AnnounceData& claim, LocalTime now);
-  void name_switches(const AnnounceData& claim, std::span<const Port> ports, LocalTime now);
-  bool names_every_switch() const;
   void collect(const AnnounceData& claim, std::span<const Port> ports, Pulse since, LocalTime now);
 
   const Settings& settings_;
@@ -77,8 +74,6 @@ class VoteCollector {
   LocalTime no_holdover_until_;
   LocalTime leader_heard_at_;
   LocalTime joined_at_;  ///< when it began to hear a leader, after a time of hearing none
-  LocalTime names_switches_from_;
-  LocalTime lacked_a_switch_at_;
   bool may_vote_ = true;
   std::uint32_t declaration_ = 0;
   LocalTime led_since_;

@@ -83,7 +83,7 @@ def test_a_files_first_night_locks(tmp_path):
     assert states(first, "east-1", 10) == {"locked"}
 
 
-@pytest.mark.xfail(reason="an open bug: it looks like that file's first night", strict=True, raises=pytest.fail.Exception)
+@pytest.mark.xfail(reason="an open bug: the file names no controller, so none can be asked", strict=True, raises=pytest.fail.Exception)
 def test_an_island_whose_file_names_nothing_else_does_not_lock(tmp_path):
     island = split(tmp_path, EAST)
     assert states(island, "west-1", 10) == {"locked"}

@@ -22,6 +22,10 @@ std::optional<T> read(const Contents& contents, const std::string& key) {
   return found == contents.end() ? std::nullopt : from_stored<T>(found->second);
 }
 
+bool are_of_one_show(const NodeSettings& one, const NodeSettings& other) {
+  return one.show.uid == other.show.uid || one.show_name == other.show_name;
+}
+
 }  // namespace
 
 ShowClient::ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outlet& outlet)
@@ -62,8 +66,7 @@ std::optional<NodeSettings> ShowClient::stored_settings(const ShowClientSettings
   const NodeSettings& stored = record->settings;
   const std::optional<NodeSettings>& file = given.from_file;
   if (!file) return stored;
-  const bool same_show = stored.show.uid == file->show.uid || stored.show_name == file->show_name;
-  if (same_show && file->has_controller && stored.show.version > file->show.version) return stored;
+  if (are_of_one_show(stored, *file) && file->has_controller && stored.show.version > file->show.version) return stored;
   return std::nullopt;
 }
 
@@ -80,6 +83,12 @@ void ShowClient::on_opened(const Contents& contents) {
   if (auto stored = stored_settings({report().box(), report().is_grandmaster(), settings_}, contents)) {
     hold(std::move(*stored));
     report().set_saved(true);
+  }
+  if (settings_ && !settings_->has_controller) {
+    const std::optional<SettingsRecord> record = stored_record(contents, "");
+    had_other_voters_ = record && are_of_one_show(record->settings, *settings_) &&
+                        record->settings.timing.voter_list != settings_->timing.voter_list;
+    news_ = true;
   }
   copy_ = read<proto::Copy>(contents, kCopyKey).value_or(proto::Copy{});
   *report().mutable_copy() = copy_.id();
@@ -105,6 +114,7 @@ void ShowClient::on_committed() {
 }
 
 void ShowClient::on_failed(const std::string& /*why*/) {
+  news_ |= disk_ == Disk::opening && settings_ && !settings_->has_controller;
   if (disk_ == Disk::opening) disk_ = Disk::broken;
   save_failed_ = std::exchange(saving_, std::nullopt).has_value();
   owes_report_ |= report().disk_works();

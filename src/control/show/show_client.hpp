@@ -86,6 +86,9 @@ class ShowClient {
   /// Empty until it has any.
   const std::optional<NodeSettings>& settings() const { return settings_; }
   bool has_read_disk() const { return disk_ != Disk::opening; }
+
+  /// False once the disk has shown that no controller gave this show other voters than those of settings().
+  bool may_have_had_other_voters() const { return !has_read_disk() || had_other_voters_; }
   bool is_answered() const { return report().answered(); }
   bool is_saved() const { return report().saved(); }
 
@@ -145,6 +148,7 @@ class ShowClient {
   std::optional<LocalTime> save_after_;
 
   bool news_ = false;
+  bool had_other_voters_ = false;
   bool stirred_ = true;
   bool owes_report_ = true;
   LocalTime report_at_ = LocalTime::never();

@@ -171,25 +171,16 @@ TEST(ADeclaration, NoLongerCoversVotersThatHaveComeBack) {
   EXPECT_TRUE(stayed(run, "near-amp-1", LockState::locked, 27s, 35s));
 }
 
-TEST(ADeclaration, OutlivesTheRestartOfTheGrandmasterThatWasGivenIt) {
+TEST(ADeclaration, MustBeGivenAgainAfterARestartOfItsOnlyVoterWhichCostsNoSound) {
   const Rehearsal run(two_fields(), fmt::format(R"(
-    duration = "19s"
+    duration = "23s"
     event = [{}, {{ at = "2s", do = "declare-off", node = "gm-main" }},
-             {{ at = "8s", for = "1s", do = "power-off", node = "gm-main" }}])",
+             {{ at = "8s", for = "1s", do = "power-off", node = "gm-main" }},
+             {{ at = "14s", do = "declare-off", node = "gm-main" }}])",
                                                 kOnlyOneVoterIsOn));
-  EXPECT_TRUE(run.holds({play}));
-  EXPECT_TRUE(stayed(run, "near-amp-1", LockState::locked, 14s, 19s));
-}
-
-TEST(ADeclaration, OutlivesTheRestartOfAVoterThatHasOnlyJustAnsweredIt) {
-  for (const int at_ms : {4000, 4040, 4080}) {
-    const Rehearsal run(two_fields(), fmt::format(R"(
-      duration = "16s"
-      event = [{}, {{ at = "{}ms", do = "declare-off", node = "desk" }},
-               {{ at = "{}ms", for = "50ms", do = "power-off", node = "gm-main" }}])",
-                                                  kOnlyOneVoterIsOn, at_ms, at_ms + 30));
-    EXPECT_TRUE(stayed(run, "near-amp-1", LockState::locked, 14s, 16s)) << at_ms;
-  }
+  EXPECT_TRUE(run.holds({play, status}));
+  EXPECT_TRUE(never_locked(run, "near-amp-1", 9s, 14s));
+  EXPECT_TRUE(stayed(run, "near-amp-1", LockState::locked, 19s, 23s));
 }
 
 TEST(ADeclaration, ThatIsFalseIsTheOnlyExcuseForTwoLockedIslands) {

@@ -86,6 +86,21 @@ TEST(ADeclaration, IsNotHandedToAPartThatHasRestartedSinceItsLastQuorum) {
   }
 }
 
+TEST(ADeclaration, ThatACutOffSwitchKeptIsNotTakenByAGrandmasterOnAnOlderDisk) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    const Rehearsal run(plant(), R"(
+      duration = "16s"
+      event = [{ at = "3s", for = "5.3s", do = "power-off", node = ["gm-backup", "west-desk"] },
+               { at = "4s", do = "declare-off", node = "gm-main" },
+               { at = "8.3s", for = "1.15s", do = "cut", link = ["gm-main.red", "east-?.red", "west-red.up"] },
+               { at = "9.4s", do = "cut", link = "west-*.up" },
+               { at = "9.4s", for = "50ms", do = "power-off", zone = "east", except = "east-red", disk = "older" }])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_TRUE(never_locked(run, "east-1", 10s, 16s)) << seed;
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 14s, 16s)) << seed;
+  }
+}
+
 TEST(ADeclaration, LapsesWhileNoGrandmasterHasAQuorumAndMayBeGivenAgain) {
   const Rehearsal run(plant(), R"(
     duration = "40s"
@@ -210,62 +225,64 @@ Rehearsal first_night(const std::string& text, std::string_view events) {
                                    events)};
 }
 
-TEST(AFirstNight, WithNoControllerLocksOnceEveryDeviceAnswersOrTheCrewSaysSo) {
-  EXPECT_TRUE(stayed(first_night(kEastAndWest, ""), "east-1", LockState::locked, 3s, 22s));
-  const Rehearsal run = first_night(kLedFromTheWest, R"({ at = "0s", do = "power-off", zone = "east" },
-                                                        { at = "16s", do = "declare-off", node = "gm-backup" })");
-  EXPECT_TRUE(stayed(run, "west-1", LockState::holdover, 5s, 16s));
-  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 19s, 22s));
-  EXPECT_TRUE(run.holds({status}));
+TEST(AFirstNight, WithItsControllerOffIsInStepInHoldoverUntilThatComesOrTheCrewSaysSo) {
+  for (const char* word : {"do = 'power-on', node = 'controller'", "do = 'declare-off', node = 'gm-main'"}) {
+    for (const char* switches : {"boundary", "transparent"}) {
+      const Rehearsal run = first_night(fmt::format("defaults.switch.ptp = '{}'\n{}", switches, kEastAndWest),
+                                        fmt::format("{{ at = '14s', {} }}", word));
+      EXPECT_TRUE(stayed(run, "east-1", LockState::holdover, 5s, 14s)) << word << switches;
+      EXPECT_LT(spread(run, {"east-1", "west-1"}, 13s), 1us) << word << switches;
+      EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 17s, 22s)) << word << switches;
+      EXPECT_TRUE(run.holds({time, status})) << word << switches;
+    }
+  }
 }
 
-TEST(AFirstNight, WithNoControllerLocksThoughDevicesOrAGrandmasterAreOff) {
-  for (const char* off : {"'west-2'", "'west-*'", "['gm-main', 'east-2']"}) {
+TEST(ASecondNight, WithItsControllerOffLocksThoughOtherNodesAreOffToo) {
+  for (const char* off : {"'west-2'", "['west-desk', 'west-?']", "['gm-main', 'east-2']", "['west-red', 'west-2']"}) {
     for (const char* switches : {"boundary", "transparent"}) {
-      const std::string except = std::string_view(off) == "'west-*'" ? ", except = ['west-red', 'west-blue']" : "";
-      const Rehearsal run = first_night(fmt::format("defaults.switch.ptp = '{}'\n{}", switches, kEastAndWest),
-                                        fmt::format("{{ at = '0s', do = 'power-off', node = {}{} }}", off, except));
-      EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 5s, 22s)) << off << switches;
+      const Rehearsal run(plant(fmt::format("defaults.switch.ptp = '{}'\n{}", switches, kEastAndWest)),
+                          fmt::format(R"(
+        duration = "22s"
+        event = [{{ at = "4s", do = "power-off", node = "controller" }},
+                 {{ at = "4s", for = "1s", do = "power-off", node = "*", except = "controller" }},
+                 {{ at = "5.01s", do = "power-off", node = {} }}])",
+                                      off));
+      EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 10s, 22s)) << off << switches;
       EXPECT_TRUE(run.holds({time, status})) << off << switches;
     }
   }
 }
 
-TEST(AFirstNight, WithNoControllerLocksThoughADeviceAndASwitchAreOff) {
-  for (const char* switches : {"boundary", "transparent"}) {
-    const Rehearsal run = first_night(fmt::format("defaults.switch.ptp = '{}'\n{}", switches, kEastAndWest),
-                                      "{ at = '0s', do = 'power-off', node = ['west-red', 'west-2'] }");
-    EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 5s, 22s)) << switches;
-    EXPECT_TRUE(run.holds({time, status})) << switches;
-  }
+/// The east, restarted beyond a cut from a file that has no device elsewhere.
+Rehearsal east_alone(std::string_view controller, std::string_view disk) {
+  const ShowFile earlier(fmt::format(R"(
+    name = "East and west"
+    switch = [{{ name = "east", zone = "east" }}, {{ name = "west", uplink = "east", link = {{ length_m = 2000 }} }}]
+    grandmaster = [{{ name = "gm-main", switch = "east" }}]
+    device = [{{ name = "east-{{1..2}}", kind = "amplifier", switch = "east" }}]
+    {})",
+                                     controller));
+  return {plant(kLedFromTheWest), fmt::format(R"(
+    duration = "15s"
+    event = [{{ at = "4s", do = "cut", link = "west-*.up" }},
+             {{ at = "4s", for = "1s", do = "power-off", zone = "east", show = "{}", disk = "{}" }}])",
+                                              earlier.path(), disk)};
 }
 
-TEST(AFirstNight, WithNoControllerLocksThoughTheOnlyDeviceOfASwitchBehindATransparentOneIsOff) {
-  const std::string text = R"(
-    switch = [{ name = "core", ptp = "transparent" }, { name = "bar", uplink = "core" }]
-    grandmaster = [{ name = "gm", switch = "core" }]
-    controller = [{ name = "controller", switch = "core" }]
-    device = [{ name = ["amp", "sub"], kind = "amplifier", switch = "core" }, { name = "tap", kind = "amplifier", switch = "bar" }])";
-  const std::string off = "{ at = '0s', do = 'power-off', node = 'tap' }";
-  const Rehearsal run = first_night(text, off);
-  EXPECT_TRUE(stayed(run, "amp", LockState::locked, 5s, 22s));
-  EXPECT_TRUE(run.holds({time, status}));
-  for (const char* direction : {"up", "down"}) {
-    const std::string cut =
-        fmt::format(", {{ at = '8s', do = 'cut', link = 'bar-*.up', direction = '{}' }}", direction);
-    EXPECT_TRUE(never_locked(first_night(text, off + cut), "amp", 8750ms, 22s)) << direction;
-  }
+TEST(AnIsland, ThatHasEveryDeviceOfItsFileButNotItsControllerDoesNotLock) {
+  const Rehearsal run = east_alone("controller = [{ name = 'controller', switch = 'west' }]", "empty");
+  EXPECT_TRUE(never_locked(run, "east-1", 5s, 15s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
 }
 
-TEST(AFirstNight, WithNoControllerAndADeviceOffKeepsItsLockAsASwitchAndThenTheLeaderFail) {
-  const Rehearsal run = first_night(kEastAndWest, R"({ at = "0s", do = "power-off", node = "west-2" },
-    { at = "8s", do = "power-off", node = "west-red" }, { at = "14s", do = "power-off", node = "gm-main" })");
-  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 5s, 14s));
-  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 15s, 22s));
-  EXPECT_TRUE(run.holds({time, status}));
+TEST(AnIsland, WhoseFileHasNoControllerDoesNotLockIfItsDisksKnowOfOtherVoters) {
+  const Rehearsal run = east_alone("", "kept");
+  EXPECT_TRUE(never_locked(run, "east-1", 5s, 15s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
 }
 
-TEST(AnIsland, ThatLockedOnAFileWithOtherVotersGivesThatUpWhenTheRestComeBackBeyondACut) {
+TEST(AnIsland, ThatLedOnAFileWithOtherVotersHasNoLockWhenTheRestComeBackBeyondACut) {
   const ShowFile earlier = with_one_voter();
   for (const char* devices : {", 'west-desk', 'west-1', 'west-2'", ""}) {
     for (const int cut_ms : {14'000, 16'000}) {
