@@ -15,4 +15,4 @@ since a power cut could fall between the change and the marker. Restoring each m
 
 **Cost.** The members need `curl` for that one change, and their peer ports stay open until two of them run. A member's machine can still write the store.
 
-**Test.** `test_strangers.py`, `test_deploy_upgrade.py`.
+**Test.** `test_strangers.py`, `test_deploy_upgrade.py`. By hand, six plants that `f7a7247f` itself had deployed and run came through: four with machines killed at random meanwhile, and two whose third member missed 5,600 writes.

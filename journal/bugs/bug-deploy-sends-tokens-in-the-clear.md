@@ -12,4 +12,4 @@ a script that followed a redirection would go on showing its token.
 
 **Cost.** Browsers and scripts must trust `authority.crt`. The certificates never expire, since a rack may start with any date, so a lost key needs a new authority.
 
-**Test.** `test_strangers.py`, and `test_tokens_are_not_taken_in_the_clear_beyond_loopback`.
+**Test.** `test_strangers.py`, and `test_tokens_are_not_taken_in_the_clear_beyond_loopback`. By hand, Chromium trusted the authority and followed a change of leader. No Apple or Android device was tried.

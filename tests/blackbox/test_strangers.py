@@ -93,3 +93,14 @@ def test_the_first_pages_plant_obeys_no_other_user_of_the_desk(gig):
     removal = {"edits": [{"action": "remove", "receiver": "amp", "output": 1}]}
     assert "neither root nor the user who started" in ask("routes", "-d", json.dumps(removal)).get("error", "")
     assert len(ask("routes")["routes"]) == 1
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can be two users")
+def test_a_command_gives_no_token_to_another_user_who_has_the_usual_port(tmp_path):
+    with open_hall(tmp_path) as hall:
+        other = ("nsenter", "--target", str(hall.id), "--net", "--setuid=54321", "/usr/bin/python3", "-Ic")
+        listen = "import socket, sys; held = socket.create_server(('', 8480)); print(flush=True); sys.stdin.read()"
+        with subprocess.Popen([*other, listen], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as squatter:
+            assert squatter.stdout.readline()
+            for command in ("status",), ("route", "list"):
+                assert "is another user's" in hall.run(CORVANE, *command, "--token", "root's").stderr

@@ -11,7 +11,9 @@ Result<asio::ssl::context> tls_with(const Credentials& credentials) {
   asio::ssl::context context(asio::ssl::context::tls_client);
   context.set_verify_mode(asio::ssl::verify_peer);
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
-  if (credentials.authority.empty() || credentials.trusts_system_too) context.set_default_verify_paths();
+  if (credentials.authority.empty()) context.set_default_verify_paths();
+  // The folder is read only when needed. The system's bundle would delay a mute by 40 ms.
+  if (credentials.trusts_system_too) SSL_CTX_set_default_verify_dir(context.native_handle());
   error_code error;
   if (!credentials.authority.empty()) context.load_verify_file(credentials.authority, error);
   if (error) return fail("{} is not a PEM certificate that can be read", credentials.authority.string());
