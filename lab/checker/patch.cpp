@@ -103,14 +103,13 @@ void PatchJudge::hear(TrueTime at, const control::TableStatus& table) {
   table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());
 }
 
-void PatchJudge::hear(TrueTime at, const control::TableChange& step) {
+void PatchJudge::hear(TrueTime at, const control::TableChange& step, std::set<std::uint64_t>& blank_tables) {
   using enum control::TableCause;
-  if (step.cause != loaded && step.cause != restored && step.cause != took_show) return;
-  // A table is stamped as it attaches, and may be saved or mirrored before it has taken in a version.
-  const bool has_had_a_show =
-      step.cause == took_show || context_.confirmed.contains(rack_.node) || context_.kept_tables.contains(rack_.node);
   const Span rest = between(at, TrueTime::never());
-  step.table != 0 && has_had_a_show ? blank_ -= rest : blank_ += rest;
+  if (step.cause == loaded || step.cause == restored || step.cause == took_show)
+    step.table == 0 || blank_tables.contains(step.table) ? blank_ += rest : blank_ -= rest;
+  // A table is stamped as it attaches, and may be saved or mirrored before it has taken in a version.
+  if (contains(blank_, rest)) blank_tables.insert(step.table);
 }
 
 Spans PatchJudge::may_lack_table() const {

@@ -19,7 +19,7 @@ class PatchJudge {
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
   void set_latency(Duration latency);
   void hear(TrueTime at, const control::TableStatus& table);
-  void hear(TrueTime at, const control::TableChange& step);
+  void hear(TrueTime at, const control::TableChange& step, std::set<std::uint64_t>& blank_tables);
 
   /// When the disk had held no table, and no controller had had time to give it one.
   Spans may_lack_table() const;

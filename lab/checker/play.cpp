@@ -37,7 +37,7 @@ void PlayJudge::hear_patch(const ReportedStatus& testimony) {
       other_sources_[testimony.node] = *other;
   } else if (const auto* step = testimony.as<control::TableChange>()) {
     if (step->cause != control::TableCause::other) table_changed_[testimony.node] = testimony.at;
-    with_patch([&](PatchJudge& it) { it.hear(testimony.at, *step); });
+    with_patch([&](PatchJudge& it) { it.hear(testimony.at, *step, blank_tables_); });
   } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
   } else if (const auto* gap = testimony.as<media::Gap>()) {

@@ -57,6 +57,7 @@ class PlayJudge {
   std::map<Key, OutputAccount> ledgers_;
   std::map<NodeId, std::optional<evidence::OtherSource>> other_sources_;  ///< of the next route to start
   std::map<NodeId, TrueTime> table_changed_;
+  std::set<std::uint64_t> blank_tables_;                 ///< by digest
   std::map<NodeId, Spans> withheld_;                     ///< when a receiver was silent for want of a table
   std::list<std::pair<Key, OutputAccount>> superseded_;  ///< by a later ledger, when their routes were renumbered
   std::set<Key> remnants_;  ///< began as what was left of a wider route, so their outputs were playing already

@@ -57,7 +57,7 @@ def test_tonights_file_plays_tomorrow_though_it_has_added_a_standby(tmp_path):
         eventually(lambda: "2 acknowledged" in plant.ask("route", "list").stdout)
 
 
-def test_a_box_with_no_disk_plays_its_file_after_a_night_that_named_another(tmp_path):
+def test_a_box_with_no_disk_goes_by_its_file_after_a_night_that_named_another(tmp_path):
     show, out, disks = show_file(tmp_path), tmp_path / "out", tmp_path / "disks"
     as_file(show.read_text(), tmp_path / "later.toml")
 
@@ -69,7 +69,7 @@ def test_a_box_with_no_disk_plays_its_file_after_a_night_that_named_another(tmp_
     rehearse('at = "3s", do = "apply-show", file = "later.toml"')
     (disks / "array.disk").unlink()
     said = rehearse('at = "0s", do = "power-off", node = "control"')
-    assert " played " in said and "wrong-stream" not in said
+    assert " no-table" in said and "wrong-stream" not in said
 
 
 def test_renamed_nodes_keep_their_disks_under_the_new_file_and_under_the_old(tmp_path):
