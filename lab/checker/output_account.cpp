@@ -97,7 +97,6 @@ std::optional<std::int64_t> OutputAccount::play(TrueTime at, const evidence::Pla
     shifts_[units.lower()] = played.displacement.packets;
   if (played.singled_out) singled_out_.push_back({packets_of(units), played.ready});
   if (played.ready > latency + played.displacement.lag - kTwoTimes / 2) near_deadline_ += units;
-  if (played.ready > 20ms) long_awaited_ += units;
   const Spell* spell = spell_of(units);
   if (spell && (spell->route.channels != played.channels || spell->route.first_channel != played.first_channel)) {
     complain(Promise::play, at, Spans(packets_of(units)), "played from the wrong channels");
@@ -234,7 +233,6 @@ void OutputAccount::judge(const Delivery& delivery) {
   if (const Spans breaks = gaps - moves_; !breaks.empty()) unbroken_from_ = last(breaks) + 1;
   forget_before(played_, units.upper());
   forget_before(near_deadline_, units.lower());
-  forget_before(long_awaited_, units.lower() - media::samples_in(media::kLongestLatency));
   forget_before(late_, delivery.packets.upper());
 }
 

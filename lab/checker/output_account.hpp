@@ -164,7 +164,6 @@ class OutputAccount {
   bool is_sequel_ = false;
   Spans counted_twice_;  ///< packets that a late output skipped. The former account has judged their stamps
   media::PacketNumber unbroken_from_ = 0;  ///< after the last gap that has been judged
-  Spans long_awaited_;                     ///< the units that came over 20 ms after their capture
   Spans near_deadline_;                    ///< the units that were played with hardly any time in hand
 
   /// Of the last spell in which it was a route's first source, and selected.

@@ -76,14 +76,8 @@ void OutputAccount::judge_failover(const Spell& spell, Span units, const Spans& 
   const std::int64_t end = spell.units.upper();
   if (!spell.pairing->failed_over || units.upper() != end || absence_.units >= kFailOverAfter) return;
   if (absence_.ended >= end - in_hand && absence_.long_enough <= end) return;
-  // Where latencies differ, a sender that has stalled sends new packets before old ones, so its receivers see a hole.
-  bool differ = false;
-  for (NodeId node = 0; node < books_.context.node_count(); ++node)
-    differ |= books_.context.versions.ever_has_own_latency(node);
-  if (!excuse_if(books_.context.report, "late-first-source",
-                 differ && intersects(long_awaited_, Span{end - in_hand, end})))
-    complain(Promise::play, time_of(end / units_per_packet_, judged_until_),
-             "failed over before 20 ms without its first source");
+  complain(Promise::play, time_of(end / units_per_packet_, judged_until_),
+           "failed over before 20 ms without its first source");
 }
 
 void OutputAccount::judge_covered(const Delivery& delivery, const Spans& units) {

@@ -15,6 +15,9 @@ using OutputId = std::uint16_t;
 
 inline constexpr std::int32_t kMaxDelaySamples = 6 * kSampleRate;
 
+/// The backup is selected once it has played alone for this long.
+inline constexpr Duration kFailOverAfter = 20ms;
+
 /// An audio route's second source. Whatever the selected source lacks is played from the other.
 struct Backup {
   Stream stream;

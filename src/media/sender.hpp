@@ -132,6 +132,20 @@ class Sender {
     spent_ += next_time_ - before;
   }
 
+  /// Of the packets `from` one `until` another that are skipped, the one that must go before any newer packet. A
+  /// receiver that can still play it would otherwise take the skip for a failure, and select its backup source.
+  std::optional<PacketNumber> goes_first(PacketNumber from, PacketNumber until, ShowTime now) const {
+    const Cadence& cadence = packetiser_.cadence();
+    const PacketNumber packet = from + cadence.packets_in(kFailOverAfter) - 1;
+    if (cadence.is_video() || packet >= until || cadence.deadline(packet, latencies_.longest) <= now)
+      return std::nullopt;
+    return packet;
+  }
+  /// That packet of the last skip, once.
+  std::optional<PacketNumber> take_first_of_skip() {
+    return std::exchange(owes_first_, false) ? first_of_skip_ : std::nullopt;
+  }
+
   /// A packet that was skipped, but that a receiver with a longer latency can still play. These go beside the new
   /// packets and not before them, so that a recorder's backlog never holds up the PA.
   std::optional<PacketNumber> take_skipped(ShowTime now) {
@@ -140,6 +154,7 @@ class Sender {
     const Cadence& cadence = packetiser_.cadence();
     const PacketNumber oldest = cadence.first_from(sample_at(now) - cadence.playout_offset(latencies_.longest) + 1);
     skipped_from_ = std::max(skipped_from_, oldest);
+    if (skipped_from_ == first_of_skip_ && !std::exchange(owes_first_, false)) ++skipped_from_;
     const auto fresh = static_cast<double>(*next_ - std::exchange(credited_until_, *next_));
     const auto most = static_cast<double>(cadence.is_video() ? kMostVideoCredit : cadence.packets_in(kLeastHeadStart));
     if (credit_ < most) credit_ = std::min(credit_ + fresh * (speed_after_skip_ - 1), most);
@@ -203,6 +218,10 @@ class Sender {
     has_skipped_ = true;
     const PacketNumber packet = first_in_time(now + lead_);
     note_skipped(packet);
+    if (const auto first = info_.is_first ? std::nullopt : goes_first(*next_, packet, now)) {
+      first_of_skip_ = first;
+      owes_first_ = true;
+    }
     move_to(packet);
   }
 
@@ -245,6 +264,8 @@ class Sender {
   Duration spent_{};               ///< of the head start
   PacketNumber skipped_from_ = 0;  ///< see take_skipped()
   PacketNumber skipped_until_ = 0;
+  std::optional<PacketNumber> first_of_skip_;
+  bool owes_first_ = false;
   PacketNumber credited_until_ = 0;
   double credit_ = 0;  ///< in skipped packets that may go now
   TagKeys tag_keys_;

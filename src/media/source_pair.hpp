@@ -10,10 +10,7 @@
 
 namespace corvane::media {
 
-/// The backup is selected once it has played alone for this long.
-inline constexpr Duration kFailOverAfter = 20ms;
-
-/// The same, if the first source has never come. Two desks do not get show time at the same instant.
+/// In place of kFailOverAfter, if the first source has never come. Two desks do not get show time at the same instant.
 inline constexpr Duration kFirstSourcePatience = 2s;
 
 /// Each source is a route of its own on the same outputs. They begin and stop together, and only the selected one

@@ -144,6 +144,8 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   };
   while (const auto packet = next_due()) {
     if (sender.is_behind(now) && !sender.keeps_up(converters_.read_clock().value_or(now), delay)) continue;
+    if (const auto first = sender.take_first_of_skip()) [[unlikely]]
+      running.sending.send(*first, sender.tell(player_.clock().renumbering()), platform_);
     const std::size_t stride = input_stride_.get();
     media::Meter* meter = stride > 0 ? running.meter.get() : nullptr;
     if (running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_, meter, stride)) {

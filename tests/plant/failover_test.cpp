@@ -1,0 +1,31 @@
+// When a route selects its backup source, and how long that lasts.
+#include "plant/show_edits.hpp"
+
+namespace corvane::test {
+namespace {
+
+class AFailover : public ShowEdits {
+ protected:
+  static Replacements with_a_backup(const Replacements& more) {
+    Replacements all{kGuest[0], kGuest[1], {R"(to = "amp")", R"(to = ["amp", "wedge"], backup = "dj")"}};
+    all.insert(all.end(), more.begin(), more.end());
+    return all;
+  }
+};
+
+TEST_F(AFailover, IsNotMadeForAStallThatTheReceiversOwnLatencyCovers) {
+  start_with("recorder.toml",
+             with_a_backup(
+                 {{R"(to = ["amp", )", R"(to = ["amp", "recorder", )"},
+                  {"device = [",
+                   R"(device = [{ name = "recorder", kind = "amplifier", switch = "core", latency = "100ms" }, )"}}));
+  for (const auto& [stall, heard] : {std::pair(30, "mix"), std::pair(60, "mix"), std::pair(150, "dj")}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "5s", for = "{}ms", do = "freeze", node = "desk" }})", stall));
+    EXPECT_TRUE(run.holds({Promise::play})) << stall;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{"dj"}) << stall;
+    EXPECT_EQ(ends_playing(run, "recorder"), Names{heard}) << stall;
+  }
+}
+
+}  // namespace
+}  // namespace corvane::test
