@@ -55,10 +55,13 @@ HandOver Playout::hand_over_in_pair(const Copy& copy, bool is_astray, ShowTime n
   if (whole_ == &pair.first) pair.before_first_plays(copy, now);
   const Precedence precedence = pair.precedence(*whole_, copy.stamp);
   // After the deadline, the evidence may already say that the other source sounded.
-  const bool yields = precedence == Precedence::fallback || now >= cadence_.deadline(copy.packet, latency_);
+  const bool is_overdue = now >= cadence_.deadline(copy.packet, latency_);
+  const bool yields = precedence == Precedence::fallback || is_overdue;
   const bool is_needless = yields && other_has_played(copy.packet, false);
   const HandOver outcome = is_needless ? HandOver::played : hand_over_unless_claimed(copy, is_astray, precedence);
-  if (whole_ == &pair.backup) pair.after_backup_came(copy, !is_needless && outcome == HandOver::played, now);
+  // A card that lacks some of the route's outputs refuses every block, and still sounds it on the others.
+  const bool may_sound = outcome == HandOver::played || (outcome == HandOver::too_late && !is_overdue);
+  if (whole_ == &pair.backup) pair.after_backup_came(copy, !is_needless && may_sound, now);
   return outcome;
 }
 

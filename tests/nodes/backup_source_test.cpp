@@ -95,11 +95,12 @@ class Amplifier final : media::ReceiverActions {
   media::Route route;
   std::array<Network, 2> networks{lacking({}, {}), lacking({}, {})};
   std::uint64_t allocations = 0;
+  bool has_all_outputs = true;
 
  private:
   struct Lane final : QuietPlatform {
     explicit Lane(Amplifier& owner) : amplifier(owner) {}
-    bool play(const media::Block& block) override { return amplifier.write(block); }
+    bool play(const media::Block& block) override { return amplifier.has_all_outputs && amplifier.write(block); }
     void gap(const media::Stream& stream, const media::Gap& gap) override {
       const media::Cadence cadence(stream.format);
       amplifier.gaps_.push_back({cadence.stamp(gap.first), cadence.stamp(gap.first + gap.packets)});
@@ -200,6 +201,16 @@ TEST(ABackupSource, StaysAfterTwentyMillisecondsAndNotAfterNineteen) {
       EXPECT_EQ(amplifier.route.is_on_backup(), until == 30ms);
       EXPECT_EQ(amplifier.allocations, 0u);
     }
+  }
+}
+
+TEST(ABackupSource, IsSelectedThoughTheCardLacksSomeOfTheRoutesOutputs) {
+  for (const Duration until : {29ms, 30ms}) {
+    Amplifier amplifier;
+    amplifier.has_all_outputs = false;
+    amplifier.networks[0] = lacking(10ms, until);
+    amplifier.run_until(100ms);
+    EXPECT_EQ(amplifier.route.is_on_backup(), until == 30ms);
   }
 }
 
