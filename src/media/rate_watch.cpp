@@ -38,8 +38,14 @@ bool RateWatch::Spread::add(Point point) {
 }
 
 void RateWatch::hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival) {
+  // One leg that takes another SSRC and keeps its timestamps is the same sender. If the other leg follows, it is not.
+  bool has_restarted = false;
+  if (ssrcs_[leg].value_or(header.ssrc) != header.ssrc) {
+    const std::int64_t step = static_cast<std::int32_t>(header.timestamp - *last_timestamp_);
+    has_restarted = !ssrcs_[other(leg)] || std::abs(step) > samples_in(kWindow) || std::exchange(has_new_ssrc_, true);
+  }
   // Only forged timestamps could run up such a count.
-  if (ssrcs_[leg].value_or(header.ssrc) != header.ssrc || std::abs(samples_) > samples_in(24h) * 3650) *this = {};
+  if (has_restarted || std::abs(samples_) > samples_in(24h) * 3650) *this = {};
   ssrcs_[leg] = header.ssrc;
   if (!last_timestamp_) began_ = window_began_ = quickest_.at = arrival;
   samples_ += static_cast<std::int32_t>(header.timestamp - last_timestamp_.value_or(header.timestamp));

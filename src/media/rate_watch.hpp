@@ -51,6 +51,7 @@ class RateWatch {
 
   Pace pace_ = Pace::unproved;
   PerLeg<std::optional<std::uint32_t>> ssrcs_;  ///< RFC 7104 lets each leg have its own
+  bool has_new_ssrc_ = false;                   ///< on one leg
   std::optional<std::uint32_t> last_timestamp_;
   ShowTime began_;
   std::int64_t samples_ = 0;  ///< from the first packet to the last
