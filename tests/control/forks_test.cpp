@@ -32,6 +32,20 @@ class Forks : public AtTheDesk {
   }
 };
 
+TEST_F(Forks, ATableThatIsLostWithTheStoreIsNamedWheneverItsRackReturns) {
+  for (const Duration late : {0s, 5s}) {
+    ASSERT_EQ(ask(add(0, 0, 1)).outcome, Outcome::acknowledged);
+    model.node(0).power_off();
+    model.node(0).disk.contents = {};
+    reboot_with(model.controller(), {});
+    model.run_for(late);
+    EXPECT_EQ(desk().leadership().trouble, "");
+    model.node(0).power_on();
+    model.run_for(3s);
+    EXPECT_THAT(desk().leadership().trouble, HasSubstr("no table was found for rack-0:"));
+  }
+}
+
 TEST_F(Forks, ADiskFromALaterShowTimeDoesNotUndoWhatTheRunningControllerAcknowledged) {
   reboot_with(model.node(0), fork());
   model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 1)}); };

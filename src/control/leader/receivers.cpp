@@ -1,5 +1,7 @@
 #include "control/leader/receivers.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "control/codec.hpp"
@@ -369,6 +371,17 @@ std::string Receivers::mailbox_waits_for(const Mirror& mirror, LocalTime now) co
                                                 : "an earlier change is under way";
 }
 
+std::string Receivers::fork() const {
+  constexpr std::ptrdiff_t kMostNamed = 8;
+  if (lost_.empty()) return fork_;
+  const auto end = std::next(lost_.begin(), std::min(kMostNamed, std::ssize(lost_)));
+  return fmt::format(
+      "the store has gone back, and no table was found for {}{}: any routes, mutes and gains that were set there are "
+      "lost. Check the patch, or restore a backup{}{}",
+      fmt::join(lost_.begin(), end, ", "), end == lost_.end() ? "" : " and others", fork_.empty() ? "" : ". Also, ",
+      fork_);
+}
+
 // ---- Hearing
 
 void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived, LocalTime now) {
@@ -395,6 +408,7 @@ void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived
 /// The doubt is saved, since the next leader will find a store that agrees with every device that it can hear.
 void Receivers::note_old_store() {
   if (std::exchange(knows_store_is_old_, true)) return;
+  lost_.merge(found_blank_);
   for (auto& [uid, mirror] : mirrors_) {
     mirror.note_old_store();
     touched_.insert(uid);
@@ -430,12 +444,15 @@ void Receivers::tell(const Mirror& mirror, const std::vector<Incident>& incident
 }
 
 void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now) {
+  const bool was_in_doubt = mirror.is_in_doubt();
   const Mirror::Reported reported = mirror.hear(leg, report, arrived);
   if (report.session() == mirror.table().stamp().session()) timer_.note_held(mirror.device().uid, report.held());
   if (reported == Mirror::Reported::nothing) return;
   const auto& rows = report.delta().rows();
   if (std::ranges::any_of(rows, &proto::Row::has_source)) learn_sources(mirror);
   if (reported == Mirror::Reported::first) {
+    if (mirror.device().outputs > 0 && !mirror.table().has_rows(Table::Kind::kShow))
+      (was_in_doubt ? lost_ : found_blank_).insert(mirror.device().name);
     mirror.edit_versions([&](proto::Op& version) { name_sources(version, mirror, plant_); });
     queue_version(mirror, now);
     listener_.on_live(mirror);

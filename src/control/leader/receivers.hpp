@@ -103,8 +103,8 @@ class Receivers {
   /// It sends only from here, and only Polls unless it `may_lead`.
   LocalTime run(bool may_lead, LocalTime now);
 
-  /// For people: the last fork of a table under this leader. Empty if there has been none.
-  const std::string& fork() const { return fork_; }
+  /// For people: the last fork of a table under this leader, and the tables that it found lost. Usually empty.
+  std::string fork() const;
 
   /// Whether a receiver has shown, under this leader, that the store lacks some of its history.
   bool knows_store_is_old() const { return knows_store_is_old_; }
@@ -179,7 +179,9 @@ class Receivers {
   LocalTime opened_;
   LocalTime asked_time_;  ///< when a device last answered, or was last asked to for the time's sake
   std::string fork_;
-  std::set<Uid> forked_;  ///< from their mirrors, while no device has borne the store out
+  std::set<std::string> found_blank_;  ///< the receivers that had no table in either place, as on a first night
+  std::set<std::string> lost_;         ///< the same, with a store that has proved old
+  std::set<Uid> forked_;               ///< from their mirrors, while no device has borne the store out
   bool knows_store_is_old_ = false;
 
   std::set<Uid> stirred_;
