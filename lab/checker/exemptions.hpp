@@ -43,6 +43,7 @@ inline constexpr auto kExemptions = std::to_array<ExemptionRow>({
     {"stale-level", Promise::play, Unit::time, "an unconfirmed device had a level of its old or empty disk"},
     {"another-show", Promise::play, Unit::time, "a box played what another show's controller was asked for"},
     {"early-mute", Promise::play, Unit::time, "an output was muted while that request was pending"},
+    {"late-rise", Promise::play, Unit::time, "an output's level rose only once a source that it had lost had played out"},
     {"restore-level", Promise::play, Unit::time, "an output had the quieter level while a restore changed its source"},
     {"displaced-output", Promise::play, Unit::time, "a marked output kept its place as two times met"},
     {"unknown-latency", Promise::play, Unit::cases, "faults left open which latency a receiver had been told"},

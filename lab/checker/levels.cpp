@@ -8,6 +8,7 @@
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
 #include "checker/places.hpp"
+#include "checker/tails.hpp"
 #include "checker/turns.hpp"
 
 namespace corvane::checker {
@@ -149,6 +150,28 @@ void allow_the_quieter_during_restores(const CheckContext& context, const Rack& 
   });
 }
 
+bool is_quieter(Setting setting, std::int32_t one, std::int32_t other) {
+  return setting == Setting::mute ? one > other : setting == Setting::gain && one < other;
+}
+
+/// A level rises only once the sources that its output has lost have played out. `wrong` says where to look.
+template <class Values>
+void allow_late_rises(const CheckContext& context, const Rack& rack, std::int64_t output, Setting setting,
+                      const Values& wrong, Values& allowed) {
+  const Values asked = allowed;
+  for (const auto& [quiet, times] : asked) {
+    if (!wrong.contains(quiet) || wrong.at(quiet).empty()) continue;
+    Spans louder;
+    for (const auto& [value, its_times] : asked) {
+      if (is_quieter(setting, quiet, value)) louder += its_times;
+    }
+    for (const Span time : times) {
+      if (end_of(time) < context.history.end())
+        allowed[quiet] += louder & between(end_of(time), latest_rise(context, rack, output, end_of(time)));
+    }
+  }
+}
+
 }  // namespace
 
 // ---- Hearing
@@ -262,8 +285,28 @@ void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans
       if (!times.empty()) times += stale & Span{first(times), kForever};
     }
     excuse_allowed("stale-level");
+    judge_tails(rack, output, setting, allowed);
+    allow_late_rises(context_, rack, output, setting, wrong, allowed);
+    excuse_allowed("late-rise");
     for (const auto& [value, times] : wrong) {
       if (!times.empty()) blame(rack.node, output, setting, value, TrueTime{first(times)});
+    }
+  }
+}
+
+/// A source that an output has lost sounds no louder than it was meant to while it fed that output.
+void LevelJudge::judge_tails(const Rack& rack, std::int64_t output, Setting setting, const Values& allowed) {
+  const Values heard = values_of(rack.node, output, setting, Ramps::counted);
+  for (const Tail& tail : tails_of(context_, rack, output)) {
+    for (const auto& each : heard) {
+      const auto was_as_loud = [&](const auto& it) {
+        return !is_quieter(setting, it.first, each.first) && contains(it.second, (tail.stopped - 1ns).ns);
+      };
+      const Spans times = each.second & tail.sounding;
+      if (times.empty() || std::ranges::any_of(allowed, was_as_loud) || std::ranges::any_of(heard, was_as_loud))
+        continue;
+      complain(Promise::play, rack.node, output, TrueTime{first(times)},
+               fmt::format("was {} while a source that it had lost was still sounding", in_words(setting, each.first)));
     }
   }
 }

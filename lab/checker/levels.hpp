@@ -46,6 +46,7 @@ class LevelJudge {
   Values values_of(NodeId cables, std::int64_t output, control::Setting setting, Ramps ramps);
   Spans early_mutes(NodeId cables, std::int64_t output) const;
   void judge_output(const Rack& rack, std::int64_t output, const Spans& sounding);
+  void judge_tails(const Rack& rack, std::int64_t output, control::Setting setting, const Values& allowed);
   void judge_tones(NodeId cables, std::int64_t output);
   void judge_acknowledgement(const Request& request, NodeId place);
   void judge_haste(const Request& request, NodeId place, const Rack& box);

@@ -68,6 +68,18 @@ void Device::shut_down() {
   announcer_.withdraw_all();
 }
 
+Device::Hardware Device::hardware() const {
+  Hardware hardware{timekeeper_.clocks(), receiver_.silent_from()};
+  if (keeper_) hardware.ceilings = keeper_->hand_over();
+  return hardware;
+}
+
+void Device::inherit(const Hardware& hardware) {
+  timekeeper_.inherit(hardware.clocks);
+  receiver_.inherit(hardware.silent_from);
+  if (keeper_) keeper_->inherit(hardware.ceilings);
+}
+
 void Device::reconfigure(const DeviceConfig& config) {
   at_ease_ = false;
   if (time_kept_) keep_time();
@@ -220,7 +232,10 @@ LocalTime Device::run() {
   LocalTime due = keep_time();
   due = std::min(due, run_media());
   if (!announcer_.is_idle()) due = std::min(due, announce());
-  if (keeper_) due = std::min({due, keeper_->run(timekeeper_.samples(), timekeeper_.status()), run_herald()});
+  if (keeper_) {
+    due = std::min(due, keeper_->run(timekeeper_.samples(), timekeeper_.status(), engine_.mutes_when_unlocked()));
+    due = std::min(due, run_herald());
+  }
   const bool meters = metered_until_ || (keeper_ && keeper_->watches_feeds());
   engine_.set_meter_stride(meters ? media::meter_stride(receiver_.outputs_in_use()) : 0);
   engine_.meter_inputs(metered_until_.has_value());

@@ -48,12 +48,10 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   struct Hardware {
     Timekeeper::Clocks clocks;
     std::vector<media::SampleTime> silent_from;
+    control::OutputDriver::Ceilings ceilings{};
   };
-  Hardware hardware() const { return {timekeeper_.clocks(), receiver_.silent_from()}; }
-  void inherit(const Hardware& hardware) {
-    timekeeper_.inherit(hardware.clocks);
-    receiver_.inherit(hardware.silent_from);
-  }
+  Hardware hardware() const;
+  void inherit(const Hardware& hardware);
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override;

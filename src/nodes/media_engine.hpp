@@ -39,6 +39,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
 
   void set_source_keys(SourceKeys keys);
   void set_mutes_when_unlocked(bool mutes) { mutes_when_unlocked_.set(mutes); }
+  bool mutes_when_unlocked() const { return mutes_when_unlocked_.get(); }
 
   /// See media::meter_stride(). Zero turns the meters off.
   void set_meter_stride(std::size_t stride) { meter_stride_.set(stride); }

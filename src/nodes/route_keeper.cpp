@@ -17,13 +17,15 @@ void RouteKeeper::on_datagram(Leg leg, const wire::Datagram& datagram) {
   if (!agent_.on_datagram(datagram.payload)) reporter_.discarded(port_of(leg), platform::Discard::malformed);
 }
 
-LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::ClockStatus& status) {
+LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::ClockStatus& status,
+                           bool mutes_when_unlocked) {
   const LocalTime now = clock_.now();
   const std::optional<Timeline> clock = samples.show_time();
   if (const Duration by = samples.renumbering() - renumbering_; by != 0ns) agent_.renumber(by);
   renumbering_ = samples.renumbering();
   if (clock) logbook().note_time(clock->show_time(now));
   logbook().note_clock(status);
+  is_muted_for_want_of_lock_ = mutes_when_unlocked && status.state == timing::LockState::unlocked;
   logbook().note_sound_system(converters_.sound_system());
   outlet_.poll_disk(agent_);
   if (receiver_.has_failovers()) agent_.note_failovers(receiver_.take_failovers());

@@ -26,7 +26,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   void on_datagram(Leg leg, const wire::Datagram& datagram);
 
   /// After the receiver has been told the time of this turn.
-  LocalTime run(const timing::SampleClock& samples, const timing::ClockStatus& status);
+  LocalTime run(const timing::SampleClock& samples, const timing::ClockStatus& status, bool mutes_when_unlocked);
 
   media::CatchUpLimits catch_up() const { return agent_.catch_up(); }
   bool take_glance() { return agent_.take_glance(); }
@@ -38,6 +38,9 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   void end_tones() {
     for (const media::OutputId output : std::exchange(toned_, {})) converters_.set_tone(output, {});
   }
+
+  control::OutputDriver::Ceilings hand_over() const { return agent_.hand_over(clock_.now()); }
+  void inherit(const control::OutputDriver::Ceilings& ceilings) { agent_.inherit(ceilings); }
 
   bool watches_feeds() const { return feed_watch_.is_watching(); }
   void hear(std::span<const media::Reading> readings) {
@@ -76,6 +79,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
     toned_.erase(output);
     if (tone.length > 0s) toned_.insert(output);
   }
+  bool is_muted_for_want_of_lock() const override { return is_muted_for_want_of_lock_; }
   Duration output_lead() const override { return converters_.sound_system().output; }
   Duration latency() const override { return receiver_.latency(); }
   void table_changed(const control::TableChange& change) override { reporter_.table_changed(change); }
@@ -89,6 +93,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   FeedWatch feed_watch_;
   std::set<media::OutputId> toned_;
   control::RouteClient agent_;
+  bool is_muted_for_want_of_lock_ = false;
   Duration renumbering_{};  ///< the agent works in show time, and the receiver in the sample clock's count
   std::optional<control::TableStatus> reported_;
 };

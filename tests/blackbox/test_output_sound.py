@@ -132,6 +132,20 @@ def test_a_tone_has_its_level_on_one_output_and_ends_with_no_controller(honest):
     assert_scaled(heard, [1, 1], 14.05, 15.5)
 
 
+def test_a_device_that_is_muted_for_want_of_lock_silences_a_tone_and_refuses_the_next(tmp_path):
+    write_noise(tmp_path / "noise.wav")
+    show = SHOW.replace('delay = "1s"', "mute_when_unlocked = true")
+    events = (
+        at(4, "set-outputs", "tower", output=1, tone='"60s"'), at(5, "cut", "tower", traffic='"timing"'),
+        at(28, "set-outputs", "tower", output=2, tone='"5s"'),
+    )
+    run = rehearse(tmp_path, show, f'duration = "30s"\nevent = [{", ".join(events)}]', *SIM, "--listen", "tower")
+    run.assert_holds("play")
+    tower = Speaker(run, "tower")
+    assert tower.window(4.5, 480)[0].any() and not tower.window(27, 2 * RATE)[0].any()
+    assert "refused" in Forgery(run, tmp_path / "copy").find("control", "reply", 28)[-1]
+
+
 def test_the_checker_catches_a_mute_that_a_restart_forgets(honest, tmp_path):
     forged = Forgery(honest[0], tmp_path)
     forged.remove("tower", forged.find("tower", "level", 6)[:1])

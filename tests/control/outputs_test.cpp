@@ -98,6 +98,21 @@ TEST_F(Settings, AMuteThatDiedWithItsLeaderYieldsToAnUnmuteThoughTheStoreIsStill
   EXPECT_EQ(desk().devices().at(1).outputs.at(0).settings[Setting::mute], 1);
 }
 
+TEST_F(Settings, AMuteThatDiedWithItsLeaderRefusesAToneUntilAnUnmute) {
+  model.store().full = true;
+  mute_all();
+  model.controller().power_off();
+  model.store().full = false;
+  model.controller().power_on();
+  model.run_for(5s);
+  const Reply refused = ask(tone(10s));
+  EXPECT_EQ(refused.outcome, Outcome::refused);
+  EXPECT_THAT(refused.reason, HasSubstr("output 1 of rack-0 is muted"));
+  EXPECT_TRUE(model.node(0).tones.empty());
+  ask(set(rack(0), Setting::mute, 0), 0s);
+  EXPECT_EQ(ask(tone(10s)).outcome, Outcome::acknowledged);
+}
+
 TEST_F(Settings, OnOneNetworkAMuteIsPendingAndOnlyAnUnmuteSupersedesIt) {
   model.node(0).cut.blue = true;
   const Reply mute = ask(set(rack(0), Setting::mute, 1));

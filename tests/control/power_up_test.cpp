@@ -23,6 +23,29 @@ TEST_F(ARackThatStarts, InTheMiddleOfASwapNeverSoundsTheOldRouteThoughAnEditWait
   }
 }
 
+TEST_F(ARackThatStarts, AfterSeveralSwapsWaitsForTheLastOnTheSameStreamAsItsNeighbours) {
+  model.node(0).power_off();
+  model.silent_streams = {3};
+  for (const char* stream : {"mix-1", "mix-2", "mix-3"}) ask(Edit{Verb::swap, "*", 0, stream});
+  ASSERT_EQ(playing(1), Feeds{stereo(0, 2)});
+  model.node(0).power_on();
+  model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 0)}); };
+  model.run_for(3s);
+  EXPECT_EQ(playing(0), playing(1));
+  model.silent_streams = {};
+  model.run_for(1s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 3)});
+}
+
+TEST_F(ARackThatStarts, AfterOneSwapThatStillWaitsPlaysItsOldRouteWhateverElseItMissed) {
+  model.node(0).power_off();
+  model.silent_streams = {3};
+  for (const Edit& edit : {swap(0, 0, 3), swap(0, 0, 3), add(0, 4, 1), swap(0, 4, 2)}) ask(edit);
+  model.node(0).power_on();
+  model.run_for(3s);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+}
+
 TEST_F(ARackThatStarts, WithAnEmptyDiskDoesNotPassItsFilesRoutesForTheLivePatch) {
   ASSERT_EQ(ask(swap(0, 0, 1)).outcome, Outcome::acknowledged);
   model.silent_streams = {2};

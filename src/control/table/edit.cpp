@@ -66,10 +66,10 @@ Result<Span> check(const proto::Edit& edit, const Table& table, const Outputs& o
 
 Result<> check_settings(const proto::Edit& edit, Span span, const Table& table, const Outputs& outputs) {
   for (int index = span.first; is_stopped_by_a_lock(edit) && index < span.end(); ++index) {
-    const std::string& name = table.show().name();
-    if (is_locked(outputs[index])) return fail("output {} of {} is locked: unlock it first", index + 1, name);
+    if (is_locked(outputs[index]))
+      return fail("output {} of {} is locked: unlock it first", index + 1, table.show().name());
     if (sets(edit, Setting::tone) && setting_of(outputs[index], Setting::mute) != 0)
-      return fail("output {} of {} is muted: unmute it first", index + 1, name);
+      return refuse_tone_on_muted(table, index);
   }
   return {};
 }
@@ -141,6 +141,10 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
     result.set[index] = result.sourced[index] = false;
   }
   return result;
+}
+
+Result<> refuse_tone_on_muted(const Table& table, std::size_t output) {
+  return fail("output {} of {} is muted: unmute it first", output + 1, table.show().name());
 }
 
 void silence(proto::Output& output) {

@@ -23,6 +23,8 @@ struct EditResult {
 /// Those of a recall, which begin with a CLEAR, leave the locked outputs as they are.
 EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs);
 
+Result<> refuse_tone_on_muted(const Table& table, std::size_t output);
+
 inline bool names_stream(const proto::Edit& edit) {
   return edit.verb() == proto::Edit::ADD || edit.verb() == proto::Edit::SWAP;
 }

@@ -32,6 +32,8 @@ void take_away(std::vector<bool>& outputs, const std::vector<bool>& gone) {
   }
 }
 
+constexpr media::OutputLevel kLoudest{.gain = media::kMostGain};
+
 /// The ceiling that keeps `loud` down to `quiet`, and no further.
 media::OutputLevel ceiling_between(media::OutputLevel quiet, media::OutputLevel loud) {
   return {.muted = quiet.muted && !loud.muted, .gain = quiet.gain < loud.gain ? quiet.gain : media::kMostGain};
@@ -110,37 +112,60 @@ std::optional<std::vector<media::OutputId>> OutputDriver::take_held_mutes() {
 
 // ---- Ceilings
 
-void OutputDriver::add_ceilings(const Table& table, const proto::Cue& cue) {
+void OutputDriver::add_early_falls(const Table& table, const proto::Cue& cue) {
   if (std::ranges::count(cue.edits(), proto::Edit::SET, &proto::Edit::verb) == 0) return;
   const Outputs before = table.outputs();
   Outputs after = before;
   run_edits(cue.edits(), table, after);
   for (std::size_t index = 0; index < std::min(before.size(), settings_.size()); ++index) {
-    const media::OutputLevel old = settings_[index].level();
-    const media::OutputLevel next = settings_of(after[index]).level();
-    if (same_source(before[index], after[index]) || old == next) continue;
-    const Duration delay = Duration{1s} * before[index].delay() / media::kSampleRate;
-    ceilings_.emplace(index, Ceiling{.cue = cue.request(),
-                                     .while_armed = ceiling_between(next, old),
-                                     .once_fired = ceiling_between(old, next),
-                                     .tail = playout_.latency() + delay,
-                                     .was_silent = before[index].stream() == 0});
+    const media::OutputLevel most = ceiling_between(settings_of(after[index]).level(), asked_[index]);
+    if (same_source(before[index], after[index]) || most == kLoudest) continue;
+    early_falls_.emplace(index, EarlyFall{cue.request(), most});
+    outputs_[index].skips_next_ramp = before[index].stream() == 0;
   }
 }
 
-LocalTime OutputDriver::drop_ceilings(const Table& table, const Switcher& switcher, LocalTime now) {
-  LocalTime next = LocalTime::never();
+void OutputDriver::add_ceiling(std::size_t index, const proto::Output& wanted, media::OutputLevel asked,
+                               const Switcher& switcher, LocalTime now) {
+  if (index == asked_.size()) asked_.push_back(asked);
+  Ceiling ceiling{ceiling_between(std::exchange(asked_[index], asked), asked), switcher.tails().played_out(index)};
+  if (ceiling.most == kLoudest) return;
+  if (switcher.tails().is_losing_a_source(index, wanted))
+    ceiling.awaited_switch = switcher.last().serial + (switcher.last().revision == switcher.revision() ? 0 : 1);
+  if (ceiling.awaited_switch != 0 || now < ceiling.ends) ceilings_.emplace(index, ceiling);
+}
+
+void OutputDriver::drop_ceilings(const Table& table, const Switcher& switcher, LocalTime now) {
+  const auto is_unarmed = [&](const auto& fall) {
+    const proto::Cue* cue = table.cue(fall.second.cue);
+    return !cue || cue->fired() > 0;
+  };
   for (auto& [index, ceiling] : ceilings_) {
-    if (const proto::Cue* cue = table.cue(ceiling.cue); cue && cue->fired() == 0) continue;
-    is_stale_ |= !ceiling.switch_serial;
-    if (!ceiling.switch_serial)
-      ceiling.switch_serial = switcher.last().serial + (switcher.last().revision == switcher.revision() ? 0 : 1);
-    const bool has_switched = switcher.held().serial >= *ceiling.switch_serial;
-    if (has_switched) ceiling.ends = std::min(ceiling.ends, now + ceiling.tail);
-    if (now < ceiling.ends) next = std::min(next, has_switched ? ceiling.ends : now + 1ms);
+    if (ceiling.awaited_switch != 0 && switcher.held().serial >= ceiling.awaited_switch)
+      ceiling = {ceiling.most, switcher.tails().played_out(index)};
   }
-  is_stale_ |= std::erase_if(ceilings_, [&](const auto& it) { return now >= it.second.ends; }) > 0;
-  return next;
+  const auto is_over = [&](const auto& it) { return it.second.awaited_switch == 0 && now >= it.second.ends; };
+  is_stale_ |= std::erase_if(early_falls_, is_unarmed) + std::erase_if(ceilings_, is_over) > 0;
+}
+
+OutputSettings OutputDriver::held_down(std::size_t index, OutputSettings settings) const {
+  const auto keep_under = [&](const auto& limits) {
+    for (auto [each, end] = limits.equal_range(index); each != end; ++each) {
+      if (each->second.most.muted) settings[Setting::mute] = 1;
+      settings[Setting::gain] = std::min(settings[Setting::gain], each->second.most.gain);
+    }
+  };
+  keep_under(early_falls_);
+  keep_under(ceilings_);
+  return settings;
+}
+
+OutputDriver::Ceilings OutputDriver::hand_over(const Tails& tails, LocalTime now) const {
+  Ceilings ceilings = ceilings_;
+  for (auto& [index, ceiling] : ceilings) ceiling.awaited_switch = 0;
+  for (std::size_t index = 0; index < settings_.size(); ++index)
+    ceilings.emplace(index, Ceiling{settings_[index].level(), tails.silent_from(index, now)});
+  return ceilings;
 }
 
 // ---- Tones
@@ -159,8 +184,29 @@ bool OutputDriver::shorten_tones(proto::Op& op, std::optional<media::SampleTime>
   return true;
 }
 
+Result<> OutputDriver::check_tones(const Table& table, const proto::Op& op) const {
+  std::vector<bool> unmuted;
+  for (const proto::Edit& edit : op.patch().edits()) {
+    const proto::Route& span = edit.route();
+    if (sets(edit, Setting::mute) && edit.value() == 0) mark(unmuted, span.output(), span.count());
+    if (edit.tone().length() == 0) continue;
+    if (playout_.is_muted_for_want_of_lock())
+      return fail("{} is muted until its clock locks, by mute_when_unlocked", table.show().name());
+    for (const auto& [request, mute] : early_mutes_) {
+      std::vector<bool> held = mute.is_held ? mute.outputs : std::vector<bool>{};
+      take_away(held, mute.unmuted);
+      take_away(held, unmuted);
+      for (std::size_t index = span.output(); index < std::min<std::size_t>(span.output() + span.count(), held.size());
+           ++index) {
+        if (held[index]) return refuse_tone_on_muted(table, index);
+      }
+    }
+  }
+  return {};
+}
+
 void OutputDriver::note_done(const Table& table, const proto::Op& op) {
-  if (const proto::Cue* cue = table.cue(op.request()); cue && op.has_at()) add_ceilings(table, *cue);
+  if (const proto::Cue* cue = table.cue(op.request()); cue && op.has_at()) add_early_falls(table, *cue);
   for (const proto::Edit& edit : op.patch().edits()) {
     for (auto& [request, mute] : early_mutes_) {
       if (sets(edit, Setting::mute) && edit.value() == 0)
@@ -201,17 +247,20 @@ std::optional<std::vector<media::OutputId>> OutputDriver::take_tones() {
 // ---- Settings
 
 LocalTime OutputDriver::run(const Table& table, const Switcher& switcher, LocalTime now) {
-  LocalTime next = std::min(drop_early_mutes(table, now), drop_ceilings(table, switcher, now));
+  LocalTime next = drop_early_mutes(table, now);
+  drop_ceilings(table, switcher, now);
   if (std::exchange(is_stale_, false)) {
-    set_outputs(table, now);
+    set_outputs(table, switcher, now);
     list_held_mutes();
   }
+  for (const auto& [index, ceiling] : ceilings_)
+    next = std::min(next, ceiling.awaited_switch != 0 ? now + 1ms : ceiling.ends);
   next = std::min(next, run_tones(now));
   for (; !ramps_end_.empty() && *ramps_end_.begin() <= now; has_news_ = true) ramps_end_.erase(ramps_end_.begin());
   return ramps_end_.empty() ? next : std::min(next, *ramps_end_.begin());
 }
 
-void OutputDriver::set_outputs(const Table& table, LocalTime now) {
+void OutputDriver::set_outputs(const Table& table, const Switcher& switcher, LocalTime now) {
   const Outputs wanted = table.outputs();
   const std::size_t known = std::min(settings_.size(), wanted.size());
   settings_.resize(wanted.size());
@@ -224,18 +273,14 @@ void OutputDriver::set_outputs(const Table& table, LocalTime now) {
     has_news_ |= std::exchange(outputs_[index].is_muted_early, is_muted_early) != is_muted_early;
     if (is_muted_early) settings[Setting::mute] = 1;
 
-    const OutputSettings asked = settings;
-    bool is_ramped = index < known;
-    for (auto [each, end] = ceilings_.equal_range(index); each != end; ++each) {
-      Ceiling& ceiling = each->second;
-      const media::OutputLevel most = ceiling.switch_serial ? ceiling.once_fired : ceiling.while_armed;
-      if (most.muted) settings[Setting::mute] = 1;
-      settings[Setting::gain] = std::min(settings[Setting::gain], most.gain);
-      // A cue that has come late leaves no time for a ramp.
-      if (std::exchange(ceiling.was_silent, false)) is_ramped = false;
-    }
-    has_news_ |= std::exchange(outputs_[index].is_held_down, settings != asked) && settings == asked;
+    const media::OutputLevel asked = settings.level();
+    add_ceiling(index, wanted[index], asked, switcher, now);
+    settings = held_down(index, settings);
+    const auto note_wait = [this](bool& waited, bool waits) { has_news_ |= std::exchange(waited, waits) && !waits; };
+    note_wait(outputs_[index].awaits_unmute, settings.level().muted != asked.muted);
+    note_wait(outputs_[index].awaits_gain, settings.level().gain != asked.gain);
 
+    const bool is_ramped = !std::exchange(outputs_[index].skips_next_ramp, false) && index < known;
     if (index < known && settings == settings_[index]) continue;
     playout_.set_output(static_cast<media::OutputId>(index), settings, is_ramped);
     if (std::exchange(settings_[index], settings).level() != settings.level()) note_ramp(index, now);
@@ -250,11 +295,15 @@ void OutputDriver::note_ramp(std::size_t output, LocalTime now) {
 
 bool OutputDriver::has_reached(const proto::Receipt& receipt, LocalTime now) const {
   const bool set_mutes = has_set(receipt, Setting::mute);
+  const bool set_gains = has_set(receipt, Setting::gain);
+  const bool set_tones = has_set(receipt, Setting::tone);
   for (const proto::OutputRange& range : receipt.adjusted()) {
     const std::size_t end = std::min(std::size_t{range.first()} + range.count(), outputs_.size());
     for (std::size_t index = range.first(); index < end; ++index) {
       const Output& output = outputs_[index];
-      if (now < output.settled || output.is_held_down || (set_mutes && output.is_muted_early)) return false;
+      const bool minds_a_mute = set_mutes || (set_tones && tones_end_.contains(static_cast<media::OutputId>(index)));
+      if (now < output.settled || (set_gains && output.awaits_gain)) return false;
+      if (minds_a_mute && (output.awaits_unmute || output.is_muted_early)) return false;
     }
   }
   return true;

@@ -16,7 +16,20 @@ class OutputDriver {
   /// An unmute that has run ends an early mute this much later, unless the leader repeats that mute meanwhile.
   static constexpr Duration kEarlyMuteLapses = 3s;
 
+  /// A level is ramped as its samples fire, while a route is cut at a stamp, which fires later. So a level that is
+  /// raised stays down until the sources that its output has lost have played out.
+  struct Ceiling {
+    media::OutputLevel most;
+    LocalTime ends;
+    Serial awaited_switch = 0;  ///< unless zero, `ends` is not known until that has taken hold
+  };
+  using Ceilings = std::multimap<std::size_t, Ceiling>;  ///< by output
+
   explicit OutputDriver(Playout& playout) : playout_(playout) {}
+
+  /// For the next device on the same outputs, if all routes are cut at `now`.
+  Ceilings hand_over(const Tails& tails, LocalTime now) const;
+  void inherit(Ceilings ceilings) { ceilings_ = std::move(ceilings); }
 
   /// `status` is the device's own.
   void hear(const proto::EarlyMutes& early, const Status& status);
@@ -34,6 +47,8 @@ class OutputDriver {
   /// Shortens the tones of `op` by the time that it has waited. False if that leaves nothing of one, or if the outputs
   /// are not playing yet. It has been `held` here by local time, which never goes back.
   bool shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample, Duration held) const;
+  /// Fails if a mute that `table` does not have would silence a tone of `op`.
+  Result<> check_tones(const Table& table, const proto::Op& op) const;
   /// `table` has carried `op` out.
   void note_done(const Table& table, const proto::Op& op);
 
@@ -59,29 +74,28 @@ class OutputDriver {
     LocalTime lapses = LocalTime::never();  ///< on those outputs
   };
 
-  /// A level is ramped as its samples fire, while a route is cut at a stamp, which fires later. So an output that one
-  /// cue gives both keeps the quieter of its two levels, from the cue's arming until its old source has played out.
-  struct Ceiling {
+  /// An output to which a cue gives both a new source and a lower level has that level from the cue's arming.
+  struct EarlyFall {
     RequestKey cue = 0;
-    media::OutputLevel while_armed;
-    media::OutputLevel once_fired;
-    Duration tail{};  ///< of the old source, after the switch
-    bool was_silent = false;
-    std::optional<Serial> switch_serial{};  ///< once the cue has fired
-    LocalTime ends = LocalTime::never();
+    media::OutputLevel most;
   };
 
   struct Output {
     bool is_muted_early = false;  ///< and not by the table
-    bool is_held_down = false;    ///< by a ceiling
+    bool awaits_unmute = false;   ///< under a ceiling or an early fall
+    bool awaits_gain = false;
+    bool skips_next_ramp = false;  ///< it is silent, and a cue that has come late leaves no time for one
     LocalTime settled{};
   };
 
   LocalTime drop_early_mutes(const Table& table, LocalTime now);
   void list_held_mutes();
-  void add_ceilings(const Table& table, const proto::Cue& cue);
-  LocalTime drop_ceilings(const Table& table, const Switcher& switcher, LocalTime now);
-  void set_outputs(const Table& table, LocalTime now);
+  void add_early_falls(const Table& table, const proto::Cue& cue);
+  void add_ceiling(std::size_t index, const proto::Output& wanted, media::OutputLevel asked, const Switcher& switcher,
+                   LocalTime now);
+  void drop_ceilings(const Table& table, const Switcher& switcher, LocalTime now);
+  OutputSettings held_down(std::size_t index, OutputSettings settings) const;
+  void set_outputs(const Table& table, const Switcher& switcher, LocalTime now);
   LocalTime run_tones(LocalTime now);
   void note_ramp(std::size_t output, LocalTime now);
 
@@ -91,7 +105,9 @@ class OutputDriver {
   std::vector<OutputSettings> settings_;  ///< as the playout was last told
   std::vector<Output> outputs_;
   std::set<LocalTime> ramps_end_;
-  std::multimap<std::size_t, Ceiling> ceilings_;  ///< by output
+  std::vector<media::OutputLevel> asked_;  ///< by the table and the early mutes. An output that has gone keeps its own
+  std::multimap<std::size_t, EarlyFall> early_falls_;  ///< by output
+  Ceilings ceilings_;
 
   std::map<std::pair<RequestKey, std::uint64_t>, EarlyMute> early_mutes_;  ///< by request and digest
   std::vector<media::OutputId> held_mutes_;

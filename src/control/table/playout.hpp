@@ -29,6 +29,8 @@ class Playout {
   /// The route's outputs were silent for these stamps, before it began.
   virtual void report_wait(const media::Route& /*route*/, media::SampleSpan /*stamps*/) {}
 
+  virtual bool is_muted_for_want_of_lock() const { return false; }
+
   // platform::Converters documents these.
   virtual void set_output(media::OutputId /*output*/, const OutputSettings& /*settings*/, bool /*is_ramped*/) {}
   virtual void set_tone(media::OutputId /*output*/, const media::Tone& /*tone*/) {}

@@ -7,6 +7,7 @@
 #include "control/stored.hpp"
 #include "control/table/backup_edit.hpp"
 #include "control/table/edit.hpp"
+#include "control/table/missed_swaps.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
@@ -261,6 +262,10 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   if (!driver_.shorten_tones(op, sample, heard ? now - heard.mapped() : 0ns)) {
     op.mutable_end()->set_result(proto::Receipt::SUPERSEDED);
     op.mutable_end()->set_reason("the tone could not be sounded within its time");
+  } else if (const Result<> audible = driver_.check_tones(table_, op); !audible) {
+    op.mutable_end()->set_result(proto::Receipt::REFUSED);
+    op.mutable_end()->set_refusal(static_cast<std::uint32_t>(Refusal::invalid));
+    op.mutable_end()->set_reason(audible.error().message);
   }
   // What fired before show time went back came before this, whatever its sample.
   for (const proto::Cue* cue : table_.cues()) {
@@ -271,6 +276,7 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   std::erase(cues, op.withdraw().request());
   const bool gave_way = gives_way(table_, op);
   wait_.before_change(table_);
+  if (switcher_.held().serial == 0) end_overtaken_swaps(table_, op);
   step(table_, op);
 
   TableChange change{op.has_show() ? TableCause::took_show : op.has_close() ? TableCause::other : TableCause::took};

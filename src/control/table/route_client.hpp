@@ -59,6 +59,10 @@ class RouteClient {
   /// The media engine has selected the backups of these routes. The table keeps that until the crew reverts them.
   void note_failovers(const std::vector<media::Route>& routes);
 
+  /// See OutputDriver.
+  OutputDriver::Ceilings hand_over(LocalTime now) const { return driver_.hand_over(switcher_.tails(), now); }
+  void inherit(const OutputDriver::Ceilings& ceilings) { driver_.inherit(ceilings); }
+
   /// Show time has jumped by this much, as when two times meet.
   void renumber(Duration by);
 

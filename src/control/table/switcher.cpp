@@ -53,6 +53,7 @@ void Switcher::renumber(std::int64_t samples) {
 
 LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!table_) return LocalTime::never();
+  tails_.note_latency(playout_.latency(), now);
   if (!clock) {
     // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
     if ((table_is_new() && armed_.empty()) || has_awaited_stream_come(now)) patch({}, now);
@@ -185,6 +186,8 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
   });
   prepare(std::move(routes));
   last_.from = playout_.patch(patched_, from);
+  if (from == media::SampleTime{}) tails_ = {};  // nothing has sounded before show time
+  tails_.note_patch(patched_);
   prepare({});
   // The crew expects sound from a scene's very sample, so silence from then on is a gap.
   for (const media::Route& route : patched_) {
@@ -211,6 +214,7 @@ void Switcher::take_hold(LocalTime now) {
   if (last_.show != show_switch_.version) show_switch_ = {last_.show, last_.serial, last_.from};
   playing_ = patched_;
   held_ = last_;
+  tails_.note_hold(now);
   proof_from_ = now + kPoll;
   news_ = true;
 }

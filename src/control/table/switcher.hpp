@@ -12,6 +12,7 @@
 #include "control/table/dual_leg_proof.hpp"
 #include "control/table/playout.hpp"
 #include "control/table/table.hpp"
+#include "control/table/tails.hpp"
 
 namespace corvane::control {
 
@@ -54,6 +55,7 @@ class Switcher {
   LocalTime proof_from() const { return proof_from_; }
   const ShowSwitch& show_switch() const { return show_switch_; }
   Proof proof_of(StreamKey stream) const;
+  const Tails& tails() const { return tails_; }
 
   /// The routes that have taken over from outgoing ones since the last call.
   std::vector<Span> take_takeovers() { return std::exchange(takeovers_, {}); }
@@ -119,6 +121,7 @@ class Switcher {
   std::vector<Span> takeovers_;
   std::vector<media::Route> playing_;
   std::map<StreamKey, Watched> watched_;
+  Tails tails_;
   bool news_ = false;
   bool changed_ = false;
 };

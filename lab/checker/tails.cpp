@@ -1,0 +1,73 @@
+#include "checker/tails.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "checker/limits.hpp"
+#include "checker/outages.hpp"
+#include "checker/turns.hpp"
+
+namespace corvane::checker {
+namespace {
+
+/// From a change of a table until the outputs follow it, if its new streams do not come.
+constexpr Duration kSlowestSwitch = 250ms;
+constexpr Duration kLongestStall = 3s;
+
+using Sources = std::set<std::pair<StreamId, std::int64_t>>;
+
+Sources sources_of(const CheckContext& context, const Feed& feed) {
+  Sources sources{{context.versions.original_of(feed.stream), feed.shift}};
+  if (feed.backup) sources.emplace(context.versions.original_of(feed.backup->stream), feed.backup->shift);
+  return sources;
+}
+
+TrueTime after_a_switch(const CheckContext& context, const Rack& rack, TrueTime from) {
+  return first_clear(context.history.node(rack.node).frozen, from,
+                     can_stall(context.report.manifest) ? kLongestStall : kSlowestSwitch);
+}
+
+bool may_change_source(const CheckContext& context, const AllowedRoutes& routes, std::int64_t output) {
+  std::set<Sources> each;
+  if (contains(routes.silent, output)) each.emplace();
+  for (const Feed& feed : routes.feeds) {
+    if (feed.feeds(output)) each.insert(sources_of(context, feed));
+  }
+  return each.size() > 1;
+}
+
+}  // namespace
+
+std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::int64_t output) {
+  const auto feeds = [&](const Rack::Spell& it) { return it.feed.feeds(output); };
+  std::vector<Tail> tails;
+  TrueTime known_over;
+  for (auto spell = rack.spells.begin(); spell != rack.spells.end(); ++spell) {
+    if (!feeds(*spell) || spell->stopped == TrueTime::never()) continue;
+    const Duration length = spell->latency + Duration{1s} * spell->feed.delay_samples / media::kSampleRate;
+    // A route whose last packets do not come is given up only at their deadline.
+    const TrueTime given_up = after_a_switch(context, rack, spell->stopped + spell->latency);
+    known_over = std::max(known_over, first_clear(context.history.node(rack.node).frozen, given_up + length, 1ms));
+    const auto next = std::find_if(spell + 1, rack.spells.end(), feeds);
+    const bool goes_on = next != rack.spells.end() && next->life == spell->life &&
+                         next->started < spell->stopped + 1ms &&
+                         std::ranges::includes(sources_of(context, next->feed), sources_of(context, spell->feed));
+    if (goes_on) continue;
+    Spans sounding;
+    if (spell->until > spell->from) sounding += between(spell->stopped, spell->stopped + length);
+    tails.push_back({spell->stopped, sounding & context.history.node(rack.node).lives[spell->life], known_over});
+  }
+  return tails;
+}
+
+TrueTime latest_rise(const CheckContext& context, const Rack& rack, std::int64_t output, TrueTime raised) {
+  const TrueTime switched = after_a_switch(context, rack, raised);
+  const bool is_switching = may_change_source(context, rack.expected.during(raised - kSlowestSwitch, switched), output);
+  TrueTime latest = is_switching ? switched : raised;
+  for (const Tail& tail : tails_of(context, rack, output)) {
+    if (tail.stopped <= switched) latest = std::max(latest, tail.known_over);
+  }
+  return latest;
+}
+
+}  // namespace corvane::checker

@@ -1,0 +1,21 @@
+// The sources that an output has lost, and for how long their delayed samples went on sounding.
+#pragma once
+
+#include <vector>
+
+#include "checker/rack.hpp"
+
+namespace corvane::checker {
+
+struct Tail {
+  TrueTime stopped;     ///< when its receiver said so
+  Spans sounding;       ///< for as long as it surely did
+  TrueTime known_over;  ///< by when its receiver must know that it has ended
+};
+
+std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::int64_t output);
+
+/// A table has raised the output's level at `raised`. The output may keep its old level until this.
+TrueTime latest_rise(const CheckContext& context, const Rack& rack, std::int64_t output, TrueTime raised);
+
+}  // namespace corvane::checker

@@ -1,0 +1,12 @@
+// Chooses the outgoing routes of a rack that catches up on several swaps before it has played anything.
+#pragma once
+
+#include "control/table/table.hpp"
+
+namespace corvane::control {
+
+/// Call this before `op` runs. Each route that `op` replaces counts as having taken over, as it did on the racks that
+/// were on. So if the last stream does not come, the rack plays the one before it, and never one from further back.
+void end_overtaken_swaps(Table& table, const proto::Op& op);
+
+}  // namespace corvane::control

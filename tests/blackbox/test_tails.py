@@ -1,0 +1,107 @@
+"""A source that an output has lost sounds on through its delay, and never at the level of what follows it."""
+
+import numpy as np
+import pytest
+from forgery import SECOND, Forgery
+from live import running, sleep
+from patching import ask
+from product import Run, as_file, rehearse
+from sound import read_sound, write_noise
+from test_listen import RATE, Speaker
+from test_output_sound import SIM, at
+from test_show_day import samples_of
+
+SHOW = """
+name = "Tails"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [
+  { name = "desk", kind = "console", switch = "core" },
+  { name = "amp", kind = "amplifier", switch = "core", outputs = 2, voter = false },
+  { name = "tower", kind = "amplifier", switch = "core", outputs = 2, voter = false },
+]
+stream = [{ name = "mix", from = "desk", wav = "noise.wav" }]
+"""
+GUEST = SHOW.replace('"noise.wav" }', '"noise.wav" }, { name = "guest", from = "desk" }')
+EXCHANGED = SHOW.replace('"amp",', '"amp", box = "tower" ,').replace('"tower",', '"tower", box = "amp",')
+QUIET = pytest.mark.parametrize("quiet, loud, peak", [
+    ({"muted": True}, {"muted": False}, 0), ({"gain_db": -60}, {"gain_db": 0}, 0.001)], ids=["mute", "gain"])
+
+
+def patch(second):
+    return at(second, "add-route", output=1, stream='"mix"', first_channel=1, channels=2, delay='"1s"')
+
+
+def night(folder, *events):
+    """Returns the run, and the peak of all that amp fired."""
+    write_noise(folder / "noise.wav")
+    (folder / "exchanged.toml").write_text(EXCHANGED)
+    run = rehearse(folder, SHOW, f'duration = "12s"\nevent = [{", ".join(events)}]', *SIM, "--listen", "amp")
+    return run, np.abs(Speaker(run, "amp").samples).max() / 2**23
+
+
+def assert_peak(folder, peak, *events):
+    run, heard = night(folder, *events)
+    assert heard == pytest.approx(peak, rel=0.01)
+    run.assert_holds("play", "ack")
+
+
+@pytest.mark.rig
+def test_a_restore_does_not_raise_a_stream_that_it_removes(tmp_path):
+    write_noise(tmp_path / "noise.wav")
+    show, guest = as_file(SHOW, tmp_path / "show.toml"), as_file(GUEST, tmp_path / "guest.toml")
+    out, backup = tmp_path / "out", tmp_path / "backup"
+    with running("up", show, "--out", out, "--listen", "amp") as plant:
+        for line in f"backup {backup}", f"show apply {guest}", "output mute amp:1", "output gain amp:2 -60", "route add guest amp:1 --delay 1s":
+            ask(plant, *line.split())
+        sleep(2.5)
+        ask(plant, "restore", backup)
+        sleep(1)
+        Run(out, *plant.interrupt(), "").assert_holds("ack")
+    peaks = np.abs(samples_of(read_sound(out / "listen" / "amp.wav"))).max(axis=0) / 2**23
+    assert peaks[0] == 0 < peaks[1] <= 0.001
+
+
+@QUIET
+def test_a_box_does_not_play_its_last_nodes_feed_at_its_next_nodes_level(tmp_path, quiet, loud, peak):
+    assert_peak(tmp_path, peak, at(4, "set-outputs", **quiet), patch(5), '{ at = "8s", do = "apply-show", file = "exchanged.toml" }')
+
+
+@QUIET
+@pytest.mark.parametrize("shortened", [[], [at(7.9, "delay-route", output=1, delay_samples=0)]], ids=["plain", "shortened"])
+def test_a_level_rises_only_when_a_removed_route_has_played_out(tmp_path, quiet, loud, peak, shortened):
+    assert_peak(
+        tmp_path, peak, at(4, "set-outputs", **quiet), patch(5), *shortened,
+        at(8, "remove-route", output=1), at(8.1, "set-outputs", **loud),
+    )
+
+
+def test_a_rack_that_hears_a_removal_and_an_unmute_together_stays_silent(tmp_path):
+    assert_peak(
+        tmp_path, 0, at(4, "set-outputs", muted=True), patch(5), at(7.5, "cut", traffic='"control"', **{"for": '"1s"'}),
+        at(8, "remove-route", output=1), at(8.1, "set-outputs", muted=False),
+    )
+
+
+def test_an_unmute_does_not_wait_for_a_new_delay_of_the_same_source(tmp_path):
+    run, _ = night(
+        tmp_path, at(4, "set-outputs", muted=True), patch(5),
+        at(8, "delay-route", output=1, delay='"900ms"'), at(8.1, "set-outputs", muted=False),
+    )
+    run.assert_holds("play", "ack")
+    assert Speaker(run, "amp").window(8.15, 480)[0].any()
+
+
+@pytest.mark.parametrize("later, complaint", [(-0.1, "while a source that it had lost"), (0.3, "was muted, unlike its table")])
+def test_the_checker_catches_an_unmute_that_is_too_early_or_too_late(tmp_path, later, complaint):
+    run, _ = night(
+        tmp_path, at(4, "set-outputs", muted=True), patch(5), at(8, "remove-route", output=1), at(8.1, "set-outputs", muted=False), patch(8.2),
+    )
+    run.assert_holds("play", "ack")
+    forged = Forgery(run, tmp_path / "forged")
+    unmute = forged.find("amp", "level", 8)[0]
+    forged.remove("amp", [unmute])
+    forged.add("amp", unmute[0] + round(later * SECOND), *unmute[1:6], unmute[6] + round(later * RATE), *unmute[7:])
+    checked = forged.check()
+    assert checked.code == 1 and complaint in checked.stdout, checked.stdout
