@@ -15,7 +15,7 @@ namespace {
 constexpr std::int64_t kLead = CORVANE_SAMPLE_RATE / 25;
 
 /// Timestamps jitter. Sound that is within this of where the last buffer ended goes on from there, unless it is
-/// marked as a discontinuity.
+/// later and marked as a discontinuity.
 constexpr std::int64_t kMostJitter = CORVANE_SAMPLE_RATE / 25;
 
 /// A device takes sound only half a second ahead, so a long buffer goes in pieces.
@@ -42,11 +42,28 @@ struct Sink {
     return stream >= 0;
   }
 
+  /// Waits until `margin` after the end of what was handed over.
+  void await_end(std::int64_t margin) const {
+    for (int tries = 0; next > 0 && tries < 6; ++tries)
+      corvane_wait(connection.get(), next + corvane_time_jumps(connection.get()) + margin);
+  }
+
+  /// After a seek or a stop, the pipeline begins its time anew once every sink has prerolled. What was handed over
+  /// cannot be taken back, so that must wait until the new sound would come after it.
+  GstFlowReturn preroll() const {
+    await_end(-kLead - ts_offset());
+    return GST_FLOW_OK;
+  }
+
+  std::int64_t ts_offset() const {
+    const GstClockTimeDiff offset = gst_base_sink_get_ts_offset(base);
+    return offset < 0 ? -samples_in(-offset) : samples_in(offset);
+  }
+
   /// What was handed over ahead of its time is sent first, since the program may end while a clock still holds the
   /// device.
   void stop() {
-    for (int tries = 0; next > 0 && tries < 6; ++tries)
-      corvane_wait(connection.get(), next + corvane_time_jumps(connection.get()) + kLead);
+    await_end(kLead);
     next = 0;
     stream = CORVANE_INVALID;
     connection.close();
@@ -55,8 +72,7 @@ struct Sink {
   /// The sample of running time zero, by the pipeline's clock. With pictures it is on their grid, and sound waits for
   /// the picture's time that they take to send, so that both reach the outputs together.
   std::int64_t origin(std::int64_t jumps) const {
-    const GstClockTimeDiff offset = gst_base_sink_get_ts_offset(base);
-    const std::int64_t moved = offset < 0 ? -samples_in(-offset) : samples_in(offset);
+    const std::int64_t moved = ts_offset();
     const std::int64_t earliest =
         samples_in(gst_element_get_base_time(&base->element) + gst_base_sink_get_latency(base)) + kLead;
     const int video = format.channels == 0 ? stream.load() : connection.shared().video_stream.load();
@@ -83,8 +99,9 @@ struct Sink {
 
   int send_sound(const Piece& piece, std::int64_t jumps) {
     const std::int64_t zero = origin(jumps);
-    const std::int64_t jitter = piece.is_discontinuous || zero != last_origin ? 1 : kMostJitter;
-    const std::int64_t first = std::abs(zero + piece.running - next) <= jitter ? next : zero + piece.running;
+    const std::int64_t hole = zero + piece.running - next;
+    const std::int64_t jitter = (piece.is_discontinuous && hole > 0) || zero != last_origin ? 1 : kMostJitter;
+    const std::int64_t first = std::abs(hole) <= jitter ? next : zero + piece.running;
     const auto frames = static_cast<std::int64_t>(piece.content.size() / sizeof(std::int32_t) / format.channels);
     const std::int64_t overlap = std::clamp<std::int64_t>(next - first, 0, frames);
     const auto* samples = reinterpret_cast<const std::int32_t*>(piece.content.data()) + overlap * format.channels;
@@ -161,6 +178,7 @@ struct Sink {
     type->unlock = [](GstBaseSink* self) { return SinkElement::of(self).set_interrupted(true); };
     type->unlock_stop = [](GstBaseSink* self) { return SinkElement::of(self).set_interrupted(false); };
     type->get_caps = [](GstBaseSink* self, GstCaps* filter) { return SinkElement::of(self).caps(filter); };
+    type->preroll = [](GstBaseSink* self, GstBuffer*) { return SinkElement::of(self).preroll(); };
     type->render = [](GstBaseSink* self, GstBuffer* buffer) { return SinkElement::of(self).render(buffer); };
   }
 

@@ -1,4 +1,5 @@
-/* Plays the pipeline in its arguments for 20 buffers of the element `counter`, pauses it, and plays 20 more. */
+/* Plays the pipeline in its arguments for 20 buffers of the element `counter`, pauses it, and plays 20 more.
+ * If BREAK is `seek` or `ready`, it seeks to the start or stops in place of the pause. */
 #include <gst/gst.h>
 
 static gint buffers;
@@ -17,8 +18,14 @@ int main(int argc, char** argv) {
   GstElement* pipeline = gst_parse_launchv((const gchar**)argv + 1, NULL);
   g_signal_connect(gst_bin_get_by_name(GST_BIN(pipeline), "counter"), "handoff", G_CALLBACK(count), NULL);
   play(pipeline);
-  gst_element_set_state(pipeline, GST_STATE_PAUSED);
-  g_usleep(500000);
+  if (g_strcmp0(g_getenv("BREAK"), "seek") == 0) {
+    gst_element_seek_simple(pipeline, GST_FORMAT_TIME, GST_SEEK_FLAG_FLUSH, 0);
+  } else if (g_strcmp0(g_getenv("BREAK"), "ready") == 0) {
+    gst_element_set_state(pipeline, GST_STATE_READY);
+  } else {
+    gst_element_set_state(pipeline, GST_STATE_PAUSED);
+    g_usleep(500000);
+  }
   play(pipeline);
   gst_element_set_state(pipeline, GST_STATE_NULL);
   return 0;

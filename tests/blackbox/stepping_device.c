@@ -23,7 +23,8 @@ int64_t corvane_now(const corvane_device* device) {
 }
 
 int64_t corvane_wait(const corvane_device* device, int64_t sample) {
-  usleep(1000);
+  const int64_t left = sample - corvane_now(device);
+  if (left > 0) usleep(left < RATE / 10 ? left * 1000000 / RATE + 1 : 100000);
   return corvane_now(device);
 }
 

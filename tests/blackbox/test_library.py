@@ -225,9 +225,29 @@ def test_a_narrow_camera_gets_borders_and_is_not_stretched(tmp_path):
     assert corners.tolist() == [64]
 
 
-def play_with_a_pause(folder, pipeline):
+def build_player(folder):
     run("cc", Path(__file__).with_name("pausing_player.c"), *run("pkg-config", "--cflags", "--libs", "gstreamer-1.0").split(), "-o", folder / "player")
-    return on_a_stepping_device(folder, 0, "corvaneaudiosrc device=d ! identity name=counter ! " + pipeline, ["G_DEBUG=fatal-criticals", folder / "player"])
+    return folder / "player"
+
+
+@pytest.mark.parametrize("how", ["seek", "ready"])
+def test_a_cue_that_is_begun_again_as_it_plays_keeps_its_start(tmp_path, how):
+    pipeline = "audiotestsrc samplesperbuffer=2400 ! identity name=counter ! corvaneaudiosink stream=s device=d"
+    firsts, lengths, _ = on_a_stepping_device(tmp_path, 0, pipeline, [f"BREAK={how}", build_player(tmp_path)])
+    assert len(lengths) > 30 and set(lengths) == {2400} and np.diff(firsts).min() >= 2400
+
+
+def test_a_cue_that_begins_a_little_before_the_last_has_ended_keeps_its_start(tmp_path):
+    (tmp_path / "count").write_bytes(np.arange(4800, dtype="<i4").tobytes())
+    # The first cue's timestamps say that it is 4 ms shorter than it is.
+    cue = " filesrc location=count ! rawaudioparse pcm-format=s32le num-channels=1 sample-rate={} ! capssetter caps=audio/x-raw,rate=48000 ! list.sink_{}"
+    pipeline = "concat name=list ! corvaneaudiosink stream=s device=d" + cue.format(50000, 0) + cue.format(48000, 1)
+    firsts, lengths, _ = on_a_stepping_device(tmp_path, 0, pipeline)
+    assert lengths.sum() == firsts[-1] + lengths[-1] - firsts[0] == 9600
+
+
+def play_with_a_pause(folder, pipeline):
+    return on_a_stepping_device(folder, 0, "corvaneaudiosrc device=d ! identity name=counter ! " + pipeline, ["G_DEBUG=fatal-criticals", build_player(folder)])
 
 
 def test_the_timestamps_of_a_source_only_go_forward_through_a_pause(tmp_path):
