@@ -7,9 +7,12 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 namespace corvane::native {
+
+inline std::string_view client_of(std::string_view port) { return port.substr(0, port.rfind(':')); }
 
 /// Of one port.
 class JackConnections {
@@ -32,18 +35,27 @@ class JackConnections {
   /// Each peer is then awaited, since its program may come back long after the server.
   void note_restart();
 
-  /// Whether the port is joined to nothing, though the crew has not parted it: from a card, or from any peer.
+  /// Whether the port's card has gone, and nothing has taken its place. A recorder or a meter does not.
   bool has_lost_card() const { return has_lost_card_; }
+
+  /// Whether the port is joined to nothing, though the crew has not parted it.
   bool has_lost_peer() const { return has_lost_peer_; }
 
  private:
   struct Peer {
     bool is_awaited = false;
     bool is_card = false;
+    bool came_meanwhile = false;  ///< it was joined while a card was away
+    std::uint64_t joined_at = 0;  ///< in periods
     int checks_since_parted = 0;
-    std::optional<std::uint64_t> parted_at{};  ///< in periods
+    std::optional<std::uint64_t> parted_at{};  ///< likewise
     std::optional<std::uint64_t> found_at{};   ///< likewise, when an awaited port appeared
   };
+
+  void note_joined(jack_client_t* client, jack_port_t* port, const std::set<std::string>& joined,
+                   std::uint64_t periods);
+  void forget_parted(jack_port_t* port, const std::atomic<std::uint64_t>& periods, bool has_stand_in);
+  bool is_first_card_awaited() const;
 
   std::map<std::string, Peer> peers_;
   bool has_lost_card_ = false;

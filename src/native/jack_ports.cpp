@@ -24,6 +24,7 @@ Result<> JackPorts::open() {
 
 Result<> JackPorts::check() {
   if (server_left_) return fail("the JACK server has gone");
+  if (has_rate_changed()) return fail("the JACK server's rate has changed");
   for (std::size_t input = 0; input < inputs_.size(); ++input)
     input_connections_[input].check(client_.get(), inputs_[input], periods_);
   for (std::size_t output = 0; output < outputs_.size(); ++output)
@@ -33,28 +34,32 @@ Result<> JackPorts::check() {
   return {};
 }
 
-/// JACK may list a new card's ports before the others', so a place in the whole list does not keep its meaning.
-std::vector<std::string> JackPorts::ports_of_first_card(JackPortFlags direction) {
-  std::vector<std::string> ports = ports_of_card(direction);
-  if (ports.empty()) return {};
-  const std::string& first = first_card_ports_.try_emplace(direction, ports.front()).first->second;
-  const std::string card = first.substr(0, first.rfind(':') + 1);
-  std::erase_if(ports, [&](const std::string& it) { return !it.starts_with(card); });
-  if (ports.empty() || ports.front() != first) return {};
-  return ports;
+/// The card's port for each channel number. JACK may list a new card's ports before the others', so a number keeps the
+/// port that it first had. A further card is counted only if it is listed next, and `needed` channels call for it.
+const std::vector<std::string>& JackPorts::card_channels(JackPortFlags direction, std::size_t needed) {
+  std::vector<std::string>& channels = card_channels_[direction];
+  const std::set<std::string> known(channels.begin(), channels.end());
+  const std::vector<std::string> listed = ports_of_card(direction);
+  for (auto port = listed.begin(); port != listed.end(); ++port) {
+    if (known.contains(*port)) continue;
+    if (channels.empty() || client_of(*port) == client_of(channels.back()) ||
+        (channels.size() < needed && std::equal(listed.begin(), port, channels.begin(), channels.end())))
+      channels.push_back(*port);
+  }
+  return channels;
 }
 
 /// A card may be plugged in after the device has started. A port that the crew has joined meanwhile stays as it is.
 void JackPorts::join_late_ports() {
   if (!unjoined_inputs_.empty()) {
-    const std::vector<std::string> captures = ports_of_first_card(JackPortIsOutput);
+    const std::vector<std::string>& captures = card_channels(JackPortIsOutput);
     std::erase_if(unjoined_inputs_, [&](std::size_t port) {
       if (joined_[port] < captures.size()) input_connections_[port].await_card(captures[joined_[port]]);
       return joined_[port] < captures.size();
     });
   }
   if (card_outputs_ >= outputs_.size()) return;
-  const std::vector<std::string> playbacks = ports_of_first_card(JackPortIsInput);
+  const std::vector<std::string>& playbacks = card_channels(JackPortIsInput);
   for (; card_outputs_ < std::min(playbacks.size(), outputs_.size()); ++card_outputs_)
     output_connections_[card_outputs_].await_card(playbacks[card_outputs_]);
 }
@@ -114,9 +119,23 @@ std::vector<std::string> JackPorts::ports_of_card(JackPortFlags direction) const
   return names;
 }
 
+/// False if the card is away. The port then waits for it.
+bool JackPorts::join(jack_port_t* port, const std::string& channel, JackConnections& connections) {
+  const char* own = jack_port_name(port);
+  const int failure = (jack_port_flags(port) & JackPortIsInput) != 0
+                          ? jack_connect(client_.get(), channel.c_str(), own)
+                          : jack_connect(client_.get(), own, channel.c_str());
+  const bool is_joined = failure == 0 || failure == EEXIST;
+  is_joined ? connections.note(channel) : connections.await_card(channel);
+  if (!is_joined) spdlog::warn("{} waits for its sound card", own);
+  return is_joined;
+}
+
 void JackPorts::connect(const WantedPorts& wanted) {
   if (!options_.connect) return;
-  const std::vector<std::string> captures = ports_of_card(JackPortIsOutput);
+  // Both directions are numbered now, though the device may have no such ports until an apply.
+  const std::vector<std::string>& captures = card_channels(JackPortIsOutput);
+  const std::vector<std::string>& playbacks = card_channels(JackPortIsInput);
   for (std::size_t port = 0; port < inputs_.size(); ++port) {
     const std::optional<std::size_t> input = wanted.card_inputs[port];
     const auto old = joined_.find(port);
@@ -126,28 +145,25 @@ void JackPorts::connect(const WantedPorts& wanted) {
       jack_disconnect(client_.get(), captures[old->second].c_str(), name);
     joined_[port] = *input;
     input_connections_[port].forget_all();
-    link_.lacks_input[port] = *input >= captures.size();
-    if (*input < captures.size()) {
-      input_connections_[port].note(captures[*input]);
+    if (*input < card_channels(JackPortIsOutput, *input + 1).size()) {
+      link_.lacks_input[port] = !join(inputs_[port], captures[*input], input_connections_[port]);
       unjoined_inputs_.erase(port);
     } else {
+      link_.lacks_input[port] = true;
       unjoined_inputs_.insert(port);
-    }
-    if (*input >= captures.size() || jack_connect(client_.get(), captures[*input].c_str(), name) != 0)
       spdlog::warn("the sound card takes only {} inputs, and {} is not joined to input {}", captures.size(), name,
                    *input + 1);
+    }
   }
-  const std::size_t first_output = std::exchange(outputs_offered_, std::max(outputs_offered_, outputs_.size()));
-  const std::vector<std::string> playbacks = ports_of_card(JackPortIsInput);
-  std::size_t joined = std::min(first_output, playbacks.size());
-  for (; joined < std::min(outputs_.size(), playbacks.size()); ++joined) {
-    if (jack_connect(client_.get(), jack_port_name(outputs_[joined]), playbacks[joined].c_str()) != 0) break;
-    output_connections_[joined].note(playbacks[joined]);
+  // Each output is offered once. After a restart its connections alone say where it goes, since the crew may part it.
+  for (; outputs_offered_ < outputs_.size(); ++outputs_offered_) {
+    const std::size_t output = outputs_offered_;
+    if (output >= card_channels(JackPortIsInput, output + 1).size()) card_outputs_ = std::min(card_outputs_, output);
+    if (output < card_outputs_) join(outputs_[output], playbacks[output], output_connections_[output]);
   }
-  // A server may return with a smaller card.
-  if (joined >= outputs_.size() || (first_output >= outputs_.size() && joined >= card_outputs_)) return;
-  card_outputs_ = std::min(card_outputs_, joined);
-  spdlog::warn("the sound card takes only {} of its {} outputs", joined, outputs_.size());
+  const std::size_t taken = std::min({ports_of_card(JackPortIsInput).size(), playbacks.size(), outputs_.size()});
+  if (const std::size_t lacking = outputs_.size() - taken; std::exchange(lacking_told_, lacking) < lacking)
+    spdlog::warn("the sound card takes only {} of its {} outputs", taken, outputs_.size());
 }
 
 // A port that is joined to nothing keeps its last delay, so that pulling it out drops no samples from its stream.
@@ -215,6 +231,10 @@ void JackPorts::process(jack_nframes_t frames) {
   const std::span in(input_buffers_.begin(), std::ranges::transform(inputs_.all(), input_buffers_.begin(), buffer).out);
   const std::span out(output_buffers_.begin(),
                       std::ranges::transform(outputs_.all(), output_buffers_.begin(), buffer).out);
+  if (has_rate_changed()) {
+    for (float* output : out) std::fill_n(output, frames, 0.0F);
+    return;
+  }
   // Not the server's smoothed time: after one late period, that is out for seconds.
   const Duration since =
       Duration{1s} * jack_frames_since_cycle_start(client_.get()) / jack_get_sample_rate(client_.get());

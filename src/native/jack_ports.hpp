@@ -45,20 +45,24 @@ class JackPorts final : public CardDriver {
   Result<> add_port(const std::string& name, JackPortFlags direction);
   void label(jack_port_t* port, const std::string& text);
   std::vector<std::string> ports_of_card(JackPortFlags direction) const;
-  std::vector<std::string> ports_of_first_card(JackPortFlags direction);
+  const std::vector<std::string>& card_channels(JackPortFlags direction, std::size_t needed = 0);
+  bool join(jack_port_t* port, const std::string& channel, JackConnections& connections);
   void join_late_ports();
   void note_unjoined_ports();
+  /// PipeWire can change it under a running client.
+  bool has_rate_changed() const { return jack_get_sample_rate(client_.get()) != link_.bridge.card_rate(); }
   void read_delays();
   void process(jack_nframes_t frames);
 
   std::string client_name_;
   CardOptions options_;
   CardLink& link_;
-  std::map<std::size_t, std::size_t> joined_;              ///< the card's input that each port was last joined to
-  std::size_t outputs_offered_ = 0;                        ///< those that connect() has dealt with
-  std::size_t card_outputs_ = CardBridge::kMostChannels;   ///< the first output that could not be joined to the card
-  std::set<std::size_t> unjoined_inputs_;                  ///< the ports whose input the card has never had
-  std::map<JackPortFlags, std::string> first_card_ports_;  ///< the first that was seen in each direction
+  std::map<std::size_t, std::size_t> joined_;             ///< the card's input that each port was last joined to
+  std::size_t outputs_offered_ = 0;                       ///< those that connect() has dealt with
+  std::size_t card_outputs_ = CardBridge::kMostChannels;  ///< the first output that could not be joined to the card
+  std::size_t lacking_told_ = 0;                          ///< the outputs that the log last said that the card lacks
+  std::set<std::size_t> unjoined_inputs_;                 ///< the ports whose input the card has never had
+  std::map<JackPortFlags, std::vector<std::string>> card_channels_;
   PortList inputs_;
   PortList outputs_;
   std::map<std::size_t, JackConnections> input_connections_;

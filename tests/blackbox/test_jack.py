@@ -266,6 +266,87 @@ def test_a_second_card_that_is_listed_first_brings_no_other_output_to_the_first_
     assert [peers(f"amp:output_{output}") for output in (1, 2, 3, 4)] == [["card:out_1"], ["card:out_2"], [], []]
 
 
+def plug_card(hall, name="card"):
+    card = hall.start(Path(CORVANE).with_name("jack_card"), name)
+    card.await_line("plugged in")
+    return card
+
+
+def peers_of(hall, *ports):
+    return [hall.run("jack_lsp", "-c", port).stdout.split()[1:] for port in ports]
+
+
+def start_amp_on_a_card(hall):
+    server, card = start_jackd(hall, inputs=0, outputs=0), plug_card(hall)
+    show = as_file(hall.pace.show(SHOW), hall.folder / "show.toml")
+    amp = hall.add_machine("amp", 5).start_node("device", show, "--jack", "--connect", "--verbose")
+    amp.await_line("JACK has")
+    return server, card, amp
+
+
+def test_an_output_that_the_crew_parted_stays_so_when_the_card_returns_after_the_server(hall):
+    server, card, amp = start_amp_on_a_card(hall)
+    assert hall.run("jack_disconnect", "amp:output_1", "card:out_1").returncode == 0
+    amp.await_line("amp:output_1 is parted")
+    for each in server, card:
+        each.process.kill()
+        each.wait()
+    start_jackd(hall, inputs=0, outputs=0)
+    amp.await_line("JACK has", times=2)
+    # By the second return, the device has made every connection that it meant to.
+    card = plug_card(hall)
+    amp.await_line("amp:output_2 has its sound card")
+    card.interrupt()
+    amp.await_line("amp:output_2 waits for its sound card", times=2)
+    plug_card(hall)
+    amp.await_line("amp:output_2 has its sound card", times=2)
+    assert peers_of(hall, "amp:output_1", "amp:output_2") == [[], ["card:out_2"]]
+
+
+def test_a_recorder_does_not_hide_that_the_card_has_gone(hall):
+    _, card, amp = start_amp_on_a_card(hall)
+    record(hall, 3600)
+    amp.await_line("amp:output_2 is joined to jackrec")
+    card.interrupt()
+    amp.await_line("amp:output_2 waits for its sound card")
+
+
+def test_a_card_that_is_away_is_replaced_by_a_processor_but_not_by_a_recorder(hall):
+    _, card, amp = start_amp_on_a_card(hall)
+    card.interrupt()
+    amp.await_line("amp:output_2 waits for its sound card")
+    record(hall, 3600)
+    amp.await_line("amp:output_2 is joined to jackrec")
+    plug_card(hall, "other")
+    hall.start("jack_latent_client", 1)  # which joins itself to that card
+    amp.await_that(lambda: hall.run("jack_connect", "amp:output_1", "latent:input").returncode == 0)
+    amp.await_line("amp:output_1 has its sound card, or another peer")
+    plug_card(hall)
+    amp.await_that(lambda: "card:out_2" in peers_of(hall, "amp:output_2")[0])
+    assert "card:out_1" not in peers_of(hall, "amp:output_1")[0]
+
+
+def test_ports_that_an_apply_adds_go_to_the_same_card_though_another_is_now_listed_first(hall):
+    start_jackd(hall, inputs=0, outputs=0)
+    earlier, _ = plug_card(hall, "earlier"), plug_card(hall)
+    earlier.interrupt()  # which frees the first slots
+    text = hall.pace.show(SHOW).replace('to = "amp"', 'to = "amp", channels = 1')
+    text += 'controller = [{ name = "control", switch = "core" }]\n'
+    show = as_file(text.replace("outputs = 2", "outputs = 1"), hall.folder / "show.toml")
+    after = text.replace('from = "box" }', 'from = "box" }, { name = "talk", from = "amp", channels = 1 }')
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    machines["box"].start_node("device", show, "--disk", hall.folder / "box")
+    amp = machines["amp"].start_node("device", show, "--jack", "--connect", "--disk", hall.folder / "amp")
+    amp.await_line("plays tone")
+    plug_card(hall, "headset")
+
+    machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"))
+    amp.await_line("JACK now has 1 inputs and 2 outputs")
+    assert peers_of(hall, "amp:output_2", "amp:talk_1") == [["card:out_2"], ["card:in_1"]]
+
+
 def test_a_stream_whose_port_cannot_be_made_is_named_too(hall, jackd):
     before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
     after = before.replace('from = "box" }', 'from = "box" }, { name = "talk", from = "amp" }')
