@@ -244,7 +244,7 @@ paths:
       summary: Each output, with what it plays and its settings
       x-needs: viewer
       parameters:
-        - { name: find, in: query, schema: { type: string }, description: "Part of a name or a label, among the first `limit`" }
+        - { name: find, in: query, schema: { type: string }, description: "Part of a label, a stream, or RECEIVER:OUTPUT" }
         - { name: receiver, in: query, schema: { type: string }, description: A name or a pattern }
         - { name: output, in: query, schema: { type: integer } }
         - { name: channels, in: query, schema: { type: integer } }

@@ -11,7 +11,7 @@ export function ignoreDoublePresses() {
   const onClick = (event: MouseEvent) => {
     if (event.detail === 0) return; // by keyboard, which has no place
     if (isRepeat(event)) return (last = event), ignore(event);
-    last = (event.target as Element).closest("button:not([aria-pressed], #zones)") && event;
+    last = (event.target as Element).closest("button:not([aria-pressed], #zones), #outputs button") && event;
   };
   addEventListener("click", onClick, { capture: true });
   addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && ignore(event), { capture: true });

@@ -220,3 +220,24 @@ export interface Reply {
   order: number;
   receivers: { receiver: string }[];
 }
+
+export interface Output {
+  receiver: string;
+  output: number;
+  kind: "audio" | "video";
+  stream: string | null;
+  channel: number | null;
+  label: string;
+  channel_label: string;
+  delay_samples: number;
+  muted: boolean;
+  gain_db: number;
+  polarity: "normal" | "inverted";
+  locked: boolean;
+  silence_alarm_s: number;
+  clipping_alarm: boolean;
+  tone: boolean;
+  silent: boolean;
+  clipping: boolean;
+  standing: "confirmed" | "pending" | "unconfirmed";
+}

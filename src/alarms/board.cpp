@@ -14,8 +14,6 @@ constexpr Duration kCauseShows = 1200ms;
 /// The cables of a node that has just come back take a moment to answer.
 constexpr Duration kCablesWake = 2s;
 
-bool is_break(const Alarm& alarm) { return alarm.cause <= Cause::node_lost; }
-
 /// Whether `wider` is a break that accounts for `alarm`.
 bool covers(const Alarm& wider, const Alarm& alarm) {
   const auto is_its = [&](LinkId link) { return std::ranges::count(wider.links, link) > 0; };
@@ -45,7 +43,7 @@ Duration Board::patience_for(const Alarm& finding, const Breaks& breaks) {
   return is_break(finding) ? kWitnessesAgree : kCauseShows;
 }
 
-std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::vector<Change>& changes) {
+std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::vector<Change>& changes, bool is_blind) {
   Breaks breaks;
   const auto note = [&](const Entry& entry) {
     if (!entry.shown || !is_break(entry.alarm)) return;
@@ -73,9 +71,9 @@ std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::v
   for (auto& [key, entry] : entries_) {
     if (entry.found != now) entry.alarm.gone = entry.found;
     // Where a better explanation has been found, this is no mending that has to last.
-    const bool over = entry.found != now &&
-                      (!entry.shown || now - entry.found >= kBetterMustLast || is_covered(entry.alarm, breaks, now));
-    if (entry.shown && over) changes.emplace_back(Cleared{entry.alarm});
+    const bool covered = entry.found != now && is_covered(entry.alarm, breaks, now);
+    const bool over = covered || (entry.found != now && (!entry.shown || now - entry.found >= kBetterMustLast));
+    if (entry.shown && over) changes.emplace_back(Cleared{entry.alarm, covered || is_blind});
     if (entry.shown && !over) standing.push_back(entry.alarm);
     if (over) ended.push_back(key);
   }

@@ -16,6 +16,7 @@ struct Raised {
 
 struct Cleared {
   Alarm alarm;
+  bool is_hidden = false;  ///< it can no longer be seen, and may well go on
 };
 
 /// Most clocks have come to follow another grandmaster.
@@ -26,13 +27,18 @@ struct Succession {
 
 using Change = std::variant<Raised, Cleared, Verdict, Succession>;
 
+/// Whatever lies behind such a fault cannot be seen.
+inline bool is_break(const Alarm& alarm) { return alarm.cause <= Cause::node_lost; }
+
 /// The key of the alarm that a finding becomes.
 std::string key_of(const Alarm& finding);
 
 class Board {
  public:
-  /// Returns the alarms that stand, the worst first, and adds to `changes`.
-  std::vector<Alarm> post(std::vector<Alarm> findings, Duration now, std::vector<Change>& changes);
+  /// Returns the alarms that stand, the worst first, and adds to `changes`. A controller that `is_blind` hears no
+  /// node, so it cannot tell that a fault is over.
+  std::vector<Alarm> post(std::vector<Alarm> findings, Duration now, std::vector<Change>& changes,
+                          bool is_blind = false);
 
  private:
   struct Entry {

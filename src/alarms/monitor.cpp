@@ -64,7 +64,7 @@ std::vector<Change> Monitor::observe(const Survey& survey, Duration now) {
   const bool ready = listening_since_ && now - *listening_since_ >= Hearsay::kSilent;
   const Verdict verdict = ready ? assess(survey, Hearsay(survey, show_.nodes.size()), now, changes) : Verdict::unknown;
   if (!survey.leadership.leading)
-    assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post({}, now, changes)};
+    assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post({}, now, changes, true)};
   if (std::exchange(assessment_.verdict, verdict) != verdict) changes.emplace_back(verdict);
   return changes;
 }
@@ -80,7 +80,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
       })) {
     std::vector<Alarm> findings{deafness(show_, home_)};
     find_control_trouble(show_, survey, findings);
-    assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post(findings, now, changes)};
+    assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post(findings, now, changes, true)};
     return Verdict::unknown;
   }
   traces_ = tracer_.trace(survey, hearsay, now);

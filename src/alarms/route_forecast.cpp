@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "alarms/damage.hpp"
 
@@ -65,18 +66,24 @@ void add_ways(const Premise& premise, const Trace& trace, wire::Traffic traffic,
   }
 }
 
-/// The monitor traces only the source that sounds. Of the other, the receiver says on which networks it arrives.
-Trace trace_of_unselected(const Premise& premise, const Trace& selected, const control::ListedRoute& listed) {
-  const StreamId stream = listed.route.unselected().id;
-  Trace trace{.receiver = selected.receiver, .is_foreign = media::is_foreign(stream), .unseen = selected.unseen};
+/// The monitor traces only the sources that sound.
+Trace trace_of(const Premise& premise, StreamId stream, NodeId receiver, bool unseen) {
+  Trace trace{.receiver = receiver, .is_foreign = media::is_foreign(stream), .unseen = unseen};
   trace.sender = trace.is_foreign ? trace.receiver : premise.show.streams[stream].sender;
   for (const Leg leg : kLegs) {
     trace.path[leg] = show::path_between(premise.show, trace.sender, trace.receiver, leg);
     if (trace.is_foreign) trace.path[leg] = {trace.path[leg].back()};
     trace.blocked[leg] = std::ranges::any_of(
         trace.path[leg], [&](show::Hop hop) { return premise.monitor.broken_for(hop.link).has_value(); });
-    trace.loss[leg] = listed.unselected_arriving && !(*listed.unselected_arriving)[leg] ? 1 : 0;
   }
+  return trace;
+}
+
+/// The receiver says on which networks it arrives.
+Trace trace_of_unselected(const Premise& premise, const Trace& selected, const control::ListedRoute& listed) {
+  Trace trace = trace_of(premise, listed.route.unselected().id, selected.receiver, selected.unseen);
+  for (const Leg leg : kLegs)
+    trace.loss[leg] = listed.unselected_arriving && !(*listed.unselected_arriving)[leg] ? 1 : 0;
   if (listed.unselected_arriving) trace.margin = selected.margin;
   return trace;
 }
@@ -177,6 +184,40 @@ const control::ListedRoute* listing_of(const Survey& survey, const Trace& trace)
   return nullptr;
 }
 
+control::ListedRoute listing_of(const show::Show& show, const control::Feed& feed) {
+  const auto is_own = [&](StreamId id) { return id < show.streams.size(); };
+  const auto stream_of = [&](StreamId id) { return is_own(id) ? show.streams[id].media : media::Stream{.id = id}; };
+  control::ListedRoute listed{route_of(feed, stream_of(feed.stream)),
+                              is_own(feed.stream) ? show.streams[feed.stream].name : "a foreign stream"};
+  if (feed.backup)
+    listed.route.backup = {stream_of(feed.backup->stream), feed.backup->first_channel, feed.backup->is_selected};
+  return listed;
+}
+
+/// Such a route is not playing yet, and its change may be withdrawn, so no harm to it is certain.
+void add_armed_routes(const Premise& premise, const RouteForecaster& forecaster, const control::ListedDevice& device,
+                      std::vector<RouteForecast>& routes) {
+  const auto is_known = [&](StreamId id) { return media::is_foreign(id) || id < premise.show.streams.size(); };
+  std::set<std::tuple<media::OutputId, StreamId, StreamId>> seen;
+  const auto is_new = [&](const control::Feed& feed) {
+    const StreamId backup = feed.backup ? feed.backup->stream : feed.stream;
+    return is_known(feed.stream) && is_known(backup) && seen.emplace(feed.outputs.first, feed.stream, backup).second;
+  };
+  for (const control::ListedRoute& listed : device.routes) is_new(control::feed_of(listed.route));
+  for (const control::ListedCue& cue : device.cues) {
+    for (const control::Feed& feed : cue.change.added) {
+      if (!is_new(feed)) continue;
+      const control::ListedRoute listed = listing_of(premise.show, feed);
+      for (const Finding& finding :
+           forecaster.findings(trace_of(premise, feed.selected(), device.node, false), listed)) {
+        const bool is_loss = finding.outcome == RouteOutcome::silent || finding.outcome == RouteOutcome::gaps;
+        routes.push_back({is_loss ? RouteOutcome::uncertain : finding.outcome, device.node, listed,
+                          "after an armed change, " + finding.why});
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<RouteForecast> forecast_routes(const Premise& premise, std::span<const ClockForecast> clocks) {
@@ -187,6 +228,10 @@ std::vector<RouteForecast> forecast_routes(const Premise& premise, std::span<con
     if (!listed) continue;
     for (Finding& finding : forecaster.findings(trace, *listed))
       routes.push_back({finding.outcome, trace.receiver, *listed, std::move(finding.why)});
+  }
+  for (const control::ListedDevice& device : premise.survey.devices) {
+    if (!device.cues.empty() && device.node < premise.show.nodes.size())
+      add_armed_routes(premise, forecaster, device, routes);
   }
   return routes;
 }

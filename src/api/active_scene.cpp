@@ -10,6 +10,10 @@ constexpr std::size_t kMostRecalls = 256;
 constexpr Duration kTimeWavers = 1s;
 constexpr std::size_t kEntriesAtOnce = 100;
 
+bool may_have_run(control::Outcome outcome) {
+  return outcome != control::Outcome::refused && outcome != control::Outcome::unavailable;
+}
+
 class LogFollower {
  public:
   explicit LogFollower(Service& service) : service_(service) { read_on(); }
@@ -63,7 +67,10 @@ class LogFollower {
 }  // namespace
 
 void RecallHistory::add(const control::LogEntry& entry) {
-  for (Recall& recall : recalls_) recall.has_withdrawal |= entry.withdraws == recall.id;
+  for (Recall& recall : recalls_) {
+    recall.has_withdrawal |= entry.withdraws == recall.id;
+    if (entry.id.ends_with("-undoes-" + recall.id) && may_have_run(entry.outcome)) recall.undone_by = entry.order;
+  }
   if (entry.recalls.empty()) return;
   // Show time may have begun again, and then no earlier time can be compared with this one.
   std::erase_if(recalls_,
@@ -73,8 +80,10 @@ void RecallHistory::add(const control::LogEntry& entry) {
 }
 
 void RecallHistory::update(const control::Reply& reply) {
-  const auto recall = std::ranges::find(recalls_, reply.order, &Recall::order);
-  if (recall != recalls_.end()) recall->outcome = reply.outcome;
+  for (Recall& recall : recalls_) {
+    if (recall.order == reply.order) recall.outcome = reply.outcome;
+    if (recall.undone_by == reply.order && !may_have_run(reply.outcome)) recall.undone_by = 0;
+  }
 }
 
 std::string RecallHistory::active_at(ShowTime now) const {
@@ -83,7 +92,7 @@ std::string RecallHistory::active_at(ShowTime now) const {
   for (const Recall& recall : recalls_) {
     const bool was_withdrawn = recall.has_withdrawal && (recall.outcome == pending || recall.outcome == superseded);
     const bool is_waiting = recall.at != recall.accepted && recall.at > now;
-    if (recall.outcome == refused || recall.outcome == unavailable || was_withdrawn || is_waiting) continue;
+    if (!may_have_run(recall.outcome) || recall.undone_by != 0 || was_withdrawn || is_waiting) continue;
     if (!latest || latest->at == latest->accepted || recall.at >= latest->at) latest = &recall;
   }
   return latest && control::is_name(latest->scene) ? latest->scene : "";

@@ -10,6 +10,32 @@ namespace {
 
 using control::Setting;
 
+struct Names {
+  std::optional<std::string> stream;
+  int channel = 0;
+  std::string label;
+  std::string channel_label;
+};
+
+Names names_of(const show::Show& show, const control::ListedDevice& device, int index) {
+  const auto route = std::ranges::upper_bound(
+      device.routes, index, {}, [](const control::ListedRoute& it) { return it.route.output + it.route.channels; });
+  const bool is_fed = route != device.routes.end() && route->route.output <= index;
+  const int channel = is_fed ? route->route.first_channel + index - route->route.output : 0;
+  const bool is_own = is_fed && route->route.stream.id < show.streams.size();
+  return {is_fed ? std::optional(route->stream) : std::nullopt, channel,
+          std::string(label_at(show.nodes[device.node].labels, index)),
+          std::string(is_own ? label_at(show.streams[route->route.stream.id].labels, channel) : "")};
+}
+
+/// `part` is folded.
+bool is_called(const std::string& part, const show::Show& show, const control::ListedDevice& device, int index) {
+  const Names names = names_of(show, device, index);
+  return std::ranges::any_of(std::array{fmt::format("{}:{}", device.name, index + 1), names.stream.value_or(""),
+                                        names.label, names.channel_label},
+                             [&](const std::string& text) { return show::mentions(text, part); });
+}
+
 Json view_of(const show::Show& show, const control::ListedDevice& device, int index) {
   const show::Node& node = show.nodes[device.node];
   const control::ListedOutput& output = device.outputs[index];
@@ -17,18 +43,14 @@ Json view_of(const show::Show& show, const control::ListedDevice& device, int in
   const auto is_in = [&](auto list) {
     return is_heard && device.health && std::ranges::binary_search(device.health->line_check.*list, index);
   };
-  const auto route = std::ranges::upper_bound(
-      device.routes, index, {}, [](const control::ListedRoute& it) { return it.route.output + it.route.channels; });
-  const bool is_fed = route != device.routes.end() && route->route.output <= index;
-  const int channel = is_fed ? route->route.first_channel + index - route->route.output : 0;
-  const bool is_own = is_fed && route->route.stream.id < show.streams.size();
+  const Names names = names_of(show, device, index);
   return {{"receiver", device.name},
           {"output", index + 1},
           {"kind", node.is_display(index) ? "video" : "audio"},
-          {"stream", is_fed ? Json(route->stream) : Json()},
-          {"channel", is_fed ? Json(channel + 1) : Json()},
-          {"label", label_at(node.labels, index)},
-          {"channel_label", is_own ? label_at(show.streams[route->route.stream.id].labels, channel) : ""},
+          {"stream", names.stream ? Json(*names.stream) : Json()},
+          {"channel", names.stream ? Json(names.channel + 1) : Json()},
+          {"label", names.label},
+          {"channel_label", names.channel_label},
           {"delay_samples", output.delay_samples},
           {"muted", output.settings[Setting::mute] != 0},
           {"gain_db", output.settings[Setting::gain] / 100.0},
@@ -53,14 +75,17 @@ void get_outputs(Service& service, const Call& call) {
   const auto answer = [=, &service](const std::vector<control::ListedDevice>& devices) {
     Json views = Json::array();
     std::uint64_t total = 0;
+    bool exists = false;
+    const std::string sought = show::folded(call.text("find"));
     for (const control::ListedDevice& device : devices) {
       if (!matches(pattern, device.name)) continue;
       for (int index = first; index < end && index < std::ssize(device.outputs); ++index) {
+        exists = true;
+        if (!sought.empty() && !is_called(sought, service.show, device, index)) continue;
         if (++total <= limit) views.push_back(view_of(service.show, device, index));
       }
     }
-    keep_those_with(call.text("find"), views);
-    if (total > 0 || is_pattern(pattern)) return call.answer({{"outputs", std::move(views)}, {"total", total}});
+    if (exists || is_pattern(pattern)) return call.answer({{"outputs", std::move(views)}, {"total", total}});
     const std::vector<std::string_view> names = show::names_of(service.listed.nodes);
     if (std::ranges::count(names, pattern) > 0) return call.refuse(404, pattern + " has no such output");
     const std::string name = pattern.substr(0, control::kLongestName);

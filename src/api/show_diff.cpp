@@ -1,5 +1,7 @@
 // The endpoints that compare the running show with a file, and list its forks. changes.cpp has those that change it.
+#include <set>
 #include "api/fork_export.hpp"
+
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
@@ -18,6 +20,17 @@ struct File {
 
 using Devices = std::vector<control::ListedDevice>;
 
+/// The routes that an apply would remove are listed by themselves.
+Devices without(const std::vector<control::Loss>& losses, Devices devices) {
+  std::set<std::pair<std::string_view, media::OutputId>> lost;
+  for (const control::Loss& loss : losses) {
+    if (loss.scene.empty() && !loss.armed) lost.emplace(loss.receiver, loss.output);
+  }
+  for (control::ListedDevice& device : devices)
+    std::erase_if(device.routes, [&](const auto& it) { return lost.contains({device.name, it.route.output}); });
+  return devices;
+}
+
 Result<Json> changes_to(const show::Show& running, const show::Show& file, const Devices& devices) {
   return revise(running, file).map([&](const show::Show& next) {
     return Json{{"changes", view_of(differences(running, next))},
@@ -28,7 +41,10 @@ Result<Json> changes_to(const show::Show& running, const show::Show& file, const
 void answer(Service& service, const Call& call, const File& file, const std::vector<control::Loss>& losses,
             const Devices& devices) {
   service.in_background(
-      call, [file, devices](const show::Show& running) { return changes_to(running, *file.show, devices); },
+      call,
+      [file, devices, losses](const show::Show& running) {
+        return changes_to(running, *file.show, without(losses, devices));
+      },
       [call, losses, version = service.version](Result<Json> changes) {
         if (!changes) return call.refuse(422, changes.error().message);
         changes->update(

@@ -48,7 +48,9 @@ Json entry_of(const Service& service, const control::Event& event) {
 
 Json entry_of(const Service& service, const alarms::Change& change) {
   return std::visit(Overloaded{[](const alarms::Raised& raised) { return entry_of("alarm", raised.alarm); },
-                               [](const alarms::Cleared& cleared) { return entry_of("cleared", cleared.alarm); },
+                               [](const alarms::Cleared& cleared) {
+                                 return entry_of(cleared.is_hidden ? "hidden" : "cleared", cleared.alarm);
+                               },
                                [](alarms::Verdict verdict) {
                                  return entry_of("verdict", Json{{"verdict", name(verdict)}});
                                },
@@ -56,6 +58,27 @@ Json entry_of(const Service& service, const alarms::Change& change) {
                                  return entry_of("grandmaster", Json{{"name", service.show.nodes[succession.to].name}});
                                }},
                     change);
+}
+
+/// Ends the alarms that went while the controller was off, or while a break hid them.
+void end_unseen_alarms(Service& service, const std::shared_ptr<const ShowLog>& log, Duration in_view_for) {
+  constexpr Duration kBetweenLooks = 500ms;
+  constexpr Duration kAllAreRaised = 3s;
+  const alarms::Assessment& now = service.lookout.monitor().assessment();
+  const bool is_in_view = now.verdict != alarms::Verdict::unknown && std::ranges::none_of(now.alarms, alarms::is_break);
+  service.server->after(kBetweenLooks, [&service, log, next = is_in_view ? in_view_for + kBetweenLooks : 0s] {
+    end_unseen_alarms(service, log, next);
+  });
+  if (!is_in_view || in_view_for < kAllAreRaised) return;
+  std::vector<Json> ended;
+  for (const auto& [key, entry] : log->open_alarms()) {
+    if (std::ranges::count(now.alarms, key, &alarms::Alarm::key) == 0) ended.push_back(entry);
+  }
+  for (Json& entry : ended) {
+    entry["kind"] = "cleared";
+    entry.erase("time");
+    service.add_to_show_log(entry);
+  }
 }
 
 }  // namespace
@@ -70,6 +93,7 @@ Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
     Json entry = Json::parse(line);
     log.note_if_new(entry);
   }
+  for (const Json& entry : log.latest(kMostRecent + kKeptForController, 0)) log.note_alarm(entry);
   Result<RotatingFile> opened = RotatingFile::open(file);
   if (!opened) return fail("cannot keep the show log: {}", opened.error().message);
   log.writer_ = std::make_unique<ShowLogWriter>(std::move(*opened));
@@ -101,8 +125,16 @@ bool ShowLog::note_if_new(Json& entry) {
   return true;
 }
 
+void ShowLog::note_alarm(const Json& entry) {
+  if (!entry.contains("kind") || !entry.contains("key") || !entry["key"].is_string()) return;
+  const std::string key = entry["key"];
+  if (entry["kind"] == "alarm") open_alarms_[key] = entry;
+  if (entry["kind"] == "cleared") open_alarms_.erase(key);
+}
+
 void ShowLog::add(Json entry) {
   if (!note_if_new(entry)) return;
+  note_alarm(entry);
   std::string line = text_of(entry);
   writer_->add(line);
   remember(std::move(line));
@@ -144,6 +176,9 @@ void serve_show_log(Service& service, ShowLog opened) {
   };
   service.hatch.subscribe(write);
   service.lookout.subscribe(write);
+  service.lookout.subscribe([&service, log, has_begun = false](const alarms::Change&) mutable {
+    if (!std::exchange(has_begun, true)) end_unseen_alarms(service, log, 0s);
+  });
   service.router.add({"GET", "/api/v1/show-log", Role::viewer, [log](const Call& call, std::string_view) {
                         constexpr std::size_t kMost = ShowLog::kMostRecent;
                         const std::size_t count = call.number("last", 200, kMost);

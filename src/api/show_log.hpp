@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <string>
 #include <unordered_map>
@@ -31,7 +32,11 @@ class ShowLog {
   /// The last `count`, oldest first, leaving out the devices' entries before their last `from_devices`.
   Json latest(std::size_t count, std::size_t from_devices) const;
 
+  /// The last entry of each alarm whose end the log lacks, by key.
+  const std::map<std::string, Json>& open_alarms() const { return open_alarms_; }
+
  private:
+  void note_alarm(const Json& entry);
   bool note_if_new(Json& entry);
   void remember(std::string line);
 
@@ -41,6 +46,7 @@ class ShowLog {
   /// The packets of each recent gap, by its device, time, output and first packet.
   std::unordered_map<std::string, std::uint64_t> gaps_;
   std::deque<std::string> gaps_by_age_;
+  std::map<std::string, Json> open_alarms_;
 };
 
 }  // namespace corvane::api

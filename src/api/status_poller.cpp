@@ -96,7 +96,8 @@ void StatusPoller::take(alarms::Survey survey) {
   if (vanished_) vanished_age_ = hearsay.age(*vanished_);
   history_.add(hearsay, monitor_.beats(), at);
   for (const alarms::Change& change : changes) {
-    if (const auto* over = std::get_if<alarms::Cleared>(&change)) remember(cleared_, {at, over->alarm});
+    if (const auto* over = std::get_if<alarms::Cleared>(&change); over && !over->is_hidden)
+      remember(cleared_, {at, over->alarm});
     if (const auto* succession = std::get_if<alarms::Succession>(&change)) remember(successions_, {at, *succession});
     for (const auto& listener : listeners_) listener(change);
   }

@@ -40,9 +40,20 @@ Result<> SoundFile::read_header() {
   if (sound_.samplerate() != media::kSampleRate) {
     return fail("{} is at {} Hz; resample it to {} Hz", path_.string(), sound_.samplerate(), media::kSampleRate);
   }
-  if (Result<> sound = show::check_sound(path_, sound_); !sound) return sound;
-  stamp_ = stamp;
-  return {};
+  return show::check_sound(path_, sound_).map([&](std::int64_t frames) {
+    stamp_ = stamp;
+    frames_now_ = frames;
+    next_frame_ = 0;
+  });
+}
+
+/// A frame of an MP3 takes bits from those before it, so its decoder needs a run-up.
+bool SoundFile::go_to(std::int64_t frame) {
+  if (frame == next_frame_) return true;
+  const bool is_mp3 = (sound_.format() & SF_FORMAT_SUBMASK) == SF_FORMAT_MPEG_LAYER_III;
+  const std::int64_t run_up = is_mp3 ? std::min(frame, 4 * kBlockFrames) : 0;
+  std::vector<float> unused(file_channels_ * run_up);
+  return sound_.seek(frame - run_up, SEEK_SET) == frame - run_up && sound_.readf(unused.data(), run_up) == run_up;
 }
 
 Result<std::unique_ptr<SoundFile>> SoundFile::open(const std::filesystem::path& file, std::uint16_t channels) {
@@ -52,9 +63,9 @@ Result<std::unique_ptr<SoundFile>> SoundFile::open(const std::filesystem::path& 
   const SndfileHandle& sound = opened->sound_;
   if (sound.frames() <= 0) return fail("{} holds no samples; give a file with some sound in it", file.string());
   opened->file_channels_ = sound.channels();
-  opened->frames_ = sound.frames();
+  opened->frames_ = opened->frames_now_;
   opened->frame_bytes_ = channels * media::kSampleBytes;
-  opened->blocks_ = std::vector<Block>((sound.frames() + kBlockFrames - 1) / kBlockFrames);
+  opened->blocks_ = std::vector<Block>((opened->frames_ + kBlockFrames - 1) / kBlockFrames);
   return opened;
 }
 
@@ -67,14 +78,14 @@ Result<> SoundFile::load(std::size_t block) {
     if (Result<> header = stamp_ == read_stamp() ? Result<>() : read_header(); !header) return header;
     const auto file_channels = static_cast<std::size_t>(sound_.channels());
     if (file_channels != file_channels_) return fail("{} no longer has {} channels", path_.string(), file_channels_);
-    if (sound_.frames() != frames_)
+    if (frames_now_ != frames_)
       return fail("{} has been written over with another length; apply it under a new name", path_.string());
     std::vector<double> chunk(file_channels * frames);
-    if (sound_.seek(first, SEEK_SET) != first || sound_.readf(chunk.data(), frames) != frames ||
-        stamp_ != read_stamp()) {
+    if (!go_to(first) || sound_.readf(chunk.data(), frames) != frames || stamp_ != read_stamp()) {
       stamp_.reset();  // a decoder that has failed may not seek again
       return fail("cannot read {} beyond {} s", path_.string(), first / media::kSampleRate);
     }
+    next_frame_ = first + frames;
     own.bytes.resize(frames * frame_bytes_);
     std::uint8_t* out = own.bytes.data();
     for (std::size_t frame = 0; frame < chunk.size(); frame += file_channels) {

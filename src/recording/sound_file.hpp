@@ -47,6 +47,7 @@ class SoundFile {
 
   Stamp read_stamp() const;
   Result<> read_header();
+  bool go_to(std::int64_t frame);
   Result<> load(std::size_t block);
 
   std::filesystem::path path_;
@@ -55,6 +56,8 @@ class SoundFile {
   std::optional<Stamp> stamp_;  ///< when the header was read. None if it must be read again
   std::size_t file_channels_ = 0;
   std::int64_t frames_ = 0;
+  std::int64_t frames_now_ = 0;  ///< by the latest header
+  std::int64_t next_frame_ = 0;  ///< that `sound_` would read
   std::size_t frame_bytes_ = 0;
   std::vector<Block> blocks_;
   std::vector<std::size_t> held_;  ///< the blocks that have memory

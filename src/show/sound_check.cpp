@@ -1,6 +1,9 @@
 #include "show/sound_check.hpp"
 
+#include <mpg123.h>
+
 #include <fstream>
+#include <memory>
 
 #include "media/packetiser.hpp"
 
@@ -72,11 +75,20 @@ Result<> check_counted_length(RawFile& file, int channels) {
               file.size() - counted);
 }
 
-/// Without a Xing header in its first frame, the length is a guess from that frame's bit rate.
-Result<> check_mp3(RawFile& file) {
-  const std::string frame = file.text(file.after_tags(0), 4096);
-  if (frame.find("Xing") != std::string::npos || frame.find("Info") != std::string::npos) return {};
-  return fail("is an MP3 that does not say how long it is; convert it to a WAV");
+/// By a count of the file's own frames, whatever its first one says.
+std::int64_t counted_length_of_mp3(const std::filesystem::path& path) {
+  const std::unique_ptr<mpg123_handle, void (*)(mpg123_handle*)> mp3(mpg123_new(nullptr, nullptr), mpg123_delete);
+  mpg123_param(mp3.get(), MPG123_FLAGS, MPG123_QUIET | MPG123_IGNORE_INFOFRAME, 0);
+  const bool is_counted = mpg123_open(mp3.get(), path.c_str()) == MPG123_OK && mpg123_scan(mp3.get()) == MPG123_OK;
+  return is_counted ? mpg123_length(mp3.get()) : 0;
+}
+
+/// libsndfile reads no further than the length that the first frame states, or that it guesses from that frame.
+Result<std::int64_t> length_of_mp3(const std::filesystem::path& path, std::int64_t stated) {
+  constexpr std::int64_t kMostPadding = 4608;  // the first frame, and what an encoder adds at both ends
+  const std::int64_t counted = counted_length_of_mp3(path);
+  if (counted > 0 && counted <= stated + kMostPadding) return std::min(counted, stated);
+  return fail("{} is an MP3 that does not say how long it is, and would end early; convert it to a WAV", path.string());
 }
 
 /// libsndfile mends some headers by itself, and then reads all that the file holds.
@@ -89,18 +101,18 @@ bool is_read_to_its_end(const RawFile& file, const SndfileHandle& sound) {
 
 }  // namespace
 
-Result<> check_sound(const std::filesystem::path& path, const SndfileHandle& sound) {
+Result<std::int64_t> check_sound(const std::filesystem::path& path, const SndfileHandle& sound) {
   if (sound.frames() > media::samples_in(48h))
     return fail("{} does not say that it is under 48 hours long", path.string());
   RawFile file(path);
   const int kind = sound.format() & SF_FORMAT_TYPEMASK;
+  if (kind == SF_FORMAT_MPEG) return length_of_mp3(path, sound.frames());
   Result<> checked;
   if (kind == SF_FORMAT_W64) checked = check_wave64(file, sound.format() & SF_FORMAT_SUBMASK);
-  if (kind == SF_FORMAT_MPEG) checked = check_mp3(file);
   if ((kind == SF_FORMAT_WAV || kind == SF_FORMAT_WAVEX || kind == SF_FORMAT_AIFF) && !is_read_to_its_end(file, sound))
     checked = check_counted_length(file, sound.channels());
   if (!checked) return fail("{} {}", path.string(), checked.error().message);
-  return {};
+  return sound.frames();
 }
 
 }  // namespace corvane::show

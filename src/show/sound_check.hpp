@@ -8,7 +8,7 @@
 
 namespace corvane::show {
 
-/// `sound` is the file at `path`, opened with no error.
-Result<> check_sound(const std::filesystem::path& path, const SndfileHandle& sound);
+/// `sound` is the file at `path`, opened with no error. Returns how many frames it has.
+Result<std::int64_t> check_sound(const std::filesystem::path& path, const SndfileHandle& sound);
 
 }  // namespace corvane::show

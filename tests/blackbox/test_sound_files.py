@@ -28,6 +28,7 @@ def complaint(file):
 @pytest.mark.parametrize("name, options", [
     ("a.w64", "-c:a pcm_s24le"), ("a.w64", "-c:a pcm_s32le"), ("a.w64", ""), ("a.wav", "-c:a pcm_f32le"),
     ("a.wav", "-c:a pcm_f32le -rf64 always"), ("a.aiff", ""), ("a.flac", ""), ("a.mp3", ""), ("a.mp3", "-q:a 2"),
+    ("a.mp3", "-b:a 192k -write_xing 0"), ("a.mp3", "-b:a 192k -id3v2_version 0 -write_xing 0"),
 ])
 def test_a_file_that_plays_whole_and_right_is_taken(tmp_path, name, options):
     assert complaint(export(tmp_path / name, options)) is None
@@ -55,3 +56,9 @@ def test_a_large_tag_after_a_wav_is_not_taken_for_sound(tmp_path):
     with export(tmp_path / "a.wav").open("ab") as file:
         file.write(b"ID3\3\0\0" + bytes([0, 64, 0, 0]) + bytes(1 << 20))
     assert complaint(tmp_path / "a.wav") is None
+
+
+def test_joined_mp3s_are_refused_since_only_the_first_would_play(tmp_path):
+    file = export(tmp_path / "a.mp3")
+    file.write_bytes(2 * file.read_bytes())
+    assert "would end early" in complaint(file)

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 namespace corvane::recording {
 namespace {
 
@@ -33,6 +35,27 @@ TEST_F(ASoundFile, WhoseHeaderCountsOnlyAPartOfItIsRefusedByItsSenderToo) {
   write(10'000);
   std::filesystem::resize_file(path, 1 << 20);
   EXPECT_FALSE(SoundFile::open(path, 1));
+}
+
+TEST_F(ASoundFile, ThatIsAnMp3SoundsTheSameInWhateverOrderItsBlocksAreLoaded) {
+  constexpr std::int64_t kBlock = SoundFile::kBlockFrames;
+  std::vector<double> sweep(40 * kBlock);
+  for (std::size_t at = 0; at < sweep.size(); ++at) sweep[at] = 0.5 * std::sin(1e-6 * static_cast<double>(at * at));
+  SndfileHandle(path, SFM_WRITE, SF_FORMAT_MPEG | SF_FORMAT_MPEG_LAYER_III, 1, 48'000)
+      .write(sweep.data(), std::ssize(sweep));
+  ASSERT_EQ(SndfileHandle(path).read(sweep.data(), std::ssize(sweep)), std::ssize(sweep));
+
+  const std::unique_ptr<SoundFile> file = SoundFile::open(path, 1).value();
+  for (const std::int64_t block : {0, 1, 2, 3, 30, 31, 12, 13, 39, 2, 20, 0}) {
+    std::vector<std::uint8_t> content(3 * kBlock);
+    ASSERT_TRUE(file->keep_only({block * kBlock}) && file->read(block * kBlock, content));
+    double worst = 0;
+    for (std::int64_t at = 0; at < kBlock; ++at) {
+      const auto heard = static_cast<std::int16_t>(content[3 * at] << 8 | content[3 * at + 1]);
+      worst = std::max(worst, std::abs(heard / 32768.0 - sweep[block * kBlock + at]));
+    }
+    EXPECT_LT(worst, 1e-4) << "block " << block;
+  }
 }
 
 }  // namespace

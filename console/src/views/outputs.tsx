@@ -5,38 +5,18 @@ import { useState } from "preact/hooks";
 import { usePoll } from "../api";
 import { Live } from "../live";
 import { State } from "../parts/marks";
+import { Output } from "../types";
 import { counted, pageOf, samplesIn } from "../words";
 import { Changes, useChanges } from "./patch/changes";
 import { Confirmation } from "./patch/confirmation";
-
-interface Output {
-  receiver: string;
-  output: number;
-  kind: "audio" | "video";
-  stream: string | null;
-  channel: number | null;
-  label: string;
-  channel_label: string;
-  delay_samples: number;
-  muted: boolean;
-  gain_db: number;
-  polarity: "normal" | "inverted";
-  locked: boolean;
-  silence_alarm_s: number;
-  clipping_alarm: boolean;
-  tone: boolean;
-  silent: boolean;
-  clipping: boolean;
-  standing: "confirmed" | "pending" | "unconfirmed";
-}
 
 const mostRows = 64;
 const tone = { level_dbfs: -20, hz: 1000, seconds: 10 };
 const silenceS = 10;
 
 /** A mute keeps its place among the mutes, and waits for nothing else. */
-const set = (changes: Changes, label: string, edit: object) =>
-  changes.send({ label, path: "/outputs", body: { edits: [edit] }, queue: "muted" in edit ? "mutes" : "settings" });
+const set = (changes: Changes, label: string, ...edits: object[]) =>
+  changes.send({ label, path: "/outputs", body: { edits }, queue: edits.every((it) => "muted" in it) ? "mutes" : "settings" });
 
 function Gain({ name, output, onSet }: { name: string; output: Output; onSet: (decibels: number) => void }) {
   const [typed, setTyped] = useState<string | null>(null);
@@ -57,6 +37,7 @@ function Gain({ name, output, onSet }: { name: string; output: Output; onSet: (d
       <button disabled={typed === null} aria-label={`Set the gain of ${name}`}>
         Set dB
       </button>
+      {typed !== null && +typed !== output.gain_db && <State tone="pending">not sent: it is {output.gain_db}</State>}
     </form>
   );
 }
@@ -121,27 +102,35 @@ function Row({ output, changes }: { output: Output; changes: Changes }) {
   );
 }
 
+const useOutputs = (query: string | null, changes: Changes) =>
+  usePoll<{ outputs: Output[]; total: number }>(query && `/outputs?limit=${mostRows}&${query}`, 500, changes.news).value;
+
 export function Outputs({ live, subject }: { live: Live; subject?: string }) {
   const changes = useChanges();
   const [search, setSearch] = useState<string | null>(null);
   const [asking, setAsking] = useState<"Mute" | "Unmute" | null>(null);
   const words = search?.trim();
   const receiver = search === null ? subject ?? "*" : !words ? "*" : /[*?[]/.test(words) ? words : `*${words}*`;
-  const path = `/outputs?limit=${mostRows}&receiver=${encodeURIComponent(receiver)}`;
-  const listed = usePoll<{ outputs: Output[]; total: number }>(path, 500, changes.news).value;
-  const these = receiver === "*" ? "every output of the show" : `every output of ${receiver}`;
+  const ofReceivers = useOutputs(`receiver=${encodeURIComponent(receiver)}`, changes);
+  // Words that name no receiver may be a label, a stream or one output.
+  const isByRow = !!words && ofReceivers?.total === 0;
+  const found = useOutputs(isByRow ? `find=${encodeURIComponent(words)}` : null, changes);
+  const listed = isByRow ? found : ofReceivers;
+  const places = isByRow ? (found?.outputs ?? []).map(({ receiver, output }) => ({ receiver, output })) : [{ receiver }];
+  const areAllShown = !isByRow || (places.length > 0 && places.length === found?.total);
+  const these = isByRow ? `the ${counted(places.length, "output")} shown` : `every output of ${receiver === "*" ? "the show" : receiver}`;
   return (
     <section class="card stack">
       <div class="bar">
         <input
           type="search"
-          placeholder="Receiver or pattern"
+          placeholder="Receiver, pattern or label"
           aria-label="Find receivers"
           value={search ?? subject ?? ""}
           onInput={(event) => (setSearch(event.currentTarget.value), setAsking(null))}
         />
         {(["Mute", "Unmute"] as const).map((verb) => (
-          <button disabled={!!live.forbidden} onClick={() => setAsking(verb)}>
+          <button disabled={!!live.forbidden || !areAllShown} onClick={() => setAsking(verb)}>
             {verb} {receiver === "*" ? "all" : "these"}
           </button>
         ))}
@@ -149,11 +138,11 @@ export function Outputs({ live, subject }: { live: Live; subject?: string }) {
           {changes.news ? <State tone={changes.news.tone}>{changes.news.text}</State> : <span class="dim">{live.forbidden}</span>}
         </p>
       </div>
-      {asking && (
+      {asking && areAllShown && (
         <Confirmation
           question={`${asking} ${these}?`}
           verb={asking}
-          onConfirm={() => set(changes, `${asking} ${these}`, { receiver, muted: asking === "Mute" })}
+          onConfirm={() => set(changes, `${asking} ${these}`, ...places.map((place) => ({ ...place, muted: asking === "Mute" })))}
           onClose={() => setAsking(null)}
         />
       )}

@@ -46,7 +46,15 @@ export function PatchFile({ kind, live, changes }: { kind: keyof typeof kinds; l
     work().catch((error) => setMistake(error instanceof Refusal ? error.message : "The controller is not answering."));
   };
 
-  const download = async () => offer(`${live.plant.show.name}.${ending}`, await fetchText(from, { patienceMs }));
+  const [mayBeOld, setMayBeOld] = useState(false);
+  const download = async (unconfirmed = false) => {
+    setMayBeOld(false);
+    const text = await fetchText(`${from}?unconfirmed=${unconfirmed}`, { patienceMs }).catch((error) => {
+      setMayBeOld(error instanceof Refusal && error.status === 503);
+      throw error;
+    });
+    offer(`${live.plant.show.name}${unconfirmed ? " (unconfirmed)" : ""}.${ending}`, text);
+  };
   const choose = async (input: HTMLInputElement) => {
     const file = input.files?.[0];
     if (!file) return;
@@ -66,6 +74,7 @@ export function PatchFile({ kind, live, changes }: { kind: keyof typeof kinds; l
       <h2>{title}</h2>
       <div class="bar">
         <button onClick={() => attempt(download)}>Download a {kind}</button>
+        {mayBeOld && <button onClick={() => attempt(() => download(true))}>Download it unconfirmed</button>}
         {!live.forbidden && (
           <label class="button">
             {verb} a {kind}…

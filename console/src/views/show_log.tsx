@@ -22,6 +22,7 @@ function phraseOf(entry: Entry): [Tone, string] | undefined {
   const { kind, title, name, clock, network } = entry;
   if (kind === "alarm") return [entry.severity!, title!];
   if (kind === "cleared") return ["good", `Over: “${title}”`];
+  if (kind === "hidden") return ["warning", `No longer in view: “${title}”`];
   if (kind === "shelved" || kind === "unshelved") return ["warning", `${entry.who || "Somebody"} ${kind} “${entry.key}”`];
   if (kind === "grandmaster") return ["good", `Grandmaster ${name} leads`];
   if (kind === "controller" && entry.leading) return ["good", `${name} took charge of the patch`];

@@ -33,7 +33,7 @@ int check_wav(const Value& value, const std::filesystem::path& path) {
     value.reject("{} has {} channels at {} Hz; convert it to 48000 Hz, with {} channels at most", path.string(),
                  wav.channels(), wav.samplerate(), media::kMaxChannels);
   }
-  if (const Result<> sound = check_sound(path, wav); !sound) value.reject("{}", sound.error().message);
+  if (const auto sound = check_sound(path, wav); !sound) value.reject("{}", sound.error().message);
   return wav.channels();
 }
 

@@ -2,7 +2,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { ask, pause, Refusal, ticket } from "../../api";
 import { Tone, toneOfOutcome } from "../../tones";
-import { Feed, Health, Outputs, Reply, Route } from "../../types";
+import { Feed, Health, Output, Outputs, Reply, Route, Show } from "../../types";
 
 export interface Change {
   label: string;
@@ -23,8 +23,10 @@ interface Done {
   touches: Outputs[];
   before: Feed[];
   after?: Feed[];
-  /** In another version of the show, the names in `before` may mean other things. */
-  showVersion?: number;
+  /** After a change of these, the names in `before` may mean other things. */
+  names?: string;
+  /** Of a recall: its id, and the outputs as they were, since one with no route has a delay too. */
+  recall?: { id: string; outputs: Output[] };
   /** False until the change has had its first answer, and `before` and `after` are known. */
   isKnown: boolean;
   /** Such a change is listed too, so that Undo does not reach past it unasked. */
@@ -59,7 +61,29 @@ async function feedsOn(touches: Outputs[]): Promise<Feed[]> {
     .map(({ channel_labels: _, output_labels: __, ...feed }) => feed);
 }
 
-const showVersion = async () => (await ask<Health>("/health")).show_version;
+const lastNames = { version: -1, names: "" };
+
+/** The show's devices and streams, in the order of their births, which a swap of names changes. */
+async function showNames() {
+  const version = (await ask<Health>("/health")).show_version;
+  if (version === lastNames.version) return lastNames.names;
+  const { devices, streams } = await ask<Show>("/show?unconfirmed=true");
+  const names = JSON.stringify([devices.map(({ name }) => name), streams.map(({ name, sender }) => [name, sender])]);
+  return Object.assign(lastNames, { version, names }).names;
+}
+
+const isOn = ({ receiver, output }: Output, outputs: Outputs) => overlap({ receiver, output, channels: 1 }, outputs);
+
+async function outputsOn(touches: Outputs[]) {
+  const { outputs } = await ask<{ outputs: Output[] }>("/outputs");
+  return outputs.filter((output) => touches.some((each) => isOn(output, each)));
+}
+
+function noteOnLocks(outputs: Output[]) {
+  const locked = outputs.filter((it) => it.locked).map((it) => `${it.receiver}:${it.output}`);
+  const more = locked.length > 4 ? ` and ${locked.length - 4} more` : "";
+  return locked.length > 0 ? `but it leaves out what is locked: ${locked.slice(0, 4).join(", ")}${more}` : "";
+}
 
 const ownIds = new Set<string>();
 const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part) => part.toString(36)).join("");
@@ -71,6 +95,8 @@ interface Open {
   accepted: boolean;
   /** The controller's last answer was that it cannot take it yet. */
   isPutOff?: boolean;
+  /** Told with its acknowledgement. */
+  note?: string;
 }
 
 /** In the order in which the operator made them. */
@@ -126,7 +152,7 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       await onAccepted?.(reply);
       onAccepted = undefined;
       mine.accepted = true;
-      report(reply.outcome, reply.reason);
+      report(reply.outcome, [reply.reason, reply.outcome === "pending" ? "" : mine.note].filter(Boolean).join(", "));
       if (reply.outcome !== "pending") return;
     } catch (error) {
       if (error instanceof Refusal && error.status !== 503 && error.status !== 307)
@@ -184,17 +210,25 @@ function send(change: Change) {
     const { touches } = change;
     if (!touches) return deliver(mine, async () => void Object.assign(done, { isIrreversible: true, isKnown: true }));
     const isCorrection = earlier.some((it) => orderMatters(it, change));
-    const look = async () => ({ version: await showVersion(), since: await endOfLog(), before: await feedsOn(touches) });
+    const isRecall = change.path.startsWith("/scenes/");
+    const look = async () => ({
+      names: await showNames(),
+      since: await endOfLog(),
+      before: await feedsOn(touches),
+      outputs: isRecall ? await outputsOn(touches) : [],
+    });
     let seen = await look().catch(() => null);
     // The earlier change goes on being sent, so its correction must too.
     while (!seen && isCorrection) seen = await pause(500).then(look).catch(() => null);
     if (!seen) return tell(label, "not sent", "the controller is not answering");
-    const { version, since, before } = seen;
+    const { names, since, before, outputs } = seen;
+    mine.note = noteOnLocks(outputs);
     await deliver(mine, async (reply) => {
       // The request or its answer may have been slow. The difference is its own work only if nobody else has patched.
       const after = await feedsOn([...touches, ...before]);
       const isOwn = !(await isShared(reply, since).catch(() => true));
-      Object.assign(done, { before, after: isOwn ? after : undefined, showVersion: version, isKnown: true });
+      if (isRecall) done.recall = { id: reply.id, outputs };
+      Object.assign(done, { before, after: isOwn ? after : undefined, names, isKnown: true });
     });
   }).finally(forget);
 }
@@ -204,18 +238,27 @@ const lacking = (feeds: Feed[], others: Feed[]) => {
   return feeds.filter((feed) => !known.has(JSON.stringify(feed)));
 };
 
+/** Each output that had no route in `earlier` gets its delay back. */
+function removalsOf(feed: Feed, earlier: Output[]) {
+  const { receiver, output, channels } = feed;
+  const delays = earlier
+    .filter((it) => isOn(it, feed) && it.stream === null && it.delay_samples !== feed.delay_samples)
+    .map(({ output, delay_samples }) => ({ action: "delay", receiver, output, channels: 1, delay_samples }));
+  return [...delays, { action: "remove", receiver, output, channels }];
+}
+
 /** The edits that take a change back, or why there are none. They never overwrite somebody else's later work. */
 async function reversalOf(done: Done) {
   if (done.isIrreversible) return "it cannot be taken back";
-  const [now, version] = [await feedsOn([...done.touches, ...done.before]), await showVersion()];
+  const [now, names] = [await feedsOn([...done.touches, ...done.before]), await showNames()];
   const gone = lacking(done.before, now);
   const come = lacking(now, done.before);
   if (gone.length + come.length === 0) return "there is nothing to take back";
-  if (version !== done.showVersion) return "a show file has been applied since";
+  if (names !== done.names) return "a show file has been applied since, with other names";
   if (!done.after) return "another change to that receiver came at the same time";
   if (JSON.stringify(now) !== JSON.stringify(done.after)) return "those outputs have been changed since";
   return [
-    ...come.map(({ receiver, output, channels }) => ({ action: "remove", receiver, output, channels })),
+    ...come.flatMap((feed) => removalsOf(feed, done.recall?.outputs ?? [])),
     ...gone.map((feed) => ({ action: "add", ...feed })),
   ];
 }
@@ -234,7 +277,7 @@ async function undo() {
     if (undosAhead.some((done) => done.undo === "declined")) return delete last.undo;
     const edits = await reversalOf(last).catch(() => "the controller is not answering");
     if (typeof edits === "string") return tell(label, "not sent", edits);
-    mine.change.body = { edits, together: true };
+    mine.change.body = { edits, together: true, ...(last.recall && { id: `${freshId()}-undoes-${last.recall.id}` }) };
     await deliver(mine, async () => (delete last.undo, unlist(last)));
   });
   if (last.undo) last.undo = "declined";

@@ -46,6 +46,8 @@ export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
     const scene = tidied(name);
     setName("");
     if (!scene) return changes.tell("Save", "not sent", "a scene needs a name");
+    // A browser would take these for folders.
+    if (/^\.\.?$/.test(scene)) return changes.tell("Save", "not sent", "a scene's name needs more than dots");
     // The list is read afresh, because somebody else may have just used the name.
     const rest = ask<Listing>(listing)
       .catch(() => listed)
