@@ -152,6 +152,15 @@ def test_a_reused_name_is_refused_in_a_new_folder_with_a_plants_keys(tmp_path):
     deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill", box = "hired"', renamed), racks)
 
 
+@pytest.mark.xfail(strict=True, reason="only the first folder records the rename")
+def test_a_new_folder_knows_a_rename_that_has_left_the_file(tmp_path):
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill"'), racks_for("fill"))
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "side", was = "fill"'), racks_for("side"))
+    (tmp_path / "new/out").mkdir(parents=True)
+    shutil.copy(tmp_path / "out/show.key", tmp_path / "new/out")
+    assert deploy(tmp_path / "new", with_amplifiers(tmp_path, 'name = "side"', 'name = "fill"'), racks_for("side", "fill")).returncode == 2
+
+
 @pytest.mark.parametrize("staying", [("left", "right"), ("left",)])
 def test_an_old_swap_moves_no_box_in_a_folder_that_lists_no_former_names(tmp_path, staying):
     nodes = {"left": 'name = "left", was = "right"', "right": 'name = "right", was = "left"'}
