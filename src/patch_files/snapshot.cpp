@@ -206,15 +206,25 @@ std::vector<Difference> differences_left_by_apply(const show::Show& running, con
   std::erase_if(left, [&](const auto& each) {
     return !file.contains(each.first) && each.second.source == feed_at(last_file, each.first).source;
   });
+  std::map<std::string, std::int32_t> replaced_delays;  // the crew's, by output
   for (const auto& [output, feed] : file) {
     const OutputFeed was = feed_at(last_file, output);
     if (feed.source != was.source) left[output] = feed;
     const auto own = left.find(output);
     if (own == left.end()) continue;
-    if (feed.delay_samples != was.delay_samples) own->second.delay_samples = feed.delay_samples;
+    if (feed.delay_samples != was.delay_samples) {
+      const std::int32_t live = std::exchange(own->second.delay_samples, feed.delay_samples);
+      if (live != was.delay_samples && live != feed.delay_samples)
+        replaced_delays[in_words(output.first, output.second)] = live;
+    }
     if (feed.backup != was.backup && own->second.source == feed.source) own->second.backup = feed.backup;
   }
-  return differences(left, file);
+  std::vector<Difference> found = differences(left, file);
+  for (Difference& each : found) {
+    if (const auto live = replaced_delays.find(each.name); live != replaced_delays.end())
+      each.detail += fmt::format("; the apply does replace its live delay of {}", delay_text(live->second));
+  }
+  return found;
 }
 
 }  // namespace corvane::patch_files
