@@ -368,20 +368,27 @@ Result<Exit> ControllerClient::change_at(const std::string& at, const std::strin
 
 /// Empty if nothing is armed under --id, and an error if only an unheard receiver could tell. A leader has just
 /// answered, so none is waited for.
+Json ControllerClient::ask_once(const std::string& target) {
+  const double wait_s = std::exchange(wait_s_, 0);
+  const Result<http::Response> response = persist({"GET", target});
+  wait_s_ = wait_s;
+  Json answer = response ? Json::parse(response->body, nullptr, false) : Json();
+  return answer.is_object() ? answer : Json::object();
+}
+
+bool ControllerClient::has_been_taken() {
+  if (id_.empty()) return false;
+  const Json outcome = ask_once("/api/v1/requests/" + http::percent_encoded(id_) + "?wait_ms=0")["outcome"];
+  return outcome.is_string() && outcome != "refused" && outcome != "unavailable";
+}
+
 Result<std::string> ControllerClient::time_of_first_try(const std::string& path, const Json& body) {
-  const auto ask = [&](const std::string& target) {
-    const double wait_s = std::exchange(wait_s_, 0);
-    const Result<http::Response> response = persist({"GET", target});
-    wait_s_ = wait_s;
-    Json answer = response ? Json::parse(response->body, nullptr, false) : Json();
-    return answer.is_object() ? answer : Json::object();
-  };
   // The receivers' tables outlive the log.
-  Json armed = ask("/api/v1/armed?unconfirmed=true");
+  Json armed = ask_once("/api/v1/armed?unconfirmed=true");
   for (Json& change : armed["changes"]) {
     if (change.is_object() && change["id"] == id_ && change["at"].is_string()) return change["at"];
   }
-  if (ask("/api/v1/requests/" + http::percent_encoded(id_)).contains("outcome")) return std::string();
+  if (ask_once("/api/v1/requests/" + http::percent_encoded(id_)).contains("outcome")) return std::string();
   if (!armed["changes"].is_array()) return fail("no controller can say what is armed under the id {}", id_);
   const Json& unheard = armed["unheard"];
   const auto wait_for = [&](const Json& receiver) {
@@ -392,7 +399,7 @@ Result<std::string> ControllerClient::time_of_first_try(const std::string& path,
     if (std::count(unheard.begin(), unheard.end(), edit["receiver"]) > 0) return wait_for(edit["receiver"]);
   }
   // A scene is not listed while an unheard receiver may have a part of it.
-  if (!unheard.empty() && !body.contains("edits") && !ask(path.substr(0, path.rfind('/'))).contains("routes"))
+  if (!unheard.empty() && !body.contains("edits") && !ask_once(path.substr(0, path.rfind('/'))).contains("routes"))
     return wait_for(unheard.front());
   return std::string();
 }

@@ -26,6 +26,9 @@ class ControllerClient {
 
   bool may_be_retry() const { return !id_.empty(); }
 
+  /// Whether the leader's log has a request under --id, so that sending it again starts nothing.
+  bool has_been_taken();
+
   const Remote& remote() const { return remote_; }
 
   /// Those that --controller names.
@@ -75,6 +78,7 @@ class ControllerClient {
   Result<api::TimeZone> time_zone();
   Result<std::string> body_of(Result<http::Response> response);
   Result<std::string> resolve_time(const std::string& text);
+  Json ask_once(const std::string& target);
   Result<std::string> time_of_first_try(const std::string& path, const Json& body);
   Exit unknown(const std::string& id, const std::string& why) const;
   Result<std::string> fetch(http::Request request);

@@ -65,6 +65,10 @@ Result<Exit> send(Arguments& arguments, const std::string& path, const std::stri
     const Result<Json> preview = client.post(path + "/preview", body);
     // A file that does not fit the plant may be a retry, which only the request itself can find out.
     if (!preview && (arguments.only_preview || asks || !client.may_be_retry())) return client.give_up(preview.error());
+    if (preview && !arguments.only_preview && client.has_been_taken()) {
+      fmt::print("That id has been taken already, so {} is not carried out again.\n", arguments.file);
+      return client.change("POST", path, std::move(body));
+    }
     if (preview) print_preview(arguments, *preview);
     if (arguments.only_preview) return Exit::ok;
     if (asks && !is_told_to_go_on()) return fail("nothing has been changed");

@@ -264,6 +264,15 @@ def test_so_does_one_whose_controller_dies_too(tmp_path):
             eventually(lambda: ("wedge-1", output, "vocal") in api.routes())
 
 
+def test_a_sheet_that_is_sent_again_under_its_id_lists_no_change_that_it_will_not_make(tmp_path):
+    sheet = as_file("receiver,output,stream,channel,label\nwedge-1,1,vocal,1,Drummer\n", tmp_path / "sheet.csv")
+    with patchable(tmp_path) as (plant, api):
+        assert "Drummer" in ask(plant, "route", "import", sheet, "--id", "once")
+        ask(plant, "label", "wedge-1:1", "Singer")
+        said = ask(plant, "route", "import", sheet, "--id", "once")
+        assert "not carried out again" in said and "Drummer" not in said
+
+
 def test_a_file_that_cannot_be_written_whole_leaves_the_earlier_one(tmp_path):
     no_room = ("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh")
     with patchable(tmp_path) as (plant, api):
