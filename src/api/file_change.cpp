@@ -18,6 +18,7 @@ struct Lists {
   std::optional<ShowTime> time;
   bool is_show_confirmed = false;
   patch_files::HeardBoxes heard;
+  std::string store_trouble;
 };
 
 std::map<std::string, std::string> armed_scenes(const std::vector<control::ListedDevice>& devices) {
@@ -39,7 +40,8 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Work work
                                                desk.discoveries(),
                                                desk.show_time(),
                                                has_confirmed_show(desk),
-                                               patch_files::boxes_heard_by(desk)});
+                                               patch_files::boxes_heard_by(desk),
+                                               why_none_can_confirm(desk)});
     if (needs_scenes || !armed_scenes(lists->devices).empty()) lists->scenes = desk.scenes();
     return lists;
   };
@@ -48,6 +50,7 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Work work
       LivePlant plant{running, patch_files::snapshot_of(lists->devices, std::move(lists->scenes)),
                       std::move(lists->announced), lists->time, lists->is_show_confirmed};
       plant.heard = std::move(lists->heard);
+      plant.store_trouble = lists->store_trouble;
       plant.armed_scenes = armed_scenes(lists->devices);
       for (const control::ListedDevice& device : lists->devices) {
         if (device.may_have_more || (!device.reconciled && !device.outputs.empty()))
@@ -184,6 +187,7 @@ void answer_with_file(Service& service, const Call& call, bool needs_scenes,
                       const std::function<http::Response(const LivePlant&)>& write) {
   const auto work = [write, may_be_old = call.text("unconfirmed") == "true"](const LivePlant& plant) {
     if (may_be_old || (plant.unheard.empty() && plant.is_show_confirmed)) return write(plant);
+    if (!plant.store_trouble.empty()) return error_response(503, plant.store_trouble);
     if (plant.unheard.empty()) return error_response(503, kShowUnconfirmed);
     return error_response(
         503,

@@ -16,6 +16,18 @@ inline bool has_confirmed_show(const control::ControllerApi& desk) {
 inline constexpr char kShowUnconfirmed[] =
     "most keepers have not been heard, and may have a later show; switch them on, or ask for an unconfirmed file";
 
+/// Receivers and keepers confirm only what the store has saved. Empty unless that is why they have not.
+inline std::string why_none_can_confirm(const control::ControllerApi& desk) {
+  const std::string trouble = desk.leadership().trouble;
+  if (trouble.empty()) return {};
+  const std::vector<control::ListedDevice> devices = desk.devices();
+  const auto is_near = [](const control::ListedDevice& it) { return it.reachable.red || it.reachable.blue; };
+  if (std::ranges::any_of(devices, &control::ListedDevice::reconciled) || std::ranges::none_of(devices, is_near))
+    return {};
+  return control::kCannotSave + trouble +
+         ", so it cannot confirm that its copy is current; mend that, or ask for an unconfirmed file";
+}
+
 /// The plant as the leader knew it at one moment.
 struct LivePlant {
   const show::Show& show;
@@ -27,6 +39,7 @@ struct LivePlant {
   patch_files::HeardBoxes heard;
   std::map<std::string, std::string> armed_scenes;  ///< each with the id of a request that has armed it
   TimeZone time_zone{};
+  std::string store_trouble{};  ///< see why_none_can_confirm()
 };
 
 /// Answers with what `write` makes of the plant, on another thread. It may throw BadRequest.

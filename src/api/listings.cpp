@@ -216,8 +216,10 @@ void get_log(Service& service, const Call& call) {
 }
 
 void get_export(Service& service, const Call& call) {
-  const auto answer = [&service, call](const std::pair<Devices, bool>& known) {
-    const auto& [devices, is_show_confirmed] = known;
+  const auto answer = [&service, call](const std::tuple<Devices, bool, std::string>& known) {
+    const auto& [devices, is_show_confirmed, store_trouble] = known;
+    if (!is_show_confirmed && !store_trouble.empty() && call.text("unconfirmed") != "true")
+      return call.refuse(503, store_trouble);
     show::Show live = service.show;
     live.latency = live.written_latency.value_or(live.latency);
     live.routes.clear();
@@ -249,7 +251,9 @@ void get_export(Service& service, const Call& call) {
     if (!is_show_confirmed) doubts += "# Most keepers had not confirmed this version of the show.\n";
     call.responder->respond({200, {{"content-type", "application/toml"}}, doubts + show::to_toml(live)});
   };
-  const auto ask = [](ControllerApi& desk) { return std::pair(desk.devices(), has_confirmed_show(desk)); };
+  const auto ask = [](ControllerApi& desk) {
+    return std::tuple(desk.devices(), has_confirmed_show(desk), why_none_can_confirm(desk));
+  };
   service.ask_about_show(call, ask, answer, call.text("unconfirmed") == "true");
 }
 

@@ -78,6 +78,7 @@ std::uint64_t digest_of_request(Request request) {
   request.who.clear();
   request.ticket.reset();
   request.is_half_done = request.may_have_ended = false;
+  request.follows = 0;
   if (request.offset) request.at.reset();
   const auto forget_what_may_differ = [](Edit& edit) {
     if (edit.announced) edit.foreign.reset();
@@ -139,6 +140,19 @@ void sum_up(Reply& reply) {
       some_of(reply.receivers, ", ", std::mem_fn(&Progress::late), std::mem_fn(&Progress::receiver));
   if (!late.empty()) reply.reason = "switched late: " + late;
   if (reply.outcome == Outcome::unprotected) reply.reason = "an emergency patch, which may rest on one network";
+}
+
+std::set<std::string_view> receiver_names(const Request& request) {
+  std::set<std::string_view> names;
+  const auto* patch = std::get_if<Patch>(&request.action);
+  const auto* save = std::get_if<SaveScene>(&request.action);
+  if (save) names.insert(save->receivers.begin(), save->receivers.end());
+  if (patch || (save && save->routes)) {
+    for (const Edit& edit : patch ? patch->edits : *save->routes) names.insert(edit.receiver);
+  }
+  for (std::size_t each = 0; patch && each < patch->settings.size(); ++each)
+    names.insert(patch->settings[each].receiver);
+  return names;
 }
 
 void supersede_if_refused(Reply& reply) {

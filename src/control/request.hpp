@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -193,11 +194,17 @@ struct Request {
   /// It may have had its outcome already, which a ticket otherwise denies.
   bool may_have_ended = false;
 
+  /// The apply that made it half done. It does not end while a receiver which that removes may be playing.
+  RequestKey follows = 0;
+
   bool is_known_to_be_open() const { return ticket && !may_have_ended; }
 };
 
 /// Of what is asked, to tell a retry from a reused id. It leaves out the author, so a colleague's retry is one too.
 std::uint64_t digest_of_request(Request request);
+
+/// The names and patterns by which it gives its receivers.
+std::set<std::string_view> receiver_names(const Request& request);
 
 /// One line for the log.
 std::string describe(const Request& request);
@@ -217,6 +224,9 @@ constexpr std::string_view name(Outcome outcome) {
                                          "superseded", "refused",      "unavailable"};
   return kNames[static_cast<int>(outcome)];
 }
+
+/// Begins a reason while the leader's store fails.
+inline constexpr char kCannotSave[] = "the controller cannot save: ";
 
 /// The reason given when only a device still remembers a refusal.
 inline constexpr char kRefusedBefore[] = "an earlier try was refused";

@@ -124,7 +124,7 @@ CORVANE_FIELDS(Label, name, index, text, of);
 CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals, kind, side,
                labels);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
-CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done, may_have_ended);
+CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done, may_have_ended, follows);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late, outputs);
 CORVANE_FIELDS(Loss, receiver, output, channels, stream, scene, armed, why);
 CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses, ticket);
@@ -133,7 +133,7 @@ CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses
 
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
 CORVANE_FIELDS(RequestLog::Entry, reply, time, who, what, digest, patched, patched_at, receivers, awaits_all, recalls,
-               withdraws, is_half_done, unticketed_scene);
+               withdraws, is_half_done, unticketed_scene, unticketed_names, follows);
 
 // ---- What is sent, stored or digested as a whole
 

@@ -84,6 +84,7 @@ class Steps {
   Reply send(Hold hold) {
     patch_.hold = hold;
     asked_.request.is_half_done = is_half_done();
+    asked_.request.follows = is_half_done() ? control::key_of(edit_id_) : 0;
     return desk_.submit(asked_.request);
   }
 

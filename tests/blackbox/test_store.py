@@ -98,13 +98,29 @@ def test_a_plant_that_is_started_again_on_its_disks_plays_the_same_patch(tmp_pat
         assert_nothing_is_lost(plant, api, routes, "night")
 
 
-def test_a_full_disk_acknowledges_nothing_says_so_and_recovers_by_itself(tmp_path):
+@pytest.fixture
+def small_disk(tmp_path):
     small = tmp_path / "small"
     small.mkdir()
     under = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount -t tmpfs -o size=2m none "$0" && exec "$@"', small]
     if subprocess.run([*under, "true"], capture_output=True).returncode != 0:
         pytest.skip("this machine does not let a test mount a small disk in a namespace of its own")
+    return small, under
 
+
+def test_a_controller_that_restarts_on_a_full_disk_blames_that_for_an_unconfirmed_backup(tmp_path, small_disk):
+    small, under = small_disk
+    with patchable(tmp_path, "--store", small / "control.db", under=under) as (plant, api):
+        with pytest.raises(OSError, match="No space"):
+            Path(f"/proc/{plant.launcher.pid}/root{small}/ballast").write_bytes(bytes(4 << 20))
+        plant.fault("power-off", "node=control", "for=100ms")
+        for words in (("backup", tmp_path / "backup"), ("route", "export")):
+            eventually(lambda: "the disk is full, so it cannot confirm" in plant.ask(*words, "--wait", 0).stderr, 30)
+        assert plant.ask("backup", tmp_path / "backup", "--unconfirmed", "--wait", 300).returncode == 0
+
+
+def test_a_full_disk_acknowledges_nothing_says_so_and_recovers_by_itself(tmp_path, small_disk):
+    small, under = small_disk
     with patchable(tmp_path, "--store", small / "control.db", under=under) as (plant, api):
         api.acknowledged(add("vocal", "wedge-1"))
         before = api.routes()

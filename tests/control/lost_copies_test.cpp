@@ -40,6 +40,23 @@ TEST_F(ALostStore, RunsNoRecallThereThatWasRefused) {
   expect_no_late_run_of(request(RecallScene{"act"}), Outcome::refused);
 }
 
+TEST_F(ALostStore, RunsNoLatePatchAtARackThatHasComeToMatchIt) {
+  const Request by_name = request(add(0, 4, 1));
+  const Request by_pattern = request(Edit{Verb::add, "*-0", 6, "mix-2"});
+  for (const Request& patch : {by_name, by_pattern}) ASSERT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  const Blob file = model.edited_file([](Plant& it) { std::swap(it.devices[0].name, it.devices[1].name); });
+  ASSERT_EQ(ask(ApplyShow{file}, 3s).outcome, Outcome::acknowledged);
+  model.node(0).cut = {true, true};
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  for (const Request& patch : {by_name, by_pattern}) EXPECT_EQ(ask(patch).outcome, Outcome::pending);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+  model.node(0).cut = {};
+  model.run_for(3s);
+  for (const Request& patch : {by_name, by_pattern}) EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
 TEST_F(ALostStore, SaysWhatToSwitchOnWhileItHearsNoBox) {
   for (NodeId id = 0; id < model.controller().id; ++id) model.node(id).power_off();
   reboot_with(model.controller(), {});
@@ -49,6 +66,41 @@ TEST_F(ALostStore, SaysWhatToSwitchOnWhileItHearsNoBox) {
   EXPECT_EQ(desk().show_backing(), ControllerApi::Backing::unheard);
   for (NodeId id = 0; id < model.controller().id; ++id) model.node(id).power_on();
   EXPECT_EQ(outcome_after(5s, waiting), Outcome::acknowledged);
+}
+
+/// Rack 1 misses an apply. Rack 2, another keeper, goes back with the store, and only those two are heard at first.
+class AnApplyThatMostKeepersLack : public AtTheDesk {
+ protected:
+  void lose_it_for_a_while(const Request& apply) {
+    const Contents store = model.store().contents;
+    const Contents disk = model.node(2).disk.contents;
+    model.node(1).power_off();
+    ASSERT_EQ(ask(apply, 5s).outcome, Outcome::acknowledged);
+    for (const NodeId away : {0, 3}) model.node(away).cut = {true, true};
+    reboot_with(model.controller(), store);
+    reboot_with(model.node(2), disk);
+    model.node(1).power_on();
+    model.run_for(5s);
+    EXPECT_FALSE(desk().devices()[0].reconciled) << "so no backup or export is confirmed";
+    for (const NodeId away : {0, 3}) model.node(away).cut = {};
+    model.run_for(5s);
+  }
+};
+
+TEST_F(AnApplyThatMostKeepersLack, ComesBackFromAnyBoxThatRunsIt) {
+  const Request apply = request(ApplyShow{model.edited_file([](Plant& it) { it.devices[0].outputs = 16; })});
+  lose_it_for_a_while(apply);
+  EXPECT_EQ(desk().show()->version, 2);
+  EXPECT_EQ(ask(apply).outcome, Outcome::acknowledged);
+  EXPECT_EQ(desk().show()->version, 2);
+}
+
+TEST_F(AnApplyThatMostKeepersLack, IsOfferedToTheCrewIfItWouldRemoveARoute) {
+  ASSERT_EQ(ask(add(0, 6, 1)).outcome, Outcome::acknowledged);
+  const Blob file = model.edited_file([](Plant& it) { it.devices[0].outputs = 4; });
+  lose_it_for_a_while(request(ApplyShow{.file = file, .may_remove = {"*"}}));
+  EXPECT_THAT(desk().forks(), testing::ElementsAre(testing::Field(&Fork::is_preferred, true)));
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
 }  // namespace

@@ -194,6 +194,24 @@ TEST(ARestore, BringsBackWhichRenamesOfTheCrewsFileHaveBeenUsed) {
   }
 }
 
+TEST(ARestore, IsPendingWhileARackThatItRemovesMayPlayOn) {
+  RunningPlant plant(parsed(std::string(kGig).insert(
+      kGig.find(R"({ name = "amp")"),
+      R"({ name = "guest", kind = "amplifier", outputs = 2, voter = false, keeper = false }, )")));
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "guest", 0, "mix"}}}), IsAcknowledged());
+  plant.model.node(0).cut = {true, true};
+  plant.model.run_for(5s);
+  const control::Reply waiting = plant.restore(RunningPlant(parsed(kGig)).back_up());
+  EXPECT_EQ(waiting.outcome, Outcome::pending);
+  EXPECT_THAT(waiting.reason, HasSubstr("guest: it may play on"));
+  plant.model.controller().reboot();
+  plant.model.run_for(5s);
+  EXPECT_EQ(plant.desk().reply(waiting.id).value().outcome, Outcome::pending);
+  plant.model.node(0).cut = {};
+  plant.model.run_for(3s);
+  EXPECT_THAT(plant.desk().reply(waiting.id).value(), IsAcknowledged());
+}
+
 class HalfDone : public testing::Test {
  protected:
   HalfDone() {
@@ -248,6 +266,12 @@ TEST_F(HalfDone, IsSupersededForWhoeverAsksIfItsPatchIsRefused) {
 TEST_F(HalfDone, IsFinishedWithoutItsClient) {
   leave_it();
   EXPECT_THAT(plant.desk().reply("sheet").value(), IsAcknowledged());
+}
+
+TEST_F(HalfDone, IsNotHeldUpByAnotherRacksFullDisk) {
+  plant.model.node(0).disk.full = true;
+  EXPECT_THAT(plant.until_final([&] { return submit(plant.desk(), steps); }), IsAcknowledged());
+  EXPECT_THAT(look_up_edit(plant.desk(), steps).value().reason, HasSubstr("wedge: the disk is full"));
 }
 
 TEST_F(HalfDone, IsFinishedAfterARestart) {

@@ -50,19 +50,6 @@ std::uint32_t width_just_added(const proto::Op& op, media::OutputId output) {
   return last.verb() == proto::Edit::ADD && last.route().output() == output ? last.route().count() : 0;
 }
 
-std::set<std::string_view> receiver_names(const Request& request) {
-  std::set<std::string_view> names;
-  const auto* patch = std::get_if<Patch>(&request.action);
-  const auto* save = std::get_if<SaveScene>(&request.action);
-  if (save) names.insert(save->receivers.begin(), save->receivers.end());
-  if (patch || (save && save->routes)) {
-    for (const Edit& edit : patch ? patch->edits : *save->routes) names.insert(edit.receiver);
-  }
-  for (std::size_t each = 0; patch && each < patch->settings.size(); ++each)
-    names.insert(patch->settings[each].receiver);
-  return names;
-}
-
 bool has_queued_share(const Mirror& mirror, const std::string& scene) {
   return std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& each) {
     const proto::Op& op = each.second.op;

@@ -114,6 +114,9 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
   reply.refusal = Refusal::none;
   if (waiting != reply.receivers.end()) {
     sum_up(reply);
+  } else if (std::string removal = std::as_const(show_).applies().removal_waits_for(entry.follows, now);
+             !removal.empty()) {
+    reply.reason = std::move(removal);
   } else {
     const Mirror* unheard = receivers_.unheard();
     reply.reason =
@@ -323,6 +326,9 @@ void Outcomes::review(Key key, LocalTime now) {
   const Entry& entry = *found.entry;
   if (entry.reply.outcome == Outcome::unavailable) found.edit().reply.outcome = Outcome::pending;
   if (std::ranges::count(entry.reply.receivers, Outcome::pending, &Progress::outcome) > 0) return;
+  if (entry.reply.refusal == Refusal::none &&
+      !std::as_const(show_).applies().removal_waits_for(entry.follows, now).empty())
+    return void(watched_.insert(key));
   if (entry.awaits_all && receivers_.unheard()) return void(awaiting_all_.insert(key));
   awaiting_all_.erase(key);
   if (!entry.awaits_all || !awaits_witness(key, entry, now)) conclude(key, found);

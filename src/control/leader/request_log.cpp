@@ -105,11 +105,12 @@ std::vector<const RequestLog::Entry*> RequestLog::pending() const {
   return pending;
 }
 
-std::vector<const RequestLog::Entry*> RequestLog::unticketed(const std::string& scene) const {
-  constexpr std::size_t kMost = 32;
+std::vector<const RequestLog::Entry*> RequestLog::last_ended(const std::function<bool(const Entry&)>& chosen,
+                                                             std::size_t most) const {
   std::vector<const Entry*> found;
-  for (auto each = entries_.rbegin(); each != entries_.rend() && found.size() < kMost; ++each) {
-    if (each->second.unticketed_scene == scene) found.push_back(&each->second);
+  for (auto each = entries_.rbegin(); each != entries_.rend() && found.size() < most; ++each) {
+    const Entry& entry = each->second;
+    if (chosen(entry) && !is_open(entry) && entry.reply.outcome != Outcome::unavailable) found.push_back(&entry);
   }
   return found;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/pattern.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
@@ -11,6 +12,7 @@ namespace {
 
 using proto::Receipt;
 
+constexpr std::size_t kMostPassedOn = 32;
 constexpr char kIdReused[] = "its id has been used for another request; give each request an id of its own";
 
 Reply unavailable(std::string reason) { return {.outcome = Outcome::unavailable, .reason = std::move(reason)}; }
@@ -34,6 +36,12 @@ std::string scene_of(const Action& action) {
   if (const auto* recall = std::get_if<RecallScene>(&action)) return recall->name;
   const auto* deletion = std::get_if<DeleteScene>(&action);
   return deletion ? deletion->name : "";
+}
+
+std::vector<std::string> first_names_in(const Request& request) {
+  constexpr std::ptrdiff_t kMost = 8;
+  const std::set<std::string_view> names = receiver_names(request);
+  return {names.begin(), std::next(names.begin(), std::min(kMost, std::ssize(names)))};
 }
 
 /// Saves copying the routes of a restore, which play no part in its digest.
@@ -155,6 +163,7 @@ RequestLog::Entry Requests::entry_for(const Try& asked) const {
   RequestLog::Entry entry{
       {.id = request.id}, receivers_.time().show_time(asked.now), request.who, describe(request), asked.digest};
   entry.is_half_done = request.is_half_done;
+  entry.follows = request.follows;
   const auto* patch = std::get_if<Patch>(&request.action);
   const auto* edit = std::get_if<ApplyShow>(&request.action);
   if ((patch && patch->restores) || (edit && edit->kind == ApplyShow::Kind::reset)) entry.recalls = kNoScene;
@@ -344,32 +353,59 @@ Checked<> Requests::make_room(const Parts& parts, LocalTime now) {
   return {};
 }
 
-/// A receiver that joins a scene may have missed earlier requests for it. It gets their receipts first, since nothing
-/// else would stop a late copy that has no ticket, once the store is lost.
+/// For receivers that a late copy of the request would now reach. If that has no ticket, only a receipt can stop it
+/// once the store is lost.
+void Requests::pass_on_receipt(const RequestLog::Entry& entry, const std::vector<Uid>& newcomers, LocalTime now) {
+  const RequestKey key = key_of(entry.reply.id);
+  const auto has_it = [&](const auto& each) { return each.second.receipt(key, entry.digest) != nullptr; };
+  const auto witness = std::ranges::find_if(receivers_.mirrors(), has_it);
+  if (witness == receivers_.mirrors().end()) return;
+  const std::span<const Uid> list = witness->second.table().receivers(*witness->second.receipt(key, entry.digest));
+  proto::Op op;
+  op.set_request(key);
+  op.set_digest(entry.digest);
+  set_receivers(op, {list.begin(), list.end()});
+  *op.mutable_end() = entry.reply.outcome == Outcome::refused ? refusal_of(entry.reply.refusal, entry.reply.reason)
+                                                              : ending_of(Receipt::NO_PART);
+  for (const Uid uid : newcomers) {
+    const Mirror& mirror = receivers_.at(uid);
+    const bool lacks_it = !mirror.table().receipt(key) && !mirror.mailbox().find(key, entry.digest);
+    const bool has_room = mirror.mailbox().requests() < kMostPassedOn * 2;
+    if (lacks_it && has_room && !std::ranges::binary_search(list, uid)) receivers_.enqueue(uid, op, true, now);
+  }
+}
+
 void Requests::pass_on_receipts(const std::string& scene, const Parts& parts, LocalTime now) {
-  std::vector<const RequestLog::Entry*> earlier = outcomes_.log().unticketed(scene);
-  std::ranges::copy(outcomes_.refusals().unticketed(scene), std::back_inserter(earlier));
-  for (const RequestLog::Entry* entry : earlier) {
-    const RequestKey key = key_of(entry->reply.id);
-    const auto has_it = [&](const auto& each) { return each.second.receipt(key, entry->digest) != nullptr; };
-    const auto witness = std::ranges::find_if(receivers_.mirrors(), has_it);
-    const Outcome outcome = entry->reply.outcome;
-    if (witness == receivers_.mirrors().end() || outcome == Outcome::pending || outcome == Outcome::unavailable)
-      continue;
-    const std::span<const Uid> list = witness->second.table().receivers(*witness->second.receipt(key, entry->digest));
-    proto::Op op;
-    op.set_request(key);
-    op.set_digest(entry->digest);
-    set_receivers(op, {list.begin(), list.end()});
-    *op.mutable_end() = outcome == Outcome::refused ? refusal_of(entry->reply.refusal, entry->reply.reason)
-                                                    : ending_of(Receipt::NO_PART);
-    for (const auto& [uid, part] : parts) {
-      const Mirror& mirror = receivers_.at(uid);
-      const bool lacks_it = !mirror.table().receipt(key) && !mirror.mailbox().find(key, entry->digest);
-      const bool has_room = mirror.mailbox().requests() < Mailbox::kCapacity / 4;
-      if (part.has_save() && lacks_it && has_room && !std::ranges::binary_search(list, uid))
-        receivers_.enqueue(uid, op, true, now);
-    }
+  std::vector<Uid> members;
+  for (const auto& [uid, part] : parts) {
+    if (part.has_save()) members.push_back(uid);
+  }
+  const auto is_its = [&](const RequestLog::Entry& it) { return it.unticketed_scene == scene; };
+  for (const RequestLog* log : {&outcomes_.log(), &outcomes_.refusals()}) {
+    for (const RequestLog::Entry* entry : log->last_ended(is_its, kMostPassedOn)) pass_on_receipt(*entry, members, now);
+  }
+}
+
+void Requests::follow_show(LocalTime now) {
+  constexpr std::size_t kMostNewcomers = 64;
+  intake_.index_names();
+  const bool is_first = names_.empty();
+  std::vector<Uid> newcomers;
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    const Plant::Device& device = mirror.device();
+    const std::string name = device.removed || device.outputs == 0 ? "" : device.name;
+    if (std::exchange(names_[uid], name) != name && !name.empty() && newcomers.size() < kMostNewcomers)
+      newcomers.push_back(uid);
+  }
+  if (is_first || newcomers.empty()) return;
+  const auto has_names = [](const RequestLog::Entry& it) { return !it.unticketed_names.empty(); };
+  for (const RequestLog::Entry* entry : outcomes_.log().last_ended(has_names, 8 * kMostPassedOn)) {
+    std::vector<Uid> reached;
+    std::ranges::copy_if(newcomers, std::back_inserter(reached), [&](Uid uid) {
+      return std::ranges::any_of(entry->unticketed_names,
+                                 [&](const std::string& it) { return matches(it, names_[uid]); });
+    });
+    if (!reached.empty()) pass_on_receipt(*entry, reached, now);
   }
 }
 
@@ -383,6 +419,8 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   if (const auto* recall = std::get_if<RecallScene>(&request.action)) entry.recalls = recall->name;
   if (const auto* withdrawal = std::get_if<Withdraw>(&request.action)) entry.withdraws = withdrawal->request;
   if (!request.ticket) entry.unticketed_scene = scene_of(request.action).substr(0, kLongestName);
+  if (std::holds_alternative<Patch>(request.action) && !request.ticket && !refusal)
+    entry.unticketed_names = first_names_in(request);
   if (const auto* save = std::get_if<SaveScene>(&request.action); save && !refusal)
     pass_on_receipts(save->name, parts, asked.now);
   entry.receivers = listed;

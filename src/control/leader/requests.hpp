@@ -17,7 +17,7 @@ class Requests {
       : receivers_(receivers), show_(show_leader), outcomes_(outcomes), intake_(show, receivers) {}
 
   /// Call it when the show has changed.
-  void index_names() { intake_.index_names(); }
+  void follow_show(LocalTime now);
 
   /// If there is an `obstacle`, only the log can answer, and anything else is unavailable for that reason.
   Reply submit(const Request& request, const std::string& obstacle, LocalTime now);
@@ -52,6 +52,7 @@ class Requests {
   Checked<> make_room(const Parts& parts, LocalTime now);
   std::string obstacle_to(const Parts& parts) const;
   RequestLog::Entry entry_for(const Try& asked) const;
+  void pass_on_receipt(const RequestLog::Entry& entry, const std::vector<Uid>& newcomers, LocalTime now);
   void pass_on_receipts(const std::string& scene, const Parts& parts, LocalTime now);
   Reply queue(const Try& asked, const std::vector<Uid>& listed, Parts parts, bool is_vetted,
               const std::optional<proto::Op::End>& refusal = {});
@@ -60,7 +61,8 @@ class Requests {
   ShowLeader& show_;
   Outcomes& outcomes_;
   Intake intake_;
-  std::set<RequestKey> retried_;  ///< these came with an earlier ticket, under which they may have run
+  std::map<Uid, std::string> names_;  ///< of the receivers
+  std::set<RequestKey> retried_;      ///< these came with an earlier ticket, under which they may have run
   std::deque<RequestKey> retried_in_order_;
 };
 

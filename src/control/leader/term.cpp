@@ -6,7 +6,6 @@ namespace corvane::control {
 namespace {
 
 constexpr Duration kSaveRetry = 500ms;
-constexpr char kCannotSave[] = "the controller cannot save: ";
 
 }  // namespace
 
@@ -36,7 +35,7 @@ Result<> Term::load(const Contents& store, LocalTime now) {
   if (*damaged > 0)
     damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", *damaged);
   receivers_.follow(*show_.stored(), show_.is_founded(), false, now);
-  requests_.index_names();
+  requests_.follow_show(now_);
   return {};
 }
 
@@ -55,7 +54,7 @@ bool Term::has_requests() const {
 
 void Term::on_show_changed(bool is_from_nodes) {
   receivers_.follow(*show_.stored(), show_.is_founded(), is_from_nodes, now_);
-  requests_.index_names();
+  requests_.follow_show(now_);
   outcomes_.review_all();
   events_.emplace_back(ShowChanged{show_.id().version});
 }

@@ -410,6 +410,11 @@ Reply Applies::progress_of(const proto::ShowReceipt& receipt, LocalTime now) con
   for (const proto::ApplyPart& part : receipt.parts())
     reply.receivers.push_back(has_committed ? progress.of(receipt, part, known, context_.outlet)
                                             : Progress{part.name()});
+  if (const Box* box = has_committed ? context_.distributor.cannot_save(now) : nullptr) {
+    std::erase_if(reply.receivers, [&](const Progress& it) { return it.receiver == box->member->name; });
+    reply.receivers.insert(reply.receivers.begin() + 1,
+                           {box->member->name, Outcome::pending, box->report.disk_trouble()});
+  }
   sum_up(reply);
   return reply;
 }
@@ -423,6 +428,19 @@ Leaving Applies::leaving() const {
     }
   }
   return leaving;
+}
+
+std::string Applies::removal_waits_for(RequestKey apply, LocalTime now) const {
+  if (apply == 0) return {};
+  for (const proto::ShowReceipt& receipt : context_.shared.running().receipts()) {
+    if (receipt.request() != apply) continue;
+    for (const proto::ApplyPart& part : receipt.parts()) {
+      if (part.proof() != proto::ApplyPart::SILENT) continue;
+      const Progress its = waiting_[{apply, receipt.digest()}].progress.of(receipt, part, facts(now), context_.outlet);
+      if (its.outcome == Outcome::pending) return its.receiver + ": " + its.reason;
+    }
+  }
+  return {};
 }
 
 void Applies::add_precedences(Uid receiver, std::uint64_t after, proto::Op& version) const {

@@ -99,10 +99,17 @@ std::string Distributor::waits_for(LocalTime now) const {
   for (const auto& [holder, box] : boxes_.all()) {
     if (!box.member || !box.is_in_reach(now) || !may_follow(box, register_.running().version())) continue;
     if (box.runs() != id_of(register_.running())) return box.member->name + " has not received it yet";
-    if (box.owes_save())
-      return box.member->name + (box.report.disk_works() ? " has not saved it yet" : ": " + box.report.disk_trouble());
+    if (box.owes_save() && box.report.disk_works()) return box.member->name + " has not saved it yet";
   }
   return is_copied_ ? "" : "nodes are saving copies of it";
+}
+
+const Box* Distributor::cannot_save(LocalTime now) const {
+  for (const auto& [holder, box] : boxes_.all()) {
+    const bool has_it = box.member && box.is_in_reach(now) && box.runs() == id_of(register_.running());
+    if (has_it && box.owes_save() && !box.report.disk_works()) return &box;
+  }
+  return nullptr;
 }
 
 /// False if the box lacks nothing of the published version.

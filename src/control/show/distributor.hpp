@@ -36,6 +36,8 @@ class Distributor {
 
   /// Which box in reach has yet to save the published version, for people. Empty if none has.
   std::string waits_for(LocalTime now) const;
+  /// That leaves out a box which runs the version, and whose disk fails. This gives one, or null.
+  const Box* cannot_save(LocalTime now) const;
 
   /// Whether a box has said that its disk holds a copy of the running version.
   bool is_on_a_disk() const;
