@@ -110,10 +110,9 @@ TEST(Changeover, ASwapWhoseJoinsAreSlowHasNoGap) {
 TEST(Changeover, ARackOnAnOldDiskIsNotTimedForTheRoutesThatNoControllerCouldGiveIt) {
   const Rehearsal run(kShow, R"(
     duration = "16s"
-    event = [{ at = "2s", for = "100ms", do = "power-off", node = "amp-1" },
-             { at = "4s", do = "add-route", node = "amp-1", output = 3, stream = "mics" },
+    event = [{ at = "4s", do = "add-route", node = "amp-1", output = 3, stream = "mics" },
              { at = "5s", for = "8s", do = "power-off", role = "controller" },
-             { at = "6s", for = "500ms", do = "power-off", node = "amp-1", disk = "older" }])");
+             { at = "6s", for = "500ms", do = "power-off", role = "device", disk = "empty" }])");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
   EXPECT_GT(*run.report().power_on_to_playing, 1s) << "it waits that long for a controller";
   EXPECT_LT(*run.report().power_on_to_playing, 2s);
@@ -123,10 +122,9 @@ TEST(Changeover, ARackOnAnOldDiskIsNotTimedForTheRoutesThatNoControllerCouldGive
 TEST(Changeover, AnOutputThatPlaysOnAsItsRouteIsSplitIsTimedFromWhenItBegan) {
   const Rehearsal run(kShow, R"(
     duration = "16s"
-    event = [{ at = "2s", for = "100ms", do = "power-off", node = "amp-1" },
-             { at = "4s", do = "add-route", node = "amp-1", output = 1, channels = 1, stream = "mics" },
+    event = [{ at = "4s", do = "add-route", node = "amp-1", output = 1, channels = 1, stream = "mics" },
              { at = "5s", for = "8s", do = "power-off", role = "controller" },
-             { at = "6s", for = "500ms", do = "power-off", node = "amp-1", disk = "older" }])");
+             { at = "6s", for = "500ms", do = "power-off", role = "device", disk = "empty" }])");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
   const auto remnant = run.facts<evidence::RouteStarted>("amp-1").back();
   ASSERT_TRUE(remnant.output == 1 && remnant.when > TrueTime{} + 13s);
