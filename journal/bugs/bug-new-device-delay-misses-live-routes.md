@@ -11,6 +11,6 @@ Going by `delayed_by` alone would not do, since a recall or a restore writes eve
 
 **Cost.** Saved scenes keep the delays that they were saved with. A playing output whose delay an earlier build last recalled or restored counts as named, until the next recall or restore.
 Silent outputs go by value alone, as before: the first fix asked their tags too, and an independent test of upgrades found them left behind.
-A patch that is still pending ends `superseded` when the new delay reaches it, and the apply waits for its stream.
+The apply waits for the stream of a patch that is still pending.
 
 **Test.** `NextVersion.ADevicesNewDelayReachesEveryOutputThatNoEditGaveOne`, `Editing.AnApplyOfADevicesDelayWaitsForTheCrewsRoutesToHaveIt`.

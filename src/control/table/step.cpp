@@ -110,7 +110,18 @@ struct Before {
 
   Outputs outputs;
   Outputs heard;
+  bool is_version = false;  ///< the change is a version of the show
 };
+
+/// `outputs`, with the delays of `next` wherever that request patched a source and named no delay.
+Outputs with_unnamed_delays(Outputs outputs, const Receipt& request, const Outputs& next) {
+  const std::uint32_t tag = tag_of(request.request());
+  for (std::size_t index = 0; index < std::min(outputs.size(), next.size()); ++index) {
+    proto::Output& output = outputs[index];
+    if (output.patched_by() == tag && delay_tag(output) != tag) output.set_delay(next[index].delay());
+  }
+  return outputs;
+}
 
 /// Leaves the armed changes alone.
 void supersede_pending(Table& table, auto is_overtaken) {
@@ -133,7 +144,11 @@ std::vector<bool> settle(Table& table, const Before& before, const std::vector<b
   std::vector<bool> changed = differences(before.outputs, outputs);
   if (std::ranges::count(changed, true) == 0) return changed;
   table.edit_head().set_routes_version(table.head().version());
-  supersede_pending(table, [&](const Receipt& it) { return it.withdraws() == 0 && lists_any(it, changed); });
+  supersede_pending(table, [&](const Receipt& it) {
+    return it.withdraws() == 0 && lists_any(it, changed) &&
+           (!before.is_version ||
+            lists_any(it, differences(with_unnamed_delays(before.outputs, it, outputs), outputs)));
+  });
   return changed;
 }
 
@@ -346,6 +361,7 @@ bool patches_file_routes(const proto::ShowPart& old, const proto::Op& version) {
 void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
   complete_converted_show(table, op);
   Before before(table);
+  before.is_version = true;
   const std::uint64_t rank = rank_of(table, op);
   const proto::ShowPart old = fit_to_show(table, op, rank, before.heard);
   proto::Cue cue;

@@ -1,0 +1,23 @@
+"""An apply that changes a device's delay, beside the crew's requests."""
+
+import pytest
+from field_plant import SHOW, field_api, field_plant, switch_off  # noqa: F401
+from live import eventually, sleep
+from patching import add, playing
+from test_console_handling import delays
+
+
+@pytest.mark.rig
+def test_a_devices_new_delay_does_not_supersede_a_pending_patch(plant, api, tmp_path):
+    switch_off(plant, "guest")
+    assert api.patch(add("keys", "wedge"), id="waits", wait_ms=0).status == 202
+    eventually(lambda: playing(plant, "wedge"))
+    later = SHOW.replace("delay_samples = 0", "delay_samples = 4800")
+    assert api.send("PUT", "/show?wait_ms=0", {"text": later}).status in (200, 202)
+    eventually(lambda: delays(api) == {1: 4800, 2: 4800})
+    sleep(2)
+    plant.fault("power-on", "node=guest")
+    eventually(lambda: api.send("GET", "/requests/waits?wait_ms=0").json["outcome"] != "pending")
+    reply = api.send("GET", "/requests/waits").json
+    eventually(lambda: plant.route_to("wedge")["played"])
+    assert reply["outcome"] == "acknowledged", reply
