@@ -85,6 +85,32 @@ def test_there_is_no_gap_before_desks_that_start_just_after_the_receiver(tmp_pat
     assert run.report["gaps_reported"] == 0
 
 
+def test_a_rack_that_starts_in_the_middle_of_a_swap_reports_the_wait_for_its_old_stream(tmp_path):
+    night = """duration = "9s"
+    event = [{ at = "3s", do = "power-off", node = "box" }, { at = "3.5s", do = "swap-route", node = "amp", stream = "side" },
+             { at = "4.4s", for = "1250ms", do = "freeze", node = "control" }, { at = "4.5s", for = "500ms", do = "power-off", node = "amp" },
+             { at = "5s", for = "920ms", do = "cut", node = "desk", traffic = "audio" }]"""
+    run = rehearse(tmp_path, SHOW.replace('backup = "side", ', ""), night, "--sim")
+    run.assert_holds("gaps")
+    assert 130 < run.report["gaps_reported"] < 200
+
+
+def test_only_a_blank_rack_that_no_controller_can_reach_may_withhold_its_routes(tmp_path):
+    night = """duration = "10s"
+    event = [{ at = "3s", for = "6s", do = "freeze", node = "control" }, { at = "3.5s", for = "500ms", do = "power-off", node = "amp", disk = "empty" }]"""
+    run = rehearse(tmp_path, SHOW, night, "--sim")
+    run.assert_holds("play", "gaps")
+    assert run.report["exemptions"]["lost-table"]["excused"] > 3000
+
+    in_touch = Forgery(run, tmp_path / "in-touch")
+    in_touch.remove("conductor", [each for each in in_touch.records("conductor") if {"freeze", "fault-ended"} & set(each)])
+    assert in_touch.check().report["avoidable_gaps"] > 3000
+
+    with_a_table = Forgery(run, tmp_path / "with-a-table")
+    with_a_table.find("amp", "table-step", 4)[0][3] = with_a_table.find("amp", "table-step", 0, 3.5)[-1][3]
+    assert with_a_table.check().report["avoidable_gaps"] > 3000
+
+
 def test_a_route_that_is_added_again_and_waits_through_a_long_freeze_is_no_false_alarm(tmp_path):
     night = """duration = "24s"
     event = [{ at = "3s", do = "remove-route", node = "amp", output = 1 },

@@ -178,6 +178,8 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
     if (route.backup) awaited_[stream_key(route.backup->stream)] = route.backup->stream;
   }
   patched_ = table_->routes(then.outputs);
+  // A rack that is starting has joined its outgoing routes too, so their silence is a gap from this patch on.
+  if (last_.serial == 1 && !awaited_.empty()) std::ranges::copy(patched_, std::back_inserter(routes));
 
   // A route whose stream has stopped begins with its next packet, rather than with a gap, if it is not prepared.
   std::erase_if(routes, [&](const media::Route& it) {
