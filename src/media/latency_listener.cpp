@@ -25,12 +25,16 @@ Duration LatencyListener::hear(const LatencyClaim& claim, ShowTime stamp, LocalT
     *std::ranges::min_element(passed_on_, {}, &Heard::at) = {claim, now};
     actions_.latency_claimed();
   }
-  of_device_.update();
-  const auto& [own_claim, in_doubt_from] = of_device_.get();
-  if (in_doubt_from != ShowTime::never() && !is_to_come(in_doubt_from, stamp)) return -1ms;
-  if (own_claim) return latency_at(*own_claim, stamp);
+  if (is_in_doubt(stamp)) return -1ms;
+  if (const auto& own_claim = of_device_.get().claim) return latency_at(*own_claim, stamp);
   if (const Duration own = files_latency_.get(); own != 0ns) return own;
   return latency_at(claim, stamp);
+}
+
+bool LatencyListener::is_in_doubt(ShowTime stamp) {
+  of_device_.update();
+  const ShowTime from = of_device_.get().in_doubt_from;
+  return from != ShowTime::never() && !is_to_come(from, stamp);
 }
 
 void LatencyListener::follow(const LatencyTracker& tracker, Duration in_force, bool has_controller) {

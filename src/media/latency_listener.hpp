@@ -33,6 +33,9 @@ class LatencyListener {
   /// It is negative if they may have any.
   Duration hear(const LatencyClaim& claim, ShowTime stamp, LocalTime now);
 
+  /// Whether a change that this device missed may have given it another latency of its own by that stamp.
+  bool is_in_doubt(ShowTime stamp);
+
   /// True once the settings, a sender or a neighbour has had its latency from a controller. Either thread may set it.
   const Relaxed<bool>& has_controller_run() const { return has_controller_run_; }
 

@@ -185,10 +185,10 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
        subscription.repacketiser->take(leg, datagram.payload, clock_.show_time_of(arrived), in_use)) {
     fence_.before_playing(subscription,
                           packet + cadence.packets_in(std::max(0ns, subscription.merged.alignment().shift() - shift)));
-    offer(
-        subscription,
-        Copy::place(cadence, subscription.merged.latency(), leg, packet, shift, clock_.show_time_of(arrived), content),
-        arrived);
+    Copy copy =
+        Copy::place(cadence, subscription.merged.latency(), leg, packet, shift, clock_.show_time_of(arrived), content);
+    if (latency_.is_in_doubt(clock_.now() + clock_.renumbering().total)) copy.senders_latency = -1ms;
+    offer(subscription, copy, arrived);
   }
   if (theirs.is_being_timed()) subscription.sources->note_on_trial(leg, arrived);
   subscription.heard.has_same_last_packet.set(subscription.repacketiser->has_same_last_packet());

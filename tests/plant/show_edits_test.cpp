@@ -691,6 +691,16 @@ TEST_F(LatencyEdits, WhereASenderMissedTheChangeTooTheEchoIsMarkedAndCounted) {
   EXPECT_FALSE(run.facts<evidence::Played>("wedge").back().unlocked);
 }
 
+TEST_F(LatencyEdits, ADeviceWhoseSenderMissedTheChangeTooLearnsItFromANeighbourWithNoController) {
+  const Rehearsal run = play(std::string(kSlower) + R"(
+    { at = "3.9s", for = "2s", do = "cut", link = ["amp.*", "desk.*"], direction = "down", traffic = "control" },
+    { at = "5s", do = "power-off", node = "control" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(last_latency(run, "wedge"), 54ms);
+  EXPECT_EQ(last_latency(run, "amp"), 54ms);
+  EXPECT_LT(run.report().clocks.echo, 1700ms);
+}
+
 TEST_F(LatencyEdits, AnAmplifierWithOnlyAWrongFileTakesTheLatencyFromItsSender) {
   start_with("same.toml", with_latency("\n"));
   const std::string never_a_controller = R"({ at = "0s", do = "power-off", node = "control" },)";
