@@ -47,7 +47,6 @@ inline constexpr auto kExemptions = std::to_array<ExemptionRow>({
     {"restore-level", Promise::play, Unit::time, "an output had the quieter level while a restore changed its source"},
     {"displaced-output", Promise::play, Unit::time, "a marked output kept its place as two times met"},
     {"unknown-latency", Promise::play, Unit::cases, "faults left open which latency a receiver had been told"},
-    {"late-first-source", Promise::play, Unit::cases, "a route failed over as its first source came 20 ms late"},
     {"unsaved-failover", Promise::play, Unit::cases, "a choice of source was too new to be saved, or its disk was lost"},
 
     {"last-moments", Promise::gaps, Unit::packets, "the receiver's power or the run ended before a report was due"},

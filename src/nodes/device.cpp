@@ -90,7 +90,9 @@ void Device::reconfigure(const DeviceConfig& config) {
   receiver_.set_latency(config.latency, config.latency_change, config.show_version, config.own_latency);
   set_senders(config);
   if (!config.keeper) {
-    receiver_.patch(config.routes);
+    if (!failovers_) failovers_.emplace(platform_.disk, platform_.clock.now());
+    failovers_->set_routes(config.routes);
+    play_file_routes();
     return;
   }
   const control::RouteClientSettings& agent = config.keeper->routing;
@@ -174,11 +176,12 @@ void Device::hear_notice(const wire::Datagram& datagram) {
 }
 
 void Device::send_notice(LocalTime now) {
-  const bool asks = has_controller_ && !receiver_.has_controller_run();
-  if (asks && next_notice_ == LocalTime{}) next_notice_ = now + kNoticeInterval + notice_delay(uid_);
+  const bool has_changed = receiver_.latency_tracker().own().version > media::LatencyClaim::kNeverChanged;
+  const bool repeats = has_changed || (has_controller_ && !receiver_.has_controller_run());
+  if (repeats && next_notice_ == LocalTime{}) next_notice_ = now + kNoticeInterval + notice_delay(uid_);
   if (receiver_.take_dispute() && !std::exchange(owes_notice_, true))
     next_notice_ = std::max(next_notice_, now + notice_delay(uid_));
-  if (!asks && !owes_notice_) return;
+  if (!repeats && !owes_notice_) return;
   if (now < next_notice_) {
     time_due_ = std::min(time_due_, next_notice_);
     return;
@@ -231,6 +234,7 @@ LocalTime Device::run() {
   if (const auto order = keeper_ ? keeper_->take_order() : std::nullopt) status_reporter_->obey(*order, timekeeper_);
   LocalTime due = keep_time();
   due = std::min(due, run_media());
+  if (failovers_) due = std::min(due, play_file_routes());
   if (!announcer_.is_idle()) due = std::min(due, announce());
   if (keeper_) {
     due = std::min(due, keeper_->run(timekeeper_.samples(), timekeeper_.status(), engine_.mutes_when_unlocked()));
@@ -241,6 +245,15 @@ LocalTime Device::run() {
   engine_.meter_inputs(metered_until_.has_value());
   at_ease_ = !platform_.media_thread && timekeeper_.samples().count() && receiver_.patched();
   return due;
+}
+
+LocalTime Device::play_file_routes() {
+  if (receiver_.has_failovers()) failovers_->note_failovers(receiver_.take_failovers());
+  const LocalTime now = platform_.clock.now();
+  const LocalTime due = failovers_->run(now);
+  const auto routes = failovers_->take_routes();
+  if (routes) receiver_.patch(*routes);
+  return routes ? std::min(due, now + 100us) : due;
 }
 
 LocalTime Device::run_herald() {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "nodes/announcer.hpp"
+#include "nodes/failover_store.hpp"
 #include "nodes/media_engine.hpp"
 #include "nodes/route_keeper.hpp"
 #include "nodes/status_reporter.hpp"
@@ -72,6 +73,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   LocalTime keep_time();
   LocalTime announce();
   LocalTime run_media();
+  LocalTime play_file_routes();
   LocalTime run_herald();
   void make_room();
   void take_gaps();
@@ -124,6 +126,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   MediaEngine engine_;
   media::Receiver& receiver_;
   std::optional<RouteKeeper> keeper_;
+  std::optional<FailoverStore> failovers_;         ///< if it has no keeper
   std::optional<StatusReporter> status_reporter_;  ///< if it has a keeper
   std::optional<LocalTime> metered_until_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran

@@ -13,6 +13,28 @@ class AFailover : public ShowEdits {
   }
 };
 
+constexpr auto kDeskRestarts = R"({ at = "4s", for = "1s", do = "power-off", node = "desk" },)";
+
+TEST_F(AFailover, OutlastsARestartInAShowWithNoControllerUnlessTheDiskIsEmptied) {
+  start_with("plain.toml", with_a_backup({{"controller =", "#"}}));
+  for (const auto& [disk, heard] : {std::pair("kept", "dj"), std::pair("empty", "mix")}) {
+    const Rehearsal run =
+        play(kDeskRestarts +
+             fmt::format(R"({{ at = "8s", for = "1s", do = "power-off", node = "amp", disk = "{}" }})", disk));
+    EXPECT_TRUE(run.holds({Promise::play, Promise::gaps})) << disk;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{heard});
+  }
+}
+
+TEST_F(AFailover, OutlastsARestartBeforeTheFirstControllerAndThenItsArrival) {
+  start_with("first.toml", with_a_backup({}));
+  const Rehearsal run =
+      play(kDeskRestarts + std::string(R"({ at = "0s", for = "10s", do = "power-off", node = "control" },
+    { at = "6s", for = "1s", do = "power-off", node = "amp" })"));
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"dj"});
+}
+
 TEST_F(AFailover, IsNotMadeForAStallThatTheReceiversOwnLatencyCovers) {
   start_with("recorder.toml",
              with_a_backup(

@@ -22,20 +22,28 @@ Result<> give_backup(const proto::Route& asked, Span span, const Table& table, O
     if (std::ranges::count(routes, routes.front().stream, &Feed::stream) < std::ssize(routes))
       return fail("{} plays several streams: name the outputs that {} is to back up", show.name(), backup->name);
   }
+  Source as_armed = *backup;
+  if (auto* audio = std::get_if<media::AudioFormat>(&as_armed.stream.format); audio && asked.backup_channel() != 0)
+    audio->channels = static_cast<std::uint16_t>(asked.backup_channel());
   for (Feed& route : routes) {
     const std::uint32_t skipped =
         asked.channel() == kSameChannels ? 0 : route.outputs.first - routes.front().outputs.first;
     const Result<std::uint16_t> channel =
-        fit_backup(route, *table.source(outputs[route.outputs.first].stream()), *backup, asked.channel() + skipped);
+        fit_backup(route, *table.source(outputs[route.outputs.first].stream()), as_armed, asked.channel() + skipped);
     if (!channel) return tl::unexpected(channel.error());
     route.backup = {.first_channel = *channel};
   }
+  bool all_fit = true;
   for (const Feed& route : routes) {
     for (int each = 0; each < route.outputs.count; ++each) {
-      set_backup(outputs[route.outputs.first + each], asked.stream(), route.backup->first_channel + each);
+      const std::uint32_t channel = route.backup->first_channel + each;
+      const bool fits = channel < channels_of(backup->stream);
+      set_backup(outputs[route.outputs.first + each], fits ? asked.stream() : 0, channel);
       set[route.outputs.first + each] = true;
+      all_fit &= fits;
     }
   }
+  if (!all_fit) return fail("an edit of the show took away some channels of {}", backup->name);
   return {};
 }
 
@@ -61,6 +69,11 @@ Result<> run_backup_edit(const proto::Edit& edit, Span span, const Table& table,
       output.set_on_backup(true);
   }
   return {};
+}
+
+std::string failover_key(const media::Route& route) {
+  return fmt::format("{}{}/{:08x}:{}/{:08x}:{}", kFailoverPrefix, route.output, route.stream.uid, route.first_channel,
+                     route.backup->stream.uid, route.backup->first_channel);
 }
 
 BackupSelection::BackupSelection(const Outputs& before) {

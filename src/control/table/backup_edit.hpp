@@ -31,4 +31,14 @@ class BackupSelection {
   std::map<std::size_t, proto::Output> on_backup_;
 };
 
+/// A version of the show is narrowing the stream of a cue's BACKUP edit, which is still to mean the same channels.
+/// Such an edit has no other use for `backup_channel`, and earlier builds refuse a table with a new field.
+inline void note_former_width(proto::Edit& edit, std::uint32_t channels) {
+  if (edit.route().backup_channel() == 0) edit.mutable_route()->set_backup_channel(channels);
+}
+
+/// Where a disk that has no table says that this route is on its backup. A new delay or width keeps the key.
+std::string failover_key(const media::Route& route);
+inline constexpr char kFailoverPrefix[] = "on-backup/";
+
 }  // namespace corvane::control

@@ -324,6 +324,9 @@ void RouteClient::renumber(Duration by) {
 
 void RouteClient::note_failovers(const std::vector<media::Route>& routes) {
   failovers_.insert(failovers_.end(), routes.begin(), routes.end());
+  for (const media::Route& route : routes) {
+    if (is_blank(table_)) unsaved_failovers_[*file_failovers_.insert(failover_key(route)).first] = wrap_stored({});
+  }
   must_follow_ = stirred_ = true;
   keep_failovers();
 }
@@ -333,6 +336,7 @@ void RouteClient::keep_failovers() {
   if (failovers_.empty()) return;
   if (is_blank(table_)) return fail_over(file_table_, failovers_);
   fail_over(table_, std::exchange(failovers_, {}));
+  for (const std::string& key : std::exchange(file_failovers_, {})) unsaved_failovers_[key] = std::nullopt;
   note_change();
 }
 
@@ -475,6 +479,9 @@ void RouteClient::on_opened(const Contents& contents) {
     note_new_table(TableCause::loaded);
   }
   health_.load(contents);
+  for (const media::Route& route : file_table_.routes(file_table_.outputs())) {
+    if (is_blank(table_) && route.backup && contents.contains(failover_key(route))) note_failovers({route});
+  }
   disk_ = Disk::open;
   status().disk_trouble.clear();
   health_.hurry();
@@ -526,9 +533,9 @@ LocalTime RouteClient::save(LocalTime now) {
     attachment_.publish();
   }
   if (disk_ != Disk::open || is_saving_) return LocalTime::never();
-  if (table_.is_saved() && now < health_.save_due()) return health_.save_due();
+  if (table_.is_saved() && unsaved_failovers_.empty() && now < health_.save_due()) return health_.save_due();
   if (now < save_after_) return *save_after_;
-  Transaction transaction;
+  Transaction transaction = std::exchange(unsaved_failovers_, {});
   table_.begin_save(transaction, kTablePrefix);
   if (const auto loser = attachment_.take_set_aside()) transaction[kSetAsideKey] = to_stored(*loser);
   health_.begin_save(transaction, now);

@@ -142,7 +142,9 @@ class RouteClient {
   LocalTime held_told_at_;
 
   Table file_table_;
-  std::vector<media::Route> failovers_;  ///< that the table does not have yet
+  std::vector<media::Route> failovers_;   ///< that the table does not have yet
+  std::set<std::string> file_failovers_;  ///< the keys under which the disk has those, while the table is blank
+  Transaction unsaved_failovers_;
   bool has_outputs_ = false;
   bool follows_file_ = false;
   bool must_follow_ = true;  ///< the switcher has yet to be told of a change
