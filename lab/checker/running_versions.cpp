@@ -255,7 +255,12 @@ void work_out_running_versions(CheckContext& context) {
 
 TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeId node) {
   if (!took_effect(apply)) return TrueTime::never();
-  if (apply.settled.contains(node)) return apply.closed + 1ms;
+  // What a later apply says is switched off is off for this one too.
+  const auto ended_the_wait = [&](const Request* it) {
+    return it->asked.switched_off && apply.accepted < it->accepted && it->accepted <= apply.closed;
+  };
+  if (apply.settled.contains(node) && std::ranges::none_of(context.requests.applies(), ended_the_wait))
+    return apply.closed + 1ms;
   const ShowVersion& version = context.versions.at(apply.head.scene);
   const NodeId cables = cables_of(context, version, node, apply.accepted);
   const TrueTime told =

@@ -43,6 +43,14 @@ TrueTime ShowTimes::reached(NodeId node, ShowTime time, TrueTime from) const {
   return TrueTime::never();
 }
 
+std::optional<Duration> ShowTimes::offset_from(NodeId node, TrueTime at) const {
+  if (!devices_.contains(node)) return std::nullopt;
+  for (const auto& [span, offset] : devices_.at(node).stretches) {
+    if (at < end_of(span)) return offset;
+  }
+  return std::nullopt;
+}
+
 bool ShowTimes::kept_to(Duration offset, Duration doubt, Span span) const {
   const auto strays = [&](const Stretch& it) { return intersects(it.span, span) && abs(it.offset - offset) > doubt; };
   return std::ranges::none_of(devices_,

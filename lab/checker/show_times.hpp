@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "checker/spans.hpp"
@@ -18,6 +19,9 @@ class ShowTimes {
 
   /// When the device's time first came to `time`, from `from` on.
   TrueTime reached(NodeId device, ShowTime time, TrueTime from) const;
+
+  /// The device's show time less true time, at `at` or else when it next has a time.
+  std::optional<Duration> offset_from(NodeId device, TrueTime at) const;
 
   /// Whether, within `span`, every device that had a time was within `doubt` of true time plus `offset`.
   bool kept_to(Duration offset, Duration doubt, Span span) const;

@@ -188,7 +188,8 @@ class Replay {
       if (tenure->held->model.armed().empty() && tenure->stepped_at < now_) tenure->unarmed_at = now_;
       if (said.cause == TableCause::took_show) racks_.at(cables).behind_cues += between(tenure->unarmed_at, now_);
       tenure->stepped_at = now_;
-      const bool is_new_node = said.cause == TableCause::took_show && is_added_again(*tenure, said.key);
+      const bool is_new_node =
+          said.cause == TableCause::took_show && is_added_again(*tenure, tenure->owed->version, said.key);
       const bool is_same = is_new_node || tenure->held == tenure->owed;
       tenure->held = stepped(*tenure, tenure->held, request, said);
       device.made += tenure->held->steps;
@@ -204,11 +205,11 @@ class Replay {
   }
 
   /// The store keeps no table of a node that has been removed, so only its own box can bring its settings back.
-  bool is_added_again(const Tenure& tenure, evidence::VersionId version) const {
+  bool is_added_again(const Tenure& tenure, evidence::VersionId earlier, evidence::VersionId version) const {
     const Lineage& lineage = context_.lineage;
     return std::ranges::any_of(context_.requests.applies(), [&](const Request* it) {
       return it->version != version && lineage.includes(version, it->version) &&
-             !lineage.includes(tenure.owed->version, it->version) &&
+             !lineage.includes(earlier, it->version) &&
              !context_.versions.at(it->head.scene).nodes.contains(tenure.device);
     });
   }
@@ -250,23 +251,28 @@ class Replay {
     const auto answered = [&](const Request& it) {
       return it.closed >= now_ && it.settled.contains(tenure.device) ? it.closed : TrueTime::never();
     };
+    constexpr Duration kDateDoubt = 20ms;
+    const auto offset = date ? context_.show_times.offset_from(tenure.cables, now_) : std::nullopt;
+    const Request* dated = nullptr;
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
       const Request& it = *each->second;
       if (it.accepted > now_ || !may_take_effect(it, tenure.device)) continue;
+      if (offset && abs(media::time_of({*date}) - *offset - ShowTime{it.accepted.ns}) < kDateDoubt) dated = &it;
+      if (latest && is_after_date(it) && !is_after_date(*latest)) continue;
       // The other store's try may have waited at a controller that did not lead. The leader is the first to answer.
       if (latest && context_.has_separate_stores && answered(*latest) != answered(it)) {
         if (answered(it) < answered(*latest)) latest = &it;
         continue;
       }
-      if (latest && is_after_date(it) && !is_after_date(*latest)) continue;
       const evidence::VersionId read_by = lineage.latest_at(it.accepted);
-      const bool is_ahead = tenure.held->version != 0 && !lineage.includes(tenure.held->version, read_by) &&
-                            contains(lineage.times_with(read_by), it.accepted.ns);
+      const bool is_ahead =
+          !lineage.includes(tenure.held->version != 0 ? tenure.held->version : tenure.version, read_by) &&
+          contains(lineage.times_with(read_by), it.accepted.ns);
       const bool was_led = intersects(lineage.times_with(0), between(it.accepted, now_ + 1ns));
       if (!latest || (was_led && !is_ahead && !lineage.was_behind(it.accepted, now_))) latest = &it;
     }
-    return latest;
+    return dated ? dated : latest;
   }
 
   TableStatePtr stepped(const Tenure& tenure, const TableStatePtr& state, const Request* request,
@@ -382,6 +388,11 @@ class Replay {
         (device.both_lost > request.accepted || !request.settled.contains(tenure.device) ||
          device.steps.effect_of(request.head.request)) &&
         !device.steps.has(*tenure.owed, TableCause::took, request.head.request))
+      return;
+    // Or about the table of a node that has since been removed, and added again.
+    if (!request.is_apply() &&
+        is_added_again(tenure, context_.lineage.latest_at(request.accepted), tenure.owed->version) &&
+        contains(device.made - tenure.owed->steps, device.steps.number_of(TableCause::took, request.head.request)))
       return;
     make(tenure, step, true);
     const std::uint64_t key = request.is_apply() ? request.version : request.head.request;

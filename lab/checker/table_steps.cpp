@@ -224,6 +224,7 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
     const Request& apply = *found->second;
     // A keep gives way to every route, so there the box's word says nothing of the requests before it.
     if (apply.head.deed == Deed::keep && request.accepted < apply.first_asked) return false;
+    if (!has_merge && !context_.has_separate_stores && request.accepted < apply.first_asked) return false;
     return (!has_merge && request.first_asked > context_.lineage.find(apply.version)->led) ||
            (gave_way && request.closed > apply.first_asked);
   };
