@@ -1,9 +1,11 @@
-"""A version of the show meets a waiting swap or a level.
+"""A version of the show meets a waiting swap, a level or a rack that is out of reach.
 
 The checker passes each honest night, and catches the nearest dishonest one.
 """
 
-from test_check_requests import SHOW, night, off
+import pytest
+from forgery import SECOND
+from test_check_requests import SHOW, id_at, night, off
 from test_check_steps import UNASKED, assert_caught, receiver_of_another_night
 
 APPLY = '{ at = "%ss", do = "apply-show", file = "%s.toml", remove_routes = true }'
@@ -35,3 +37,39 @@ def test_an_output_that_a_version_removes_keeps_its_level_until_its_route_stops(
     [stopped] = forged.find("amp", "stopped", 6)
     forged.add("amp", (taken[0] + stopped[0]) // 2, "level", 1, 0, 0, 0, stopped[3], 0)
     assert_caught(forged, "was at 0 dB")
+
+
+def ended_at(honest, asked_at):
+    request = id_at(honest, asked_at)
+    return min(reply[0] for reply in honest.find("control", "reply") if reply[2] == request and reply[4] != "pending") / SECOND
+
+
+def test_a_version_that_takes_the_crews_backup_away_waits_for_the_first_source(tmp_path):
+    events = [
+        '{ at = "2s", do = "swap-route", node = "amp", output = 1, stream = "dj" }',
+        '{ at = "3s", do = "backup-route", node = "amp", output = 1, stream = "click" }',
+        '{ at = "4s", for = "5s", do = "cut", node = "wedge", traffic = "audio" }',
+        APPLY % (6, "less"),
+    ]
+    assert ended_at(night(tmp_path, *events, **BACKED_UP | {"show": WITH_GUEST}), 6) > 9
+
+
+EXCHANGED = SHOW.replace('name = "mix"', 'was = "mix", name = "click" ').replace('name = "click",', 'was = "click", name = "mix",')
+THEN_REMOVED = {"exchanged": EXCHANGED.replace('stream = "mix"', 'stream = "click"'), "gone": SHOW.replace('["amp", "wedge"]', '"wedge"')}
+OUT_OF_REACH = ['{ at = "3s", for = "7s", do = "cut", node = "amp", traffic = "control" }', APPLY % (5, "exchanged")]
+
+
+def test_unless_the_crew_then_says_that_the_rack_is_off(tmp_path):
+    forged = night(tmp_path, *OUT_OF_REACH, APPLY.replace("}", ", switched_off = true }") % (7, "gone"), **THEN_REMOVED)
+    assert ended_at(forged, 5) < 8
+
+
+@pytest.mark.parametrize("when", ["while both ends have that file", "once they have the show"])
+def test_a_file_that_has_lost_a_was_excuses_no_wrong_content(tmp_path, when):
+    renamed = SHOW.replace('name = "mix"', 'name = "main", was = "mix"').replace('stream = "mix"', 'stream = "main"')
+    lost = SHOW.replace("stream = [", 'stream = [{ name = "main", from = "desk", channels = 1 }, ')
+    restarts = [off(4, 0.5, node, ', disk = "empty", show = "lost.toml"') for node in ("gm", "desk", "amp", "wedge")]
+    forged = night(tmp_path, APPLY % (3, "renamed"), off(4, 5, "control"), *restarts, renamed=renamed, lost=lost)
+    assert forged.find("conductor", "show-mistake")
+    forged.find("amp", "played", 5 if "both" in when else 10)[0][6] = "wrong"
+    assert_caught(forged, "wrong content")

@@ -376,7 +376,10 @@ Message Mirror::next_message(std::uint64_t released, LocalTime now) {
   ops.set_heard_on_both(heard_on_both_);
   ops.set_released(released);
   for (const auto& [number, entry] : mailbox_.entries()) {
-    if (number >= cleared_end_) break;
+    if (number >= cleared_end_) {
+      ops.set_has_more(cleared_bytes_ >= kWindowBytes || (entry.inherited && entry.awaits_timer));
+      break;
+    }
     proto::Op& op = *ops.add_ops() = entry.op;
     if (table_.find(Table::Kind::kReceivers, op.receivers())) op.clear_list();
     if (link_.status() && !link_.status()->patches_by_output) op.clear_file_patching();

@@ -25,8 +25,18 @@ bool has_armed_change(const Mirror& mirror, media::SampleTime from, media::Sampl
          std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& each) { return is_between(each.second.op); });
 }
 
-bool awaits_a_version(const Mirror& mirror) {
-  return std::ranges::any_of(mirror.mailbox().entries(), [](const auto& each) { return each.second.op.has_show(); });
+/// Whether a version or a second change waits for the receiver, besides one scene.
+bool has_a_backlog(const Mirror& mirror) {
+  int changes = 0;
+  return std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& each) {
+    const proto::Op& op = each.second.op;
+    return (op.has_show() || op.has_patch() || op.has_recall()) && ++changes > 1;
+  });
+}
+
+bool has_yet_to_play(const Mirror& mirror) {
+  const std::optional<Status>& status = mirror.link().status();
+  return !status || (!status->confirmed && status->playing.empty());
 }
 
 }  // namespace
@@ -107,9 +117,14 @@ std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, L
       if (at >= moved_from_) at = std::max(at, moved_to_ + std::min(at - moved_from_, media::samples_in(kSceneLead)));
       if (media::time_of(at) < *time + to_send + kLeastLead || media::time_of(at) > *time + kLongestLead)
         at = whole_millisecond_after(*time + to_send + kSceneLead);
-      // Those who missed a scene switch together, unless that keeps them from a version that the senders have.
-      const auto is_behind = [&](Uid receiver) { return awaits_a_version(mirrors_.at(receiver)); };
+      // Those who missed a scene switch together, unless that keeps them from what the others have had since.
+      const auto is_behind = [&](Uid receiver) { return has_a_backlog(mirrors_.at(receiver)); };
       if (joins_others || (armed && std::ranges::any_of(scene.receivers, is_behind))) at = *armed;
+      // Racks that are all starting have nothing to keep in step, and begin with the last scene.
+      const auto is_starting = [&](Uid receiver) { return has_yet_to_play(mirrors_.at(receiver)); };
+      if (scene.is_inherited && media::time_of(armed.value_or(scene.at)) <= *time &&
+          std::ranges::all_of(scene.receivers, is_starting))
+        at = armed.value_or(scene.at);
       if (at != scene.at) std::tie(moved_from_, moved_to_) = std::pair(scene.at, at);
       if (joins_others || (!armed && at != scene.at)) its.moved_to = at;
     }

@@ -303,15 +303,15 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   for (const Use& use : after) {
     if (use.feed.backup) streams.insert(stream_key(next.stream(use.feed.backup->stream).source.stream));
   }
-  if (!ends_a_fork && !has_same_patch(facts.show.plant, mirror.device(), next, *device))
+  const bool loses = losses.size() > lost_before;  // a route that loses its backup goes back to its first source
+  if (!ends_a_fork && (loses || !has_same_patch(facts.show.plant, mirror.device(), next, *device)))
     note_altered(table, next, *device, part);
   // What a pending request has removed, or an armed change is to bring, does not play in the outlook.
   Streams others = mirror.streams();
   for (const proto::Output& output : table.outputs()) others.erase(output.stream());
   streams.merge(others);
   if (part.has_precedence()) note_earlier(facts, mirror, table, *part.mutable_precedence());
-  if (before != after || !part.added().empty() || losses.size() > lost_before)
-    part.set_proof(proto::ApplyPart::ALTERED);
+  if (before != after || !part.added().empty() || loses) part.set_proof(proto::ApplyPart::ALTERED);
   return streams;
 }
 

@@ -413,6 +413,30 @@ Edits edits_between(const Table& table, const proto::ShowPart& old, const proto:
   return std::move(edits).make();
 }
 
+bool has_version_that_matters(const Table& table, const std::deque<proto::Op>& ops) {
+  if (std::ranges::none_of(ops, &proto::Op::has_show)) return false;
+  std::map<StreamKey, Source> known(table.sources().begin(), table.sources().end());
+  for (const proto::Op& op : ops) {
+    std::map<StreamKey, Source> named;
+    for (const mapped::Source& each : op.sources()) {
+      if (const std::optional<Source> source = from_mapped<Source>(each))
+        named.emplace(stream_key(source->stream), *source);
+    }
+    if (!op.has_show()) {
+      known.merge(named);
+      continue;
+    }
+    proto::ShowPart show = op.show();
+    show.set_id(table.show().id());
+    show.set_number(table.show().number());
+    if (show.SerializeAsString() != table.show().SerializeAsString()) return true;
+    for (const auto& [key, source] : known) {
+      if (named.contains(key) ? named.at(key) != source : !is_foreign_key(key)) return true;
+    }
+  }
+  return false;
+}
+
 bool keeps_routes(const proto::Op& op) {
   return std::ranges::any_of(op.precedences(), &proto::Precedence::keeps_routes);
 }

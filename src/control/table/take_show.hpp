@@ -1,6 +1,8 @@
 // How a version of the show reaches a table.
 #pragma once
 
+#include <deque>
+
 #include "control/table/edit.hpp"
 
 namespace corvane::control {
@@ -13,6 +15,9 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, std::uint64_t ran
 /// Gives each output the source, delay or backup that the file has changed for it, and removes the routes that the
 /// file has lost where they still play. So the crew's other edits stay.
 Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs);
+
+/// Whether a version among `ops` would change the table's routes or streams. One that only has other labels would not.
+bool has_version_that_matters(const Table& table, const std::deque<proto::Op>& ops);
 
 /// Whether the version ends a fork, and so leaves every route that still fits.
 bool keeps_routes(const proto::Op& op);

@@ -1,0 +1,56 @@
+// A rack that starts with a backlog in its mailbox begins with the present patch, and as soon as it knows that.
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+using testing::ElementsAre;
+
+class CatchingUp : public AtTheDesk {
+ protected:
+  /// Scene N has mix N at the first `racks`. Mix 0 plays.
+  void save_scenes(int racks) {
+    for (const int mix : {3, 2, 1, 0}) {
+      SaveScene scene{std::to_string(mix)};
+      for (int each = 0; each < racks; ++each) {
+        ASSERT_EQ(ask(add(each, 0, mix)).outcome, Outcome::acknowledged);
+        scene.receivers.push_back(rack(each));
+      }
+      ASSERT_EQ(ask(scene).outcome, Outcome::acknowledged);
+    }
+  }
+
+  /// Each patch that rack 0 sounds in that time, in turn.
+  std::vector<Feeds> sounded_within(Duration time) {
+    std::vector<Feeds> sounded;
+    for (; time > 0s; time -= 1ms) {
+      model.run_for(1ms);
+      if (!playing(0).empty() && (sounded.empty() || sounded.back() != playing(0))) sounded.push_back(playing(0));
+    }
+    return sounded;
+  }
+
+  void miss_scenes_and_start_with_the_controller() {
+    model.node(0).power_off();
+    for (const char* scene : {"1", "2", "3"}) ask(RecallScene{scene});
+    model.controller().power_off();
+    model.run_for(10s);
+    model.controller().power_on();
+    model.node(0).power_on();
+  }
+};
+
+TEST_F(CatchingUp, ItSoundsNoneOfTheScenesThatTheOthersHaveLeft) {
+  save_scenes(3);
+  miss_scenes_and_start_with_the_controller();
+  EXPECT_THAT(sounded_within(3s), ElementsAre(Feeds{stereo(0, 3)}));
+}
+
+TEST_F(CatchingUp, NorThoseThatWereItsAlone) {
+  save_scenes(1);
+  miss_scenes_and_start_with_the_controller();
+  EXPECT_THAT(sounded_within(3s), ElementsAre(Feeds{stereo(0, 3)}));
+}
+
+}  // namespace
+}  // namespace corvane::control::test
