@@ -22,7 +22,7 @@ using Buffer = std::unique_ptr<BIO, decltype(&BIO_free)>;
 using Extensions = std::vector<std::pair<int, std::string>>;
 
 // A rack may start with any date, and no show may stop on one. RFC 5280, 4.1.2.5, gives the second for "never".
-constexpr char kValidFrom[] = "19691231000000Z";
+constexpr char kValidFrom[] = "19700101000000Z";  // Firefox refuses an earlier year
 constexpr char kValidUntil[] = "99991231235959Z";
 
 struct Parsed {

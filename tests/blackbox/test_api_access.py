@@ -108,3 +108,9 @@ def test_over_tls_only_an_operators_token_patches_and_only_a_viewers_looks(tmp_p
         route_add("--ca", certificate, "--token", OPERATOR)
         operator.acknowledged(add("keys", "wedge-2"))
         assert [entry["who"] for entry in viewer.get("/log")["entries"]] == ["anna", "anna"]
+
+
+def test_certificates_begin_no_earlier_than_firefox_allows(tmp_path):
+    assert corvane("key", "tls", "desk", "--out", tmp_path).returncode == 0
+    starts = {subprocess.check_output(("openssl", "x509", "-noout", "-startdate", "-in", file)) for file in tmp_path.rglob("*.crt")}
+    assert starts == {b"notBefore=Jan  1 00:00:00 1970 GMT\n"}

@@ -50,8 +50,8 @@ Inputs key_files() {
 void feed_tokens(Bytes input) {
   const Result<api::Access> access = api::Access::load(private_file("tokens", input));
   if (!access) return;
-  CORVANE_ASSERT(access->identify({}).role == api::Role::stranger);
-  CORVANE_ASSERT(access->identify({{"authorization", "Bearer "}}).role == api::Role::stranger);
+  CORVANE_ASSERT(access->identify(http::Fields{}).role == api::Role::stranger);
+  CORVANE_ASSERT(access->identify(http::Fields{{"authorization", "Bearer "}}).role == api::Role::stranger);
 }
 
 Inputs token_files() { return {blob_of("# crew\noperator anna 0123456789abcdef\nviewer wall fedcba9876543210\n")}; }
