@@ -251,7 +251,11 @@ Spans LevelJudge::early_mutes(NodeId cables, std::int64_t output) const {
       const auto word =
           std::ranges::lower_bound(words->second, request.accepted, {}, [](auto& it) { return it.first; });
       const TrueTime said = word == words->second.end() ? request.accepted : word->first;
-      end = when_stepped(context_, cables, request, control::TableCause::took) <= said
+      TrueTime disk_since{};
+      for (const TrueTime lost : context_.history.node(cables).lost_disks) {
+        if (lost <= said) disk_since = std::max(disk_since, lost);
+      }
+      end = when_stepped(context_, cables, request, control::TableCause::took, disk_since) <= said
                 ? said
                 : end_of_lost_mute(context_, cables, output, said);
     }
@@ -358,6 +362,10 @@ void LevelJudge::judge_haste(const Request& request, NodeId place, const Rack& b
   const auto is_a_mute = [](const Adjusted& it) { return it.setting == Setting::mute && it.value != 0; };
   if (!request.edits.empty() || request.is_retry() || request.was_refused() || can_stall(context_.report.manifest) ||
       !std::ranges::all_of(request.settings.at(place), is_a_mute))
+    return;
+  // A try with the ticket of a lost store is only looked up, since it may be a late copy.
+  if (request.reply.outcome == Outcome::superseded && request.settled.empty() && request.asked.ticket &&
+      std::ranges::any_of(store_losses(context_), [&](TrueTime lost) { return lost < request.accepted; }))
     return;
   const NodeId cables = box.node;
   const Span limit = between(request.accepted, request.accepted + kMuteLimit);

@@ -324,6 +324,8 @@ Spans PatchJudge::sent_once_ready(const Feed& feed, const Piece& piece) const {
   const Spans times = Spans(between(ready + kJoining, last_stamp_ - media::kRoutePatience) & piece.time) -
                       prolonged(outages_of(context_, rack_.node) + stale(), kJoining) - joining_;
   Spans stamps = mapped(times, [&](Span it) { return Span{stamp_at(start_of(it)), stamp_at(end_of(it))}; });
+  // No witness knows when a sender began a stream that no file of the run foresaw.
+  if (media::is_foreign(feed.stream) && context_.versions.is_listed(feed.stream)) return {};
   if (stamps.empty() || media::is_foreign(feed.stream)) return stamps;
   const media::Cadence cadence = cadence_of(feed);
   const Span packets{cadence.first_from({piece.stamps.lower()}), cadence.first_from({piece.stamps.upper()})};
