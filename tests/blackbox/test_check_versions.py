@@ -59,6 +59,10 @@ THEN_REMOVED = {"exchanged": EXCHANGED.replace('stream = "mix"', 'stream = "clic
 OUT_OF_REACH = ['{ at = "3s", for = "7s", do = "cut", node = "amp", traffic = "control" }', APPLY % (5, "exchanged")]
 
 
+def test_a_version_that_reuses_a_name_still_waits_for_a_rack_that_the_next_one_removes(tmp_path):
+    assert ended_at(night(tmp_path, *OUT_OF_REACH, APPLY % (7, "gone"), **THEN_REMOVED), 5) > 10
+
+
 def test_unless_the_crew_then_says_that_the_rack_is_off(tmp_path):
     forged = night(tmp_path, *OUT_OF_REACH, APPLY.replace("}", ", switched_off = true }") % (7, "gone"), **THEN_REMOVED)
     assert ended_at(forged, 5) < 8

@@ -52,5 +52,40 @@ TEST_F(CatchingUp, NorThoseThatWereItsAlone) {
   EXPECT_THAT(sounded_within(3s), ElementsAre(Feeds{stereo(0, 3)}));
 }
 
+TEST_F(CatchingUp, NorItsOldPatchWhileTheLeaderWaitsToHearARackThatIsStillOff) {
+  save_scenes(3);
+  model.node(1).power_off();
+  miss_scenes_and_start_with_the_controller();
+  EXPECT_THAT(sounded_within(3s), ElementsAre(Feeds{stereo(0, 3)}));
+}
+
+TEST_F(CatchingUp, NorTheFirstPartOfABacklogThatTakesSeveralMessages) {
+  model.node(0).power_off();
+  for (int each = 0; each < 200; ++each) ask(add(0, 0, 1 + each % 2), 10ms);
+  ask(add(0, 0, 3));
+  model.node(0).power_on();
+  EXPECT_THAT(sounded_within(3s), ElementsAre(Feeds{stereo(0, 3)}));
+}
+
+TEST_F(CatchingUp, ItDoesNotWaitBehindScenesForAVersionThatChangesNothingThere) {
+  save_scenes(3);
+  model.node(0).power_off();
+  for (int each = 0; each < 10; ++each) ask(RecallScene{"0"}, 10ms);
+  ask(add(0, 0, 1), 10ms);
+  ask(ApplyShow{model.edited_file([](Plant& plant) { plant.devices[1].delay_samples = 48; })}, 100ms);
+  model.node(0).power_on();
+  EXPECT_THAT(sounded_within(500ms), ElementsAre(Feeds{stereo(0, 0)}));
+}
+
+TEST_F(CatchingUp, ButDoesForOneThatRemovesItsRoute) {
+  save_scenes(3);
+  model.node(0).power_off();
+  for (int each = 0; each < 10; ++each) ask(RecallScene{"0"}, 10ms);
+  ask(add(0, 0, 0), 10ms);
+  ask(ApplyShow{model.edited_file([](Plant& plant) { plant.devices[0].feeds.clear(); })}, 100ms);
+  model.node(0).power_on();
+  EXPECT_THAT(sounded_within(500ms), ElementsAre());
+}
+
 }  // namespace
 }  // namespace corvane::control::test

@@ -34,6 +34,18 @@ void give_way_to(const proto::ShowReceipt& keep, proto::ShowReceipt& pending) {
 }
 constexpr Duration kLongestRetry = 60s;
 
+/// A receiver that had only to save a version plays on by the one before, until it hears of its removal.
+const proto::ApplyPart& once_removed(const proto::ApplyPart& part, const proto::RegisterValue& value) {
+  if (part.proof() != proto::ApplyPart::SAVED) return part;
+  for (const proto::ShowReceipt& apply : value.receipts()) {
+    for (const proto::ApplyPart& removal : apply.parts()) {
+      if (is_open(apply) && removal.receiver() == part.receiver() && removal.proof() == proto::ApplyPart::SILENT)
+        return removal;
+    }
+  }
+  return part;
+}
+
 Reply reply_of(const proto::ShowReceipt& receipt) {
   Reply reply{.outcome = outcome_of(receipt), .refusal = static_cast<Refusal>(receipt.refusal())};
   if (reply.outcome == Outcome::refused) reply.reason = kRefusedBefore;
@@ -407,9 +419,12 @@ Reply Applies::progress_of(const proto::ShowReceipt& receipt, LocalTime now) con
   const bool has_committed = find_receipt(context_.shared.running(), receipt.request(), receipt.digest());
   ApplyProgress& progress = waiting_[{receipt.request(), receipt.digest()}].progress;
   const ApplyFacts known = facts(now);
-  for (const proto::ApplyPart& part : receipt.parts())
+  for (const proto::ApplyPart& own : receipt.parts()) {
+    const Member* member = known.boxes.member(own.receiver());
+    const proto::ApplyPart& part = member && !member->removed ? own : once_removed(own, context_.shared.running());
     reply.receivers.push_back(has_committed ? progress.of(receipt, part, known, context_.outlet)
                                             : Progress{part.name()});
+  }
   if (const Box* box = has_committed ? context_.distributor.cannot_save(now) : nullptr) {
     std::erase_if(reply.receivers, [&](const Progress& it) { return it.receiver == box->member->name; });
     reply.receivers.insert(reply.receivers.begin() + 1,

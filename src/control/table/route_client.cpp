@@ -10,6 +10,7 @@
 #include "control/table/missed_swaps.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
+#include "control/table/take_show.hpp"
 
 namespace corvane::control {
 namespace {
@@ -160,6 +161,7 @@ void RouteClient::hear(proto::Ops&& ops) {
   inbox_.sequence = ops.sequence();
   inbox_.released = std::max(inbox_.released, ops.released());
   inbox_.is_new = true;
+  inbox_.has_more = ops.has_more();
   inbox_.ops.clear();
   for (proto::Op& op : *ops.mutable_ops()) {
     if (!is_valid(op)) {
@@ -367,8 +369,11 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
 
 /// A stored table may be stale, so it plays unconfirmed only when no controller answers.
 LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTime> sample) {
-  const bool is_current = inbox_.sequence && std::ranges::none_of(inbox_.ops, &proto::Op::has_show) &&
-                          (!is_blank(table_) || !has_outputs_) && has_settings_of(table_.show());
+  // With show time, what is left in the inbox waits for a cue that no receiver has switched to yet.
+  const bool has_missed_more = sample ? inbox_.has_more && inbox_.ops.empty() : inbox_.has_more;
+  const bool is_current = !is_table_confirmed_ && inbox_.sequence && !has_missed_more &&
+                          !has_version_that_matters(table_, inbox_.ops) && (!is_blank(table_) || !has_outputs_) &&
+                          has_settings_of(table_.show());
   is_table_confirmed_ |= is_current;
   update_confirmed();
   // The operations ahead of the version that would confirm the table may wait for a cue that is past.

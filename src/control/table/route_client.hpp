@@ -133,6 +133,7 @@ class RouteClient {
     Life leader = 0;
     std::optional<std::uint64_t> sequence{};
     std::deque<proto::Op> ops{};
+    bool has_more = false;  ///< see proto::Ops
     std::map<RequestKey, LocalTime> tones_heard{};
     std::uint64_t released = 0;
     std::uint64_t heard_on_both = 0;
