@@ -246,6 +246,7 @@ void TableModel::cut_to_fit(const ShowChange& change) {
           edit.count = std::min(edit.count, most_outputs_ - edit.output);
         if (edit.verb == Verb::remove || edit.verb == Verb::delay) continue;
         const std::int64_t left = has_its_output ? change.channels_left(edit.stream) : 0;
+        if (!edit.is_cut) edit.uncut_width = edit.width;
         edit.is_cut |= left < edit.width;
         edit.width = edit.is_cut ? std::min(edit.width, left) : left;
       }

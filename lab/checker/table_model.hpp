@@ -29,6 +29,7 @@ class TableModel {
     std::optional<control::Setting> setting{};  ///< if it has one, it only gives that `value`
     std::int32_t value = 0;
     bool overrides_lock = false;
+    std::int64_t uncut_width = 0;  ///< of the stream, if the edit is cut
 
     bool is_stopped_by_a_lock() const {
       using enum control::Setting;

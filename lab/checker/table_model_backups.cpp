@@ -14,6 +14,7 @@ Spans TableModel::run_backup_edit(const Edit& edit, Outputs& outputs) {
   const Span span = means_all         ? Span{0, std::ssize(outputs)}
                     : edit.count == 0 ? route_at(outputs, edit.output)
                                       : Span{edit.output, edit.output + edit.count};
+  const std::int64_t width = edit.is_cut && edit.width > 0 ? edit.uncut_width : edit.width;
   Spans touched;
   Outputs next = outputs;
   std::set<StreamId> firsts;
@@ -31,10 +32,11 @@ Spans TableModel::run_backup_edit(const Edit& edit, Outputs& outputs) {
     firsts.insert(*had.stream);
     const Span route = route_at(outputs, output) & span;
     const std::int64_t channel = edit.channel != control::kSameChannels ? edit.channel + output - first(touched)
-                                 : length(route) == edit.width          ? output - route.lower()
+                                 : length(route) == width               ? output - route.lower()
                                                                         : had.channel;
-    if (channel >= edit.width || (means_all && firsts.size() > 1)) return {};
+    if (channel >= width || (means_all && firsts.size() > 1)) return {};
     next[output].backup = {edit.stream, static_cast<std::int32_t>(channel - output)};
+    if (channel >= edit.width) next[output].backup.reset();
   }
   outputs = std::move(next);
   return touched;

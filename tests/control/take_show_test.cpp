@@ -96,6 +96,14 @@ TEST_F(NextVersion, ANarrowerBackupStaysOnTheOutputsThatItStillHasChannelsFor) {
   EXPECT_EQ(feeds(), live);
 }
 
+TEST_F(NextVersion, AnArmedBackupWhoseStreamIsNarrowedGoesOnTheOutputsThatItStillHasChannelsFor) {
+  run(armed(edit(proto::Edit::BACKUP, kAllOutputs, 1), 1000));
+  plant.streams[1].source.stream.format = media::AudioFormat{1};
+  take_show();
+  fire_cues(table, {1000});
+  EXPECT_THAT(feeds(), ElementsAre(Feed{{0, 1}, 0, 0, 0, FeedBackup{1}}, Feed{{1, 1}, 0, 1}));
+}
+
 TEST_F(NextVersion, AnArmedBackupOfAllRoutesStillSwitches) {
   run(armed(edit(proto::Edit::BACKUP, kAllOutputs, 1), 1000));
   take_show();

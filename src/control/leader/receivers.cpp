@@ -371,7 +371,7 @@ std::string Receivers::mailbox_waits_for(const Mirror& mirror, LocalTime now) co
                                                 : "an earlier change is under way";
 }
 
-std::string Receivers::fork() const {
+std::string Receivers::trouble() const {
   constexpr std::ptrdiff_t kMostNamed = 8;
   if (lost_.empty()) return fork_;
   const auto end = std::next(lost_.begin(), std::min(kMostNamed, std::ssize(lost_)));

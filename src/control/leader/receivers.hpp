@@ -104,7 +104,7 @@ class Receivers {
   LocalTime run(bool may_lead, LocalTime now);
 
   /// For people: the last fork of a table under this leader, and the tables that it found lost. Usually empty.
-  std::string fork() const;
+  std::string trouble() const;
 
   /// Whether a receiver has shown, under this leader, that the store lacks some of its history.
   bool knows_store_is_old() const { return knows_store_is_old_; }

@@ -40,7 +40,8 @@ Result<> Term::load(const Contents& store, LocalTime now) {
 }
 
 Leadership Term::leadership() const {
-  const std::string& damage = receivers_.fork().empty() ? damage_ : receivers_.fork();
+  const std::string of_tables = receivers_.trouble();
+  const std::string& damage = of_tables.empty() ? damage_ : of_tables;
   return {true, show_.promise(), failure_.empty() ? damage : failure_};
 }
 

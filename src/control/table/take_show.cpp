@@ -36,7 +36,8 @@ class Remains {
       if (!old || old->stream.birth != next->stream.birth) continue;
       if (old->stream.format.index() != next->stream.format.index()) continue;
       streams_[stream_key(old->stream)] = next->stream;
-      if (channels_of(next->stream) < channels_of(old->stream)) narrowed_.insert(stream_key(old->stream));
+      if (channels_of(next->stream) < channels_of(old->stream))
+        narrowed_[stream_key(old->stream)] = channels_of(old->stream);
     }
   }
 
@@ -96,14 +97,16 @@ class Remains {
     }
     if (route.output() < show_.outputs() && route.count() != kAllOutputs.count)
       route.set_count(std::min(route.count(), show_.outputs() - route.output()));
-    if (edit.verb() == proto::Edit::BACKUP && !streams_.contains(route.stream())) route.clear_stream();
+    if (edit.verb() != proto::Edit::BACKUP) return;
+    if (narrowed_.contains(route.stream())) note_former_width(edit, narrowed_.at(route.stream()));
+    if (!streams_.contains(route.stream())) route.clear_stream();
   }
 
   /// The outputs of `route` that keep their backup, and then those that lose it, if there are any of each.
   std::vector<proto::Route> split_at_lost_backup(const proto::Route& route) const {
     std::uint32_t kept = 0;
     while (kept < route.count() && fits(route.backup(), route.backup_channel() + kept, route.output() + kept)) ++kept;
-    if (kept == route.count()) return {route};
+    if (route.backup() == 0 || kept == route.count()) return {route};
     proto::Route rest = part_of(route, kept, route.count());
     rest.clear_backup();
     rest.clear_backup_channel();
@@ -113,7 +116,7 @@ class Remains {
 
   const proto::ShowPart& show_;
   std::map<StreamKey, media::Stream> streams_;
-  std::set<StreamKey> narrowed_;
+  std::map<StreamKey, std::uint32_t> narrowed_;  ///< from so many channels
 };
 
 /// The receipts stay, so that no request runs twice.
