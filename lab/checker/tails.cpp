@@ -23,7 +23,7 @@ Sources sources_of(const CheckContext& context, const Feed& feed) {
 }
 
 TrueTime after_a_switch(const CheckContext& context, const Rack& rack, TrueTime from) {
-  return first_clear(context.history.node(rack.node).frozen, from,
+  return first_clear(context.history.node(rack.node).frozen + rack.without_time, from,
                      can_stall(context.report.manifest) ? kLongestStall : kSlowestSwitch);
 }
 
@@ -63,7 +63,13 @@ std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::i
 TrueTime latest_rise(const CheckContext& context, const Rack& rack, std::int64_t output, TrueTime raised) {
   const TrueTime switched = after_a_switch(context, rack, raised);
   const bool is_switching = may_change_source(context, rack.expected.during(raised - kSlowestSwitch, switched), output);
-  TrueTime latest = is_switching ? switched : raised;
+  // A switch takes hold only when it has given up every route that it ends, on any output.
+  Duration latency{};
+  for (const Rack::Spell& spell : rack.spells) {
+    if (spell.started <= switched && spell.stopped >= raised - spell.latency)
+      latency = std::max(latency, spell.latency);
+  }
+  TrueTime latest = is_switching ? switched + latency : raised;
   for (const Tail& tail : tails_of(context, rack, output)) {
     if (tail.stopped <= switched) latest = std::max(latest, tail.known_over);
   }

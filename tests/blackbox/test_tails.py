@@ -18,10 +18,11 @@ grandmaster = [{ name = "gm", switch = "core" }]
 controller = [{ name = "control", switch = "core" }]
 device = [
   { name = "desk", kind = "console", switch = "core" },
+  { name = "side", kind = "console", switch = "core", voter = false },
   { name = "amp", kind = "amplifier", switch = "core", outputs = 2, voter = false },
   { name = "tower", kind = "amplifier", switch = "core", outputs = 2, voter = false },
 ]
-stream = [{ name = "mix", from = "desk", wav = "noise.wav" }]
+stream = [{ name = "dead", from = "side" }, { name = "mix", from = "desk", wav = "noise.wav" }]
 """
 GUEST = SHOW.replace('"noise.wav" }', '"noise.wav" }, { name = "guest", from = "desk" }')
 EXCHANGED = SHOW.replace('"amp",', '"amp", box = "tower" ,').replace('"tower",', '"tower", box = "amp",')
@@ -31,6 +32,10 @@ QUIET = pytest.mark.parametrize("quiet, loud, peak", [
 
 def patch(second):
     return at(second, "add-route", output=1, stream='"mix"', first_channel=1, channels=2, delay='"1s"')
+
+
+REPATCH = at(8, "remove-route", output=1), at(8.1, "set-outputs", muted=False), patch(8.2)
+TOO_LATE = "was muted, unlike its table"
 
 
 def night(folder, *events):
@@ -93,15 +98,26 @@ def test_an_unmute_does_not_wait_for_a_new_delay_of_the_same_source(tmp_path):
     assert Speaker(run, "amp").window(8.15, 480)[0].any()
 
 
-@pytest.mark.parametrize("later, complaint", [(-0.1, "while a source that it had lost"), (0.3, "was muted, unlike its table")])
-def test_the_checker_catches_an_unmute_that_is_too_early_or_too_late(tmp_path, later, complaint):
-    run, _ = night(
-        tmp_path, at(4, "set-outputs", muted=True), patch(5), at(8, "remove-route", output=1), at(8.1, "set-outputs", muted=False), patch(8.2),
-    )
+def assert_moved_unmute_is_caught(run, folder, later, complaint):
     run.assert_holds("play", "ack")
-    forged = Forgery(run, tmp_path / "forged")
+    forged = Forgery(run, folder / "forged")
     unmute = forged.find("amp", "level", 8)[0]
     forged.remove("amp", [unmute])
     forged.add("amp", unmute[0] + round(later * SECOND), *unmute[1:6], unmute[6] + round(later * RATE), *unmute[7:])
     checked = forged.check()
     assert checked.code == 1 and complaint in checked.stdout, checked.stdout
+
+
+@pytest.mark.parametrize("later, complaint", [(-0.1, "while a source that it had lost"), (0.3, TOO_LATE)])
+def test_the_checker_catches_an_unmute_that_is_too_early_or_too_late(tmp_path, later, complaint):
+    run, _ = night(tmp_path, at(4, "set-outputs", muted=True), patch(5), *REPATCH)
+    assert_moved_unmute_is_caught(run, tmp_path, later, complaint)
+
+
+def test_an_unmute_does_not_wait_for_a_swap_whose_stream_does_not_come(tmp_path):
+    run, _ = night(
+        tmp_path, at(4, "set-outputs", muted=True), patch(5), at(6, "power-off", "side"),
+        at(8, "swap-route", output=1, stream='"dead"', first_channel=1), at(8.1, "set-outputs", muted=False),
+    )
+    assert Speaker(run, "amp").window(8.3, 480)[0].any()
+    assert_moved_unmute_is_caught(run, tmp_path, 0.3, TOO_LATE)
