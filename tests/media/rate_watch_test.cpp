@@ -161,7 +161,7 @@ TEST_F(ForeignSenders, OneLegThatTakesAnotherSsrcCostsNoSound) {
   play({96, 24});
   for (int n = 0; n < 1000; ++n) {
     send_from(7, Leg::red, n, kNoon + n * 1ms);
-    send_from(n < 500 ? 7 : 8, Leg::blue, n, kNoon + n * 1ms + 300us);
+    send_from(n < 500 ? 7 : 9, Leg::blue, n, kNoon + n * 1ms + 300us);
   }
   bench.run_until(kNoon + 1s);
   EXPECT_EQ(heard().size(), (1000 - kTimedMs) * 48);
