@@ -154,6 +154,36 @@ class RandomPlant {
 
   const std::string& text() const { return text_; }
 
+  /// Puts the controller on one device, and lets another be a grandmaster.
+  void combine_roles() {
+    const auto add_to = [&](const std::string& node, const std::string& line) {
+      text_.insert(text_.find(fmt::format("name = '{}'", node)), line + "\n");
+    };
+    const std::string host = fmt::format("amp-{}", dice_.between(1, 3));
+    const auto cables_of = [&](const std::string& node) { return text_.find("red = ", text_.find("name = '" + node)); };
+    constexpr std::size_t kCables = std::string_view("red = 'red-1'\nblue = 'blue-1'").size();
+    text_.replace(cables_of("controller"), kCables, text_.substr(cables_of(host), kCables));
+    add_to("controller", fmt::format("on = '{}'", host));
+    add_to(fmt::format("amp-{}", dice_.between(1, 3)), "grandmaster = true");
+  }
+
+  /// Edits, each after a fault that may keep it pending.
+  Events hindered_edits(int count) {
+    Events events;
+    for (; count > 0; --count) {
+      const int receiver = dice_.between(1, 3);
+      const int feed = dice_.between(1, 3);
+      events.push_back(dice_.one_of<std::string>({fmt::format("cut node=amp-{} traffic=control", receiver),
+                                                  fmt::format("power-off node=amp-{}", feed),
+                                                  fmt::format("cut link=amp-{}.blue", receiver)}));
+      const std::string place = fmt::format("node=amp-{} output=1", receiver);
+      events.push_back(
+          dice_.one_of<std::string>({"remove-route " + place, fmt::format("swap-route {} stream=feed-{}", place, feed),
+                                     fmt::format("add-route {} stream=feed-{} delay_samples=0", place, feed)}));
+    }
+    return events;
+  }
+
   Events faults(int count) {
     Events events;
     for (; count > 0; --count) {
@@ -235,6 +265,23 @@ TEST_P(WhatIfOnARandomPlant, NamesExactlyTheRoutesThatGoSilent) {
              trial->went_silent().size(), trial->named(RouteOutcome::silent).size(), uncertain.size(),
              trial->unlocked().size(), trial->named(ClockOutcome::unlocked).size(),
              trial->named(ClockOutcome::uncertain).size());
+}
+
+TEST_P(WhatIfOnARandomPlant, WithPendingEditsAndCombinedRolesIsNeverFalselySafe) {
+  RandomPlant plant(GetParam());
+  if (GetParam() % 2 == 0) plant.combine_roles();
+  for (int tries = 0; tries < 20; ++tries) {
+    const Events earlier = plant.hindered_edits(1 + GetParam() % 3);
+    const Events asked = plant.faults(2);
+    const Trial trial(plant.text(), earlier, asked);
+    if (!trial.was_answered()) continue;
+    EXPECT_THAT(
+        minus(minus(trial.went_silent(), trial.named(RouteOutcome::silent)), trial.named(RouteOutcome::uncertain)),
+        IsEmpty())
+        << fmt::format("after {}, what if {}\n{}", earlier, asked, plant.text());
+    return;
+  }
+  FAIL() << "no controller answered";
 }
 
 /// WHAT_IF_PLANTS=1000 tries more of them.
