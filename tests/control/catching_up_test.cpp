@@ -59,6 +59,22 @@ TEST_F(CatchingUp, NorItsOldPatchWhileTheLeaderWaitsToHearARackThatIsStillOff) {
   EXPECT_THAT(sounded_within(3s), ElementsAre(Feeds{stereo(0, 3)}));
 }
 
+TEST_F(CatchingUp, ARackThatIsStillOffDoesNotKeepItSilent) {
+  model.learns_addresses = true;
+  save_scenes(3);
+  model.node(1).power_off();
+  miss_scenes_and_start_with_the_controller();
+  EXPECT_THAT(sounded_within(500ms), ElementsAre(Feeds{stereo(0, 3)}));
+}
+
+TEST_F(CatchingUp, NorDoScenesThatNobodyIsKnownToHavePlayed) {
+  model.learns_addresses = true;
+  save_scenes(2);
+  model.node(1).power_off();
+  miss_scenes_and_start_with_the_controller();
+  EXPECT_FALSE(sounded_within(500ms).empty());
+}
+
 TEST_F(CatchingUp, NorTheFirstPartOfABacklogThatTakesSeveralMessages) {
   model.node(0).power_off();
   for (int each = 0; each < 200; ++each) ask(add(0, 0, 1 + each % 2), 10ms);

@@ -377,7 +377,7 @@ Message Mirror::next_message(std::uint64_t released, LocalTime now) {
   ops.set_released(released);
   for (const auto& [number, entry] : mailbox_.entries()) {
     if (number >= cleared_end_) {
-      ops.set_has_more(cleared_bytes_ >= kWindowBytes || (entry.inherited && entry.awaits_timer));
+      ops.set_has_more(cleared_bytes_ >= kWindowBytes);
       break;
     }
     proto::Op& op = *ops.add_ops() = entry.op;

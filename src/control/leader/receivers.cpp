@@ -552,7 +552,10 @@ LocalTime Receivers::send(LocalTime now) {
       bytes += sender_.send(receiver, poll);
     }
     if (due(mirror, now) <= now) {
-      const Message message = mirror.next_message(timer_.released(), now);
+      Message message = mirror.next_message(timer_.released(), now);
+      const Mailbox::Entry* next = mirror.next_to_clear();
+      if (auto* ops = std::get_if<proto::Ops>(&message); ops && next && next->inherited && next->awaits_timer)
+        ops->set_has_more(timer_.awaits_only_time());
       const std::size_t sent = sender_.send(receiver, message);
       // A long message is paced, and has only begun to leave.
       if (const auto* ops = std::get_if<proto::Ops>(&message); ops && sent > 0) timer_.note_sent(receiver, *ops, now);

@@ -82,12 +82,21 @@ media::SampleTime SceneTimer::next_sample(const std::vector<Uid>& receivers, Sho
 }
 
 bool SceneTimer::is_ready(const Scene& scene, LocalTime now) const {
+  // A rack that is starting does not wait for the roll call, if some receiver is known to have been armed.
+  const auto is_starting = [&](Uid it) { return mirrors_.at(it).is_live() && has_yet_to_play(mirrors_.at(it)); };
+  const bool has_heard_enough =
+      now >= roll_call_ends_ || (std::ranges::any_of(scene.receivers, is_starting) && armed_at(scene));
   return std::ranges::all_of(scene.receivers, [&](Uid receiver) {
     const Mirror& mirror = mirrors_.at(receiver);
     const std::optional<std::uint64_t> number = mirror.mailbox().number_of(scene.request, scene.digest);
     if (!number) return true;
-    return mirror.mailbox().is_saved(*number) && (mirror.is_live() || now >= roll_call_ends_);
+    return mirror.mailbox().is_saved(*number) && (mirror.is_live() || has_heard_enough);
   });
+}
+
+bool SceneTimer::awaits_only_time() const {
+  const auto is_live = [&](Uid receiver) { return mirrors_.at(receiver).is_live(); };
+  return !scenes_.empty() && (std::ranges::all_of(scenes_.front().receivers, is_live) || armed_at(scenes_.front()));
 }
 
 /// The sample of an earlier try or an earlier leader, at any receiver that took it.

@@ -41,6 +41,8 @@ class SceneTimer {
   std::vector<Started> run(std::optional<ShowTime> time, LocalTime now,
                            const std::function<Duration(const std::vector<Uid>&)>& sending);
   LocalTime roll_call_ends() const;
+  /// Whether a rack that is starting will get the next scene as soon as the leader has show time.
+  bool awaits_only_time() const;
 
   // ---- The release
 

@@ -370,7 +370,8 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
 /// A stored table may be stale, so it plays unconfirmed only when no controller answers.
 LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTime> sample) {
   // With show time, what is left in the inbox waits for a cue that no receiver has switched to yet.
-  const bool has_missed_more = sample ? inbox_.has_more && inbox_.ops.empty() : inbox_.has_more;
+  // A rack that plays unconfirmed already has nothing to gain by waiting.
+  const bool has_missed_more = inbox_.has_more && (!sample || inbox_.ops.empty()) && switcher_.revision() == 0;
   const bool is_current = !is_table_confirmed_ && inbox_.sequence && !has_missed_more &&
                           !has_version_that_matters(table_, inbox_.ops) && (!is_blank(table_) || !has_outputs_) &&
                           has_settings_of(table_.show());
