@@ -55,7 +55,8 @@ std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::i
     if (goes_on) continue;
     Spans sounding;
     if (spell->until > spell->from) sounding += between(spell->stopped, spell->stopped + length);
-    tails.push_back({spell->stopped, sounding & context.history.node(rack.node).lives[spell->life], known_over});
+    // A level that was set in the very turn of the patch was set before it.
+    tails.push_back({spell->stopped + 1ns, sounding & context.history.node(rack.node).lives[spell->life], known_over});
   }
   return tails;
 }
@@ -63,15 +64,15 @@ std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::i
 TrueTime latest_rise(const CheckContext& context, const Rack& rack, std::int64_t output, TrueTime raised) {
   const TrueTime switched = after_a_switch(context, rack, raised);
   const bool is_switching = may_change_source(context, rack.expected.during(raised - kSlowestSwitch, switched), output);
-  // A switch takes hold only when it has given up every route that it ends, on any output.
+  // A switch takes hold only when it has given up every route that it ends, on any output. The next waits for that.
   Duration latency{};
   for (const Rack::Spell& spell : rack.spells) {
     if (spell.started <= switched && spell.stopped >= raised - spell.latency)
       latency = std::max(latency, spell.latency);
   }
-  TrueTime latest = is_switching ? switched + latency : raised;
+  TrueTime latest = is_switching ? switched + 2 * latency : raised;
   for (const Tail& tail : tails_of(context, rack, output)) {
-    if (tail.stopped <= switched) latest = std::max(latest, tail.known_over);
+    if (tail.stopped <= switched + latency) latest = std::max(latest, tail.known_over);
   }
   return latest;
 }
