@@ -52,6 +52,9 @@ class RecordingApi final : public control::ControllerApi {
   std::vector<control::Trouble> troubles() const override { return desk_.troubles(); }
   control::KeyProgress keys() const override { return desk_.keys(); }
   std::optional<ShowTime> show_time() const override { return desk_.show_time(); }
+  std::optional<media::FilePlace> file_place(media::SampleTime command) const override {
+    return desk_.file_place(command);
+  }
   void subscribe(std::function<void(const control::Event&)> listener) override { desk_.subscribe(std::move(listener)); }
 
  private:

@@ -56,14 +56,16 @@ Result<> change_takes(std::vector<media::Take>& takes, const TransportRequest& a
   return {};
 }
 
-/// Files play on through a jump of show time, so this holds even if that has gone back.
-Mode last_mode(const media::Transport& transport) {
-  return transport.playback.empty() ? Mode::loop : transport.playback.back().mode;
+/// Puts the commands in terms of the present show time, by what the senders say of its jumps.
+void restate(media::Transport& transport, const std::optional<media::FilePlace>& place) {
+  const media::Playback last = transport.last_command();
+  if (!place || place->command != last.from || *place == media::FilePlace{last.from}) return;
+  transport.playback = {place->has_lapsed ? last.after_time_went_back() : last.after_jumps(place->jumps)};
 }
 
 /// The last command, held at its position if show time has gone back behind it.
 media::Playback last_command(const media::Transport& transport, std::optional<media::SampleTime> now) {
-  const media::Playback last = transport.playback.empty() ? media::Playback{} : transport.playback.back();
+  const media::Playback last = transport.last_command();
   return now && media::has_time_gone_back(last.from, *now) ? last.after_time_went_back() : last;
 }
 
@@ -73,7 +75,8 @@ Result<> change_playback(const show::Show& show, media::Transport& transport, co
     return fail("no stream of the show has a `wav`");
   }
   const media::Playback before = last_command(transport, at - media::samples_in(kLead));
-  const bool plays = asked.verb == Verb::play || (asked.verb == Verb::seek && last_mode(transport) != Mode::stop);
+  const bool plays =
+      asked.verb == Verb::play || (asked.verb == Verb::seek && transport.last_command().mode != Mode::stop);
   media::Playback after = plays ? before.resumed_at(at) : before.stopped_at(at);
   if (asked.position) after = {at, plays ? Mode::play : Mode::stop, media::samples_in(*asked.position)};
   add(transport.playback, asked.verb == Verb::loop ? media::Playback{at} : after);
@@ -88,7 +91,7 @@ Json describe(const media::Transport& transport, std::optional<ShowTime> time) {
     takes.push_back({{"number", take.number}, {"name", take.name}, {"from_sample", take.from.n}});
     if (take.until != media::SampleTime{}) takes.back()["until_sample"] = take.until.n;
   }
-  return {{"playback", show::word_for(last_mode(transport), kModes)},
+  return {{"playback", show::word_for(transport.last_command().mode, kModes)},
           {"from_sample", last.from.n},
           {"now_sample", media::sample_at(time.value_or(ShowTime{})).n},
           {"position_ms", position / media::samples_in(1ms)},
@@ -133,6 +136,7 @@ control::Reply submit(control::ControllerApi& desk, TransportRequest asked) {
     media::Transport& transport = show.transport ? *show.transport : show.transport.emplace();
     ++transport.changes;
     const bool is_take = asked.verb == Verb::start_take || asked.verb == Verb::stop_take;
+    if (!is_take) restate(transport, desk.file_place(transport.last_command().from));
     return (is_take ? change_takes(transport.takes, asked, at) : change_playback(show, transport, asked, at)).map([&] {
       return std::move(show);
     });
@@ -142,10 +146,13 @@ control::Reply submit(control::ControllerApi& desk, TransportRequest asked) {
 
 void serve_transport(Service& service) {
   const auto get = [&service](const Call& call, std::string_view /*body*/) {
+    const media::SampleTime command = service.show.transport.value_or(media::Transport{}).last_command().from;
     service.ask_about_show(
-        call, [](control::ControllerApi& desk) { return desk.show_time(); },
-        [&service, call](std::optional<ShowTime> time) {
-          call.answer(describe(service.show.transport.value_or(media::Transport{}), time));
+        call, [command](control::ControllerApi& desk) { return std::pair(desk.show_time(), desk.file_place(command)); },
+        [&service, call](const std::pair<std::optional<ShowTime>, std::optional<media::FilePlace>>& found) {
+          media::Transport transport = service.show.transport.value_or(media::Transport{});
+          restate(transport, found.second);
+          call.answer(describe(transport, found.first));
         });
   };
   service.router.add({"GET", "/api/v1/transport", Role::viewer, get});

@@ -17,6 +17,7 @@
 #include "control/show/show_messages.hpp"
 #include "control/status_report.hpp"
 #include "control/telemetry.hpp"
+#include "media/file_place.hpp"
 
 namespace corvane::control {
 
@@ -260,6 +261,9 @@ class ControllerApi {
 
   /// As the devices tell it, so a little behind. Empty until one has.
   virtual std::optional<ShowTime> show_time() const = 0;
+
+  /// What the senders have made of the `playback` command for that sample. Empty unless one in reach says.
+  virtual std::optional<media::FilePlace> file_place(media::SampleTime command) const = 0;
 
   /// `listener` is called at the end of the controller's turns, and must not call submit().
   virtual void subscribe(std::function<void(const Event&)> listener) = 0;

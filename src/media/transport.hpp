@@ -43,6 +43,11 @@ struct Playback {
     return {sample, Mode::play, position_at(sample)};
   }
 
+  /// The same command, in a show time that has jumped ahead by so many samples.
+  Playback after_jumps(std::int64_t jumps) const {
+    return {from == SampleTime{} ? from : from + jumps, mode, position + (mode == Mode::loop ? jumps : 0)};
+  }
+
   /// What holds in place of a last command that show time has gone back behind. Only a loop goes on.
   Playback after_time_went_back() const { return {{}, mode == Mode::loop ? Mode::loop : Mode::stop, position}; }
 
@@ -63,6 +68,8 @@ struct Transport {
   std::uint64_t changes = 0;       ///< so that a show which has fewer cannot undo them
   std::vector<Playback> playback;  ///< the last few, in order. Before the first, the files loop
   std::vector<Take> takes;         ///< likewise
+
+  Playback last_command() const { return playback.empty() ? Playback{} : playback.back(); }
 
   Playback playback_at(SampleTime sample) const {
     Playback found;

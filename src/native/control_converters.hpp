@@ -3,6 +3,7 @@
 
 #include "native/software_clock.hpp"
 #include "native/sound_card.hpp"
+#include "native/stream_inputs.hpp"
 #include "native/take_recorder.hpp"
 
 namespace corvane::native {
@@ -14,8 +15,9 @@ class ControlConverters final : public platform::Converters, private recording::
                     const evidence::StreamNumbers& numbers, recording::Witness& witness)
       : lane_(lane), card_(card), clock_(clock), witness_(witness), recorded_(numbers, nullptr, *this, witness) {}
 
-  /// Before the node runs. Either may be null.
-  void attach(ProgramPorts* ports, const TakeRecorder* recorder) {
+  /// Before the node runs. Either pointer may be null.
+  void attach(InputFiles& files, ProgramPorts* ports, const TakeRecorder* recorder) {
+    files_ = &files;
     ports_ = ports;
     recorder_ = recorder;
   }
@@ -30,6 +32,10 @@ class ControlConverters final : public platform::Converters, private recording::
   bool is_opening_sources() const override { return lane_ && lane_->is_opening_sources(); }
   std::optional<control::RecorderTrouble> recording_trouble() const override {
     return recorder_ ? std::optional(recorder_->trouble()) : std::nullopt;
+  }
+  std::optional<media::FileReport> place_files(const std::optional<media::FilePlace>& told) override {
+    const std::optional<Timeline>& count = clock_.samples();
+    return files_->place(media::sample_at(count ? count->show_time(clock_.now()) : ShowTime{}), clock_.is_set(), told);
   }
   std::string card() const override { return card_ ? card_->description() : ""; }
 
@@ -54,6 +60,7 @@ class ControlConverters final : public platform::Converters, private recording::
 
   const platform::Converters* lane_;
   SoundCard* card_;
+  InputFiles* files_ = nullptr;
   ProgramPorts* ports_ = nullptr;
   const TakeRecorder* recorder_ = nullptr;
   const SoftwareClock& clock_;

@@ -126,7 +126,8 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         numbers_(show),
         rings_(legs),
         files_(show, boot.folder,
-               {.card = sound_card != nullptr, .program = !options.owns_process(), .known_content = known != nullptr}),
+               {.card = sound_card != nullptr, .program = !options.owns_process(), .known_content = known != nullptr},
+               options.disk ? options.disk->string() + ".files" : ""),
         lanes_(
             make_lanes(logbook.threads() - 1,
                        {show, numbers_, known, legs, rings_, files_, sound_card, crystal_, woken_,
@@ -141,7 +142,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
                   *keys_, entropy(),   &panel_,          link_disk_.get()} {
     platform_.serial = box_serial(control::holder_of(boot.name), cards(),
                                   options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
-    converters_.attach(options.program, options.recorder);
+    converters_.attach(files_, options.program, options.recorder);
     platform_.build = os::build_name();
     if (lanes_.size() > 1) {
       spdlog::info("it has two media lanes");

@@ -22,6 +22,7 @@ ShowTime SoftwareClock::calendar() const {
 
 void SoftwareClock::steer(const Timeline& timeline) {
   clocks_.steer(timeline, now());
+  is_set_ = true;
   write_reading();
   on_steer(clocks_.samples());
 }

@@ -27,6 +27,8 @@ class SoftwareClock final : public platform::Clock {
   /// Gets what the converters are to run on, whenever that may have changed.
   std::function<void(const std::optional<Timeline>&)> on_steer;
   const std::optional<Timeline>& samples() const { return clocks_.samples(); }
+  /// False while the samples go by a provisional time.
+  bool is_set() const { return is_set_; }
   SampleMap sample_map() const { return {media::samples_in(clocks_.renumbering())}; }
 
   timing::StampQuality stamp_quality(PortId port) const override { return stamps_[leg_of(port)]; }
@@ -49,6 +51,7 @@ class SoftwareClock final : public platform::Clock {
   recording::ClockPair clocks_;
   PerLeg<timing::StampQuality> stamps_;
   const ReferenceClock* reference_ = nullptr;
+  bool is_set_ = false;
   TrueTime reading_due_ = TrueTime::never();
 };
 

@@ -29,8 +29,12 @@ std::filesystem::path first_found(const std::vector<std::filesystem::path>& plac
   return places.empty() ? std::filesystem::path() : places.front();
 }
 
-InputFiles::InputFiles(const show::Show& show, std::filesystem::path folder, Supplied supplied)
-    : folder_(std::move(folder)), supplied_(supplied), start_(media::sample_at(show.start)) {
+InputFiles::InputFiles(const show::Show& show, std::filesystem::path folder, Supplied supplied,
+                       std::filesystem::path place_file)
+    : folder_(std::move(folder)),
+      supplied_(supplied),
+      start_(media::sample_at(show.start)),
+      saved_(std::move(place_file)) {
   for (const show::Stream& stream : show.streams) at_start_[media::ssrc_of(stream.media)] = stream.wav;
 }
 
@@ -47,6 +51,8 @@ void InputFiles::read_files(const std::stop_token& stop) {
       }
       file->is_tried = true;
     }
+    if (to_read_.get().schedule.transport.last_command().mode == media::Playback::Mode::play)
+      saved_.save(to_read_.get().place);
   }
 }
 
@@ -67,15 +73,9 @@ Result<> InputFiles::read(File& file, const Files& files) const {
 void InputFiles::follow(const control::NodeSettings& settings) {
   const media::SampleTime start = settings.start == ShowTime{} ? start_ : media::sample_at(settings.start);
   Files before = std::exchange(files_, {{}, {start, settings.transport.value_or(media::Transport{})}});
-  const std::vector<media::Playback>& commands = files_.schedule.transport.playback;
-  const bool is_new_command = commands != before.schedule.transport.playback;
-  files_.map = is_new_command || before.by_ssrc.empty() ? map_ : before.map;
-  if (is_new_command) {
-    commanded_at_ = count_;
-    const bool is_timely =
-        !commands.empty() && std::abs(commands.back().from - map_.show_time(count_)) < media::kSampleRate;
-    was_command_untimely_ = has_time_ && !is_timely;
-  }
+  const media::Playback command = files_.schedule.transport.last_command();
+  if (command != before.schedule.transport.last_command() || (before.by_ssrc.empty() && command.is_in_loop()))
+    clock_.take_command(command, count_);
   files_.if_outdated = {start, PlaybackWatch::instead_of(files_.schedule.transport)};
   const bool loops_as_at_start = start == start_ && files_.schedule.transport.playback.empty();
   for (const control::Input& input : settings.inputs) {
@@ -101,21 +101,33 @@ void InputFiles::follow(const control::NodeSettings& settings) {
     file->channels = audio->channels;
     if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&InputFiles::read_files, this));
   }
+  publish();
+}
+
+void InputFiles::publish() {
+  files_.map = clock_.map();
+  files_.place = clock_.place();
   for (Published<Files>& reader : readers_) reader.publish(files_);
 }
 
+void InputFiles::publish_if_moved() {
+  if (files_.map != clock_.map() || files_.place != clock_.place()) publish();
+}
+
 void InputFiles::set_map(SampleMap map) {
-  constexpr std::int64_t kTimeToJoin = media::samples_in(10s);
-  has_time_ = true;
-  if (commanded_at_ == media::SampleTime{}) commanded_at_ = count_;
-  if (std::exchange(map_, map) == map) return;
-  const media::Transport& transport = files_.schedule.transport;
-  const bool loops = transport.playback.empty() || transport.playback.back().mode == media::Playback::Mode::loop;
-  const bool is_in_doubt = was_command_untimely_ && count_.load() < commanded_at_ + kTimeToJoin;
-  if (loops || !(is_in_doubt || watch_.is_outdated(transport))) return;
-  files_.map = map;
-  was_command_untimely_ = true;
-  for (Published<Files>& reader : readers_) reader.publish(files_);
+  clock_.set_map(map, count_);
+  publish_if_moved();
+}
+
+std::optional<media::FileReport> InputFiles::place(media::SampleTime count, bool is_clock_set,
+                                                   const std::optional<media::FilePlace>& told) {
+  // The lanes note the time only while there are files.
+  if (files_.by_ssrc.empty()) count_ = count;
+  if (told) clock_.adopt(*told, count);
+  clock_.note_clock(is_clock_set, count);
+  publish_if_moved();
+  const auto is_a_file = [](const auto& it) { return !it.second->places.empty(); };
+  return std::ranges::any_of(files_.by_ssrc, is_a_file) ? clock_.report(count) : std::nullopt;
 }
 
 std::string_view InputFiles::trouble() const {

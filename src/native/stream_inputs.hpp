@@ -12,9 +12,11 @@
 
 #include "base/published.hpp"
 #include "control/show/show_messages.hpp"
+#include "native/file_clock.hpp"
 #include "native/file_player.hpp"
 #include "native/playback_watch.hpp"
 #include "native/sample_map.hpp"
+#include "native/saved_place.hpp"
 #include "platform/converters.hpp"
 #include "show/show.hpp"
 
@@ -56,15 +58,20 @@ class InputFiles {
     FileSchedule if_outdated{};                       ///< see PlaybackWatch
     boost::unordered_flat_set<std::uint32_t> sent{};  ///< the SSRCs of all the device's streams
     SampleMap map{};                                  ///< by which the files are placed
+    media::FilePlace place{};
   };
 
-  InputFiles(const show::Show& show, std::filesystem::path folder, Supplied supplied);
+  /// See SavedPlace for `place_file`.
+  InputFiles(const show::Show& show, std::filesystem::path folder, Supplied supplied,
+             std::filesystem::path place_file = {});
 
   void follow(const control::NodeSettings& settings);
 
-  /// Nothing may be heard of a jump of show time, so files keep their place until the next command. They move only if
-  /// the last one seems to have come while this device had a wrong time.
   void set_map(SampleMap map);
+
+  /// See platform::Converters::place_files().
+  std::optional<media::FileReport> place(media::SampleTime count, bool is_clock_set,
+                                         const std::optional<media::FilePlace>& told);
 
   /// See platform::Converters::source_trouble().
   std::string_view trouble() const;
@@ -80,10 +87,12 @@ class InputFiles {
   }
 
   const FileSchedule& schedule_of(const Files& files) const {
-    return watch_.is_outdated(files.schedule.transport) ? files.if_outdated : files.schedule;
+    return files.place.has_lapsed || watch_.is_outdated(files.schedule.transport) ? files.if_outdated : files.schedule;
   }
 
  private:
+  void publish();
+  void publish_if_moved();
   void read_files(const std::stop_token& stop);
   Result<> read(File& file, const Files& files) const;
 
@@ -95,10 +104,8 @@ class InputFiles {
   std::list<Published<Files>> readers_;
   Published<Files>& to_read_ = add_reader();
   std::atomic<media::SampleTime> count_{};
-  SampleMap map_;                      ///< the clock's
-  bool has_time_ = false;              ///< a saved command comes before this, and so says nothing of the device's time
-  bool was_command_untimely_ = false;  ///< the last one came far from its sample, so the time may have been wrong
-  media::SampleTime commanded_at_;     ///< the count when the last command came, or the first count after that
+  SavedPlace saved_;  ///< written by the reading thread
+  FileClock clock_{saved_.place()};
   PlaybackWatch watch_;
   std::jthread thread_;  ///< once there is a file to read
 };

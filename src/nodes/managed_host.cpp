@@ -111,6 +111,7 @@ LocalTime ManagedHost::run() {
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
   const bool is_opening = platform_.converters.is_opening_sources();  // asked first, as a failure ends it
   client_.note_input_trouble(platform_.converters.source_trouble(), is_opening);
+  client_.note_files(platform_.converters.place_files(client_.take_file_place()));
   const std::pair runs = running_ ? std::pair(running_->show.digest, running_->uid) : std::pair(std::uint64_t{}, Uid{});
   if (client_.has_read_disk() && std::exchange(reported_, runs) != runs)
     platform_.reporter.show_running(runs.first, runs.second, client_.box());

@@ -8,6 +8,7 @@
 #include "base/bytes.hpp"
 #include "control/telemetry.hpp"
 #include "media/block.hpp"
+#include "media/file_place.hpp"
 #include "media/output_level.hpp"
 #include "media/route.hpp"
 
@@ -32,6 +33,11 @@ class Converters {
 
   /// True until every file has been tried once. For control.
   virtual bool is_opening_sources() const { return false; }
+
+  /// Moves the device's files to where they were `told` to be, and says where they are, if it has any. For control.
+  virtual std::optional<media::FileReport> place_files(const std::optional<media::FilePlace>& /*told*/) {
+    return std::nullopt;
+  }
 
   /// Nothing unless the device records takes. For control.
   virtual std::optional<control::RecorderTrouble> recording_trouble() const { return std::nullopt; }

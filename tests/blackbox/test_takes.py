@@ -198,17 +198,62 @@ def test_after_a_cold_start_at_an_earlier_time_files_stay_stopped_and_a_take_beg
         assert not read_take(take)[1].any()
 
 
-def test_a_seek_does_not_stop_the_files_because_show_time_has_gone_back(tmp_path):
+def kill(*nodes):
+    for node in nodes:
+        node.process.kill()
+        node.process.wait()
+
+
+def test_files_that_a_cold_start_at_an_earlier_time_has_silenced_are_called_stopped_and_stay_so(tmp_path):
     with open_hall(tmp_path) as hall:
         studio = Studio(hall)
         began = studio.change("playback", "play", "0s")["from_sample"]
-        for node in (*studio.nodes, studio.recorder):
-            node.process.kill()
-            node.process.wait()
+        kill(*studio.nodes, studio.recorder)
         studio.start("--error-seconds=-3600")
-        state = studio.change("playback", "seek", "5s")
-        assert state["from_sample"] < began
-        assert state["playback"] == "playing"
+        studio.recorder.await_that(lambda: studio.state()["playback"] == "stopped")
+        studio.recorder.await_that(lambda: sum(it.stat().st_size > 0 for it in tmp_path.glob("deck-*.files")) == 2)
+        kill(*studio.nodes, studio.recorder)
+        studio.start()
+        studio.recorder.await_that(lambda: (it := studio.state())["now_sample"] > began and it["playback"] == "stopped")
+        assert studio.change("playback", "play")["playback"] == "playing"
+
+
+@pytest.mark.parametrize("jump", [3600, -3600])
+def test_after_a_jump_of_show_time_the_status_a_seek_and_a_sender_that_was_off_go_by_the_files_that_played_on(tmp_path, jump):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        controller, grandmaster, _, second_deck = studio.nodes
+        # Only a loop is sure to be sounding still, however slow the host is.
+        began = studio.change("playback", *(("loop",) if jump > 0 else ("play", "0s")))["from_sample"]
+        # A sender that was told late doubts its own time for 10 s.
+        told = studio.state()["now_sample"]
+        studio.recorder.await_that(lambda: studio.state()["now_sample"] > told + 12 * RATE)
+        hall.ip(*(f"link set dev deck-1-{leg} down" for leg in ("red", "blue")))
+        kill(controller, grandmaster, second_deck, studio.recorder)
+        error = f"--error-seconds={jump + 3}"
+        grandmaster = studio.machines["gm"].start_node("grandmaster", studio.show, error)
+        studio.machines["deck-2"].start_node("device", studio.show, "--disk", tmp_path / "deck-2", error)
+        studio.machines["control"].start_node("controller", studio.show, "--store", tmp_path / "db", "--api", API)
+        studio.start_recorder()
+        grandmaster.await_line("clock locked")
+        hall.ip(*(f"link set dev deck-1-{leg} up" for leg in ("red", "blue")))
+        studio.recorder.await_that(lambda: abs(studio.state()["from_sample"] - began - (jump + 3) * RATE) < RATE)
+        if jump < 0:
+            assert 12_000 < studio.state()["position_ms"] < 3_000_000
+            assert studio.change("playback", "seek", "5s")["playback"] == "playing"
+            return
+        studio.change("record", "start")
+
+        def are_in_step():
+            for part in tmp_path.glob("takes/*.wav"):
+                if part.stat().st_size > 100_000:
+                    frame = read_take(part)[1][-1]
+                    places = np.flatnonzero((studio.long[:, :2] == frame[:2]).all(axis=(1, 2)))
+                    if len(places) == 1 and (studio.short[places[0] % len(studio.short)] == frame[8:]).all():
+                        return True
+            return False
+
+        studio.recorder.await_that(are_in_step)
 
 
 def test_a_full_disk_ends_the_take_with_an_alarm_and_the_device_plays_on(tmp_path):

@@ -4,6 +4,7 @@
 
 #include "control/leader/listings.hpp"
 #include "control/leader/term.hpp"
+#include "control/show/file_places.hpp"
 #include "control/stored.hpp"
 
 namespace corvane::control {
@@ -431,6 +432,11 @@ Leadership Controller::leadership() const { return term_ ? term_->leadership() :
 
 std::optional<ShowTime> Controller::show_time() const {
   return term_ ? term_->receivers().time().show_time(now_()) : std::nullopt;
+}
+
+std::optional<media::FilePlace> Controller::file_place(media::SampleTime command) const {
+  const Box* best = term_ ? best_placed(term_->show().boxes(), command, now_()) : nullptr;
+  return best ? std::optional(place_of(best->report.files().place())) : std::nullopt;
 }
 
 void Controller::subscribe(std::function<void(const Event&)> listener) { listeners_.push_back(std::move(listener)); }

@@ -86,6 +86,7 @@ class Controller final : public ControllerApi {
   Leadership leadership() const override;
   KeyProgress keys() const override;
   std::optional<ShowTime> show_time() const override;
+  std::optional<media::FilePlace> file_place(media::SampleTime command) const override;
   void subscribe(std::function<void(const Event&)> listener) override;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/show/file_places.hpp"
 #include "control/stored.hpp"
 
 namespace corvane::control {
@@ -113,6 +114,10 @@ void ShowClient::on_committed() {
   news_ = stirred_ = owes_report_ = true;
 }
 
+void ShowClient::note_files(const std::optional<media::FileReport>& files) {
+  files ? fill_in(*report().mutable_files(), *files) : report().clear_files();
+}
+
 void ShowClient::on_failed(const std::string& /*why*/) {
   news_ |= disk_ == Disk::opening && settings_ && !settings_->has_controller;
   if (disk_ == Disk::opening) disk_ = Disk::broken;
@@ -147,6 +152,10 @@ void ShowClient::hear(const proto::ShowDirective& directive) {
     if (directive.life() == report().life()) report().set_echo(directive.challenge());
     report_at_ = std::min(report_at_, reported_at_ + kBetweenAnswers);
     stirred_ = true;
+    return;
+  }
+  if (directive.has_file_place()) {
+    if (directive.sequence() == report().sequence()) file_place_ = place_of(directive.file_place());
     return;
   }
   if (directive.sequence() < obeys_from_ || !(directive.stand_by() || may_take(id_of(directive.version())))) return;

@@ -10,6 +10,7 @@
 #include "control/show/version.hpp"
 #include "control/telemetry.hpp"
 #include "control/transport.hpp"
+#include "media/file_place.hpp"
 
 namespace corvane::control {
 
@@ -78,6 +79,9 @@ class ShowClient {
     report().set_recording_trouble(trouble->failure);
     report().set_take_loss(trouble->loss);
   }
+  void note_files(const std::optional<media::FileReport>& files);
+  /// Where the leader has said that the files belong, since the last call.
+  std::optional<media::FilePlace> take_file_place() { return std::exchange(file_place_, std::nullopt); }
   void on_failed(const std::string& why);
   void on_fenced() { on_failed({}); }
 
@@ -132,6 +136,7 @@ class ShowClient {
   std::optional<NodeSettings> settings_;
   timing::AddedSeats added_seats_;
   timing::AddedSeats reported_seats_;
+  std::optional<media::FilePlace> file_place_;
   proto::Copy copy_;
   proto::KeeperState keeper_;  ///< it is reported only once it is on the disk
   proto::Copy accepted_;

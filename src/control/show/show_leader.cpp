@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/show/file_places.hpp"
 #include "control/stored.hpp"
 
 namespace corvane::control {
@@ -347,6 +348,8 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
   is_stirred_ |= has_progressed && gathering == 0ns;
   distributor_.hear(*box, has_progressed, now);
   note_troubles(*box, now);
+  if (auto correction = correct_files(boxes_, *box))
+    context_.transport.send(signer.holder, std::move(*correction), signer, leg);
   if (box->has_place() && box->runs() == id() && !box->report.added_seats().empty()) {
     const auto seats = decode<timing::AddedSeats>(bytes_in(box->report.added_seats()));
     if (seats && distributor_.added_seats().take(seats->voter_list, seats->seats)) {

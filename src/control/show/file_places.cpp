@@ -1,0 +1,62 @@
+#include "control/show/file_places.hpp"
+
+#include <algorithm>
+
+namespace corvane::control {
+namespace {
+
+/// Senders that started within this of each other know as much. It is longer than a report is old.
+constexpr std::int64_t kSameAge = media::samples_in(4s);
+
+/// Reports whose times differ by more, after allowing for when they came, may be of different show times.
+constexpr std::int64_t kSameTime = media::samples_in(250ms);
+
+}  // namespace
+
+media::FilePlace place_of(const proto::FilePlace& place) {
+  return {{place.command()}, place.jumps(), place.has_lapsed()};
+}
+
+void fill_in(proto::FileReport& message, const media::FileReport& report) {
+  message.mutable_place()->set_command(report.place.command.n);
+  message.mutable_place()->set_jumps(report.place.jumps);
+  message.mutable_place()->set_has_lapsed(report.place.has_lapsed);
+  message.set_now(report.now.n);
+  message.set_held_for(report.held_for);
+  message.set_is_witness(report.is_witness);
+  message.set_is_settled(report.is_settled);
+}
+
+const Box* best_placed(const BoxDirectory& boxes, media::SampleTime command, LocalTime now) {
+  std::vector<const Box*> senders;
+  std::int64_t longest = 0;
+  for (const auto& [holder, box] : boxes.all()) {
+    if (!box.report.has_files() || !box.has_place() || !box.is_in_reach(now)) continue;
+    if (box.report.files().place().command() != command.n) continue;
+    senders.push_back(&box);
+    longest = std::max(longest, box.report.files().held_for());
+  }
+  const auto rank = [&](const Box* box) {
+    const proto::FileReport& files = box->report.files();
+    return std::tuple(files.is_witness(), files.held_for() >= longest - kSameAge, files.place().has_lapsed(),
+                      -std::abs(files.place().jumps()));
+  };
+  return senders.empty() ? nullptr : std::ranges::max(senders, {}, rank);
+}
+
+std::optional<proto::ShowDirective> correct_files(const BoxDirectory& boxes, const Box& box) {
+  const proto::FileReport& own = box.report.files();
+  if (!box.report.has_files() || !box.has_place() || own.is_witness()) return std::nullopt;
+  const Box* best = best_placed(boxes, {own.place().command()}, box.heard);
+  const proto::FileReport& other = best->report.files();
+  const std::int64_t apart = own.now() - other.now() - media::samples_in(box.heard - best->heard);
+  if (!other.is_settled() || std::abs(apart) > kSameTime || place_of(own.place()) == place_of(other.place()))
+    return std::nullopt;
+  proto::ShowDirective directive;
+  directive.set_life(box.report.life());
+  directive.set_sequence(box.report.sequence());
+  *directive.mutable_file_place() = other.place();
+  return directive;
+}
+
+}  // namespace corvane::control
