@@ -1,9 +1,11 @@
 """Debian's PipeWire finds our streams by SAP and plays them, on whichever one network it is plugged into."""
 
+import re
+
 import numpy as np
 import pytest
 from guests import Plant
-from product import as_file
+from product import CORVANE, as_file
 from sound import read_so_far, write_noise
 
 CONFIGURATION = """
@@ -26,6 +28,14 @@ context.modules = [
 context.objects = [
   { factory = spa-node-factory, args = { factory.name = support.node.driver, node.name = timer, priority.driver = 1 } }
 ]
+"""
+
+ONE_RACK = """
+name = "One rack"
+latency = "100ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+device = [{ name = "amp", kind = "amplifier", switch = "core", outputs = 2 }]
 """
 
 
@@ -59,3 +69,16 @@ def test_pipewire_finds_our_stream_and_plays_it_from_one_network(hall, leg, othe
         return np.linalg.norm(piece) > 4 and np.max(likeness) > 0.7
 
     recorder.await_that(is_our_noise)
+
+
+def test_a_device_follows_pipewire_to_another_rate(hall, monkeypatch):
+    monkeypatch.setenv("XDG_RUNTIME_DIR", str(hall.folder))
+    monkeypatch.setenv("DISABLE_RTKIT", "1")
+    text = re.sub(r"rtp-source\n.*?\n    } }", "metadata }", CONFIGURATION, flags=re.DOTALL)
+    server = hall.start("pipewire", "-c", as_file(text, hall.folder / "pipewire.conf"))
+    server.await_that(lambda: (hall.folder / "pipewire-0").exists())
+    show = as_file(hall.pace.show(ONE_RACK), hall.folder / "show.toml")
+    amp = hall.add_machine("amp", 5).start("pw-jack", CORVANE, "device", "amp", "--show", show, "--red", "red", "--blue", "blue", "--jack")
+    amp.await_line("at 48000 Hz")
+    assert hall.run("pw-metadata", "-n", "settings", 0, "clock.force-rate", 44100).returncode == 0
+    amp.await_line("at 44100 Hz")
