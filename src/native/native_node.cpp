@@ -159,7 +159,8 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       if (options_.program) options_.program->set_map(clock_.sample_map());
     };
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
-    boot.on_settings = [this, tell = boot.on_settings](const control::NodeSettings& settings) {
+    boot.on_settings = [this, &logbook, tell = boot.on_settings](const control::NodeSettings& settings) {
+      logbook.set_latency(settings.own_latency.value.value_or(settings.latency));
       LogTime::set_time_zone(settings.timing.profile.time_zone_minutes);
       files_.follow(settings);
       if (options_.program) options_.program->follow(settings);

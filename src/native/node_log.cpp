@@ -69,12 +69,14 @@ std::string_view reason_for(media::GapCause cause) {
 NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
                  std::vector<std::unique_ptr<evidence::Sink>> sinks)
     : show_(show),
+      node_(show.nodes[node]),
+      latency_(show::latency_of(show, node_)),
       sinks_(std::move(sinks)),
       wants_packets_(!sinks_.empty() || spdlog::should_log(spdlog::level::debug)),
       merger_(threads),
       fired_(show.nodes[node].outputs) {
   for (std::size_t thread = 0; thread < threads; ++thread)
-    inputs_.emplace_back(room_for(show.nodes[node], show::latency_of(show, show.nodes[node]), thread, wants_packets_));
+    inputs_.emplace_back(room_for(node_, latency_, thread, wants_packets_));
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     bool is_quiet = false;
@@ -91,8 +93,30 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
 }
 
 void NodeLog::Input::write(const evidence::Record& record) {
+  Queue& queue = *newest.load(std::memory_order_acquire);
+  in_use.store(&queue, std::memory_order_release);
   if (lost > 0 && queue.push({record.at, evidence::Lost{lost}})) lost = 0;
   if (lost > 0 || !queue.push(record)) lost += !evidence::is_progress_mark(record);
+}
+
+void NodeLog::Input::make_room(std::size_t records) {
+  if (records <= room) return;
+  room = records;
+  Queue& queue = queues.emplace_back(room);
+  // So that the writer meets no page fault.
+  for (std::size_t each = 0; each <= room; ++each) {
+    queue.push({});
+    queue.pop();
+  }
+  newest = &queue;
+}
+
+std::size_t NodeLog::Input::pass_on(evidence::Sink& sink) {
+  const Queue* last = in_use;
+  for (std::size_t taken = 0;; queues.pop_front()) {
+    taken += queues.front().consume_all([&](const evidence::Record& record) { sink.write(record); });
+    if (&queues.front() == last) return taken;
+  }
 }
 
 void NodeLog::name_stream(StreamId number, bool is_foreign, std::string_view name) {
@@ -110,9 +134,10 @@ std::string NodeLog::stream_name(StreamId stream) {
 /// Returns how many records it took.
 std::size_t NodeLog::drain(bool is_last) {
   std::size_t taken = 0;
-  for (std::size_t thread = 0; thread < inputs_.size(); ++thread)
-    taken +=
-        inputs_[thread].queue.consume_all([&](const evidence::Record& record) { merger_.input(thread).write(record); });
+  for (std::size_t thread = 0; thread < inputs_.size(); ++thread) {
+    taken += inputs_[thread].pass_on(merger_.input(thread));
+    inputs_[thread].make_room(room_for(node_, latency_, thread, wants_packets_));
+  }
   merger_.release(*this, is_last);
   return taken;
 }

@@ -1,7 +1,9 @@
 // Takes a native node's records off its threads, and there tells people what changed and passes them on to be written.
 #pragma once
 
+#include <atomic>
 #include <boost/lockfree/spsc_queue.hpp>
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -30,6 +32,9 @@ class NodeLog final : private evidence::Sink {
 
   std::size_t threads() const { return inputs_.size(); }
 
+  /// A longer latency needs more room, which the logbook's own thread then makes.
+  void set_latency(Duration latency) { latency_ = latency; }
+
   /// Whether anything reads the record of each packet.
   bool wants_packets() const { return wants_packets_; }
 
@@ -38,11 +43,20 @@ class NodeLog final : private evidence::Sink {
 
  private:
   struct Input final : evidence::Sink {
-    explicit Input(std::size_t room) : queue(room) {}
+    using Queue = boost::lockfree::spsc_queue<evidence::Record>;
+
+    explicit Input(std::size_t records) : room(records), newest(&queues.emplace_back(room)), in_use(newest.load()) {}
     void write(const evidence::Record& record) override;
 
-    boost::lockfree::spsc_queue<evidence::Record> queue;
-    std::uint64_t lost = 0;  ///< only the writer uses this
+    // For the reader.
+    void make_room(std::size_t records);
+    std::size_t pass_on(evidence::Sink& sink);
+
+    std::size_t room;         ///< of the newest queue
+    std::list<Queue> queues;  ///< oldest first. Only the reader uses the list
+    std::atomic<Queue*> newest;
+    std::atomic<Queue*> in_use;  ///< by the writer, which never goes back to an older queue
+    std::uint64_t lost = 0;      ///< only the writer uses this
   };
 
   void write(const evidence::Record& record) override;
@@ -54,6 +68,8 @@ class NodeLog final : private evidence::Sink {
   void tell_gaps();
 
   const show::Show& show_;
+  const show::Node& node_;
+  std::atomic<Duration> latency_;
   std::vector<std::unique_ptr<evidence::Sink>> sinks_;
   bool wants_packets_;
   std::deque<Input> inputs_;
