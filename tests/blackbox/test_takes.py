@@ -225,6 +225,7 @@ def test_after_a_jump_of_show_time_the_status_a_seek_and_a_sender_that_was_off_g
         controller, grandmaster, _, second_deck = studio.nodes
         # Only a loop is sure to be sounding still, however slow the host is.
         began = studio.change("playback", *(("loop",) if jump > 0 else ("play", "0s")))["from_sample"]
+        studio.change("record", "start")
         # A sender that was told late doubts its own time for 10 s.
         told = studio.state()["now_sample"]
         studio.recorder.await_that(lambda: studio.state()["now_sample"] > told + 12 * RATE)
@@ -237,12 +238,12 @@ def test_after_a_jump_of_show_time_the_status_a_seek_and_a_sender_that_was_off_g
         studio.start_recorder()
         grandmaster.await_line("clock locked")
         hall.ip(*(f"link set dev deck-1-{leg} up" for leg in ("red", "blue")))
+        studio.recorder.await_that(lambda: jump > 0 or (tmp_path / "deck-1.files").exists())
         studio.recorder.await_that(lambda: abs(studio.state()["from_sample"] - began - (jump + 3) * RATE) < RATE)
         if jump < 0:
             assert 12_000 < studio.state()["position_ms"] < 3_000_000
             assert studio.change("playback", "seek", "5s")["playback"] == "playing"
             return
-        studio.change("record", "start")
 
         def are_in_step():
             for part in tmp_path.glob("takes/*.wav"):

@@ -104,6 +104,15 @@ TEST(FileClock, ASenderIsNotToldOfAJumpThatItIsAboutToSee) {
   EXPECT_EQ(position(slow, 1020s), samples_in(20s));
 }
 
+TEST(FileClock, TheLeaderHasTheRightPositionBeforeItHasHeardOfTheJump) {
+  control::proto::FileReport report;
+  control::fill_in(report, witness(-37s).report(at(1011s)).value());
+  for (const Duration now : {1011s, 974s}) {
+    const media::Playback restated = kPlay.after_jumps(control::place_by(report, ShowTime{} + now).jumps);
+    EXPECT_EQ(restated.position_at(at(now)), samples_in(11s));
+  }
+}
+
 TEST(FileClock, OfTwoSendersThatHaveRestartedTheEarlierDecides) {
   FileClock earlier = restarted(1002s);
   earlier.set_map({samples_in(10s)}, at(1010s));

@@ -436,7 +436,8 @@ std::optional<ShowTime> Controller::show_time() const {
 
 std::optional<media::FilePlace> Controller::file_place(media::SampleTime command) const {
   const Box* best = term_ ? best_placed(term_->show().boxes(), command, now_()) : nullptr;
-  return best ? std::optional(place_of(best->report.files().place())) : std::nullopt;
+  if (!best) return std::nullopt;
+  return place_by(best->report.files(), term_->receivers().time().show_time(best->heard));
 }
 
 void Controller::subscribe(std::function<void(const Event&)> listener) { listeners_.push_back(std::move(listener)); }

@@ -17,6 +17,14 @@ media::FilePlace place_of(const proto::FilePlace& place) {
   return {{place.command()}, place.jumps(), place.has_lapsed()};
 }
 
+media::FilePlace place_by(const proto::FileReport& report, std::optional<ShowTime> time) {
+  constexpr std::int64_t kLongestJourney = media::samples_in(5s);
+  media::FilePlace place = place_of(report.place());
+  const std::int64_t ahead = time ? media::sample_at(*time).n - report.now() : 0;
+  if (std::abs(ahead) > kLongestJourney) place.jumps += ahead;
+  return place;
+}
+
 void fill_in(proto::FileReport& message, const media::FileReport& report) {
   message.mutable_place()->set_command(report.place.command.n);
   message.mutable_place()->set_jumps(report.place.jumps);

@@ -7,6 +7,10 @@
 namespace corvane::control {
 
 media::FilePlace place_of(const proto::FilePlace& place);
+
+/// The place in terms of the leader's own `time` of the report. The two may hear of a jump some seconds apart.
+media::FilePlace place_by(const proto::FileReport& report, std::optional<ShowTime> time);
+
 void fill_in(proto::FileReport& message, const media::FileReport& report);
 
 /// Of the senders in reach that follow `command`, the one that has seen most of show time since. Null if none does.
