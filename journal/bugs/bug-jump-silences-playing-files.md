@@ -10,4 +10,4 @@
 
 **Cost.** A deck that restarts alone, founds a time of its own that is past the command, and then joins the plant is out of step until the next command. After a cold start at an earlier time, silent files are listed as playing, and a seek starts them. Both were so before the first fix. A deck that has no saved command, and hears it only once it has time, still moves at a jump in the next 10 s.
 
-**Test.** `OldCommands.ThatWereSavedPlayOnThroughAJumpJustAfterARestart` and `test_a_seek_does_not_stop_the_files_because_show_time_has_gone_back`.
+**Test.** `OldCommands.ThatWereSavedPlayOnThroughAJumpJustAfterARestart` and the tests of [the next fix](bug-playback-forgets-a-jump.md).
