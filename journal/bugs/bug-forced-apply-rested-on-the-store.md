@@ -11,6 +11,8 @@ The leader then gave its version to the first blank or older box that it heard, 
 **Fix.** Without most keepers, the apply acts but is `pending` until a box's disk has a copy. A version that no box is known to have is handed out only after all running boxes have been heard.
 If they run another side, the store gives way, and its applies end `unavailable`. Nothing acknowledged rests on them, and a retry runs on the boxes' version.
 
+The first fix also held back the patch of a sheet for a plant that is off. The wait for a second copy is now listed by itself: `ASheet.ForAPlantThatIsOffIsQueuedWithItsLabels`.
+
 **Cost.** With the whole plant off, the command exits 1 as `pending`. Boxes get such a version up to 1.2 s later if the controller has never heard one.
 
 **Test.** `AForcedApply.*`, and both seeds. We did not wait for most keepers: a plant with two dead keepers could then never have a label or its first spare acknowledged.

@@ -212,6 +212,21 @@ TEST(ARestore, IsPendingWhileARackThatItRemovesMayPlayOn) {
   EXPECT_THAT(plant.desk().reply(waiting.id).value(), IsAcknowledged());
 }
 
+TEST(ASheet, ForAPlantThatIsOffIsQueuedWithItsLabels) {
+  RunningPlant plant(parsed(kGig));
+  for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).power_off();
+  plant.model.run_for(5s);
+  const show::Show labelled = sound(with_labels(plant.show(), std::array{control::Label{"mics", 0, "Kick"}}));
+  ShowThenPatch steps{{"sheet", "crew", Patch{.edits = {{Verb::add, "amp", 2, "mics"}}, .purpose = "import"}},
+                      {{.file = to_document(labelled), .switched_off = {"*"}}},
+                      plant.desk().show()->version};
+  const control::Reply queued = plant.until_final([&] { return submit(plant.desk(), steps); });
+  EXPECT_EQ(queued.outcome, Outcome::pending) << queued.reason;
+  for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).power_on();
+  plant.model.run_for(5s);
+  EXPECT_THAT(plant.desk().reply("sheet").value(), IsAcknowledged());
+}
+
 class HalfDone : public testing::Test {
  protected:
   HalfDone() {

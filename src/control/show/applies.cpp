@@ -404,8 +404,6 @@ std::string Applies::show_waits_for(const proto::ShowReceipt& receipt, LocalTime
     const Verdict enough = check_keepers(context_.shared.latest().version(), false);
     return enough ? "its keepers have not saved it yet" : enough.error().reason;
   }
-  if (!receipt.switched_off().empty() && !has_most_keepers() && !context_.distributor.is_on_a_disk())
-    return "only the controller's store has it so far; it completes when a box with a disk is on";
   if (std::string reason = context_.distributor.waits_for(now); !reason.empty()) return reason;
   if (std::string reason = context_.switches.waits_for(now); !reason.empty()) return reason;
   return latency_is_changing(facts(now)) ? "the change of latency waits for its sample" : "";
@@ -424,6 +422,11 @@ Reply Applies::progress_of(const proto::ShowReceipt& receipt, LocalTime now) con
     const proto::ApplyPart& part = member && !member->removed ? own : once_removed(own, context_.shared.running());
     reply.receivers.push_back(has_committed ? progress.of(receipt, part, known, context_.outlet)
                                             : Progress{part.name()});
+  }
+  if (has_committed && !receipt.switched_off().empty() && !has_most_keepers() && !context_.distributor.is_on_a_disk()) {
+    reply.receivers.insert(reply.receivers.begin() + 1,
+                           {"its second copy", Outcome::pending,
+                            "only the controller's store has it so far; it completes when a box with a disk is on"});
   }
   if (const Box* box = has_committed ? context_.distributor.cannot_save(now) : nullptr) {
     std::erase_if(reply.receivers, [&](const Progress& it) { return it.receiver == box->member->name; });

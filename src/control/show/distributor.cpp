@@ -101,7 +101,8 @@ std::string Distributor::waits_for(LocalTime now) const {
     if (box.runs() != id_of(register_.running())) return box.member->name + " has not received it yet";
     if (box.owes_save() && box.report.disk_works()) return box.member->name + " has not saved it yet";
   }
-  return is_copied_ ? "" : "nodes are saving copies of it";
+  const auto is_in_reach = [&](Holder it) { return boxes_.find(it)->is_in_reach(now); };
+  return is_copied_ || std::ranges::none_of(copy_holders_, is_in_reach) ? "" : "nodes are saving copies of it";
 }
 
 const Box* Distributor::cannot_save(LocalTime now) const {
