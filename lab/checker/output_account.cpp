@@ -186,7 +186,8 @@ void OutputAccount::withhold(TrueTime at, const media::Gap& gap, const Spans& ti
   const auto packets = [&](Span span) { return Span{packet_at(start_of(span)), packet_at(end_of(span))}; };
   // The power or the run may end before the next report.
   const Span reported{gap.first, gap.first + gap.packets + cadence_.packets_in(kGapReport)};
-  withheld_ += mapped(times & between({}, life_ends_), packets) & reported;
+  without_table_ += mapped(times & between({}, life_ends_), packets);
+  withheld_ += without_table_ & reported;
 }
 
 void OutputAccount::count_deliveries(const media::RouteStats& stats) {
@@ -284,7 +285,7 @@ Spans OutputAccount::firing_in(const Spans& samples, const Spell& spell) const {
 void OutputAccount::judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& muted) {
   Spans excused = books_.excuses.excused(delivery) + muted;
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
-  excused -= (gaps & owed_by_other_sources(delivery)) - muted - counted_twice_;
+  excused -= (gaps & owed_by_other_sources(delivery)) - muted - counted_twice_ - without_table_;
   const Spans withheld = (gaps & withheld_) - excused;
   excuse(books_.context.report, "lost-table", withheld);
   excused += withheld;

@@ -148,6 +148,7 @@ class OutputAccount {
   std::vector<Spell> spells_;
   Spans played_;                                 ///< in units, and not judged yet
   Spans late_;                                   ///< in packets
+  Spans without_table_;                          ///< packets for which the backup is withheld too
   Spans withheld_;                               ///< in packets
   std::map<std::int64_t, std::int64_t> shifts_;  ///< in packets, from each unit at which the output's shift changed
   Spans moves_;  ///< the packets that the output was allowed to lose as it moved, which do not count as breaks
