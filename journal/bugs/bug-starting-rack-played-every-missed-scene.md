@@ -13,6 +13,6 @@ at the leader's first message, though the scenes were still held back. A backlog
 **Cost.** Two running racks that have both missed several changes catch up each by itself, some milliseconds apart. The reply names them as late.
 
 **A wrong turn.** At first a rack waited for any inherited scene. That held it through the leader's roll call, for over a second, even while it played its file's routes (550005131).
-Now a scene that somebody was armed for skips the roll call, and a rack waits for no other unless all its receivers are heard. So it may still sound a scene that only absent racks share.
+Now a scene that somebody was armed for skips the roll call, and a rack waits for no other unless all its receivers are heard, nor for over 200 ms. So it may still sound a scene that only absent racks share.
 
 **Test.** `CatchingUp.*`.

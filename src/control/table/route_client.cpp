@@ -21,6 +21,8 @@ constexpr char kSetAsideKey[] = "set-aside";
 constexpr Duration kSaveRetry = 500ms;
 /// An edit gives one that it would overwrite this long to be proved, so a burst is acknowledged edit by edit.
 constexpr Duration kProofWait = 150ms;
+/// How long after its first show time a rack waits for the rest of what it has missed.
+constexpr Duration kBacklogWait = 200ms;
 /// When so many reports in a row have missed a network, no proof is likely.
 constexpr std::uint64_t kMostReportsOnOneLeg = 8;
 /// How far the leader's idea of show time may be ahead of a receiver's.
@@ -369,9 +371,9 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
 
 /// A stored table may be stale, so it plays unconfirmed only when no controller answers.
 LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTime> sample) {
+  if (sample) backlog_wait_ends_ = std::min(backlog_wait_ends_, now + kBacklogWait);
   // With show time, what is left in the inbox waits for a cue that no receiver has switched to yet.
-  // A rack that plays unconfirmed already has nothing to gain by waiting.
-  const bool has_missed_more = inbox_.has_more && (!sample || inbox_.ops.empty()) && switcher_.revision() == 0;
+  const bool has_missed_more = inbox_.has_more && (!sample || inbox_.ops.empty()) && now < backlog_wait_ends_;
   const bool is_current = !is_table_confirmed_ && inbox_.sequence && !has_missed_more &&
                           !has_version_that_matters(table_, inbox_.ops) && (!is_blank(table_) || !has_outputs_) &&
                           has_settings_of(table_.show());
@@ -381,6 +383,7 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
   if (sample && !is_table_confirmed_ && !inbox_.ops.empty() && inbox_.ops.front().batch() <= inbox_.released)
     fire_cues_until(*sample);
   if (sample && !patience_ends_) patience_ends_ = now + kPatience;
+  if (has_missed_more && !is_table_confirmed_) return backlog_wait_ends_;
   if (!is_table_confirmed_ && !(patience_ends_ && now >= *patience_ends_))
     return patience_ends_.value_or(LocalTime::never());
 

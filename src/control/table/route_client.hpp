@@ -156,6 +156,7 @@ class RouteClient {
   /// It has played unconfirmed, and this is the switcher's first revision that was not.
   std::optional<std::uint64_t> stale_until_;
   std::optional<LocalTime> patience_ends_;
+  LocalTime backlog_wait_ends_ = LocalTime::never();
 
   Disk disk_ = Disk::opening;
   bool is_saving_ = false;
