@@ -62,3 +62,34 @@ Model-labelled, by a reader who wrote none of that work. Two of the six argument
 ## What `holdover` cost
 
 Both nights of the turning delay [now give `holdover`](bugs/bug-heat-hides-a-turning-delay.md#the-fix).
+So does [an island with only a file](bugs/bug-island-with-every-device-of-its-file.md), if that names a controller.
+These are the shares of their waking time for which devices were locked, in the sim. The scenarios have seed 1, and the towers and Stenholt have no streams. No cold start grew longer.
+
+| | Before | After |
+|---|---:|---:|
+| The club: `quiet`, `bad-night`, `changeover` | 97.6%, 98.9%, 98.5% | the same |
+| The club: `clock-wars` | 93.9% | 92.3% |
+| The towers: `clock-wars` | 92.5% | 92.1% |
+| Stenholt: `quiet`, `bad-night` | 97.9%, 99.2% | the same |
+| Stenholt: `clock-wars` | 94.1% | 93.8% |
+| `swarm --harsh`, 1,000 nights from 811000000 | 72.8% | 71.9% |
+
+Outputs echoed for 7,212 s in those 1,000 nights before, and 7,211 s after.
+
+## What was left, and why
+
+These arguments have had no independent check.
+
+| What happens | Verdict |
+|---|---|
+| A delay one way that fits in an overstated `length_m`, from the link's first second, gives a false lock | **Open.** Every stamp is that of a sound cable of the stated length. A bound that covered the length would be 4.9 ns a metre, so no device beyond about 60 m would lock, and the festival's 2 km would be at the edge of `holdover`. The crew could only answer with an `accept-cable` on every link, which accepts the delay too. Doubting a round trip that is shorter than stated would cost every rounded-up length its lock, and miss a delay that fills the slack. |
+| Without `surveyed`, `kernel` stamps hide more | **Open,** and of the same kind. The allowance is at most what the node measured of its own kernel, so it hides only as much as the host has become quicker since. It applies in the rig: an installed follower on kernel stamps never locks. |
+| Outputs that are marked unlocked sound any distance apart | **The default stays.** Two clocks with no path between them drift, so only silence could keep them in line. Plants on software stamps are always unlocked, and so is any plant 2.5 s after its last grandmaster dies: a default of silence would stop those shows. The brief asks for a mark, which is in the status, an alarm, each block and the library. |
+| Joined outputs echo by up to 66 µs for 0.6 s, marked (night 63) | **Open.** Under heavy loss a restarted grandmaster and an acting switch both lead for a second, and neighbours follow different ones. We tried a common course for every clock whose leader has no quorum: 53 µs for 1.0 s. It was undone. Of 45 other seeds of that night, none fails. |
+| They echo by 23 µs for a moment (`swarm --replay 340009630`) | **Open.** Two times 34 µs apart meet. One switch slews at full speed a pulse before its neighbour does. The same attempt did not help. |
+| `set-clock` steps a clock | **As ordered.** It counts as a restart, which steps it too, and moves no output. Nothing gives the order but the crew. Without it, an hour's error needs 83 days of slewing. |
+| A noisy grandmaster takes over late | **The safe answer,** above. A switch or a device leads meanwhile. |
+| A takeover takes 9 s under AES67's profile, and over 2 s from two edges | **Not ours to mend.** Other makers' switches wait for three missed Announces at the profile's rate. [ptp4l throughout](../docs/interop.md#behind-boundary-clocks) is slower on the same plant. A `grace` asks for a stall of that length not to count as a death, so it must delay the election. |
+| A delay both ways costs a deep plant its lock early | **Now so in every plant,** since a lock under it can be false. |
+| A plant that never had a controller does not lock with a zone off | **Now so with every zone on too,** for the same reason. |
+| A takeover costs the lock while a device is off, behind transparent switches or under `kernel` stamps; so does jitter | **The safe answer.** A device that is off looks like one that is locked to the old leader beyond a cut, until its warrant ends. In the other cases the bound really is over 500 ns. Measuring the backup beforehand through transparent switches could shorten that loss, and was not tried. |

@@ -67,8 +67,9 @@ std::vector<bool> Declarations::parts_with_a_forgetful_start(const Reach& reach,
     const std::optional<std::size_t> life = history.life_at(now);
     if (!life || start_of(history.lives[*life]) != now) continue;
     const show::Node& it = show_.nodes[node];
-    if (it.is_grandmaster() || it.votes() || (it.role == show::Role::network_switch && !it.forwards_ptp()))
-      forgetful[reach.sound()[node]] = true;
+    // A part that is cut off just now may need this clock for its next quorum too.
+    if (it.is_grandmaster() || it.votes()) forgetful.assign(forgetful.size(), true);
+    if (it.role == show::Role::network_switch && !it.forwards_ptp()) forgetful[reach.sound()[node]] = true;
   }
   return forgetful;
 }

@@ -21,6 +21,9 @@ double offset_variance(Duration noise, int switches_between) {
   return (switches_between + 1) * (square(nanoseconds(noise)) + square(kTickError)) / 3;
 }
 
+/// Heat moves an offset by the square of the time, until that stands out of noise with `ratio` times the variance.
+Duration heat_lag_under(double ratio) { return from_seconds(seconds(kHeatLag) * (std::sqrt(std::sqrt(ratio)) - 1)); }
+
 }  // namespace
 
 ExchangeClassifier::ExchangeClassifier(Duration noise, int switches_between, FilterKind filter, double drift_ppb)
@@ -61,14 +64,18 @@ std::optional<double> ExchangeClassifier::learn_noise(const LinkSample& sample, 
   delay_.set_stamp_error(stamp_error_);
   // The average took in no more than this under the noise of its time, which may have been far greater.
   scatter_ = std::min(scatter_, 8 * square(delay_.tolerance()));
-  // Heat moves an offset by the square of the time, until that stands out of the noise.
-  heat_lag_ = from_seconds(seconds(kHeatLag) * (std::sqrt(louder) - 1));
+  heat_lag_ = heat_lag_under(noise_.ratio());
   return growth;
 }
 
 /// New noise takes a second or two to learn, and would pass for heat meanwhile. But heat does not scatter round trips.
 double ExchangeClassifier::unlearned_variance() const {
   return scatter_ > 3 * variance_ && noise_.is_rising() ? scatter_ : 0;
+}
+
+/// Scatter fades within a second or so, and the lag under noise that has been learned may cover that time already.
+Duration ExchangeClassifier::unlearned_heat_lag() const {
+  return std::max(heat_lag_under(unlearned_variance() / variance_) - heat_lag_, Duration{});
 }
 
 /// Until the rate is known, the slack can hide a delay. It puts the offset out by half of itself at the very most.

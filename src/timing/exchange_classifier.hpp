@@ -63,6 +63,8 @@ class ExchangeClassifier {
   double scatter() const { return scatter_; }
   /// How much longer heat can hide in the learned noise than in the declared noise.
   Duration heat_lag() const { return heat_lag_; }
+  /// How much longer still it can hide in noise that has only just begun.
+  Duration unlearned_heat_lag() const;
 
   const NoiseMeter& noise() const { return noise_; }
   const DelayFilter& delay() const { return delay_; }

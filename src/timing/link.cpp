@@ -75,7 +75,8 @@ void Link::take_cabling(const PortSettings& port, ClockIdentity neighbour) {
     return port.switches_between == 0 || each.to == neighbour || each.to == 0;
   });
   const bool is_listed = cabling != port.cabling.end();
-  facts_.cabled = is_listed ? std::optional(*cabling) : std::nullopt;
+  // No cable accounts for any of the way to a clock that the show does not place there, such as one of another version.
+  facts_.cabled = port.cabling.empty() ? std::nullopt : std::optional(is_listed ? *cabling : Cabling{});
   const double calibration = nanoseconds(port.calibration + (is_listed ? cabling->further_calibration : 0ns));
   if (calibration == calibration_) return;
   // Every offset moves by half the change. Moving the origin instead leaves the model as good as it was.

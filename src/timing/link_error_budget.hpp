@@ -14,7 +14,7 @@ struct LinkFacts {
   bool unaware_between = false;   ///< one of those does not say how long it held a message
   double uncalibrated = 0;        ///< the most fixed asymmetry that is left, in ns
   StampQuality stamps;            ///< of both ends together
-  std::optional<Cabling> cabled;  ///< what the show accounts for, if it knows the way to this neighbour
+  std::optional<Cabling> cabled;  ///< what the show accounts for, if it places any clock behind this port
   std::uint16_t acceptances = 0;  ///< how often the crew has accepted a round trip
   std::int32_t shortest_elsewhere = RoundTrip::kUnknown;  ///< what the far end remembers from another venue
 

@@ -208,8 +208,10 @@ void LinkEstimator::measure(const LinkSample& sample, double skew, double varian
     return;
   }
   doubt_ = doubt;
+  // A good model all but ignores a measurement amid new noise, so that does not show that there has been no heat.
+  const Duration unseen = error_at(sample.at) < kAdoptedNs ? classifier_.unlearned_heat_lag() : 0ns;
   update(measurement);
-  measured_at_ = sample.at;
+  measured_at_ = std::max(measured_at_, sample.at - unseen);
 }
 
 /// The model follows a jump at once, in case it is heat. It may be noise that has just begun, so the course before it

@@ -57,6 +57,19 @@ bool has_other_cables(const Settings& settings, std::span<const Port> ports, Loc
   return false;
 }
 
+/// Two boxes on one pair of switches are on the same side of any split, whichever ports they have.
+bool has_another_switch(const Settings& settings, std::span<const Port> ports, LocalTime now) {
+  for (PortId id = 0; id < ports.size(); ++id) {
+    const PortSettings& place = settings.ports[id];
+    const auto is_other = [&](const auto& it) {
+      const bool is_a_switch = it->identity().clock >> 48 == place.far_clock >> 48;  // those bits give the role
+      return is_a_switch && it->identity().clock != place.far_clock && it->answers(now);
+    };
+    if (place.switches_between == 0 && std::ranges::any_of(ports[id].neighbours(), is_other)) return true;
+  }
+  return false;
+}
+
 /// True if each cable leads straight to a boundary clock, and only clocks of ours have been heard on it.
 bool has_only_our_switches(const Settings& settings, std::span<const Port> ports) {
   for (PortId id = 0; id < ports.size(); ++id) {
@@ -370,6 +383,7 @@ void PtpClock::review_seats(LocalTime now) {
     evidence.replaced = has_been_replaced(settings_, reign);
     evidence.in_place = has_cables_of_its_place(settings_, ports_, now);
     evidence.away = has_other_cables(settings_, ports_, now);
+    evidence.elsewhere = has_another_switch(settings_, ports_, now);
   }
   seats.update(evidence, now);
 }

@@ -77,7 +77,7 @@ void Seats::note_changes(const SeatTable& before, LocalTime now) {
 
 bool Seats::may_vote() const {
   const bool is_first_box = settings_.replacement == 0 || !awaits_replacement();
-  if (!has_held_seat()) return is_first_box;
+  if (!has_held_seat()) return is_first_box && !may_be_a_copy_;
   const Seat& own = table_.seats[*settings_.voter];
   if (own.generation == 0) return is_first_box && !is_added();
   return own.holder == serial_ && (own.settled || (is_added() && own.generation == 1));
@@ -95,6 +95,7 @@ void Seats::update(const Evidence& evidence, LocalTime now) {
   } else if (evidence.in_place || evidence.declared_off) {
     complete_replacement();
   }
+  may_be_a_copy_ = evidence.elsewhere && settings_.replacement == 0;
   for (Seat& seat : table_.seats) seat.known_to |= seat.is_open() ? own_bits() : 0;
   note_changes(before, now);
 }

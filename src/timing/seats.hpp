@@ -22,6 +22,7 @@ class Seats {
     bool replaced = false;      ///< that leader's show gives this place to a spare
     bool in_place = false;      ///< both cables are in the ports that the show gives this place
     bool away = false;          ///< a cable is in another port
+    bool elsewhere = false;     ///< a cable leads straight to another switch of ours
     bool declared_off = false;  ///< a declaration is in force that no box has answered for this seat
   };
 
@@ -92,6 +93,7 @@ class Seats {
 
   std::optional<LocalTime> started_at_;
   bool had_only_a_file_ = false;
+  bool may_be_a_copy_ = false;      ///< in a show with too many voters to keep their holders
   std::uint16_t added_before_ = 0;  ///< how many voters may have been added, and seated, before this clock started
 
   Seat requested_;  ///< as this box left it at its latest request

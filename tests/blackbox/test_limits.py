@@ -56,6 +56,16 @@ def test_either_of_the_two_alone_gives_holdover(tmp_path):
         assert "time" not in broken(run) and states(run, "amp", 20) == {"holdover"}
 
 
+@pytest.mark.xfail(reason="an open bug: it looks like a cable of that length", strict=True, raises=pytest.fail.Exception)
+def test_a_delay_one_way_that_fits_in_an_overstated_length_gives_no_lock(tmp_path):
+    as_file(PLAIN.replace('"amplifier",', '"amplifier", link = { length_m = 1000 },'), tmp_path / "long.toml")
+    run = night(tmp_path, PLAIN, 10, '{ at = "0s", do = "delay", node = "amp", direction = "up", by = "9us" }',
+                '{ at = "1s", for = "1s", do = "power-off", node = "amp", show = "long.toml", disk = "empty" }')
+    assert states(run, "near", 5) == {"locked"}
+    if "locked" in states(run, "amp", 5):
+        pytest.fail("it says locked, 4.5 µs out")
+
+
 EAST = """name = "East and west"
 switch = [{ name = "east", zone = "east" }]
 grandmaster = [{ name = "gm-main", switch = "east" }]
@@ -88,6 +98,18 @@ def test_an_island_whose_file_names_nothing_else_does_not_lock(tmp_path):
     island = split(tmp_path, EAST)
     assert states(island, "west-1", 10) == {"locked"}
     if "locked" in states(island, "east-1", 10):
+        pytest.fail("both halves say locked")
+
+
+@pytest.mark.xfail(reason="an open bug: no holders are kept for over 16 voters", strict=True, raises=pytest.fail.Exception)
+def test_a_copy_of_one_of_many_voters_casts_no_vote_behind_transparent_switches(tmp_path):
+    show = EAST_AND_WEST.replace("SIDE", "west", 1).replace("SIDE", "east").replace("{1..2}", "{1..8}").replace(
+        "device = [", 'device = [{ name = "spare", kind = "console", switch = "east", voter = false }, ')
+    run = night(tmp_path, f'voters = "devices"\ndefaults.switch.ptp = "transparent"\n{show}', 15,
+                '{ at = "4s", do = "cut", link = "west-*.up" }',
+                '{ at = "4s", for = "1s", do = "power-off", node = "spare", spare = "west-desk" }')
+    assert states(run, "west-1", 10) == {"locked"}
+    if "locked" in states(run, "east-1", 10):
         pytest.fail("both halves say locked")
 
 

@@ -111,6 +111,12 @@ class EvenDelay : public Reaching {
 };
 
 TEST_F(EvenDelay, IsSound) { EXPECT_EQ(way_with({2ms, 2ms}, 5s), "sound"); }
+TEST_F(EvenDelay, ExcusesTheLockOfTheClockBehindItAndOfNoOther) {
+  way_with({2ms, 2ms}, 5s);
+  const Parts& parts = reach_->sound_for_a_lock();
+  EXPECT_NE(parts[id("bar-amp")], parts[id("gm-main")]);
+  EXPECT_EQ(parts[id("field-array")], parts[id("gm-main")]);
+}
 TEST_F(EvenDelay, IsSoundWhenWrittenOneWayAtATime) {
   EXPECT_EQ(way_with({50us, 50us}, 5s, {Direction::up, Direction::down}), "sound");
 }

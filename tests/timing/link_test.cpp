@@ -327,6 +327,16 @@ TEST(Link, KeepsTheDoubtOfALongRoundTripThatItForgetsUntilItHasMeasuredAgain) {
   }
 }
 
+TEST(Link, ThroughATransparentSwitchDoubtsTheWholeWayToAClockThatTheShowDoesNotPlaceThere) {
+  Cable cable;
+  cable.link.reconfigure({}, {.switches_between = 1, .cabling = {{.to = 1, .round_trip = 200ns}}}, 2);
+  cable.inward = 50us;
+  cable.outward = 100ns;
+  cable.exchange(40);
+  EXPECT_GT(cable.error(), 24'000);
+  EXPECT_GT(cable.whole_bound(), cable.error());
+}
+
 TEST(AgreeingExchanges, TwoThatCameTogetherDoNotBearOutAThird) {
   for (const Duration middle : {2ms, 998ms}) {
     AgreeingExchanges exchanges;

@@ -58,6 +58,17 @@ TEST(StampsThatAreUselessForAWhile, CostTheLockButLeaveNoFalseMemory) {
 }
 
 // Found by the swarm. The first leg's delay was near the size at which an exchange counts as delayed.
+TEST(ABurstOfBadStamps, HidesNoHeatFromTheBound) {
+  for (std::uint64_t seed = 1; seed <= 80; ++seed) {
+    const Rehearsal run(silenced(load_show("name = 'two'\n" + kTwoRooms, 4ms, show::Voters::few)), R"(
+      duration = "12s"
+      event = [{ at = "8243ms", for = "599ms", do = "bad-stamps", node = "gm-*", by = "2520ns", share = 0.2 },
+               { at = "7730ms", do = "heat", node = "gm-main", ppm = 0.62 }])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << seed;
+  }
+}
+
 TEST(ASmallDelayOneWay, OnOneLegCostsNoLockBesideAnAcceptedDelayBothWaysOnTheOther) {
   for (int by = 140; by <= 260; by += 15) {
     const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(

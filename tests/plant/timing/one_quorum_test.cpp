@@ -417,6 +417,17 @@ TEST(ASpare, VotesBehindTransparentSwitchesOnceEveryGrandmasterKnowsOfIt) {
   EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 14s, 18s));
 }
 
+TEST(ACopyOfAVoter, CastsNoVoteOnAnotherSwitchWhereThereAreTooManyVotersToKeepTheirHolders) {
+  const std::string text = edited(edited(kEastAndWest, "east-{1..2}", "east-{1..8}"), "west-{1..2}", "west-{1..8}");
+  const std::string spare = "device = [{ name = 'spare', kind = 'console', switch = 'east', voter = false }, ";
+  const Rehearsal run(load_show(edited(text, "device = [", spare), 4ms, show::Voters::devices), R"(
+    duration = "15s"
+    event = [{ at = "4s", do = "cut", link = "west-*.up" },
+             { at = "4s", for = "1s", do = "power-off", node = "spare", spare = "west-desk" }])");
+  EXPECT_TRUE(never_locked(run, "east-1", 5s, 15s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
+}
+
 TEST(ACopyOfAVoter, CastsNoSecondVoteBeyondACutAndCostsTheFirstNoneAfterwards) {
   for (const char* switches : {"boundary", "transparent"}) {
     const Rehearsal run(plant(fmt::format("defaults.switch.ptp = '{}'\n{}", switches, kEastAndWest)), R"(
