@@ -61,7 +61,8 @@ http::Response with_header(http::Response response, const char* name, std::strin
 }
 
 http::Response forbidden(const Caller& caller) {
-  return error_response(403, describe_token(caller) + ", and this needs an operator's");
+  const char* const remedy = caller.name.empty() ? "; run the command with sudo, or give the controller --tokens" : "";
+  return error_response(403, describe_token(caller) + ", and this needs an operator's" + remedy);
 }
 
 }  // namespace

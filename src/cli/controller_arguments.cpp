@@ -97,11 +97,18 @@ store::EtcdSettings etcd_settings(const ControllerArguments& arguments, const sh
   return settings;
 }
 
+/// Controllers that have certificates serve other machines only by HTTPS, however their addresses are written.
+Result<http::Address> controller_address(const ControllerArguments& arguments, std::string_view text) {
+  Result<http::Address> address = http::Address::parse(text);
+  if (address && !arguments.tls_certificate.empty()) address->tls = true;
+  return address;
+}
+
 Result<api::Access> access_of(const ControllerArguments& arguments) {
   std::vector<http::Address> peers;
   for (const std::string_view peer : split(arguments.peers, ',')) {
     if (peer.empty()) continue;
-    const Result<http::Address> address = http::Address::parse(peer);
+    const Result<http::Address> address = controller_address(arguments, peer);
     if (!address) return fail("--peers: {}", address.error().message);
     peers.push_back(*address);
   }
@@ -201,7 +208,7 @@ void ControllerArguments::declare(CLI::App& options, bool one_controller) {
   CLI::Option* listens = add("--osc", osc, "ADDRESS:PORT", "Take OSC here, to recall scenes and to mute");
   add("--osc-senders", osc_senders, "NAME=ADDRESS[:PORT],...", "Who may send OSC, and the port on which each listens")
       ->needs(listens);
-  add("--osc-passcode", osc_passcode, "FILE", "The word that begins each OSC address. Needed for other machines")
+  add("--osc-passcode", osc_passcode, "FILE", "The word that begins each OSC address. Needed with --osc")
       ->needs(listens);
   declare_insecure(options);
   add("--tokens", tokens, "FILE",
@@ -272,7 +279,9 @@ Result<std::unique_ptr<assembly::ControllerServices>> ControllerArguments::open(
   Result<api::ShowLog> log = api::ShowLog::open(show_log_of(*this, show.nodes[node].name));
   if (!log) return fail("--show-log: {}", log.error().message);
 
-  const std::string reached_at = advertise.empty() ? address_for_others((*server)->address()) : advertise;
+  const std::string reached_at =
+      advertise.empty() ? address_for_others((*server)->address())
+                        : controller_address(*this, advertise).map(&http::Address::url).value_or(advertise);
   std::unique_ptr<store::Store> kept;
   if (is_etcd(store)) {
     store::EtcdSettings settings = etcd_settings(*this, show);

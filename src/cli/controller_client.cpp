@@ -26,11 +26,21 @@ constexpr Duration kPatiencePerByte = 1us;
 constexpr Duration kBetweenTries = 50ms;
 constexpr char kInstalledAuthority[] = "/etc/corvane/authority.crt";
 
+std::string_view remedy_for(std::string_view failure) {
+  if (failure.find("certificate verify failed") != failure.npos)
+    return "give the plant's authority.crt as --ca, and use a host name that the certificate has";
+  if (failure.find("wrong version number") != failure.npos)
+    return "that address has no TLS. Until it has a certificate, add --insecure, and leave out any https://";
+  return "is the show up? --controller names one elsewhere";
+}
+
 tl::unexpected<Error> no_answer(const Error& why) {
-  const bool is_distrusted = why.message.find("certificate verify failed") != std::string::npos;
-  return fail("no controller answers ({}); {}", why.message,
-              is_distrusted ? "give the plant's authority.crt as --ca, and use a host name that the certificate has"
-                            : "is the show up? --controller names one elsewhere");
+  return fail("no controller answers ({}); {}", why.message, remedy_for(why.message));
+}
+
+tl::unexpected<Error> leader_lacks_tls(const http::Address& leader) {
+  return fail("the leader is said to be at {0}, with no TLS; to ask it all the same, give --controller {0} --insecure",
+              leader.url());
 }
 
 std::string error_in(const http::Response& response) {
@@ -210,6 +220,7 @@ Result<http::Response> ControllerClient::persist(http::Request request, const Am
     if (was_redirected) {
       next = named;
     } else if (status != 202) {
+      if (leader && !is_as_safe && !best) best = leader_lacks_tls(*leader);
       if (is_as_safe && !may_follow && !best)
         best = fail("the leader is said to be at {}; to send your token there, add it to --controller", leader->url());
       // A redirection does not move the turn, or a leader's address that is out of reach would hide the rest.
@@ -262,8 +273,9 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses)
     if (!leader || next >= addresses.size()) continue;
     // As with a redirection, a token goes only to one of the standby's --peers, and never out of TLS.
     const Json peers = answer.value("peers", Json::array());
-    if (leader->tls >= address->tls &&
-        (token_.empty() || std::count(peers.begin(), peers.end(), Json(leader->url())) > 0)) {
+    if (leader->tls < address->tls) {
+      best = leader_lacks_tls(*leader);
+    } else if (token_.empty() || std::count(peers.begin(), peers.end(), Json(leader->url())) > 0) {
       to_ask.push_back(leader->url());
     } else {
       best = fail("the leader is said to be at {}; to ask it, add it to --controller", leader->url());

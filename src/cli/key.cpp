@@ -116,16 +116,24 @@ Action declare_tls(CLI::App& options) {
     for (const std::string& host : *hosts) {
       if (const Result<> plain = deploy::check_name(host); !plain) return tl::unexpected(plain.error());
     }
-    const fs::path stem = *folder / deploy::kMachine;
-    return deploy::keep_authority(*folder)
-        .and_then([&](const deploy::KeyPair& authority) {
-          return deploy::write_key_pair(stem, deploy::certify(authority, *hosts, {}));
-        })
-        .map([&] {
-          fmt::print("Made {0}.crt and {0}.key, for --tls-cert and --tls-key. Clients are to trust {1}.crt.\n",
-                     stem.string(), (*folder / deploy::kAuthority).string());
-          return Exit::ok;
-        });
+    const std::string stem = *folder / deploy::kMachine;
+    const std::string signer = *folder / deploy::kAuthority;
+    const Result<deploy::KeyPair> authority = deploy::keep_authority(*folder);
+    if (!authority) return tl::unexpected(authority.error());
+    const deploy::KeyPair earlier = deploy::read_key_pair(stem);
+    const deploy::KeyPair pair = deploy::certify(*authority, *hosts, earlier);
+    const bool is_new = pair.key != earlier.key;
+    if (std::error_code unknown; is_new && fs::exists(stem + ".key", unknown)) {
+      return fail(
+          "{0}.key is for other names or another authority, and may be in use. To replace it, delete it first. For "
+          "another machine, copy {1}.crt and {1}.key to an empty folder, and give that as --out",
+          stem, signer);
+    }
+    return (is_new ? deploy::write_key_pair(stem, pair) : Result<>()).map([&] {
+      fmt::print("{0} {1}.crt and {1}.key, for --tls-cert and --tls-key. Clients are to trust {2}.crt.\n",
+                 is_new ? "Made" : "Kept", stem, signer);
+      return Exit::ok;
+    });
   };
 }
 

@@ -16,7 +16,12 @@ members={}
 )";
 
 constexpr char kBody[] = R"sh(own=$(getent ahostsv4 "$host" | sed -n '/^127/d; s/ .*//p; q')
-own=${own:-$host}
+# Debian's /etc/hosts gives a machine's own name as 127.0.1.1, which hides the address that the others use.
+case $host in
+  127.*) own=$host ;;
+  localhost) own=127.0.0.1 ;;
+  *) own=${own:-0.0.0.0} ;;
+esac
 files=${CREDENTIALS_DIRECTORY:-$(dirname "$0")}
 authority=$files/authority.crt certificate=$files/machine.crt key=$files/machine.key
 

@@ -3,13 +3,14 @@
 import contextlib
 import json
 import re
+import shutil
 import ssl
 import subprocess
 
 import pytest
 from pace import CONTENT
 from patching import Api, add, ask, patchable, show_file
-from product import REPOSITORY, as_file, corvane
+from product import CORVANE, REPOSITORY, as_file, corvane
 
 OPERATOR, VIEWER = "0123456789abcdef-operator", "0123456789abcdef-viewer"
 TOKENS = f"# The crew\noperator anna {OPERATOR}\nviewer producer {VIEWER}\n"
@@ -114,3 +115,28 @@ def test_certificates_begin_no_earlier_than_firefox_allows(tmp_path):
     assert corvane("key", "tls", "desk", "--out", tmp_path).returncode == 0
     starts = {subprocess.check_output(("openssl", "x509", "-noout", "-startdate", "-in", file)) for file in tmp_path.rglob("*.crt")}
     assert starts == {b"notBefore=Jan  1 00:00:00 1970 GMT\n"}
+
+
+def test_a_second_controllers_certificate_does_not_replace_the_firsts(tmp_path):
+    assert corvane("key", "tls", "first", "--out", tmp_path).returncode == 0
+    before = {file: file.read_bytes() for file in tmp_path.glob("*.*")}
+    refused = corvane("key", "tls", "second", "--out", tmp_path)
+    assert refused.returncode == 2 and "empty folder" in refused.stderr
+    assert corvane("key", "tls", "first", "--out", tmp_path).stdout.startswith("Kept")
+    assert {file: file.read_bytes() for file in tmp_path.glob("*.*")} == before
+
+    (other := tmp_path / "second").mkdir()
+    for file in tmp_path.glob("authority.*"):
+        shutil.copy(file, other)
+    assert corvane("key", "tls", "second", "--out", other).returncode == 0
+    subprocess.run(("openssl", "verify", "-CAfile", tmp_path / "authority.crt", "-verify_hostname", "second", other / "machine.crt"), check=True)
+
+
+def test_a_command_says_what_it_lacks_to_ask_a_controller_with_tokens_and_no_tls(hall, safe_defaults):
+    control, laptop = hall.add_machine("control", 1), hall.add_machine("laptop", 2)
+    options = "--store", hall.folder / "store.db", "--api", "0.0.0.0:8480", "--tokens", as_file(TOKENS, hall.folder / "tokens")
+    status = CORVANE, "status", "--controller", "10.1.0.1:8480", "--token", OPERATOR, "--json"
+    node = control.start_node("controller", show_file(hall.folder), *options, "--insecure")
+    node.await_that(lambda: '"verdict"' in laptop.run(*status, "--insecure").stdout)
+    node.await_that(lambda: "add --insecure" in laptop.run(*status).stderr)
+    node.await_that(lambda: "token" in control.run(CORVANE, "status").stderr)

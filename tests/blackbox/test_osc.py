@@ -24,10 +24,11 @@ def test_osc_needs_an_address_and_named_senders(tmp_path, options, words):
     assert done.returncode == 2 and words in done.stderr, done.stderr
 
 
-def test_a_desk_on_another_machine_needs_a_passcode_that_cannot_be_guessed(hall, safe_defaults):
+@pytest.mark.parametrize("own, desk", [("10.1.0.1", "10.1.0.2"), ("127.0.0.1", "127.0.0.1")])
+def test_every_desk_needs_a_passcode_that_cannot_be_guessed(hall, safe_defaults, own, desk):
     def said(*more):
         node = "controller", "control", "--show", show_file(hall.folder), "--key", key, "--red", "red", "--blue", "blue"
-        osc = "--osc", "10.1.0.1:9000", "--osc-senders", "desk=10.1.0.2"
+        osc = "--osc", f"{own}:9000", "--osc-senders", f"desk={desk}"
         return control.start(CORVANE, *node, "--store", hall.folder / "store.db", *osc, *more)
 
     control, key = hall.add_machine("control", 1), key_file(hall.folder)

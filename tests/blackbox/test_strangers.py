@@ -91,7 +91,8 @@ def test_the_first_pages_plant_obeys_no_other_user_of_the_desk(gig):
         return json.loads(subprocess.run([*other, *curl], capture_output=True, check=True).stdout)
 
     removal = {"edits": [{"action": "remove", "receiver": "amp", "output": 1}]}
-    assert "neither root nor the user who started" in ask("routes", "-d", json.dumps(removal)).get("error", "")
+    refusal = ask("routes", "-d", json.dumps(removal)).get("error", "")
+    assert "neither root nor the user who started" in refusal and "sudo" in refusal and "--tokens" in refusal
     assert len(ask("routes")["routes"]) == 1
 
 

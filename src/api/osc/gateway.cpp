@@ -75,13 +75,12 @@ Result<std::vector<Sender>> senders_in(std::string_view list, const Udp::endpoin
 }
 
 /// What each command's address begins with: "/PASSCODE", or nothing.
-Result<std::string> prefix_of(const Settings& settings, const std::vector<Sender>& senders) {
+Result<std::string> prefix_of(const Settings& settings) {
   if (settings.passcode_file.empty()) {
-    if (settings.insecure ||
-        std::ranges::all_of(senders, [](const Sender& it) { return it.at.address().is_loopback(); }))
-      return "";
+    if (settings.insecure) return "";
     return fail(
-        "--osc-senders: anyone on that network could forge those addresses; add --osc-passcode FILE, made by "
+        "--osc-senders: anyone on that machine or network could forge those addresses; add --osc-passcode FILE, made "
+        "by "
         "`openssl rand -hex 8`, and have the desks send /PASSCODE/corvane/... Or add --insecure");
   }
   const Result<std::string> text = show::read_text(settings.passcode_file).and_then(patch_files::decode_text);
@@ -105,7 +104,7 @@ Result<Door> door_of(const Settings& settings) {
   if (!at) return fail("--osc {}: write ADDRESS:PORT, such as 192.168.1.10:9000", settings.at);
   const Result<std::vector<Sender>> senders = senders_in(settings.senders, *at);
   if (!senders) return tl::unexpected(senders.error());
-  const Result<std::string> prefix = prefix_of(settings, *senders);
+  const Result<std::string> prefix = prefix_of(settings);
   if (!prefix) return tl::unexpected(prefix.error());
   return Door{*at, *senders, *prefix};
 }

@@ -13,7 +13,7 @@ struct Settings {
   std::string at;       ///< ADDRESS:PORT
   std::string senders;  ///< NAME=ADDRESS or NAME=ADDRESS:PORT for each, with commas between
   std::filesystem::path passcode_file;
-  bool insecure = false;  ///< other machines may send with no passcode
+  bool insecure = false;  ///< no passcode is needed
 };
 
 class Gateway {
