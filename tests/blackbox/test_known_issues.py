@@ -20,7 +20,7 @@ def test_narrow_activations_that_are_far_ahead_leave_room_for_a_patch(hall):
     gear = GEAR.replace("outputs = 8", 'outputs = 72, link = { rate = "100M" }')
     streams = MUSIC + ', { name = "band-{1..9}", from = "box", channels = 8 }'
     leader, _ = leader_and_standby(EditedPlant(hall, streams, '{ stream = "music", to = "amp" }', gear))
-    leader.program.await_that(lambda: "It stands by" in str(leader.get("health")))
+    leader.program.await_that(lambda: "A second controller is running" in str(leader.get("health")))
     for number in range(1, 9):
         assert leader.schedule(8 * number + 1, 3600, f"band-{number}") == 202
     done = leader.machine.run(CORVANE, "route", "add", "band-9:1", "amp:3", "--wait", "1", "--controller", API)

@@ -19,7 +19,7 @@ def test_a_rack_that_hears_the_standby_first_obeys_the_leader_and_then_its_succe
     plant.patch("music", "amp:1", outcome="acknowledged")
     options = "--show", plant.show, "--red", "red", "--blue", "blue", "--store", hall.folder / "laptop.db", "--api", API
     laptop = plant.guest.start(CORVANE, "controller", "control", *options)
-    laptop.await_that(lambda: "It stands by" in plant.ask("alarm", "list").stdout)
+    laptop.await_that(lambda: "A second controller is running" in plant.ask("alarm", "list").stdout)
 
     plant.amp.interrupt()
     keep_rack_from_leader("on")
