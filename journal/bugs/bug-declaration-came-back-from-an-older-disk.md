@@ -11,3 +11,5 @@
 **Cost.** The order must be given again after any restart of a clock that the quorum needs, and not only after one of over 1.5 s. Sound goes on meanwhile, marked.
 
 **Test.** `ADeclaration.ThatACutOffSwitchKeptIsNotTakenByAGrandmasterOnAnOlderDisk`.
+
+`swarm --armed --meet blackout` 555600150 showed that cost: two voters restarted within 0.1 s of the order, before its first quorum, and the plant locked 10 s later. The checker now also lets an order lapse if such a restart comes within its first 2 s.

@@ -44,6 +44,7 @@ void Declarations::update(const Reach& reach, TrueTime now) {
     if (!reach.has_power(node)) continue;
     informed_.assign(reach.sound().size(), false);
     informed_[node] = true;
+    declared_at_ = now;
     outages_.assign(informed_.size(), {});
     parts_.clear();
     for (Voter& voter : voters_) {
@@ -81,6 +82,8 @@ void Declarations::lapse(const Reach& reach, TrueTime now) {
   const std::vector<int> margin = margins(seating_, reach, parts, voters_, std::mem_fn(&Voter::counts));
   const std::vector<bool> forgetful = parts_with_a_forgetful_start(reach, now);
   for (NodeId node = 0; node < parts.size(); ++node) {
+    // Until its first quorum a declaration is as frail as in an outage.
+    if (forgetful[parts[node]] && now > declared_at_ && now < declared_at_ + kSpreading) informed_[node] = false;
     auto& [began, ended] = outages_[node];
     if (ended != TrueTime::never() && now >= ended + kSpreading) outages_[node] = {};
     const bool renewed = candidates[parts[node]] > 0 && margin[parts[node]] > 0;

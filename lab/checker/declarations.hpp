@@ -58,6 +58,7 @@ class Declarations {
   std::vector<bool> informed_;  ///< by node: it has certainly heard the latest declaration. Empty before the first
   Parts parts_;                 ///< the sound ones, as they have been since `parts_since_`
   TrueTime parts_since_;
+  TrueTime declared_at_;
   std::vector<Outage> outages_;  ///< by node
   TrueTime next_change_ = TrueTime::never();
 };
