@@ -6,35 +6,81 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | Bug | Verdict | Page, or what was tried |
 |---|---|---|
 | KB1 | mended | [fresh-nights](fresh-nights.md); `test_a_controller_on_an_old_store_…` |
-| KB2 | open | No time. `forced-apply-is-lost-with-the-store` shows it |
-| KB3 | open | No time. `empty-disk-sounds-a-muted-output` shows it |
-| KB4 | open in part | [half-done-sheet-had-two-outcomes](bugs/bug-half-done-sheet-had-two-outcomes.md) |
+| KB2 | mended | [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md) |
+| KB3 | open in part | Mended unless every device in reach is blank: [empty-disk-sounds-a-muted-output](bugs/bug-empty-disk-sounds-a-muted-output.md) |
+| KB4 | open in part | Mended unless the store is lost between the steps: [half-done-restore-never-ended](bugs/bug-half-done-restore-never-ended.md) |
+| KB5 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
+| KB6 | open in part | An alarm if both copies are empty: [table-is-lost-without-a-word](bugs/bug-table-is-lost-without-a-word.md), [no-copy-survives](no-copy-survives.md) |
 | KB7 | mended | [files-and-programs](files-and-programs.md) |
-| KB8 | open | No time. `failover-is-forgotten-with-no-controller` shows it |
+| KB8 | mended | [failover-is-forgotten-with-no-controller](bugs/bug-failover-is-forgotten-with-no-controller.md) |
 | KB9 | open in part | Only takes: [take-is-lost-without-a-word](bugs/bug-take-is-lost-without-a-word.md) |
-| KB13 | open | No time. It is now an expected failure |
+| KB11 | mended | [heat-hides-a-turning-delay](bugs/bug-heat-hides-a-turning-delay.md) |
+| KB12 | mended | [heat-hides-a-turning-delay](bugs/bug-heat-hides-a-turning-delay.md) |
+| KB13 | open in part | [island-with-every-device-of-its-file](bugs/bug-island-with-every-device-of-its-file.md) |
+| KB14 | open in part | [declaration-came-back-from-an-older-disk](bugs/bug-declaration-came-back-from-an-older-disk.md), [copy-voted-among-many-voters](bugs/bug-copy-voted-among-many-voters.md) |
 | KB15 | mended | [files-and-programs](files-and-programs.md) |
+| KB16 | open in part | As KB3 for an empty disk. An old one: [receiver-limits](receiver-limits.md) |
 | KB17 | mended | [files-and-programs](files-and-programs.md) |
 | KB18 | mended | [fresh-nights](fresh-nights.md); `power_up_test.cpp` |
-| KB22 | open | No time. Night 63 shows it |
-| KB25 | open in part | Only the command line: [command-with-an-id-sends-no-ticket](bugs/bug-command-with-an-id-sends-no-ticket.md) |
+| KB19 | open | Only argued: [receiver-limits](receiver-limits.md) |
+| KB20 | open | Following the neighbours made three worse bugs, and was undone: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
+| KB21 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB22 | open | A common course without a quorum did not help: [look-alikes](look-alikes.md) |
+| KB23 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB24 | mended | [fileless-boxes-voted-for-the-wrong-show](bugs/bug-fileless-boxes-voted-for-the-wrong-show.md) |
+| KB25 | open in part | [command-with-an-id-sends-no-ticket](bugs/bug-command-with-an-id-sends-no-ticket.md), [late-scene-request-ran-at-a-new-rack](bugs/bug-late-scene-request-ran-at-a-new-rack.md), [no-copy-survives](no-copy-survives.md) |
+| KB26 | open | Only argued: [no-copy-survives](no-copy-survives.md) |
 | KB27 | mended | [unsaved-mute-lapses-or-sticks](bugs/bug-unsaved-mute-lapses-or-sticks.md) |
 | KB28 | mended | [files-and-programs](files-and-programs.md) |
 | KB29 | open in part | [overwritten-wav-keeps-its-length](bugs/bug-overwritten-wav-keeps-its-length.md) |
-| KB34 | open | Seed 330002383. An older store retries a patch with a ticket, and `Requests::reject` skips a removed, unheard receiver at which it ran. No time to mend it |
+| KB30 | mended | [stall-selects-a-recorders-backup](bugs/bug-stall-selects-a-recorders-backup.md) |
+| KB32 | open | Only argued: [receiver-limits](receiver-limits.md) |
+| KB33 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
+| KB34 | mended | [retry-was-refused-at-a-removed-rack](bugs/bug-retry-was-refused-at-a-removed-rack.md) |
+| KB35 | open | Only argued: [no-copy-survives](no-copy-survives.md) |
 | KB36 | mended | [waits](waits.md) |
 | KB37 | mended | [waits](waits.md) |
 | KB38 | mended | [waits](waits.md) |
 | KB39 | open in part | Mended for up to 10 devices of up to 16 routes: `test_last_gaps.py` |
 | KB42 | mended | [fresh-nights](fresh-nights.md); `power_up_test.cpp` |
 | KB43 | open in part | The early recall is mended: [fresh-nights](fresh-nights.md). The other listing is not traced |
+| KB44 | open in part | [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md). The routes under old names were not tried again |
+| KB45 | open in part | One cause: [bad-stamps-hid-heat-from-the-bound](bugs/bug-bad-stamps-hid-heat-from-the-bound.md). The old seeds pass |
+| KB46 | open | Only argued: [no-copy-survives](no-copy-survives.md) |
 | KB48 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
-| KB49 | open in part | Only `wrong-time`: `clock_alarms_test.cpp` |
-| KB53 | open | The reply now names the fork. Seed 4410011 still fails |
+| KB49 | open in part | `wrong-time` is mended: `clock_alarms_test.cpp`. Eight returns of a machine gave no gap, but at a latency of 2 s |
+| KB50 | open | Only read. Metering every sample needs a quicker pass |
+| KB52 | open in part | Replies say what to do, and the waits remain: [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md), [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md) |
+| KB53 | mended | [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md) |
+| KB54 | open in part | An alarm with a remedy: [unheard-leaders-outbid-each-other](bugs/bug-unheard-leaders-outbid-each-other.md) |
+| KB55 | open in part | Replies say what to do, and the waits remain: [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md), [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md) |
 | KB56 | mended | [files-and-programs](files-and-programs.md) |
+| KB58 | mended | [deploy-leaves-etcd-open](bugs/bug-deploy-leaves-etcd-open.md) |
+| KB59 | mended | [a-node-with-no-key-obeyed-anybody](bugs/bug-a-node-with-no-key-obeyed-anybody.md) |
+| KB60 | mended | [deploy-sends-tokens-in-the-clear](bugs/bug-deploy-sends-tokens-in-the-clear.md) |
+| KB61 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
+| KB62 | mended | [a-forged-osc-packet-muted-the-show](bugs/bug-a-forged-osc-packet-muted-the-show.md) |
+| KB63 | mended | [a-node-with-no-key-obeyed-anybody](bugs/bug-a-node-with-no-key-obeyed-anybody.md) |
+| KB64 | mended | [tokens-could-be-guessed-and-not-revoked](bugs/bug-tokens-could-be-guessed-and-not-revoked.md) |
+| KB65 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
+| KB66 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
+| KB67 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
+| KB68 | mended | [local-users-trusted-each-other](bugs/bug-local-users-trusted-each-other.md) |
+| KB69 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
 | KB70 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
 | KB71 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
 | KB72 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
+| KB74 | open | Only argued: [receiver-limits](receiver-limits.md) |
+| KB75 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB76 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB77 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB79 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB80 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
+| KB81 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB82 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB83 | open | Only argued: [receiver-limits](receiver-limits.md) |
+| KB85 | open | Only argued: [receiver-limits](receiver-limits.md) |
+| KB86 | open | Only argued: [receiver-limits](receiver-limits.md) |
 | KB88 | open in part | [a-restore-holds-up-a-mute](bugs/bug-a-restore-holds-up-a-mute.md) |
 | KB92 | not reproduced | All seven seeds pass |
 | KB93 | mended | [alarm-test-lost-the-pages-poll](bugs/bug-alarm-test-lost-the-pages-poll.md) |
@@ -47,8 +93,8 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB103 | open in part | Reviewed, and not all of it undone: [test-review-5](test-review-5.md) |
 | KB104 | open in part | Reviewed, and not all of it undone: [test-review-5](test-review-5.md) |
 | KB107 | open in part | [slow-syncs-broke-lockstep](bugs/bug-slow-syncs-broke-lockstep.md). `make realtime` was not run |
-| KB5, KB6, KB10, KB11, KB12, KB14, KB16, KB19, KB20, KB21, KB23, KB24, KB26, KB30, KB31, KB32, KB33, KB35, KB40, KB41, KB44, KB45, KB46, KB47, KB50, KB51, KB52, KB54, KB55, KB57, KB58, KB59, KB60, KB61, KB62, KB63, KB64, KB65, KB66, KB67, KB68, KB69, KB73, KB74, KB75, KB76, KB77, KB78, KB79, KB80, KB81, KB82, KB83, KB84, KB85, KB86, KB87, KB89, KB90, KB91, KB97, KB101, KB102, KB105, KB106, KB108 | open | No time |
 | KB109 to KB116 | open | They need speed work |
+| KB10, KB31, KB40, KB41, KB47, KB51, KB57, KB73, KB78, KB84, KB87, KB89, KB90, KB91, KB97, KB101, KB102, KB105, KB106, KB108 | open | No time |
 | `a-large-plants-backup-cannot-be-restored` | mended | [large-backup-was-refused](bugs/bug-large-backup-was-refused.md) |
 | `a-viewers-exports-starve-an-apply` | mended | [exports-starve-an-apply](bugs/bug-exports-starve-an-apply.md) |
 | `abandoned-changes-lock-out-the-mute` | mended | [abandoned-changes-lock-out-the-mute](bugs/bug-abandoned-changes-lock-out-the-mute.md) |
@@ -122,15 +168,15 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `apply-ignores-if-version-0` | mended | [if-version-0-was-ignored](bugs/bug-if-version-0-was-ignored.md) |
 | `apply-overwrites-an-older-racks-patch` | mended | [wider-stream-undoes-edits](bugs/bug-wider-stream-undoes-edits.md) |
 | `confirmed-restore-is-refused-for-any-scene` | mended | [previewed-restore-was-always-stale](bugs/bug-previewed-restore-was-always-stale.md) |
-| `constant-rate-mp3-falls-silent` | open | Made by the refusal of MP3s with no length, and kept, since a file that loops early is worse |
+| `constant-rate-mp3-falls-silent` | mended | [mp3s-stuttered-or-ended-early](bugs/bug-mp3s-stuttered-or-ended-early.md) |
 | `dead-box-stops-recalls-sooner` | mended | [a-dead-box-stops-the-mute](bugs/bug-a-dead-box-stops-the-mute.md) |
 | `deploy-again-destroys-the-changed-key` | mended | [deploy-again-destroys-a-changed-key](bugs/bug-deploy-again-destroys-a-changed-key.md) |
 | `deploy-misses-a-rename-to-a-removed-name` | mended | [deploy-reuses-a-boxs-name](bugs/bug-deploy-reuses-a-boxs-name.md) |
 | `deploy-over-an-older-folder-swaps-two-racks` | mended | [deploy-reuses-a-boxs-name](bugs/bug-deploy-reuses-a-boxs-name.md) |
 | `export-to-a-full-disk-destroys-the-last` | mended | [export-destroyed-the-earlier-file](bugs/bug-export-destroyed-the-earlier-file.md) |
-| `first-deploy-after-an-upgrade-misses-a-swap` | open | An older folder does not say which renames it has seen. It has only an upgrade step |
+| `first-deploy-after-an-upgrade-misses-a-swap` | mended | [deploy-guesses-at-former-names](bugs/bug-deploy-guesses-at-former-names.md) |
 | `gst-screen-is-silent-until-a-picture-comes` | mended | [gstreamer-moves-sound](bugs/bug-gstreamer-moves-sound.md) |
-| `gst-seek-cuts-the-start-of-the-cue` | open | No time |
+| `gst-seek-cuts-the-start-of-the-cue` | mended | [gstreamer-clips-a-cue](bugs/bug-gstreamer-clips-a-cue.md) |
 | `idle-short-latency-rack-silences-a-late-program` | open | No time. Not traced |
 | `inactive-leg-stops-every-backup` | mended | [inactive-leg-stopped-every-backup](bugs/bug-inactive-leg-stopped-every-backup.md) |
 | `jump-silences-a-deck-that-just-restarted` | mended | [jump-silences-playing-files](bugs/bug-jump-silences-playing-files.md) |
@@ -140,7 +186,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `narrower-backup-strips-a-whole-scene-route` | mended | [narrower-backup-strips-a-scene](bugs/bug-narrower-backup-strips-a-scene.md) |
 | `new-delay-misses-a-sheets-silent-outputs` | mended | [new-device-delay-misses-live-routes](bugs/bug-new-device-delay-misses-live-routes.md) |
 | `new-delay-misses-an-upgraded-racks-silent-outputs` | mended | [new-device-delay-misses-live-routes](bugs/bug-new-device-delay-misses-live-routes.md) |
-| `new-delay-supersedes-a-pending-patch` | open | Made by the fix for a device's new delay. No time |
+| `new-delay-supersedes-a-pending-patch` | mended | [new-delay-supersedes-a-pending-patch](bugs/bug-new-delay-supersedes-a-pending-patch.md) |
 | `nmos-early-cue-is-not-armed-again` | mended | [one-controller-alone-knew](bugs/bug-one-controller-alone-knew.md) |
 | `nmos-early-cue-refuses-a-live-patch` | mended | [one-controller-alone-knew](bugs/bug-one-controller-alone-knew.md) |
 | `nmos-names-the-dead-desk-after-a-failover` | mended | [nmos-and-backup-sources](bugs/bug-nmos-and-backup-sources.md) |
@@ -151,7 +197,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `old-backup-restores-the-wrong-wav` | mended | [old-backup-restored-a-namesake-wav](bugs/bug-old-backup-restored-a-namesake-wav.md) |
 | `older-controller-misjudges-a-new-rack` | open | Made by patching by output. It needs racks to be upgraded before controllers |
 | `osc-desk-is-taken-for-its-neighbour` | mended | [osc-replies](bugs/bug-osc-replies.md) |
-| `pipewire-rate-change-leaves-the-pitch-wrong` | open | No time. After a live change of rate, 1000 Hz sounded at 919 Hz |
+| `pipewire-rate-change-leaves-the-pitch-wrong` | mended | [pipewire-rate-change](bugs/bug-pipewire-rate-change.md) |
 | `playing-files-are-called-stopped-after-a-jump` | mended | [jump-silences-playing-files](bugs/bug-jump-silences-playing-files.md) |
 | `quick-delays-use-up-a-programs-picture-rings` | mended | [swap-loses-a-programs-pictures](bugs/bug-swap-loses-a-programs-pictures.md) |
 | `record-is-refused-after-a-device-is-put-back` | mended | [record-is-refused-after-a-device-is-put-back](bugs/bug-record-is-refused-after-a-device-is-put-back.md) |
@@ -159,7 +205,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `repatched-sheet-overwrites-channel-labels` | mended | [sheet-was-misread](bugs/bug-sheet-was-misread.md) |
 | `replaced-recorder-records-for-ever` | mended | [replaced-recorder-records-for-ever](bugs/bug-replaced-recorder-records-for-ever.md) |
 | `replugged-card-stays-silent-under-jack` | mended | [replugged-card-under-jack](bugs/bug-replugged-card-under-jack.md) |
-| `replugged-controller-gives-no-backup` | open | [Kept on purpose](costs-of-the-fixes.md). The console lacks the way round it |
+| `replugged-controller-gives-no-backup` | open | [Kept on purpose](costs-of-the-fixes.md). The console can now ask for an unconfirmed one |
 | `reset-exports-the-file-and-not-the-show` | mended | [the-wrong-show-was-set-aside](bugs/bug-the-wrong-show-was-set-aside.md) |
 | `reset-gives-a-spares-place-to-a-former-box` | mended | [a-reset-evicted-a-spare](bugs/bug-a-reset-evicted-a-spare.md) |
 | `reset-gives-a-spares-place-to-the-dead-box` | mended | [a-reset-evicted-a-spare](bugs/bug-a-reset-evicted-a-spare.md) |
@@ -185,9 +231,30 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `two-decks-that-ride-out-a-blackout-drift-apart` | mended | [parts-keep-the-old-show-time](bugs/bug-parts-keep-the-old-show-time.md) |
 | `unchanged-sheet-plays-the-other-guest` | mended | [unchanged-sheet-swapped-a-foreign-stream](bugs/bug-unchanged-sheet-swapped-a-foreign-stream.md) |
 | `unchanged-sheet-swaps-a-foreign-source` | mended | [unchanged-sheet-swapped-a-foreign-stream](bugs/bug-unchanged-sheet-swapped-a-foreign-stream.md) |
-| `undo-of-a-recall-leaves-its-delays` | open | No time. `reversalOf` in the console leaves outputs that had no route |
+| `undo-of-a-recall-leaves-its-delays` | mended | [the-console-misled](bugs/bug-the-console-misled.md) |
 | `upgrade-forgets-the-active-scene` | mended | [one-controller-alone-knew](bugs/bug-one-controller-alone-knew.md) |
 | `waiting-gap-blinds-an-older-controller` | mended | [wait-blinds-an-older-controller](bugs/bug-wait-blinds-an-older-controller.md) |
+| `mono-mp3-stutters` | mended | [mp3s-stuttered-or-ended-early](bugs/bug-mp3s-stuttered-or-ended-early.md) |
+| `gst-playlist-clips-the-next-cue` | mended | [gstreamer-clips-a-cue](bugs/bug-gstreamer-clips-a-cue.md) |
+| `jack-restart-rejoins-a-parted-output` | mended | [jack-misjudges-the-crews-patch](bugs/bug-jack-misjudges-the-crews-patch.md) |
+| `jack-meter-makes-a-device-forget-its-card` | mended | [jack-misjudges-the-crews-patch](bugs/bug-jack-misjudges-the-crews-patch.md) |
+| `jack-recorder-hides-an-unplugged-card` | mended | [jack-misjudges-the-crews-patch](bugs/bug-jack-misjudges-the-crews-patch.md) |
+| `restore-sounds-a-muted-guest` | mended | [level-rises-over-a-lost-source](bugs/bug-level-rises-over-a-lost-source.md) |
+| `swapped-boxes-sound-a-muted-output` | mended | [level-rises-over-a-lost-source](bugs/bug-level-rises-over-a-lost-source.md) |
+| `tone-is-acknowledged-under-a-held-mute` | mended | [silent-tone-is-acknowledged](bugs/bug-silent-tone-is-acknowledged.md) |
+| `full-disk-stops-every-backup` | open in part | Only its message is mended: [full-disks-held-up-files](bugs/bug-full-disks-held-up-files.md) |
+| `backup-to-stdout-is-spoiled` | mended | [backup-to-stdout-was-spoiled](bugs/bug-backup-to-stdout-was-spoiled.md) |
+| `own-file-swaps-racks-after-a-restore` | mended | [restore-forgot-used-renames](bugs/bug-restore-forgot-used-renames.md) |
+| `senders-spare-is-acknowledged-in-silence` | mended | [senders-spare-had-another-address](bugs/bug-senders-spare-had-another-address.md) |
+| `restore-is-acknowledged-while-a-removed-rack-plays` | mended | [restore-ended-before-its-removal](bugs/bug-restore-ended-before-its-removal.md) |
+| `firefox-refuses-the-plants-certificate` | mended | [firefox-refused-the-plants-certificate](bugs/bug-firefox-refused-the-plants-certificate.md) |
+| `the-refusals-remedy-breaks-failover` | mended | [added-certificates-broke-failover](bugs/bug-added-certificates-broke-failover.md) |
+| `upgrade-by-the-manual-locks-the-crew-out` | mended | [upgraded-command-hid-why-it-failed](bugs/bug-upgraded-command-hid-why-it-failed.md) |
+| `no-way-back-after-etcd-has-tls` | open in part | It takes steps by hand: [no-way-back-from-etcds-tls](bugs/bug-no-way-back-from-etcds-tls.md) |
+| `key-tls-overwrites-the-running-controllers-key` | mended | [key-tls-replaced-a-key-in-use](bugs/bug-key-tls-replaced-a-key-in-use.md) |
+| `etcd-never-starts-with-debians-hosts-file` | mended | [etcd-and-debians-hosts-file](bugs/bug-etcd-and-debians-hosts-file.md) |
+| `a-service-without-tokens-refuses-the-crews-mute` | mended | It is meant, and now says what to do: [service-without-tokens-gave-no-remedy](bugs/bug-service-without-tokens-gave-no-remedy.md) |
+| `any-local-user-unmutes-by-osc` | mended | [any-local-user-unmuted-by-osc](bugs/bug-any-local-user-unmuted-by-osc.md) |
 
 ## Leads
 
@@ -195,12 +262,12 @@ None of these has been followed up.
 
 - `swarm --edits --ranges --backups --armed --outputs --restores`: an output is "unlike its table" in 901000483, 901000517 and 901001097, on `f7a7247f` too. Unasked routes: 901000030, 901000685, 901000937, 901002012. A route lost: 901000728.
 - `swarm --edits --stores --forks --outputs`: 5114, 5160, 5228 and 5265. `--edits --stores --outputs`: 902000019.
-- One box's full disk holds up the routes of a restore or a sheet that changes a label. `key status` waits for a renamed controller whose `was` has gone.
+- `key status` waits for a renamed controller whose `was` has gone.
 - An NMOS sender's version stays when an apply changes its `ptime`. A receiver that goes from 8 channels to 2 leaves outputs 3 to 8 sounding.
-- A foreign stream loses about 100 ms if blue first appears as red dies, or if only its sequence number jumps, and 31 ms if one leg changes its SSRC.
-- A file's delay for a route overwrites the crew's on another stream, though the preview leaves it alone. A tone on an unsaved mute is acknowledged.
-- `show keep` may keep a wide unmute without the patch that came before it.
+- A foreign stream loses about 100 ms if blue first appears as red dies, or if only its sequence number jumps.
 - With over 384 answers held, the oldest is given early, as `pending`. That may break N100.
 - The promise check's `day-sqlite known 881009` asks for a file that its rig was not started with.
-- A sheet that is retried with `--id` prints a change of label and then "acknowledged", without making it.
 - A rack that takes a keep and a later apply in one step may play on a route that the losing side had patched by hand.
+- These fail now and passed at `c2322106`: `--outputs --mixed` 78000060 and 78000178, `--edits --latency --own-latencies` 5520062, `--edits --ranges --backups --armed` 5540070.
+- These fail on both: `--harsh` 815000115, 815000156 and 815000275, `--edits --latency --stores --forks` 5530005 and 5530078.
+- After two boxes exchange nodes, one may take over 1 s to attach. After one missed swap to a sender that came and died, a returning rack plays its old source.

@@ -122,6 +122,8 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-W8-gap-after-a-thaw](bug-W8-gap-after-a-thaw.md) | A thawed receiver played out of place, and then dropped packets |
 | [bug-W9-lock-lost-when-noise-ends](bug-W9-lock-lost-when-noise-ends.md) | The lock was lost for 15 s when noise ended |
 | [bug-a-dead-box-stops-the-mute](bug-a-dead-box-stops-the-mute.md) | Labels beside a dead box stopped every recall and every mute |
+| [bug-a-forged-osc-packet-muted-the-show](bug-a-forged-osc-packet-muted-the-show.md) | A forged OSC packet muted the show |
+| [bug-a-node-with-no-key-obeyed-anybody](bug-a-node-with-no-key-obeyed-anybody.md) | A node with no key obeyed anybody |
 | [bug-a-rehearsal-leaked-into-real-gear](bug-a-rehearsal-leaked-into-real-gear.md) | A rehearsal's addresses and latency reached real gear, by its store and by its export |
 | [bug-a-reset-evicted-a-spare](bug-a-reset-evicted-a-spare.md) | A reset with other groups took a spare out of its place |
 | [bug-a-reset-unmuted-outputs](bug-a-reset-unmuted-outputs.md) | `show reset` cleared mutes and gains |
@@ -132,6 +134,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-acknowledged-patch-is-pending-again](bug-acknowledged-patch-is-pending-again.md) | The log called an acknowledged patch pending again |
 | [bug-acknowledged-take-over-is-lost](bug-acknowledged-take-over-is-lost.md) | An order to hand the lead straight back was lost |
 | [bug-add-with-backup-covers-one-output](bug-add-with-backup-covers-one-output.md) | An add with a backup backed up only one output |
+| [bug-added-certificates-broke-failover](bug-added-certificates-broke-failover.md) | Controllers that were only given certificates could not pass on a mute |
 | [bug-added-receiver-not-in-doubt](bug-added-receiver-not-in-doubt.md) | After a lost store, a receiver that an apply had added was taken to hold nothing |
 | [bug-added-voters-ignored](bug-added-voters-ignored.md) | An apply that added voters was acknowledged, and added none |
 | [bug-added-voters-lost-with-the-disks](bug-added-voters-lost-with-the-disks.md) | Added voters lost their votes with the clocks' disks |
@@ -146,17 +149,24 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-an-apply-undid-the-crews-labels](bug-an-apply-undid-the-crews-labels.md) | An apply undid the crew's labels |
 | [bug-announcement-moves-a-playing-foreign-route](bug-announcement-moves-a-playing-foreign-route.md) | One SAP announcement moved a foreign route that was playing well |
 | [bug-another-box-answers-for-a-removal](bug-another-box-answers-for-a-removal.md) | Another box that had its name answered for a removed receiver |
+| [bug-any-local-user-unmuted-by-osc](bug-any-local-user-unmuted-by-osc.md) | Any user of the controller's machine could unmute by OSC |
 | [bug-apply-acknowledged-on-a-full-disk](bug-apply-acknowledged-on-a-full-disk.md) | An apply was acknowledged though a node in reach could not save it |
 | [bug-apply-cuts-an-idle-swap](bug-apply-cuts-an-idle-swap.md) | An apply removed an armed swap's stream without consent |
+| [bug-apply-did-not-wait-for-the-first-source](bug-apply-did-not-wait-for-the-first-source.md) | An apply that took the crew's backup away was acknowledged while the route was silent |
 | [bug-apply-drops-a-queued-save](bug-apply-drops-a-queued-save.md) | An apply made a receiver drop the whole of an earlier save |
 | [bug-apply-lacks-its-routes](bug-apply-lacks-its-routes.md) | A file's routes never reached a receiver that was away while the store was lost |
 | [bug-apply-refuses-a-file-that-needs-its-latency-option](bug-apply-refuses-a-file-that-needs-its-latency-option.md) | `show apply --latency-ms` refused the file that the plant was running |
 | [bug-apply-retried-across-an-upgrade](bug-apply-retried-across-an-upgrade.md) | An apply that was retried across an upgrade was refused |
 | [bug-apply-starves-a-slow-trunk](bug-apply-starves-a-slow-trunk.md) | An apply puts gaps in every route behind a slow trunk |
 | [bug-apply-that-most-nodes-missed](bug-apply-that-most-nodes-missed.md) | An apply that most nodes had missed was acknowledged, and then lost with the store |
+| [bug-apply-was-acknowledged-at-a-removed-rack](bug-apply-was-acknowledged-at-a-removed-rack.md) | An apply was acknowledged at a rack that had not heard of it, once a later apply removed that rack |
+| [bug-armed-backup-fails-whole-when-narrowed](bug-armed-backup-fails-whole-when-narrowed.md) | An armed backup failed on all its outputs once its stream was narrowed |
 | [bug-armed-delay-beside-another-edit-cuts-the-old-route](bug-armed-delay-beside-another-edit-cuts-the-old-route.md) | An armed delay cut the route under a swap if its request had another edit |
 | [bug-away-for-three-key-changes](bug-away-for-three-key-changes.md) | A box that was away for three changes of keys had no time |
 | [bug-backup-deposed-a-leader-on-software-stamps](bug-backup-deposed-a-leader-on-software-stamps.md) | On software stamps the backup deposed a healthy leader |
+| [bug-backup-forgot-whose-label](bug-backup-forgot-whose-label.md) | A backup forgot that a label was the crew's |
+| [bug-backup-to-stdout-was-spoiled](bug-backup-to-stdout-was-spoiled.md) | A backup or an export to standard output had a sentence written into it |
+| [bug-bad-stamps-hid-heat-from-the-bound](bug-bad-stamps-hid-heat-from-the-bound.md) | A burst of bad stamps hid heat from the bound |
 | [bug-better-course-is-refused](bug-better-course-is-refused.md) | A node refused the better course that its neighbours had taken |
 | [bug-blackout-fires-a-near-cue](bug-blackout-fires-a-near-cue.md) | A blackout just before a cue made it play, though its time never came |
 | [bug-blackout-undoes-a-fired-cue](bug-blackout-undoes-a-fired-cue.md) | A blackout undid a cue that had switched, and its withdrawal named nobody |
@@ -210,26 +220,33 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-console-undo-takes-back-earlier-change](bug-console-undo-takes-back-earlier-change.md) | The console's Undo took back the change before the latest |
 | [bug-control-traffic-starved-a-trunk](bug-control-traffic-starved-a-trunk.md) | Control traffic starved the audio on a shared trunk |
 | [bug-controllers-own-trunk-is-not-paced](bug-controllers-own-trunk-is-not-paced.md) | Tables starve the trunk that the controller itself is behind |
+| [bug-copy-voted-among-many-voters](bug-copy-voted-among-many-voters.md) | With over 16 voters, a copy of one voted too (partly open) |
 | [bug-course-kept-from-an-earlier-leader](bug-course-kept-from-an-earlier-leader.md) | A device kept to an earlier leader's course, and echoed beside its neighbours |
 | [bug-cue-is-37-s-late](bug-cue-is-37-s-late.md) | A cue fired 37 s late under a leader that serves UTC |
 | [bug-cut-cable-has-no-foreign-victims](bug-cut-cable-has-no-foreign-victims.md) | A receiver's cut cable was said to carry no route, though it played a foreign stream |
 | [bug-dead-input-card-is-protected](bug-dead-input-card-is-protected.md) | A sender whose sound server had died sent silence, and the show was protected |
 | [bug-deaf-receiver-is-protected](bug-deaf-receiver-is-protected.md) | A receiver that could not hear the controller was protected while it was silent |
+| [bug-declaration-came-back-from-an-older-disk](bug-declaration-came-back-from-an-older-disk.md) | A `declare-off` outlived the voters' return, by way of an older disk |
 | [bug-declaration-handed-to-a-restarted-part](bug-declaration-handed-to-a-restarted-part.md) | A box handed an old `declare-off` to a part that had restarted |
 | [bug-declaration-lapses-before-the-first-device](bug-declaration-lapses-before-the-first-device.md) | A `declare-off` lapsed while no device was on |
 | [bug-delay-acts-on-a-later-route](bug-delay-acts-on-a-later-route.md) | A delay was given to the route that a later apply put on its output |
 | [bug-delay-hides-under-kernel-stamps](bug-delay-hides-under-kernel-stamps.md) | A delay one way hid in what a quick kernel left of its allowance |
 | [bug-delay-turns-after-a-ramp](bug-delay-turns-after-a-ramp.md) | A delay that turns after a ramp gives a false lock (partly open) |
 | [bug-deploy-again-destroys-a-changed-key](bug-deploy-again-destroys-a-changed-key.md) | Deploying again overwrote the only copy of the keys in use |
+| [bug-deploy-guesses-at-former-names](bug-deploy-guesses-at-former-names.md) | With no list of former names, `deploy` could give a rack another's box |
+| [bug-deploy-leaves-etcd-open](bug-deploy-leaves-etcd-open.md) | Anyone who reached a deployed etcd could patch the show |
 | [bug-deploy-reuses-a-boxs-name](bug-deploy-reuses-a-boxs-name.md) | Deploy gave a new rack the name and key of a renamed rack's box |
+| [bug-deploy-sends-tokens-in-the-clear](bug-deploy-sends-tokens-in-the-clear.md) | Tokens crossed the network in the clear |
 | [bug-deposed-controller-answered-stale](bug-deposed-controller-answered-stale.md) | A controller that had been cut off gave old scenes, exports and backups with no warning |
 | [bug-doubt-of-a-file-is-forgotten](bug-doubt-of-a-file-is-forgotten.md) | A receiver forgot that its file's stream was another, and played it |
 | [bug-draft-wins-by-reporting-first](bug-draft-wins-by-reporting-first.md) | A draft replaced the show because its nodes reported first |
 | [bug-dropped-apply-acknowledged-with-a-spare](bug-dropped-apply-acknowledged-with-a-spare.md) | An apply that had been dropped was acknowledged, because a spare's followed it |
 | [bug-edits-of-lasting-keys-are-ignored](bug-edits-of-lasting-keys-are-ignored.md) | Edits of `voter`, `voters`, `id`, `group` and a rehearsal's `wav` were acknowledged and ignored |
 | [bug-emergency-replace-needs-both-networks](bug-emergency-replace-needs-both-networks.md) | `box replace --emergency` never ended while one network was down |
+| [bug-empty-disk-sounds-a-muted-output](bug-empty-disk-sounds-a-muted-output.md) | A muted rack sounded at full level after it lost its disk |
 | [bug-empty-reply-is-read](bug-empty-reply-is-read.md) | The controller read the first receiver of a reply that had none |
 | [bug-equal-latencies-retry-refused](bug-equal-latencies-retry-refused.md) | The retry of an apply was refused across an upgrade, if the file's two latencies were equal |
+| [bug-etcd-and-debians-hosts-file](bug-etcd-and-debians-hosts-file.md) | etcd never started beside Debian's usual /etc/hosts |
 | [bug-etcd-history-fills-its-quota](bug-etcd-history-fills-its-quota.md) | Large scenes filled etcd's quota with history |
 | [bug-export-clashes-with-a-foreign-route](bug-export-clashes-with-a-foreign-route.md) | An export did not load after an apply had taken a foreign stream's name or group |
 | [bug-export-destroyed-the-earlier-file](bug-export-destroyed-the-earlier-file.md) | `route export FILE` on a full disk destroyed the earlier export |
@@ -238,13 +255,16 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-export-loses-a-routes-leg](bug-export-loses-a-routes-leg.md) | An export with an NMOS route on one leg could not be applied |
 | [bug-export-to-a-full-disk](bug-export-to-a-full-disk.md) | `route export` aborted when its output could not be written |
 | [bug-exports-starve-an-apply](bug-exports-starve-an-apply.md) | A viewer's exports had every apply turned away |
+| [bug-failover-is-forgotten-with-no-controller](bug-failover-is-forgotten-with-no-controller.md) | In a show with no controller, a restart put a rack back on its first source |
 | [bug-fake-clock-runs-ahead](bug-fake-clock-runs-ahead.md) | The fake clock could run on while a thread still had work |
 | [bug-false-rate-outlasts-a-turning-delay](bug-false-rate-outlasts-a-turning-delay.md) | A false lock just after a delay that had changed direction |
 | [bug-file-island-echoed-in-holdover](bug-file-island-echoed-in-holdover.md) | An island on a file with other voters echoed the locked half, unmarked |
 | [bug-file-route-plays-between-settings-and-table](bug-file-route-plays-between-settings-and-table.md) | A file's route played the wrong stream between a controller's settings and its table |
+| [bug-fileless-boxes-voted-for-the-wrong-show](bug-fileless-boxes-voted-for-the-wrong-show.md) | Boxes with no file outvoted those that had the right one |
 | [bug-finished-removal-comes-back](bug-finished-removal-comes-back.md) | A removal that had ended took its room again after a lost store |
 | [bug-fired-cue-drops-a-recovered-apply](bug-fired-cue-drops-a-recovered-apply.md) | A cue that fell due made a receiver miss an apply, after a lost store |
 | [bug-fired-cue-overwrites-a-later-patch](bug-fired-cue-overwrites-a-later-patch.md) | An armed change that had switched overwrote a later patch |
+| [bug-firefox-refused-the-plants-certificate](bug-firefox-refused-the-plants-certificate.md) | Firefox refused the plant's certificate |
 | [bug-first-file-without-a-copy](bug-first-file-without-a-copy.md) | An empty store waited for ever for a copy that no node has |
 | [bug-first-gaps-miss-the-verdict](bug-first-gaps-miss-the-verdict.md) | Gaps in a route's first second never reached the verdict |
 | [bug-first-lock-flickers](bug-first-lock-flickers.md) | A first lock was lost again within a pulse |
@@ -252,6 +272,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-first-night-stays-in-holdover](bug-first-night-stays-in-holdover.md) | A first night with the controller and one device off never locked |
 | [bug-first-sound-skips-the-agreement](bug-first-sound-skips-the-agreement.md) | Outputs began apart when a poor grandmaster was first reached |
 | [bug-first-wait-not-noticed-before-a-kill](bug-first-wait-not-noticed-before-a-kill.md) | A route's first wait was not reported if the power went just after it |
+| [bug-forced-apply-rested-on-the-store](bug-forced-apply-rested-on-the-store.md) | An apply with `--switched-off` was acknowledged though only the store had it, and forked the show |
 | [bug-foreign-near-offset-never-followed](bug-foreign-near-offset-never-followed.md) | A foreign sender that restarted with an offset under 1 s away was never followed |
 | [bug-foreign-never-returns-to-its-own-offset](bug-foreign-never-returns-to-its-own-offset.md) | A receiver that had followed a near offset never went back to its route's own |
 | [bug-foreign-rate-found-late-or-never](bug-foreign-rate-found-late-or-never.md) | A foreign sender at another rate sounded for 2 s, or for ever if it was under 40% fast |
@@ -259,17 +280,21 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-foreign-sender-at-44k-plays-sharp](bug-foreign-sender-at-44k-plays-sharp.md) | A foreign sender that restarted at 44.1 kHz was played 8.8% sharp |
 | [bug-forged-copy-raised-no-alarm](bug-forged-copy-raised-no-alarm.md) | A forged or replayed packet was played, and nothing said so |
 | [bug-forgotten-recall-runs-at-a-new-rack](bug-forgotten-recall-runs-at-a-new-rack.md) | A recall that one receiver had forgotten ran again at a new one |
+| [bug-fork-export-lacked-its-patch](bug-fork-export-lacked-its-patch.md) | The export of a fork lacked the routes that had been patched by hand |
 | [bug-fresh-key-file-shut-out-a-returning-box](bug-fresh-key-file-shut-out-a-returning-box.md) | A grandmaster with a fresh key file gave no time to a box that had been away |
 | [bug-frozen-route-hides-its-wait](bug-frozen-route-hides-its-wait.md) | A route that was frozen before its first packet left the freeze unreported |
 | [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
 | [bug-full-disk-drops-gaps-from-the-show-log](bug-full-disk-drops-gaps-from-the-show-log.md) | The show log lost what happened while its disk was full |
+| [bug-full-disks-held-up-files](bug-full-disks-held-up-files.md) | A rack's full disk held up every sheet with a label, and the controller's was blamed on a rack |
 | [bug-full-store-unmutes-a-blank-rack](bug-full-store-unmutes-a-blank-rack.md) | A full store let a rack with an empty disk sound a muted output |
 | [bug-gap-reports-died-with-the-power](bug-gap-reports-died-with-the-power.md) | Gaps that a device had reported never reached the show log |
 | [bug-gentle-slew-after-two-times-meet](bug-gentle-slew-after-two-times-meet.md) | A gentle slew parted outputs when two times met |
 | [bug-going-back-replays-the-journal](bug-going-back-replays-the-journal.md) | Going back to 0.1.0 failed after an unclean stop |
 | [bug-good-backup-was-refused](bug-good-backup-was-refused.md) | A good backup was refused, with advice to edit it |
+| [bug-gstreamer-clips-a-cue](bug-gstreamer-clips-a-cue.md) | A GStreamer cue lost its start |
 | [bug-gstreamer-moves-sound](bug-gstreamer-moves-sound.md) | GStreamer's elements moved sound, and stretched pictures |
 | [bug-guessing-grandmaster-parts-outputs](bug-guessing-grandmaster-parts-outputs.md) | A grandmaster that led with a guess put outputs apart |
+| [bug-half-done-restore-never-ended](bug-half-done-restore-never-ended.md) | A restore or a sheet stayed half done, with no outcome; or was acknowledged without its labels |
 | [bug-half-done-sheet-had-two-outcomes](bug-half-done-sheet-had-two-outcomes.md) | A half-done sheet was `superseded` to its client, and `refused` to whoever looked it up |
 | [bug-heat-hides-a-turning-delay](bug-heat-hides-a-turning-delay.md) | Heat can hide a delay that changes direction (a limit) |
 | [bug-histories-that-numbers-cannot-order](bug-histories-that-numbers-cannot-order.md) | Of two histories the older won, because it had the higher number or was heard first |
@@ -280,8 +305,10 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-inactive-leg-stopped-every-backup](bug-inactive-leg-stopped-every-backup.md) | A foreign route with an inactive leg stopped every backup |
 | [bug-island-confirmed-by-switches](bug-island-confirmed-by-switches.md) | Switches confirmed a file's voters for good, and a missing switch cost a first night its lock |
 | [bug-island-forgets-its-rival](bug-island-forgets-its-rival.md) | An island forgot its rival when its leader was sent the show |
+| [bug-island-with-every-device-of-its-file](bug-island-with-every-device-of-its-file.md) | An island that had every device of an earlier file locked by itself |
 | [bug-island-with-only-a-file](bug-island-with-only-a-file.md) | An island that restarted from an earlier file locked by itself |
 | [bug-islands-behind-stock-switches](bug-islands-behind-stock-switches.md) | Behind other makers' boundary clocks, two islands both said locked |
+| [bug-jack-misjudges-the-crews-patch](bug-jack-misjudges-the-crews-patch.md) | Under JACK, a parted output sounded again, and a recorder passed for the card |
 | [bug-jack-missing-port-is-protected](bug-jack-missing-port-is-protected.md) | An output with no JACK port was silent, and protected |
 | [bug-jump-silences-playing-files](bug-jump-silences-playing-files.md) | A jump of show time silenced files that were playing |
 | [bug-keep-and-the-losing-sides-spare](bug-keep-and-the-losing-sides-spare.md) | `show keep` was refused if only the losing side had placed a spare |
@@ -289,7 +316,9 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-keep-overwrote-live-routes](bug-keep-overwrote-live-routes.md) | `show keep` overwrote acknowledged routes |
 | [bug-key-change-through-a-link](bug-key-change-through-a-link.md) | A change of keys through a symbolic link left the real file as it was |
 | [bug-key-change-waits-for-silent-switches](bug-key-change-waits-for-silent-switches.md) | A change of keys never ended in a show with transparent switches |
+| [bug-key-tls-replaced-a-key-in-use](bug-key-tls-replaced-a-key-in-use.md) | `key tls` for a second controller replaced the first one's key |
 | [bug-keys-withheld-for-good](bug-keys-withheld-for-good.md) | A controller withheld new keys for good, and the plant had no time |
+| [bug-label-kept-a-starting-rack-silent](bug-label-kept-a-starting-rack-silent.md) | A version of the show that waited behind scenes kept a starting rack silent |
 | [bug-laboratory-misreads-an-applied-file](bug-laboratory-misreads-an-applied-file.md) | The laboratory called right sound wrong, after a refused apply |
 | [bug-large-backup-was-refused](bug-large-backup-was-refused.md) | A large plant's backup could not be restored |
 | [bug-late-copy-of-a-save-is-superseded-after-a-restart](bug-late-copy-of-a-save-is-superseded-after-a-restart.md) | A late copy of an acknowledged save is superseded after a restart (open) |
@@ -299,12 +328,18 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-late-pledge-outlasts-a-handover](bug-late-pledge-outlasts-a-handover.md) | A late pledge cost the lock at the next handover |
 | [bug-late-recall-while-its-keepers-are-away](bug-late-recall-while-its-keepers-are-away.md) | A late copy of an acknowledged recall ran again, if most keepers of its mark had been away |
 | [bug-late-receiver-keeps-a-near-offset](bug-late-receiver-keeps-a-near-offset.md) | A receiver that came late played a foreign stream 150 ms behind the others |
+| [bug-late-scene-request-ran-at-a-new-rack](bug-late-scene-request-ran-at-a-new-rack.md) | A script's late recall or deletion ran at a rack that had joined the scene since |
 | [bug-latency-change-costs-a-foreign-packet](bug-latency-change-costs-a-foreign-packet.md) | A change of latency cost a foreign stream one packet |
 | [bug-latency-option-reached-real-gear](bug-latency-option-reached-real-gear.md) | A rehearsal's `--latency-ms` reached real gear and the export |
+| [bug-leader-was-stale-beyond-a-split](bug-leader-was-stale-beyond-a-split.md) | A leader listed a rack as confirmed while another controller was patching it |
+| [bug-level-rises-over-a-lost-source](bug-level-rises-over-a-lost-source.md) | A muted source was heard, because its output's level rose while it was still playing out |
 | [bug-listed-voters-ignored](bug-listed-voters-ignored.md) | An apply acknowledged a listing's voters, and ignored them |
+| [bug-listen-has-a-hole-after-a-longer-latency](bug-listen-has-a-hole-after-a-longer-latency.md) | After a device's latency was raised, a long stall left a hole in `--listen` |
 | [bug-listing-to-a-full-disk](bug-listing-to-a-full-disk.md) | A short listing was lost with exit code 0 |
 | [bug-live-routes-outgrow-the-latency-budget](bug-live-routes-outgrow-the-latency-budget.md) | Live routes can outgrow the latency budget |
+| [bug-local-users-trusted-each-other](bug-local-users-trusted-each-other.md) | Any local user could patch, and could receive root's commands |
 | [bug-lock-flickers-at-the-limit](bug-lock-flickers-at-the-limit.md) | A lock whose bound was at the limit flickered eight times a second, for good |
+| [bug-lone-controller-listed-its-file](bug-lone-controller-listed-its-file.md) | A controller with an empty store gave its file as the show, and did not say what it waited for |
 | [bug-long-cue-list-after-a-blackout](bug-long-cue-list-after-a-blackout.md) | After a blackout, an old cue of a long list came back over the last |
 | [bug-long-delay-on-one-leg-costs-the-lock](bug-long-delay-on-one-leg-costs-the-lock.md) | A delay of 50 ms on one leg cost the lock over the other, for good |
 | [bug-long-foreign-packets-never-acknowledged](bug-long-foreign-packets-never-acknowledged.md) | A foreign stream with long packets was never acknowledged |
@@ -318,8 +353,10 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-lucky-filter-behind-a-long-trunk](bug-lucky-filter-behind-a-long-trunk.md) | The `lucky` filter gave no lock behind a long transparent trunk, and a false one under bad stamps |
 | [bug-mean-of-two-paths-widens-the-bound](bug-mean-of-two-paths-widens-the-bound.md) | Averaging two good paths widened the bound, and cost a long chain its lock |
 | [bug-misread-sound-files](bug-misread-sound-files.md) | Some sound files played as noise, or ended early |
+| [bug-missed-latency-echoes-for-ever](bug-missed-latency-echoes-for-ever.md) | A rack that missed a change of latency echoed until a controller told it |
 | [bug-missing-input-is-sent-as-silence](bug-missing-input-is-sent-as-silence.md) | An input that the card lacked was sent as silence |
 | [bug-missing-wav-stopped-every-node](bug-missing-wav-stopped-every-node.md) | A missing WAV stopped every node that had the show file |
+| [bug-mp3s-stuttered-or-ended-early](bug-mp3s-stuttered-or-ended-early.md) | MP3s stuttered, ended early, or were refused |
 | [bug-muted-output-pops](bug-muted-output-pops.md) | A muted output sounded for 10 ms when its card returned |
 | [bug-namesake-disk-replaces-the-show](bug-namesake-disk-replaces-the-show.md) | After a lost store, one disk from another show of the same name replaced the plant's show |
 | [bug-narrowed-save-becomes-superseded](bug-narrowed-save-becomes-superseded.md) | An acknowledged save became superseded after three lost stores |
@@ -329,12 +366,14 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-neighbours-echo-behind-transparent-switches](bug-neighbours-echo-behind-transparent-switches.md) | Neighbours on a transparent switch echoed when its trunk was faulty |
 | [bug-neighbours-leave-outlasts-a-silent-cut](bug-neighbours-leave-outlasts-a-silent-cut.md) | A neighbour's leave makes a silent cut last longer |
 | [bug-network-test-missed-a-blocked-ptp-port](bug-network-test-missed-a-blocked-ptp-port.md) | `network-test` passed a network that blocked one of PTP's ports |
+| [bug-new-delay-supersedes-a-pending-patch](bug-new-delay-supersedes-a-pending-patch.md) | A device's new delay ended a waiting patch as superseded |
 | [bug-new-device-delay-misses-live-routes](bug-new-device-delay-misses-live-routes.md) | A device's new delay missed the crew's routes |
 | [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
 | [bug-new-election-steps-every-clock](bug-new-election-steps-every-clock.md) | A new `election` stepped every clock, and left a silence that was not reported |
 | [bug-new-key-file-revived-a-retired-key](bug-new-key-file-revived-a-retired-key.md) | A new key file gave a box a retired key again |
 | [bug-new-keys-wait-for-an-absent-node](bug-new-keys-wait-for-an-absent-node.md) | A device that had lost its keys was silent for 1.2 s after each start of the controller |
 | [bug-new-receiver-waited-for-a-renumbering](bug-new-receiver-waited-for-a-renumbering.md) | A receiver that was renumbered as it started stayed silent for 675 ms |
+| [bug-new-route-had-a-dropped-routes-delay](bug-new-route-had-a-dropped-routes-delay.md) | A file's new route played with the delay of a route that an earlier file had dropped |
 | [bug-new-stream-takes-a-second-uid](bug-new-stream-takes-a-second-uid.md) | A file that kept its `was` sent a new stream in place of one that had been added again |
 | [bug-new-venue-forgets-a-watched-delay](bug-new-venue-forgets-a-watched-delay.md) | A new venue cost the lock under a delay both ways |
 | [bug-nmos-activation-drops-neighbours-delay](bug-nmos-activation-drops-neighbours-delay.md) | An NMOS activation of a stereo stream took the crew's delay off its second output |
@@ -368,6 +407,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-nmos-thawed-activation-undoes-cue](bug-nmos-thawed-activation-undoes-cue.md) | An NMOS activation that fell due while the controller was paused undid a later cue |
 | [bug-nmos-unmute-after-an-apply-takes-neighbours](bug-nmos-unmute-after-an-apply-takes-neighbours.md) | An NMOS receiver that was enabled after an apply played the wrong channel, over its neighbours |
 | [bug-no-hardening](bug-no-hardening.md) | The program was built with no protection against overflows |
+| [bug-no-way-back-from-etcds-tls](bug-no-way-back-from-etcds-tls.md) | A plant whose etcd had TLS could not go back to f7a7247f |
 | [bug-noisy-grandmaster-takes-the-lead-back](bug-noisy-grandmaster-takes-the-lead-back.md) | A grandmaster took the lead back while its copy of show time was still noisy |
 | [bug-old-backup-restored-a-namesake-wav](bug-old-backup-restored-a-namesake-wav.md) | An earlier backup restored a WAV of the same name from another folder |
 | [bug-old-export-renames-another-stream](bug-old-export-renames-another-stream.md) | Going back to an export moved a route to another stream |
@@ -375,6 +415,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-old-file-gives-a-place-to-a-dead-box](bug-old-file-gives-a-place-to-a-dead-box.md) | An old file gave a spare's place to a box that had gone |
 | [bug-old-pending-request-marks-every-route](bug-old-pending-request-marks-every-route.md) | A request left pending under 0.1.0 made all its receiver's routes pending |
 | [bug-old-rehearsal-store-keeps-its-latency](bug-old-rehearsal-store-keeps-its-latency.md) | An earlier build's rehearsal gave real gear its latency |
+| [bug-old-routes-wait-is-unreported](bug-old-routes-wait-is-unreported.md) | A rack that started in the middle of a swap left a silence unreported |
 | [bug-old-spare-takes-a-fresh-plants-place](bug-old-spare-takes-a-fresh-plants-place.md) | A spare from an earlier plant took the place of a box that was merely off |
 | [bug-old-store-acknowledges-an-old-name](bug-old-store-acknowledges-an-old-name.md) | An older store acknowledges a patch under a former name (open) |
 | [bug-old-store-acknowledges-half-a-scene](bug-old-store-acknowledges-half-a-scene.md) | A save that named a removed stream was acknowledged without that route |
@@ -384,6 +425,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-older-take-over-undoes-a-later-one](bug-older-take-over-undoes-a-later-one.md) | An older take-over undid a later one |
 | [bug-one-box-in-two-places](bug-one-box-in-two-places.md) | An apply gave one spare two places |
 | [bug-one-controller-alone-knew](bug-one-controller-alone-knew.md) | Scheduled activations and the active scene were wrong after a change of store |
+| [bug-one-legs-ssrc-silences-both](bug-one-legs-ssrc-silences-both.md) | A foreign stream fell silent when one leg changed its SSRC |
 | [bug-one-old-disk-reverts-a-new-plant](bug-one-old-disk-reverts-a-new-plant.md) | One old disk took a new plant back to an old show |
 | [bug-one-request-freezes-the-controller](bug-one-request-freezes-the-controller.md) | A guest's gains froze the controller, and then looped its watchdog |
 | [bug-only-voter-founds-a-second-time](bug-only-voter-founds-a-second-time.md) | A grandmaster that was the only voter forced a new time on a playing plant |
@@ -414,6 +456,9 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-pi-servo-jumps-to-a-bad-stamp](bug-pi-servo-jumps-to-a-bad-stamp.md) | The PI servo jumped to a bad stamp, and said locked |
 | [bug-pi-servo-lock-flickers](bug-pi-servo-lock-flickers.md) | With the PI servo, a lock flickers after a cold start |
 | [bug-pi-servo-slow-to-lock](bug-pi-servo-slow-to-lock.md) | The PI servo lost its lock under heat, and took 15 s to lock after a fault |
+| [bug-pipewire-rate-change](bug-pipewire-rate-change.md) | After PipeWire changed its rate, a device played 8% flat |
+| [bug-playback-forgets-a-jump](bug-playback-forgets-a-jump.md) | After a jump of show time, only the senders that had played through it knew where the files were |
+| [bug-preview-hides-a-replaced-delay](bug-preview-hides-a-replaced-delay.md) | The preview said that an apply left an output alone, though it replaced the crew's delay there |
 | [bug-previewed-restore-was-always-stale](bug-previewed-restore-was-always-stale.md) | A previewed restore with scenes was always refused as stale |
 | [bug-program-loses-the-ends-of-its-sound](bug-program-loses-the-ends-of-its-sound.md) | A program's first and last samples never sounded |
 | [bug-ptp-join-lost-beside-another-clock](bug-ptp-join-lost-beside-another-clock.md) | Native nodes stayed without their grandmaster after a trunk had blinked |
@@ -449,6 +494,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-removal-supersedes-an-acknowledged-request](bug-removal-supersedes-an-acknowledged-request.md) | An apply that removed a receiver turned an acknowledged request into a superseded one |
 | [bug-removed-backup-source-spoiled-backups](bug-removed-backup-source-spoiled-backups.md) | After `stream remove`, no backup could be restored |
 | [bug-removed-box-takes-a-renamed-node](bug-removed-box-takes-a-renamed-node.md) | A removed rack took over the rack that was renamed to its name |
+| [bug-removed-output-came-back-with-its-level](bug-removed-output-came-back-with-its-level.md) | An output that was removed and added again could have its old level |
 | [bug-removed-stream-undoes-a-fired-swap](bug-removed-stream-undoes-a-fired-swap.md) | Removing the old stream undid a swap that had switched |
 | [bug-rename-moves-the-crews-files](bug-rename-moves-the-crews-files.md) | A rig renamed the crew's own files, and the store that `--store` named |
 | [bug-renamed-node-lost-its-box](bug-renamed-node-lost-its-box.md) | A file that gave a renamed node's name as its `box` silenced it |
@@ -470,16 +516,21 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-restart-drops-the-route-under-a-pending-swap](bug-restart-drops-the-route-under-a-pending-swap.md) | A receiver that restarted during a pending swap lost its acknowledged route |
 | [bug-restarted-controller-splits-a-scene](bug-restarted-controller-splits-a-scene.md) | An overdue scene split when the only controller restarted |
 | [bug-restarted-rack-sticks-to-the-standby](bug-restarted-rack-sticks-to-the-standby.md) | A restarted rack reported only to a controller that stood by |
+| [bug-restore-ended-before-its-removal](bug-restore-ended-before-its-removal.md) | A restore was acknowledged while a rack that it removed played on |
 | [bug-restore-forgot-the-spare](bug-restore-forgot-the-spare.md) | A restore onto blank boxes waited for a dead box, and left its spare silent |
+| [bug-restore-forgot-used-renames](bug-restore-forgot-used-renames.md) | After a restore, the crew's own file exchanged two racks' sound |
 | [bug-restore-left-the-wrong-microphone](bug-restore-left-the-wrong-microphone.md) | A restore said "no change", and left the wrong microphone on the PA |
 | [bug-restore-lost-a-latin-1-scene](bug-restore-lost-a-latin-1-scene.md) | A restore lost scenes whose names were not UTF-8 |
 | [bug-restore-pointed-wavs-at-the-old-folder](bug-restore-pointed-wavs-at-the-old-folder.md) | A restore on another laptop silenced the WAV streams |
+| [bug-retried-sheet-listed-changes](bug-retried-sheet-listed-changes.md) | A sheet that was sent again listed a change, said "acknowledged", and did not make it |
 | [bug-retries-across-the-upgrade-from-1477d47](bug-retries-across-the-upgrade-from-1477d47.md) | After an upgrade from 1477d47, the retry of an apply was refused, and that of a scene's save took effect again |
 | [bug-retries-after-a-lost-store](bug-retries-after-a-lost-store.md) | Two retries got wrong answers after a lost store |
 | [bug-retry-forgets-a-pending-removal](bug-retry-forgets-a-pending-removal.md) | A retry after a lost store made the next restart give a removed receiver's room away |
 | [bug-retry-of-relative-time-is-refused](bug-retry-of-relative-time-is-refused.md) | The retry that the command recommends was refused, and the change fired |
 | [bug-retry-reads-a-name-as-its-first-holder](bug-retry-reads-a-name-as-its-first-holder.md) | A retry patched the stream that first had its name |
+| [bug-retry-was-refused-at-a-removed-rack](bug-retry-was-refused-at-a-removed-rack.md) | A patch that had played was later `refused`, once its rack was removed |
 | [bug-returning-box-shared-no-key](bug-returning-box-shared-no-key.md) | A box that was away shared no key with the grandmaster |
+| [bug-returning-rack-plays-a-long-replaced-source](bug-returning-rack-plays-a-long-replaced-source.md) | A returning rack played a source that had been replaced several swaps ago |
 | [bug-returning-voter-deposes-the-grandmaster](bug-returning-voter-deposes-the-grandmaster.md) | A voter that came back deposed the grandmaster |
 | [bug-reused-id-is-refused-too-soon](bug-reused-id-is-refused-too-soon.md) | A reused id was refused before any device had saved that |
 | [bug-reused-id-refusal-is-not-kept](bug-reused-id-refusal-is-not-kept.md) | A patch that was refused for a reused id played after a lost store |
@@ -507,11 +558,14 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-second-night-is-judged-broken](bug-second-night-is-judged-broken.md) | A second night on the same disks was judged broken |
 | [bug-second-night-with-a-lost-disk](bug-second-night-with-a-lost-disk.md) | A second night was judged broken if a device had lost its disk |
 | [bug-second-scene-splits](bug-second-scene-splits.md) | The second of two scenes split when the leader died |
+| [bug-senders-spare-had-another-address](bug-senders-spare-had-another-address.md) | A sender's spare was acknowledged, and none of its routes played |
+| [bug-service-without-tokens-gave-no-remedy](bug-service-without-tokens-gave-no-remedy.md) | A service with no tokens refused a mute, and gave no remedy |
 | [bug-sheet-was-misread](bug-sheet-was-misread.md) | A sheet was misread with no word, in five ways |
 | [bug-short-pause-after-a-long-one](bug-short-pause-after-a-long-one.md) | A short pause loses sound if it follows a long one |
 | [bug-short-stall-overflows-a-recorders-ring](bug-short-stall-overflows-a-recorders-ring.md) | A recorder lost sound in a stall far shorter than its latency |
 | [bug-show-log-turning-over-crashed](bug-show-log-turning-over-crashed.md) | The controller crashed if its show log could not turn over |
 | [bug-silent-output-repeats-samples-in-a-later-place](bug-silent-output-repeats-samples-in-a-later-place.md) | An output that fell silent played samples again in a later place |
+| [bug-silent-tone-is-acknowledged](bug-silent-tone-is-acknowledged.md) | A tone was acknowledged on an output that could not sound it |
 | [bug-slow-etcd-never-commits](bug-slow-etcd-never-commits.md) | No request ended while etcd took half a second over each write |
 | [bug-slow-link-after-a-long-wait](bug-slow-link-after-a-long-wait.md) | After a long wait on slow links, an armed change that had switched still overwrote a later patch |
 | [bug-slow-link-lets-a-fired-cue-win](bug-slow-link-lets-a-fired-cue-win.md) | With slow links at the controller, an armed change that had switched overwrote a later patch |
@@ -521,11 +575,14 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-slow-syncs-broke-lockstep](bug-slow-syncs-broke-lockstep.md) | A busy disk changed the verdict of a run in lockstep |
 | [bug-small-delays-hide-in-default-cables](bug-small-delays-hide-in-default-cables.md) | Small delays one way hid in the allowances for cables, and added up to a false lock |
 | [bug-snapshot-reads-a-bad-flag](bug-snapshot-reads-a-bad-flag.md) | A snapshot from another build could put any byte in a flag |
+| [bug-sounding-backup-was-removed-unasked](bug-sounding-backup-was-removed-unasked.md) | An apply removed a sounding backup unasked, while a swap waited |
 | [bug-spare-wipes-the-kept-store](bug-spare-wipes-the-kept-store.md) | A spare that a laptop placed wiped the kept store's table |
 | [bug-stale-preview-undid-newer-work](bug-stale-preview-undid-newer-work.md) | "Restore now" undid work that its preview had not shown |
 | [bug-stall-across-a-kill-fails-the-real-stamps-test](bug-stall-across-a-kill-fails-the-real-stamps-test.md) | A stall across a scripted power cut failed the test of real stamps |
+| [bug-stall-selects-a-recorders-backup](bug-stall-selects-a-recorders-backup.md) | A short stall put a recorder on its backup source, though it lost nothing |
 | [bug-stalled-show-log](bug-stalled-show-log.md) | A stalled disk under the show log stopped the API |
 | [bug-standby-answers-for-itself](bug-standby-answers-for-itself.md) | A standby refused orders, and said that nodes do not exist |
+| [bug-starting-rack-played-every-missed-scene](bug-starting-rack-played-every-missed-scene.md) | A rack that started with the controller played every scene that it had missed |
 | [bug-starved-sender-sent-only-late-packets](bug-starved-sender-sent-only-late-packets.md) | A starved sender spent its time on packets that were already too late |
 | [bug-stock-election-is-slow](bug-stock-election-is-slow.md) | A stock election is slower than its promise |
 | [bug-stock-handover-costs-the-lock](bug-stock-handover-costs-the-lock.md) | In a stock election, the best grandmaster took over just as the plant locked |
@@ -545,6 +602,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-swapped-boxes-cannot-be-swapped-back](bug-swapped-boxes-cannot-be-swapped-back.md) | Two boxes that a file had swapped could not be swapped back |
 | [bug-switch-added-again-gets-no-keys](bug-switch-added-again-gets-no-keys.md) | A switch that was removed and added again got no new keys |
 | [bug-switch-misses-calibration-of-added-neighbour](bug-switch-misses-calibration-of-added-neighbour.md) | A switch missed the calibration of a neighbour that was removed and added again |
+| [bug-table-is-lost-without-a-word](bug-table-is-lost-without-a-word.md) | A table that was lost with the store was replaced without a word |
 | [bug-table-waits-for-a-dead-stream-again-and-again](bug-table-waits-for-a-dead-stream-again-and-again.md) | An output was silent, with no route to report it, while its table waited |
 | [bug-take-is-lost-without-a-word](bug-take-is-lost-without-a-word.md) | Takes lost sound, and nothing said so |
 | [bug-take-omits-a-tone](bug-take-omits-a-tone.md) | A take had the route's sound where its output played a tone |
@@ -557,10 +615,14 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-test-waits-for-the-hosts-stamps](bug-test-waits-for-the-hosts-stamps.md) | A test of orders waited for the host's stamps to be good |
 | [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
 | [bug-thawed-sender-overflowed-a-port](bug-thawed-sender-overflowed-a-port.md) | A thawed sender knocked packets out of another's stream |
+| [bug-the-console-misled](bug-the-console-misled.md) | The console misled in eleven small ways |
+| [bug-the-show-log-called-a-hidden-fault-over](bug-the-show-log-called-a-hidden-fault-over.md) | The show log called a fault over while it lasted, and never ended others |
 | [bug-the-wrong-show-was-set-aside](bug-the-wrong-show-was-set-aside.md) | `show keep` and `show reset` exported the wrong show |
 | [bug-tidied-was-swaps-the-disks](bug-tidied-was-swaps-the-disks.md) | Deleting a renumbering's `was` lines gives a rack its neighbour's disk (open) |
+| [bug-tokens-could-be-guessed-and-not-revoked](bug-tokens-could-be-guessed-and-not-revoked.md) | A token could be guessed without limit, and revoked only by a restart |
 | [bug-tomorrows-rig-was-silent](bug-tomorrows-rig-was-silent.md) | Tomorrow's rig was silent with the file that was applied tonight |
 | [bug-tone-outlives-its-box](bug-tone-outlives-its-box.md) | A tone went on after its box had been replaced |
+| [bug-tone-sounds-while-unlocked](bug-tone-sounds-while-unlocked.md) | A tone reached programs and takes while its device was muted for want of lock |
 | [bug-too-many-neighbours-for-linux](bug-too-many-neighbours-for-linux.md) | A big plant has more neighbours than Linux keeps |
 | [bug-transparent-switch-drops-the-masters-answer](bug-transparent-switch-drops-the-masters-answer.md) | A transparent switch dropped the master's answer, and a device had no time |
 | [bug-twice-lost-store-drops-an-apply](bug-twice-lost-store-drops-an-apply.md) | A receiver that was away missed an apply for good, if the store was lost twice |
@@ -578,6 +640,8 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-undescribed-network-hides-a-delay](bug-undescribed-network-hides-a-delay.md) | Behind undescribed transparent clocks, a delay from power-up gave a false lock |
 | [bug-uneven-foreign-packets-lost-in-turns](bug-uneven-foreign-packets-lost-in-turns.md) | A foreign stream of uneven packets lost samples that one network had delivered |
 | [bug-unheard-controller-lists-an-old-show](bug-unheard-controller-lists-an-old-show.md) | A controller that had heard no node listed an old show as the show |
+| [bug-unheard-leaders-outbid-each-other](bug-unheard-leaders-outbid-each-other.md) | Two leaders that shared no network outbid each other 110 times a second, with no alarm |
+| [bug-unlisted-clock-was-believed](bug-unlisted-clock-was-believed.md) | A lock was 344 µs out, by way of a clock that the show did not list |
 | [bug-unprotected-apply-is-superseded](bug-unprotected-apply-is-superseded.md) | An emergency apply that was `unprotected` was `superseded` on a retry |
 | [bug-unrelated-edit-drops-a-recovered-apply](bug-unrelated-edit-drops-a-recovered-apply.md) | After a lost store, any request at a receiver dropped the apply that it had missed |
 | [bug-unsaved-mute-lapses-or-sticks](bug-unsaved-mute-lapses-or-sticks.md) | An unsaved mute either lapsed by itself or could not be taken back |
@@ -587,6 +651,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-upgrade-rehearsal-aborts](bug-upgrade-rehearsal-aborts.md) | A node of another build aborted as it read the rig's shared memory |
 | [bug-upgrade-repatches-another-show](bug-upgrade-repatches-another-show.md) | An upgrade undid the patch of each show but a rack's last |
 | [bug-upgrade-trial-passed-a-build-that-crashed](bug-upgrade-trial-passed-a-build-that-crashed.md) | The trial of `--upgrade-to` passed a build that then crashed |
+| [bug-upgraded-command-hid-why-it-failed](bug-upgraded-command-hid-why-it-failed.md) | An upgraded command said that a running plant was down |
 | [bug-voter-loses-its-vote-with-a-card](bug-voter-loses-its-vote-with-a-card.md) | A native voter lost its vote with one network card |
 | [bug-wait-blinds-an-older-controller](bug-wait-blinds-an-older-controller.md) | A rack that had waited for its table could not be muted by an older controller |
 | [bug-waiting-delay-undoes-a-cue](bug-waiting-delay-undoes-a-cue.md) | A delay that waited for its sample undid an armed patch that had fired meanwhile |
@@ -594,7 +659,9 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-waiting-route-falls-silent](bug-waiting-route-falls-silent.md) | An old route that waited for its successor fell silent at an apply |
 | [bug-wav-ignored-behind-transparent-switches](bug-wav-ignored-behind-transparent-switches.md) | A rehearsal with no boundary switch acknowledged a new `wav`, and ignored it |
 | [bug-what-if-forgets-an-outgoing-route](bug-what-if-forgets-an-outgoing-route.md) | `what-if` forgot the route that played behind a pending patch |
+| [bug-what-if-forgot-armed-changes](bug-what-if-forgot-armed-changes.md) | `what-if` called a cut safe though an armed change needed that box |
 | [bug-what-if-gives-a-controller-its-own-cables](bug-what-if-gives-a-controller-its-own-cables.md) | `what-if` gave a controller cables of its own, though it ran on the desk |
+| [bug-wide-route-never-fails-over](bug-wide-route-never-fails-over.md) | A route that was wider than its sound card never stayed on its backup |
 | [bug-wider-stream-undoes-edits](bug-wider-stream-undoes-edits.md) | A wider stream undid the crew's edits |
 | [bug-withdrawal-forgets-a-restarted-receiver](bug-withdrawal-forgets-a-restarted-receiver.md) | After a blackout and one more restart, a withdrawal did not name the receiver that had switched |
 | [bug-withdrawal-late-after-time-went-back](bug-withdrawal-late-after-time-went-back.md) | A withdrawal did not name a receiver that had switched |
