@@ -1,4 +1,4 @@
-# A rack that missed a change of latency echoed until a controller told it
+# A rack that missed a change of latency echoes until a controller tells it
 
 **Seen.** A rack and its sender both missed the change, and the controller died. The rack played 50 ms from its neighbours, without end.
 
@@ -6,10 +6,18 @@
 
 **Cause.** A rack learnt a change only from its controller or its senders. A foreign sender tells nothing.
 
-**Fix.** Once the latency has ever changed, one device repeats that every 200 ms, and a rack follows a neighbour as it does a sender.
-It ignores a change from before its own table was confirmed, which must be another history's. A rack that may have missed a latency of its own now marks its foreign routes too.
+**Fix.** None: it is open. A rack that may have missed a latency of its own now marks its foreign routes too.
 
-**Cost.** Five small datagrams a second on each network. A box that returns from a fork with a later change moves every rack to that latency, together and marked, until the fork is ended.
-A rack that hears no control traffic at all [still echoes](../receiver-limits.md).
+**Tried and undone.** Once the latency had ever changed, one device repeated that every 200 ms, and a rack followed a neighbour as it does a sender.
+It ignored a change from before its own table was confirmed. [The patch](../../experiments/neighbours-latency/follow.patch) ends this echo within 1.7 s.
+But an independent test of racks, and the black-box tests, showed that it moves racks that were playing steadily:
 
-**Test.** `LatencyEdits.ADeviceWhoseSenderMissedTheChangeTooLearnsItFromANeighbourWithNoController`.
+| Seen | Cause, by reading |
+|---|---|
+| With the controller up and one forked box on the network, a rack that restarted played for 1 s at that box's 600 ms, then skipped 200 ms: 6 restarts of 6. | The notice comes before the rack has show time, so before it can date its table. A notice does not say which history it is of. |
+| A rack that had followed its only informed neighbour went back to 400 ms when that one restarted, and then to 600 ms with 200 ms of silence. | A notice lapses after 1 s, as a sender's claim does. |
+| `test_a_night_is_not_judged_by_the_latency_on_one_disk_from_an_earlier_plant[kept]` failed. | Not traced. It too has one disk of another history. |
+
+A notice that never lapsed would mend the second, and make the first last for good. So another attempt must first name the history in the notice.
+
+**Test.** `LatencyEdits.DISABLED_ADeviceWhoseSenderMissedTheChangeTooLearnsItFromANeighbourWithNoController`, which the case `missed-latency-echoes` runs, is expected to fail.

@@ -101,16 +101,13 @@ class Receiver {
   /// Takes the latencies that senders have claimed. With one thread, it may be called while a packet is being taken.
   void hear_senders();
 
-  /// What another device has on a controller's word. It is followed as a sender's claim is.
+  /// What another device has on a controller's word. Only a device that has nothing but its file follows it.
   void hear_neighbour(const LatencyClaim& theirs, LocalTime now);
-  /// A controller has vouched for this device's settings. Only the first call with show time counts.
-  void note_confirmed() {
-    if (now_ && !told_at_) told_at_ = *now_ + renumbering_;
-  }
 
   bool has_controller_run() { return player_.intake_.latency_listener().has_controller_run().get(); }
 
-  /// Whether, since the last call, a sender's file has given another latency or a neighbour has had only a file.
+  /// Whether, since the last call, a sender's file or a neighbour's older settings have given another latency, or a
+  /// neighbour has said that it has only a file.
   bool take_dispute() { return std::exchange(is_disputed_, false); }
 
   /// See IntakeRules.
@@ -199,7 +196,6 @@ class Receiver {
   std::uint64_t changed_in_ = 0;  ///< the version of the last change of latency whose stamp has come
   ShowTime latency_due_;          ///< when follow_latency() is next needed
   bool is_disputed_ = false;
-  std::optional<ShowTime> told_at_;
 
   IntakeRules rules_;
   bool lacks_table_ = false;

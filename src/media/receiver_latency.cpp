@@ -36,8 +36,7 @@ void Receiver::hear_neighbour(const LatencyClaim& theirs, LocalTime now) {
     is_disputed_ |= !has_only_a_file;
     return;
   }
-  // A controller that has spoken since that change would have told of it, so it is of a fork or of an earlier plant.
-  if (!has_only_a_file && theirs.from < told_at_.value_or(ShowTime{})) return;
+  if (!has_only_a_file) return note_dispute(theirs);
   if (tracker_.hear(theirs, now)) follow_latency({});
 }
 

@@ -176,8 +176,7 @@ void Device::hear_notice(const wire::Datagram& datagram) {
 }
 
 void Device::send_notice(LocalTime now) {
-  const bool has_changed = receiver_.latency_tracker().own().version > media::LatencyClaim::kNeverChanged;
-  const bool repeats = has_changed || (has_controller_ && !receiver_.has_controller_run());
+  const bool repeats = has_controller_ && !receiver_.has_controller_run();
   if (repeats && next_notice_ == LocalTime{}) next_notice_ = now + kNoticeInterval + notice_delay(uid_);
   if (receiver_.take_dispute() && !std::exchange(owes_notice_, true))
     next_notice_ = std::max(next_notice_, now + notice_delay(uid_));

@@ -31,7 +31,6 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   if (receiver_.has_failovers()) agent_.note_failovers(receiver_.take_failovers());
   const LocalTime due = agent_.run(now, clock);
   if (agent_.table_status() != reported_) reporter_.table_status(*(reported_ = agent_.table_status()));
-  if (reported_ && reported_->confirmed) receiver_.note_confirmed();
   return std::min(due, outlet_.poll_due());
 }
 

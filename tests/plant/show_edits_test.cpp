@@ -691,7 +691,7 @@ TEST_F(LatencyEdits, WhereASenderMissedTheChangeTooTheEchoIsMarkedAndCounted) {
   EXPECT_FALSE(run.facts<evidence::Played>("wedge").back().unlocked);
 }
 
-TEST_F(LatencyEdits, ADeviceWhoseSenderMissedTheChangeTooLearnsItFromANeighbourWithNoController) {
+TEST_F(LatencyEdits, DISABLED_ADeviceWhoseSenderMissedTheChangeTooLearnsItFromANeighbourWithNoController) {
   const Rehearsal run = play(std::string(kSlower) + R"(
     { at = "3.9s", for = "2s", do = "cut", link = ["amp.*", "desk.*"], direction = "down", traffic = "control" },
     { at = "5s", do = "power-off", node = "control" })");
