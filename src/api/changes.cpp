@@ -77,8 +77,11 @@ class Changes {
   void submit(const Call& call, control::Request request) {
     const auto sent = std::make_shared<const control::Request>(std::move(request));
     if (call.caller.role < Role::operator_) return submit_for_guest(call, sent);
+    const Urgency urgency = urgency_of(*sent);
+    if (is_of_mutes(*sent) && !service_.knows_a_leader() && service_.hatch.has_room_for(urgency))
+      mute_without_leader(call, sent);
     submit_with(
-        call, [sent](control::ControllerApi& desk) { return desk.submit(*sent); }, urgency_of(*sent));
+        call, [sent](control::ControllerApi& desk) { return desk.submit(*sent); }, urgency);
   }
 
   template <class Edit>
@@ -125,6 +128,22 @@ class Changes {
 
  private:
   using Key = std::pair<std::string, std::uint64_t>;
+
+  /// Does nothing at a leader. Only the first answer to a call is sent, and this one keeps the client trying.
+  void mute_without_leader(const Call& call, const std::shared_ptr<const control::Request>& request) {
+    const Urgency urgency = urgency_of(*request);
+    const auto use = [call, urgency](std::size_t receivers) {
+      if (receivers == 0) return;
+      const std::string effect =
+          urgency == Urgency::mute
+              ? fmt::format("it is being sent to {} receiver{}, but is not saved", receivers, receivers == 1 ? "" : "s")
+              : "it takes back only the unsaved mutes that this controller has sent";
+      // It has no outcome, since a leader that this controller cannot see may give the same client one.
+      call.refuse(503, "no controller is known to lead: " + effect);
+    };
+    service_.hatch.ask([request](control::ControllerApi& desk) { return desk.mute_without_leader(*request); }, use,
+                       urgency);
+  }
 
   /// The zones are checked here, so the controller must not have gone on to another version of the show.
   void submit_for_guest(const Call& call, const std::shared_ptr<const control::Request>& request) {

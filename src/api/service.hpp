@@ -110,6 +110,8 @@ class Service {
     call.refuse(503, "the controller's show may be older than the nodes'; try again");
   }
 
+  bool knows_a_leader() const { return !notice_().leader.empty(); }
+
   /// A redirection, or if no leader is known an error that says why.
   void send_to_leader(const Call& call, const control::Leadership& leadership) const;
 

@@ -205,6 +205,9 @@ class ControllerApi {
   /// Answers at once: `pending` if the request is new and fits the show, or how it stands if this is a retry.
   virtual Reply submit(const Request& request) = 0;
 
+  /// With no store, sends a request's mutes unsaved. Returns to how many receivers, which is zero for other requests.
+  virtual std::size_t mute_without_leader(const Request& request) = 0;
+
   /// How a request stands now, with what it waits for. Empty if the log does not have it.
   virtual std::optional<Reply> reply(std::string_view id) const = 0;
 

@@ -159,7 +159,11 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     answer(*order);
     return true;
   }
-  if (!term_) return true;
+  if (!term_) {
+    if (const auto* status = delivery.message ? std::get_if<Status>(&*delivery.message) : nullptr)
+      leaderless_mutes_.hear(delivery.from, *status, now_());
+    return true;
+  }
   if (!term_->receivers().mirrors().contains(delivery.from)) return false;
   note_node(arrived);
   if (sends_beacons_) term_->receivers().timer().expect_addresses_by(first_heard_ + 2 * kStatusReportInterval);
@@ -209,6 +213,7 @@ void Controller::on_opened(const Contents& contents, std::uint64_t cluster) {
 Result<> Controller::begin_term() {
   Result<CompiledShow> stored = ShowLeader::open(store_, compiler_, file_, file_name_);
   if (!stored) return tl::unexpected(stored.error());
+  leaderless_mutes_.clear();
   show_ = std::move(*stored);
   const ShowLeader::Context context{show_,      compiler_,   file_,   uid_,     has_foreign_switches_,
                                     transport_, key_server_, outlet_, troubles_};
@@ -277,7 +282,7 @@ LocalTime Controller::run() {
     if (auto* reply = std::get_if<Reply>(&event)) reply->ticket = ticket();
     for (const auto& listener : listeners_) listener(event);
   }
-  return std::min({next, greet(), transport_.run(now_())});
+  return std::min({next, greet(), leaderless_mutes_.run(now_()), transport_.run(now_())});
 }
 
 /// A node keeps one address for each controller of the show, for as long as beacons come from there. So of two machines
@@ -313,6 +318,10 @@ Reply Controller::submit(const Request& request) {
           Outcome::unavailable,
           {},
           trouble_.empty() ? "this controller does not lead" : "the controller cannot open its store: " + trouble_};
+}
+
+std::size_t Controller::mute_without_leader(const Request& request) {
+  return term_ || rivals_ ? 0 : leaderless_mutes_.submit(request, now_());
 }
 
 std::optional<Reply> Controller::reply(std::string_view id) const {

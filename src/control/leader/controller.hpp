@@ -10,6 +10,7 @@
 #include "base/random.hpp"
 #include "control/controller_api.hpp"
 #include "control/leader/challenges.hpp"
+#include "control/leader/leaderless_mutes.hpp"
 #include "control/leader/rivals.hpp"
 #include "control/leader/status_cache.hpp"
 #include "control/leader/trouble_log.hpp"
@@ -62,6 +63,7 @@ class Controller final : public ControllerApi {
   bool is_deaf() const { return term_ ? now_() - heard_ > 2s : has_store_ && !rivals_; }
 
   Reply submit(const Request& request) override;
+  std::size_t mute_without_leader(const Request& request) override;
   std::optional<Reply> reply(std::string_view id) const override;
   Ticket ticket() const override;
   std::shared_ptr<const StoredShow> show() const override { return stored_; }
@@ -135,6 +137,7 @@ class Controller final : public ControllerApi {
   StatusReport greeting_;
   LocalTime greet_at_;
   Challenges challenges_;
+  LeaderlessMutes leaderless_mutes_{show_.plant, key_server_, greeting_.life};
   bool has_proved_source_ = false;
 
   std::unique_ptr<Term> term_;

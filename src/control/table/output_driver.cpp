@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/pattern.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 
@@ -43,15 +44,22 @@ media::OutputLevel ceiling_between(media::OutputLevel quiet, media::OutputLevel 
 
 // ---- Early mutes
 
-void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status) {
+void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status, const std::string& name) {
   if (early.device() != status.device || early.status() <= granted_after_ ||
       status.sequence - early.status() > kOldestStatus)
     return;
   for (const proto::EarlyMutes::Mute& mute : early.mutes()) {
     const std::vector<bool> outputs = outputs_in(mute.outputs());
-    EarlyMute& known = early_mutes_.try_emplace({mute.request(), mute.digest()}, EarlyMute{outputs}).first->second;
-    // What has run meanwhile came before a mute that is still in the mailbox.
-    known = {known.is_held ? outputs : known.outputs};
+    const auto is_own = [&](const std::string& pattern) { return name.empty() || matches(pattern, name); };
+    if (!std::ranges::all_of(mute.leaderless_names(), is_own)) continue;
+    const auto [place, is_new] = early_mutes_.try_emplace({mute.request(), mute.digest()}, EarlyMute{outputs});
+    EarlyMute& known = place->second;
+    if (mute.leaderless_names().empty()) {
+      // What has run meanwhile came before a mute that is still in the mailbox.
+      known = {known.is_held ? outputs : known.outputs};
+    } else if (is_new) {
+      known.is_held = true;
+    }
     // A later unmute only ever takes outputs away, so the messages may come in any order.
     known.outputs.resize(std::min(known.outputs.size(), outputs.size()));
     for (std::size_t index = 0; index < known.outputs.size(); ++index) {

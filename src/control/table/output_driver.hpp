@@ -32,7 +32,7 @@ class OutputDriver {
   void inherit(Ceilings ceilings) { ceilings_ = std::move(ceilings); }
 
   /// `status` is the device's own.
-  void hear(const proto::EarlyMutes& early, const Status& status);
+  void hear(const proto::EarlyMutes& early, const Status& status, const std::string& name);
   /// The leader that is attaching the device may know nothing of the early mutes. They last until an unmute.
   void note_invitation();
   void note_grant(const Status& status);

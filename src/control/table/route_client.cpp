@@ -123,7 +123,7 @@ bool RouteClient::on_datagram(Bytes datagram) {
                  [&](proto::Invite& invite) { hear(from, invite); },
                  [&](proto::Grant& grant) { hear(from, grant); },
                  [&](proto::Ops& ops) { hear(std::move(ops)); },
-                 [&](proto::EarlyMutes& early) { driver_.hear(early, status()); },
+                 [&](proto::EarlyMutes& early) { driver_.hear(early, status(), table_.show().name()); },
                  [&](proto::Release& release) {
                    if (release.leader() == inbox_.leader) inbox_.released = std::max(inbox_.released, release.batch());
                  },

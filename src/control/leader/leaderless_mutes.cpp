@@ -1,0 +1,126 @@
+#include "control/leader/leaderless_mutes.hpp"
+
+#include <algorithm>
+
+#include "base/pattern.hpp"
+#include "control/leader/intake.hpp"
+#include "control/table/edit.hpp"
+#include "control/table/settings.hpp"
+
+namespace corvane::control {
+namespace {
+
+/// After the client's last try. Much later, the crew may have unmuted the output through a leader elsewhere.
+constexpr Duration kPatience = 1s;
+/// Each goes on both networks, in answer to a status of its own.
+constexpr int kCopies = 4;
+constexpr int kPollsInABurst = 16;
+constexpr Duration kBetweenBursts = 1ms;
+/// For each receiver.
+constexpr std::size_t kMostEntries = 128;
+/// Edits times devices, which bounds the work of one turn.
+constexpr std::size_t kMostMatches = 1 << 20;
+
+}  // namespace
+
+std::size_t LeaderlessMutes::submit(const Request& request, LocalTime now) {
+  if (!is_of_mutes(request) || request.at || !is_name(request.id)) return 0;
+  const std::vector<OutputEdit>& edits = std::get<Patch>(request.action).settings;
+  if (edits.size() * plant_.devices.size() > kMostMatches) return 0;
+  std::map<const Plant::Device*, std::vector<const OutputEdit*>> parts;
+  for (const OutputEdit& edit : edits) {
+    // An unmute with a leader's ticket may be a late copy.
+    if (edit.value == 0 && request.ticket.value_or(0) != 0) return 0;
+    bool fits = false;
+    for (const Plant::Device& device : plant_.devices) {
+      if (!matches(edit.receiver, device.name) || spans_set_by(edit, device.outputs, device.displays).empty()) continue;
+      fits = is_pattern(edit.receiver) || edit.output + edit.channels.value_or(1) <= device.outputs;
+      parts[&device].push_back(&edit);
+    }
+    if (!fits) return 0;
+  }
+  is_crowded_ = plant_.has_crowded_trunk();
+  const Entry entry{key_of(request.id), digest_of_request(request)};
+  for (const auto& [device, own] : parts) add(*device, entry, own, now);
+  return parts.size();
+}
+
+/// A retry keeps its place among the entries, and does not go again to a receiver that has had it.
+void LeaderlessMutes::add(const Plant::Device& device, Entry entry, const std::vector<const OutputEdit*>& edits,
+                          LocalTime now) {
+  std::deque<Entry>& entries = entries_[device.uid];
+  Delivery& delivery = deliveries_[device.uid];
+  delivery.until = entry.until = now + kPatience;
+  const auto is_same = [&](const Entry& it) { return it.request == entry.request && it.digest == entry.digest; };
+  if (const auto known = std::ranges::find_if(entries, is_same); known != entries.end()) {
+    if (delivery.copies == 0) known->until = entry.until;
+    return;
+  }
+  delivery.copies = 0;
+  delivery.poll.restart();
+  if (entries.size() == kMostEntries) entries.pop_front();
+  Entry& added = entries.emplace_back(std::move(entry));
+  added.outputs.resize(device.outputs);
+  std::vector<bool> unmuted(device.outputs);
+  for (const OutputEdit* edit : edits) {
+    added.names.insert(edit->receiver);
+    for (const Span span : spans_set_by(*edit, device.outputs, device.displays)) {
+      std::fill_n(added.outputs.begin() + span.first, span.count, edit->value != 0);
+      std::fill_n(unmuted.begin() + span.first, span.count, edit->value == 0);
+    }
+  }
+  for (Entry& each : entries) {
+    for (std::size_t index = 0; index < unmuted.size(); ++index) {
+      if (!unmuted[index] || !each.outputs[index]) continue;
+      each.outputs[index] = false;
+      each.until = delivery.until;
+    }
+  }
+}
+
+void LeaderlessMutes::hear(Uid receiver, const Status& status, LocalTime now) {
+  const auto found = deliveries_.find(receiver);
+  if (found == deliveries_.end() || status.echo.life != asked_.life) return;
+  Delivery& delivery = found->second;
+  if (delivery.copies == kCopies || now >= delivery.until) return;
+  ++delivery.copies;
+  proto::EarlyMutes early;
+  early.set_device(status.device);
+  early.set_status(status.sequence);
+  for (const Entry& entry : entries_.at(receiver)) {
+    if (now >= entry.until) continue;
+    proto::EarlyMutes::Mute& mute = *early.add_mutes();
+    mute.set_request(entry.request);
+    mute.set_digest(entry.digest);
+    *mute.mutable_outputs() = ranges_of(entry.outputs);
+    mute.mutable_leaderless_names()->Add(entry.names.begin(), entry.names.end());
+  }
+  sender_.send(receiver, early);
+}
+
+LocalTime LeaderlessMutes::run(LocalTime now) {
+  LocalTime next = LocalTime::never();
+  int polls = 0;
+  for (auto& [receiver, delivery] : deliveries_) {
+    if (delivery.copies == kCopies || now >= delivery.until) continue;
+    if (delivery.poll.due() <= now) {
+      if (now < next_burst_ || ++polls > kPollsInABurst) {
+        next = now + kBetweenBursts;
+        break;
+      }
+      ++asked_.count;
+      sender_.send(receiver, Poll{.challenge = asked_, .is_crowded = is_crowded_});
+      delivery.poll.note_sent(now);
+    }
+    next = std::min(next, delivery.poll.due());
+  }
+  if (polls > 0) next_burst_ = now + kBetweenBursts;
+  return next;
+}
+
+void LeaderlessMutes::clear() {
+  entries_.clear();
+  deliveries_.clear();
+}
+
+}  // namespace corvane::control

@@ -1,0 +1,53 @@
+// Sends mutes from a controller that has no store, and so cannot lead. The receivers hold them in memory.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "control/leader/backoff.hpp"
+#include "control/plant.hpp"
+#include "control/request.hpp"
+#include "control/show/key_server.hpp"
+
+namespace corvane::control {
+
+/// No table is changed, so this needs no fence. An unmute takes back only the mutes that were sent from here.
+class LeaderlessMutes {
+ public:
+  LeaderlessMutes(const Plant& plant, KeyServer& sender, Life life) : plant_(plant), sender_(sender), asked_{life, 0} {}
+
+  /// Returns how many receivers the request names. Zero unless it only mutes and unmutes, and all its edits fit.
+  std::size_t submit(const Request& request, LocalTime now);
+
+  void hear(Uid receiver, const Status& status, LocalTime now);
+  LocalTime run(LocalTime now);
+  void clear();
+
+ private:
+  struct Entry {
+    RequestKey request = 0;
+    std::uint64_t digest = 0;
+    std::vector<bool> outputs{};    ///< that it mutes, less those that later entries unmute
+    std::set<std::string> names{};  ///< by which it means the receiver
+    LocalTime until{};              ///< it is sent no later
+  };
+
+  struct Delivery {
+    LocalTime until;
+    int copies = 0;
+    Backoff poll;
+  };
+
+  void add(const Plant::Device& device, Entry entry, const std::vector<const OutputEdit*>& edits, LocalTime now);
+
+  const Plant& plant_;
+  KeyServer& sender_;
+  Challenge asked_;
+  bool is_crowded_ = false;
+  LocalTime next_burst_ = Backoff::kAtOnce;
+  std::map<Uid, std::deque<Entry>> entries_;  ///< the oldest first
+  std::map<Uid, Delivery> deliveries_;
+};
+
+}  // namespace corvane::control
