@@ -187,7 +187,7 @@ void OutputAccount::withhold(TrueTime at, const media::Gap& gap, const Spans& ti
   // The power or the run may end before the next report.
   const Span reported{gap.first, gap.first + gap.packets + cadence_.packets_in(kGapReport)};
   without_table_ += mapped(times & between({}, life_ends_), packets);
-  withheld_ += without_table_ & reported;
+  if (gap.cause == media::GapCause::no_table) withheld_ += without_table_ & reported;
 }
 
 void OutputAccount::count_deliveries(const media::RouteStats& stats) {

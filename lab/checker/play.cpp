@@ -102,7 +102,7 @@ void PlayJudge::hear(const ReportedStatus& testimony) {
                    if (gap.cause == media::GapCause::waiting) return;
                    if (OutputAccount* former = ledger_before_move(testimony, gap)) return former->report(at, gap);
                    with_ledger(gap, [&](OutputAccount& to) { to.report(at, gap); });
-                   if (gap.cause == media::GapCause::no_table) withhold(testimony, gap);
+                   withhold(testimony, gap);
                  },
                  [&](const media::RouteStats& stats) {
                    with_ledger(stats, [&](OutputAccount& to) { to.count_deliveries(stats); });
@@ -119,7 +119,8 @@ void PlayJudge::withhold(const ReportedStatus& testimony, const media::Gap& gap)
   if (patch == patches_.end() || !ledger) return;
   const Spans times = patch->second.may_lack_table();
   ledger->withhold(testimony.at, gap, times);
-  withheld_[testimony.node] += times & context_.history.node(testimony.node).lives[testimony.life];
+  if (gap.cause == media::GapCause::no_table)
+    withheld_[testimony.node] += times & context_.history.node(testimony.node).lives[testimony.life];
 }
 
 void PlayJudge::learn(const evidence::Described& described) {

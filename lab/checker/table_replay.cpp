@@ -155,12 +155,26 @@ class Replay {
     }
     if (tenure) tenure->version = run.version;
     if (tenure && run.version != 0 && !run.is_of_another_show) plan_first_version(*tenure, until);
+    if (tenure && run.version != 0 && tenure->held->is_blank) allow_the_versions_routes(*tenure, run, until);
     // A box that has been taken into another show plays that show's routes.
     if (run.is_of_another_show) {
       if (run.version != 0) racks_.at(cables).serves_another_show += between(now_, switched(cables, until));
       const AllowedRoutes file = context_.versions.at(run.show).patch_of(cables);
       beside_tenures_[cables].push_back({between(now_, switched(cables, until)), {file.feeds}});
     }
+  }
+
+  /// A box that has been given a version, and no table yet, goes by that version's file.
+  void allow_the_versions_routes(const Tenure& tenure, const Run& run, TrueTime until) {
+    if (!tenure.owed->is_blank) return;
+    for (const auto& [at, step] : context_.table_steps[tenure.cables]) {
+      if (at >= now_ && step.table != 0) until = std::min(until, at);
+    }
+    AllowedRoutes routes;
+    for (const Feed& feed : context_.versions.at(run.show).patch_of(tenure.device).feeds)
+      routes.put(context_.versions.original_of(feed));
+    if (const TrueTime from = now_ + kTableWait - kSwitchOver; from < until)
+      beside_tenures_[tenure.cables].push_back({between(from, switched(tenure.cables, until)), routes});
   }
 
   /// Even if both its copies were lost, a table must take in the show that its box runs.

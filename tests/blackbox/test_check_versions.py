@@ -77,3 +77,11 @@ def test_a_file_that_has_lost_a_was_excuses_no_wrong_content(tmp_path, when):
     assert forged.find("conductor", "show-mistake")
     forged.find("amp", "played", 5 if "both" in when else 10)[0][6] = "wrong"
     assert_caught(forged, "wrong content")
+
+
+def test_a_backup_is_not_owed_only_while_its_rack_can_have_no_table(tmp_path):
+    frozen = '{ at = "3s", for = "6s", do = "freeze", node = "control" }'
+    show = WITH_GUEST.replace('stream = "mix",', 'stream = "dj", backup = "mix",').replace('to = ["amp", "wedge"]', 'to = "amp"')
+    forged = night(tmp_path, frozen, off(3, 10, "wedge"), off(3.5, 0.5, "amp", ', disk = "empty"'), show=show)
+    forged.remove("conductor", [each for each in forged.records("conductor") if {"freeze", "fault-ended"} & set(each)])
+    assert forged.check().report["avoidable_gaps"] > 3000
