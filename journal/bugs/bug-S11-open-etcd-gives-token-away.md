@@ -9,7 +9,7 @@ then redirected the command line there, with its token.
 earlier build made is started once on its old ports for peers, told the new addresses, and started again. A token
 follows a redirection only to an address in `--controller`, or in the `--peers` of the controller that redirects.
 
-**Test.** `test_strangers.py::test_the_plants_own_etcd_has_no_network_socket`,
+**Test.** `test_diversions.py::test_the_plants_own_etcd_has_no_network_socket`,
 `test_a_token_follows_a_redirection_only_to_a_controller_that_the_crew_named`, and
 `LocalEtcd.AClusterThatAnEarlierBuildRanOnLoopbackKeepsItsDataOnUnixSockets`.
 

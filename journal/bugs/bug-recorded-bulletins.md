@@ -8,7 +8,7 @@ Played from another address, they drew that node's directives there, and its rou
 **Fix.** In a plant with keys, a controller answers a bulletin from an unknown life with a challenge, and believes that life from the bulletin that echoes it.
 The first such bulletin on each network gives the node's address, whatever came before.
 
-**Test.** `Of/Recordings.*` in `tests/plant`, and `test_strangers.py::test_a_controller_that_hears_a_recording_of_a_node_first_still_reaches_that_node`.
+**Test.** `Of/Recordings.*` in `tests/plant`, and `test_diversions.py::test_a_controller_that_hears_a_recording_of_a_node_first_still_reaches_that_node`.
 
 **Cost.** With keys: 9 bytes in each bulletin, and one round trip after either end starts. A node that can send but not receive is then reported as unheard.
 Earlier builds send no echo, and are believed as before.
