@@ -22,6 +22,7 @@ Fresh seeds, each run once. Any change to control or timing changes what happens
 | 780200148, 550003535 | [An apply did not wait for a route's first source](bugs/bug-apply-did-not-wait-for-the-first-source.md) |
 | 903000098, 903000181 | The checker's mistake, which led to [the same one in the table](bugs/bug-removed-output-came-back-with-its-level.md) |
 | 6400162, 41800017, 310001651, 550000083, 550001597, 550002197 | [A version behind scenes kept a starting rack silent](bugs/bug-label-kept-a-starting-rack-silent.md). 8700595, 550003463 and 550003669 pass too, perhaps by chance |
+| 550006119 | [A muted tail sounded](bugs/bug-muted-tail-sounded-on-an-output-added-again.md) |
 | 550005123, 550005131, 550005191, 550005204 | [A wrong turn](bugs/bug-starting-rack-played-every-missed-scene.md) made racks wait through a leader's roll call |
 
 ## The checker's, mended

@@ -85,3 +85,12 @@ def test_a_backup_is_not_owed_only_while_its_rack_can_have_no_table(tmp_path):
     forged = night(tmp_path, frozen, off(3, 10, "wedge"), off(3.5, 0.5, "amp", ', disk = "empty"'), show=show)
     forged.remove("conductor", [each for each in forged.records("conductor") if {"freeze", "fault-ended"} & set(each)])
     assert forged.check().report["avoidable_gaps"] > 3000
+
+
+@pytest.mark.parametrize("less", [NARROW, THEN_REMOVED["gone"]], ids=["the output", "its node"])
+def test_a_muted_tail_stays_silent_though_an_output_is_removed_and_added_again(tmp_path, less):
+    show = ON_SECOND.replace("output = 2", 'output = 2, delay = "2s"')
+    mute = '{ at = "3s", do = "set-outputs", node = "amp", output = 2, channels = 1, muted = true }'
+    honest = night(tmp_path, mute, APPLY % (6, "less"), APPLY % (6.5, "more"), show=show, less=less, more=SHOW)
+    unmuted = [level[0] for level in honest.find("amp", "level", 4) if level[2:4] == [1, 0]]
+    assert 8 < unmuted[0] / SECOND < 8.5

@@ -40,6 +40,11 @@ media::OutputLevel ceiling_between(media::OutputLevel quiet, media::OutputLevel 
   return {.muted = quiet.muted && !loud.muted, .gain = quiet.gain < loud.gain ? quiet.gain : media::kMostGain};
 }
 
+/// The switch by which the outputs follow the present table.
+Serial next_switch(const Switcher& switcher) {
+  return switcher.last().serial + (switcher.last().revision == switcher.revision() ? 0 : 1);
+}
+
 }  // namespace
 
 // ---- Early mutes
@@ -138,8 +143,7 @@ void OutputDriver::add_ceiling(std::size_t index, const proto::Output& wanted, m
   if (index == asked_.size()) asked_.push_back(asked);
   Ceiling ceiling{ceiling_between(std::exchange(asked_[index], asked), asked), switcher.tails().played_out(index)};
   if (ceiling.most == kLoudest) return;
-  if (switcher.tails().is_losing_a_source(index, wanted))
-    ceiling.awaited_switch = switcher.last().serial + (switcher.last().revision == switcher.revision() ? 0 : 1);
+  if (switcher.tails().is_losing_a_source(index, wanted)) ceiling.awaited_switch = next_switch(switcher);
   if (ceiling.awaited_switch != 0 || now < ceiling.ends) ceilings_.emplace(index, ceiling);
 }
 
@@ -271,6 +275,10 @@ LocalTime OutputDriver::run(const Table& table, const Switcher& switcher, LocalT
 void OutputDriver::set_outputs(const Table& table, const Switcher& switcher, LocalTime now) {
   const Outputs wanted = table.outputs();
   const std::size_t known = std::min(settings_.size(), wanted.size());
+  // An output that is removed may be added again before it has played out.
+  for (std::size_t index = known; index < settings_.size(); ++index)
+    ceilings_.emplace(
+        index, Ceiling{settings_[index].level(), switcher.tails().silent_from(index, now), next_switch(switcher)});
   settings_.resize(wanted.size());
   outputs_.resize(wanted.size());
   for (std::size_t index = 0; index < wanted.size(); ++index) {
