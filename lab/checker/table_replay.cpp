@@ -251,11 +251,12 @@ class Replay {
     return said.table == 0 || is_outdated ? device.steps.blank() : tenure.owed;
   }
 
-  /// Once no copy of its effect is left, a retry may be refused, and that ends this try too.
-  bool is_lost_before_it_ends(const Tenure& tenure, const Request& request) const {
+  /// Once no copy of its effect is left, a retry may be refused. Once none of its refusal is, an old store may run it.
+  bool has_lost_its_receipt(const Tenure& tenure, const Request& request) const {
     return request.reply.order > 0 &&
-           std::ranges::any_of(racks_.at(tenure.device).expected.double_losses(),
-                               [&](TrueTime at) { return now_ < at && at < request.closed; });
+           std::ranges::any_of(racks_.at(tenure.device).expected.double_losses(), [&](TrueTime at) {
+             return (now_ < at) != (request.closed < at) && request.accepted < at;
+           });
   }
 
   /// The latest try of a request that a controller has accepted by now, unless that is refused at this device.
@@ -278,7 +279,7 @@ class Replay {
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
       const Request& it = *each->second;
-      if (it.accepted > now_ || !(may_take_effect(it, tenure.device) || is_lost_before_it_ends(tenure, it))) continue;
+      if (it.accepted > now_ || !(may_take_effect(it, tenure.device) || has_lost_its_receipt(tenure, it))) continue;
       if (offset && abs(media::time_of({*date}) - *offset - ShowTime{it.accepted.ns}) < kDateDoubt) dated = &it;
       if (latest && is_after_date(it) && !is_after_date(*latest)) continue;
       // The other store's try may have waited at a controller that did not lead. The leader is the first to answer.

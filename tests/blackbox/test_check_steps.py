@@ -70,6 +70,15 @@ def test_a_table_that_comes_back_without_an_acknowledged_step(tmp_path, disk):
     assert "keep" in forged.check().report["violations"]
 
 
+@pytest.mark.parametrize("lost", ["amp", "control"])
+def test_a_refused_step_that_is_taken_though_only_one_copy_is_lost(tmp_path, lost):
+    forged = night(tmp_path, add(4, "click"), off(6, 0.5, lost, ', disk = "empty"'))
+    [told] = [reply for reply in forged.find("control", "reply", 4, 5) if reply[4] == "acknowledged"]
+    forged.remove("control", [told, *forged.find("control", "settled", 4, 5)])
+    forged.add("control", 9 * SECOND, "reply", told[2], told[3], "refused", "invalid", "-")
+    assert_caught(forged, UNASKED)
+
+
 def test_a_table_that_no_step_has_made(tmp_path):
     forged = receiver_of_another_night(tmp_path, [], [add(5, "click")])
     for step in forged.find("amp", "table-step", 5):
