@@ -23,3 +23,16 @@ A scheduled NMOS activation takes its room on the links early while a standby ha
 At `6e738dea`, 45 of about 3,100 from 901000000 failed, before we stopped that run.
 
 **A very large apply.** Patching by output made an edit wait 1.9 to 2.4 s beside an apply that adds 6,000 devices of 1,024 outputs, against 1.4 s. A receiver with no routes in either file is now passed over. In one run each, the edit then waited 0.9 s, and 1.1 s on `f7a7247f`.
+
+## With the safer defaults, the withheld table and the later rise of levels
+
+The same trials, with `f7a7247f` alternating three times with `ba2a9b69`.
+
+| Trial | Before | After |
+|---|---|---|
+| Sending 100 streams | 56.5, 60.8, 62.5% | 61.9, 62.1, 59.8% |
+| Sending 64 that are heard | 35.8, 39.2, 38.3% | 39.0, **50.8**, 42.1% |
+| Receiving those 64 | 31.7, 36.4, 39.6% | 33.9, **40.3**, 39.6% |
+| A small amplifier, playing | 4.0, 3.9, 4.1% | 3.2, 4.0, 3.7% |
+
+No run had a gap or a wrong sample. Sending the 64 took more in every pair, by 3 to 12 points, which is not traced. The small amplifier's extra share did not show again.

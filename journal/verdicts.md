@@ -255,6 +255,8 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `etcd-never-starts-with-debians-hosts-file` | mended | [etcd-and-debians-hosts-file](bugs/bug-etcd-and-debians-hosts-file.md) |
 | `a-service-without-tokens-refuses-the-crews-mute` | mended | It is meant, and now says what to do: [service-without-tokens-gave-no-remedy](bugs/bug-service-without-tokens-gave-no-remedy.md) |
 | `any-local-user-unmutes-by-osc` | mended | [any-local-user-unmuted-by-osc](bugs/bug-any-local-user-unmuted-by-osc.md) |
+| `leaderless-mute-misses-a-spare` | open | No time. A standby knows only its file's boxes: [no-mute-without-etcds-quorum](bugs/bug-no-mute-without-etcds-quorum.md) |
+| `leaderless-mute-lifts-itself-at-an-older-rack` | open | It needs the rack to be upgraded |
 
 ## Leads
 
@@ -271,3 +273,18 @@ None of these has been followed up.
 - These fail now and passed at `c2322106`: `--outputs --mixed` 78000060 and 78000178, `--edits --latency --own-latencies` 5520062, `--edits --ranges --backups --armed` 5540070.
 - These fail on both: `--harsh` 815000115, 815000156 and 815000275, `--edits --latency --stores --forks` 5530005 and 5530078.
 - After two boxes exchange nodes, one may take over 1 s to attach. After one missed swap to a sender that came and died, a returning rack plays its old source.
+- A superseded restore is absent from `corvane log`, which can also say that keepers have not saved a version after they have. After a swap of names, a restarted controller with no quorum mutes the wrong rack of `f7a7247f`.
+- After a controller's restart, an absent rack's pending recalls delayed another's by 5 s.
+- New devices ignore what older switches say of straying, which may give a false lock in a mixed plant. A show with no controller cannot be given `accept-cable`.
+- With bad stamps of 200 ns on transparent switches, clocks are locked for 62 to 84% of the time, against 85 to 91%.
+
+## Earlier cases that the safer answers changed
+
+Cases that start nodes with no key, or OSC with no passcode, are run with `CORVANE_INSECURE=1`.
+
+| Case | Why it no longer passes as written | In its place |
+|---|---|---|
+| `K20-even-delay-never-locks` | It asks for [a lock that can be false](bugs/bug-heat-hides-a-turning-delay.md#the-fix) | `ADelayBothWays.ThatRampsInOnEveryLinkOfALongChainLeavesItInStepAndLockedOnceItEnds` |
+| `R12-big-etcd-store-never-opens` | It reads the show of a plant that is off. With `?unconfirmed=true` it passes | `test_large_store.py` |
+
+[A review](test-review-7.md) checked both.
