@@ -28,6 +28,16 @@ std::vector<int> margins(const VoterSeats& seating, const Reach& reach, const Pa
   return margins;
 }
 
+bool has_lost_a_clock(const show::Show& show, const History& history, TrueTime since, TrueTime now) {
+  const auto ended = [&](Span life) { return since <= end_of(life) && end_of(life) <= now; };
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    const show::Node& it = show.nodes[node];
+    const bool matters = it.is_grandmaster() || it.votes() || it.role == show::Role::network_switch;
+    if (matters && std::ranges::any_of(history.node(node).lives, ended)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Declarations::Declarations(const CheckContext& context)
@@ -81,9 +91,10 @@ void Declarations::lapse(const Reach& reach, TrueTime now) {
   for (const NodeId node : grandmasters_) candidates[parts[node]] += reach.is_awake(node);
   const std::vector<int> margin = margins(seating_, reach, parts, voters_, std::mem_fn(&Voter::counts));
   const std::vector<bool> forgetful = parts_with_a_forgetful_start(reach, now);
+  // Until its first quorum a declaration is as frail as in an outage, if a clock that had it has lost power.
+  const bool is_frail = now < declared_at_ + kSpreading && has_lost_a_clock(show_, history_, declared_at_, now);
   for (NodeId node = 0; node < parts.size(); ++node) {
-    // Until its first quorum a declaration is as frail as in an outage.
-    if (forgetful[parts[node]] && now > declared_at_ && now < declared_at_ + kSpreading) informed_[node] = false;
+    if (forgetful[parts[node]] && is_frail) informed_[node] = false;
     auto& [began, ended] = outages_[node];
     if (ended != TrueTime::never() && now >= ended + kSpreading) outages_[node] = {};
     const bool renewed = candidates[parts[node]] > 0 && margin[parts[node]] > 0;

@@ -165,9 +165,30 @@ def test_a_standby_with_another_shows_file_founds_nothing_in_an_empty_shared_sto
     assert run.report["requests_acknowledged"] > 0 and run.report["requests_pending"] == 0
 
 
-def test_a_delay_both_ways_on_every_link_of_a_deep_plant_costs_the_lock_and_breaks_nothing(tmp_path):
+def silent_towers():
     tables = (REPOSITORY / "shows" / "towers.toml").read_text().split("\n[")
-    show = "\n[".join(table for table in tables if not table.startswith(("[stream", "[route", "[scene")))
-    run = night(tmp_path, show, 38, '{ at = "5s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" }')
+    return "\n[".join(table for table in tables if not table.startswith(("[stream", "[route", "[scene")))
+
+
+def test_a_delay_both_ways_on_every_link_of_a_deep_plant_costs_the_lock_and_breaks_nothing(tmp_path):
+    run = night(tmp_path, silent_towers(), 38, '{ at = "5s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" }')
     assert not broken(run) and run.report["clock_spread_ns"] < 1000
     assert states(run, "amp-10-01", 16) == {"unlocked"}
+
+
+def test_that_plant_plays_through_the_delay_and_locks_under_it_once_it_is_accepted(tmp_path):
+    scenario = """duration = "35s"
+    event = [{ at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" }, { at = "20s", do = "accept-cable", node = "*" }]"""
+    run = rehearse(tmp_path, REPOSITORY / "shows" / "towers.toml", scenario, "--sim", "--latency-ms", 4)
+    assert {run.report["promises"][name] for name in ("play", "gaps", "time", "align", "slew")} == {"held"}
+    assert run.report["evidence_complete"]
+    assert next(int(row[0]) for row in records(run, "amp-10-01", "status", 20) if row[2] == "locked") < 28e9
+
+
+@pytest.mark.xfail(reason="an open bug: the far clocks' bounds hover at the limit", strict=True, raises=pytest.fail.Exception)
+def test_and_keeps_that_lock(tmp_path):
+    run = night(tmp_path, silent_towers(), 60, '{ at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms" }',
+                '{ at = "20s", do = "accept-cable", node = "*" }')
+    assert broken(run) <= {"status"}
+    if broken(run) or not run.report["all_locked_at_end"]:
+        pytest.fail("they fall into holdover now and then")

@@ -57,7 +57,6 @@ TEST(StampsThatAreUselessForAWhile, CostTheLockButLeaveNoFalseMemory) {
   }
 }
 
-// Found by the swarm. The first leg's delay was near the size at which an exchange counts as delayed.
 TEST(ABurstOfBadStamps, HidesNoHeatFromTheBound) {
   for (std::uint64_t seed = 1; seed <= 80; ++seed) {
     const Rehearsal run(silenced(load_show("name = 'two'\n" + kTwoRooms, 4ms, show::Voters::few)), R"(
@@ -69,6 +68,7 @@ TEST(ABurstOfBadStamps, HidesNoHeatFromTheBound) {
   }
 }
 
+// Found by the swarm. The first leg's delay was near the size at which an exchange counts as delayed.
 TEST(ASmallDelayOneWay, OnOneLegCostsNoLockBesideAnAcceptedDelayBothWaysOnTheOther) {
   for (int by = 140; by <= 260; by += 15) {
     const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(

@@ -292,6 +292,18 @@ TEST(ADelayBothWays, BehindTransparentSwitchesGivesHoldoverSinceHeatMayHideItsTu
   EXPECT_TRUE(stayed(run, "amp-1", LockState::holdover, 14s, 22s));
 }
 
+TEST(ADelayBothWays, OnTheOnlyNetworkGivesNoFalseLock) {
+  const show::Show show = silenced(load_show("shows/club.toml", 4ms, show::Voters::few));
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "25s"
+      event = [{ at = "0s", do = "cut", link = ["*.blue", "*-blue.up"] },
+               { at = "10s", do = "delay", link = "*", traffic = "timing", by = "25us" }])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_TRUE(run.holds({time, status})) << seed;
+  }
+}
+
 TEST(ADelayBothWays, GivesNoLockUntilItIsAccepted) {
   const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "600s"
@@ -412,6 +424,18 @@ TEST(ADelayBothWays, ThatRampsInOnTwoLongChainsAndThenTurnsGivesNoFalseLock) {
       const Rehearsal run(show, night, {.seed = seed, .threads = 1});
       EXPECT_TRUE(run.holds({time})) << ns << ", seed " << seed;
     }
+  }
+}
+
+TEST(ADelayBothWays, OnEveryLinkLeavesEveryBoundTrueThoughOscillatorsWander) {
+  const show::Show show = load_show(kTwoChains, 4ms, show::Voters::few);
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "34s"
+      event = [{ at = "6s", do = "delay", link = "*", by = "25us" }])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_TRUE(run.holds({time, status})) << seed;
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << seed;
   }
 }
 

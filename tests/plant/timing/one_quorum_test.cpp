@@ -254,6 +254,17 @@ TEST(ASecondNight, WithItsControllerOffLocksThoughOtherNodesAreOffToo) {
   }
 }
 
+TEST(ASecondNight, WithItsControllerAndADeviceOffKeepsItsLockAsASwitchAndThenTheLeaderFail) {
+  const Rehearsal run(plant(), R"(
+    duration = "27s"
+    event = [{ at = "4s", do = "power-off", node = ["controller", "west-2"] },
+             { at = "4s", for = "1s", do = "power-off", node = "*", except = ["controller", "west-2"] },
+             { at = "13s", do = "power-off", node = "west-red" }, { at = "19s", do = "power-off", node = "gm-main" }])");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 10s, 19s));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 20s, 27s));
+  EXPECT_TRUE(run.holds({time, status}));
+}
+
 /// The east, restarted beyond a cut from a file that has no device elsewhere.
 Rehearsal east_alone(std::string_view controller, std::string_view disk) {
   const ShowFile earlier(fmt::format(R"(

@@ -1,0 +1,15 @@
+"""The checker lets a level rise late only behind a source that this very output has just lost."""
+
+import pytest
+from test_output_sound import at
+from test_tails import TOO_LATE, assert_moved_unmute_is_caught, night, patch
+
+
+@pytest.mark.parametrize("events", [
+    pytest.param([], id="no change"),
+    pytest.param([at(6, "remove-route", output=1), patch(7.5)], id="a tail that has ended"),
+    pytest.param([at(8, "remove-route", output=2, channels=1)], id="another output's tail"),
+])
+def test_an_unmute_may_not_wait_for(tmp_path, events):
+    run, _ = night(tmp_path, at(4, "set-outputs", muted=True), patch(5), *events, at(8.1, "set-outputs", output=1, channels=1, muted=False))
+    assert_moved_unmute_is_caught(run, tmp_path, 0.1, TOO_LATE)
