@@ -75,10 +75,10 @@ Result<> check_counted_length(RawFile& file, int channels) {
               file.size() - counted);
 }
 
-/// By a count of the file's own frames, whatever its first one says.
-std::int64_t counted_length_of_mp3(const std::filesystem::path& path) {
+/// By a count of the file's own frames.
+std::int64_t counted_length_of_mp3(const std::filesystem::path& path, int flags) {
   const std::unique_ptr<mpg123_handle, void (*)(mpg123_handle*)> mp3(mpg123_new(nullptr, nullptr), mpg123_delete);
-  mpg123_param(mp3.get(), MPG123_FLAGS, MPG123_QUIET | MPG123_IGNORE_INFOFRAME, 0);
+  mpg123_param(mp3.get(), MPG123_FLAGS, MPG123_QUIET | flags, 0);
   const bool is_counted = mpg123_open(mp3.get(), path.c_str()) == MPG123_OK && mpg123_scan(mp3.get()) == MPG123_OK;
   return is_counted ? mpg123_length(mp3.get()) : 0;
 }
@@ -86,7 +86,10 @@ std::int64_t counted_length_of_mp3(const std::filesystem::path& path) {
 /// libsndfile reads no further than the length that the first frame states, or that it guesses from that frame.
 Result<std::int64_t> length_of_mp3(const std::filesystem::path& path, std::int64_t stated) {
   constexpr std::int64_t kMostPadding = 4608;  // the first frame, and what an encoder adds at both ends
-  const std::int64_t counted = counted_length_of_mp3(path);
+  const std::int64_t counted = counted_length_of_mp3(path, MPG123_IGNORE_INFOFRAME);
+  // The two counts differ only if the first frame states a length.
+  if (counted < stated && counted != counted_length_of_mp3(path, 0))
+    return fail("{} is an MP3 whose end has been cut off; copy it again, or convert it to a WAV", path.string());
   if (counted > 0 && counted <= stated + kMostPadding) return std::min(counted, stated);
   return fail("{} is an MP3 that does not say how long it is, and would end early; convert it to a WAV", path.string());
 }

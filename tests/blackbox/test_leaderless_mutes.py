@@ -67,7 +67,7 @@ def test_a_mute_acts_without_etcds_quorum_and_no_other_edit_does(tmp_path, has_l
 
 @pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
 def test_a_standbys_mute_reaches_a_spare_without_etcds_quorum(tmp_path):
-    with two_controllers(tmp_path) as plant:
+    with two_controllers(tmp_path, "--also", tmp_path / "show.toml") as plant:
         plug_in(plant.rig, plant.leader(), "spare-1", "array")
         assert plant.rig.ask("box", "replace", "array", "spare-1", "--wait", PATIENCE_S).returncode == 0
         plant.edit_with_no_quorum(False, {"muted": True})

@@ -62,3 +62,15 @@ def test_joined_mp3s_are_refused_since_only_the_first_would_play(tmp_path):
     file = export(tmp_path / "a.mp3")
     file.write_bytes(2 * file.read_bytes())
     assert "would end early" in complaint(file)
+
+
+def test_an_mp3_that_begins_within_a_frame_is_refused_since_its_sender_could_not_open_it(tmp_path):
+    file = export(tmp_path / "a.mp3", "-b:a 192k -id3v2_version 0 -write_xing 0")
+    file.write_bytes(file.read_bytes()[1000:])
+    assert "holds no audio that can be read" in complaint(file)
+
+
+def test_an_mp3_that_is_shorter_than_it_says_is_refused(tmp_path):
+    file = export(tmp_path / "a.mp3")
+    os.truncate(file, file.stat().st_size // 2)
+    assert "cut off" in complaint(file)

@@ -1,6 +1,7 @@
 // Reads the streams of a show: who sends each, and in what format.
 #include <sndfile.hh>
 
+#include <fcntl.h>
 #include <cstdio>
 
 #include "control/table/feed.hpp"
@@ -25,7 +26,8 @@ int check_wav(const Value& value, const std::filesystem::path& path) {
   if (!std::filesystem::is_regular_file(path, unreadable)) {
     value.reject("there is no file {}; give its path from the show file's folder", path.string());
   }
-  const SndfileHandle wav(path.string());
+  // By descriptor, as its sender does. Given a name, libsndfile would also guess from the extension.
+  const SndfileHandle wav(::open(path.c_str(), O_RDONLY | O_CLOEXEC), true);
   if (wav.error() != 0 || wav.frames() == 0) {
     value.reject("{} holds no audio that can be read; export it again as a WAV", path.string());
   }
