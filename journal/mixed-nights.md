@@ -13,6 +13,8 @@ Fresh seeds, each run once. Any change to control or timing changes what happens
 | `--mixed` | 550003000 | 1,500 | 17 | about `4787bb9b` |
 | none | 551000000 | 5,000 | 9 | just before `27d938d7`. Seven pass since the checker follows a rack with no table on an older disk |
 | `--mixed` | 550005000 | 1,500 | 28 | `6ce19a49`, which had the wrong turn below |
+| none | 552000000 | 10,000 | 1 | shortly before `21460584`. 552002887 is an echo of 242 µs, not traced |
+| `--mixed` | 553000000 | 900 | 12 | the same, nearly |
 
 ## The product's bugs
 
@@ -38,6 +40,7 @@ Fresh seeds, each run once. Any change to control or timing changes what happens
 | 903000225, 780300246 | The store keeps no table of a node that has been removed and added again |
 | 901000517, 550002394 | An acknowledgement came after its rack had lost its disk, and then the store was lost too |
 | 550005347, and by its evidence 550003174 | A change ran, every copy of it was lost, and its retry was refused |
+| 553000174 | A gain was refused, both copies of that were lost, and an old store ran it |
 | 780200055 | The box's word that a version gave way was taken for a request from before the apply |
 | 550001627 | A later apply's `--switched-off` ends the waits of earlier ones |
 | 550003244 | A mute with a lost store's ticket is only looked up |
@@ -56,9 +59,11 @@ Fresh seeds, each run once. Any change to control or timing changes what happens
 | 550006023 | The checker's: a gain rose in the very turn in which its route's later end was made ready |
 | 5520062 | The checker's: a rack followed its sender to an apply's latency, on the right sample |
 | 6100200 | The checker's, probably: both ends were renumbered within one run of packets |
+| 553000088 | The checker's, probably: a box that was added again had no table, and played its version's file |
 | 5160 | The checker's, probably: a box took a new place after a reset |
 | 550004497 | The swarm drew a file that moves a cable |
 | 551001441 | A route lost 343 packets after its rack was renumbered by 178 ms |
 
 Not traced, of the worst kinds: 8600380, 550001106, 550003710, 550004416 and 550006440 (a route; each after lost stores, the last three with two stores), 550004244 (`ack`) and 550005989 (`gaps`).
+From the last batch: 553000133, 553000263, 553000517 and 553000713 (a route; at least three with two stores), 553000425 (a polarity was undone as a fork between two stores ended), 553000199 (a latency) and 553000492 (`ack`).
 The rest were reported silences, echoes of 21 to 30 µs, lost locks and requests that stayed pending. 550001273 was a false lock, which has a page of its own.
