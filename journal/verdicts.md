@@ -21,33 +21,34 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB15 | mended | [files-and-programs](files-and-programs.md) |
 | KB16 | open in part | As KB3 for an empty disk. An old one: [receiver-limits](receiver-limits.md) |
 | KB17 | mended | [files-and-programs](files-and-programs.md) |
-| KB18 | mended | [fresh-nights](fresh-nights.md); `power_up_test.cpp` |
-| KB19 | open | Only argued: [receiver-limits](receiver-limits.md) |
+| KB18 | open in part | The late route: [apply-was-acknowledged-at-a-removed-rack](bugs/bug-apply-was-acknowledged-at-a-removed-rack.md). A start amid a pending swap is unchanged |
+| KB19 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
 | KB20 | open | Following the neighbours made three worse bugs, and was undone: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
-| KB21 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB21 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [look-alikes](look-alikes.md) |
 | KB22 | open | A common course without a quorum did not help: [look-alikes](look-alikes.md) |
-| KB23 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB23 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [look-alikes](look-alikes.md) |
 | KB24 | mended | [fileless-boxes-voted-for-the-wrong-show](bugs/bug-fileless-boxes-voted-for-the-wrong-show.md) |
 | KB25 | open in part | [command-with-an-id-sends-no-ticket](bugs/bug-command-with-an-id-sends-no-ticket.md), [late-scene-request-ran-at-a-new-rack](bugs/bug-late-scene-request-ran-at-a-new-rack.md), [no-copy-survives](no-copy-survives.md) |
-| KB26 | open | Only argued: [no-copy-survives](no-copy-survives.md) |
+| KB26 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [no-copy-survives](no-copy-survives.md) |
 | KB27 | mended | [unsaved-mute-lapses-or-sticks](bugs/bug-unsaved-mute-lapses-or-sticks.md) |
 | KB28 | mended | [files-and-programs](files-and-programs.md) |
 | KB29 | open in part | [overwritten-wav-keeps-its-length](bugs/bug-overwritten-wav-keeps-its-length.md) |
 | KB30 | mended | [stall-selects-a-recorders-backup](bugs/bug-stall-selects-a-recorders-backup.md) |
-| KB32 | open | Only argued: [receiver-limits](receiver-limits.md) |
+| KB32 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
 | KB33 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
 | KB34 | mended | [retry-was-refused-at-a-removed-rack](bugs/bug-retry-was-refused-at-a-removed-rack.md) |
-| KB35 | open | Only argued: [no-copy-survives](no-copy-survives.md) |
+| KB35 | open | The argument [holds in part](test-review-7.md): [no-copy-survives](no-copy-survives.md) |
 | KB36 | mended | [waits](waits.md) |
 | KB37 | mended | [waits](waits.md) |
 | KB38 | mended | [waits](waits.md) |
 | KB39 | open in part | Mended for up to 10 devices of up to 16 routes: `test_last_gaps.py` |
+| KB40 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
 | KB42 | mended | [fresh-nights](fresh-nights.md); `power_up_test.cpp` |
 | KB43 | open in part | The early recall is mended: [fresh-nights](fresh-nights.md). The other listing is not traced |
 | KB44 | open in part | [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md). The routes under old names were not tried again |
 | KB45 | open in part | One cause: [bad-stamps-hid-heat-from-the-bound](bugs/bug-bad-stamps-hid-heat-from-the-bound.md). The old seeds pass |
-| KB46 | open | Only argued: [no-copy-survives](no-copy-survives.md) |
-| KB48 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
+| KB46 | open | The argument [holds in part](test-review-7.md): [no-copy-survives](no-copy-survives.md) |
+| KB48 | open in part | [fresh-nights](fresh-nights.md), [mixed-nights](mixed-nights.md). The seeds that still fail are expected failures |
 | KB49 | open in part | `wrong-time` is mended: `clock_alarms_test.cpp`. Eight returns of a machine gave no gap, but at a latency of 2 s |
 | KB50 | open | Only read. Metering every sample needs a quicker pass |
 | KB52 | open in part | Replies say what to do, and the waits remain: [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md), [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md) |
@@ -67,20 +68,20 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB67 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
 | KB68 | mended | [local-users-trusted-each-other](bugs/bug-local-users-trusted-each-other.md) |
 | KB69 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
-| KB70 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
+| KB70 | open in part | Mended for versions that leave the rack alone: [label-kept-a-starting-rack-silent](bugs/bug-label-kept-a-starting-rack-silent.md) |
 | KB71 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
-| KB72 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
-| KB74 | open | Only argued: [receiver-limits](receiver-limits.md) |
-| KB75 | open | Only argued: [look-alikes](look-alikes.md) |
-| KB76 | open | Only argued: [look-alikes](look-alikes.md) |
-| KB77 | open | Only argued: [look-alikes](look-alikes.md) |
-| KB79 | open | Only argued: [look-alikes](look-alikes.md) |
+| KB72 | not reproduced | Its four seeds pass |
+| KB74 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
+| KB75 | no fix is possible | The safe answer is given: [look-alikes](look-alikes.md), [checked](test-review-7.md) |
+| KB76 | open | The argument [holds in part](test-review-7.md): [look-alikes](look-alikes.md) |
+| KB77 | no fix is possible | The safe answer is given: [look-alikes](look-alikes.md), [checked](test-review-7.md) |
+| KB79 | no fix is possible | The safe answer is given: [look-alikes](look-alikes.md), [checked](test-review-7.md) |
 | KB80 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
-| KB81 | open | Only argued: [look-alikes](look-alikes.md) |
-| KB82 | open | Only argued: [look-alikes](look-alikes.md) |
-| KB83 | open | Only argued: [receiver-limits](receiver-limits.md) |
-| KB85 | open | Only argued: [receiver-limits](receiver-limits.md) |
-| KB86 | open | Only argued: [receiver-limits](receiver-limits.md) |
+| KB81 | open | The argument [holds in part](test-review-7.md): [look-alikes](look-alikes.md) |
+| KB82 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [look-alikes](look-alikes.md) |
+| KB83 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
+| KB85 | no fix is possible | The safe answer is given, though it might take less than 3.2 s: [receiver-limits](receiver-limits.md), [checked](test-review-7.md) |
+| KB86 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [receiver-limits](receiver-limits.md) |
 | KB88 | open in part | [a-restore-holds-up-a-mute](bugs/bug-a-restore-holds-up-a-mute.md) |
 | KB92 | not reproduced | All seven seeds pass |
 | KB93 | mended | [alarm-test-lost-the-pages-poll](bugs/bug-alarm-test-lost-the-pages-poll.md) |
@@ -94,7 +95,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB104 | open in part | Reviewed, and not all of it undone: [test-review-5](test-review-5.md) |
 | KB107 | open in part | [slow-syncs-broke-lockstep](bugs/bug-slow-syncs-broke-lockstep.md). `make realtime` was not run |
 | KB109 to KB116 | open | They need speed work |
-| KB10, KB31, KB40, KB41, KB47, KB51, KB57, KB73, KB78, KB84, KB87, KB89, KB90, KB91, KB97, KB101, KB102, KB105, KB106, KB108 | open | No time |
+| KB10, KB31, KB41, KB47, KB51, KB57, KB73, KB78, KB84, KB87, KB89, KB90, KB91, KB97, KB101, KB102, KB105, KB106, KB108 | open | No time |
 | `a-large-plants-backup-cannot-be-restored` | mended | [large-backup-was-refused](bugs/bug-large-backup-was-refused.md) |
 | `a-viewers-exports-starve-an-apply` | mended | [exports-starve-an-apply](bugs/bug-exports-starve-an-apply.md) |
 | `abandoned-changes-lock-out-the-mute` | mended | [abandoned-changes-lock-out-the-mute](bugs/bug-abandoned-changes-lock-out-the-mute.md) |
@@ -257,20 +258,22 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `any-local-user-unmutes-by-osc` | mended | [any-local-user-unmuted-by-osc](bugs/bug-any-local-user-unmuted-by-osc.md) |
 | `leaderless-mute-misses-a-spare` | open | No time. A standby knows only its file's boxes: [no-mute-without-etcds-quorum](bugs/bug-no-mute-without-etcds-quorum.md) |
 | `leaderless-mute-lifts-itself-at-an-older-rack` | open | It needs the rack to be upgraded |
+| `returning-rack-plays-every-missed-scene` | mended | [starting-rack-played-every-missed-scene](bugs/bug-starting-rack-played-every-missed-scene.md) |
+| `files-new-route-ignores-its-delay` | mended | [new-route-had-a-dropped-routes-delay](bugs/bug-new-route-had-a-dropped-routes-delay.md) |
+| `removing-a-sounding-backup-is-not-refused` | mended | [sounding-backup-was-removed-unasked](bugs/bug-sounding-backup-was-removed-unasked.md) |
+| `cut-mp3-passes-plan-but-is-silent` | mended | [mp3s-stuttered-or-ended-early](bugs/bug-mp3s-stuttered-or-ended-early.md) |
+| `lock-flickers-under-an-accepted-delay` | open | No time: [test-review-7](test-review-7.md) |
 
 ## Leads
 
-None of these has been followed up.
+None of these has been followed up. [The swarm's page](mixed-nights.md#open) has its open nights, some of which lose a route or change an outcome.
 
-- `swarm --edits --ranges --backups --armed --outputs --restores`: an output is "unlike its table" in 901000483, 901000517 and 901001097, on `f7a7247f` too. Unasked routes: 901000030, 901000685, 901000937, 901002012. A route lost: 901000728.
-- `swarm --edits --stores --forks --outputs`: 5114, 5160, 5228 and 5265. `--edits --stores --outputs`: 902000019.
 - `key status` waits for a renamed controller whose `was` has gone.
 - An NMOS sender's version stays when an apply changes its `ptime`. A receiver that goes from 8 channels to 2 leaves outputs 3 to 8 sounding.
 - A foreign stream loses about 100 ms if blue first appears as red dies, or if only its sequence number jumps.
 - With over 384 answers held, the oldest is given early, as `pending`. That may break N100.
 - The promise check's `day-sqlite known 881009` asks for a file that its rig was not started with.
 - A rack that takes a keep and a later apply in one step may play on a route that the losing side had patched by hand.
-- These fail now and passed at `c2322106`: `--outputs --mixed` 78000060 and 78000178, `--edits --latency --own-latencies` 5520062, `--edits --ranges --backups --armed` 5540070.
 - These fail on both: `--harsh` 815000115, 815000156 and 815000275, `--edits --latency --stores --forks` 5530005 and 5530078.
 - After two boxes exchange nodes, one may take over 1 s to attach. After one missed swap to a sender that came and died, a returning rack plays its old source.
 - A superseded restore is absent from `corvane log`, which can also say that keepers have not saved a version after they have. After a swap of names, a restarted controller with no quorum mutes the wrong rack of `f7a7247f`.
@@ -284,7 +287,7 @@ Cases that start nodes with no key, or OSC with no passcode, are run with `CORVA
 
 | Case | Why it no longer passes as written | In its place |
 |---|---|---|
-| `K20-even-delay-never-locks` | It asks for [a lock that can be false](bugs/bug-heat-hides-a-turning-delay.md#the-fix) | `ADelayBothWays.ThatRampsInOnEveryLinkOfALongChainLeavesItInStepAndLockedOnceItEnds` |
-| `R12-big-etcd-store-never-opens` | It reads the show of a plant that is off. With `?unconfirmed=true` it passes | `test_large_store.py` |
+| `K20-even-delay-never-locks` | It asks for [a lock that can be false](bugs/bug-heat-hides-a-turning-delay.md#the-fix) | Its own night with `accept-cable`, in `test_limits.py` |
+| `R12-big-etcd-store-never-opens` | It reads the show of a plant that is off. With `?unconfirmed=true` it passes | `test_large_store.py`, which is **not as strict**: it is a soak test, and allows 120 s against 35 |
 
-[A review](test-review-7.md) checked both.
+[A review](test-review-7.md) checked both. Night 1300100108 passes only because the checker no longer asks for its lock (KB79).

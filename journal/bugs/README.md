@@ -358,6 +358,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-missing-wav-stopped-every-node](bug-missing-wav-stopped-every-node.md) | A missing WAV stopped every node that had the show file |
 | [bug-mp3s-stuttered-or-ended-early](bug-mp3s-stuttered-or-ended-early.md) | MP3s stuttered, ended early, or were refused |
 | [bug-muted-output-pops](bug-muted-output-pops.md) | A muted output sounded for 10 ms when its card returned |
+| [bug-muted-tail-sounded-on-an-output-added-again](bug-muted-tail-sounded-on-an-output-added-again.md) | A muted tail sounded on an output that was removed and added again |
 | [bug-namesake-disk-replaces-the-show](bug-namesake-disk-replaces-the-show.md) | After a lost store, one disk from another show of the same name replaced the plant's show |
 | [bug-narrowed-save-becomes-superseded](bug-narrowed-save-becomes-superseded.md) | An acknowledged save became superseded after three lost stores |
 | [bug-narrower-backup-strips-a-scene](bug-narrower-backup-strips-a-scene.md) | A narrower backup source left a scene's whole route without one |
@@ -407,6 +408,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-nmos-thawed-activation-undoes-cue](bug-nmos-thawed-activation-undoes-cue.md) | An NMOS activation that fell due while the controller was paused undid a later cue |
 | [bug-nmos-unmute-after-an-apply-takes-neighbours](bug-nmos-unmute-after-an-apply-takes-neighbours.md) | An NMOS receiver that was enabled after an apply played the wrong channel, over its neighbours |
 | [bug-no-hardening](bug-no-hardening.md) | The program was built with no protection against overflows |
+| [bug-no-mute-without-etcds-quorum](bug-no-mute-without-etcds-quorum.md) | A mute did nothing while etcd had no quorum |
 | [bug-no-way-back-from-etcds-tls](bug-no-way-back-from-etcds-tls.md) | A plant whose etcd had TLS could not go back to f7a7247f |
 | [bug-noisy-grandmaster-takes-the-lead-back](bug-noisy-grandmaster-takes-the-lead-back.md) | A grandmaster took the lead back while its copy of show time was still noisy |
 | [bug-old-backup-restored-a-namesake-wav](bug-old-backup-restored-a-namesake-wav.md) | An earlier backup restored a WAV of the same name from another folder |
