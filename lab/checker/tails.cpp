@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
@@ -14,11 +15,18 @@ namespace {
 constexpr Duration kSlowestSwitch = 250ms;
 constexpr Duration kLongestStall = 3s;
 
-using Sources = std::set<std::pair<StreamId, std::int64_t>>;
+/// A stream, its sender, and the shift of its channels.
+using Source = std::tuple<StreamId, NodeId, std::int64_t>;
+using Sources = std::set<Source>;
+
+Source source_of(const CheckContext& context, StreamId form, std::int64_t shift) {
+  const auto& forms = context.report.manifest.show.streams;
+  return {context.versions.original_of(form), form < forms.size() ? forms[form].sender : 0, shift};
+}
 
 Sources sources_of(const CheckContext& context, const Feed& feed) {
-  Sources sources{{context.versions.original_of(feed.stream), feed.shift}};
-  if (feed.backup) sources.emplace(context.versions.original_of(feed.backup->stream), feed.backup->shift);
+  Sources sources{source_of(context, feed.stream, feed.shift)};
+  if (feed.backup) sources.insert(source_of(context, feed.backup->stream, feed.backup->shift));
   return sources;
 }
 

@@ -1,5 +1,7 @@
 """A source that an output has lost sounds on through its delay, and never at the level of what follows it."""
 
+import wave
+
 import numpy as np
 import pytest
 from forgery import SECOND, Forgery
@@ -86,6 +88,18 @@ def test_a_rack_that_hears_a_removal_and_an_unmute_together_stays_silent(tmp_pat
     assert_peak(
         tmp_path, 0, at(4, "set-outputs", muted=True), patch(5), at(7.5, "cut", traffic='"control"', **{"for": '"1s"'}),
         at(8, "remove-route", output=1), at(8.1, "set-outputs", muted=False),
+    )
+
+
+@pytest.mark.parametrize("cut", [[], [at(7.9, "cut", traffic='"control"', **{"for": '"0.3s"'})]], ids=["apart", "together"])
+def test_an_unmute_waits_for_the_old_sender_of_a_moved_stream(tmp_path, cut):
+    with wave.open(str(tmp_path / "silence.wav"), "wb") as silence:
+        silence.setparams((2, 2, RATE, 0, "NONE", ""))
+        silence.writeframes(bytes(4 * RATE))
+    (tmp_path / "moved.toml").write_text(SHOW.replace('"desk", wav = "noise.wav"', '"side", wav = "silence.wav"'))
+    assert_peak(
+        tmp_path, 0, at(4, "set-outputs", muted=True), patch(5), *cut,
+        '{ at = "8s", do = "apply-show", file = "moved.toml" }', at(8.15, "set-outputs", muted=False),
     )
 
 

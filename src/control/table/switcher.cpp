@@ -37,6 +37,7 @@ bool either_source(const media::Route& route, const auto& test) {
 void Switcher::follow(const Table& table) {
   table_ = &table;
   ++revision_;
+  tails_.note_table(table);
   joining_since_.reset();
   const std::vector<Armed> before = std::exchange(armed_, {});
   for (const proto::Cue* cue : table.cues()) {

@@ -11,7 +11,19 @@ constexpr Duration kLongestPacket = 20ms;
 }  // namespace
 
 bool Tails::loses_any(const Sources& old, const Sources& next) {
-  return std::ranges::any_of(old, [&](const auto& it) { return it.first != 0 && std::ranges::count(next, it) == 0; });
+  return std::ranges::any_of(old, [&](const Channel& had) {
+    const auto is_same = [&](const Channel& it) { return it.stream == had.stream && it.number == had.number; };
+    return had.stream != 0 && (had.is_moved || std::ranges::none_of(next, is_same));
+  });
+}
+
+void Tails::note_table(const Table& table) {
+  for (Output& output : outputs_) {
+    for (Channel& channel : output.sources) {
+      const Source* source = channel.stream != 0 ? table.source(channel.stream) : nullptr;
+      channel.is_moved = source != nullptr && source->stream.sender != channel.sender;
+    }
+  }
 }
 
 void Tails::note_latency(Duration latency, LocalTime now) {
@@ -26,8 +38,9 @@ void Tails::note_patch(std::span<const media::Route> routes) {
     next.resize(std::max(next.size(), std::size_t{route.output} + route.channels));
     for (std::uint32_t each = 0; each < route.channels; ++each) {
       Output& output = next[route.output + each];
-      output.sources[0] = {stream_key(route.stream), route.first_channel + each};
-      if (route.backup) output.sources[1] = {stream_key(route.backup->stream), route.backup->first_channel + each};
+      output.sources[0] = {stream_key(route.stream), route.first_channel + each, route.stream.sender};
+      if (const auto& backup = route.backup)
+        output.sources[1] = {stream_key(backup->stream), backup->first_channel + each, backup->stream.sender};
       output.delay = Duration{1s} * route.delay_samples / media::kSampleRate;
     }
   }

@@ -13,6 +13,8 @@ namespace corvane::control {
 class Tails {
  public:
   void note_latency(Duration latency, LocalTime now);
+  /// A stream that an apply moves keeps its key, but its old sender is a source that the outputs lose.
+  void note_table(const Table& table);
   /// `routes` are all that the outputs have been patched to play.
   void note_patch(std::span<const media::Route> routes);
   /// The stamp of every patch so far has come.
@@ -26,8 +28,14 @@ class Tails {
   LocalTime silent_from(std::size_t output, LocalTime now) const;
 
  private:
-  /// The stream and the channel of a route's first source, and of its backup.
-  using Sources = std::array<std::pair<StreamKey, std::uint32_t>, 2>;
+  struct Channel {
+    StreamKey stream = 0;
+    std::uint32_t number = 0;
+    Uid sender = 0;
+    bool is_moved = false;  ///< the table gives the stream another sender
+  };
+  /// Of a route's first source, and of its backup.
+  using Sources = std::array<Channel, 2>;
 
   struct Output {
     Sources sources{};
