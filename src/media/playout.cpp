@@ -5,6 +5,7 @@
 
 #include "media/merged_stream.hpp"
 #include "media/packetiser.hpp"
+#include "media/source_pair.hpp"
 
 namespace corvane::media {
 namespace {
@@ -201,6 +202,7 @@ inline bool Playout::is_withheld(const Copy& copy) {
     return false;
   if (whole_->has_controller_run->get()) return true;
   whole_->in_table_from.set({});
+  if (whole_->pair != nullptr) whole_->pair->other_than(*whole_).in_table_from.set({});
   return false;
 }
 

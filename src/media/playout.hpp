@@ -215,7 +215,8 @@ struct PatchedRoute {
   SourcePair* pair = nullptr;  ///< if it is one of a route's two sources
 
   /// Before this stamp only the show file asks for the route. That is enough only while no controller has run, since
-  /// the crew may since have muted, turned down or removed the route. One that has sounded plays on.
+  /// the crew may since have muted, turned down or removed the route. One that has sounded plays on, from either
+  /// source.
   Shared<SampleTime> in_table_from{SampleTime{}};
   const Relaxed<bool>* has_controller_run = nullptr;
 
