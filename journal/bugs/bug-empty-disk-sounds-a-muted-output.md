@@ -17,6 +17,6 @@ The table's levels are then set with no ramp, which would have sounded 10 ms of 
 | Be silent only if somebody has muted something | No mute could be acknowledged until the neighbours' disks had that fact. |
 
 **Cost.** Such a rack is silent until a controller runs, even if it was never muted. So is one that runs with no `--disk` and restarts. The media path has one more load and comparison for each block.
-An older controller logs these gaps as `muted`. [Two cases remain](../receiver-limits.md): an old disk, and a plant in which every device in reach is blank.
+An older controller logs these gaps as `muted`. [Two cases remain](../receiver-limits.md): an old disk, and a plant in which every device in reach is blank, [if only for a moment](bug-blank-rack-boots-first.md).
 
 **Test.** `ARackWithNoController.*`.

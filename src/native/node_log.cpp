@@ -156,9 +156,8 @@ void NodeLog::tell(const evidence::Record& record) {
             spdlog::debug("clock read {} when the crystal read {}", clock.reading.ns, record.at.ns);
           },
           [&](const evidence::PortCounters& counters) { tell_port(counters); },
-          [&](const evidence::RouteStarted& route) {
-            spdlog::info("output {} plays {}", route.output + 1, stream_name(route.stream));
-          },
+          [&](const evidence::OtherSource& other) { starts_on_backup_ = other.is_first; },
+          [&](const evidence::RouteStarted& route) { tell_start(route); },
           [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
           [](const evidence::LatencyChanged& change) { tell_latency(change); },
           [&](const evidence::Played& played) {
@@ -178,6 +177,15 @@ void NodeLog::tell(const evidence::Record& record) {
       record.fact);
   if (!pairs_.is_due(record.at)) return;
   for (const auto& block : pairs_.release(record.at)) fired_.add(block.played);
+}
+
+void NodeLog::tell_start(const evidence::RouteStarted& route) {
+  spdlog::info("output {} plays {}", route.output + 1, stream_name(route.stream));
+  if (!std::exchange(starts_on_backup_, false)) return;
+  spdlog::warn(
+      "output {} is on its backup source until it is reverted. If the show file names no controller, stop this device, "
+      "delete its --disk file, and start it again",
+      route.output + 1);
 }
 
 void NodeLog::tell_clock(const timing::ClockStatus& status) {

@@ -63,6 +63,7 @@ class NodeLog final : private evidence::Sink {
   std::string stream_name(StreamId stream);
   std::size_t drain(bool is_last);
   void tell(const evidence::Record& record);
+  void tell_start(const evidence::RouteStarted& route);
   void tell_clock(const timing::ClockStatus& status);
   void tell_port(const evidence::PortCounters& counters);
   void tell_gaps();
@@ -74,6 +75,7 @@ class NodeLog final : private evidence::Sink {
   bool wants_packets_;
   std::deque<Input> inputs_;
   evidence::RecordMerger merger_;
+  bool starts_on_backup_ = false;  ///< the next route to start
   std::optional<timing::ClockStatus> clock_;
   PerLeg<std::optional<bool>> carrier_;
   /// Since they were last told, by stream and by what the log gives as the reason.

@@ -26,6 +26,24 @@ TEST_F(AFailover, OutlastsARestartInAShowWithNoControllerUnlessTheDiskIsEmptied)
   }
 }
 
+TEST_F(AFailover, DISABLED_InAShowWithNoControllerIsNotKeptIfTheDeskWasOnlySwitchedOffFirst) {
+  start_with("plain.toml", with_a_backup({{"controller =", "#"}}));
+  const Rehearsal run = play(R"({ at = "4s", for = "4s", do = "power-off", node = "desk" },
+    { at = "5s", for = "4s", do = "power-off", node = "wedge" },
+    { at = "6s", for = "2s", do = "power-off", node = "guest" },
+    { at = "7s", for = "2s", do = "power-off", node = "amp" })");
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"});
+}
+
+TEST_F(AFailover, InAShowWithNoControllerOutlastsARestartDuringWhichTheFirstSourceReturns) {
+  start_with("plain.toml", with_a_backup({{"controller =", "#"}}));
+  const Rehearsal run = play(R"({ at = "4s", for = "3s", do = "power-off", node = "desk" },
+    { at = "6s", for = "3s", do = "power-off", node = "amp" })");
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"dj"});
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"dj"});
+}
+
 TEST_F(AFailover, OutlastsARestartBeforeTheFirstControllerAndThenItsArrival) {
   start_with("first.toml", with_a_backup({}));
   const Rehearsal run =

@@ -65,5 +65,23 @@ TEST_F(ARackWithNoController, PlaysItsFileOnAFirstNightAndPlaysOnWhenAController
   EXPECT_TRUE(played_throughout(run, "amp"));
 }
 
+TEST_F(ARackWithNoController, ThatIsPlayingItsFileFailsOverToASenderThatAControllerHasTold) {
+  start_with("backup.toml", {kGuest[0], kGuest[1], {R"(to = "amp")", R"(to = "amp", backup = "dj")"}});
+  const Rehearsal run = play(R"({ at = "0s", for = "5s", do = "power-off", node = "control" },
+    { at = "0s", for = "9s", do = "cut", node = "guest", traffic = "media" },
+    { at = "4s", do = "cut", node = "amp", traffic = "control" },
+    { at = "10s", do = "power-off", node = "desk" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"dj"});
+  EXPECT_EQ(withheld(run), 0u);
+}
+
+TEST_F(ARackWithNoController, DISABLED_IsSilentOnAnEmptyDiskThoughItBootsBeforeTheNeighbourThatKnows) {
+  const Rehearsal run = after_a_mute(R"({ at = "4s", do = "power-off", node = "control" },
+    { at = "5s", for = "0.3s", do = "power-off", node = ["amp", "desk"], disk = "empty" },
+    { at = "5s", for = "4s", do = "power-off", node = "wedge" })");
+  EXPECT_FALSE(has_played_since(run, 11500ms));
+}
+
 }  // namespace
 }  // namespace corvane::test
