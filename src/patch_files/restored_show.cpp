@@ -134,7 +134,11 @@ class ShowRestorer {
       const std::string saved_box = std::exchange(node.box, {});
       const std::vector<std::string>& names = wanted[each];
       const bool has_later_spare = now->placed != 0 || (saved_box.empty() && !now->box.empty());
-      if (has_later_spare || std::ranges::find_first_of(names, present[position_of(now)]) != names.end()) continue;
+      if (std::ranges::find_first_of(names, present[position_of(now)]) != names.end()) continue;
+      if (has_later_spare) {
+        node.addresses = now->addresses;  // The saved ones are another box's.
+        continue;
+      }
       const auto found = std::ranges::find_if(names, [&](const std::string& it) { return in_reach.contains(it); });
       if (found != names.end()) {
         node.box = *found;

@@ -84,7 +84,8 @@ class Steps {
   Reply send(Hold hold) {
     patch_.hold = hold;
     asked_.request.is_half_done = is_half_done();
-    asked_.request.follows = is_half_done() ? control::key_of(edit_id_) : 0;
+    // Only a restore removes receivers, and an earlier apply may have done that for it.
+    if (patch_.restores) asked_.request.follows = is_half_done() ? control::key_of(edit_id_) : desk_.show()->request;
     return desk_.submit(asked_.request);
   }
 

@@ -26,11 +26,15 @@ Names receivers_of(const ShowThenPatch& steps) {
   return names;
 }
 
-bool may_have_changed(const ControllerApi& desk, const control::LogEntry& entry, const Names& receivers) {
+/// A restore sets every receiver, and the log may have one under the name that the restore takes away.
+bool may_have_changed(const ControllerApi& desk, const control::LogEntry& entry, const Names& receivers,
+                      bool restores) {
+  const auto is_its = [&](const control::Progress& it) {
+    return restores ? it.receiver != control::Progress::kTheShow : receivers.contains(it.receiver);
+  };
   const std::optional<Reply> reply = desk.reply(entry.id);
   if (!reply || reply->outcome == Outcome::unavailable) return true;
-  return reply->outcome != Outcome::refused &&
-         std::ranges::any_of(reply->receivers, [&](const auto& it) { return receivers.contains(it.receiver); });
+  return reply->outcome != Outcome::refused && std::ranges::any_of(reply->receivers, is_its);
 }
 
 bool has_heard(const ControllerApi& desk, const Names& receivers) {
@@ -107,8 +111,9 @@ std::optional<Duration> WaitingPatches::go_on(ControllerApi& desk, const std::st
   if (!edit) return std::nullopt;
   const auto later = desk.log(std::max(waiting.read_to, edit->order), waiting.is_overtaken ? 0 : kEntriesAtOnce);
   const Names receivers = later.empty() ? Names{} : receivers_of(steps);
+  const bool restores = std::get<control::Patch>(steps.request.action).restores;
   for (const control::LogEntry& entry : later) {
-    waiting.is_overtaken |= entry.id != steps.request.id && may_have_changed(desk, entry, receivers);
+    waiting.is_overtaken |= entry.id != steps.request.id && may_have_changed(desk, entry, receivers, restores);
     waiting.read_to = entry.order;
   }
   if (later.size() == kEntriesAtOnce || !is_in_force(*edit)) return kBetweenTries;

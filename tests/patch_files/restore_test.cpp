@@ -56,6 +56,22 @@ TEST(ARestore, GivesASpareItsPlaceUnlessALaterOneHasItOrOnlyTheFirstBoxIsRunning
   EXPECT_EQ(box_of_amp(restored(backup, running, {{}, {"spare-1"}})), "spare-2");
 }
 
+TEST(ARestore, LeavesALaterSpareItsOwnAddresses) {
+  const auto at = [](int host) {
+    return parsed(std::string(kGig).insert(
+        kGig.find("grandmaster"), fmt::format("red_address = '10.1.0.{0}', blue_address = '10.2.0.{0}', ", host)));
+  };
+  const auto addresses = [](const show::Show& it) {
+    const PerLeg<wire::Ipv4>& own = it.nodes[find_node(it, "desk").value()].addresses;
+    return std::pair(own.red, own.blue);
+  };
+  const show::Show moved = sound(revise(at(5), at(9)));
+  const show::Show replaced = sound(revise(moved, sound(with_spare(moved, "desk", "spare-1"))));
+  EXPECT_EQ(addresses(restored(backup_of(at(5), {}), replaced)), addresses(at(9)));
+  EXPECT_EQ(addresses(restored(backup_of(at(5), {}), moved)), addresses(at(5)));
+  EXPECT_EQ(addresses(restored(backup_of(replaced, {}), sound(revise(replaced, at(7))))), addresses(at(9)));
+}
+
 TEST(ARestore, BringsBackANodeWhoseBoxHasBecomeASpare) {
   std::string with_bar = kGig;
   with_bar.replace(with_bar.find("\"amp\""), 5, "['amp', 'bar']");
@@ -210,6 +226,47 @@ TEST(ARestore, IsPendingWhileARackThatItRemovesMayPlayOn) {
   plant.model.node(0).cut = {};
   plant.model.run_for(3s);
   EXPECT_THAT(plant.desk().reply(waiting.id).value(), IsAcknowledged());
+}
+
+TEST(ARestore, ThatIsRunAgainWaitsForTheRackThatTheFirstRemoved) {
+  RunningPlant plant(parsed(std::string(kGig).insert(
+      kGig.find(R"({ name = "amp")"),
+      R"({ name = "guest", kind = "amplifier", outputs = 2, voter = false, keeper = false }, )")));
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "guest", 0, "mix"}}}), IsAcknowledged());
+  plant.model.node(0).cut = {true, true};
+  plant.model.run_for(5s);
+  const Backup backup = RunningPlant(parsed(kGig)).back_up();
+  ASSERT_EQ(plant.restore(backup).outcome, Outcome::pending);
+  const control::Reply again = plant.restore(backup);
+  EXPECT_EQ(again.outcome, Outcome::pending);
+  EXPECT_THAT(again.reason, HasSubstr("guest: it may play on"));
+  EXPECT_THAT(plant.ask(control::ApplyShow{.file = to_document(parsed(kGig)), .switched_off = {"guest"}}),
+              IsAcknowledged());
+  plant.model.run_for(1s);
+  EXPECT_THAT(plant.desk().reply(again.id).value(), IsAcknowledged());
+}
+
+TEST(ARestore, ThatIsAbandonedLeavesLaterWorkAtARackThatItRenames) {
+  RunningPlant plant(parsed(std::string(kGig).insert(kGig.find(R"({ name = "desk")"),
+                                                     R"({ name = "desk2", kind = "console", keeper = true }, )")));
+  const Backup backup = plant.back_up();
+  show::Show renamed = plant.show();
+  amp_of(renamed).was = "amp";
+  amp_of(renamed).name = "left";
+  ASSERT_THAT(plant.apply(renamed), IsAcknowledged());
+  for (const NodeId keeper : {NodeId{1}, NodeId{2}}) plant.model.node(keeper).cut = {true, true};
+  WaitingPatches waiting;
+  const auto steps = std::make_shared<ShowThenPatch>(plant.steps_to_restore(backup));
+  ASSERT_THAT(waiting.submit(plant.desk(), steps).reason, HasSubstr("The patch follows"));
+  ASSERT_THAT(plant.ask(Patch{.settings = {{"left", 0, 1, control::Setting::mute, 1}}}), IsAcknowledged());
+  for (int tries = 0; tries < 500 && waiting.go_on(plant.desk()); ++tries) {
+    if (tries == 120) plant.model.node(1).cut = plant.model.node(2).cut = {};
+    plant.model.run_for(50ms);
+  }
+  plant.model.run_for(3s);
+  EXPECT_EQ(plant.desk().reply(steps->request.id).value().outcome, Outcome::superseded);
+  EXPECT_NE(plant.back_up().tables.outputs.at("amp")[0].settings.values,
+            backup.tables.outputs.at("amp")[0].settings.values);
 }
 
 TEST(ASheet, ForAPlantThatIsOffIsQueuedWithItsLabels) {

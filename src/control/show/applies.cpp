@@ -450,11 +450,18 @@ Leaving Applies::leaving() const {
 
 std::string Applies::removal_waits_for(RequestKey apply, LocalTime now) const {
   if (apply == 0) return {};
-  for (const proto::ShowReceipt& receipt : context_.shared.running().receipts()) {
-    if (receipt.request() != apply) continue;
+  const auto& receipts = context_.shared.running().receipts();
+  ShowVersion last = id_of(context_.shared.running()).version;
+  for (const proto::ShowReceipt& receipt : receipts) {
+    if (receipt.request() == apply && receipt.version() > 0) last = receipt.version();
+  }
+  // What an earlier apply removed is missing from this one's show too.
+  for (const proto::ShowReceipt& receipt : receipts) {
+    if (receipt.version() > last) continue;
     for (const proto::ApplyPart& part : receipt.parts()) {
       if (part.proof() != proto::ApplyPart::SILENT) continue;
-      const Progress its = waiting_[{apply, receipt.digest()}].progress.of(receipt, part, facts(now), context_.outlet);
+      const Progress its =
+          waiting_[{receipt.request(), receipt.digest()}].progress.of(receipt, part, facts(now), context_.outlet);
       if (its.outcome == Outcome::pending) return its.receiver + ": " + its.reason;
     }
   }
