@@ -45,6 +45,27 @@ TEST_F(AForcedApply, IsPendingWhileOnlyTheStoreHasIt) {
   EXPECT_EQ(outcome_after(0s, waiting), Outcome::acknowledged);
 }
 
+TEST_F(AForcedApply, SaysThatAnInstalledControllerHasNotSavedItWhileThePlantIsOff) {
+  model.learns_addresses = true;
+  model.controller().reboot();
+  switch_the_plant(false);
+  const Reply waiting = ask(forced, 5s);
+  EXPECT_EQ(waiting.outcome, Outcome::pending);
+  EXPECT_THAT(waiting.reason, HasSubstr("if the controller restarts before that, it is lost"));
+  switch_the_plant(true);
+  EXPECT_EQ(outcome_after(0s, waiting), Outcome::acknowledged);
+}
+
+TEST_F(AForcedApply, DISABLED_ToAPlantThatIsOffOutlivesARestart) {
+  model.learns_addresses = true;
+  model.controller().reboot();
+  switch_the_plant(false);
+  ASSERT_EQ(ask(forced, 5s).outcome, Outcome::pending);
+  model.controller().reboot();
+  switch_the_plant(true);
+  EXPECT_EQ(desk().show()->version, 2);
+}
+
 TEST_F(AForcedApply, OutlivesTheStoreOnceItIsAcknowledged) {
   switch_the_plant(false);
   ask(forced);

@@ -402,7 +402,10 @@ std::optional<Reply> Applies::lookup(RequestKey request, std::uint64_t digest, L
 std::string Applies::show_waits_for(const proto::ShowReceipt& receipt, LocalTime now) const {
   if (!find_receipt(context_.shared.running(), receipt.request(), receipt.digest())) {
     const Verdict enough = check_keepers(context_.shared.latest().version(), false);
-    return enough ? "its keepers have not saved it yet" : enough.error().reason;
+    if (!enough) return enough.error().reason;
+    const auto is_in_reach = [&](const auto& each) { return each.second.is_in_reach(now); };
+    if (std::ranges::any_of(context_.boxes.all(), is_in_reach)) return "its keepers have not saved it yet";
+    return "it is not saved until a box is on; if the controller restarts before that, it is lost, so send it again";
   }
   if (std::string reason = context_.distributor.waits_for(now); !reason.empty()) return reason;
   if (std::string reason = context_.switches.waits_for(now); !reason.empty()) return reason;
