@@ -8,6 +8,6 @@
 
 **Fix.** An output is offered once. A missing card is forgotten only for another card, or for a program that passes sound on and is still joined when the card returns. A channel number keeps the port that it first had.
 
-**Cost.** A port that is joined to two cards has gaps while the first is away, until a card is joined to it anew. After a card is exchanged for one with other port names, new ports are joined by hand or by a restart.
+**Cost.** A port that is joined to two cards has gaps while the first is away, until a card is joined to it anew. After a card is exchanged for one with other port names, new ports are joined by hand or by a restart. Both were [mended later](bug-jack-waits-for-a-replaced-card.md).
 
 **Test.** The tests in tests/blackbox/test_jack.py that use `plug_card`.

@@ -48,9 +48,7 @@ void JackConnections::note_joined(jack_client_t* client, jack_port_t* port, cons
     const bool is_card = (jack_port_flags(found) & JackPortIsPhysical) != 0;
     const bool is_new = !peers_.contains(name);
     Peer& peer = peers_[name];
-    peer = {.is_card = is_card,
-            .came_meanwhile = is_card_away && (is_new || peer.came_meanwhile),
-            .joined_at = is_new ? periods : peer.joined_at};
+    peer = {.is_card = is_card, .came_meanwhile = is_card_away && (is_new || peer.came_meanwhile)};
     if (!is_new) continue;
     spdlog::debug("{} is joined to {}", jack_port_name(port), name);
     // The crew has repatched the port. But only a card replaces a card for good.
@@ -71,13 +69,16 @@ void JackConnections::forget_parted(jack_port_t* port, const std::atomic<std::ui
   });
 }
 
-/// A card that was joined later, such as a headset, may come and go.
-bool JackConnections::is_first_card_awaited() const {
-  const Peer* first = nullptr;
+std::optional<std::string> JackConnections::joined_card() const {
   for (const auto& [name, peer] : peers_) {
-    if (peer.is_card && (!first || peer.joined_at < first->joined_at)) first = &peer;
+    if (peer.is_card && !peer.is_awaited && !peer.parted_at) return std::string(client_of(name));
   }
-  return first && first->is_awaited;
+  return std::nullopt;
+}
+
+bool JackConnections::awaits_card() const {
+  return !joined_card() &&
+         std::ranges::any_of(peers_, [](const auto& it) { return it.second.is_card && it.second.is_awaited; });
 }
 
 void JackConnections::check(jack_client_t* client, jack_port_t* port, const std::atomic<std::uint64_t>& periods) {
@@ -90,7 +91,7 @@ void JackConnections::check(jack_client_t* client, jack_port_t* port, const std:
   });
   forget_parted(port, periods, has_stand_in);
   has_lost_peer_ = joined.empty() && std::ranges::any_of(peers_, [](const auto& it) { return it.second.is_awaited; });
-  if (const bool is_lost = is_first_card_awaited() && !has_stand_in; std::exchange(has_lost_card_, is_lost) != is_lost)
+  if (const bool is_lost = awaits_card() && !has_stand_in; std::exchange(has_lost_card_, is_lost) != is_lost)
     is_lost ? spdlog::warn("{} waits for its sound card", own)
             : spdlog::info("{} has its sound card, or another peer", own);
   // To join a client that is still being activated stalls jackd 2 until its timeout.
@@ -107,10 +108,7 @@ void JackConnections::check(jack_client_t* client, jack_port_t* port, const std:
 
 void JackConnections::note_restart() {
   for (auto& [name, peer] : peers_)
-    peer = {.is_awaited = true,
-            .is_card = peer.is_card,
-            .came_meanwhile = peer.came_meanwhile,
-            .joined_at = peer.joined_at};
+    peer = {.is_awaited = true, .is_card = peer.is_card, .came_meanwhile = peer.came_meanwhile};
   has_lost_peer_ = !peers_.empty();
 }
 

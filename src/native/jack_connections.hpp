@@ -41,21 +41,23 @@ class JackConnections {
   /// Whether the port is joined to nothing, though the crew has not parted it.
   bool has_lost_peer() const { return has_lost_peer_; }
 
+  /// The name of a card that the port is joined to.
+  std::optional<std::string> joined_card() const;
+
  private:
   struct Peer {
     bool is_awaited = false;
     bool is_card = false;
     bool came_meanwhile = false;  ///< it was joined while a card was away
-    std::uint64_t joined_at = 0;  ///< in periods
     int checks_since_parted = 0;
-    std::optional<std::uint64_t> parted_at{};  ///< likewise
+    std::optional<std::uint64_t> parted_at{};  ///< in periods
     std::optional<std::uint64_t> found_at{};   ///< likewise, when an awaited port appeared
   };
 
   void note_joined(jack_client_t* client, jack_port_t* port, const std::set<std::string>& joined,
                    std::uint64_t periods);
   void forget_parted(jack_port_t* port, const std::atomic<std::uint64_t>& periods, bool has_stand_in);
-  bool is_first_card_awaited() const;
+  bool awaits_card() const;
 
   std::map<std::string, Peer> peers_;
   bool has_lost_card_ = false;

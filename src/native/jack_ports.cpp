@@ -49,6 +49,21 @@ const std::vector<std::string>& JackPorts::card_channels(JackPortFlags direction
   return channels;
 }
 
+/// Once the card has gone, and the crew has moved all that it served to another, the numbers are that one's channels.
+void JackPorts::follow_replaced_card(JackPortFlags direction) {
+  std::vector<std::string>& channels = card_channels_[direction];
+  std::vector<std::string> listed = ports_of_card(direction);
+  if (std::ranges::find_first_of(channels, listed) != channels.end()) return;
+  const bool goes_by_inputs = direction == JackPortIsOutput ? !input_connections_.empty() : output_connections_.empty();
+  std::optional<std::string> card;
+  for (const auto& [port, connections] : goes_by_inputs ? input_connections_ : output_connections_) {
+    if (connections.has_lost_card()) return;
+    if (!card) card = connections.joined_card();
+  }
+  std::erase_if(listed, [&](const std::string& port) { return client_of(port) != card; });
+  if (!listed.empty()) channels = std::move(listed);
+}
+
 /// A card may be plugged in after the device has started. A port that the crew has joined meanwhile stays as it is.
 void JackPorts::join_late_ports() {
   if (!unjoined_inputs_.empty()) {
@@ -133,6 +148,8 @@ bool JackPorts::join(jack_port_t* port, const std::string& channel, JackConnecti
 
 void JackPorts::connect(const WantedPorts& wanted) {
   if (!options_.connect) return;
+  follow_replaced_card(JackPortIsOutput);
+  follow_replaced_card(JackPortIsInput);
   // Both directions are numbered now, though the device may have no such ports until an apply.
   const std::vector<std::string>& captures = card_channels(JackPortIsOutput);
   const std::vector<std::string>& playbacks = card_channels(JackPortIsInput);

@@ -46,6 +46,7 @@ class JackPorts final : public CardDriver {
   void label(jack_port_t* port, const std::string& text);
   std::vector<std::string> ports_of_card(JackPortFlags direction) const;
   const std::vector<std::string>& card_channels(JackPortFlags direction, std::size_t needed = 0);
+  void follow_replaced_card(JackPortFlags direction);
   bool join(jack_port_t* port, const std::string& channel, JackConnections& connections);
   void join_late_ports();
   void note_unjoined_ports();

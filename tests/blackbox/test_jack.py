@@ -326,10 +326,20 @@ def test_a_card_that_is_away_is_replaced_by_a_processor_but_not_by_a_recorder(ha
     assert "card:out_1" not in peers_of(hall, "amp:output_1")[0]
 
 
-def test_ports_that_an_apply_adds_go_to_the_same_card_though_another_is_now_listed_first(hall):
-    start_jackd(hall, inputs=0, outputs=0)
-    earlier, _ = plug_card(hall, "earlier"), plug_card(hall)
-    earlier.interrupt()  # which frees the first slots
+def test_a_card_that_was_joined_before_the_old_one_went_replaces_it(hall):
+    _, card, amp = start_amp_on_a_card(hall)
+    plug_card(hall, "other")
+    assert hall.run("jack_connect", "amp:output_1", "other:out_1").returncode == 0
+    amp.await_line("amp:output_1 is joined to other")
+    card.interrupt()
+    amp.await_line("amp:output_2 waits for its sound card")
+    plug_card(hall)
+    amp.await_line("amp:output_2 has its sound card")
+    assert "amp:output_1 waits" not in amp.log.read_text()
+
+
+def start_amp_that_will_grow(hall):
+    """Returns an amplifier with one output, and a function that applies a second output and an input."""
     text = hall.pace.show(SHOW).replace('to = "amp"', 'to = "amp", channels = 1')
     text += 'controller = [{ name = "control", switch = "core" }]\n'
     show = as_file(text.replace("outputs = 2", "outputs = 1"), hall.folder / "show.toml")
@@ -340,10 +350,36 @@ def test_ports_that_an_apply_adds_go_to_the_same_card_though_another_is_now_list
     machines["box"].start_node("device", show, "--disk", hall.folder / "box")
     amp = machines["amp"].start_node("device", show, "--jack", "--connect", "--disk", hall.folder / "amp")
     amp.await_line("plays tone")
-    plug_card(hall, "headset")
 
-    machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"))
-    amp.await_line("JACK now has 1 inputs and 2 outputs")
+    def grow():
+        machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"))
+        amp.await_line("JACK now has 1 inputs and 2 outputs")
+
+    return amp, grow
+
+
+def test_ports_that_an_apply_adds_go_to_the_card_that_replaced_the_first(hall):
+    start_jackd(hall, inputs=0, outputs=0)
+    card = plug_card(hall)
+    amp, grow = start_amp_that_will_grow(hall)
+    amp.await_line("JACK has")
+    card.interrupt()
+    amp.await_line("amp:output_1 waits for its sound card")
+    plug_card(hall, "headset")
+    plug_card(hall, "other")
+    assert hall.run("jack_connect", "amp:output_1", "other:out_1").returncode == 0
+    amp.await_line("amp:output_1 has its sound card")
+    grow()
+    assert peers_of(hall, "amp:output_2", "amp:talk_1") == [["other:out_2"], ["other:in_1"]]
+
+
+def test_ports_that_an_apply_adds_go_to_the_same_card_though_another_is_now_listed_first(hall):
+    start_jackd(hall, inputs=0, outputs=0)
+    earlier, _ = plug_card(hall, "earlier"), plug_card(hall)
+    earlier.interrupt()  # which frees the first slots
+    _, grow = start_amp_that_will_grow(hall)
+    plug_card(hall, "headset")
+    grow()
     assert peers_of(hall, "amp:output_2", "amp:talk_1") == [["card:out_2"], ["card:in_1"]]
 
 
