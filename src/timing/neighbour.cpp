@@ -103,6 +103,8 @@ void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) 
   claim_.time = time;
   claim_.reign.pulsed_at = claim_.estimate.timeline.show_time(claim_.estimate.heard_at);
   take_path(said.path_trace);
+  // A follower that relays also announces, and an Announce has no ballot. That of its last Delay_Req stands.
+  if ((announce || said.serving) && looped_ && ballot_.reign == claim_.reign.id) return;
   declaration_ = said.declaration ? said.declaration->serial : 0;
   ballot_.open(said.ballot ? said.ballot->reign : 0);
   if (!said.ballot) return;

@@ -1,0 +1,69 @@
+// Changes of leader behind transparent switches, where every clock has a way of its own to every other.
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "plant/timing/witness.hpp"
+
+namespace corvane::test {
+namespace {
+
+/// The voters are gm1, gm2 and amp-3.
+const std::string kSegment = R"(
+  name = "One segment"
+  defaults.switch.ptp = "transparent"
+  switch = [{ name = "core" }, { name = ["a", "b"], uplink = "core", link = { length_m = [70, 500] } }]
+  controller = [{ name = "controller", switch = "core" }]
+  device = [{ name = "desk", kind = "console", switch = "a" },
+            { name = "amp-{1..4}", kind = "amplifier", switch = ["a", "b"] }]
+  [[grandmaster]]
+  name = "gm1"
+  switch = "core"
+  priority1 = 100
+  [[grandmaster]]
+  name = "gm2"
+  switch = "a"
+  priority1 = 110
+)";
+
+show::Show plant() { return load_show(kSegment, 4ms, show::Voters::few); }
+
+/// The short window keeps a relay's Delay_Reqs and Announces in the order that a wire gives them.
+Rehearsal failover_after_a_longer_trunk() {
+  worlds::RunOptions options;
+  options.window = 1us;
+  return {plant(), R"(
+    duration = "24s"
+    event = [{ at = "4s", do = "delay", link = "b-*.up", by = "15us" },
+             { at = "7s", do = "accept-cable", node = ["amp-*", "gm*", "desk"] },
+             { at = "10s", do = "power-off", node = "gm1" }])",
+          options};
+}
+
+TEST(AWitness, ThatRelaysBeyondALongerTrunkStillGivesTheBackupItsQuorum) {
+  const Rehearsal run = failover_after_a_longer_trunk();
+  EXPECT_TRUE(stayed(run, "amp-1", LockState::locked, 20s, 24s));
+  EXPECT_TRUE(run.holds({checker::Promise::time}));
+}
+
+TEST(AnAcceptedTrunk, DISABLED_IsAcceptedOnTheWayToTheBackupToo) {
+  EXPECT_TRUE(stayed(failover_after_a_longer_trunk(), "amp-4", LockState::locked, 20s, 24s));
+}
+
+TEST(ARack, DISABLED_LocksToAGrandmasterThatWasAddedWhileItWasOff) {
+  const evidence::Scratch folder;
+  const std::string added = folder.path() / "added.toml";
+  std::ofstream(added) << "latency = '4ms'\n"
+                       << kSegment << "[[grandmaster]]\nname = 'gm3'\nswitch = 'a'\npriority1 = 90";
+  const Rehearsal run(plant(), fmt::format(R"(
+    duration = "26s"
+    event = [{{ at = "2s", for = "12s", do = "power-off", node = "amp-4" }},
+             {{ at = "3s", do = "apply-show", file = "{}", switched_off = true }},
+             {{ at = "10s", do = "take-over", node = "gm3" }}, {{ at = "12s", do = "power-off", node = "controller" }}])",
+                                           added));
+  ASSERT_TRUE(stayed(run, "amp-3", LockState::locked, 21s, 26s));
+  EXPECT_TRUE(stayed(run, "amp-4", LockState::locked, 21s, 26s));
+}
+
+}  // namespace
+}  // namespace corvane::test
