@@ -154,7 +154,10 @@ void ManagedHost::follow(control::NodeSettings settings) {
   if (settings.retired) return stop();
   settings.timing.is_from_file =
       settings.has_controller ? settings.show.version == 0 : client_.may_have_had_other_voters();
-  settings.timing.is_catching_up = settings.timing.added_voters > 0 && !has_been_in_steady_touch_;
+  // A file is known to be behind only once the disk has shown other voters.
+  settings.timing.is_catching_up = settings.timing.is_from_file
+                                       ? !settings.has_controller && client_.has_read_disk()
+                                       : settings.timing.added_voters > 0 && !has_been_in_steady_touch_;
   if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
     if (on_settings_) on_settings_(settings);
   }

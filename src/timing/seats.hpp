@@ -44,6 +44,8 @@ class Seats {
 
   /// True while the show may have other voters than this clock's file says, which could be locked beyond a cut.
   bool has_only_a_file() const {
+    // This box knows that its file is behind. A neighbour that confirms the list may only have lost its disk.
+    if (settings_.is_from_file && settings_.is_catching_up) return true;
     return !table_.confirmed && (settings_.is_from_file || settings_.role == ClockRole::boundary);
   }
   void confirm_list() { table_.confirmed = true; }

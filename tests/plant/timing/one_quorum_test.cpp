@@ -266,7 +266,7 @@ TEST(ASecondNight, WithItsControllerAndADeviceOffKeepsItsLockAsASwitchAndThenThe
 }
 
 /// The east, restarted beyond a cut from a file that has no device elsewhere.
-Rehearsal east_alone(std::string_view controller, std::string_view disk) {
+Rehearsal east_alone(std::string_view controller, std::string_view disk, bool empties_east_2 = false) {
   const ShowFile earlier(fmt::format(R"(
     name = "East and west"
     switch = [{{ name = "east", zone = "east" }}, {{ name = "west", uplink = "east", link = {{ length_m = 2000 }} }}]
@@ -277,8 +277,9 @@ Rehearsal east_alone(std::string_view controller, std::string_view disk) {
   return {plant(kLedFromTheWest), fmt::format(R"(
     duration = "15s"
     event = [{{ at = "4s", do = "cut", link = "west-*.up" }},
-             {{ at = "4s", for = "1s", do = "power-off", zone = "east", show = "{}", disk = "{}" }}])",
-                                              earlier.path(), disk)};
+             {{ at = "4s", for = "1s", do = "power-off", node = ["gm-main", "east-1", "east-red", "east-blue"], show = "{0}", disk = "{1}" }},
+             {{ at = "4s", for = "1s", do = "power-off", node = "east-2", show = "{0}", disk = "{2}" }}])",
+                                              earlier.path(), disk, empties_east_2 ? "empty" : disk)};
 }
 
 TEST(AnIsland, ThatHasEveryDeviceOfItsFileButNotItsControllerDoesNotLock) {
@@ -291,6 +292,16 @@ TEST(AnIsland, WhoseFileHasNoControllerDoesNotLockIfItsDisksKnowOfOtherVoters) {
   const Rehearsal run = east_alone("", "kept");
   EXPECT_TRUE(never_locked(run, "east-1", 5s, 15s));
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
+}
+
+TEST(AnIsland, WithOneEmptyDiskGivesNoLockToABoxWhoseDiskKnowsOfOtherVoters) {
+  const Rehearsal run = east_alone("", "kept", true);
+  EXPECT_TRUE(never_locked(run, "east-1", 5s, 15s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
+}
+
+TEST(AnIsland, DISABLED_GivesNoLockToItsOneBoxWithAnEmptyDisk) {
+  EXPECT_TRUE(never_locked(east_alone("", "kept", true), "east-2", 5s, 15s));
 }
 
 TEST(AnIsland, ThatLedOnAFileWithOtherVotersHasNoLockWhenTheRestComeBackBeyondACut) {
