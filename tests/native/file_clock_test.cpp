@@ -123,5 +123,14 @@ TEST(FileClock, OfTwoSendersThatHaveRestartedTheEarlierDecides) {
   EXPECT_EQ(position(later, 1030s), samples_in(20s));
 }
 
+TEST(FileClock, DISABLED_ASavedPlaceOutranksASenderThatMissedTheJumpAndStartsSoonAfter) {
+  for (const Duration jump : {10s, -37s}) {
+    FileClock saved = restarted(1015s + jump, witness(jump).place());
+    meet(restarted(1017s + jump), 1020s + jump, saved, 1020s + jump);
+    EXPECT_EQ(position(saved, 1020s + jump), samples_in(20s));
+    EXPECT_FALSE(saved.place().has_lapsed);
+  }
+}
+
 }  // namespace
 }  // namespace corvane::native
