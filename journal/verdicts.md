@@ -7,7 +7,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 |---|---|---|
 | KB1 | mended | [fresh-nights](fresh-nights.md); `test_a_controller_on_an_old_store_…` |
 | KB2 | mended | [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md) |
-| KB3 | open in part | Mended unless every device in reach is blank: [empty-disk-sounds-a-muted-output](bugs/bug-empty-disk-sounds-a-muted-output.md) |
+| KB3 | open in part | Mended unless the rack is playing before it hears a device with a table: [empty-disk-sounds-a-muted-output](bugs/bug-empty-disk-sounds-a-muted-output.md), [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
 | KB4 | open in part | Mended unless the store is lost between the steps: [half-done-restore-never-ended](bugs/bug-half-done-restore-never-ended.md) |
 | KB5 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
 | KB6 | open in part | An alarm if both copies are empty: [table-is-lost-without-a-word](bugs/bug-table-is-lost-without-a-word.md), [no-copy-survives](no-copy-survives.md) |
@@ -263,6 +263,22 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `removing-a-sounding-backup-is-not-refused` | mended | [sounding-backup-was-removed-unasked](bugs/bug-sounding-backup-was-removed-unasked.md) |
 | `cut-mp3-passes-plan-but-is-silent` | mended | [mp3s-stuttered-or-ended-early](bugs/bug-mp3s-stuttered-or-ended-early.md) |
 | `lock-flickers-under-an-accepted-delay` | open | No time: [test-review-7](test-review-7.md) |
+| `stray-box-moves-a-restarted-racks-latency` | mended | By undoing the fix that made them: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
+| `neighbours-restart-moves-a-racks-latency` | mended | By undoing the fix that made them: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
+| `playing-blank-rack-withholds-its-backup` | mended | [blank-rack-withholds-its-backup](bugs/bug-blank-rack-withholds-its-backup.md) |
+| `unmute-sounds-a-moved-streams-old-sender` | mended | [unmute-sounds-a-moved-streams-old-sender](bugs/bug-unmute-sounds-a-moved-streams-old-sender.md) |
+| `blank-rack-that-boots-first-ignores-its-mute` | open | No fix was built: [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
+| `switching-off-leaves-tomorrow-on-the-spare-desk` | open | Made by the fix of KB8. One attempt broke `keep`: [switching-off-is-a-failover](bugs/bug-switching-off-is-a-failover.md) |
+| `abandoned-restore-unmutes-a-renamed-rack` | mended | [abandoned-restore-unmuted-a-renamed-rack](bugs/bug-abandoned-restore-unmuted-a-renamed-rack.md) |
+| `second-restore-is-acknowledged-while-a-removed-rack-plays` | mended | [second-restore-ended-before-the-removal](bugs/bug-second-restore-ended-before-the-removal.md) |
+| `restore-silences-a-senders-spare` | mended | [restore-silenced-a-senders-spare](bugs/bug-restore-silenced-a-senders-spare.md) |
+| `apply-to-a-dark-plant-is-lost-at-a-restart` | open | No fix was tried: [apply-to-a-dark-plant-is-lost](bugs/bug-apply-to-a-dark-plant-is-lost.md) |
+| `one-empty-disk-locks-an-island` | open in part | The empty box itself still locks: [one-empty-disk-locked-an-island](bugs/bug-one-empty-disk-locked-an-island.md) |
+| `rack-never-locks-to-an-added-grandmaster` | open | Made by the fix of a false lock, which was worse: [rack-misses-an-added-grandmaster](bugs/bug-rack-misses-an-added-grandmaster.md) |
+| `delayed-witness-unlocks-the-whole-plant-at-failover` | open in part | [relaying-voter-lost-its-vote](bugs/bug-relaying-voter-lost-its-vote.md) |
+| `swapped-jack-card-fails-for-ever` | mended | [jack-waits-for-a-replaced-card](bugs/bug-jack-waits-for-a-replaced-card.md) |
+| `apply-waits-for-a-replaced-jack-card` | mended | [jack-waits-for-a-replaced-card](bugs/bug-jack-waits-for-a-replaced-card.md) |
+| `deck-that-missed-a-jump-stops-the-others` | open | A hole in the fix of playback through jumps: [deck-that-missed-a-jump-stops-the-others](bugs/bug-deck-that-missed-a-jump-stops-the-others.md) |
 
 ## Leads
 
@@ -274,7 +290,7 @@ None of these has been followed up. [The swarm's page](mixed-nights.md#open) has
 - With over 384 answers held, the oldest is given early, as `pending`. That may break N100.
 - The promise check's `day-sqlite known 881009` asks for a file that its rig was not started with.
 - A rack that takes a keep and a later apply in one step may play on a route that the losing side had patched by hand.
-- These fail on both: `--harsh` 815000115, 815000156 and 815000275, `--edits --latency --stores --forks` 5530005 and 5530078.
+- These fail on both: `--harsh` 815000115, 815000156 and 815000275, `--harsh --voters` 877000043, `--edits --latency --stores --forks` 5530005 and 5530078.
 - After two boxes exchange nodes, one may take over 1 s to attach. After one missed swap to a sender that came and died, a returning rack plays its old source.
 - A superseded restore is absent from `corvane log`, which can also say that keepers have not saved a version after they have. After a swap of names, a restarted controller with no quorum mutes the wrong rack of `f7a7247f`.
 - After a controller's restart, an absent rack's pending recalls delayed another's by 5 s.

@@ -129,6 +129,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-a-reset-unmuted-outputs](bug-a-reset-unmuted-outputs.md) | `show reset` cleared mutes and gains |
 | [bug-a-restore-holds-up-a-mute](bug-a-restore-holds-up-a-mute.md) | A restore held up every other request, a mute too |
 | [bug-abandoned-changes-lock-out-the-mute](bug-abandoned-changes-lock-out-the-mute.md) | Changes whose clients had gone kept everybody else out |
+| [bug-abandoned-restore-unmuted-a-renamed-rack](bug-abandoned-restore-unmuted-a-renamed-rack.md) | An abandoned restore unmuted a rack that it renamed |
 | [bug-accept-cable-for-an-absent-box](bug-accept-cable-for-an-absent-box.md) | `accept-cable` accepted whatever round trip came next |
 | [bug-acknowledged-before-its-receipt](bug-acknowledged-before-its-receipt.md) | An acknowledged patch became superseded |
 | [bug-acknowledged-patch-is-pending-again](bug-acknowledged-patch-is-pending-again.md) | The log called an acknowledged patch pending again |
@@ -159,6 +160,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-apply-retried-across-an-upgrade](bug-apply-retried-across-an-upgrade.md) | An apply that was retried across an upgrade was refused |
 | [bug-apply-starves-a-slow-trunk](bug-apply-starves-a-slow-trunk.md) | An apply puts gaps in every route behind a slow trunk |
 | [bug-apply-that-most-nodes-missed](bug-apply-that-most-nodes-missed.md) | An apply that most nodes had missed was acknowledged, and then lost with the store |
+| [bug-apply-to-a-dark-plant-is-lost](bug-apply-to-a-dark-plant-is-lost.md) | An apply to a plant that is off is lost if the controller restarts (open) |
 | [bug-apply-was-acknowledged-at-a-removed-rack](bug-apply-was-acknowledged-at-a-removed-rack.md) | An apply was acknowledged at a rack that had not heard of it, once a later apply removed that rack |
 | [bug-armed-backup-fails-whole-when-narrowed](bug-armed-backup-fails-whole-when-narrowed.md) | An armed backup failed on all its outputs once its stream was narrowed |
 | [bug-armed-delay-beside-another-edit-cuts-the-old-route](bug-armed-delay-beside-another-edit-cuts-the-old-route.md) | An armed delay cut the route under a swap if its request had another edit |
@@ -170,6 +172,8 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-better-course-is-refused](bug-better-course-is-refused.md) | A node refused the better course that its neighbours had taken |
 | [bug-blackout-fires-a-near-cue](bug-blackout-fires-a-near-cue.md) | A blackout just before a cue made it play, though its time never came |
 | [bug-blackout-undoes-a-fired-cue](bug-blackout-undoes-a-fired-cue.md) | A blackout undid a cue that had switched, and its withdrawal named nobody |
+| [bug-blank-rack-boots-first](bug-blank-rack-boots-first.md) | A blank rack that boots before its neighbours plays a muted output |
+| [bug-blank-rack-withholds-its-backup](bug-blank-rack-withholds-its-backup.md) | A blank rack that was playing went silent in place of failing over |
 | [bug-bound-short-at-a-takeover](bug-bound-short-at-a-takeover.md) | A bound in holdover fell short as a backup took over |
 | [bug-burst-of-pictures-overflowed-a-buffer](bug-burst-of-pictures-overflowed-a-buffer.md) | An acknowledged route of video spoilt its neighbour's pictures |
 | [bug-bursts-behind-a-slow-trunk-were-refused](bug-bursts-behind-a-slow-trunk-were-refused.md) | Bursts that a slow trunk spreads out were refused |
@@ -226,6 +230,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-cut-cable-has-no-foreign-victims](bug-cut-cable-has-no-foreign-victims.md) | A receiver's cut cable was said to carry no route, though it played a foreign stream |
 | [bug-dead-input-card-is-protected](bug-dead-input-card-is-protected.md) | A sender whose sound server had died sent silence, and the show was protected |
 | [bug-deaf-receiver-is-protected](bug-deaf-receiver-is-protected.md) | A receiver that could not hear the controller was protected while it was silent |
+| [bug-deck-that-missed-a-jump-stops-the-others](bug-deck-that-missed-a-jump-stops-the-others.md) | A sender that missed a jump of show time stops or moves the others' files |
 | [bug-declaration-came-back-from-an-older-disk](bug-declaration-came-back-from-an-older-disk.md) | A `declare-off` outlived the voters' return, by way of an older disk |
 | [bug-declaration-handed-to-a-restarted-part](bug-declaration-handed-to-a-restarted-part.md) | A box handed an old `declare-off` to a part that had restarted |
 | [bug-declaration-lapses-before-the-first-device](bug-declaration-lapses-before-the-first-device.md) | A `declare-off` lapsed while no device was on |
@@ -310,6 +315,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-islands-behind-stock-switches](bug-islands-behind-stock-switches.md) | Behind other makers' boundary clocks, two islands both said locked |
 | [bug-jack-misjudges-the-crews-patch](bug-jack-misjudges-the-crews-patch.md) | Under JACK, a parted output sounded again, and a recorder passed for the card |
 | [bug-jack-missing-port-is-protected](bug-jack-missing-port-is-protected.md) | An output with no JACK port was silent, and protected |
+| [bug-jack-waits-for-a-replaced-card](bug-jack-waits-for-a-replaced-card.md) | Under JACK, a device went on waiting for a card that the crew had replaced |
 | [bug-jump-silences-playing-files](bug-jump-silences-playing-files.md) | A jump of show time silenced files that were playing |
 | [bug-keep-and-the-losing-sides-spare](bug-keep-and-the-losing-sides-spare.md) | `show keep` was refused if only the losing side had placed a spare |
 | [bug-keep-dropped-waiting-mutes](bug-keep-dropped-waiting-mutes.md) | `show keep` dropped the mutes and withdrawals that waited for it |
@@ -427,6 +433,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-older-take-over-undoes-a-later-one](bug-older-take-over-undoes-a-later-one.md) | An older take-over undid a later one |
 | [bug-one-box-in-two-places](bug-one-box-in-two-places.md) | An apply gave one spare two places |
 | [bug-one-controller-alone-knew](bug-one-controller-alone-knew.md) | Scheduled activations and the active scene were wrong after a change of store |
+| [bug-one-empty-disk-locked-an-island](bug-one-empty-disk-locked-an-island.md) | One empty disk locked a whole island (partly open) |
 | [bug-one-legs-ssrc-silences-both](bug-one-legs-ssrc-silences-both.md) | A foreign stream fell silent when one leg changed its SSRC |
 | [bug-one-old-disk-reverts-a-new-plant](bug-one-old-disk-reverts-a-new-plant.md) | One old disk took a new plant back to an old show |
 | [bug-one-request-freezes-the-controller](bug-one-request-freezes-the-controller.md) | A guest's gains froze the controller, and then looped its watchdog |
@@ -469,6 +476,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-queued-late-recall-runs-again](bug-queued-late-recall-runs-again.md) | A late copy of a recall waited in a queue, and then recalled the new scene |
 | [bug-quick-saves-flooded-a-trunk](bug-quick-saves-flooded-a-trunk.md) | Each quick save of a gap sent a status, and those put gaps in an untouched route |
 | [bug-rack-log-called-own-streams-foreign](bug-rack-log-called-own-streams-foreign.md) | A rack's log called the show's own streams foreign |
+| [bug-rack-misses-an-added-grandmaster](bug-rack-misses-an-added-grandmaster.md) | A rack does not lock to a grandmaster that was added while it was off (open) |
 | [bug-rare-nights-after-lost-disks](bug-rare-nights-after-lost-disks.md) | Six random nights with lost disks and other files still fail |
 | [bug-rare-nights-of-a-stock-election](bug-rare-nights-of-a-stock-election.md) | Why random nights with a stock election still fail (open) |
 | [bug-rare-nights-of-wrong-content](bug-rare-nights-of-wrong-content.md) | Rare nights of wrong content or unreported silence, traced |
@@ -491,6 +499,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-relative-retry-has-no-outcome](bug-relative-retry-has-no-outcome.md) | The retry of a refused command with a relative time printed no outcome |
 | [bug-relative-retry-refused-while-unheard](bug-relative-retry-refused-while-unheard.md) | A retry for a relative time took a new time, and was then refused though the change fired |
 | [bug-relay-left-too-soon](bug-relay-left-too-soon.md) | A device left its relay before the path to the master could hold a lock |
+| [bug-relaying-voter-lost-its-vote](bug-relaying-voter-lost-its-vote.md) | A voter that relayed lost its vote (partly open) |
 | [bug-removal-acknowledged-while-it-plays](bug-removal-acknowledged-while-it-plays.md) | The removal of a receiver that could not be heard was acknowledged while it played |
 | [bug-removal-on-an-old-store-changes-a-word](bug-removal-on-an-old-store-changes-a-word.md) | A removal on an old store changes a last word |
 | [bug-removal-supersedes-an-acknowledged-request](bug-removal-supersedes-an-acknowledged-request.md) | An apply that removed a receiver turned an acknowledged request into a superseded one |
@@ -524,6 +533,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-restore-left-the-wrong-microphone](bug-restore-left-the-wrong-microphone.md) | A restore said "no change", and left the wrong microphone on the PA |
 | [bug-restore-lost-a-latin-1-scene](bug-restore-lost-a-latin-1-scene.md) | A restore lost scenes whose names were not UTF-8 |
 | [bug-restore-pointed-wavs-at-the-old-folder](bug-restore-pointed-wavs-at-the-old-folder.md) | A restore on another laptop silenced the WAV streams |
+| [bug-restore-silenced-a-senders-spare](bug-restore-silenced-a-senders-spare.md) | A restore silenced a sender's spare that had addresses of its own |
 | [bug-retried-sheet-listed-changes](bug-retried-sheet-listed-changes.md) | A sheet that was sent again listed a change, said "acknowledged", and did not make it |
 | [bug-retries-across-the-upgrade-from-1477d47](bug-retries-across-the-upgrade-from-1477d47.md) | After an upgrade from 1477d47, the retry of an apply was refused, and that of a scene's save took effect again |
 | [bug-retries-after-a-lost-store](bug-retries-after-a-lost-store.md) | Two retries got wrong answers after a lost store |
@@ -559,6 +569,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-second-night-after-an-apply](bug-second-night-after-an-apply.md) | The night after an apply was judged broken |
 | [bug-second-night-is-judged-broken](bug-second-night-is-judged-broken.md) | A second night on the same disks was judged broken |
 | [bug-second-night-with-a-lost-disk](bug-second-night-with-a-lost-disk.md) | A second night was judged broken if a device had lost its disk |
+| [bug-second-restore-ended-before-the-removal](bug-second-restore-ended-before-the-removal.md) | A restore that was run again was acknowledged while a removed rack played on |
 | [bug-second-scene-splits](bug-second-scene-splits.md) | The second of two scenes split when the leader died |
 | [bug-senders-spare-had-another-address](bug-senders-spare-had-another-address.md) | A sender's spare was acknowledged, and none of its routes played |
 | [bug-service-without-tokens-gave-no-remedy](bug-service-without-tokens-gave-no-remedy.md) | A service with no tokens refused a mute, and gave no remedy |
@@ -604,6 +615,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-swapped-boxes-cannot-be-swapped-back](bug-swapped-boxes-cannot-be-swapped-back.md) | Two boxes that a file had swapped could not be swapped back |
 | [bug-switch-added-again-gets-no-keys](bug-switch-added-again-gets-no-keys.md) | A switch that was removed and added again got no new keys |
 | [bug-switch-misses-calibration-of-added-neighbour](bug-switch-misses-calibration-of-added-neighbour.md) | A switch missed the calibration of a neighbour that was removed and added again |
+| [bug-switching-off-is-a-failover](bug-switching-off-is-a-failover.md) | Switching off for the night leaves racks on the spare desk |
 | [bug-table-is-lost-without-a-word](bug-table-is-lost-without-a-word.md) | A table that was lost with the store was replaced without a word |
 | [bug-table-waits-for-a-dead-stream-again-and-again](bug-table-waits-for-a-dead-stream-again-and-again.md) | An output was silent, with no route to report it, while its table waited |
 | [bug-take-is-lost-without-a-word](bug-take-is-lost-without-a-word.md) | Takes lost sound, and nothing said so |
@@ -644,6 +656,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-unheard-controller-lists-an-old-show](bug-unheard-controller-lists-an-old-show.md) | A controller that had heard no node listed an old show as the show |
 | [bug-unheard-leaders-outbid-each-other](bug-unheard-leaders-outbid-each-other.md) | Two leaders that shared no network outbid each other 110 times a second, with no alarm |
 | [bug-unlisted-clock-was-believed](bug-unlisted-clock-was-believed.md) | A lock was 344 µs out, by way of a clock that the show did not list |
+| [bug-unmute-sounds-a-moved-streams-old-sender](bug-unmute-sounds-a-moved-streams-old-sender.md) | An unmute sounded the old sender of a stream that an apply had moved |
 | [bug-unprotected-apply-is-superseded](bug-unprotected-apply-is-superseded.md) | An emergency apply that was `unprotected` was `superseded` on a retry |
 | [bug-unrelated-edit-drops-a-recovered-apply](bug-unrelated-edit-drops-a-recovered-apply.md) | After a lost store, any request at a receiver dropped the apply that it had missed |
 | [bug-unsaved-mute-lapses-or-sticks](bug-unsaved-mute-lapses-or-sticks.md) | An unsaved mute either lapsed by itself or could not be taken back |
