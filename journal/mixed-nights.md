@@ -67,3 +67,19 @@ Fresh seeds, each run once. Any change to control or timing changes what happens
 Not traced, of the worst kinds: 8600380, 550001106, 550003710, 550004416 and 550006440 (a route; each after lost stores, the last three with two stores), 550004244 (`ack`) and 550005989 (`gaps`).
 From the last batch: 553000133, 553000263, 553000517 and 553000713 (a route; at least three with two stores), 553000425 (a polarity was undone as a fork between two stores ended), 553000199 (a latency) and 553000492 (`ack`).
 The rest were reported silences, echoes of 21 to 30 µs, lost locks and requests that stayed pending. 550001273 was a false lock, which has a page of its own.
+
+## Ten thousand more
+
+`--mixed` from 560000000, at `8059e3f0`, each run once: 62 failed, and none by a false lock. None is traced, so some may be the checker's.
+
+| First complaint | Seeds |
+|---|---|
+| A route that nobody asked for | 560001345, 560004415, 560005721, 560006080, 560006215, 560006394, 560007133, 560007299, 560007615, 560007618, 560007934, 560008624, 560009942 |
+| Packets owed | 560000124, 560002114, 560004287, 560006122, 560006455, 560006617, 560008084, 560008281, 560009057, 560009788 |
+| Acknowledged too soon, or out of step | 560000028, 560004410, 560004384, 560004461, 560006172, 560006266, 560006403, 560008211, 560008876 |
+| Still pending | 560000277, 560004551, 560005314, 560005613, 560007073, 560007890, 560008976, 560009021 |
+| An echo, a missing lock or time, or a bad draw | 560000252, 560002462, 560004326, 560005896, 560007154, 560008244, 560008989 |
+| A level unlike its table | 560000702, 560003964, 560004246, 560005484, 560005605 |
+| An unreported gap | 560000362, 560001478, 560006221, 560008978 |
+| A backup that was not selected | 560001978, 560002360, 560002473, 560006398 |
+| A changed outcome | 560001801, 560004872 |
