@@ -39,7 +39,7 @@ class Tally {
     }
     if (!report) return;
     const checker::ClockFigures& clocks = report->clocks;
-    sum_.spread = std::max(sum_.spread, clocks.spread);
+    note_spread(seed, *report);
     sum_.election = std::max(sum_.election, clocks.election);
     slewing_ += !clocks.all_locked_at_end;
     requests_ += report->routes.requests;
@@ -57,8 +57,10 @@ class Tally {
   int finish() const {
     fmt::print("{} seeds, {} failed\nexercised and held in:", trials_, failures_);
     for (const auto& [promise, trials] : held_) fmt::print(" {} {}", name(promise), trials);
-    fmt::print("\nworst spread among the locked {} ns, slowest election {:.2f} s\n", sum_.spread.value_or(0s).count(),
-               seconds(sum_.election.value_or(0s)));
+    fmt::print("\nworst spread among the locked {} ns (seed {}), slowest election {:.2f} s\n", widest_.first.count(),
+               widest_.second, seconds(sum_.election.value_or(0s)));
+    for (const auto& [exemption, seeds] : misled_in_)
+      fmt::print("not counted there, for a {} by the crew: seeds{}\n", exemption, seeds);
     fmt::print("the true error exceeded {} of {} bounds; devices were locked for {:.1f}% of their waking time\n",
                sum_.bounds_exceeded, sum_.bounds_claimed, 100 * seconds(sum_.locked) / seconds(sum_.awake));
     if (!exceeded_in_.empty()) fmt::print("a bound was exceeded in seeds{}\n", exceeded_in_);
@@ -69,6 +71,16 @@ class Tally {
   }
 
  private:
+  /// A night on which a false order parted the locked clocks is listed apart, or it would hide every other's figure.
+  void note_spread(std::uint64_t seed, const checker::Report& report) {
+    for (const std::string_view exemption : {"false-declaration", "false-acceptance"}) {
+      if (!report.excused.contains(exemption)) continue;
+      misled_in_[exemption] += fmt::format(" {} ({} ns)", seed, report.clocks.spread.value_or(0s).count());
+      return;
+    }
+    widest_ = std::max(widest_, {report.clocks.spread.value_or(0s), seed});
+  }
+
   std::string program_;
   std::mutex mutex_;
   std::uint64_t trials_ = 0;
@@ -77,6 +89,8 @@ class Tally {
   std::uint64_t requests_ = 0;
   std::uint64_t acknowledged_ = 0;
   checker::ClockFigures sum_;
+  std::pair<Duration, std::uint64_t> widest_;  ///< the spread among the locked, and its seed
+  std::map<std::string_view, std::string> misled_in_;
   std::string exceeded_in_;
   std::map<checker::Promise, std::uint64_t> held_;
 };
