@@ -172,6 +172,8 @@ paths:
               required: [do]
               properties:
                 id: { type: string }
+                ticket: { type: string, description: From the last reply }
+                who: { type: string }
                 do: { enum: [play, stop, seek, loop, start-take, stop-take] }
                 position_ms: { type: integer, minimum: 0, description: For play and seek }
                 name: { type: string, maxLength: 32, description: For start-take }
