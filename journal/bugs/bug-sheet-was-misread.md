@@ -11,7 +11,7 @@ A label that the output's last source had was always passed over. Every row that
 **Fix.** The first three are refused, with their row. A label that is passed over has its row named.
 
 **Tried and undone.** Moving labels where one took the place that another left also renamed channels when two outputs were merely repatched.
-Leaving out a row that seemed to change nothing lost that row at an unheard rack, and the request that stood in for it took a lock off. So the split is still open, as `sheet-splits-a-half-locked-route`.
+Leaving out a row that seemed to change nothing lost that row at an unheard rack, and the request that stood in for it took a lock off. The split was [mended at the receiver](bug-sheet-split-a-half-locked-route.md) instead.
 
 **Cost.** `12.500` is refused between commas too. Reading it as decimals wherever thousands would be out of range was considered, but would take `7,000` ms for 7 ms.
 

@@ -69,6 +69,11 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
     if (has_stream && !edit.is_cut && edit.channel + length(span) > edit.width) continue;
 
     touched += span;
+    const bool keeps_joins = !is_recall && !edit.overrides_lock;
+    const bool joins_below =
+        keeps_joins && route_at(outputs, span.lower()).lower() < span.lower() && is_locked(*(first - 1));
+    const bool joins_above =
+        keeps_joins && route_at(outputs, span.upper() - 1).upper() > span.upper() && is_locked(*end);
     for (auto output = first; output != end; ++output) {
       if (edit.delay_samples != kOwnDelay)
         std::tie(output->delay_samples, output->delayed_by) = std::pair(edit.delay_samples, request);
@@ -80,11 +85,11 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
         output->backup = edit.backup;
       output->stream = has_stream ? std::optional(edit.stream) : std::nullopt;
       output->channel = edit.channel + (output - first);
-      output->continues = output != first;
+      output->continues = output != first || joins_below;
       output->patched_by = request;
     }
     if (edit.verb == Verb::delay) continue;
-    if (end != outputs.end()) end->continues = false;
+    if (end != outputs.end()) end->continues = joins_above;
     cut -= span;
     if (edit.is_cut) cut += span & Span{span.lower() + edit.width - edit.channel, kForever};
   }

@@ -159,6 +159,19 @@ TEST_F(Settings, ARecallLeavesOutAnOutputThatWasLockedAfterItWasArmed) {
   EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 0}, {{1, 1}, 1, 1}}));
 }
 
+TEST_F(Settings, ARouteStaysWholeIfItsUnlockedSideIsPatchedAsItIs) {
+  for (const media::OutputId side : {0, 1}) {
+    const auto other = static_cast<media::OutputId>(1 - side);
+    ask(Patch{.settings = {{rack(side), other, 1, Setting::lock, 1}}});
+    const Feeds before = playing(side);
+    ASSERT_EQ(before, Feeds{stereo(0, 0)});
+    EXPECT_EQ(ask(Patch{{{Verb::add, rack(side), side, "mix-0", side, 1}}}).outcome, Outcome::acknowledged);
+    EXPECT_EQ(playing(side), before);
+    EXPECT_EQ(ask(Patch{{{Verb::add, rack(side), side, "mix-0", other, 1}}}).outcome, Outcome::acknowledged);
+    EXPECT_EQ(playing(side).size(), 2);
+  }
+}
+
 TEST_F(Settings, AnUnlockWaitsForTheRecallBeforeIt) {
   ask(SaveScene{"other", {}, {{add(0, 0, 1)}}});
   ask(set(rack(0), Setting::lock, 1));

@@ -166,11 +166,6 @@ TEST_F(Importing, PatchesARowThatSeemsToBeSoAlreadyAndTouchesNoLock) {
   EXPECT_TRUE(patch.settings.empty());
 }
 
-TEST_F(Importing, DISABLED_LeavesARouteWholeThatHasALockedSide) {
-  live.outputs["amp"][0].settings[control::Setting::lock] = 1;
-  EXPECT_TRUE(import_rows("amp,1,main,1\namp,2,main,2")->patch.edits.empty());
-}
-
 TEST_F(Importing, TellsApartForeignStreamsOfOneName) {
   for (const media::OutputId output : {2, 3}) {
     const media::Stream stream{.dialect = {{static_cast<std::uint8_t>(96 + output)}}};

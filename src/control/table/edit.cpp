@@ -77,6 +77,12 @@ Result<> check_settings(const proto::Edit& edit, Span span, const Table& table, 
 void run(const proto::Edit& edit, Span span, bool is_recall, Outputs& outputs) {
   const proto::Route& route = edit.route();
   const bool names_delay = edit.verb() == proto::Edit::DELAY || (!is_recall && !edit.overrides_lock());
+  // An edit cannot name the locked side of a route, so it parts the two only by making them differ.
+  const auto stays_joined = [&](int upper, int neighbour) {
+    return !is_recall && !edit.overrides_lock() && continues(outputs, upper) && is_locked(outputs[neighbour]);
+  };
+  const bool joins_below = stays_joined(span.first, span.first - 1);
+  const bool joins_above = stays_joined(span.end(), span.end());
   for (int index = span.first; index < span.end(); ++index) {
     proto::Output& output = outputs[index];
     const bool is_fed = names_stream(edit);
@@ -89,9 +95,10 @@ void run(const proto::Edit& edit, Span span, bool is_recall, Outputs& outputs) {
       set_backup(output, route.backup(), route.backup_channel() + index - span.first);
     output.set_stream(!is_fed ? 0 : edit.has_cut_to() && channel >= edit.cut_to() ? kCut : route.stream());
     output.set_channel(is_fed ? channel : 0);
-    output.set_continues(is_fed && index > span.first);
+    output.set_continues(is_fed && (index > span.first || joins_below));
   }
-  if (edit.verb() != proto::Edit::DELAY && span.end() < std::ssize(outputs)) outputs[span.end()].set_continues(false);
+  if (edit.verb() != proto::Edit::DELAY && span.end() < std::ssize(outputs))
+    outputs[span.end()].set_continues(joins_above);
 }
 
 }  // namespace
