@@ -130,7 +130,11 @@ std::vector<NodeId> InventoryBuilder::add_nodes(const Show& file) {
   for (std::size_t each = 0; each < nodes.size(); ++each) {
     const Node& node = file.nodes[each];
     for (NodeId box = 0; box < hardware_.nodes.size() && nodes[each] == kNew; ++box) {
-      const bool named = latest_names_[box] == node.name || hardware_.nodes[box].name == node.name;
+      const auto has_name = [&](const std::string& name) {
+        return latest_names_[box] == name || hardware_.nodes[box].name == name;
+      };
+      // A switch that a reset has dropped stays on its cables, though a later file brings it back under a new name.
+      const bool named = has_name(node.name) || (node.role == Role::network_switch && has_name(node.was));
       if (!named || hardware_.nodes[box].role != node.role || std::ranges::count(nodes, box) > 0) continue;
       inventory_.aliases.push_back({node.uid, box});
       nodes[each] = box;
