@@ -22,31 +22,44 @@ std::optional<NodeId> cables_of(const show::Node& node, const show::Show& hardwa
 
 }  // namespace
 
-BoxRound check_boxes(const control::ControllerApi& leader, const VirtualPlant& plant, const show::Show& hardware,
-                     const show::Inventory& inventory, Duration time_left) {
+BoxRound check_boxes(const control::ControllerApi& leader, const std::vector<std::string>& replies,
+                     const VirtualPlant& plant, const show::Show& hardware, const show::Inventory& inventory,
+                     Duration time_left) {
   show::Show running = show::from_document(leader.show()->document).value();
   std::set<std::string> powered;
   for (NodeId node = 0; node < hardware.nodes.size(); ++node) powered.insert(plant.box_on(node));
   const std::vector<control::Stranger> free = leader.strangers();
   const std::vector<std::vector<std::string>> boxes = box_names_of(running);
 
+  const auto is_advised = [&](std::string_view words) {
+    return std::ranges::any_of(replies, [&](const std::string& it) { return it.find(words) != std::string::npos; });
+  };
+  std::set<std::string> reached;
+  for (const control::ListedDevice& device : leader.devices()) {
+    if (device.reachable.red || device.reachable.blue) reached.insert(device.name);
+  }
+
   BoxRound round;
   std::vector<std::string>& off = round.switched_off;
+  bool replaces = false;
   for (NodeId id = 0; id < running.nodes.size(); ++id) {
     show::Node& node = running.nodes[id];
     const auto has_power = [&](const std::string& box) { return powered.contains(box); };
-    if (node.role != show::Role::device || std::ranges::any_of(boxes[id], has_power)) continue;
-    off.push_back(node.name);
+    if (node.role != show::Role::device || reached.contains(node.name) || std::ranges::any_of(boxes[id], has_power))
+      continue;
+    if (is_advised("--switched-off")) off.push_back(node.name);
     const std::optional<NodeId> cables = cables_of(node, hardware, inventory);
     if (node.removed || !cables) continue;
     const std::string box = plant.box_on(*cables);
     if (box.empty()) round.missing.push_back(*cables);
-    if (std::ranges::count(free, box, &control::Stranger::name) > 0) node.box = box;
+    if (!is_advised("`corvane box replace`") || std::ranges::count(free, box, &control::Stranger::name) == 0) continue;
+    node.box = box;
+    replaces = true;
   }
-  if (!off.empty() && !leader.forks().empty()) {
+  if (is_advised("`corvane show keep`")) {
     round.actions.emplace_back(
         control::ApplyShow{.may_remove = {"*"}, .switched_off = off, .kind = control::ApplyShow::Kind::keep});
-  } else if (!off.empty()) {
+  } else if (replaces || !off.empty()) {
     round.actions.emplace_back(control::ApplyShow{
         .file = to_document(without_removed(running)), .purpose = "check the boxes", .switched_off = off});
   }

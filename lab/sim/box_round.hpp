@@ -1,4 +1,5 @@
-// What a crew finds when it compares the boxes on the cables with the running show, because a request still waits.
+// What a crew does because a request still waits. It looks only at the boxes that the controller cannot reach, which
+// the alarms tell it to check, and gives only the commands that a reply advises.
 #pragma once
 
 #include <vector>
@@ -17,7 +18,9 @@ struct BoxRound {
   std::vector<control::Action> actions;
 };
 
-BoxRound check_boxes(const control::ControllerApi& leader, const VirtualPlant& plant, const show::Show& hardware,
-                     const show::Inventory& inventory, Duration time_left);
+/// `replies` are the latest to the requests that wait.
+BoxRound check_boxes(const control::ControllerApi& leader, const std::vector<std::string>& replies,
+                     const VirtualPlant& plant, const show::Show& hardware, const show::Inventory& inventory,
+                     Duration time_left);
 
 }  // namespace corvane::worlds::sim

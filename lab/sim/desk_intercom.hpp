@@ -133,6 +133,10 @@ class DeskIntercom final : public Intercom {
     }
     const control::Reply reply = send_once(call, desk);
     if (reply.ticket != 0 || call.reason.empty()) call.reason = reply.reason;
+    for (const control::Progress& part : reply.receivers) {
+      if (part.outcome == control::Outcome::pending && call.reason.find(part.reason) == std::string::npos)
+        call.reason += fmt::format("; {}: {}", part.receiver, part.reason);
+    }
     if (reply.outcome != control::Outcome::unavailable || reply.ticket == 0 || reply.ticket == call.request.ticket)
       return reply.outcome;
     call.is_stale = call.is_copy;

@@ -49,8 +49,8 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
   int sent = 0;
   const auto check_boxes = [&](const control::ControllerApi& desk) {
     if (desk.ticket() == 0 || intercom.unanswered().empty()) return;
-    sim::BoxRound found =
-        sim::check_boxes(desk, plant, show, scenario.inventory, scenario.duration - (plant.now() - TrueTime{}));
+    sim::BoxRound found = sim::check_boxes(desk, intercom.unanswered(), plant, show, scenario.inventory,
+                                           scenario.duration - (plant.now() - TrueTime{}));
     intercom.hurry();
     intercom.add_switched_off(found.switched_off);
     for (const NodeId node : found.missing) conductor->install(node);

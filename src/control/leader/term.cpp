@@ -72,6 +72,13 @@ Reply Term::completed(Reply reply, std::string_view id) const {
       reply.reason.find("`corvane show keep`") == std::string::npos) {
     if (const std::string advice = show_.advice(now_); !advice.empty()) reply.reason += "; " + advice;
   }
+  if (reply.outcome == Outcome::pending && reply.order > 0 && !show_.boxes().strangers(now_).empty()) {
+    const auto is_away = [&](const auto& it) {
+      return !it.second.device().removed && !it.second.link().reachable(now_);
+    };
+    if (std::ranges::any_of(receivers_.mirrors(), is_away))
+      reply.reason += "; if a spare stands in for a dead box, run `corvane box replace`";
+  }
   // The id stands for another request, which `pending` would seem to be about.
   if (reply.outcome == Outcome::pending && reply.refusal == Refusal::id_reused) reply.outcome = Outcome::unavailable;
   return reply;
