@@ -7,6 +7,7 @@
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
 #include "checker/places.hpp"
+#include "checker/reused_names.hpp"
 #include "checker/running_versions.hpp"
 #include "checker/words.hpp"
 
@@ -157,7 +158,10 @@ class Claim {
   }
 
   bool arrived(StreamId stream) const {
-    return box_.arriving.empty() || media::is_foreign(stream) || std::ranges::all_of(kLegs, [&](Leg leg) {
+    if (media::is_foreign(stream)) return true;
+    const NodeId sender = cables_of(context_, context_.show.streams[stream].sender, request_.closed);
+    if (surely_has_other_id(context_, stream, sender, box_.node, wait())) return false;
+    return box_.arriving.empty() || std::ranges::all_of(kLegs, [&](Leg leg) {
              const auto times = box_.arriving.find({port_of(leg), stream});
              return times != box_.arriving.end() && intersects(times->second, wait());
            });

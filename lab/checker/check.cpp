@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checker/absences.hpp"
+#include "checker/controllers.hpp"
 #include "checker/judge_set.hpp"
 #include "checker/labels.hpp"
 #include "checker/machine_attendance.hpp"
@@ -199,6 +200,7 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
   work_out_absences(context);
   reread_names(context);
   judge_labels(context);
+  judge_controllers(context);
   hear_nodes(dossier, context);
   // Turns take no time in lockstep, so these would flatter.
   if (report.manifest.world == "lockstep") report.media.latency_needed = report.route_ack = std::nullopt;

@@ -59,7 +59,12 @@ void Declarations::update(const Reach& reach, TrueTime now) {
     parts_.clear();
     for (Voter& voter : voters_) {
       const bool hears = reach.is_awake(node) && reach.sound()[voter.node] == reach.sound()[node];
-      voter = {.node = voter.node, .counts = false, .known = hears, .hidden = voter.hidden, .since = now};
+      voter = {.node = voter.node,
+               .counts = false,
+               .heard_since = voter.node == node ? TrueTime{} : TrueTime::never(),
+               .known = hears,
+               .hidden = voter.hidden,
+               .since = now};
     }
   }
   if (informed_.empty()) return seating_.update(reach, informed_, now);
@@ -70,13 +75,17 @@ void Declarations::update(const Reach& reach, TrueTime now) {
   lapse(reach, now);
 }
 
-/// A clock that starts during an outage takes no declaration.
+/// A clock that starts during an outage takes no declaration. A voter that was left out and starts with no cable counts
+/// as starting when it is first heard.
 std::vector<bool> Declarations::parts_with_a_forgetful_start(const Reach& reach, TrueTime now) const {
   std::vector<bool> forgetful(informed_.size());
   for (NodeId node = 0; node < informed_.size(); ++node) {
     const NodeHistory& history = history_.node(node);
     const std::optional<std::size_t> life = history.life_at(now);
-    if (!life || start_of(history.lives[*life]) != now) continue;
+    const auto voter = std::ranges::find(voters_, node, &Voter::node);
+    const TrueTime heard =
+        voter != voters_.end() && voter->heard_since > declared_at_ ? voter->heard_since : TrueTime{};
+    if (!life || std::max(start_of(history.lives[*life]), heard) != now) continue;
     const show::Node& it = show_.nodes[node];
     // A part that is cut off just now may need this clock for its next quorum too.
     if (it.is_grandmaster() || it.votes()) forgetful.assign(forgetful.size(), true);
@@ -89,7 +98,8 @@ void Declarations::lapse(const Reach& reach, TrueTime now) {
   const Parts& parts = reach.sound();
   std::vector<std::size_t> candidates(parts.size());
   for (const NodeId node : grandmasters_) candidates[parts[node]] += reach.is_awake(node);
-  const std::vector<int> margin = margins(seating_, reach, parts, voters_, std::mem_fn(&Voter::counts));
+  const std::vector<int> margin =
+      margins(seating_, reach, parts, voters_, [now](const Voter& it) { return it.heard_since <= now; });
   const std::vector<bool> forgetful = parts_with_a_forgetful_start(reach, now);
   // Until its first quorum a declaration is as frail as in an outage, if a clock that had it has lost power.
   const bool is_frail = now < declared_at_ + kSpreading && has_lost_a_clock(show_, history_, declared_at_, now);
@@ -118,6 +128,8 @@ void Declarations::follow(Voter& voter, const Reach& reach, TrueTime now) {
   voter.settling = settling;
   voter.powered = powered;
   voter.counts |= powered;
+  if (powered && std::ranges::count(reach.possible(), reach.possible()[voter.node]) > 1)
+    voter.heard_since = std::min(voter.heard_since, now);
   voter.hidden |= !settling && !voter.known && seating_.may_have_a_seat(voter.node);
   if (!settling) return;
   if (now < voter.since + kSpreading) {

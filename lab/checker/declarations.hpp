@@ -30,6 +30,7 @@ class Declarations {
   struct Voter {
     NodeId node = 0;
     bool counts = true;     ///< it has had power since the declaration
+    TrueTime heard_since;   ///< when another node first could hear it, since the declaration
     bool known = true;      ///< it could hear the order, or every grandmaster has since had time to hear that it is on
     bool hidden = false;    ///< it had power while it was not known and could not be heard
     bool settling = false;  ///< it is off, or joined to every grandmaster

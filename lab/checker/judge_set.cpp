@@ -37,6 +37,11 @@ void JudgeSet::hear(NodeId node, const evidence::Record& record) {
     return;
   }
   const ReportedStatus testimony{node, *life, record.at, record.fact};
+  // No receiver can compare such a stream with its source. The rig's nodes read no file for it.
+  if (const auto* sent = testimony.as<evidence::Carries>(); sent && context_.is_device(node) &&
+                                                            context_.report.manifest.world == "native" &&
+                                                            context_.versions.is_always_a_file(sent->stream))
+    context_.report[Promise::play].add({record.at, context_.name(node), "sent the test signal in place of a WAV file"});
   if (const auto* clock = testimony.as<evidence::ClockReading>()) {
     context_.clocks[node].add({record.at, Duration{clock->reading.ns - record.at.ns}, *life});
   }

@@ -364,8 +364,9 @@ void LevelJudge::judge_haste(const Request& request, NodeId place, const Rack& b
       !std::ranges::all_of(request.settings.at(place), is_a_mute))
     return;
   // A try with the ticket of a lost store is only looked up, since it may be a late copy.
-  if (request.reply.outcome == Outcome::superseded && request.settled.empty() && request.asked.ticket &&
-      std::ranges::any_of(store_losses(context_), [&](TrueTime lost) { return lost < request.accepted; }))
+  const auto ended_its_ticket = [&](TrueTime lost) { return request.ticket_since < lost && lost < request.accepted; };
+  if (request.reply.outcome == Outcome::superseded && request.settled.empty() && request.ticket_since &&
+      std::ranges::any_of(store_losses(context_), ended_its_ticket))
     return;
   const NodeId cables = box.node;
   const Span limit = between(request.accepted, request.accepted + kMuteLimit);

@@ -9,7 +9,7 @@ using evidence::VersionId;
 bool Lineage::concerns(const evidence::Record& record) {
   return holds_alternative<evidence::Leads>(record.fact) || holds_alternative<evidence::Descends>(record.fact) ||
          holds_alternative<evidence::Born>(record.fact) || holds_alternative<evidence::FedFrom>(record.fact) ||
-         holds_alternative<evidence::Labelled>(record.fact);
+         holds_alternative<evidence::Labelled>(record.fact) || holds_alternative<evidence::Confirmed>(record.fact);
 }
 
 void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& record, const History& history) {
@@ -21,6 +21,7 @@ void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& rec
     versions_[it->version].card_inputs[it->stream] = it->inputs;
   if (const auto* it = std::get_if<evidence::Labelled>(&record.fact); it && it->version != 0)
     versions_[it->version].labels[{it->owner, it->is_output, it->index}] = it->text;
+  if (const auto* it = std::get_if<evidence::Confirmed>(&record.fact)) confirmations_.emplace(record.at, it->version);
   const auto* leads = std::get_if<evidence::Leads>(&record.fact);
   if (!leads) return;
 
@@ -67,6 +68,14 @@ const Lineage::Version* Lineage::find(VersionId version) const {
 evidence::NameKey Lineage::show_of(VersionId version) const {
   const Version* known = find(version);
   return known ? known->show : evidence::kFirstShow;
+}
+
+const Lineage::Version* Lineage::parent_of(const Version& version) const {
+  for (const VersionId id : version.ancestors) {
+    const Version* parent = find(id);
+    if (parent && parent->ancestors.size() + 1 == version.ancestors.size()) return parent;
+  }
+  return nullptr;
 }
 
 bool Lineage::includes(VersionId version, VersionId other) const {

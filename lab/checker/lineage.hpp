@@ -47,6 +47,9 @@ class Lineage {
   const Version* find(evidence::VersionId version) const;
   evidence::NameKey show_of(evidence::VersionId version) const;
 
+  /// Null if it has several, or if no controller of this run has led under it.
+  const Version* parent_of(const Version& version) const;
+
   /// In the order in which they were first led.
   const std::vector<const Version*>& all() const { return all_; }
 
@@ -72,12 +75,16 @@ class Lineage {
   /// Each time that a controller began to lead.
   const std::vector<TrueTime>& takeovers() const { return takeovers_; }
 
+  /// Each time that a controller confirmed its version to a client.
+  const std::multimap<TrueTime, evidence::VersionId>& confirmations() const { return confirmations_; }
+
  private:
   std::map<evidence::VersionId, Version> versions_;
   std::vector<const Version*> all_;
   std::map<NodeId, std::vector<std::pair<Span, evidence::VersionId>>> terms_;  ///< by controller
   std::map<TrueTime, evidence::VersionId> latest_{{TrueTime{-kForever}, 0}};
   std::vector<TrueTime> takeovers_;
+  std::multimap<TrueTime, evidence::VersionId> confirmations_;
 };
 
 }  // namespace corvane::checker

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "checker/passage.hpp"
+#include "checker/running_versions.hpp"
 
 namespace corvane::checker {
 namespace {
@@ -15,17 +16,6 @@ using evidence::Edited;
 using evidence::Named;
 using evidence::NameKey;
 
-/// Whether the store is without `apply` at `at`, and some node has lost a disk on which it may have kept the show.
-bool may_be_beyond_recall(const CheckContext& context, const Request& apply, TrueTime at) {
-  if (!contains(context.apply_lost.at(&apply), at.ns)) return false;
-  const auto meanwhile = [&](TrueTime loss) { return apply.accepted <= loss && loss <= at; };
-  for (NodeId node = 0; node < context.node_count(); ++node) {
-    const bool keeps_show = context.is_device(node) || context.is_grandmaster(node);
-    if (keeps_show && std::ranges::any_of(context.history.node(node).lost_disks, meanwhile)) return true;
-  }
-  return false;
-}
-
 /// The last version that was acknowledged before the request's first try, and all that have followed, latest last. A
 /// receiver that an apply did not wait for goes by the old names while the store lacks that apply.
 std::vector<NameKey> versions_for(const CheckContext& context, const Request& request, NodeId receiver,
@@ -33,7 +23,7 @@ std::vector<NameKey> versions_for(const CheckContext& context, const Request& re
   const Lineage::Version* settled = nullptr;
   for (const Request* apply : context.requests.applies()) {
     if (!apply->is_acknowledged() || apply->closed > request.first_asked) continue;
-    const bool may_have_missed_it = !apply->settled.contains(receiver) && (apply->asked.switched_off || !is_reused);
+    const bool may_have_missed_it = !apply->settled.contains(receiver) && (apply->says_is_off(receiver) || !is_reused);
     if (may_have_missed_it && contains(context.apply_lost.at(apply), request.accepted.ns)) continue;
     const Lineage::Version* version = context.lineage.find(apply->version);
     if (!may_be_beyond_recall(context, *apply, request.accepted) && (!settled || version->led > settled->led))

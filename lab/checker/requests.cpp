@@ -53,6 +53,11 @@ void Requests::hear(const evidence::Record& record) {
                         },
                         [&](const evidence::KeepsDelays&) { asked_.keeps_delays = true; },
                         [&](const evidence::Asked& asked) { asked_.asked = asked; },
+                        [&](const evidence::SwitchedOff& off) { asked_.switched_off.insert(off.node); },
+                        [&](const evidence::Ticketed& it) {
+                          if (it.request == 0) return void(tickets_[it.ticket] = record.at);
+                          if (it.ticket != 0) asked_.ticket_since = tickets_[it.ticket];
+                        },
                         [&](const evidence::KeepsDelay&) {
                           if (unnamed_ && edits.contains(unnamed_->receiver))
                             unnamed_->delay_samples = edits[unnamed_->receiver].back().delay_samples = kOwnDelay;
@@ -113,7 +118,7 @@ bool Requests::is_pending(const Request& request) const {
 bool Requests::concerns(const evidence::Record& record) {
   using namespace evidence;
   return is_one_of<Requested, Adjusted, KeepsDelays, Asked, KeepsDelay, Edited, Named, Included, Restores,
-                   RestoredScene, Labelled, Replied, Settled, KeysRetired, Told>(record.fact);
+                   RestoredScene, Labelled, Replied, Settled, KeysRetired, Told, SwitchedOff, Ticketed>(record.fact);
 }
 
 void Requests::hear_all(std::vector<evidence::Record> records) {

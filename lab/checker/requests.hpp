@@ -27,6 +27,8 @@ struct Request {
   std::map<NodeId, std::vector<evidence::Edited>> edits;
   std::map<NodeId, std::vector<evidence::Adjusted>> settings;
   bool keeps_delays = false;
+  std::set<NodeId> switched_off;         ///< empty if `asked` says so of all
+  std::optional<TrueTime> ticket_since;  ///< when a leader first gave out its ticket. Zero if none of this run did
   std::vector<std::pair<evidence::Edited, evidence::Named>> named;  ///< each edit as the controller read it
   std::set<NodeId> included;
   std::vector<evidence::Labelled> labels;
@@ -49,6 +51,9 @@ struct Request {
   }
   bool restores_without(evidence::NameKey scene, NodeId receiver) const {
     return restores && !is_apply() && !(scenes.contains(scene) && scenes.at(scene).contains(receiver));
+  }
+  bool says_is_off(NodeId node) const {
+    return asked.switched_off && (switched_off.empty() || switched_off.contains(node));
   }
   bool was_refused() const { return reply.order == 0 || reply.outcome == control::Outcome::refused; }
   bool is_retry() const { return first_asked < accepted; }
@@ -99,6 +104,7 @@ class Requests {
   std::map<std::pair<evidence::NameKey, std::uint64_t>, Request*> by_order_;
   std::map<evidence::NameKey, TrueTime> refused_again_;
   std::map<evidence::NameKey, LastWords> last_words_;
+  std::map<std::uint64_t, TrueTime> tickets_;
   std::optional<evidence::Edited> unnamed_;  ///< the edit that was heard last
   std::optional<evidence::NameKey> scene_;   ///< of a restore, whose records are being heard
   TrueTime keys_retired_ = TrueTime::never();

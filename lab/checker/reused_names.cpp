@@ -35,6 +35,24 @@ bool has_other_inputs(const Lineage::Version& one, const Lineage::Version& other
 
 }  // namespace
 
+bool surely_has_other_id(const CheckContext& context, StreamId stream, NodeId sender, NodeId receiver, Span time) {
+  if (context.versions.empty()) return false;
+  const Lineage::Thing thing{true, context.versions.original_of(stream)};
+  const Span lately = between(start_of(time) - kCatchingUp, end_of(time));
+  bool has_any = false;
+  for (const auto& [sending, sent] : spans_of(context.runs.at(sender))) {
+    for (const auto& [playing, played] : spans_of(context.runs.at(receiver))) {
+      if (!intersects(sending, lately) || !intersects(playing, lately)) continue;
+      const Lineage::Version* there = context.lineage.find(sent.version);
+      const Lineage::Version* here = context.lineage.find(played.version);
+      if (!there || !here) return false;
+      if (there->birth_of(thing) == here->birth_of(thing) && !has_other_inputs(*there, *here, stream)) return false;
+      has_any = true;
+    }
+  }
+  return has_any;
+}
+
 Spans misread_file(const CheckContext& context, StreamId stream, NodeId receiver) {
   if (media::is_foreign(stream) || context.versions.empty()) return {};
   const StreamId original = context.versions.original_of(stream);

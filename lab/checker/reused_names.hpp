@@ -9,6 +9,9 @@ namespace corvane::checker {
 /// is not the show's first, or the show has forked or been reset.
 Spans with_other_ids(const CheckContext& context, StreamId stream, NodeId sender, NodeId receiver);
 
+/// Whether all that the sender can have sent during `time` had an id that the receiver's show does not give the stream.
+bool surely_has_other_id(const CheckContext& context, StreamId stream, NodeId sender, NodeId receiver, Span time);
+
 /// The laboratory reads a file as if every earlier apply had been accepted, and has its converters carry another
 /// stream where it then finds a mistake. This is when an end may go by such a file, though a controller has accepted
 /// one with just its streams and names, and none has ever given this stream another name.

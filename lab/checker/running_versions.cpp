@@ -257,7 +257,7 @@ TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeI
   if (!took_effect(apply)) return TrueTime::never();
   // What a later apply says is switched off is off for this one too.
   const auto ended_the_wait = [&](const Request* it) {
-    return it->asked.switched_off && apply.accepted < it->accepted && it->accepted <= apply.closed;
+    return it->says_is_off(node) && apply.accepted < it->accepted && it->accepted <= apply.closed;
   };
   if (apply.settled.contains(node) && std::ranges::none_of(context.requests.applies(), ended_the_wait))
     return apply.closed + 1ms;
@@ -273,6 +273,16 @@ TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeI
   const bool is_unknown =
       boot.kind == BootKind::spare && version.nodes.contains(node) && version.nodes.at(node).name != boot.key;
   return is_unknown || !knows_the_box(context, apply.version, node) ? TrueTime::never() : told;
+}
+
+bool may_be_beyond_recall(const CheckContext& context, const Request& apply, TrueTime at) {
+  if (!contains(context.apply_lost.at(&apply), at.ns)) return false;
+  const auto meanwhile = [&](TrueTime loss) { return apply.accepted <= loss && loss <= at; };
+  for (NodeId node = 0; node < context.node_count(); ++node) {
+    const bool keeps_show = context.is_device(node) || context.is_grandmaster(node);
+    if (keeps_show && std::ranges::any_of(context.history.node(node).lost_disks, meanwhile)) return true;
+  }
+  return false;
 }
 
 std::vector<const ShowVersion*> versions_during(const CheckContext& context, NodeId node, Span span) {

@@ -15,6 +15,9 @@ void work_out_running_versions(CheckContext& context);
 /// has been in touch with a controller that has it. Never, if it was not acknowledged.
 TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeId node);
 
+/// Whether the store is without `apply` at `at`, and some node has lost a disk on which it may have kept the show.
+bool may_be_beyond_recall(const CheckContext& context, const Request& apply, TrueTime at);
+
 /// The versions that `node` may be running at any time in `span`.
 std::vector<const ShowVersion*> versions_during(const CheckContext& context, NodeId node, Span span);
 

@@ -6,6 +6,7 @@
 
 #include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
+#include "checker/running_versions.hpp"
 
 namespace corvane::checker {
 namespace {
@@ -21,18 +22,34 @@ bool same_sources(const CheckContext& context, const Spell& one, const Spell& ot
   return feed.sounds_like(context.versions.original_of(other.feed));
 }
 
+/// Whether the apply can have touched the route: its outputs, its streams, or its node's whole table.
+bool may_touch(const CheckContext& context, const Request& apply, NodeId receiver, const Feed& feed) {
+  if (apply.version == 0) return false;
+  const ShowChange change(context.versions, show_before(context, apply.version), apply.head.scene, receiver);
+  const auto meets_it = [&](const Feed& it) { return intersects(it.outputs(), feed.outputs()); };
+  const auto backups = change.backups_in_files(feed.first, feed.stream, feed.first + feed.shift);
+  return change.outputs() < feed.end || feed.either_source([&](StreamId it) { return change.alters(it); }) ||
+         std::ranges::any_of(change.added(), meets_it) || std::ranges::any_of(change.dropped(), meets_it) ||
+         (backups && backups->first != backups->second);
+}
+
 /// By a revert, or by two changes that took a source away and brought it back too soon to be heard.
-bool may_have_reverted(const CheckContext& context, NodeId receiver, Span time) {
+bool may_have_reverted(const CheckContext& context, NodeId receiver, const Feed& feed, Span time) {
+  using evidence::Deed;
   std::size_t changes = 0;
   for (const Request& request : context.requests.all()) {
     if (!intersects(between(request.first_asked, request.closed), time) || request.was_refused()) continue;
-    if (request.head.deed == evidence::Deed::withdraw && request.is_acknowledged() &&
-        !request.settled.contains(receiver))
+    const Deed deed = request.head.deed;
+    if (deed == Deed::keep || deed == Deed::reset) return true;
+    if (request.is_apply() ? !may_touch(context, request, receiver, feed)
+                           : request.is_acknowledged() && !request.settled.contains(receiver))
       continue;
-    if (request.head.deed >= evidence::Deed::apply_removing) return true;
-    changes += request.head.deed == evidence::Deed::recall || request.is_apply();
-    if (request.head.deed != evidence::Deed::patch || !request.edits.contains(receiver)) continue;
+    if (deed == Deed::withdraw || deed == Deed::apply_removing) return true;
+    changes += deed == Deed::recall || deed == Deed::apply;
+    if (deed != Deed::patch || !request.edits.contains(receiver)) continue;
     for (const evidence::Edited& edit : request.edits.at(receiver)) {
+      // An edit for a whole route names one output, and that route may have been wider then.
+      if (edit.channels != 0 && !intersects(Span{edit.output, edit.output + edit.channels}, feed.outputs())) continue;
       if (edit.verb == control::Verb::revert) return true;
       changes += edit.verb != control::Verb::delay;
     }
@@ -54,7 +71,7 @@ std::string fault_in(const CheckContext& context, const Rack& rack, const Spell&
   const TrueTime ended = std::min(last.stopped, end_of(history.lives[last.life]));
   const TrueTime since = was_on_backup ? last.on_backup_since : last.started;
   const Span time = between(since, next.started + 1ns);
-  if (may_have_reverted(context, rack.node, time)) return {};
+  if (may_have_reverted(context, rack.node, context.versions.original_of(last.feed), time)) return {};
   const bool is_unsaved = ended < first_clear(history.frozen, since, keeping) || may_have_other_table(rack, time);
   if (excuse_if(context.report, "unsaved-failover", is_unsaved)) return {};
   return was_on_backup ? "left its backup source, though nobody had reverted it"

@@ -69,10 +69,13 @@ bool ShowVersions::concerns(const evidence::Record& record) {
          holds_alternative<ShowMistake>(fact) || holds_alternative<ShowStreamName>(fact) ||
          holds_alternative<ShowForm>(fact) || holds_alternative<ShowNodeName>(fact) ||
          holds_alternative<AddedVoter>(fact) || holds_alternative<ShowDelay>(fact) ||
-         holds_alternative<ShowNodeLatency>(fact) || holds_alternative<ShowRestored>(fact);
+         holds_alternative<ShowNodeLatency>(fact) || holds_alternative<ShowRestored>(fact) ||
+         holds_alternative<Carries>(fact);
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
+  if (const auto* it = std::get_if<evidence::Carries>(&record.fact))
+    return void(always_a_file_.try_emplace(it->stream, true).first->second &= it->file);
   if (!note(record)) report_.evidence.add({record.at, "a version of the show", "names something that there cannot be"});
   if (!holds_alternative<evidence::OtherSource>(record.fact)) other_source_.reset();
 }

@@ -67,6 +67,9 @@ class ShowVersions {
   /// No version lists somebody else's stream.
   bool is_listed(StreamId stream) const { return originals_.contains(stream); }
 
+  /// Whether every version gives a WAV file to this form, which the manifest lacks.
+  bool is_always_a_file(StreamId form) const { return always_a_file_.contains(form) && always_a_file_.at(form); }
+
   /// Zero for pictures. Empty for somebody else's stream.
   std::optional<int> channels_of(StreamId form) const;
   bool has(const ShowVersion& version, StreamId stream) const;
@@ -93,6 +96,7 @@ class ShowVersions {
   std::map<NodeId, Duration> longest_own_latencies_;
   std::map<evidence::NameKey, ShowVersion> versions_;
   std::map<StreamId, StreamId> originals_;
+  std::map<StreamId, bool> always_a_file_;
   std::map<StreamId, int> unforeseen_;  ///< the channels of forms that the manifest lacks
   std::map<NodeId, std::map<TrueTime, evidence::BootsWith>> boots_;
 };

@@ -248,7 +248,10 @@ class Replay {
     const auto kept = context_.kept_tables.find(tenure.device);
     const bool is_outdated =
         said.cause == TableCause::loaded && kept != context_.kept_tables.end() && kept->second.from_store;
-    return said.table == 0 || is_outdated ? device.steps.blank() : tenure.owed;
+    if (said.table == 0 || is_outdated) return device.steps.blank();
+    if (context_.report.manifest.world == "sim" && context_.kept_tables.empty())
+      context_.report[Promise::keep].add({now_, context_.name(tenure.cables), "has a table that no step had made"});
+    return tenure.owed;
   }
 
   /// Once no copy of its effect is left, a retry may be refused. Once none of its refusal is, an old store may run it.
@@ -437,6 +440,21 @@ class Replay {
     step.touched = touched;
     step.after = effect->after;
     end_replaced(tenure, last, key);
+    if (request.is_apply()) end_dropped(tenure, request);
+  }
+
+  /// A route that the file drops may not play on either, under a swap that still waits for its stream.
+  void end_dropped(Tenure& tenure, const Request& apply) {
+    if (apply.head.deed == Deed::keep) return;
+    const ShowChange change(context_.versions, show_before(context_, apply.version), apply.head.scene, tenure.device);
+    const std::int64_t step = devices_.at(tenure.device).steps.number_of(TableCause::took_show, apply.version);
+    for (const Feed& feed : change.dropped()) {
+      Spans outputs = tenure.replaced_routes().allowing(feed) & feed.outputs();
+      for (const Feed& it : change.added()) {
+        if (it.stream == feed.stream) outputs -= it.outputs();
+      }
+      end_replaced(tenure, outputs, [step](const Spans& had) { return !contains(had, step); });
+    }
   }
 
   /// An apply does not wait for a table that it will leave as it is, once the requests before it have been taken.
@@ -591,7 +609,13 @@ class Replay {
     const bool is_apply = cause == TableCause::took_show;
     Spans outputs = is_apply ? differences(effect->before, effect->after) : effect->touched;
     // One step may have taken in several versions, and the swaps of an earlier one may still be waiting.
-    if (is_apply && effect->earlier_show != show_before(context_, key)) outputs &= effect->after.silent;
+    if (is_apply && effect->earlier_show != show_before(context_, key)) {
+      const ShowChange change(context_.versions, show_before(context_, key), context_.lineage.show_of(key),
+                              tenure.device);
+      Spans own = effect->after.silent;
+      for (const Feed& feed : change.added()) own += feed.outputs();
+      outputs &= own;
+    }
     end_replaced(tenure, outputs,
                  [step = steps.number_of(cause, key)](const Spans& had) { return !contains(had, step); });
     // The acknowledgement also says that both networks bring those streams.

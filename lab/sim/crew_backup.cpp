@@ -14,7 +14,9 @@ std::shared_ptr<const Backup> back_up(const control::ControllerApi& desk) {
   const std::vector<control::ListedDevice> devices = desk.devices();
   if (std::ranges::any_of(devices, &control::ListedDevice::may_have_more)) return nullptr;
   const show::Show running = show::from_document(desk.show()->document).value();
-  return std::make_shared<Backup>(backup_of(running, snapshot_of(devices, desk.scenes())));
+  auto backup = std::make_shared<Backup>(backup_of(running, snapshot_of(devices, desk.scenes())));
+  if (desk.show_backing() != control::ControllerApi::Backing::confirmed) backup->unheard = {"A keeper of the show"};
+  return backup;
 }
 
 control::Reply restore(control::ControllerApi& desk, control::Request request, const Backup& backup) {

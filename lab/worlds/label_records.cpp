@@ -28,15 +28,15 @@ Labelled with_text(Labelled place, const std::string& text) {
 template <class Thing>
 void add_asked(const std::vector<Thing>& running, const std::vector<Thing>& next, const std::vector<Thing>& file,
                std::vector<Labelled>& asked) {
-  for (std::size_t each = 0; each < running.size(); ++each) {
-    const show::Labels& old = running[each].labels;
-    if (old.texts.empty()) continue;
+  for (std::size_t each = 0; each < next.size(); ++each) {
+    const bool is_new = each >= running.size() || running[each].removed;
+    const show::Labels old = is_new ? show::Labels{} : running[each].labels;
     const show::Labels last_file{old.in_file.value_or(old.texts)};
     const show::Labels written =
         next[each].removed ? show::Labels{} : std::ranges::find(file, next[each].name, &Thing::name)->labels;
-    for (std::size_t index = 0; index < old.texts.size(); ++index) {
+    for (std::size_t index = 0; index < std::max(old.texts.size(), written.texts.size()); ++index) {
       if (index >= width_of(next[each]) || written.in_file || label_at(written, index) != label_at(last_file, index))
-        asked.push_back(with_text(place_of(running[each], index), label_at(written, index)));
+        asked.push_back(with_text(place_of(next[each], index), label_at(written, index)));
     }
   }
 }

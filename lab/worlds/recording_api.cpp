@@ -8,6 +8,7 @@
 #include "control/table/settings.hpp"
 #include "media/description.hpp"
 #include "patch_files/show_then_patch.hpp"
+#include "show/box_names.hpp"
 #include "show/document.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
@@ -95,11 +96,24 @@ void RecordingApi::follow_show() const {
     }
   }
   const evidence::VersionId leads = stored->version > 0 && desk_.leadership().leading ? stored->digest : 0;
+  if (const control::Ticket ticket = desk_.ticket(); ticket != 0 && std::exchange(ticket_, ticket) != ticket)
+    write(evidence::Ticketed{0, ticket});
   if (std::exchange(leads_, leads) == leads) return;
+  next_confirmation_ = {};
   if (leads == 0) return write(evidence::Leads{});
   const bool is_first = stored->request == 0 && show_records_.is_first(show_);
   show_records_.write_version(*stored, show_, is_first ? evidence::kFirstShow : show_records_.write(show_, now_()),
                               now_());
+}
+
+control::ControllerApi::Backing RecordingApi::show_backing() const {
+  const Backing backing = desk_.show_backing();
+  follow_show();
+  if (backing == Backing::confirmed && leads_ != 0 && now_() >= next_confirmation_) {
+    next_confirmation_ = now_() + 1s;
+    write(evidence::Confirmed{leads_});
+  }
+  return backing;
 }
 
 bool RecordingApi::order(NodeId node, control::Order order) {
@@ -117,6 +131,22 @@ evidence::NameKey RecordingApi::record_show_of(const control::ApplyShow& apply) 
   return show_records_.write(next.value_or(show_), now_());
 }
 
+void RecordingApi::record_asked(const control::Request& request) const {
+  const auto* apply = std::get_if<control::ApplyShow>(&request.action);
+  const bool names_any_as_off = apply && !apply->switched_off.empty();
+  write(evidence::Asked{digest_of_request(request), request.ticket.has_value(), names_any_as_off});
+  if (request.ticket) write(evidence::Ticketed{key_of(request.id), *request.ticket});
+  if (!names_any_as_off || std::ranges::count(apply->switched_off, control::ApplyShow::kEverything) > 0) return;
+  const auto is_named = [&](const std::string& name) { return std::ranges::count(apply->switched_off, name) > 0; };
+  const std::vector<std::vector<std::string>> boxes = box_names_of(show_);
+  for (const auto& [name, number] : nodes_) {
+    const auto node = std::ranges::find(show_.nodes, name, &show::Node::name);
+    if (is_named(name) ||
+        (node != show_.nodes.end() && std::ranges::any_of(boxes[node - show_.nodes.begin()], is_named)))
+      write(evidence::SwitchedOff{number});
+  }
+}
+
 void RecordingApi::record(const control::Request& request, bool accepted) const {
   evidence::Requested head{.request = key_of(request.id), .emergency = request.emergency};
   if (request.at) head.ahead = *request.at - desk_.show_time().value_or(*request.at);
@@ -124,9 +154,7 @@ void RecordingApi::record(const control::Request& request, bool accepted) const 
     head.deed = deed;
     if (!scene.empty()) head.scene = key_of(scene);
     write(head);
-    const auto* apply = std::get_if<control::ApplyShow>(&request.action);
-    write(
-        evidence::Asked{digest_of_request(request), request.ticket.has_value(), apply && !apply->switched_off.empty()});
+    record_asked(request);
   };
   const auto write_edits = [&](const std::vector<control::Edit>& edits) {
     for (const control::Edit& edit : edits) {

@@ -30,7 +30,7 @@ class RecordingApi final : public control::ControllerApi {
   std::vector<control::Fork> forks() const override { return desk_.forks(); }
   control::Ticket ticket() const override { return desk_.ticket(); }
   bool may_have_old_show() const override { return desk_.may_have_old_show(); }
-  Backing show_backing() const override { return desk_.show_backing(); }
+  Backing show_backing() const override;
   std::vector<control::Stranger> strangers() const override { return desk_.strangers(); }
   std::vector<control::ListedDevice> devices() const override { return desk_.devices(); }
   std::vector<control::ListedScene> scenes() const override { return desk_.scenes(); }
@@ -64,6 +64,7 @@ class RecordingApi final : public control::ControllerApi {
   void follow_show() const;
   evidence::NameKey record_show_of(const control::ApplyShow& apply) const;
   void record(const control::Request& request, bool accepted) const;
+  void record_asked(const control::Request& request) const;
   void record(control::Edit edit) const;
   void record(const control::OutputEdit& edit) const;
   void record(const control::Reply& reply) const;
@@ -80,6 +81,8 @@ class RecordingApi final : public control::ControllerApi {
   mutable show::Show show_;
   mutable std::map<std::string, NodeId> nodes_;
   mutable evidence::VersionId leads_ = 0;
+  mutable control::Ticket ticket_ = 0;
+  mutable TrueTime next_confirmation_;                 ///< none is written before this, unless the version changes
   std::set<std::pair<NodeId, std::uint64_t>> orders_;  ///< that have been written
 
   /// What has been written already, by request and order, so that a retry adds nothing.

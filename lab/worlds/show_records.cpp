@@ -96,6 +96,7 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     if (!media::is_foreign(number_of(stream.media))) continue;
     const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
     facts.emplace_back(evidence::ShowForm{number_of(stream.media), audio ? audio->channels : std::uint16_t{0}});
+    facts.emplace_back(evidence::Carries{number_of(stream.media), !stream.wav.empty()});
   }
   const auto file = std::ranges::find(inventory_.files, &version, [](const auto& it) { return &it.show; });
   if (file != inventory_.files.end()) {

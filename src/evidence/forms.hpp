@@ -67,6 +67,10 @@ inline auto form(Edited& r)              { return Form("edit", r.verb, r.receive
 inline auto form(control::TableChange& r){ return Form("table-step", r.cause, r.table, r.key, r.done, r.cue, r.accepted); }
 inline auto form(Runs& r)                { return Form("runs", r.version, r.node, r.box); }
 inline auto form(Asked& r)               { return Form("asked", r.digest, r.ticket, r.switched_off); }
+inline auto form(Carries& r)             { return Form("carries", r.stream, r.file); }
+inline auto form(SwitchedOff& r)         { return Form("switched-off", r.node); }
+inline auto form(Ticketed& r)            { return Form("ticket", r.request, r.ticket); }
+inline auto form(Confirmed& r)           { return Form("confirmed", r.version); }
 inline auto form(KeepsDelay&)            { return Form("keeps-delay"); }
 inline auto form(Leads& r)               { return Form("leads", r.version, r.show, r.request, r.birth); }
 inline auto form(Descends& r)            { return Form("descends", r.version, r.ancestor); }

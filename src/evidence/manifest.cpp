@@ -106,6 +106,7 @@ Result<> save(const Manifest& manifest, const std::filesystem::path& file) {
   for (NodeId node = 0; node < manifest.show.nodes.size(); ++node) {
     nlohmann::json& entry = stored["show"]["nodes"][node];
     entry["delay_samples"] = manifest.show.nodes[node].delay_samples;
+    entry["outputs"] = manifest.show.nodes[node].outputs;
     if (manifest.show.nodes[node].may_lead) entry["grandmaster"] = true;
     if (const auto own = show::own_latency_of(manifest.show, manifest.show.nodes[node])) entry["latency"] = *own;
   }
@@ -126,6 +127,7 @@ Result<Manifest> load_manifest(const std::filesystem::path& file) {
     for (NodeId node = 0; node < manifest.show.nodes.size(); ++node) {
       const nlohmann::json& entry = stored["show"]["nodes"][node];
       manifest.show.nodes[node].delay_samples = entry.value("delay_samples", 0);
+      manifest.show.nodes[node].outputs = entry.value("outputs", std::uint16_t{0});
       manifest.show.nodes[node].may_lead = entry.value("grandmaster", false);
       if (entry.contains("latency")) manifest.show.nodes[node].own_latency.value = entry["latency"].get<Duration>();
     }

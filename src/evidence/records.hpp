@@ -268,6 +268,22 @@ struct Asked {
   bool switched_off = false;  ///< an apply that need not wait for some nodes
 };
 
+/// Follows an Asked for each node that the apply names as switched off. There is none if it says so of all.
+struct SwitchedOff {
+  NodeId node = 0;
+};
+
+/// Follows an Asked whose client sent this ticket. With no request, the leader gives it out from now on.
+struct Ticketed {
+  NameKey request = 0;
+  std::uint64_t ticket = 0;
+};
+
+/// The controller has told a client, as it must before a backup or an export, that its show is the plant's latest.
+struct Confirmed {
+  std::uint64_t version = 0;
+};
+
 struct Edited {
   control::Verb verb = control::Verb::add;
   NodeId receiver = 0;
@@ -436,6 +452,13 @@ struct ShowNodeLatency {
   Duration latency{};
 };
 
+/// What a stream that the manifest lacks carries. After a ShowForm, that is what the version asks for. From a sender,
+/// it has captured the test signal for it.
+struct Carries {
+  StreamId stream = 0;
+  bool file = false;
+};
+
 /// Follows a ShowStream whose sender and format no file of the run foresaw, and which the manifest therefore lacks.
 struct ShowForm {
   StreamId stream = 0;
@@ -576,7 +599,8 @@ using Fact =
                  LatencyChanged, ShowLatency, ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving,
                  Sealed, Muted, Missed, AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange,
                  Runs, Asked, KeepsDelay, ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay, FedFrom,
-                 LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting, ShowNodeLatency, OtherSource, ShowRestored>;
+                 LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting, ShowNodeLatency, OtherSource, ShowRestored,
+                 SwitchedOff, Ticketed, Confirmed, Carries>;
 
 struct Record {
   TrueTime at;

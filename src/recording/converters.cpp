@@ -57,6 +57,12 @@ inline StreamId Converters::meant_by(StreamId stream) const {
   return stream;
 }
 
+void Converters::note_test_signal(StreamId stream, TrueTime at) {
+  auto* const place = std::ranges::find_if(with_test_signal_, [&](StreamId it) { return it == stream || it == 0; });
+  if (place != with_test_signal_.end() && std::exchange(*place, stream) != stream)
+    evidence_.write({at, evidence::Carries{stream, false}});
+}
+
 bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, MutableBytes content) {
   const StreamId stream = numbers_.of(sent);
   const media::Cadence cadence(sent.format);
@@ -66,6 +72,7 @@ bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, 
 
   if (known_ && !content.empty()) {
     known_->render(meant_by(stream), sent.format, packet, cadence.stamp(packet), content);
+    if (media::is_foreign(stream)) note_test_signal(stream, now.at);
   } else {
     std::ranges::fill(content, 0);
   }

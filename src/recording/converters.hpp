@@ -44,6 +44,7 @@ class Converters final : public platform::Converters {
 
  private:
   StreamId meant_by(StreamId stream) const;
+  void note_test_signal(StreamId stream, TrueTime at);
   bool is_intact(const media::Block& block, StreamId stream);
   void tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at);
   void tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at);
@@ -56,6 +57,7 @@ class Converters final : public platform::Converters {
   bool muted_ = false;
   std::vector<media::OutputLevel> levels_;
   std::vector<show::Meaning> meanings_;
+  std::array<StreamId, 64> with_test_signal_{};  ///< the first streams that the manifest lacks and that were given it
 
   /// Which content `expected_` holds. A desk has a route for each channel of a packet.
   struct Rendered {
