@@ -93,10 +93,13 @@ class Plant:
         return done
 
     def status(self):
-        """In lockstep the launcher does not answer while it waits for stalled nodes, and a command waits only 10 s."""
-        ends, done = time.monotonic() + PATIENCE_S * (not WALL_CLOCK), self.ask("status", "--json")
-        while "did not answer" in done.stderr and time.monotonic() < ends:
-            done = self.ask("status", "--json")
+        """In lockstep the launcher does not answer while it waits for stalled nodes, and a command waits only 10 s.
+        The launcher waits 1 s for a stalled command, so no stall explains a request that fails sooner than that."""
+        ends = time.monotonic() + PATIENCE_S * (not WALL_CLOCK)
+        while True:
+            asked, done = time.monotonic(), self.ask("status", "--json")
+            if "did not answer" not in done.stderr or not asked + 1 <= time.monotonic() < ends:
+                break
         assert done.returncode == 0, done.stderr
         return json.loads(done.stdout)
 

@@ -2,12 +2,13 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import json
 import socket
 
 import contract
 import pytest
-from live import PATIENCE_S, eventually, rig_module
+from live import PATIENCE_S, Deadline, eventually, rig_module, sleep
 from patching import add, patchable, playing, remove
 from product import Run, corvane
 
@@ -249,25 +250,33 @@ def test_concurrent_edits_of_one_output_end_as_the_last_in_the_log_says(plant, a
     assert [route["delay_samples"] for route in api.get("/routes?receiver=wedge-1")["routes"]] == [last]
 
 
+def edit_while_blue_is_cut(plant, api, request):
+    """The answer that comes 0.3 s after the log has an edit, and the answer to an emergency edit.
+
+    Rig time does not wait for this process, so there are none if it was held up until the cut had ended."""
+    api.acknowledged(add("drums", "wedge-2"))
+    cut = Deadline(2.5)
+    plant.fault("cut", "link=wedge-2.blue", "carrier_down=true", "for=2.5s")
+    edit = "route", "add", "vocal", "wedge-2", "--id", request, "--wait"
+    eventually(lambda: plant.ask(*edit, "0.01") and api.send("GET", f"/requests/{request}?wait_ms=0").status != 404, every=0)
+    sleep(0.3)
+    waiting = eventually(lambda: (done := plant.ask(*edit, "0.01")).stdout and done, every=0)
+    emergency = plant.ask("route", "add", "keys", "wedge-2:3", "--emergency")
+    return not cut.has_passed() and (request, waiting, emergency)
+
+
 def test_an_edit_is_pending_while_blue_is_cut_and_the_event_stream_tells_when_it_completes(plant, api):
-    events = api.events()
+    events, requests = api.events(), (f"waits-{number}" for number in itertools.count())
     assert next(events)[1]["leading"]
-    plant.fault("cut", "link=wedge-2.blue", "carrier_down=true", "for=8s")
-
-    def names_blue():
-        done = plant.ask("route", "add", "vocal", "wedge-2", "--id", "waits", "--wait", "0.3")
-        assert done.returncode == 1 and (done.stdout.startswith("pending") or "may yet take effect" in done.stderr), done
-        return "blue" in done.stdout
-
-    eventually(names_blue)
-    done = plant.ask("route", "add", "keys", "wedge-2:3", "--emergency")
-    assert done.returncode == 3 and done.stdout.startswith("unprotected"), done.stdout
+    request, waiting, emergency = eventually(lambda: edit_while_blue_is_cut(plant, api, next(requests)), seconds=PATIENCE_S)
+    assert waiting.returncode == 1 and waiting.stdout.startswith("pending") and "blue" in waiting.stdout, waiting
+    assert emergency.returncode == 3 and emergency.stdout.startswith("unprotected"), emergency.stdout
     api.acknowledged(add("vocal", "wedge-3"))
 
     seen = set()
     for kind, data in events:
         seen.add((kind, data.get("kind") or data.get("outcome")))
-        if data.get("id") == "waits" and data["outcome"] != "pending":
+        if data.get("id") == request and data["outcome"] != "pending":
             break
     assert data["outcome"] == "acknowledged"
     assert seen >= {("request", "pending"), ("request", "unprotected"), ("table", None), ("incident", "carrier")}

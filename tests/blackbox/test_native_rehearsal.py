@@ -186,12 +186,10 @@ def test_a_handover_that_is_ordered_through_the_api_is_not_taken_for_a_second_le
     with socket.create_server(("127.0.0.1", 0)) as probe:
         api = f"127.0.0.1:{probe.getsockname()[1]}"
     show = SHOW.replace('"gm", switch = "core", priority1 = 100', '["gm", "gm-2"], switch = "core", priority1 = [100, 110]')
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        playing = pool.submit(rehearse, tmp_path, show, 'duration = "30s"', "--native", "--api", api)
-        concurrent.futures.wait([playing], 20)
-        if corvane("order", "take-over", "gm-2", "--controller", f"http://{api}").returncode != 0:
-            pytest.skip("this host was too slow to give the order while the night lasted")
-    run = playing.result()
+    # One script on the fake clock starts both, so the order comes 20 s into the night on any host.
+    script = f'"$@" & sleep 20; "$1" order take-over gm-2 --controller http://{api}; wait $!'
+    with open_pace("deadlines", tmp_path) as pace:
+        run = rehearse(tmp_path, show, 'duration = "30s"', "--native", "--api", api, prefix=(*pace.prefix, "sh", "-c", script, "sh"))
     assert records(run, "control", "ordered")
     delays = re.findall(r"led as well as \S+, ([\d.]+) s after the last fault", run.stdout)
     assert all(float(each) * SECOND < int(records(run, "control", "ordered")[0][0]) - SECOND for each in delays), run.stdout

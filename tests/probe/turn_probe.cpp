@@ -160,6 +160,14 @@ void on_system_call(int, siginfo_t* signal, void* context) {
   r[REG_RAX] = untrapped_call(r[REG_RDI], r[REG_RSI], r[REG_RDX], r[REG_R10], r[REG_R8], r[REG_R9], call);
 }
 
+/// The rig's cables make millions of some calls, which therefore pass unseen. An installed node's are all recorded.
+std::uint32_t unless_installed(std::uint32_t call) {
+  for (char** word = words; *word; ++word) {
+    if (std::string_view(*word) == "--umbilical") return call;
+  }
+  return SYS_rt_sigreturn;
+}
+
 bool trap_system_calls() {
   struct sigaction action {};
   action.sa_sigaction = on_system_call;
@@ -169,8 +177,8 @@ bool trap_system_calls() {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, instruction_pointer)),
       BPF_JUMP(BPF_JMP | BPF_JEQ, untrapped, 5, 0),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_recvfrom, 3, 0),  // the rig's cables make millions of these two
-      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_sendmmsg, 2, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, unless_installed(SYS_recvfrom), 3, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, unless_installed(SYS_sendmmsg), 2, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_rt_sigreturn, 1, 0),
       BPF_STMT(BPF_RET, SECCOMP_RET_TRAP),
       BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
