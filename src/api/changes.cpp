@@ -137,7 +137,7 @@ class Changes {
       const std::string effect =
           urgency == Urgency::mute
               ? fmt::format("it is being sent to {} receiver{}, but is not saved", receivers, receivers == 1 ? "" : "s")
-              : "it takes back only the unsaved mutes that this controller has sent";
+              : "it takes back only mutes that are not saved";
       // It has no outcome, since a leader that this controller cannot see may give the same client one.
       call.refuse(503, "no controller is known to lead: " + effect);
     };

@@ -65,6 +65,17 @@ def test_a_mute_acts_without_etcds_quorum_and_no_other_edit_does(tmp_path, has_l
     assert spells_of_sound(tmp_path / "out" / "listen" / "array.wav") == 3
 
 
+def test_a_standbys_mute_reaches_outputs_that_its_file_lacks(tmp_path):
+    with two_controllers(tmp_path) as plant:
+        wider = tmp_path / "wider.toml"
+        wider.write_text((tmp_path / "show.toml").read_text().replace("outputs = 8", "outputs = 10"))
+        plant.leader()
+        assert plant.rig.ask("show", "apply", wider, "--wait", PATIENCE_S).returncode == 0
+        plant.edit_with_no_quorum(False, {"muted": True})
+        eventually(lambda: plant.levels() == {(True, 0)})
+        assert len(plant.leader().get("/outputs?receiver=array")["outputs"]) == 10
+
+
 @pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
 def test_a_standbys_mute_reaches_a_spare_without_etcds_quorum(tmp_path):
     with two_controllers(tmp_path, "--also", tmp_path / "show.toml") as plant:

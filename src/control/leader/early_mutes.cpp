@@ -14,9 +14,11 @@ constexpr Duration kBetweenBursts = 500us;
 constexpr int kMostMutes = 32;
 
 /// The newest first. Each leaves out the outputs that a later entry unmutes.
-proto::EarlyMutes mutes_for(const Mirror& mirror, const Status& status) {
+proto::EarlyMutes mutes_for(const Mirror& mirror) {
   proto::EarlyMutes early;
   std::vector<bool> unmuted(mirror.device().outputs);
+  // What an earlier leader accepted may have come before a mute that the receiver holds.
+  std::vector<bool> unmuted_in_this_term(unmuted.size());
   const Mailbox::Entries& entries = mirror.mailbox().entries();
   for (auto each = entries.rbegin(); each != entries.rend() && early.mutes_size() < kMostMutes; ++each) {
     const proto::Op& op = each->second.op;
@@ -30,6 +32,7 @@ proto::EarlyMutes mutes_for(const Mirror& mirror, const Status& status) {
       for (std::size_t index = span.output(); index < std::min<std::size_t>(span.output() + span.count(), muted.size());
            ++index) {
         if (!unmuted[index]) (edit->value() != 0 ? muted : unmuted)[index] = true;
+        if (edit->value() == 0 && !each->second.inherited) unmuted_in_this_term[index] = true;
       }
     }
     if (!mutes_any) continue;
@@ -38,7 +41,7 @@ proto::EarlyMutes mutes_for(const Mirror& mirror, const Status& status) {
     mute.set_digest(op.digest());
     *mute.mutable_outputs() = ranges_of(muted);
   }
-  if (!status.held_mutes.empty()) *early.mutable_unmuted() = ranges_of(unmuted);
+  *early.mutable_unmuted() = ranges_of(unmuted_in_this_term);
   return early;
 }
 
@@ -60,7 +63,7 @@ LocalTime EarlyMuteSender::run(const Mirrors& mirrors, const Plant& plant, KeySe
       if (line_free >= now + kLongestBurst) return due_ = now + kBetweenBursts;
       const Mirror& mirror = mirrors.at(receiver);
       const std::optional<Status>& status = mirror.link().status();
-      proto::EarlyMutes early = status ? mutes_for(mirror, *status) : proto::EarlyMutes{};
+      proto::EarlyMutes early = status ? mutes_for(mirror) : proto::EarlyMutes{};
       if (early.mutes().empty() && early.unmuted().empty()) {
         each = repeats_.erase(each);
         continue;

@@ -45,26 +45,30 @@ std::size_t LeaderlessMutes::submit(const Request& request, LocalTime now) {
   return parts.size();
 }
 
-/// A retry keeps its place among the entries, and does not go again to a receiver that has had it.
+/// A retry keeps its place among the entries, and does not go again to a receiver that has had it in this life.
 void LeaderlessMutes::add(const Plant::Device& device, Entry entry, const std::vector<const OutputEdit*>& edits,
                           LocalTime now) {
   std::deque<Entry>& entries = entries_[device.uid];
   Delivery& delivery = deliveries_[device.uid];
   delivery.until = entry.until = now + kPatience;
+  delivery.answers = 0;
+  delivery.poll.restart();
   const auto is_same = [&](const Entry& it) { return it.request == entry.request && it.digest == entry.digest; };
   if (const auto known = std::ranges::find_if(entries, is_same); known != entries.end()) {
-    if (delivery.copies == 0) known->until = entry.until;
+    // An unmute must not arrive after a later mute.
+    if (&*known == &entries.back() || std::ranges::count(known->unmuted, true) == 0) known->until = entry.until;
     return;
   }
-  delivery.copies = 0;
-  delivery.poll.restart();
   if (entries.size() == kMostEntries) entries.pop_front();
   Entry& added = entries.emplace_back(std::move(entry));
-  added.outputs.resize(device.outputs);
-  std::vector<bool> unmuted(device.outputs);
+  added.outputs.resize(kAllOutputs.count);
+  std::vector<bool>& unmuted = added.unmuted;
+  unmuted.resize(kAllOutputs.count);
   for (const OutputEdit* edit : edits) {
     added.names.insert(edit->receiver);
-    for (const Span span : spans_set_by(*edit, device.outputs, device.displays)) {
+    // The receiver may have gained outputs that this controller does not know of.
+    const bool is_whole = edit->output == 0 && !edit->channels;
+    for (const Span span : is_whole ? std::vector{kAllOutputs} : spans_set_by(*edit, device.outputs, device.displays)) {
       std::fill_n(added.outputs.begin() + span.first, span.count, edit->value != 0);
       std::fill_n(unmuted.begin() + span.first, span.count, edit->value == 0);
     }
@@ -74,6 +78,7 @@ void LeaderlessMutes::add(const Plant::Device& device, Entry entry, const std::v
       if (!unmuted[index] || !each.outputs[index]) continue;
       each.outputs[index] = false;
       each.until = delivery.until;
+      each.copies = 0;
     }
   }
 }
@@ -82,27 +87,30 @@ void LeaderlessMutes::hear(Uid receiver, const Status& status, LocalTime now) {
   const auto found = deliveries_.find(receiver);
   if (found == deliveries_.end() || status.echo.life != asked_.life) return;
   Delivery& delivery = found->second;
-  if (delivery.copies == kCopies || now >= delivery.until) return;
-  ++delivery.copies;
+  if (delivery.answers == kCopies || now >= delivery.until) return;
+  ++delivery.answers;
   proto::EarlyMutes early;
   early.set_device(status.device);
   early.set_status(status.sequence);
-  for (const Entry& entry : entries_.at(receiver)) {
-    if (now >= entry.until) continue;
+  for (Entry& entry : entries_.at(receiver)) {
+    if (std::exchange(entry.sent_to, status.device) != status.device) entry.copies = 0;
+    if (now >= entry.until || entry.copies == kCopies) continue;
+    ++entry.copies;
     proto::EarlyMutes::Mute& mute = *early.add_mutes();
     mute.set_request(entry.request);
     mute.set_digest(entry.digest);
     *mute.mutable_outputs() = ranges_of(entry.outputs);
+    *mute.mutable_leaderless_unmuted() = ranges_of(entry.unmuted);
     mute.mutable_leaderless_names()->Add(entry.names.begin(), entry.names.end());
   }
-  sender_.send(receiver, early);
+  if (!early.mutes().empty()) sender_.send(receiver, early);
 }
 
 LocalTime LeaderlessMutes::run(LocalTime now) {
   LocalTime next = LocalTime::never();
   int polls = 0;
   for (auto& [receiver, delivery] : deliveries_) {
-    if (delivery.copies == kCopies || now >= delivery.until) continue;
+    if (delivery.answers == kCopies || now >= delivery.until) continue;
     if (delivery.poll.due() <= now) {
       if (now < next_burst_ || ++polls > kPollsInABurst) {
         next = now + kBetweenBursts;

@@ -12,7 +12,7 @@
 
 namespace corvane::control {
 
-/// No table is changed, so this needs no fence. An unmute takes back only the mutes that were sent from here.
+/// No table is changed, so this needs no fence. An unmute takes back only mutes that are not saved.
 class LeaderlessMutes {
  public:
   LeaderlessMutes(const Plant& plant, KeyServer& sender, Life life) : plant_(plant), sender_(sender), asked_{life, 0} {}
@@ -28,14 +28,17 @@ class LeaderlessMutes {
   struct Entry {
     RequestKey request = 0;
     std::uint64_t digest = 0;
-    std::vector<bool> outputs{};    ///< that it mutes, less those that later entries unmute
+    std::vector<bool> outputs{};  ///< that it mutes, less those that later entries unmute
+    std::vector<bool> unmuted{};
     std::set<std::string> names{};  ///< by which it means the receiver
     LocalTime until{};              ///< it is sent no later
+    Life sent_to = 0;
+    int copies = 0;  ///< to that life of the receiver
   };
 
   struct Delivery {
     LocalTime until;
-    int copies = 0;
+    int answers = 0;
     Backoff poll;
   };
 

@@ -33,6 +33,11 @@ void take_away(std::vector<bool>& outputs, const std::vector<bool>& gone) {
   }
 }
 
+bool has_receipt(const Table& table, RequestKey request, std::uint64_t digest) {
+  const proto::Receipt* receipt = table.receipt(request, digest);
+  return receipt != nullptr && is_for(*receipt, digest);
+}
+
 constexpr media::OutputLevel kLoudest{.gain = media::kMostGain};
 
 /// The ceiling that keeps `loud` down to `quiet`, and no further.
@@ -49,22 +54,29 @@ Serial next_switch(const Switcher& switcher) {
 
 // ---- Early mutes
 
-void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status, const std::string& name) {
+void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status, const Table& table) {
   if (early.device() != status.device || early.status() <= granted_after_ ||
       status.sequence - early.status() > kOldestStatus)
     return;
+  const std::string& name = table.show().name();
   for (const proto::EarlyMutes::Mute& mute : early.mutes()) {
     const std::vector<bool> outputs = outputs_in(mute.outputs());
     const auto is_own = [&](const std::string& pattern) { return name.empty() || matches(pattern, name); };
     if (!std::ranges::all_of(mute.leaderless_names(), is_own)) continue;
     const auto [place, is_new] = early_mutes_.try_emplace({mute.request(), mute.digest()}, EarlyMute{outputs});
     EarlyMute& known = place->second;
-    if (mute.leaderless_names().empty()) {
-      // What has run meanwhile came before a mute that is still in the mailbox.
-      known = {known.is_held ? outputs : known.outputs};
-    } else if (is_new) {
+    if (!mute.leaderless_names().empty()) {
+      if (!is_new || has_receipt(table, mute.request(), mute.digest())) continue;
       known.is_held = true;
+      std::vector<bool> displays;
+      mark(displays, table.show().first_display(), table.show().displays());
+      take_away(known.outputs, displays);
+      if (!name.empty()) known.outputs.resize(table.outputs().size());
+      for (auto& [request, other] : early_mutes_) take_away(other.outputs, outputs_in(mute.leaderless_unmuted()));
+      continue;
     }
+    // What has run meanwhile came before a mute that is still in the mailbox.
+    known = {.outputs = known.is_held ? outputs : known.outputs, .heard = known.heard};
     // A later unmute only ever takes outputs away, so the messages may come in any order.
     known.outputs.resize(std::min(known.outputs.size(), outputs.size()));
     for (std::size_t index = 0; index < known.outputs.size(); ++index) {
@@ -91,20 +103,32 @@ LocalTime OutputDriver::drop_early_mutes(const Table& table, LocalTime now) {
   for (auto each = early_mutes_.begin(); each != early_mutes_.end();) {
     const auto [request, digest] = each->first;
     EarlyMute& mute = each->second;
+    mute.heard = std::min(mute.heard, now);
     if (!mute.unmuted.empty()) mute.lapses = std::min(mute.lapses, now + kEarlyMuteLapses);
     const bool lapses = now >= mute.lapses;
     if (lapses) {
       take_away(mute.outputs, std::exchange(mute.unmuted, {}));
       mute.lapses = LocalTime::never();
     }
-    const proto::Receipt* receipt = table.receipt(request, digest);
-    const bool is_over =
-        (receipt && is_for(*receipt, digest)) || (lapses && std::ranges::count(mute.outputs, true) == 0);
+    const bool is_over = has_receipt(table, request, digest) || (lapses && std::ranges::count(mute.outputs, true) == 0);
     if (!is_over) next = std::min(next, mute.lapses);
     is_stale_ |= is_over || lapses;
     each = is_over ? early_mutes_.erase(each) : std::next(each);
   }
   return next;
+}
+
+bool OutputDriver::is_overtaken(const proto::Op& op, LocalTime accepted) const {
+  if (!is_of_mutes(op) || op.has_at()) return false;
+  std::vector<bool> unmuted;
+  for (const proto::Edit& edit : op.patch().edits()) {
+    if (edit.value() != 0) return false;
+    mark(unmuted, edit.route().output(), edit.route().count());
+  }
+  for (const auto& [request, mute] : early_mutes_) {
+    if (mute.is_held && mute.heard > accepted) take_away(unmuted, mute.outputs);
+  }
+  return !unmuted.empty() && std::ranges::count(unmuted, true) == 0;
 }
 
 void OutputDriver::list_held_mutes() {
@@ -217,11 +241,11 @@ Result<> OutputDriver::check_tones(const Table& table, const proto::Op& op) cons
   return {};
 }
 
-void OutputDriver::note_done(const Table& table, const proto::Op& op) {
+void OutputDriver::note_done(const Table& table, const proto::Op& op, LocalTime accepted) {
   if (const proto::Cue* cue = table.cue(op.request()); cue && op.has_at()) add_early_falls(table, *cue);
   for (const proto::Edit& edit : op.patch().edits()) {
     for (auto& [request, mute] : early_mutes_) {
-      if (sets(edit, Setting::mute) && edit.value() == 0)
+      if (sets(edit, Setting::mute) && edit.value() == 0 && mute.heard <= accepted)
         mark(mute.unmuted, edit.route().output(), edit.route().count());
     }
     if (!sets(edit, Setting::tone)) continue;

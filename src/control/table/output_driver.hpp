@@ -32,7 +32,7 @@ class OutputDriver {
   void inherit(Ceilings ceilings) { ceilings_ = std::move(ceilings); }
 
   /// `status` is the device's own.
-  void hear(const proto::EarlyMutes& early, const Status& status, const std::string& name);
+  void hear(const proto::EarlyMutes& early, const Status& status, const Table& table);
   /// The leader that is attaching the device may know nothing of the early mutes. They last until an unmute.
   void note_invitation();
   void note_grant(const Status& status);
@@ -49,8 +49,10 @@ class OutputDriver {
   bool shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample, Duration held) const;
   /// Fails if a mute that `table` does not have would silence a tone of `op`.
   Result<> check_tones(const Table& table, const proto::Op& op) const;
+  /// Whether `op` only unmutes, and mutes that came after it was `accepted` hold all its outputs.
+  bool is_overtaken(const proto::Op& op, LocalTime accepted) const;
   /// `table` has carried `op` out.
-  void note_done(const Table& table, const proto::Op& op);
+  void note_done(const Table& table, const proto::Op& op, LocalTime accepted);
 
   /// Before the outputs are given the routes of `table`.
   LocalTime run(const Table& table, const Switcher& switcher, LocalTime now);
@@ -72,6 +74,7 @@ class OutputDriver {
     bool is_held = false;                   ///< the leader that is attaching the device, or has, has not named it
     std::vector<bool> unmuted{};            ///< by requests that have run since it was last named
     LocalTime lapses = LocalTime::never();  ///< on those outputs
+    LocalTime heard = LocalTime::never();   ///< first; the next turn fills it in
   };
 
   /// An output to which a cue gives both a new source and a lower level has that level from the cue's arming.

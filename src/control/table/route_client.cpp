@@ -123,7 +123,7 @@ bool RouteClient::on_datagram(Bytes datagram) {
                  [&](proto::Invite& invite) { hear(from, invite); },
                  [&](proto::Grant& grant) { hear(from, grant); },
                  [&](proto::Ops& ops) { hear(std::move(ops)); },
-                 [&](proto::EarlyMutes& early) { driver_.hear(early, status(), table_.show().name()); },
+                 [&](proto::EarlyMutes& early) { driver_.hear(early, status(), table_); },
                  [&](proto::Release& release) {
                    if (release.leader() == inbox_.leader) inbox_.released = std::max(inbox_.released, release.batch());
                  },
@@ -263,7 +263,12 @@ LocalTime RouteClient::ready_at(const proto::Op& op, LocalTime now, std::optiona
 void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleTime> sample) {
   const auto heard = inbox_.tones_heard.extract(op.request());
   if (has_run(table_, op)) return;
-  if (!driver_.shorten_tones(op, sample, heard ? now - heard.mapped() : 0ns)) {
+  const LocalTime accepted =
+      sample && op.has_accepted() ? now - (media::time_of(*sample) - media::time_of({op.accepted()})) : now;
+  if (!op.has_end() && driver_.is_overtaken(op, accepted)) {
+    op.mutable_end()->set_result(proto::Receipt::SUPERSEDED);
+    op.mutable_end()->set_reason("a later mute, which is not saved, overtook it");
+  } else if (!driver_.shorten_tones(op, sample, heard ? now - heard.mapped() : 0ns)) {
     op.mutable_end()->set_result(proto::Receipt::SUPERSEDED);
     op.mutable_end()->set_reason("the tone could not be sounded within its time");
   } else if (const Result<> audible = driver_.check_tones(table_, op); !audible) {
@@ -289,7 +294,7 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   change.done = op.has_show() || (receipt && !op.has_end() && receipt->result() != proto::Receipt::REFUSED &&
                                   receipt->result() != proto::Receipt::NO_PART);
   if (change.done && op.has_at() && table_.cue(op.request())) change.cue = op.at();
-  if (change.done) driver_.note_done(table_, op);
+  if (change.done) driver_.note_done(table_, op, accepted);
   if (op.has_accepted()) change.accepted = op.accepted();
   must_follow_ |= change.done && !op.has_save() && !op.has_erase() && !op.has_close();
   if (gave_way) change.done = false;

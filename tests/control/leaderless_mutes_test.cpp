@@ -1,0 +1,89 @@
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+Patch mute(int value, std::optional<std::uint16_t> channels = {}) {
+  return {.settings = {{rack(0), 0, channels, Setting::mute, value}}};
+}
+
+class Leaderless : public AtTheDesk {
+ protected:
+  bool is_muted() { return model.node(0).settings[0][Setting::mute] != 0; }
+  void lose_the_store() { model.controller().desk->on_fenced(); }
+
+  void send(const Request& its) {
+    EXPECT_EQ(desk().mute_without_leader(its), 1);
+    model.run_for(500ms);
+  }
+
+  /// Leaves an unmute in the store, mutes with no leader, and lets the next leader deliver that unmute.
+  Reply unmute_and_then(const Patch& later) {
+    ask(mute(1));
+    model.node(0).cut = {true, true};
+    Reply earlier = ask(mute(0), 1s);
+    lose_the_store();
+    model.node(0).cut = {};
+    send(request(later));
+    model.controller().reboot();
+    model.on_tick = [&] { ASSERT_TRUE(is_muted()); };
+    model.run_for(10s);
+    model.on_tick = [] {};
+    return earlier;
+  }
+};
+
+TEST_F(Leaderless, AnEarlierUnmuteIsSupersededByTheMute) {
+  EXPECT_EQ(outcome_after(0s, unmute_and_then(mute(1))), Outcome::superseded);
+  EXPECT_EQ(ask(mute(0)).outcome, Outcome::acknowledged);
+  EXPECT_FALSE(is_muted());
+}
+
+TEST_F(Leaderless, AnEarlierUnmuteStillActsOnTheOtherOutputs) {
+  unmute_and_then(mute(1, 1));
+  EXPECT_EQ(model.node(0).settings[1][Setting::mute], 0);
+}
+
+TEST_F(Leaderless, ARetryOfAnAcknowledgedUnmuteDoesNothing) {
+  const Request unmute = request(mute(0));
+  ASSERT_EQ(ask(unmute).outcome, Outcome::acknowledged);
+  lose_the_store();
+  send(request(mute(1)));
+  send(unmute);
+  EXPECT_TRUE(is_muted());
+}
+
+TEST_F(Leaderless, ARetryOfAnUnmuteDoesNotLiftALaterMute) {
+  lose_the_store();
+  const Request unmute = request(mute(0));
+  send(request(mute(1)));
+  send(unmute);
+  EXPECT_FALSE(is_muted());
+  send(request(mute(1)));
+  model.run_for(2s);
+  send(unmute);
+  EXPECT_TRUE(is_muted());
+}
+
+TEST_F(Leaderless, ARetryOfAMuteReachesARackThatHasRestarted) {
+  lose_the_store();
+  const Request waiting = request(mute(1));
+  send(waiting);
+  model.node(0).reboot();
+  model.run_for(3s);
+  ASSERT_FALSE(is_muted());
+  send(waiting);
+  EXPECT_TRUE(is_muted());
+}
+
+TEST_F(Leaderless, AnUnmuteTakesBackWhatTheLeaderLeftUnsaved) {
+  model.store().full = true;
+  ask(mute(1));
+  lose_the_store();
+  ASSERT_TRUE(is_muted());
+  send(request(mute(0)));
+  EXPECT_FALSE(is_muted());
+}
+
+}  // namespace
+}  // namespace corvane::control::test
