@@ -40,8 +40,11 @@ TEST_F(Leaderless, AnEarlierUnmuteIsSupersededByTheMute) {
 }
 
 TEST_F(Leaderless, AnEarlierUnmuteStillActsOnTheOtherOutputs) {
-  unmute_and_then(mute(1, 1));
+  const Reply earlier = unmute_and_then(mute(1, 1));
+  EXPECT_THAT(desk().reply(earlier.id)->reason, HasSubstr("mute or unmute it again"));
   EXPECT_EQ(model.node(0).settings[1][Setting::mute], 0);
+  ask(mute(1, 1));
+  EXPECT_EQ(outcome_after(1s, earlier), Outcome::superseded);
 }
 
 TEST_F(Leaderless, ARetryOfAnAcknowledgedUnmuteDoesNothing) {

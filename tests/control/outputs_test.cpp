@@ -172,6 +172,15 @@ TEST_F(Settings, ARouteStaysWholeIfItsUnlockedSideIsPatchedAsItIs) {
   }
 }
 
+TEST_F(Settings, AnUnmuteSaysThatItWaitsForTheOldSource) {
+  Edit delayed = add(0, 0, 1);
+  delayed.delay_samples = 48'000;
+  ASSERT_EQ(ask(delayed, 3s).reason, "");
+  ask(set(rack(0), Setting::mute, 1));
+  ask(swap(0, 0, 0), 200ms);
+  EXPECT_THAT(ask(set(rack(0), Setting::mute, 0), 200ms).reason, HasSubstr("an old source to play out"));
+}
+
 TEST_F(Settings, AnUnlockWaitsForTheRecallBeforeIt) {
   ask(SaveScene{"other", {}, {{add(0, 0, 1)}}});
   ask(set(rack(0), Setting::lock, 1));

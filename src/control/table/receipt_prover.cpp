@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/table/edit.hpp"
+#include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -153,6 +154,17 @@ std::string waits_for(const Table& table, const Receipt& receipt, const Status& 
   const Outputs outgoing = table.outgoing();
   // The most telling reason wins.
   std::pair<int, std::string> reason{0, fmt::format("waiting to hear from it on {}", name(silent_leg))};
+  for (const proto::OutputRange& range : receipt.adjusted()) {
+    const std::size_t end = std::min(std::size_t{range.first()} + range.count(), outputs.size());
+    for (std::size_t index = range.first(); index < end; ++index) {
+      const bool unmutes = has_set(receipt, Setting::mute) && setting_of(outputs[index], Setting::mute) == 0;
+      if (unmutes && std::ranges::count(status.held_mutes, index) > 0)
+        return fmt::format("output {} has a later mute, which is not saved: mute or unmute it again", index + 1);
+      if (unmutes || has_set(receipt, Setting::gain))
+        reason.second =
+            fmt::format("waiting for an old source to play out, or to hear from it on {}", name(silent_leg));
+    }
+  }
   for_each_output(receipt, outputs.size(), [&](std::size_t index) {
     const Source* source = table.source(selected(outputs[index]));
     const auto playing = std::ranges::upper_bound(status.playing, static_cast<int>(index), {},
