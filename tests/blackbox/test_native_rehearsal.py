@@ -1,7 +1,6 @@
 """`corvane rehearse --native`: the installed nodes on kernel bridges, under a scenario and judged by the checker."""
 
 import collections
-import concurrent.futures
 import json
 import os
 import re
@@ -13,7 +12,7 @@ import pytest
 from forgery import SECOND, Forgery
 from namespaces import UNSHARE
 from pace import at_every_pace, open_pace, paces
-from product import BAD_NIGHT, CLUB, corvane, rehearse
+from product import BAD_NIGHT, CLUB, rehearse
 from show_edits import write_edit
 from test_changeover import cut_unseen
 from test_listen import RIFF, Speaker, read_wav
