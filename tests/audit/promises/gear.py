@@ -164,12 +164,12 @@ def cable(hall):
            f"{sent} frames replayed, rogue patches {words[10:]}, {first} {second} {other} {listed}")
 
 
-def upgrade(hall, keys=False):
+def upgrade(hall, keys=False, order=tuple(ROLES)):
     site, words, streams = Site(hall, UNAWARE, keys, EARLIER), [], itertools.cycle(MARKS)
     site.await_sound()
-    for name in ROLES:
-        # Release 0.1.0 speaks another protocol, so the amplifier's patches wait from the controller's upgrade until its own.
-        words.append(site.patch(stream := next(streams)))
+    for name in order:
+        for stream in itertools.islice(streams, 3):
+            words.append(site.patch(stream))
         if name == "box":
             before = site.heard("amp-1"), site.heard("amp-2")
         site.nodes[name].interrupt()
@@ -178,7 +178,11 @@ def upgrade(hall, keys=False):
     last, listed = site.heard("amp-1", 3), [each["stream"] for each in site.ask("route", "list")["routes"] if each["output"] == 3]
     across = site.heard("amp-1", 1, 0), site.heard("amp-2")
     ends = [each["outcome"] for each in site.ask("log")["entries"] if "amp-1" in each["what"]]
-    expect("D72", words[0] == ends[-1] == "acknowledged" and "pending" not in ends and all(map(whole, before))
+    # Release 0.1.0 speaks another protocol, so the amplifier's patches wait from the controller's upgrade until its own.
+    are_in_time = "keep" not in subprocess.run([EARLIER, "show", "--help"], capture_output=True, text=True).stdout.split() \
+        or set(words) == {"acknowledged"}
+    have_ended = words[0] == ends[-1] == "acknowledged" and set(ends) <= {"acknowledged", "superseded"}
+    expect("D72", are_in_time and have_ended and all(map(whole, before))
            and last.marks[-1:] == [MARKS[stream]] and not last.silent and not last.jumps and listed == [stream]
            and all(each.marks == [1] and each.silent < 4 and not each.jumps for each in across),
            f"{words}, and in the end {ends}; until the sender restarts {before}; across that {across}; at the end {last} {listed}")
@@ -186,6 +190,10 @@ def upgrade(hall, keys=False):
 
 def upgrade_with_keys(hall):
     upgrade(hall, keys=True)
+
+
+def upgrade_the_controller_last(hall):
+    upgrade(hall, order=[*ROLES][1:] + ["control"])
 
 
 def service(hall):
@@ -470,8 +478,8 @@ def rehearsal(hall):
            and silences.min() > 0.9, f"{refused.stderr.strip()[:150]}; silences of {silences} s at {np.round(edges[::2], 2)}; exit {done.returncode}")
 
 
-TRIALS = {each.__name__: each for each in (cable, upgrade, upgrade_with_keys, service, evidence, network_test, guests, profile, aes67,
-                                           st2059, wall, pictures, rehearsal)}
+TRIALS = {each.__name__: each for each in (cable, upgrade, upgrade_with_keys, upgrade_the_controller_last, service, evidence,
+                                           network_test, guests, profile, aes67, st2059, wall, pictures, rehearsal)}
 
 if __name__ == "__main__":
     for name in sys.argv[1:] or [each for each in TRIALS if EARLIER or "upgrade" not in each]:
