@@ -1,17 +1,20 @@
-"""Three etcd members and two native controllers keep 256 scenes of Stenholt's size, while leaders and members are killed and paused."""
+"""An etcd store with 256 scenes of Stenholt's size opens again, also while leaders and members are killed and paused."""
 
 import itertools
 import json
 import random
+import shutil
 import signal
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import program_scenes
 import pytest
 from namespaces import open_hall
-from product import key_file
+from pace import at_paces
+from product import REPOSITORY, key_file
 
 SCENES, FAULTS = 256, 50
 RECEIVERS = [f"rack-{n}" for n in range(1, 9)]
@@ -106,6 +109,27 @@ class Crew(threading.Thread):
     def run(self):
         for number in itertools.takewhile(lambda _: not self.stopping, itertools.count(SCENES)):
             self.outcomes.append(self.request(number).get("outcome"))
+
+
+@at_paces("content", "realtime")
+def test_a_lone_controller_leads_again_on_the_scenes_that_were_saved_before_any_rack_had_power(hall, pace):
+    machine, data, url = hall.add_machine("controller", 1), hall.folder / "etcd", "http://127.0.0.1:2379"
+    hall.cleanup.callback(shutil.rmtree, data, ignore_errors=True)
+    machine.start("etcd", f"--data-dir={data}", "--unsafe-no-fsync", "--auto-compaction-retention=1m",
+                  f"--listen-client-urls={url}", f"--advertise-client-urls={url}")
+
+    def start():
+        return machine.start_node("controller", REPOSITORY / "shows" / "stenholt.toml", "--store", "etcd://127.0.0.1:2379")
+
+    first, crew = start(), machine.start(sys.executable, program_scenes.__file__)
+    assert crew.process.wait(timeout=3600) == 0 and int(crew.log.read_text()) >= program_scenes.KEYS, crew.log.read_text()
+    first.process.kill()
+    first.wait()
+    # On any host, reading the store then takes longer than one request may, and than the lease lasts.
+    machine.tc("qdisc add dev lo root tbf rate 400mbit burst 1mb limit 8mb")
+    start().await_that(lambda: (ask(machine, "127.0.0.1:8480", "GET", "/api/v1/controller") or {}).get("leading"), 35)
+    log = pace.wait_for(lambda: ask(machine, "127.0.0.1:8480", "GET", "/api/v1/log"), 10)
+    assert any("act-" in entry["what"] for entry in log["entries"])
 
 
 @pytest.mark.soak
