@@ -151,7 +151,7 @@ Finding judge_separation(const PerLeg<Observations>& seen) {
 Finding without_responder(const Observations& seen) {
   if (seen.responder_lost) return {untested, "the responder fell silent"};
   return {untested, "no responder answers",
-          "Run `corvane network-test --respond` on another machine, at the far end of the venue."};
+          "Run `corvane network-test --respond` on another machine with this version, at the far end of the venue."};
 }
 
 std::vector<Finding> judge(const PerLeg<Observations>& seen, const Settings& settings) {

@@ -22,19 +22,21 @@ struct Message {
     here,
     probe,  ///< is answered by `heard`
     heard,
-    heard_ptp,  ///< the answer to a test's Sync or Follow_Up
-    send_probe  ///< is answered by a probe to the test group `group`
+    heard_ptp,   ///< the answer to a test's Sync or Follow_Up
+    send_probe,  ///< is answered by a probe to the test group `group`
+    send_sync,   ///< is answered by a Sync in the domain `group`
+    send_follow_up
   };
 
   Kind kind = Kind::hello;
   std::uint32_t session = 0;   ///< the tester's
   std::uint32_t tag = 0;       ///< an answer repeats it
-  std::uint16_t group = 0;     ///< of `heard_ptp`, the UDP port that it was heard on. Zero from an earlier build
+  std::uint16_t group = 0;     ///< of `heard_ptp`, the UDP port that it was heard on
   std::uint8_t dscp = 0;       ///< of a probe, as it was sent; of `heard`, as the probe arrived
   std::uint8_t corrected = 0;  ///< of `heard_ptp`: its correctionField had been changed
   Leg sent_on = Leg::red;      ///< as the sender of this message names its interfaces
 
-  static constexpr std::uint32_t kMagic = 0x43564e31;  // "CVN1"
+  static constexpr std::uint32_t kMagic = 0x43564e32;  // "CVN2"
   static constexpr std::size_t kSize = 18;
 
   /// The rest of `room` stays as it is, as padding.
@@ -54,7 +56,7 @@ struct Message {
     std::uint8_t leg = 0;
     Message it;
     in(magic, it.kind, it.session, it.tag, it.group, it.dscp, it.corrected, leg);
-    if (!in.ok() || magic != kMagic || it.kind > Kind::send_probe || it.dscp > 63 || leg > 1) return std::nullopt;
+    if (!in.ok() || magic != kMagic || it.kind > Kind::send_follow_up || it.dscp > 63 || leg > 1) return std::nullopt;
     it.sent_on = static_cast<Leg>(leg);
     return it;
   }

@@ -61,7 +61,7 @@ Finding judge_switches(const Observations& seen, const Settings& settings) {
   if (!seen.ptp_passage) return without_responder(seen);
   if (seen.ptp_passage == PtpPassage::blocked) {
     return {fail,
-            "PTP does not get through, and no switch serves time",
+            "PTP does not get through both ways, and no switch serves time",
             "Ask for UDP ports 319 and 320 to 224.0.1.129 to pass, or for the switches' PTP to be set up.",
             {{"switches", "blocking"}}};
   }

@@ -1,6 +1,6 @@
 #include "venue/responder.hpp"
 
-#include "venue/message.hpp"
+#include "venue/test_sync.hpp"
 #include "wire/classify.hpp"
 #include "wire/ptp.hpp"
 
@@ -12,7 +12,7 @@ using enum Message::Kind;
 /// A transparent clock may have passed it on from its own address, so the answer goes to everybody.
 void answer_ptp(const ProbePort& port, Leg leg, const wire::Datagram& datagram) {
   const std::optional<wire::ptp::Message> ptp = wire::ptp::parse(datagram.payload);
-  if (!ptp || ptp->source.clock >> 32 != kTestClock >> 32) return;
+  if (!ptp || ptp->source.clock >> 32 != kTestClock >> 32 || ptp->source.number != kFromTester) return;
   const Message answer{.kind = heard_ptp,
                        .session = static_cast<std::uint32_t>(ptp->source.clock),
                        .group = datagram.destination.port,
@@ -39,6 +39,8 @@ void answer_frame(const ProbePort& port, Leg leg, Bytes frame) {
   } else if (asked->kind == send_probe) {
     answer.kind = probe;
     port.send(Station::group(test_group(asked->group)), kProbePort, 0, answer.bytes());
+  } else if (asked->kind == send_sync || asked->kind == send_follow_up) {
+    send_test_ptp(port, *asked, kFromResponder);
   }
 }
 

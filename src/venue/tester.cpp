@@ -4,7 +4,7 @@
 
 #include "native/host_clock.hpp"
 #include "venue/listener.hpp"
-#include "venue/message.hpp"
+#include "venue/test_sync.hpp"
 #include "wire/classify.hpp"
 
 namespace corvane::venue {
@@ -111,30 +111,30 @@ class Tester {
     const auto is_used = [&](std::uint8_t domain) {
       return std::ranges::any_of(seen_[leg].masters, [&](const auto& each) { return each.second.domain == domain; });
     };
-    wire::ptp::Message message{.domain = settings_.domain(), .source = {kTestClock | session_, 1}, .log_interval = -3};
-    for (int tried = 0; tried < 128 && is_used(message.domain); ++tried) message.domain = (message.domain + 1) % 128;
-    event_passage_ = general_passage_ = PtpPassage::blocked;
-    for (int round = 0; round < (passage() == PtpPassage::blocked ? kPtpTakes / kRound : kRepeats); ++round) {
-      ++message.sequence;
-      for (const wire::ptp::Type type : {wire::ptp::Type::sync, wire::ptp::Type::follow_up}) {
-        message.type = type;
-        message.flags = is_event(type) ? wire::ptp::kTwoStep : 0;
-        wire::FrameBuffer buffer;
-        ByteWriter out(buffer);
-        wire::ptp::begin(out, message);
-        ports_[leg].send(Station::group(wire::ptp::kGroup),
-                         is_event(type) ? wire::ptp::kEventPort : wire::ptp::kGeneralPort, settings_.marks.front(),
-                         wire::ptp::finish(out));
+    std::uint8_t domain = settings_.domain();
+    for (int tried = 0; tried < 128 && is_used(domain); ++tried) domain = (domain + 1) % 128;
+    for (int round = 0; round < (passage(leg) == PtpPassage::blocked ? kPtpTakes / kRound : kRepeats); ++round) {
+      if (!responders_[leg]) return;
+      const std::uint32_t sequence = take_tags(1);
+      for (const Message::Kind kind : {send_sync, send_follow_up}) {
+        const Message order{kind, session_, sequence, domain, settings_.marks.front()};
+        send_test_ptp(ports_[leg], order, kFromTester);
+        send(leg, *responders_[leg], order);
       }
       catch_up(leg);
     }
-    if (responders_[leg]) seen_[leg].ptp_passage = passage();
+    if (responders_[leg]) seen_[leg].ptp_passage = passage(leg);
   }
 
-  /// A clock needs both of PTP's ports.
-  PtpPassage passage() const {
-    const auto [worse, better] = std::minmax(event_passage_, general_passage_);
-    return worse == PtpPassage::blocked ? worse : better;
+  /// A clock needs both of PTP's ports, both ways.
+  PtpPassage passage(Leg leg) const {
+    if (ptp_ways_[leg].size() < 4) return PtpPassage::blocked;
+    return is_ptp_corrected_[leg] ? PtpPassage::corrected : PtpPassage::unchanged;
+  }
+
+  void note_ptp(Leg leg, std::uint16_t from, std::uint16_t udp_port, bool is_corrected) {
+    ptp_ways_[leg].emplace(from, udp_port == wire::ptp::kEventPort);
+    is_ptp_corrected_[leg] |= is_corrected;
   }
 
   /// Probes are as long as the load's packets and travel in their midst, so that only their marks set them apart.
@@ -214,6 +214,9 @@ class Tester {
           datagram && datagram->destination.port == kProbePort ? Message::parse(datagram->payload) : std::nullopt;
       if (message && message->session == session_)
         take(leg, {source_mac(frame), datagram->source.address}, datagram->dscp, *message);
+      const auto ptp = datagram && !message ? wire::ptp::parse(datagram->payload) : std::nullopt;
+      if (ptp && ptp->source.clock == (kTestClock | session_) && ptp->source.number == kFromResponder)
+        note_ptp(leg, kFromResponder, datagram->destination.port, ptp->correction != 0);
     });
   }
 
@@ -224,11 +227,7 @@ class Tester {
       if (!responders_[leg] && message.sent_on == leg && !seen_[leg].responder_lost) responders_[leg] = from;
     }
     if (!responders_[leg] || from.mac != responders_[leg]->mac || message.tag >= next_tag_) return;
-    if (message.kind == heard_ptp) {
-      const PtpPassage found = message.corrected ? PtpPassage::corrected : PtpPassage::unchanged;
-      if (message.group != wire::ptp::kGeneralPort) event_passage_ = std::max(event_passage_, found);
-      if (message.group != wire::ptp::kEventPort) general_passage_ = std::max(general_passage_, found);
-    }
+    if (message.kind == heard_ptp) note_ptp(leg, kFromTester, message.group, message.corrected != 0);
     ++answers_[message.tag].count;
     if (message.kind == heard) answers_[message.tag].marks.insert({message.dscp, dscp});
   }
@@ -241,8 +240,8 @@ class Tester {
   PerLeg<std::optional<Station>> responders_;
   std::uint32_t next_tag_ = 1;
   std::map<std::uint32_t, Answers> answers_;
-  PtpPassage event_passage_ = PtpPassage::blocked;  ///< on the network that is being tried
-  PtpPassage general_passage_ = PtpPassage::blocked;
+  PerLeg<std::set<std::pair<std::uint16_t, bool>>> ptp_ways_;  ///< who was heard, and whether on the event port
+  PerLeg<bool> is_ptp_corrected_{};
 };
 
 }  // namespace

@@ -124,6 +124,15 @@ def test_ptp_fails_if_either_of_its_two_ports_is_blocked(site):
         found.assert_is("ptp", leg, "fail", "does not get through")
 
 
+def test_ptp_fails_if_it_passes_only_towards_the_responder(site):
+    site.filter("red", "iifname far-red udp dport 319 drop")
+    site.filter("blue", "iifname far-blue udp dport 320 drop")
+    site.respond()
+    found = site.test()
+    for leg in LEGS:
+        found.assert_is("ptp", leg, "fail", "does not get through")
+
+
 def test_a_load_is_announced_and_tells_priority_queues_from_a_single_queue(site):
     site.hall.tc(
         "qdisc add dev far-red root handle 1: htb default 2",
