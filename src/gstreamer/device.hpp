@@ -9,6 +9,8 @@
 #include <optional>
 #include <string>
 
+#include "shared_outputs.hpp"
+
 namespace corvane::gstreamer {
 
 constexpr const char* kAudioCaps = "audio/x-raw, format=S32LE, layout=interleaved, rate=48000, channels=[1, 1024]";
@@ -27,6 +29,7 @@ GstCaps* caps_of(const corvane_format& format);
 struct Device {
   std::unique_ptr<corvane_device, decltype(&corvane_close)> handle{nullptr, corvane_close};
   std::atomic<int> video_stream = CORVANE_INVALID;  ///< that a sink sends, and by which the sound is placed
+  SharedOutputs outputs;
 };
 
 /// What every element has: the `device` property, and the device and the clock that it names.
@@ -38,6 +41,7 @@ class Connection {
   /// Waits until the device has show time. False once it has posted an error.
   bool open(GstElement* element);
   void close();
+  bool is_open() const { return device_ != nullptr; }
 
   GstClock* provide_clock() const { return clock_ != nullptr ? GST_CLOCK(gst_object_ref(clock_)) : nullptr; }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
 #include <span>
 #include <utility>
 
@@ -42,6 +43,18 @@ struct Sink {
     return stream >= 0;
   }
 
+  /// A stream gets a new number with a new packet size, or when the show is loaded afresh. False if the stream of that
+  /// name now has other caps.
+  bool find_again() {
+    corvane_format now{};
+    const int found = corvane_find_stream(connection.get(), name.c_str(), &now);
+    if (found < 0) return true;
+    if (std::memcmp(&now, &format, sizeof format) != 0) return false;
+    stream = found;
+    if (format.channels == 0) connection.shared().video_stream = found;
+    return true;
+  }
+
   /// Waits until `margin` after the end of what was handed over.
   void await_end(std::int64_t margin) const {
     for (int tries = 0; next > 0 && tries < 6; ++tries)
@@ -64,22 +77,24 @@ struct Sink {
   /// device.
   void stop() {
     await_end(kLead);
-    next = 0;
+    next = wait_for_grid = 0;
+    is_renamed = false;
     stream = CORVANE_INVALID;
     connection.close();
   }
 
   /// The sample of running time zero, by the pipeline's clock. With pictures it is on their grid, and sound waits for
   /// the picture's time that they take to send, so that both reach the outputs together.
-  std::int64_t origin(std::int64_t jumps) const {
+  std::int64_t origin(std::int64_t jumps) {
     const std::int64_t moved = ts_offset();
     const std::int64_t earliest =
         samples_in(gst_element_get_base_time(&base->element) + gst_base_sink_get_latency(base)) + kLead;
     const int video = format.channels == 0 ? stream.load() : connection.shared().video_stream.load();
     const std::int64_t picture = corvane_next_picture(connection.get(), video, earliest + jumps);
-    if (picture < 0) return earliest + moved;
-    return (format.channels == 0 ? picture : corvane_next_picture(connection.get(), video, picture + 1)) - jumps +
-           moved;
+    const std::int64_t placed =
+        format.channels == 0 || picture < 0 ? picture : corvane_next_picture(connection.get(), video, picture + 1);
+    if (placed >= 0) wait_for_grid = placed - jumps - earliest;
+    return earliest + wait_for_grid + moved;
   }
 
   /// A picture, or a piece of sound.
@@ -106,12 +121,20 @@ struct Sink {
     const std::int64_t overlap = std::clamp<std::int64_t>(next - first, 0, frames);
     const auto* samples = reinterpret_cast<const std::int32_t*>(piece.content.data()) + overlap * format.channels;
     const int result = corvane_send_audio(connection.get(), stream, first + overlap + jumps, samples, frames - overlap);
-    if (result == CORVANE_NOT_YET) return result;
+    if (result == CORVANE_NOT_YET || result == CORVANE_INVALID) return result;
     if (result == CORVANE_TOO_LATE && connection.jumps(&base->element) != jumps) return CORVANE_NOT_YET;
     // After a piece that lay wholly in time that was sent already, the next one must also go by its timestamp.
     last_origin = overlap < frames ? zero : 0;
     next = std::max(next, first + frames);
     return result;
+  }
+
+  int send(const Piece& piece, std::int64_t jumps) {
+    corvane_format unused;
+    const bool has_its_name = corvane_find_stream(connection.get(), name.c_str(), &unused) == stream;
+    const int result = format.channels == 0 ? send_picture(piece, jumps) : send_sound(piece, jumps);
+    if (result != CORVANE_INVALID) is_renamed = !has_its_name;
+    return result == CORVANE_INVALID && !is_renamed && find_again() ? CORVANE_NOT_YET : result;
   }
 
   GstFlowReturn send_when_due(const Piece& piece) {
@@ -122,7 +145,7 @@ struct Sink {
       if (flow != GST_FLOW_OK) return flow;
       const std::optional<std::int64_t> jumps = connection.jumps(&base->element);
       if (!jumps) return GST_FLOW_ERROR;
-      result = format.channels == 0 ? send_picture(piece, *jumps) : send_sound(piece, *jumps);
+      result = send(piece, *jumps);
     }
     if (result == 0 || result == CORVANE_TOO_LATE) return GST_FLOW_OK;
     post_error(&base->element, "the device can no longer send \"" + name +
@@ -196,6 +219,8 @@ struct Sink {
   corvane_format format{};
   std::int64_t next = 0;  ///< where the last piece ended, by the pipeline's clock
   std::int64_t last_origin = 0;
+  std::int64_t wait_for_grid = 0;  ///< as last known, so that sound stays in place while the pictures have no stream
+  bool is_renamed = false;         ///< so `name` may mean another stream
   std::atomic<bool> is_interrupted = false;
 };
 

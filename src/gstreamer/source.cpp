@@ -20,14 +20,18 @@ constexpr std::int64_t kLeastGap = CORVANE_SAMPLE_RATE / 5;
 constexpr guint kOutputProperty = 2;
 constexpr guint kChannelsProperty = 3;
 
-/// Muxers and mixers are known by their inputs, which are made on request.
+/// Muxers and mixers are known by their inputs, which are made on request. So are those of selectors and queues, which
+/// are of the class "Generic".
+bool is_muxer(GstElement* element, const GstPad* input) {
+  return input->padtemplate != nullptr && input->padtemplate->presence == GST_PAD_REQUEST &&
+         g_strcmp0(gst_element_get_metadata(element, GST_ELEMENT_METADATA_KLASS), "Generic") != 0;
+}
+
 bool feeds_no_muxer(GstElement* element) {
   const auto check = [](GstElement*, GstPad* pad, gpointer) {
     GstPad* peer = gst_pad_get_peer(pad);
     GstElement* next = peer != nullptr ? gst_pad_get_parent_element(peer) : nullptr;
-    const GstPadTemplate* kind = peer != nullptr ? peer->padtemplate : nullptr;
-    const bool is_plain =
-        next == nullptr || ((kind == nullptr || kind->presence != GST_PAD_REQUEST) && feeds_no_muxer(next));
+    const bool is_plain = next == nullptr || (!is_muxer(next, peer) && feeds_no_muxer(next));
     gst_clear_object(&peer);
     gst_clear_object(&next);
     return static_cast<gboolean>(is_plain);
@@ -45,6 +49,18 @@ struct Source {
     GstCaps* caps = gst_pad_get_pad_template_caps(base->srcpad);
     is_audio = gst_structure_has_name(gst_caps_get_structure(caps, 0), "audio/x-raw") != FALSE;
     gst_caps_unref(caps);
+  }
+
+  bool start() {
+    if (!connection.open(&base->element)) return false;
+    if (is_audio) connection.shared().outputs.set_reader(this, {output - 1, channels});
+    return true;
+  }
+
+  void stop() {
+    if (connection.is_open()) connection.shared().outputs.set_reader(this, {});
+    connection.close();
+    next = 0;
   }
 
   GstFlowReturn create(GstBuffer** buffer) {
@@ -89,10 +105,13 @@ struct Source {
       next = now - jumps - kFrames;
       has_skipped = true;
     }
-    content.resize(sizeof(std::int32_t) * kFrames * channels);
+    const SharedOutputs::Range range{output - 1, channels};
+    content.resize(sizeof(std::int32_t) * kFrames * range.count);
     auto* samples = reinterpret_cast<std::int32_t*>(content.data());
+    SharedOutputs& outputs = connection.shared().outputs;
+    outputs.set_reader(this, range);
     const std::int64_t missing =
-        corvane_receive_audio(connection.get(), output - 1, channels, next + jumps, samples, kFrames);
+        outputs.receive(connection.get(), range, next + jumps, {samples, samples + kFrames * range.count});
     if (missing == CORVANE_NOT_YET || missing == CORVANE_TOO_LATE) return CORVANE_NOT_YET;
     if (missing < 0 || !announce({.channels = channels})) return CORVANE_INVALID;
     *buffer = gst_buffer_new_memdup(content.data(), content.size());
@@ -172,12 +191,9 @@ struct Source {
   static void set_up(GstPushSrcClass* type) {
     set_up_properties(reinterpret_cast<GObjectClass*>(type));
     GstBaseSrcClass& source = type->parent_class;
-    source.start = [](GstBaseSrc* self) {
-      return static_cast<gboolean>(SourceElement::of(self).connection.open(&self->element));
-    };
+    source.start = [](GstBaseSrc* self) { return static_cast<gboolean>(SourceElement::of(self).start()); };
     source.stop = [](GstBaseSrc* self) -> gboolean {
-      SourceElement::of(self).connection.close();
-      SourceElement::of(self).next = 0;
+      SourceElement::of(self).stop();
       return TRUE;
     };
     source.unlock = [](GstBaseSrc* self) { return SourceElement::of(self).set_flushing(true); };

@@ -259,3 +259,25 @@ def test_the_timestamps_of_a_source_only_go_forward_through_a_pause(tmp_path):
 def test_a_pipeline_comes_to_play_though_its_display_has_no_picture(tmp_path):
     firsts, _, _ = play_with_a_pause(tmp_path, "fakesink sync=true corvanevideosrc device=d ! queue ! videoconvert ! fakesink sync=true")
     assert len(firsts) >= 40
+
+
+@pytest.mark.parametrize("element", ["input-selector", "multiqueue"])
+def test_a_pipeline_comes_to_play_though_a_display_with_no_picture_feeds_an_input_that_is_made_on_request(tmp_path, element):
+    firsts, _, _ = play_with_a_pause(tmp_path, f"fakesink sync=true corvanevideosrc device=d ! {element} ! fakesink sync=true")
+    assert len(firsts) >= 40
+
+
+def test_a_sink_plays_on_when_its_stream_gets_a_new_number_unless_its_caps_change(tmp_path):
+    pipeline = "audiotestsrc num-buffers=30 ! corvaneaudiosink stream=s device=d"
+    firsts, lengths, _ = on_a_stepping_device(tmp_path, 0, pipeline, ("RENUMBER=1", "gst-launch-1.0", "-q"))
+    assert (np.diff(firsts) - lengths[:-1]).tolist() == [0] * 29
+    with pytest.raises(AssertionError, match="can no longer send"):
+        on_a_stepping_device(tmp_path, 0, pipeline, ("RENUMBER=2", "gst-launch-1.0", "-q"))
+
+
+def test_two_sources_that_share_an_output_each_get_all_of_its_sound(tmp_path):
+    sources = (f"corvaneaudiosrc num-buffers=50 output={first} device=d ! filesink location=from-{first}" for first in (1, 2))
+    on_a_stepping_device(tmp_path, 0, " ".join(sources), ("ONCE=1", "gst-launch-1.0", "-q"))
+    for first in (1, 2):
+        heard = np.fromfile(tmp_path / f"from-{first}", "<i4").reshape(50 * 240, 2)
+        assert (np.diff(heard, axis=0) % RATE == 1).all()
