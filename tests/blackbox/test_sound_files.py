@@ -70,7 +70,15 @@ def test_an_mp3_that_begins_within_a_frame_is_refused_since_its_sender_could_not
     assert "holds no audio that can be read" in complaint(file)
 
 
-def test_an_mp3_that_is_shorter_than_it_says_is_refused(tmp_path):
-    file = export(tmp_path / "a.mp3")
+@pytest.mark.parametrize("name", ["a.mp3", "a.flac"])
+def test_a_compressed_file_that_is_shorter_than_it_says_is_refused(tmp_path, name):
+    file = export(tmp_path / name)
     os.truncate(file, file.stat().st_size // 2)
     assert "cut off" in complaint(file)
+
+
+def test_an_mp3_within_a_wav_can_be_read_to_its_end(tmp_path):
+    show = as_file(SHOW % export(tmp_path / "a.wav", "-c:a libmp3lame").name, tmp_path / "show.toml")
+    night = as_file('duration = "1s"', tmp_path / "night.toml")
+    done = subprocess.run((CORVANE, "rehearse", show, night, "--out", "run"), capture_output=True, text=True, cwd=tmp_path)
+    assert done.returncode == 0, done.stdout + done.stderr
