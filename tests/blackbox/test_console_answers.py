@@ -7,6 +7,7 @@ from live import eventually
 from patching import add, ask, remove
 from product import as_file
 from test_console_handling import BE_PATIENT, NOTE_CHANGES, delays, patch, save
+from test_nmos import FOREIGN
 
 # Typing would search for each part of the text on the way.
 PASTE = "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('input'))"
@@ -152,3 +153,31 @@ def test_mute_these_mutes_only_the_outputs_that_a_label_found(plant, api, page):
     page.press("Mute now")
     assert ": acknowledged" in outcome_of(page, "Mute")
     assert [(each["receiver"], each["output"]) for each in api.get("/outputs")["outputs"] if each["muted"]] == [("wedge", 3)]
+
+
+@pytest.mark.rig
+@pytest.mark.parametrize("by", ["an apply", "the crew"])
+def test_undo_of_an_unpatch_spares_a_delay_that_has_been_set_since(plant, api, page, tmp_path, by):
+    page.go("patch")
+    page.choose_crosspoint("main", "array")
+    page.press("Unpatch output 1–2")
+    assert ": acknowledged" in outcome_of(page, "Unpatch")
+    if by == "an apply":
+        ask(plant, "show", "apply", as_file(SHOW.replace('switch = "field" }', 'switch = "field", delay = "100ms" }'), tmp_path / "far.toml"))
+    else:
+        api.acknowledged(add("main", "array", delay_samples=4800))
+        api.acknowledged(remove("array"))
+    assert "not sent" in undo(page)
+    assert [each["delay_samples"] for each in api.get("/outputs?receiver=array")["outputs"][:2]] == [4800, 4800]
+
+
+@pytest.mark.rig
+def test_undo_takes_back_the_delay_of_another_makers_stream(api, page):
+    api.patch(add("visitor", "wedge", sdp=FOREIGN), wait_ms=0)
+    page.go("patch")
+    page.choose_crosspoint("visitor", "wedge")
+    page.type("[aria-label=Delay]", "10", Keys.ENTER)
+    eventually(lambda: set(delays(api).values()) == {480})
+    page.press("Undo")
+    eventually(lambda: set(delays(api).values()) == {0})
+    assert api.routes("wedge") == {("wedge", 1, "visitor")}

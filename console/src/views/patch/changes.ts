@@ -23,8 +23,9 @@ interface Done {
   touches: Outputs[];
   before: Feed[];
   after?: Feed[];
-  /** After a change of these, the names in `before` may mean other things. */
-  names?: string;
+  /** Of the outputs that it touched, afterwards. One with no route has a delay too. */
+  delays?: string;
+  show?: ShowFacts;
   /** Of a recall: its id, and the outputs as they were, since one with no route has a delay too. */
   recall?: { id: string; outputs: Output[] };
   /** False until the change has had its first answer, and `before` and `after` are known. */
@@ -61,23 +62,36 @@ async function feedsOn(touches: Outputs[]): Promise<Feed[]> {
     .map(({ channel_labels: _, output_labels: __, ...feed }) => feed);
 }
 
-const lastNames = { version: -1, names: "" };
+interface ShowFacts {
+  version: number;
+  /** Of devices and streams, in the order of their births. After a change of these, a name may mean another thing. */
+  names: string;
+  /** All that is listed of them, but for labels. */
+  settings: string;
+  streams: string[];
+}
 
-/** The show's devices and streams, in the order of their births, which a swap of names changes. */
-async function showNames() {
+let lastShow: ShowFacts | undefined;
+
+async function showFacts() {
   const version = (await ask<Health>("/health")).show_version;
-  if (version === lastNames.version) return lastNames.names;
+  if (version === lastShow?.version) return lastShow;
   const { devices, streams } = await ask<Show>("/show?unconfirmed=true");
   const names = JSON.stringify([devices.map(({ name }) => name), streams.map(({ name, sender }) => [name, sender])]);
-  return Object.assign(lastNames, { version, names }).names;
+  const settings = JSON.stringify([...devices, ...streams].map(({ labels: _, ...rest }) => rest));
+  return (lastShow = { version, names, settings, streams: streams.map(({ name }) => name) });
 }
 
 const isOn = ({ receiver, output }: Output, outputs: Outputs) => overlap({ receiver, output, channels: 1 }, outputs);
 
 async function outputsOn(touches: Outputs[]) {
-  const { outputs } = await ask<{ outputs: Output[] }>("/outputs");
+  const receivers = new Set(touches.map(({ receiver }) => receiver));
+  const only = receivers.size === 1 ? `?receiver=${encodeURIComponent(touches[0].receiver)}` : "";
+  const { outputs } = await ask<{ outputs: Output[] }>(`/outputs${only}`);
   return outputs.filter((output) => touches.some((each) => isOn(output, each)));
 }
+
+const delaysOn = async (touches: Outputs[]) => (await outputsOn(touches)).map((it) => it.delay_samples).join();
 
 function noteOnLocks(outputs: Output[]) {
   const locked = outputs.filter((it) => it.locked).map((it) => `${it.receiver}:${it.output}`);
@@ -212,7 +226,7 @@ function send(change: Change) {
     const isCorrection = earlier.some((it) => orderMatters(it, change));
     const isRecall = change.path.startsWith("/scenes/");
     const look = async () => ({
-      names: await showNames(),
+      show: await showFacts(),
       since: await endOfLog(),
       before: await feedsOn(touches),
       outputs: isRecall ? await outputsOn(touches) : [],
@@ -221,14 +235,15 @@ function send(change: Change) {
     // The earlier change goes on being sent, so its correction must too.
     while (!seen && isCorrection) seen = await pause(500).then(look).catch(() => null);
     if (!seen) return tell(label, "not sent", "the controller is not answering");
-    const { names, since, before, outputs } = seen;
+    const { show, since, before, outputs } = seen;
     mine.note = noteOnLocks(outputs);
     await deliver(mine, async (reply) => {
       // The request or its answer may have been slow. The difference is its own work only if nobody else has patched.
       const after = await feedsOn([...touches, ...before]);
+      const delays = await delaysOn([...touches, ...before]);
       const isOwn = !(await isShared(reply, since).catch(() => true));
       if (isRecall) done.recall = { id: reply.id, outputs };
-      Object.assign(done, { before, after: isOwn ? after : undefined, names, isKnown: true });
+      Object.assign(done, { before, after: isOwn ? after : undefined, delays, show, isKnown: true });
     });
   }).finally(forget);
 }
@@ -247,19 +262,39 @@ function removalsOf(feed: Feed, earlier: Output[]) {
   return [...delays, { action: "remove", receiver, output, channels }];
 }
 
+/** The routes of `now` that play what `feed` did, if they do so on all its outputs. */
+function partsOf(feed: Feed, now: Feed[]) {
+  const sourceOf = ({ stream, first_channel, output, backup, backup_first_channel = output }: Feed) =>
+    JSON.stringify([stream, first_channel - output, backup, backup_first_channel - output]);
+  const end = feed.output + feed.channels;
+  const isWithin = (it: Feed) => overlap(it, feed) && it.output >= feed.output && it.output + it.channels <= end;
+  const parts = now.filter((it) => isWithin(it) && sourceOf(it) === sourceOf(feed));
+  return parts.reduce((sum, it) => sum + it.channels, 0) === feed.channels ? parts : [];
+}
+
 /** The edits that take a change back, or why there are none. They never overwrite somebody else's later work. */
 async function reversalOf(done: Done) {
   if (done.isIrreversible) return "it cannot be taken back";
-  const [now, names] = [await feedsOn([...done.touches, ...done.before]), await showNames()];
+  const touched = [...done.touches, ...done.before];
+  const [now, show] = [await feedsOn(touched), await showFacts()];
   const gone = lacking(done.before, now);
   const come = lacking(now, done.before);
   if (gone.length + come.length === 0) return "there is nothing to take back";
-  if (names !== done.names) return "a show file has been applied since, with other names";
+  if (show.names !== done.show?.names) return "a show file has been applied since, with other names";
+  if (show.settings !== done.show.settings) return "a show file has been applied since, with other settings";
   if (!done.after) return "another change to that receiver came at the same time";
-  if (JSON.stringify(now) !== JSON.stringify(done.after)) return "those outputs have been changed since";
+  if (JSON.stringify(now) !== JSON.stringify(done.after) || (await delaysOn(touched)) !== done.delays)
+    return "those outputs have been changed since";
+  // Patching again joins the parts that a delay made, but another maker's stream cannot be patched by its name.
+  const delayed = gone.filter((feed) => {
+    const { length } = partsOf(feed, come);
+    return length === 1 || (length > 1 && !show.streams.includes(feed.stream));
+  });
+  const kept = delayed.flatMap((feed) => partsOf(feed, come));
   return [
-    ...come.flatMap((feed) => removalsOf(feed, done.recall?.outputs ?? [])),
-    ...gone.map((feed) => ({ action: "add", ...feed })),
+    ...lacking(come, kept).flatMap((feed) => removalsOf(feed, done.recall?.outputs ?? [])),
+    ...lacking(gone, delayed).map((feed) => ({ action: "add", ...feed })),
+    ...delayed.map(({ receiver, output, channels, delay_samples }) => ({ action: "delay", receiver, output, channels, delay_samples })),
   ];
 }
 
