@@ -235,4 +235,6 @@ add_test(NAME TheSwarmFound.ARouteThatIsSoonToBeRemovedStaysJoined
          COMMAND swarm --edits --latency --own-latencies --first 4410034 --seeds 1)
 add_test(NAME TheSwarmFound.TheWitnessReadsAStreamsSourceAddress
          COMMAND swarm --edits --stores --names --copies --splits --first 8700661 --seeds 1)
+add_test(NAME TheSwarmFound.ARenamedSwitchThatAResetDroppedKeepsItsCables
+         COMMAND swarm --edits --stores --forks --first 8000057 --seeds 1)
 add_test(NAME TheSwarmFound.ReplayedChallengesDoNotMultiply COMMAND swarm --first 9000125 --seeds 1)

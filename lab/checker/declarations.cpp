@@ -28,12 +28,14 @@ std::vector<int> margins(const VoterSeats& seating, const Reach& reach, const Pa
   return margins;
 }
 
-bool has_lost_a_clock(const show::Show& show, const History& history, TrueTime since, TrueTime now) {
+bool restarts_a_clock(const show::Show& show, const History& history, TrueTime since, TrueTime now) {
   const auto ended = [&](Span life) { return since <= end_of(life) && end_of(life) <= now; };
+  const auto begins = [&](Span life) { return start_of(life) == now; };
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     const show::Node& it = show.nodes[node];
     const bool matters = it.is_grandmaster() || it.votes() || it.role == show::Role::network_switch;
-    if (matters && std::ranges::any_of(history.node(node).lives, ended)) return true;
+    const auto& lives = history.node(node).lives;
+    if (matters && std::ranges::any_of(lives, ended) && std::ranges::any_of(lives, begins)) return true;
   }
   return false;
 }
@@ -101,8 +103,8 @@ void Declarations::lapse(const Reach& reach, TrueTime now) {
   const std::vector<int> margin =
       margins(seating_, reach, parts, voters_, [now](const Voter& it) { return it.heard_since <= now; });
   const std::vector<bool> forgetful = parts_with_a_forgetful_start(reach, now);
-  // Until its first quorum a declaration is as frail as in an outage, if a clock that had it has lost power.
-  const bool is_frail = now < declared_at_ + kSpreading && has_lost_a_clock(show_, history_, declared_at_, now);
+  // Until its first quorum a declaration is as frail as in an outage, if a clock that had it starts again.
+  const bool is_frail = now < declared_at_ + kSpreading && restarts_a_clock(show_, history_, declared_at_, now);
   for (NodeId node = 0; node < parts.size(); ++node) {
     if (forgetful[parts[node]] && is_frail) informed_[node] = false;
     auto& [began, ended] = outages_[node];

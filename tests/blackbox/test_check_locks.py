@@ -55,6 +55,8 @@ def test_a_missing_controller_excuses_no_lock(tmp_path, events, at):
     pytest.param(['{ at = "9s", do = "power-on", node = "gm-2" }'], id="a voter's start with no outage"),
     pytest.param(['{ at = "7s", for = "1s", do = "cut", node = "gm-2" }',
                   '{ at = "7.2s", do = "power-on", node = "gm-2" }'], id="the start of a voter that is cut off"),
+    pytest.param(['{ at = "2.5s", do = "power-off", node = "core-blue" }',
+                  '{ at = "3s", do = "power-on", node = "gm-2" }'], id="that early start, though another clock has lost power"),
     pytest.param(['{ at = "3s", do = "power-on", node = "gm-2" }'], id="the early start of a voter that it left out"),
 ])
 def test_a_declaration_still_counts_after(tmp_path, events):
