@@ -6,6 +6,12 @@
 
 **Cause.** Among senders of one age, `best_placed()` prefers one whose command has lapsed, and then the one that has moved least.
 
-**Fix.** None: it is open. Two were considered and not built: to prefer the sender that knows of a jump, and to save each sender's age with its place. With either, a sender that saw a jump and then missed a cold start would outrank those whose command had rightly lapsed, and they would all play it again. That is worse than silence. The report must first say which knowledge is the later.
+**Fix.** A place now counts its jumps, and keeps the show time at which its command lapsed. Among senders of one age, one that knows of fewer jumps than another has on its disk gives way.
+It does not if it lapsed at a time that those jumps cannot explain: then the other missed a cold start, and all would play an old command again.
 
-**Test.** `tests/bugs/deck-that-missed-a-jump-stops-the-others`, which is expected to fail.
+A sender also reports before it has any time, so the leader can tell a spare its place ahead of its first sample. A jump of over 500 ms is passed on at once, since the two reports' times show whether both have had it.
+
+**Cost.** A few bytes in each report. A sender that missed the jump and starts over 4 s before the one that knows still decides, so that nothing that has been playing is moved.
+A sender that gets its time before the leader's answer is out of step until its next report.
+
+**Test.** `FileClock.ASavedPlace*`, `ASpareIsToldOfAJumpBeforeItHasATimeToPlayBy` and `ASenderThatStartsJustAfterAJumpIsToldAtOnce`.

@@ -29,13 +29,23 @@ bool FileClock::is_before_command(SampleTime count) const {
   return count != SampleTime{} && media::has_time_gone_back(place_.command, map().show_time(count));
 }
 
+media::FilePlace FileClock::place_at(SampleTime count) const {
+  if (!plays_ || !is_before_command(count)) return place_;
+  const SampleTime now = map_.show_time(count);
+  return {place_.command, place_.jumps, true, place_.has_lapsed ? std::min(place_.lapsed_at, now) : now,
+          place_.jump_count};
+}
+
 void FileClock::set_map(SampleMap map, SampleTime count) {
   has_time_ = true;
   if (commanded_at_ == SampleTime{}) commanded_at_ = count;
   if (map == map_) return;
   const bool was_wrong = (is_provisional_ && heard_ != Heard::timely) || is_before_command(count) ||
                          (heard_ == Heard::untimely && count < commanded_at_ + kTimeToJoin);
-  if (loops_ || !was_wrong) place_.jumps += map.renumbering - map_.renumbering;
+  if (loops_ || !was_wrong) {
+    place_.jumps += map.renumbering - map_.renumbering;
+    ++place_.jump_count;
+  }
   map_ = map;
   if (!is_provisional_) jumped_at_ = count;
 }
@@ -44,23 +54,27 @@ void FileClock::note_clock(bool is_set, SampleTime count) {
   is_provisional_ = !is_set;
   if (!is_set) return;
   if (set_at_ == SampleTime{}) set_at_ = count;
-  if (plays_ && heard_ == Heard::without_time && is_before_command(count)) place_.has_lapsed = true;
+  if (heard_ == Heard::without_time) place_ = place_at(count);
 }
 
 void FileClock::adopt(const media::FilePlace& place, SampleTime count) {
-  if (place.command != place_.command || heard_ == Heard::timely || count < jumped_at_ + kSettling) return;
+  const bool has_just_jumped = jumped_at_ != SampleTime{} && count < jumped_at_ + kSettling;
+  if (place.command != place_.command || heard_ == Heard::timely || has_just_jumped) return;
   place_ = place;
+  saved_ = {};
   heard_ = Heard::without_time;
 }
 
 std::optional<media::FileReport> FileClock::report(SampleTime count) const {
+  const std::uint32_t saved_jump_count = saved_.command == place_.command ? saved_.jump_count : 0;
+  if (count == SampleTime{}) return media::FileReport{.place = place_, .now = {}, .saved_jump_count = saved_jump_count};
   if (set_at_ == SampleTime{}) return std::nullopt;
-  return media::FileReport{
-      .place = {place_.command, place_.jumps, place_.has_lapsed || (plays_ && is_before_command(count))},
-      .now = map_.show_time(count),
-      .held_for = count - std::max(set_at_, commanded_at_),
-      .is_witness = heard_ == Heard::timely,
-      .is_settled = count >= jumped_at_ + kSettling};
+  return media::FileReport{.place = place_at(count),
+                           .now = map_.show_time(count),
+                           .held_for = count - std::max(set_at_, commanded_at_),
+                           .is_witness = heard_ == Heard::timely,
+                           .is_settled = count >= jumped_at_ + kSettling,
+                           .saved_jump_count = saved_jump_count};
 }
 
 }  // namespace corvane::native

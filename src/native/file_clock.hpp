@@ -29,7 +29,7 @@ class FileClock {
   SampleMap map() const { return {map_.renumbering - place_.jumps}; }
   const media::FilePlace& place() const { return place_; }
 
-  /// Nothing until the clock is set.
+  /// Nothing while it has a time, but no set clock. A report from before that asks for the place ahead of any sound.
   std::optional<media::FileReport> report(media::SampleTime count) const;
 
  private:
@@ -40,6 +40,7 @@ class FileClock {
   };
 
   bool is_before_command(media::SampleTime count) const;
+  media::FilePlace place_at(media::SampleTime count) const;
 
   media::FilePlace saved_;
   media::FilePlace place_;

@@ -1,4 +1,4 @@
-// Keeps what a sender knows of the last `playback play` through a restart, as three numbers in a file of its own.
+// Keeps what a sender knows of the last `playback play` through a restart, as a line of numbers in a file of its own.
 #pragma once
 
 #include <filesystem>
@@ -15,7 +15,9 @@ class SavedPlace {
  public:
   /// `file` is empty for a device that has no disk.
   explicit SavedPlace(std::filesystem::path file) : file_(std::move(file)) {
-    if (!(std::ifstream(file_) >> place_.command.n >> place_.jumps >> place_.has_lapsed)) place_ = {};
+    std::ifstream text(file_);
+    if (!(text >> place_.command.n >> place_.jumps >> place_.has_lapsed)) place_ = {};
+    text >> place_.lapsed_at.n >> place_.jump_count;
   }
 
   const media::FilePlace& place() const { return place_; }
@@ -24,7 +26,8 @@ class SavedPlace {
     const media::FilePlace known = place.command == place_.command ? place_ : media::FilePlace{place.command};
     if (file_.empty() || place == known) return;
     place_ = place;
-    std::ofstream(file_) << place.command.n << ' ' << place.jumps << ' ' << place.has_lapsed << '\n';
+    std::ofstream(file_) << place.command.n << ' ' << place.jumps << ' ' << place.has_lapsed << ' ' << place.lapsed_at.n
+                         << ' ' << place.jump_count << '\n';
     if (!syncer_) syncer_.emplace();
     syncer_->add({file_, file_.has_parent_path() ? file_.parent_path() : "."});
   }

@@ -123,13 +123,43 @@ TEST(FileClock, OfTwoSendersThatHaveRestartedTheEarlierDecides) {
   EXPECT_EQ(position(later, 1030s), samples_in(20s));
 }
 
-TEST(FileClock, DISABLED_ASavedPlaceOutranksASenderThatMissedTheJumpAndStartsSoonAfter) {
+TEST(FileClock, ASavedPlaceOutranksASenderThatMissedTheJumpAndStartsSoonAfter) {
   for (const Duration jump : {10s, -37s}) {
     FileClock saved = restarted(1015s + jump, witness(jump).place());
     meet(restarted(1017s + jump), 1020s + jump, saved, 1020s + jump);
     EXPECT_EQ(position(saved, 1020s + jump), samples_in(20s));
     EXPECT_FALSE(saved.place().has_lapsed);
+    FileClock missed = restarted(1018s + jump, restarted(1016s + jump).place());
+    meet(saved, 1020s + jump, missed, 1020s + jump);
+    EXPECT_EQ(missed.place(), saved.place());
   }
+}
+
+TEST(FileClock, ASavedPlaceDoesNotRestartACommandThatLapsedWhileItsSenderWasOff) {
+  FileClock saved = restarted(1100s, witness(-37s).place());
+  FileClock lapsed = restarted(1101s, restarted(500s).place());
+  meet(saved, 1110s, lapsed, 1110s);
+  meet(lapsed, 1110s, saved, 1110s);
+  EXPECT_TRUE(lapsed.place().has_lapsed);
+  EXPECT_TRUE(saved.place().has_lapsed);
+}
+
+TEST(FileClock, ASpareIsToldOfAJumpBeforeItHasATimeToPlayBy) {
+  for (const Duration jump : {10s, -37s}) {
+    FileClock spare({});
+    spare.take_command(kPlay, {});
+    meet(witness(jump), 1011s, spare, 0s);
+    spare.set_map({}, {});
+    spare.note_clock(true, at(1012s + jump));
+    EXPECT_EQ(position(spare, 1012s + jump), samples_in(12s));
+    EXPECT_FALSE(spare.place().has_lapsed);
+  }
+}
+
+TEST(FileClock, ASenderThatStartsJustAfterAJumpIsToldAtOnce) {
+  FileClock missed = restarted(1021s);
+  meet(witness(10s), 1011s, missed, 1021s);
+  EXPECT_EQ(position(missed, 1021s), samples_in(11s));
 }
 
 }  // namespace
