@@ -5,7 +5,7 @@ Model-labelled. Each row of the first table claims that no build can mend someth
 | Limit | The two runs | Why no choice suits both |
 |---|---|---|
 | An old disk with no controller plays old routes and levels (KB16) | In one, a rack restarts on its own good disk. In the other, that disk was copied, the rack was muted, and the copy was put back. | The disks are the same bytes, and the only other copy is off. The brief demands sound in the first. More witnesses of each mute would narrow this, until those are off too. |
-| A blank rack plays its file if every device in reach is blank too (KB3) | A first night; and a plant that has lost every disk but the store. | Nothing that runs differs. Silence in both is possible, and would stop every first night without a controller. This one is a choice. |
+| A blank rack plays its file if every device and grandmaster in reach is blank too (KB3) | A first night; and a plant that has lost every disk but the store. | Nothing that runs differs. Silence in both is possible, and would stop every first night without a controller. This one is a choice. |
 | Both copies of a table go back, with no alarm (KB6) | A plant that was switched off at noon; and one that was edited until night, and then given its noon disks. | Every byte is the same. One rack with an old disk under an old store is likewise one that nobody edited. |
 | A rack that hears no control traffic, and whose senders missed a change of latency too, echoes unmarked (KB20) | The change was made during the cut; or none was. | It receives the same packets. To mark both would mark every rack whenever the controller is off. Its neighbours that changed are marked. |
 | A foreign sender moves its offset back by less than the latency (KB19) | That; and a sender on a slower path. | A receiver that starts afterwards gets the same packets. One that heard the move must not follow it, or the two would echo. As it is, all outputs play each stamp together. [See also](foreign-pace-and-offsets.md). |

@@ -6,7 +6,9 @@
 
 **Cause.** Until that neighbour is up, [nothing tells the rack](bug-empty-disk-sounds-a-muted-output.md) that this is no first night. A route that has sounded plays on.
 
-**Fix.** None: it is open, and nothing was built. To stop the route later would also stop a first night's rack when a controller reaches only its neighbours.
-Grandmasters could answer a blank rack's notice, as devices do. That would leave only the plants whose grandmaster is blank or foreign.
+**Fix.** A device asks for as long as it has only its file. Grandmasters answer too, and each answer says how long ago a controller first told that box, or that it was before its own power-up.
+If that is before the rack's power-up, the rack withholds its file's routes, even those that have sounded. On a first night the controller comes later, so the rack plays on.
 
-**Test.** The case `blank-rack-boots-first` is expected to fail.
+**Cost.** On a first night, a rack that the controller has not reached falls silent if a box that it has reached restarts. While every running box is blank, the grandmasters too, the rack still sounds: [that is a first night](../receiver-limits.md).
+
+**Test.** `ARackWithNoController.IsSilentOnAnEmptyDiskThoughItBootsBeforeTheNeighbourThatKnows` and `FallsSilentOnAnEmptyDiskAsSoonAsTheOnlyBoxThatKnowsIsUp`.

@@ -6,6 +6,7 @@
 
 #include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
+#include "checker/passage.hpp"
 #include "checker/running_versions.hpp"
 
 namespace corvane::checker {
@@ -63,6 +64,17 @@ bool may_have_other_table(const Rack& rack, Span time) {
          std::ranges::any_of(rack.expected.double_losses(), [&](TrueTime at) { return contains(time, at.ns); });
 }
 
+/// With no controller, a failover ends once the receiver and the backup's sender have been off together.
+bool is_another_night(const CheckContext& context, NodeId receiver, const Spell& last, const Spell& next) {
+  const bool is_from_disk = last.life != next.life || last.began_on_backup();
+  const StreamId backup = next.feed.backup->stream;
+  if (!controllers_of(context.show).empty() || !is_from_disk || next.life == 0 || media::is_foreign(backup))
+    return false;
+  const Span since = between(end_of(context.history.node(receiver).lives[next.life - 1]) - kKeeping, next.started);
+  return std::ranges::any_of(context.history.node(context.show.streams[backup].sender).lives,
+                             [&](Span life) { return contains(since, start_of(life).ns); });
+}
+
 std::string fault_in(const CheckContext& context, const Rack& rack, const Spell& last, const Spell& next) {
   const NodeHistory& history = context.history.node(rack.node);
   const bool was_on_backup = last.on_backup_from != kForever;
@@ -72,6 +84,7 @@ std::string fault_in(const CheckContext& context, const Rack& rack, const Spell&
   const TrueTime since = was_on_backup ? last.on_backup_since : last.started;
   const Span time = between(since, next.started + 1ns);
   if (may_have_reverted(context, rack.node, context.versions.original_of(last.feed), time)) return {};
+  if (was_on_backup && is_another_night(context, rack.node, last, next)) return {};
   const bool is_unsaved = ended < first_clear(history.frozen, since, keeping) || may_have_other_table(rack, time);
   if (excuse_if(context.report, "unsaved-failover", is_unsaved)) return {};
   return was_on_backup ? "left its backup source, though nobody had reverted it"

@@ -41,6 +41,8 @@ class LatencyListener {
 
   // For control.
 
+  void note_controller() { has_controller_run_.set(true); }
+
   template <class Visit>
   void take_claims(const Visit& visit) {
     claims_.consume_all([&](const Heard& heard) {

@@ -200,6 +200,12 @@ void Receiver::collect_routes() {
   publish_plan();
 }
 
+void Receiver::withhold_file_routes() {
+  player_.intake_.latency_listener().note_controller();
+  if (!has_file_routes_) return;
+  for (const auto& [output, patched] : routes_) patched.route->in_table_from.set(kNoStamp);
+}
+
 SampleTime Receiver::patch_stamp() const {
   return last_patch_ ? last_patch_->chosen().value_or(last_patch_->wanted) : SampleTime{};
 }

@@ -69,6 +69,9 @@ class Receiver {
   /// Says whether the routes of the next patches are only the show file's. See PatchedRoute::in_table_from.
   void set_lacks_table(bool lacks) { lacks_table_ = lacks; }
 
+  /// A controller had run before this device started. The file's routes are withheld, even those that have sounded.
+  void withhold_file_routes();
+
   /// The stamp that the player chose for the last patch (see PatchHeader::agree()), or the wanted one until it has.
   SampleTime patch_stamp() const;
 
@@ -103,8 +106,6 @@ class Receiver {
 
   /// What another device has on a controller's word. Only a device that has nothing but its file follows it.
   void hear_neighbour(const LatencyClaim& theirs, LocalTime now);
-
-  bool has_controller_run() { return player_.intake_.latency_listener().has_controller_run().get(); }
 
   /// Whether, since the last call, a sender's file or a neighbour's older settings have given another latency, or a
   /// neighbour has said that it has only a file.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "nodes/latency_notice.hpp"
+#include "nodes/notice.hpp"
 #include "wire/sap.hpp"
 
 namespace corvane::nodes {
@@ -31,7 +31,7 @@ void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime 
   }
   if (announces && controller_.on_announcement(datagram)) return;
   if (!announces) {
-    if (is_latency_notice(datagram.payload)) return;
+    if (is_notice(datagram.payload)) return;
     const Uid sender = control::ControlTransport::sender_of(datagram.payload);
     outlet_.answering = {sender, leg, datagram.source.address};
     const bool accepted = controller_.on_datagram(leg, datagram.payload, arrived, datagram.source.address);

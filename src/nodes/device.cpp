@@ -21,8 +21,6 @@ constexpr std::uint64_t kReadingsToAPicture = 4;
 /// A device that has only its file waits for several of these before it plays.
 constexpr Duration kNoticeInterval = 200ms;
 
-Duration notice_delay(Uid device) { return 10ms + device % 100'000 * 1us; }
-
 void pace_catching_up(std::vector<MediaEngine::Sending>& senders, media::CatchUpLimits limits) {
   double audio = 0;
   double video = 0;
@@ -43,7 +41,7 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
     : platform_(platform),
       network_(network),
       uid_(config.uid),
-      show_(config.keeper ? config.keeper->routing.show.uid : 0),
+      show_(config.show),
       has_controller_(config.keeper.has_value()),
       timekeeper_(config.timing, platform, network),
       engine_(config.own_latency.value.value_or(config.latency),
@@ -90,8 +88,8 @@ void Device::reconfigure(const DeviceConfig& config) {
   receiver_.set_latency(config.latency, config.latency_change, config.show_version, config.own_latency);
   set_senders(config);
   if (!config.keeper) {
-    if (!failovers_) failovers_.emplace(platform_.disk, platform_.clock.now());
-    failovers_->set_routes(config.routes);
+    if (!failovers_) failovers_.emplace(platform_.disk, platform_.clock.now(), platform_.entropy);
+    failovers_->set_routes(config.routes, config.streams);
     play_file_routes();
     return;
   }
@@ -163,20 +161,26 @@ bool Device::follow_keys() {
   return true;
 }
 
-void Device::hear_notice(const wire::Datagram& datagram) {
-  const std::optional<media::LatencyClaim> claim = open_latency_notice(datagram, show_, platform_.keys.ring());
-  if (!claim) return;
+void Device::hear_notice(const Notice& notice) {
   const LocalTime now = platform_.clock.now();
+  at_ease_ = false;
+  if (failovers_) return failovers_->hear(notice, now);
+  // On a first night the controller comes after the rack, and cannot have muted it.
+  if (notice.back() == kHasBeenTold && std::cmp_greater(notice.front(), (now - started_).count()))
+    receiver_.withhold_file_routes();
+  const std::optional<media::LatencyClaim> claim = latency_in(notice);
+  if (!claim) return;
   begin_turn();
   receiver_.hear_neighbour(*claim, now);
   // One device speaks for all that know no better. The others wait for different times, should it stop.
-  if (claim->version < receiver_.latency_tracker().own().version) return;
+  const std::uint64_t own = receiver_.latency_tracker().own().version;
+  if (own == media::LatencyClaim::kFromFile ? claim->version != own : claim->version < own) return;
   next_notice_ = now + kNoticeInterval + notice_delay(uid_);
   owes_notice_ = false;
 }
 
-void Device::send_notice(LocalTime now) {
-  const bool repeats = has_controller_ && !receiver_.has_controller_run();
+void Device::tell_latency(LocalTime now) {
+  const bool repeats = has_controller_ && receiver_.latency_tracker().own().version == media::LatencyClaim::kFromFile;
   if (repeats && next_notice_ == LocalTime{}) next_notice_ = now + kNoticeInterval + notice_delay(uid_);
   if (receiver_.take_dispute() && !std::exchange(owes_notice_, true))
     next_notice_ = std::max(next_notice_, now + notice_delay(uid_));
@@ -187,12 +191,7 @@ void Device::send_notice(LocalTime now) {
   }
   owes_notice_ = false;
   next_notice_ = now + kNoticeInterval;
-  const wire::Endpoint group{control::kBeaconGroup, control::kUdpPort};
-  for (const Leg leg : kLegs) {
-    const Blob notice =
-        latency_notice(receiver_.latency_tracker().own(), show_, network_.address(leg), platform_.keys.ring());
-    network_.send(leg, {{.port = group.port}, group, network_.marks().control, notice}, platform::kNoStamp);
-  }
+  tell_neighbours(latency_notice(receiver_.latency_tracker().own()));
 }
 
 /// A host hears its own stream only if it asks for it by source.
@@ -208,7 +207,7 @@ void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arri
   }
   if (RouteOutlet::wants(datagram) && keeper_) {
     at_ease_ = false;
-    return is_latency_notice(datagram.payload) ? hear_notice(datagram) : keeper_->on_datagram(leg, datagram);
+    return keeper_->on_datagram(leg, datagram);
   }
   if (datagram.destination == wire::kSapGroup) return receiver_.on_announcement(datagram);
 
@@ -250,6 +249,7 @@ LocalTime Device::play_file_routes() {
   if (receiver_.has_failovers()) failovers_->note_failovers(receiver_.take_failovers());
   const LocalTime now = platform_.clock.now();
   const LocalTime due = failovers_->run(now);
+  for (const Notice& notice : failovers_->take_notices()) tell_neighbours(notice);
   const auto routes = failovers_->take_routes();
   if (routes) receiver_.patch(*routes);
   return routes ? std::min(due, now + 100us) : due;
@@ -285,7 +285,7 @@ LocalTime Device::run_media() {
     pace_catching_up(senders_, live_catch_up_);
     publish_senders();
   }
-  if (clock) send_notice(now);
+  if (clock) tell_latency(now);
   const LocalTime engine_due = platform_.media_thread ? LocalTime::never() : engine_.run();
   const ShowTime receiver_due = receiver_.run();
   if (clock && receiver_due != ShowTime::never())

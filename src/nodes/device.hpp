@@ -31,6 +31,7 @@ struct DeviceConfig {
   media::LatencyRange own_latencies{};  ///< of all the devices that have one
   media::CatchUpLimits catch_up{};
   ChannelLabels labels{};  ///< of the announced streams
+  Uid show = 0;
 };
 
 /// This is its control side, which tells a MediaEngine what to do. It sends and plays nothing until it has show time.
@@ -60,14 +61,15 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   LocalTime run() override;
   bool is_at_ease() const override { return at_ease_; }
 
+  void hear_notice(const Notice& notice);
   void share_seats(timing::AddedSeats& added) { timekeeper_.share_seats(added); }
 
  private:
   void set_senders(const DeviceConfig& config);
   void publish_senders();
   bool follow_keys();
-  void hear_notice(const wire::Datagram& datagram);
-  void send_notice(LocalTime now);
+  void tell_neighbours(const Notice& notice) { send_notice(notice, show_, platform_.keys.ring(), network_); }
+  void tell_latency(LocalTime now);
   wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
   void begin_turn();
   LocalTime keep_time();
@@ -109,6 +111,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   platform::Network& network_;
   Uid uid_;
   Uid show_;
+  LocalTime started_ = platform_.clock.now();
   LocalTime next_notice_;  ///< of its latency, at the earliest
   bool owes_notice_ = false;
   media::LatencyRange own_latencies_;

@@ -6,22 +6,14 @@
 
 #include <optional>
 
-#include "base/bytes.hpp"
-#include "base/ids.hpp"
-#include "control/keyring.hpp"
 #include "media/latency.hpp"
-#include "wire/datagram.hpp"
+#include "nodes/notice.hpp"
 
 namespace corvane::nodes {
 
-/// For the beacons' group, from the address `source`. It has a tag for each generation of keys.
-Blob latency_notice(const media::LatencyClaim& claim, Uid show, wire::Ipv4 source, const control::Keyring& ring);
+Notice latency_notice(const media::LatencyClaim& claim);
 
-/// By its form alone.
-bool is_latency_notice(Bytes payload);
-
-/// Empty unless the notice is of this show, under one of these keys, and from the address that sent it first.
-std::optional<media::LatencyClaim> open_latency_notice(const wire::Datagram& datagram, Uid show,
-                                                       const control::Keyring& ring);
+/// Empty if the notice is of another kind.
+std::optional<media::LatencyClaim> latency_in(const Notice& notice);
 
 }  // namespace corvane::nodes

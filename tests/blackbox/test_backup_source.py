@@ -157,6 +157,21 @@ def test_the_checker_finds_each_way_to_mishandle_a_backup(night, tmp_path, forge
     assert verdict.code == 1 and complaint in json.dumps(verdict.report["violations"]), verdict.stdout
 
 
+@pytest.mark.parametrize("has_controller, spare_restarts", [(True, "10s"), (False, "8.5s")])
+def test_the_checker_allows_a_failover_to_end_only_with_no_controller_and_both_ends_off_together(tmp_path, has_controller, spare_restarts):
+    write_mixes(tmp_path)
+    night = f"""
+    duration = "14s"
+    event = [{{ at = "4s", for = "1s", do = "power-off", node = "desk-a" }}, {{ at = "10s", for = "1s", do = "power-off", node = "array-2" }},
+             {{ at = "{spare_restarts}", for = "1s", do = "power-off", node = "desk-b" }}]
+    """
+    run = rehearse(tmp_path, SHOW if has_controller else SHOW.replace("controller =", "#"), night, "--sim")
+    run.assert_holds("play")
+    forged = Forgery(run, tmp_path)
+    restart_on_the_first_source(forged)
+    assert "left its backup source" in json.dumps(forged.check().report["violations"])
+
+
 @pytest.mark.parametrize(
     "keys, complaint",
     [

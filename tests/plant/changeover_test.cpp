@@ -112,6 +112,7 @@ TEST(Changeover, ARackOnAnOldDiskIsNotTimedForTheRoutesThatNoControllerCouldGive
     duration = "16s"
     event = [{ at = "4s", do = "add-route", node = "amp-1", output = 3, stream = "mics" },
              { at = "5s", for = "8s", do = "power-off", role = "controller" },
+             { at = "5s", for = "100ms", do = "power-off", role = "grandmaster", disk = "empty" },
              { at = "6s", for = "500ms", do = "power-off", role = "device", disk = "empty" }])");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
   EXPECT_GT(*run.report().power_on_to_playing, 1s) << "it waits that long for a controller";
@@ -124,6 +125,7 @@ TEST(Changeover, AnOutputThatPlaysOnAsItsRouteIsSplitIsTimedFromWhenItBegan) {
     duration = "16s"
     event = [{ at = "4s", do = "add-route", node = "amp-1", output = 1, channels = 1, stream = "mics" },
              { at = "5s", for = "8s", do = "power-off", role = "controller" },
+             { at = "5s", for = "100ms", do = "power-off", role = "grandmaster", disk = "empty" },
              { at = "6s", for = "500ms", do = "power-off", role = "device", disk = "empty" }])");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
   const auto remnant = run.facts<evidence::RouteStarted>("amp-1").back();

@@ -26,14 +26,36 @@ TEST_F(AFailover, OutlastsARestartInAShowWithNoControllerUnlessTheDiskIsEmptied)
   }
 }
 
-TEST_F(AFailover, DISABLED_InAShowWithNoControllerIsNotKeptIfTheDeskWasOnlySwitchedOffFirst) {
+TEST_F(AFailover, InAShowWithNoControllerIsNotKeptIfTheDeskWasOnlySwitchedOffFirst) {
   start_with("plain.toml", with_a_backup({{"controller =", "#"}}));
-  const Rehearsal run = play(R"({ at = "4s", for = "4s", do = "power-off", node = "desk" },
-    { at = "5s", for = "4s", do = "power-off", node = "wedge" },
-    { at = "6s", for = "2s", do = "power-off", node = "guest" },
-    { at = "7s", for = "2s", do = "power-off", node = "amp" })");
-  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
-  EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"});
+  for (const int spare_is_off_for : {2, 3, 5}) {
+    const Rehearsal run =
+        play(R"({ at = "4s", for = "4s", do = "power-off", node = "desk" },
+      { at = "5s", for = "4s", do = "power-off", node = "wedge" },
+      { at = "7s", for = "2s", do = "power-off", node = "amp" },)" +
+             fmt::format(R"({{ at = "6s", for = "{}s", do = "power-off", node = "guest" }})", spare_is_off_for));
+    EXPECT_TRUE(run.holds({Promise::play, Promise::gaps})) << spare_is_off_for;
+    for (const char* rack : {"amp", "wedge"}) {
+      EXPECT_EQ(ends_playing(run, rack), Names{"mix"}) << spare_is_off_for;
+      const auto played = run.facts<evidence::Played>(rack);
+      EXPECT_TRUE(std::ranges::all_of(played, [&](const auto& it) {
+        return it.when < TrueTime{} + 9s || it.stream == played.front().stream;
+      })) << spare_is_off_for;
+    }
+  }
+}
+
+TEST_F(AFailover, InAShowWithNoControllerOutlastsARestartOfEveryRackOrOfOneWithTheSpareDesk) {
+  start_with("plain.toml", with_a_backup({{"controller =", "#"}}));
+  for (const std::string restart : {R"({ at = "8s", for = "1s", do = "power-off", node = ["amp", "wedge"] })",
+                                    R"({ at = "8s", for = "1s", do = "power-off", node = ["amp", "guest"] })",
+                                    R"({ at = "7s", for = "0.5s", do = "power-off", node = "guest" },
+           { at = "9s", for = "1s", do = "power-off", node = ["amp", "wedge"] })"}) {
+    const Rehearsal run = play(kDeskRestarts + restart);
+    EXPECT_TRUE(run.holds({Promise::play})) << restart;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{"dj"}) << restart;
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{"dj"}) << restart;
+  }
 }
 
 TEST_F(AFailover, InAShowWithNoControllerOutlastsARestartDuringWhichTheFirstSourceReturns) {

@@ -76,11 +76,22 @@ TEST_F(ARackWithNoController, ThatIsPlayingItsFileFailsOverToASenderThatAControl
   EXPECT_EQ(withheld(run), 0u);
 }
 
-TEST_F(ARackWithNoController, DISABLED_IsSilentOnAnEmptyDiskThoughItBootsBeforeTheNeighbourThatKnows) {
+TEST_F(ARackWithNoController, IsSilentOnAnEmptyDiskThoughItBootsBeforeTheNeighbourThatKnows) {
   const Rehearsal run = after_a_mute(R"({ at = "4s", do = "power-off", node = "control" },
     { at = "5s", for = "0.3s", do = "power-off", node = ["amp", "desk"], disk = "empty" },
     { at = "5s", for = "4s", do = "power-off", node = "wedge" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+  EXPECT_FALSE(has_played_since(run, 5100ms));
+}
+
+TEST_F(ARackWithNoController, FallsSilentOnAnEmptyDiskAsSoonAsTheOnlyBoxThatKnowsIsUp) {
+  const Rehearsal run = after_a_mute(R"({ at = "4s", do = "power-off", node = "control" },
+    { at = "5s", for = "0.3s", do = "power-off", node = ["amp", "desk", "gm"], disk = "empty" },
+    { at = "5s", for = "6s", do = "power-off", node = "wedge" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+  EXPECT_TRUE(has_played_since(run, 10s));
   EXPECT_FALSE(has_played_since(run, 11500ms));
+  EXPECT_GT(withheld(run), 0u);
 }
 
 }  // namespace

@@ -1,0 +1,41 @@
+// A few numbers that one box tells all the others, on the beacons' group, with no controller.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
+#include "control/keyring.hpp"
+#include "platform/network.hpp"
+#include "wire/datagram.hpp"
+
+namespace corvane::nodes {
+
+using Notice = std::array<std::uint64_t, 4>;
+
+/// The last number of any notice but one of the latency. No latency is so long, so every build passes over a kind that
+/// it does not know.
+enum NoticeKind : std::uint64_t {
+  kHasBeenTold = std::uint64_t{1} << 62,  ///< by a controller, so many nanoseconds ago as the first number says
+  kHoldsFailover,                         ///< see nodes/failover_store.hpp for these three
+  kDoubtsFailover,
+  kSendsBackup,
+};
+
+/// One box speaks for all that would say the same, because each waits for a time of its own.
+constexpr Duration notice_delay(Uid node) { return 10ms + node % 100'000 * 1us; }
+
+/// For sending from the address `source`. It has a tag for each generation of keys.
+Blob seal_notice(const Notice& numbers, Uid show, wire::Ipv4 source, const control::Keyring& ring);
+
+/// On both legs.
+void send_notice(const Notice& notice, Uid show, const control::Keyring& ring, platform::Network& network);
+
+/// By its form alone.
+bool is_notice(Bytes payload);
+
+/// Empty unless the notice is of this show, under one of these keys, and from the address that sent it first.
+std::optional<Notice> open_notice(const wire::Datagram& datagram, Uid show, const control::Keyring& ring);
+
+}  // namespace corvane::nodes
