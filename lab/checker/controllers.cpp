@@ -16,7 +16,11 @@ constexpr Duration kLongestWithoutLeader = 2 * kTakeOver;
 /// When any fault lasted, any node that had been on was off, or a controller had another show's file or store.
 Spans troubled_times(const CheckContext& context) {
   Spans times = context.history.store_outages();
-  for (const NodeId controller : controllers_of(context.show)) times += outages_of(context, controller);
+  const std::vector<NodeId> controllers = controllers_of(context.show);
+  // The boxes' files must keep another show out of a shared store, so nothing is excused there.
+  for (const NodeId controller : controllers) {
+    if (controllers.size() == 1 || context.has_separate_stores) times += outages_of(context, controller);
+  }
   for (NodeId node = 0; node < context.node_count(); ++node) {
     const NodeHistory& history = context.history.node(node);
     if (history.ever_runs() || context.versions.at_start(node)) times += history.off() + history.frozen;
