@@ -24,7 +24,7 @@ class DeskIntercom final : public Intercom {
   }
 
   void send(control::Request request, std::optional<Duration> ahead, TrueTime now) override {
-    request.ticket = ticket_;
+    request.ticket = control::Ticket{};  // as each command begins with "none"
     if (is_restore(request) && !backup_) return;
     calls_.push_back({std::move(request), now, now, ahead, backup_});
   }
@@ -141,7 +141,7 @@ class DeskIntercom final : public Intercom {
       return reply.outcome;
     call.is_stale = call.is_copy;
     if (call.is_stale) return reply.outcome;
-    call.request.ticket = ticket_ = reply.ticket;
+    call.request.ticket = reply.ticket;
     return send_once(call, desk).outcome;
   }
 
@@ -161,7 +161,6 @@ class DeskIntercom final : public Intercom {
   VirtualPlant& plant_;
   std::list<Call> calls_;
   std::shared_ptr<const patch_files::Backup> backup_;
-  control::Ticket ticket_ = 1;  ///< the latest that a leader has given. None gives the first
   Duration longest_wait_ = 1s;  ///< between the tries of a request
   TrueTime copies_until_;
   Random random_{0};

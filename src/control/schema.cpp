@@ -133,7 +133,7 @@ CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses
 
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
 CORVANE_FIELDS(RequestLog::Entry, reply, time, who, what, digest, patched, patched_at, receivers, awaits_all, recalls,
-               withdraws, is_half_done, unticketed_scene, unticketed_names, follows);
+               withdraws, is_half_done, unticketed_scene, unticketed_names, follows, awaits_keepers, may_have_run);
 
 // ---- What is sent, stored or digested as a whole
 

@@ -67,11 +67,92 @@ class ALeaderWithARival : public testing::Test {
   Model model{small_plant(3), 2, 1, /*has_two_stores=*/true};
 };
 
+/// The second controller has taken over, and is stopped before the first returns.
+class ALeaderThatMissedATakeover : public ALeaderWithARival {
+ protected:
+  ALeaderThatMissedATakeover() {
+    model.controller(0).cut = {true, true};
+    model.run_for(6s);
+  }
+  Outcome ask(std::size_t which, Action action) {
+    const Request request{std::to_string(++requests_), "crew", std::move(action)};
+    desk(which).submit(request);
+    model.run_for(2s);
+    return desk(which).submit(request).outcome;
+  }
+  void fail_back() {
+    model.controller(1).power_off();
+    model.controller(0).cut = {};
+    model.run_for(8s);
+  }
+
+  const Blob without_mix_7 = model.edited_file([](Plant& it) { it.streams[7].removed = true; });
+
+ private:
+  int requests_ = 0;
+};
+
+TEST_F(ALeaderThatMissedATakeover, TrustsNoMirrorOfAnAbsentRack) {
+  ASSERT_EQ(ask(1, Patch{{add(0, 4, 7)}}), Outcome::acknowledged);
+  ASSERT_EQ(ask(1, SaveScene{"act"}), Outcome::acknowledged);
+  model.node(0).power_off();
+  fail_back();
+  EXPECT_EQ(ask(0, ApplyShow{without_mix_7}), Outcome::unavailable);
+  EXPECT_EQ(ask(0, RecallScene{"act"}), Outcome::pending);
+  model.node(0).power_on();
+  model.run_for(3s);
+  EXPECT_EQ(desk(0).reply("4").value().outcome, Outcome::acknowledged);
+}
+
+TEST_F(ALeaderThatMissedATakeover, FollowsTheApplyThatRemovedARoute) {
+  const Blob file = model.edited_file([](Plant& it) { it.devices[0].outputs = 1, it.devices[0].feeds.clear(); });
+  ASSERT_EQ(ask(1, ApplyShow{.file = file, .may_remove = {"*"}}), Outcome::acknowledged);
+  fail_back();
+  EXPECT_THAT(desk(0).forks(), testing::IsEmpty());
+  EXPECT_EQ(ask(0, Patch{{add(1, 4, 1)}}), Outcome::acknowledged);
+}
+
+TEST_F(ALeaderThatMissedATakeover, DropsItsOwnForcedApply) {
+  ASSERT_EQ(ask(0, ApplyShow{.switched_off = {"*"}}), Outcome::pending);
+  ASSERT_EQ(ask(1, ApplyShow{without_mix_7}), Outcome::acknowledged);
+  fail_back();
+  EXPECT_THAT(desk(0).forks(), testing::IsEmpty());
+  EXPECT_EQ(ask(0, Patch{{add(1, 4, 1)}}), Outcome::acknowledged);
+}
+
 TEST_F(ALeaderWithARival, IsInDoubtBeforeThatCanTakeOver) { expect_doubt_beyond_a_split({model.controller(0).id}); }
 
 TEST_F(ALeaderWithARival, DoubtsARackBeyondASplitThoughItHearsAllKeepers) {
   expect_doubt_beyond_a_split({1, 2, 3, model.controller(0).id});
   EXPECT_TRUE(desk(0).devices()[1].reconciled);
+}
+
+TEST_F(ALeaderWithARival, RefusesNoSceneThatARackBeyondASplitMayHaveGained) {
+  expect_doubt_beyond_a_split({1, 2, 3, model.controller(0).id});
+  EXPECT_EQ(desk(0).submit({"recall", "crew", RecallScene{"act"}}).outcome, Outcome::unavailable);
+}
+
+TEST_F(ALeaderWithARival, DropsWhatItTookWhileCutOffIfThatHasPatchedTheRackSince) {
+  for (const bool restarts : {false, true}) {
+    const int mix = restarts ? 3 : 2;
+    const Request early{fmt::format("early-{}", mix), "crew", Patch{{add(0, 0, 1)}}};
+    const Request later{fmt::format("later-{}", mix), "crew", Patch{{add(0, 0, mix)}}};
+    model.controller(0).cut = {true, true};
+    if (restarts) model.controller(0).reboot();
+    model.run_for(6s);
+    ASSERT_EQ(desk(0).submit(early).outcome, Outcome::pending);
+    model.run_for(1s);
+    desk(1).submit(later);
+    model.run_for(1s);
+    ASSERT_EQ(desk(1).submit(later).outcome, Outcome::acknowledged);
+    model.controller(1).power_off();
+    model.controller(0).cut = {};
+    model.run_for(6s);
+    EXPECT_EQ(model.node(0).playing(), Feeds{stereo(0, mix)});
+    EXPECT_EQ(desk(0).reply(early.id).value().outcome, Outcome::unavailable);
+    model.controller(1).power_on();
+    model.run_for(3s);
+  }
 }
 
 TEST_F(ALeaderWithARival, HasNoDoubtOnceThatHasBeenStopped) {

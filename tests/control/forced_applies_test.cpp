@@ -45,18 +45,18 @@ TEST_F(AForcedApply, IsPendingWhileOnlyTheStoreHasIt) {
   EXPECT_EQ(outcome_after(0s, waiting), Outcome::acknowledged);
 }
 
-TEST_F(AForcedApply, SaysThatAnInstalledControllerHasNotSavedItWhileThePlantIsOff) {
+TEST_F(AForcedApply, SaysThatAnInstalledControllerOnlyStoresItWhileThePlantIsOff) {
   model.learns_addresses = true;
   model.controller().reboot();
   switch_the_plant(false);
   const Reply waiting = ask(forced, 5s);
   EXPECT_EQ(waiting.outcome, Outcome::pending);
-  EXPECT_THAT(waiting.reason, HasSubstr("if the controller restarts before that, it is lost"));
+  EXPECT_THAT(waiting.reason, HasSubstr("it takes effect when the boxes are on"));
   switch_the_plant(true);
   EXPECT_EQ(outcome_after(0s, waiting), Outcome::acknowledged);
 }
 
-TEST_F(AForcedApply, DISABLED_ToAPlantThatIsOffOutlivesARestart) {
+TEST_F(AForcedApply, ToAPlantThatIsOffOutlivesARestart) {
   model.learns_addresses = true;
   model.controller().reboot();
   switch_the_plant(false);
@@ -64,6 +64,20 @@ TEST_F(AForcedApply, DISABLED_ToAPlantThatIsOffOutlivesARestart) {
   model.controller().reboot();
   switch_the_plant(true);
   EXPECT_EQ(desk().show()->version, 2);
+  EXPECT_EQ(desk().reply(forced.id).value().outcome, Outcome::acknowledged);
+}
+
+TEST_F(AForcedApply, ThatAnOldStoreHasSavedInTheDarkGivesWayAfterAnyNumberOfRestarts) {
+  model.learns_addresses = true;
+  force_it_on_an_old_store();
+  for (int restarts = 0; restarts < 5; ++restarts) {
+    model.controller().reboot();
+    model.run_for(1s);
+  }
+  switch_the_plant(true);
+  EXPECT_THAT(desk().forks(), testing::IsEmpty());
+  EXPECT_EQ(desk().show()->digest, acknowledged);
+  EXPECT_EQ(desk().reply(forced.id).value().outcome, Outcome::superseded);
 }
 
 TEST_F(AForcedApply, OutlivesTheStoreOnceItIsAcknowledged) {

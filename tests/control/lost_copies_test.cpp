@@ -103,5 +103,26 @@ TEST_F(AnApplyThatMostKeepersLack, IsOfferedToTheCrewIfItWouldRemoveARoute) {
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
+TEST_F(ALostStore, RunsNoSecondTryAfterARestartAtARackThatTheFirstLeftOut) {
+  save_for_rack_0();
+  Request recall = request(RecallScene{"act"});
+  recall.ticket = desk().ticket();
+  ASSERT_EQ(ask(recall).outcome, Outcome::acknowledged);
+  ASSERT_EQ(ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 2)}}).outcome, Outcome::acknowledged);
+  model.node(0).cut = {true, true};
+  model.node(2).cut = {true, true};
+  reboot_with(model.controller(), {});
+  model.run_for(3s);
+  model.node(1).cut = {true, true};
+  recall.ticket = desk().ticket();
+  ASSERT_EQ(ask(recall).outcome, Outcome::pending);
+  for (const NodeId only : {0, 1}) {
+    for (const NodeId rack : {0, 1}) model.node(rack).cut = {rack != only, rack != only};
+    model.controller().reboot();
+    model.run_for(3s);
+  }
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
 }  // namespace
 }  // namespace corvane::control::test

@@ -378,6 +378,29 @@ TEST_F(HalfDone, IsNotFinishedByAnOldStoreThatLacksTheLaterWork) {
   EXPECT_EQ(on_its_output(), "mix");
 }
 
+TEST(ASheet, ForAnInstalledPlantThatIsOffOutlivesARestart) {
+  RunningPlant plant(parsed(kGig));
+  plant.model.learns_addresses = true;
+  const auto restart = [&](bool is_plant_on) {
+    for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).cut = {!is_plant_on, !is_plant_on};
+    plant.model.controller().reboot();
+    plant.model.run_for(6s);
+  };
+  restart(false);
+  const ShowThenPatch steps{
+      {"sheet", "crew", Patch{.edits = {{Verb::add, "amp", 2, "mics"}}, .purpose = "import"}},
+      {{.file = to_document(sound(with_labels(plant.show(), std::array{control::Label{"mics", 0, "Kick"}}))),
+        .switched_off = {"*"}}},
+      plant.desk().show()->version};
+  WaitingPatches().submit(plant.desk(), std::make_shared<ShowThenPatch>(steps));
+  plant.model.run_for(1s);
+  restart(true);
+  WaitingPatches waiting;
+  for (int tries = 0; tries < 500 && waiting.go_on(plant.desk()); ++tries) plant.model.run_for(50ms);
+  plant.model.run_for(1s);
+  EXPECT_THAT(plant.desk().reply("sheet"), testing::Optional(IsAcknowledged()));
+}
+
 TEST_F(HalfDone, IsNotAcknowledgedWithoutItsLabel) {
   for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).cut = {true, true};
   plant.model.run_for(1s);

@@ -215,5 +215,27 @@ TEST_F(EndedFork, LeavesTheRoutesOfTheControllersSideIfThatLoses) {
   EXPECT_THAT(playing(1), ElementsAre("mics on 1", "mix on 3"));
 }
 
+TEST_F(EndedFork, KeepsTheMuteThatTheOtherSideGaveARackWhichHadLostItsDisk) {
+  ASSERT_THAT(ask(set(Setting::gain, -300)), IsAcknowledged());
+  const auto store = model.store().contents;
+  const auto restart_with = [&](control::test::Model::Node& node, const Contents& contents) {
+    node.power_off();
+    node.disk.contents = contents;
+    node.power_on();
+  };
+  reach([](NodeId id) { return id == kDesk || id == kAmp; });
+  restart_with(model.controller(), {});
+  for (const NodeId box : {kDesk, kAmp}) restart_with(model.node(box), {});
+  model.run_for(5s);
+  ASSERT_THAT(ask(ApplyShow{.file = to_document(file_with("laptop")), .switched_off = {"*"}}), IsAcknowledged());
+  ASSERT_THAT(ask(set(Setting::mute, 1)), IsAcknowledged());
+  reach([](NodeId) { return false; });
+  restart_with(model.controller(), store);
+  reach([](NodeId id) { return id != kDesk && id != kAmp; });
+  ASSERT_THAT(apply(file_with("main")), IsAcknowledged());
+  keep("amp");
+  EXPECT_EQ(setting(Setting::mute), 1);
+}
+
 }  // namespace
 }  // namespace corvane::patch_files::test

@@ -153,5 +153,29 @@ TEST_F(ShowRegister, AfterAResetNoOldDiskBringsARouteOrASceneBack) {
   EXPECT_EQ(ends_playing(run, "wedge"), Names{});
 }
 
+TEST_F(ShowRegister, AnApplyDoesNotWaitForTheChangesOfLatencyThatFollowIt) {
+  write("5.toml", {{"switch = [{", "latency = '5ms'\nswitch = [{"}});
+  write("6.toml", {{"switch = [{", "latency = '6ms'\nswitch = [{"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "5.toml" },
+    { at = "2100ms", for = "1s", do = "power-off", node = "wedge" },
+    { at = "2010ms", for = "1500ms", do = "cut", node = "amp", network = "blue" },
+    { at = "3300ms", do = "apply-show", file = "6.toml", switched_off = true })");
+  const auto told = run.facts<evidence::Told>("");
+  ASSERT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_GT(told[1].when - told[0].when, 200ms);
+}
+
+TEST_F(ShowRegister, ARackThatStartsWithAnotherShowsFileStillShowsTheForkOnItsDisk) {
+  write("other.toml", {{R"(name = "Gig")", R"(name = "Other")"}});
+  write("guest.toml", kGuest);
+  write("click.toml", kClickFirst);
+  const Rehearsal run = play(R"({ at = "1s", do = "apply-show", file = "guest.toml" },
+    { at = "3s", for = "6s", do = "power-off", node = "wedge", show = "other.toml" },
+    { at = "3s", for = "100ms", do = "power-off", node = ["control", "gm", "amp", "desk", "guest"], disk = "empty" },
+    { at = "6s", do = "apply-show", file = "click.toml" })");
+  EXPECT_NE(ends_running(run, "wedge"), ends_running(run, "amp"));
+  EXPECT_NE(ends_running(run, "wedge"), 0);
+}
+
 }  // namespace
 }  // namespace corvane::test

@@ -59,6 +59,7 @@ class Mailbox {
 
   /// A change that is made through this is not saved: any later leader would work it out afresh.
   Entry& at(std::uint64_t number) { return entries_.at(number); }
+  void save_again(std::uint64_t number) { unsaved_.insert(number); }
   std::optional<std::uint64_t> number_of(RequestKey request, std::uint64_t digest) const;
 
   /// Looks only at those before the number `end`. Returns how many it erased.

@@ -230,8 +230,15 @@ bool Mirror::forget(const std::function<bool(const Mailbox::Entry&)>& chosen) {
 }
 
 /// A version stays, so that it is still ahead of the edits that this leader has read by it.
-bool Mirror::forget_inherited() {
-  return forget([](const Mailbox::Entry& entry) { return entry.inherited && !entry.op.has_show(); });
+bool Mirror::forget_stale(const std::function<bool(const Mailbox::Entry&)>& is_earlier) {
+  // A later entry may rest on an earlier one, as an unmute does on a patch.
+  const bool has_earlier = std::ranges::any_of(mailbox_.entries(), [&](const auto& each) {
+    return !each.second.inherited && !each.second.op.has_show() && is_earlier(each.second);
+  });
+  return forget([&](const Mailbox::Entry& entry) {
+    const bool mutes = is_of_mutes(entry.op) && std::ranges::all_of(entry.op.patch().edits(), &proto::Edit::value);
+    return !entry.op.has_show() && (entry.inherited || (mutes ? is_earlier(entry) : has_earlier));
+  });
 }
 
 bool Mirror::forget_all() {
@@ -324,7 +331,7 @@ Mirror::Reported Mirror::hear(Leg leg, const proto::TableReport& report, LocalTi
   }
   const bool is_first = !std::exchange(has_reported_, true);
   if (is_first) {
-    has_been_live_ = true;
+    if (!std::exchange(has_been_live_, true)) first_reported_version_ = table_.head().version();
     may_have_changed_leader_ = false;
     granting_.reset();
     sessions_.clear_sessions();

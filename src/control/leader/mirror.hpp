@@ -43,6 +43,8 @@ class Mirror {
   const proto::Receipt* receipt(RequestKey request, std::uint64_t digest) const;
   /// Whether the receiver has ever reported to this store.
   bool has_served() const { return table_.stamp().epoch() > 0 || table_.stamp().seq() > 0; }
+  /// The version of its table when it first reported to this leader. Until then, the highest possible.
+  Version first_reported_version() const { return first_reported_version_; }
   /// How many requests it has taken and not carried through, the armed ones among them.
   std::size_t unproved() const;
 
@@ -75,6 +77,11 @@ class Mirror {
   /// The receiver fell silent while this leader was cut off, so the leader of another store may have patched it.
   bool may_have_changed_leader() const { return may_have_changed_leader_; }
   void note_lost_contact() { may_have_changed_leader_ = has_been_live_ && device_.outputs > 0; }
+  /// Another leader has proved to have worked meanwhile, so such a receiver counts as never heard.
+  void note_other_leader() {
+    has_been_live_ = has_been_live_ && !may_have_changed_leader_;
+    if (may_have_changed_leader_ && has_reported_) detach();
+  }
   /// This leader's own apply added the device, so no store has lost anything of it.
   void note_new() { is_new_ = true; }
 
@@ -85,6 +92,10 @@ class Mirror {
 
   /// Null if the request has no entry, or if that may have been sent.
   Mailbox::Entry* edit_unsent(RequestKey request, std::uint64_t digest);
+  /// Has the store take a change that was made through edit_unsent().
+  void save_entry(RequestKey request, std::uint64_t digest) {
+    mailbox_.save_again(mailbox_.number_of(request, digest).value());
+  }
   /// Calls `change` with each queued version of the show.
   void edit_versions(const std::function<void(proto::Op&)>& change);
   /// The first entry that has not been cleared for sending, if the store has it and the next message has room.
@@ -93,8 +104,9 @@ class Mirror {
   void clear_next(const std::function<void(Mailbox::Entry&)>& complete, LocalTime now);
 
   /// These return whether any request's entry was forgotten.
-  bool forget_inherited();
   bool forget_all();
+  /// The inherited entries. If one of this leader's own `is_earlier` than the table, those go too, but for later mutes.
+  bool forget_stale(const std::function<bool(const Mailbox::Entry&)>& is_earlier);
   /// See needless_requests().
   bool forget_needless();
 
@@ -165,6 +177,7 @@ class Mirror {
   std::uint64_t saved_ = 0;
   Version saving_version_ = 0;
   Version saved_version_ = 0;
+  Version first_reported_version_ = ~Version{};
 
   std::uint64_t nonce_;
   std::uint64_t session_ = 0;

@@ -17,6 +17,9 @@ constexpr Duration kTimeToBeHeard = 3500ms;
 
 constexpr std::string_view kRemoved = "it has been removed from the show";
 constexpr char kForgotten[] = "the controller has dropped it, since it may have run long ago: send it again";
+constexpr char kAwaitsKeepers[] =
+    "the store has gone back, and the show's keepers may have the outcome of an earlier try; switch most of them on, "
+    "or run `corvane show apply FILE --switched-off '*'`";
 
 /// The register has it, and no receiver.
 bool is_recorded(const RequestLog::Entry& entry) { return entry.receivers.empty() && !entry.awaits_all; }
@@ -106,7 +109,10 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
   }
   drop_those_with_no_part(reply);
   const auto waiting = std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome);
+  const bool lacks_only_keepers = waiting == reply.receivers.end() && awaits_keepers(log, entry, now);
+  const char* of_keepers = entry.awaits_keepers ? kAwaitsKeepers : "the controller is asking the show's keepers";
   if (reply.order == 0) {
+    if (lacks_only_keepers) return {reply.id, {}, reply.refusal, of_keepers};
     const std::string who = waiting == reply.receivers.end() ? "a receiver" : waiting->receiver;
     return {
         reply.id, {}, reply.refusal, fmt::format("it will be refused once {} has saved that: {}", who, reply.reason)};
@@ -114,13 +120,15 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
   reply.refusal = Refusal::none;
   if (waiting != reply.receivers.end()) {
     sum_up(reply);
+  } else if (lacks_only_keepers) {
+    reply.reason = of_keepers;
   } else if (std::string removal = std::as_const(show_).applies().removal_waits_for(entry.follows, now);
              !removal.empty()) {
     reply.reason = std::move(removal);
   } else {
     const Mirror* unheard = receivers_.unheard();
-    reply.reason =
-        unheard ? unheard->device().name + " has not been heard yet" : "the other receivers are saving its receipt";
+    reply.reason = unheard ? unheard->device().name + " has not been heard yet: " + kIfItIsAbsent
+                           : "the other receivers are saving its receipt";
   }
   return reply;
 }
@@ -136,6 +144,15 @@ bool Outcomes::may_yet_be_heard(const Mirror& removed, LocalTime now) const {
 }
 
 // ---- Adding
+
+void Outcomes::note_retry(RequestKey request) {
+  constexpr std::size_t kMostRemembered = 20'000;
+  if (!retried_.insert(request).second) return;
+  retried_in_order_.push_back(request);
+  if (retried_.size() <= kMostRemembered) return;
+  retried_.erase(retried_in_order_.front());
+  retried_in_order_.pop_front();
+}
 
 Reply Outcomes::add(Entry entry, bool has_ticket, LocalTime now) {
   const Key key{key_of(entry.reply.id), entry.digest};
@@ -329,6 +346,8 @@ void Outcomes::review(Key key, LocalTime now) {
   if (entry.reply.refusal == Refusal::none &&
       !std::as_const(show_).applies().removal_waits_for(entry.follows, now).empty())
     return void(watched_.insert(key));
+  note_doubts(key, found);
+  if (awaits_keepers(*found.log, entry, now)) return void(watched_.insert(key));
   if (entry.awaits_all && receivers_.unheard()) return void(awaiting_all_.insert(key));
   awaiting_all_.erase(key);
   if (!entry.awaits_all || !awaits_witness(key, entry, now)) conclude(key, found);
@@ -362,6 +381,30 @@ std::string Outcomes::review_parts(Key key, const Found& found, LocalTime now) {
     }
   }
   return lost;
+}
+
+/// The doubts are saved, since the next leader will find a store that agrees with the tables.
+void Outcomes::note_doubts(Key key, const Found& found) {
+  const Entry& entry = *found.entry;
+  const bool has_gone_back = receivers_.store_has_gone_back();
+  const bool may_have_ended =
+      is_retry(key.first) ? has_gone_back || !show_.has_met_keepers() : has_gone_back && found.log->is_inherited(entry);
+  if (may_have_ended && !entry.awaits_keepers && !show_.has_read_keepers()) found.edit().awaits_keepers = true;
+
+  const auto knew_of_it = [&](Uid uid) {
+    const Mirror& mirror = receivers_.at(uid);
+    const Receipt* receipt = mirror.receipt(key.first, key.second);
+    return receipt && receipt->version() <= mirror.first_reported_version();
+  };
+  if (is_retry(key.first) && has_gone_back && !entry.may_have_run && !entry.receivers.empty() &&
+      std::ranges::none_of(entry.receivers, knew_of_it))
+    found.edit().may_have_run = true;
+}
+
+/// Another store may have ended the request, and left the outcome only with the keepers.
+bool Outcomes::awaits_keepers(const RequestLog& log, const Entry& entry, LocalTime now) const {
+  return !show_.has_read_keepers() &&
+         (entry.awaits_keepers || (log.is_inherited(entry) && show_.boxes().has_just_opened(now)));
 }
 
 /// The receivers that have no part are waited for until they have a receipt, or fall silent. Some receiver must have
@@ -400,13 +443,18 @@ void Outcomes::conclude(Key key, const Found& found) {
   }
   if (found.entry->is_half_done) supersede_if_refused(reply);
   // No table has the outcome at a removed receiver, so the register must.
-  const bool needs_register = std::ranges::count(reply.receivers, kRemoved, &Progress::reason) > 0;
+  bool needs_register = std::ranges::count(reply.receivers, kRemoved, &Progress::reason) > 0;
+  if (reply.outcome == Outcome::refused && reply.refusal != Refusal::id_reused && found.entry->may_have_run) {
+    const std::string reason = reply.reason + "; an earlier try may have run before the store went back";
+    reply = {reply.id, Outcome::superseded, {}, reason, reply.order};
+    needs_register = true;
+  }
   if (needs_register) watched_.insert(key);
   if (needs_register && show_.applies().record(reply, key.second).outcome == Outcome::unavailable) return;
   Entry& entry = found.edit();
   if (!needs_register) entry.reply = std::move(reply);
   entry.receivers.clear();
-  entry.awaits_all = false;
+  entry.awaits_all = entry.awaits_keepers = entry.may_have_run = false;
   ticketed_.erase(key);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 #include <set>
 #include <vector>
@@ -13,6 +14,7 @@
 namespace corvane::control {
 
 inline constexpr char kShowChangedFirst[] = "the show was changed before the request had reached it";
+inline constexpr char kIfItIsAbsent[] = "switch it on, replace its box, or remove it from the show";
 inline constexpr char kRemovedUnheard[] = "has been removed unheard, and may have taken an earlier try";
 
 /// As a device reports it, which may be any number.
@@ -36,6 +38,10 @@ class Outcomes final : public Receivers::Listener {
 
   /// Whether the id stands for other contents. A refusal leaves it free, once that has been told.
   bool is_taken(RequestKey request, std::uint64_t digest) const;
+
+  /// For a request that came with an earlier ticket, under which it may have run.
+  void note_retry(RequestKey request);
+  bool is_retry(RequestKey request) const { return retried_.contains(request); }
 
   /// Whether a removed receiver is still worth waiting for.
   bool may_yet_be_heard(const Mirror& removed, LocalTime now) const;
@@ -80,6 +86,8 @@ class Outcomes final : public Receivers::Listener {
   void pass_on_withdrawals(const Mirror& mirror);
   void disarm(const Mirror& mirror, RequestKey target);
   std::string review_parts(Key key, const Found& found, LocalTime now);
+  void note_doubts(Key key, const Found& found);
+  bool awaits_keepers(const RequestLog& log, const Entry& entry, LocalTime now) const;
   bool awaits_witness(Key key, const Entry& entry, LocalTime now);
   void review(Key key, LocalTime now);
   void conclude(Key key, const Found& found);
@@ -94,6 +102,8 @@ class Outcomes final : public Receivers::Listener {
   RequestLog refused_{RequestLog::Kind::refused};
   std::set<Key> ticketed_;  ///< the open requests that came with a ticket, whose clients have had no outcome yet
   std::map<RequestKey, proto::Op> withdrawals_;  ///< that tables had when they attached, by their targets
+  std::set<RequestKey> retried_;
+  std::deque<RequestKey> retried_in_order_;
   std::set<Key> stirred_;
   std::set<Key> watched_;       ///< these wait for something that no report tells of
   std::set<Key> awaiting_all_;  ///< and these only for the last receiver to be heard

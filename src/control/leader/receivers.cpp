@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/codec.hpp"
+#include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
@@ -86,6 +87,7 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
   show_ = show.id();
   show_accepted_ = show.accepted;
   is_founded_ = is_founded;
+  has_fetched_show_ |= is_from_nodes;
   file_ = is_founded ? 0 : key_of(std::string(show.document.begin(), show.document.end()));
   is_crowded_ = plant_.has_crowded_trunk();
   bool has_forgotten = false;
@@ -107,7 +109,8 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     if (device.removed) leaving_.try_emplace(device.uid, mirror.streams());
     if (!device.removed) leaving_.erase(device.uid);
     mirror.follow(device);
-    if (is_from_nodes) mirror.note_old_store();
+    // The other side's leader may have patched it.
+    if (is_from_nodes || (may_have_forked && mirror.has_served())) mirror.note_old_store();
     if (is_new && !is_from_nodes) mirror.note_new();
     learn_sources(mirror);
   }
@@ -209,6 +212,7 @@ std::set<Uid> Receivers::doubt_the_silent(LocalTime now) {
   for (auto& [uid, mirror] : mirrors_) {
     if (mirror.link().heard_since(contact_review_at_ - kSoonestTakeover)) continue;
     mirror.note_lost_contact();
+    has_lost_contact_ |= mirror.may_have_changed_leader();
     silent.insert(uid);
   }
   return silent;
@@ -255,7 +259,10 @@ void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now
 
 void Receivers::cancel(Uid receiver, RequestKey request, std::uint64_t digest, const proto::Op::End& ending) {
   Mirror& mirror = mirrors_.at(receiver);
-  if (Mailbox::Entry* entry = mirror.edit_unsent(request, digest)) end(entry->op, ending);
+  if (Mailbox::Entry* entry = mirror.edit_unsent(request, digest)) {
+    end(entry->op, ending);
+    mirror.save_entry(request, digest);
+  }
   claim(mirror);
   touch(receiver);
 }
@@ -401,17 +408,25 @@ void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived
   }
   const bool is_old = mirror.hear(*hello, now);
   if (is_old && !is_fork) note_old_store();
-  // What an old store has queued may have run long ago.
-  if ((is_old || is_fork) && mirror.forget_inherited()) listener_.on_forgotten();
+  if (!is_old && !is_fork) return;
+  // What an old store has queued may have run long ago, or come before what another leader has done since.
+  const auto is_earlier = [&](const Mailbox::Entry& entry) {
+    if (!entry.undated) return is_old && version_at({entry.op.accepted()}) < hello->head().version();
+    const std::optional<ShowTime> time = time_.show_time(*entry.undated);
+    return is_old && time && version_at(media::sample_at(*time)) < hello->head().version();
+  };
+  if (mirror.forget_stale(is_earlier)) listener_.on_forgotten();
 }
 
 /// The doubt is saved, since the next leader will find a store that agrees with every device that it can hear.
 void Receivers::note_old_store() {
-  if (std::exchange(knows_store_is_old_, true)) return;
+  if (std::exchange(knows_store_is_old_, true) && !has_lost_contact_) return;
+  has_lost_contact_ = false;
   lost_.merge(found_blank_);
   for (auto& [uid, mirror] : mirrors_) {
+    mirror.note_other_leader();
     mirror.note_old_store();
-    touched_.insert(uid);
+    touch(uid);
   }
 }
 

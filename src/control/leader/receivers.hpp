@@ -108,6 +108,8 @@ class Receivers {
 
   /// Whether a receiver has shown, under this leader, that the store lacks some of its history.
   bool knows_store_is_old() const { return knows_store_is_old_; }
+  /// The same, or the nodes have had a later version of the show.
+  bool store_has_gone_back() const { return knows_store_is_old_ || has_fetched_show_; }
 
   bool has_unsaved() const;
   void begin_save(Transaction& transaction);
@@ -161,6 +163,7 @@ class Receivers {
   std::uint64_t file_ = 0;  ///< see proto::Op
   bool is_founded_ = false;
   bool is_cut_off_ = false;
+  bool has_lost_contact_ = false;  ///< with a receiver, while cut off, since the store last proved old
   LocalTime contact_review_at_;
   std::set<Uid> beyond_a_split_;  ///< these may be with a controller that has another store
   bool may_lead_ = false;
@@ -183,6 +186,7 @@ class Receivers {
   std::set<std::string> lost_;         ///< the same, with a store that has proved old
   std::set<Uid> forked_;               ///< from their mirrors, while no device has borne the store out
   bool knows_store_is_old_ = false;
+  bool has_fetched_show_ = false;
 
   std::set<Uid> stirred_;
   std::set<std::pair<LocalTime, Uid>> agenda_;

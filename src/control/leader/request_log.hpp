@@ -35,6 +35,8 @@ class RequestLog {
     std::string unticketed_scene{};               ///< that it is for, if no ticket would stop a late copy
     std::vector<std::string> unticketed_names{};  ///< likewise, a patch's first few names and patterns of receivers
     RequestKey follows = 0;                       ///< as in Request
+    bool awaits_keepers = false;                  ///< it may have ended under a store that has been lost
+    bool may_have_run = false;                    ///< and so has any trace of that try at its receivers
   };
 
   explicit RequestLog(Kind kind) : kind_(kind) {}
@@ -53,6 +55,9 @@ class RequestLog {
 
   /// Gives an entry from find() or pending() to be changed, and has the next commit save it.
   Entry& edit(const Entry& entry);
+
+  /// Whether an earlier leader logged it.
+  bool is_inherited(const Entry& entry) const { return number_of(entry) <= last_inherited_; }
 
   /// Those that have no outcome yet, oldest first.
   std::vector<const Entry*> pending() const;

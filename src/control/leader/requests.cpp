@@ -83,7 +83,7 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
   const Try asked{request, key_of(request.id), digest_of_try(request), now};
   const bool is_apply = std::holds_alternative<ApplyShow>(request.action);
   const bool is_stale = request.ticket && request.ticket != outcomes_.ticket();
-  if (is_stale && request.ticket != Ticket{}) note_retry(asked.key);
+  if (is_stale && request.ticket != Ticket{}) outcomes_.note_retry(asked.key);
   const std::optional<Reply> logged = outcomes_.reply(asked.key, asked.digest, now);
   const bool is_logged = logged && logged->outcome != Outcome::unavailable;
   // The retry of an apply renews the crew's word on who is switched off.
@@ -104,15 +104,6 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
   if (is_apply) return apply(asked);
   if (std::string why = show_.why_no_requests(now); !why.empty()) return unavailable(std::move(why));
   return begin(asked);
-}
-
-void Requests::note_retry(RequestKey request) {
-  constexpr std::size_t kMostRemembered = 20'000;
-  if (!retried_.insert(request).second) return;
-  retried_in_order_.push_back(request);
-  if (retried_.size() <= kMostRemembered) return;
-  retried_.erase(retried_in_order_.front());
-  retried_in_order_.pop_front();
 }
 
 Requests::Traces Requests::trace(const Try& asked) const {
@@ -231,6 +222,13 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
       if (!is_for_all(asked.request) && std::ranges::count(listed, uid) == 0) listed.push_back(uid);
     }
   }
+  // A store that had lost the first try may have queued a second for other receivers, and some may have taken that.
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    const Mailbox::Entry* entry = mirror.mailbox().find(asked.key, asked.digest);
+    if (!entry || entry->op.has_end() || std::ranges::count(listed, uid) > 0) continue;
+    receivers_.cancel(uid, asked.key, asked.digest, traces.ending.value_or(ending_of(Receipt::NO_PART)));
+    listed.push_back(uid);
+  }
   Parts parts;
   Parts ended;
   const bool is_refusal = traces.ending && traces.ending->result() == Receipt::REFUSED;
@@ -278,6 +276,11 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
     return may_have_it ? unless_taken(rejection.reason, mirror, "has it") : unless_taken(rejection.reason, mirror);
   };
   if (const Mirror* unheard = is_for_all(asked.request) ? receivers_.unheard() : nullptr) return wait_for(*unheard);
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    if (is_for_all(asked.request) && receivers_.is_cut_off() && mirror.may_have_changed_leader() &&
+        !mirror.device().removed)
+      return wait_for(mirror);
+  }
   const proto::Op::End refusal = refusal_of(rejection.refusal, rejection.reason);
   Parts parts;
   bool is_known_to_all = rejection.refusal == Refusal::id_reused;
@@ -286,7 +289,7 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
     const Mirror& mirror = receivers_.at(uid);
     if (!mirror.has_been_live() && !(mirror.device().removed && asked.request.is_known_to_be_open()))
       return wait_for(mirror);
-    if (!mirror.has_been_live() && retried_.contains(asked.key) && rejection.refusal != Refusal::id_reused) {
+    if (!mirror.has_been_live() && outcomes_.is_retry(asked.key) && rejection.refusal != Refusal::id_reused) {
       if (outcomes_.may_yet_be_heard(mirror, asked.now)) return wait_for(mirror);
       gone = &mirror;
     }
@@ -345,10 +348,8 @@ Checked<> Requests::make_room(const Parts& parts, LocalTime now) {
     const bool has_made_room = (is_mute || !mirror.link().reachable(now)) && receivers_.forget_needless(uid);
     if (has_made_room || is_mute) continue;
     return tl::unexpected(Rejection{
-        Refusal::none,
-        fmt::format(
-            "{} has {} requests pending already, and no room for more{}", mirror.device().name, pending,
-            mirror.link().reachable(now) ? "" : ": switch it on, replace its box, or remove it from the show")});
+        Refusal::none, fmt::format("{} has {} requests pending already, and no room for more{}", mirror.device().name,
+                                   pending, mirror.link().reachable(now) ? "" : std::string(": ") + kIfItIsAbsent)});
   }
   return {};
 }

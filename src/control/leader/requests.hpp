@@ -1,7 +1,6 @@
 // The one path of every request: look its id up, else queue it or its refusal, and answer from the receipts.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 #include <vector>
@@ -42,7 +41,6 @@ class Requests {
     bool is_converted = false;      ///< its receipts count more receivers than are known
   };
 
-  void note_retry(RequestKey request);
   Traces trace(const Try& asked) const;
   Reply apply(const Try& asked);
   Reply begin(const Try& asked);
@@ -62,8 +60,6 @@ class Requests {
   Outcomes& outcomes_;
   Intake intake_;
   std::map<Uid, std::string> names_;  ///< of the receivers
-  std::set<RequestKey> retried_;      ///< these came with an earlier ticket, under which they may have run
-  std::deque<RequestKey> retried_in_order_;
 };
 
 }  // namespace corvane::control

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
+
+#include "control/table/edit.hpp"
 
 namespace corvane::control {
 namespace {
@@ -33,6 +36,15 @@ void give_way_to(const proto::ShowReceipt& keep, proto::ShowReceipt& pending) {
   }
 }
 constexpr Duration kLongestRetry = 60s;
+
+/// What is off is off for the earlier applies too.
+void add_switched_off(const std::vector<std::string>& names, proto::RegisterValue& value) {
+  for (proto::ShowReceipt& each : *value.mutable_receipts()) {
+    for (const std::string& name : names) {
+      if (is_open(each) && !covers(each.switched_off(), name)) each.add_switched_off(name);
+    }
+  }
+}
 
 /// A receiver that had only to save a version plays on by the one before, until it hears of its removal.
 const proto::ApplyPart& once_removed(const proto::ApplyPart& part, const proto::RegisterValue& value) {
@@ -127,6 +139,19 @@ Verdict Applies::check_keepers(const proto::ShowVersion& version, bool is_merge)
 
 // ---- Taking a request
 
+/// A later apply's word may commit the version in hand without its keepers. The receipt must show that it was forced.
+void Applies::mark_as_forced(const std::vector<std::string>& switched_off) {
+  Register& shared = context_.shared;
+  const auto is_unmarked = [&](const proto::ShowReceipt& it) {
+    return is_open(it) && it.version() > id_of(shared.record().running()).version && it.switched_off().empty();
+  };
+  if (switched_off.empty() || !shared.may_write() || has_most_keepers() ||
+      std::ranges::none_of(shared.latest().receipts(), is_unmarked))
+    return;
+  add_switched_off(switched_off, shared.edit());
+  shared.save_edits();
+}
+
 /// The list of losses is only as good as the tables that it is made from, and the next version as the present one.
 Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
   Register& shared = context_.shared;
@@ -142,7 +167,9 @@ Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
   if (!shared.is_founded()) return must_wait("the controller has not founded the show yet");
 
   if (Verdict enough = check_keepers(shared.running().version(), is_merge); !enough) return enough;
+  mark_as_forced(apply.switched_off);
   is_merge ? shared.update_for_merge() : shared.update();
+  mark_as_forced(apply.switched_off);
   if (!shared.may_write()) {
     if (Verdict enough = check_keepers(shared.latest().version(), is_merge); !enough) return enough;
     return must_wait("the controller is asking the show's keepers");
@@ -305,12 +332,7 @@ void Applies::write(const Request& request, std::uint64_t digest, Proposal propo
     if (apply.kind == Kind::keep) give_way_to(receipt, each);
   }
   put_receipt(value, receipt);
-  // What is off is off for the earlier applies too.
-  for (proto::ShowReceipt& each : *value.mutable_receipts()) {
-    for (const std::string& name : apply.switched_off) {
-      if (is_open(each) && !covers(each.switched_off(), name)) each.add_switched_off(name);
-    }
-  }
+  add_switched_off(apply.switched_off, value);
   proposal.version.set_request(receipt.request());
   *value.mutable_version() = std::move(proposal.version);
   note_changes();
@@ -405,11 +427,12 @@ std::string Applies::show_waits_for(const proto::ShowReceipt& receipt, LocalTime
     if (!enough) return enough.error().reason;
     const auto is_in_reach = [&](const auto& each) { return each.second.is_in_reach(now); };
     if (std::ranges::any_of(context_.boxes.all(), is_in_reach)) return "its keepers have not saved it yet";
-    return "it is not saved until a box is on; if the controller restarts before that, it is lost, so send it again";
+    return "only the controller's store has it so far; it takes effect when the boxes are on";
   }
   if (std::string reason = context_.distributor.waits_for(now); !reason.empty()) return reason;
   if (std::string reason = context_.switches.waits_for(now); !reason.empty()) return reason;
-  return latency_is_changing(facts(now)) ? "the change of latency waits for its sample" : "";
+  const bool is_of_a_later_apply = context_.show.latency_change.version > receipt.version();
+  return !is_of_a_later_apply && latency_is_changing(facts(now)) ? "the change of latency waits for its sample" : "";
 }
 
 Reply Applies::progress_of(const proto::ShowReceipt& receipt, LocalTime now) const {
@@ -508,8 +531,34 @@ void Applies::note_changes() {
   }
 }
 
+/// An apply that only keepers had was judged without the patches that this store has taken since. It is taken back if
+/// it would remove one of those, and is a fork if some box proves to run it.
+void Applies::review_learnt_version() {
+  Register& shared = context_.shared;
+  const proto::ShowVersion& version = shared.latest().version();
+  const ShowId id = id_of(version.id());
+  if (!shared.is_completing_learnt_version() || std::exchange(reviewed_, id) == id) return;
+  const auto has_ended = [&](const proto::ShowReceipt& it) {
+    return it.request() == version.request() && !is_open(it);
+  };
+  if (!version.has_accepted() || !context_.others.all().empty() ||
+      std::ranges::any_of(shared.latest().receipts(), has_ended))
+    return;
+  const Result<CompiledShow> next = context_.compiler.compile(bytes_in(version.document()));
+  const auto would_lose = [&](const auto& each) {
+    const Mirror& mirror = each.second;
+    return std::ranges::any_of(std::array{&mirror.table(), &mirror.outlook()}, [&](const Table* table) {
+      return removes_later_work(mirror.device(), *table, version_at({version.accepted()}), next->plant);
+    });
+  };
+  if (!next || std::ranges::none_of(context_.host.mirrors(), would_lose)) return;
+  shared.dispute(id);
+  shared.abandon_version();
+}
+
 LocalTime Applies::run(LocalTime now) {
   Register& shared = context_.shared;
+  review_learnt_version();
   note_changes();
   for (const proto::ShowReceipt& receipt : shared.record().open().receipts()) {
     if (!has_read_store_) waiting_.try_emplace({receipt.request(), receipt.digest()});

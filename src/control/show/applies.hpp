@@ -86,6 +86,8 @@ class Applies {
   bool excuses(const proto::Keeper& keeper) const;
   /// The crew has asked to keep or reset a show that an empty store cannot fetch.
   bool insists() const { return insists_; }
+  /// Brings is_being_changed() up to date.
+  void note_changes();
   /// Closes the applies that are through, and tells the host of the outcomes that have committed.
   LocalTime run(LocalTime now);
 
@@ -108,6 +110,7 @@ class Applies {
   };
 
   bool has_most_keepers() const;
+  void mark_as_forced(const std::vector<std::string>& switched_off);
   Verdict check_ready(const ApplyShow& apply, LocalTime now);
   Verdict check_keepers(const proto::ShowVersion& version, bool is_merge) const;
   Result<Proposal> propose(const ApplyShow& apply, std::uint64_t random, LocalTime now) const;
@@ -119,7 +122,7 @@ class Applies {
   Reply while_committing(Reply outcome) const;
   Reply progress_of(const proto::ShowReceipt& receipt, LocalTime now) const;
   std::string show_waits_for(const proto::ShowReceipt& receipt, LocalTime now) const;
-  void note_changes();
+  void review_learnt_version();
 
   Context context_;
   Random random_;
@@ -127,6 +130,7 @@ class Applies {
   std::map<RequestKey, LocalTime> first_asked_;
   std::set<Uid> being_changed_;
   ShowId changes_of_;
+  ShowId reviewed_;
   /// The `switched_off` that counts while a request is being judged, or while is_attached() is.
   mutable const std::vector<std::string>* judged_off_ = nullptr;
   std::vector<std::string> forced_off_;  ///< that of a request which waits for the open write

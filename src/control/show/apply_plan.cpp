@@ -408,6 +408,28 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
   return plan;
 }
 
+bool removes_later_work(const Plant::Device& device, const Table& table, Version since, const Plant& next) {
+  if (table.head().version() <= since || !same_in(next, device)) return false;
+  std::vector<Loss> losses;
+  LossFinder finder(device, next, losses);
+  for (const Use& use : uses_in(table, table.outputs())) finder.fit(use, {});
+  fit_cues_and_shares(table, finder);
+  fit_backups(table, next, finder);
+  for (const proto::Row* row : table.rows(Table::Kind::kReceipt)) {
+    const proto::Receipt& receipt = row->receipt();
+    if (receipt.version() <= since || receipt.result() >= proto::Receipt::SUPERSEDED) continue;
+    const auto may_have_made = [&](const Loss& loss) {
+      // A receipt does not name the scene that its request saved.
+      if (!loss.scene.empty()) return receipt.outputs().empty() && receipt.settings() == 0 && !receipt.has_at();
+      return !loss.armed && std::ranges::any_of(receipt.outputs(), [&](const proto::OutputRange& it) {
+        return it.first() < std::uint32_t{loss.output} + loss.channels && loss.output < it.first() + it.count();
+      });
+    };
+    if (std::ranges::any_of(losses, may_have_made)) return true;
+  }
+  return false;
+}
+
 void keep_routes_of(const CompiledShow& side, const CompiledShow& next, proto::ShowReceipt& receipt) {
   auto& parts = *receipt.mutable_parts();
   for (const Plant::Device& device : side.plant.devices) {

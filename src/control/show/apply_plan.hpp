@@ -39,6 +39,10 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next,
 std::vector<Loss> losses_on_fork(const ApplyFacts& facts, const ShowId& fork, const CompiledShow& theirs,
                                  const CompiledShow& next);
 
+/// Whether `next` leaves the receiver in the show, but takes a route or a part of a scene that `table` may have been
+/// given after its version `since`.
+bool removes_later_work(const Plant::Device& device, const Table& table, Version since, const Plant& next);
+
 /// Has each receiver keep its routes, if a `side` of the fork that `next` ends has a file that gives it others.
 void keep_routes_of(const CompiledShow& side, const CompiledShow& next, proto::ShowReceipt& receipt);
 

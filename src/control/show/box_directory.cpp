@@ -39,7 +39,9 @@ const Box* BoxDirectory::hear(ControlTransport::Signer signer, proto::ShowReport
   if (is_new && !member && boxes_.size() >= by_box_.size() + kMostStrangers) return nullptr;
   Box& box = boxes_[signer.holder];
   if (report.life() == box.report.life() && report.sequence() <= box.report.sequence()) return nullptr;
+  if (!first_heard_ || now - last_heard_ >= kListening) silence_ended_ = now;
   if (!first_heard_) first_heard_ = now;
+  last_heard_ = now;
   box = {std::move(report), signer, now, is_new || now - box.heard >= kListening ? now : box.steady_since, member};
   return &box;
 }
@@ -70,6 +72,15 @@ bool BoxDirectory::is_absent(Uid node, Uid witness, LocalTime now) const {
 bool BoxDirectory::has_heard_all() const {
   return boxes_.size() >= places_ &&
          std::ranges::all_of(by_uid_, [&](const auto& each) { return each.second->removed || box_of(each.first); });
+}
+
+bool BoxDirectory::has_listened_since_silence(LocalTime now) const {
+  const auto has_reported = [&](const auto& each) {
+    const Box* box = box_of(each.first);
+    return each.second->removed || (box && box->heard >= silence_ended_);
+  };
+  return first_heard_ && now - last_heard_ < kListening &&
+         (now - silence_ended_ >= kListening || std::ranges::all_of(by_uid_, has_reported));
 }
 
 bool BoxDirectory::is_replaced(const Box& box) const {

@@ -64,6 +64,9 @@ class BoxDirectory {
     return (first_heard_ && now - *first_heard_ >= kListening) || has_heard_all();
   }
 
+  /// The same, since the leader last heard no box at all.
+  bool has_listened_since_silence(LocalTime now) const;
+
   /// Whether the box still runs as a node whose place has been given to a spare.
   bool is_replaced(const Box& box) const;
 
@@ -73,6 +76,8 @@ class BoxDirectory {
   const CompiledShow& show_;
   LocalTime opened_;
   std::optional<LocalTime> first_heard_;
+  LocalTime last_heard_;
+  LocalTime silence_ended_;
   std::unordered_map<Uid, const Member*> by_uid_;
   std::unordered_map<std::string_view, const Member*> by_box_;
   std::map<Holder, Box> boxes_;

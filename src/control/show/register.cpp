@@ -13,6 +13,21 @@ using enum KeeperView::Standing;
 constexpr std::uint64_t kHighestEpoch = std::uint64_t{1} << 62;
 constexpr std::uint64_t kLongestStep = 1 << 20;
 
+/// A request can end without making a version, so a value with a later version may lack its outcome.
+void keep_outcomes(const proto::RegisterValue& earlier, proto::RegisterValue& later) {
+  if (!includes(later.version(), id_of(earlier))) return;
+  proto::RegisterValue all;
+  for (const proto::ShowReceipt& receipt : earlier.receipts()) {
+    if (is_open(receipt)) continue;
+    const proto::ShowReceipt* same = find_receipt(later, receipt.request(), receipt.digest());
+    if (!same || is_open(*same)) put_receipt(same ? later : all, receipt);
+  }
+  if (all.receipts().empty()) return;
+  // The earlier ones are the first to be dropped, if there are too many.
+  for (const proto::ShowReceipt& receipt : later.receipts()) put_receipt(all, receipt);
+  later.mutable_receipts()->Swap(all.mutable_receipts());
+}
+
 }  // namespace
 
 Register::Register(proto::RegisterRecord record, Keepers keepers, const KeyStore& keys, Random random)
@@ -24,9 +39,10 @@ Register::Register(proto::RegisterRecord record, Keepers keepers, const KeyStore
   if (is_founded()) begin_round(0);
 }
 
-void Register::start_from(const proto::RegisterValue& value) {
-  if (is_edited_) begin_write();
-  *record_.mutable_running() = running_ = value;
+void Register::start_from(proto::RegisterValue value) {
+  save_edits();
+  keep_outcomes(record_.running(), value);
+  *record_.mutable_running() = running_ = std::move(value);
   has_unsaved_commit_ = false;
   saving_commit_.reset();
   forked_values_.clear();
@@ -40,7 +56,7 @@ void Register::forget_writes() {
 }
 
 void Register::begin_round(std::uint64_t highest_promise) {
-  if (is_edited_) begin_write();
+  save_edits();
   record_.set_promise(std::max(record_.promise(), highest_promise) + 1);
   sendable_from_ = ++revision_;
   nonce_ = random_.next() | 1;
@@ -114,6 +130,10 @@ void Register::update() {
     has_unsaved_commit_ = true;
     ++revision_;
   }
+  save_edits();
+}
+
+void Register::save_edits() {
   if (is_edited_) begin_write();
 }
 
@@ -150,6 +170,7 @@ void Register::take_wanted(std::optional<proto::RegisterValue> value) {
     latest_ = std::move(*value);
   } else if (includes(running.version(), theirs)) {
     latest_ = running;
+    if (value) keep_outcomes(*value, latest_);
   } else {
     forked_values_[theirs.digest] = theirs;
     return;

@@ -43,7 +43,7 @@ class Register {
   const proto::RegisterValue& latest() const { return latest_; }
 
   /// Runs a first version, or one that is known to have committed, and attaches again.
-  void start_from(const proto::RegisterValue& value);
+  void start_from(proto::RegisterValue value);
 
   /// For writes that no keeper has, and that must not outrank what the keepers do have. Call start_from() next.
   void forget_writes();
@@ -60,6 +60,9 @@ class Register {
   /// The edit is written when the write before it has committed.
   proto::RegisterValue& edit();
 
+  /// For a leader that may not act yet. Its store takes the edits, so that the next leader completes them.
+  void save_edits();
+
   /// Takes back a version that has not committed. Its apply is superseded.
   void abandon_version();
 
@@ -67,6 +70,11 @@ class Register {
 
   /// False if the running version was learnt from a keeper.
   bool is_own_version() const { return id_of(running_) != learnt_; }
+
+  /// Whether the version that is being committed was learnt from a keeper.
+  bool is_completing_learnt_version() const {
+    return has_chosen_ && id_of(latest_) == learnt_ && learnt_ != id_of(record_.running());
+  }
 
   /// Whether a write of this round has committed.
   bool has_committed() const { return has_committed_; }

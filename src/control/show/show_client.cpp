@@ -84,6 +84,9 @@ void ShowClient::on_opened(const Contents& contents) {
   if (auto stored = stored_settings({report().box(), report().is_grandmaster(), settings_}, contents)) {
     hold(std::move(*stored));
     report().set_saved(true);
+  } else if (std::optional<SettingsRecord> record = stored_record(contents, "");
+             record && record->box == report().box()) {
+    passed_over_ = std::move(record->settings);
   }
   if (settings_ && !settings_->has_controller) {
     const std::optional<SettingsRecord> record = stored_record(contents, "");
@@ -206,6 +209,9 @@ void ShowClient::obey(const proto::ShowDirective& directive) {
   }
   if (!directive.settings().empty()) {
     std::optional<NodeSettings> settings = decode<NodeSettings>(bytes_in(directive.settings()));
+    // The disk's table goes with the disk's settings, so the leader must vouch for those first.
+    const std::optional<NodeSettings> own = std::exchange(passed_over_, std::nullopt);
+    if (settings && own && own->show.uid == settings->show.uid && own->uid == settings->uid) settings = own;
     settings ? hold(std::move(*settings)) : report().set_not_understood(report().not_understood() + 1);
   }
   if (directive.version().show() == runs().uid) report().set_answered(true);

@@ -134,6 +134,7 @@ class ShowClient {
   Message message_;  ///< kept up to date, and reused so that a report allocates nothing
 
   std::optional<NodeSettings> settings_;
+  std::optional<NodeSettings> passed_over_;  ///< the disk's, if the box was started with another show's file
   timing::AddedSeats added_seats_;
   timing::AddedSeats reported_seats_;
   std::optional<media::FilePlace> file_place_;

@@ -6,6 +6,7 @@
 
 #include "control/show/file_places.hpp"
 #include "control/stored.hpp"
+#include "control/table/edit.hpp"
 
 namespace corvane::control {
 namespace {
@@ -115,6 +116,7 @@ ShowLeader::ShowLeader(const Context& context, Host& host, const Contents& store
   if (seats != store.end())
     distributor_.added_seats() = from_stored<timing::AddedSeats>(seats->second).value_or(timing::AddedSeats{});
   index();
+  applies_.note_changes();
   // A retired key must not be believed for even a moment.
   if (is_founded()) serve_keys();
   context_.key_server.stop_serving();
@@ -135,6 +137,7 @@ void ShowLeader::index() {
   context_.key_server.set_members(context_.show, context_.own_uid, context_.has_foreign_switches);
   context_.key_server.stop_serving();
   published_ = {};
+  read_values_.clear();
   is_stirred_ = true;
 }
 
@@ -157,7 +160,8 @@ void ShowLeader::start_from(proto::RegisterValue value, bool is_from_nodes) {
   if (!show) return register_.dispute(id_of(value));
   // Before there were keepers, half of the hosts held each version.
   if (version.keepers().empty()) set_keepers(version, *show, id_of(value) != first_);
-  register_.start_from(value);
+  register_.start_from(std::move(value));
+  has_read_keepers_ = false;
   follow(std::move(*show), is_from_nodes);
 }
 
@@ -216,14 +220,66 @@ bool ShowLeader::is_only_in_store(const proto::RegisterValue& other) const {
          own.version().oldest_key_generation() <= other.version().oldest_key_generation();
 }
 
-/// To give one box a version that only the store has would make a fork, if the store is old. So all are heard first.
-bool ShowLeader::must_listen_first(LocalTime now) const {
-  const auto is_coming = [&](const auto& each) { return each.second.is_being_fetched(now); };
-  if (boxes_.has_listened(now) && std::ranges::none_of(others_.all(), is_coming)) return false;
+/// Whether the running version was forced, and no box is known to have taken it.
+bool ShowLeader::is_untried() const {
   const auto runs_it = [&](const auto& each) { return each.second.runs() == id(); };
   const auto has_taken_it = [&](const auto& each) { return each.second.table().show().id() == id().digest; };
   return is_made_by_force(register_.running()) && std::ranges::none_of(boxes_.all(), runs_it) &&
          std::ranges::none_of(host_.mirrors(), has_taken_it);
+}
+
+/// Another store may have refused a forced apply that no box has. Only the keepers would know.
+std::optional<Register::Fetch> ShowLeader::unread_value(LocalTime now) const {
+  if (!is_untried()) return std::nullopt;
+  for (const auto& [holder, box] : boxes_.all()) {
+    const proto::CopyId& value = box.report.keeper().value();
+    const ShowId version = id_of(value.version());
+    if (box.is_in_reach(now) && version.version > 0 && relation(version) == Relation::behind &&
+        !read_values_.contains(value.digest()))
+      return Register::Fetch{holder, value};
+  }
+  return std::nullopt;
+}
+
+/// Goes back to a keeper's version, if its value has the end of a forced apply that only the store has.
+void ShowLeader::drop_ended_applies(proto::RegisterValue theirs) {
+  const proto::RegisterValue& own = register_.running();
+  const auto is_later = [&](const proto::ShowReceipt& it) { return it.version() > id_of(theirs).version; };
+  const auto has_ended = [&](const proto::ShowReceipt& it) {
+    const proto::ShowReceipt* same = is_later(it) ? find_receipt(theirs, it.request(), it.digest()) : nullptr;
+    return same && is_open(it) && !is_open(*same);
+  };
+  if (!includes(own.version(), id_of(theirs)) || std::ranges::none_of(own.receipts(), has_ended) ||
+      !is_only_in_store(theirs))
+    return;
+  // The keeper's receipts may not have committed, so the next round reads them.
+  theirs.clear_receipts();
+  for (const proto::ShowReceipt& receipt : own.receipts()) {
+    if (!is_later(receipt) || !is_open(receipt)) *theirs.add_receipts() = receipt;
+  }
+  register_.forget_writes();
+  start_from(std::move(theirs), true);
+}
+
+/// To give one box a version that only the store has would make a fork, if the store is old. So all are heard first.
+bool ShowLeader::must_listen_first(LocalTime now) const {
+  const auto is_coming = [&](const auto& each) { return each.second.is_being_fetched(now); };
+  return is_untried() && (!boxes_.has_listened_since_silence(now) || std::ranges::any_of(others_.all(), is_coming) ||
+                          unread_value(now));
+}
+
+/// Whether a descendant of the running version would remove routes that its apply knew nothing of.
+bool ShowLeader::needs_consent(const proto::ShowVersion& version, LocalTime now) const {
+  if (!host_.has_requests()) return false;
+  const Result<CompiledShow> next = context_.compiler.compile(bytes_in(version.document()));
+  if (!next) return false;
+  // Most keepers know nothing of it, so it was forced, or is from before every disk was emptied.
+  if (is_vouched_for()) return !plan_apply({context_.show, host_.mirrors(), boxes_, {}, now}, *next).losses.empty();
+  return std::ranges::any_of(host_.mirrors(), [&](const auto& each) {
+    const Mirror& mirror = each.second;
+    const Version since = std::max(mirror.first_reported_version(), version_at({version.accepted()}));
+    return removes_later_work(mirror.device(), mirror.table(), since, next->plant);
+  });
 }
 
 /// Follows a descendant of the running version, if that is safe.
@@ -236,10 +292,7 @@ void ShowLeader::weigh(LocalTime now) {
       return includes(version, {.digest = disputed}) && !includes(register_.running().version(), {.digest = disputed});
     };
     if (std::ranges::any_of(register_.record().disputed(), is_its)) continue;
-    // Most keepers know nothing of it, so it was forced, or is from before every disk was emptied. The crew decides.
-    const Result<CompiledShow> next = context_.compiler.compile(bytes_in(version.document()));
-    if (next && was_vouched_for_ && host_.has_requests() &&
-        !plan_apply({context_.show, host_.mirrors(), boxes_, {}, now}, *next).losses.empty()) {
+    if (needs_consent(version, now)) {
       register_.dispute(other.id);
       continue;
     }
@@ -248,8 +301,9 @@ void ShowLeader::weigh(LocalTime now) {
   }
   const OtherVersion* preferred = others_.preferred(now);
   if (!preferred || std::ranges::count(register_.record().disputed(), preferred->id.digest) > 0) return;
-  if (!was_vouched_for_ && !includes(preferred->value->version(), running) && is_only_in_store(*preferred->value)) {
+  if (!is_vouched_for() && !includes(preferred->value->version(), running) && is_only_in_store(*preferred->value)) {
     register_.forget_writes();
+    was_vouched_for_ = false;
     return start_from(*preferred->value, true);
   }
   // A store that has neither committed nor served anything is as good as empty, and may choose again.
@@ -362,8 +416,8 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
         decrypt_copy(bytes_in(copy->bytes()), context_.outlet.keys().ring(), context_.compiler.read_old_copy);
     // Only a box's `copy` is known to have committed.
     if (box->report.copy().digest() == copy->id().digest()) others_.take(copy->id(), value);
-    if (register_.wanted() && register_.wanted()->copy.digest() == copy->id().digest())
-      register_.take_wanted(std::move(value));
+    if (register_.wanted() && register_.wanted()->copy.digest() == copy->id().digest()) register_.take_wanted(value);
+    if (is_untried() && read_values_.insert(copy->id().digest()).second && value) drop_ended_applies(std::move(*value));
   }
   return true;
 }
@@ -376,6 +430,7 @@ void ShowLeader::survey(LocalTime now) {
 
 LocalTime ShowLeader::stand_by(LocalTime now) {
   now_ = now;
+  register_.save_edits();
   if (now < review_at_) return review_at_;
   survey(now);
   return review_at_ = now + kReviewInterval;
@@ -409,7 +464,7 @@ void ShowLeader::review(LocalTime now) {
   review_at_ = std::min(applies_.run(now), now + kReviewInterval);
   register_.update();
 
-  std::optional<Register::Fetch> wanted = register_.wanted();
+  std::optional<Register::Fetch> wanted = register_.wanted() ? register_.wanted() : unread_value(now);
   ShowVersion latest = 0;
   for (const auto& [digest, other] : others_.all()) {
     if (!other.source || other.id.version <= latest) continue;
@@ -452,6 +507,7 @@ void ShowLeader::end_save(LocalTime now) {
   const auto open_applies = [&] { return std::ranges::count_if(register_.running().receipts(), is_open); };
   const auto open_before = open_applies();
   register_.end_save();
+  has_read_keepers_ |= register_.has_committed();
   is_stirred_ = true;
   has_closed_an_apply_ |= open_applies() < open_before;
   if (!is_founded() || id_of(register_.running()) == id()) return;

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -72,6 +73,10 @@ class ShowLeader {
 
   /// Whether most keepers vouch that no later version exists. Only then may a request be refused on the show's word.
   bool is_attached() const { return applies_.is_attached(); }
+  /// Whether this leader has read the outcomes that the keepers hold, or the crew has said that those are off.
+  bool has_read_keepers() const { return has_read_keepers_; }
+  /// Whether any leader of this store has.
+  bool has_met_keepers() const { return register_.record().was_committed(); }
   std::uint64_t promise() const { return register_.record().promise(); }
   /// Whether another leader keeps outbidding this one, as it does if the two share neither a store nor a network.
   bool has_unheard_rival(LocalTime now) const;
@@ -107,7 +112,13 @@ class ShowLeader {
   void find_a_show(LocalTime now);
   void found();
   bool is_only_in_store(const proto::RegisterValue& other) const;
+  /// While the keepers are away, they may be committing another leader's versions.
+  bool is_vouched_for() const { return was_vouched_for_ && is_attached(); }
+  bool is_untried() const;
+  std::optional<Register::Fetch> unread_value(LocalTime now) const;
+  void drop_ended_applies(proto::RegisterValue theirs);
   bool must_listen_first(LocalTime now) const;
+  bool needs_consent(const proto::ShowVersion& version, LocalTime now) const;
   void weigh(LocalTime now);
   void maintain(LocalTime now);
   void start_from(proto::RegisterValue value, bool is_from_nodes);
@@ -133,7 +144,9 @@ class ShowLeader {
   ShowId saving_;
   ShowId saved_;  ///< nothing of a version reaches a node before the store has it
   ShowId published_;
-  bool was_vouched_for_ = false;  ///< it has been attached since it last took a version from the nodes
+  std::set<std::uint64_t> read_values_;  ///< see unread_value()
+  bool was_vouched_for_ = false;         ///< it has been attached since it last took a version from the nodes
+  bool has_read_keepers_ = false;
   bool has_closed_an_apply_ = false;
   bool has_unsaved_seats_ = false;
   bool is_stirred_ = true;

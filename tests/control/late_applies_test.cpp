@@ -1,0 +1,189 @@
+// Applies that a leader learns of only after it has taken patches, and outcomes that only the keepers have.
+#include "control/desk_fixture.hpp"
+
+namespace corvane::control::test {
+namespace {
+
+/// Racks 2 and 3 and the desk, which is node 4, are the keepers.
+class WithKeepersAway : public AtTheDesk {
+ protected:
+  WithKeepersAway() : AtTheDesk(small_plant(4)) {}
+
+  void cut(std::initializer_list<NodeId> nodes, bool is_cut = true) {
+    for (const NodeId node : nodes) model.node(node).cut = {is_cut, is_cut};
+  }
+  void heal() {
+    cut({0, 1, 2, 3, 4}, false);
+    model.run_for(5s);
+  }
+  Reply retry(Request& asked) {
+    asked.ticket = desk().submit(asked).ticket;
+    return ask(asked, 2s);
+  }
+  void expect_the_route() { EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 7)})); }
+
+  const Contents old_store = model.store().contents;
+  Request removal = request(ApplyShow{model.edited_file([](Plant& it) { it.streams[7].removed = true; })});
+};
+
+TEST_F(WithKeepersAway, ALeaderThatHasJustStartedTakesNoPatchOfAStreamThatItsStoredApplyRemoves) {
+  model.learns_addresses = true;
+  cut({2, 3});
+  ASSERT_EQ(ask(removal).outcome, Outcome::pending);
+  model.controller().reboot();
+  while (desk().ticket() == 0) model.run_for(1ms);
+  EXPECT_THAT(ask(add(0, 4, 7)).reason, HasSubstr("an apply that changes mix-7 is pending"));
+  heal();
+  EXPECT_EQ(ask(removal).outcome, Outcome::acknowledged);
+}
+
+/// Only rack 2 has saved the apply when the store goes back.
+class AnUncommittedApply : public WithKeepersAway {
+ protected:
+  AnUncommittedApply() {
+    cut({3, 4});
+    EXPECT_EQ(ask(removal).outcome, Outcome::pending);
+    cut({2});
+    reboot_with(model.controller(), old_store);
+    cut({4}, false);
+    model.run_for(3s);
+  }
+  void hear_rack_2() {
+    cut({2}, false);
+    model.run_for(3s);
+    heal();
+  }
+};
+
+TEST_F(AnUncommittedApply, GivesWayToARouteThatWasAcknowledgedSince) {
+  ASSERT_EQ(ask(add(0, 4, 7)).outcome, Outcome::acknowledged);
+  model.controller().reboot();
+  hear_rack_2();
+  expect_the_route();
+  EXPECT_EQ(ask(removal).outcome, Outcome::superseded);
+  EXPECT_THAT(desk().forks(), testing::IsEmpty());
+}
+
+TEST_F(AnUncommittedApply, AndToAScene) {
+  ASSERT_EQ(ask(SaveScene{"act", {}, std::vector{add(0, 0, 0), add(0, 4, 7)}}).outcome, Outcome::pending);
+  hear_rack_2();
+  ASSERT_EQ(ask(RecallScene{"act"}, 1s).outcome, Outcome::acknowledged);
+  expect_the_route();
+}
+
+TEST_F(AnUncommittedApply, IsCompletedIfItRemovesNothingThatWasPatchedSince) {
+  ASSERT_EQ(ask(add(0, 4, 6)).outcome, Outcome::acknowledged);
+  hear_rack_2();
+  EXPECT_EQ(ask(removal).outcome, Outcome::acknowledged);
+}
+
+TEST_F(WithKeepersAway, ACommittedApplyNeedsNewConsentToRemoveWhatAnOldStoreHasAcknowledgedSince) {
+  cut({0, 4});
+  ASSERT_EQ(ask(removal, 5s).outcome, Outcome::acknowledged);
+  cut({1, 2, 3});
+  reboot_with(model.controller(), old_store);
+  cut({0, 4}, false);
+  model.run_for(3s);
+  ASSERT_EQ(ask(add(0, 4, 7)).outcome, Outcome::acknowledged);
+  heal();
+  expect_the_route();
+  EXPECT_THAT(desk().forks(), testing::SizeIs(1));
+}
+
+TEST_F(WithKeepersAway, ARetryAtAnEmptyStoreWaitsForThemSinceTheyMayHaveItsOutcome) {
+  cut({0});
+  Request patch = request(remove(0, 0));
+  patch.ticket = desk().ticket();
+  ASSERT_EQ(ask(patch).outcome, Outcome::pending);
+  const Blob file = model.edited_file([](Plant& plant) {
+    plant.devices[0].removed = true;
+    plant.devices[0].outputs = 0;
+    plant.devices[0].feeds.clear();
+  });
+  ask(ApplyShow{.file = file, .may_remove = {"*"}}, 5s);
+  ASSERT_EQ(ask(patch).outcome, Outcome::superseded);
+  cut({1, 2, 3, 4});
+  reboot_with(model.controller(), {});
+  cut({0}, false);
+  model.run_for(3s);
+  const Reply waiting = retry(patch);
+  EXPECT_EQ(waiting.outcome, Outcome::pending);
+  EXPECT_THAT(waiting.reason, HasSubstr("keepers"));
+  model.controller().reboot();
+  EXPECT_EQ(outcome_after(3s, waiting), Outcome::pending);
+  EXPECT_EQ(ask(remove(0, 4)).outcome, Outcome::acknowledged) << "a new request needs no keepers";
+  heal();
+  EXPECT_EQ(retry(patch).outcome, Outcome::superseded);
+}
+
+TEST_F(WithKeepersAway, ThatWaitEndsWhenTheCrewSaysThatTheyAreOff) {
+  Request patch = request(add(0, 4, 7));
+  patch.ticket = desk().ticket();
+  cut({2, 3});
+  reboot_with(model.controller(), {});
+  model.run_for(3s);
+  EXPECT_THAT(retry(patch).reason, HasSubstr("--switched-off"));
+  ASSERT_EQ(ask(ApplyShow{.switched_off = {"*"}}, 3s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(retry(patch).outcome, Outcome::acknowledged);
+}
+
+TEST_F(WithKeepersAway, ARetryIsNotRefusedIfItsFirstTryMayBeInAnotherStore) {
+  ASSERT_EQ(ask(add(0, 4, 6)).outcome, Outcome::acknowledged);
+  model.silent_streams = {7};
+  Request patch = request(swap(0, 4, 7));
+  patch.ticket = desk().ticket();
+  ASSERT_EQ(ask(patch).outcome, Outcome::pending);
+  const Contents first_store = model.store().contents;
+  reboot_with(model.node(0), {});
+  reboot_with(model.controller(), {});
+  model.run_for(3s);
+  EXPECT_EQ(retry(patch).outcome, Outcome::superseded);
+
+  model.silent_streams = {};
+  cut({2, 3});
+  reboot_with(model.node(0), {});
+  reboot_with(model.controller(), first_store);
+  model.run_for(3s);
+  EXPECT_EQ(desk().reply(patch.id).value().outcome, Outcome::pending);
+  heal();
+  EXPECT_EQ(retry(patch).outcome, Outcome::superseded);
+}
+
+/// A controller that hears nobody commits it by force, and another store then refuses its retry.
+class AnApplyThatAnotherStoreRefused : public WithKeepersAway {
+ protected:
+  void expect_it_to_reach_no_box() {
+    const Contents first_store = model.store().contents;
+    reboot_with(model.controller(), old_store);
+    heal();
+    ASSERT_EQ(ask(add(0, 4, 7)).outcome, Outcome::acknowledged);
+    ASSERT_EQ(ask(removal).outcome, Outcome::refused);
+
+    reboot_with(model.controller(), first_store);
+    model.run_for(5s);
+    expect_the_route();
+    EXPECT_EQ(ask(removal).outcome, Outcome::refused);
+    EXPECT_EQ(desk().show()->version, 1);
+    EXPECT_EQ(ask(add(1, 4, 7)).outcome, Outcome::acknowledged);
+  }
+};
+
+TEST_F(AnApplyThatAnotherStoreRefused, ReachesNoBoxThoughItWasForced) {
+  std::get<ApplyShow>(removal.action).switched_off = {"*"};
+  cut({0, 1, 2, 3, 4});
+  model.run_for(5s);
+  ASSERT_EQ(ask(removal).outcome, Outcome::pending);
+  expect_it_to_reach_no_box();
+}
+
+TEST_F(AnApplyThatAnotherStoreRefused, NorIfOneTryOfALaterApplyForcedIt) {
+  cut({0, 1, 2, 3, 4});
+  ASSERT_EQ(ask(removal, 5s).outcome, Outcome::pending);
+  ASSERT_EQ(ask(ApplyShow{.switched_off = {"*"}}).outcome, Outcome::unavailable);
+  model.run_for(1s);
+  ASSERT_EQ(desk().show()->version, 2);
+  expect_it_to_reach_no_box();
+}
+
+}  // namespace
+}  // namespace corvane::control::test
